@@ -112,7 +112,7 @@ impl Healer {
         {
             self.mechanism.send(step, Command::Move(Position::Closed));
             self.feeds = Some(fed);
-            self.unproven = true;
+            self.note_close();
             self.closer = None;
             return;
         }

@@ -184,7 +184,7 @@ impl Healer {
         self.cells.iter().any(Cell::is_unusable)
             || self.bound_to_open
             || source_off
-            || if held { self.unproven } else { unsure }
+            || if held { self.holding.unproven } else { unsure }
     }
 
     fn cannot_open(&self) -> bool {

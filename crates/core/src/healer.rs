@@ -2,18 +2,18 @@
 
 use crate::Detail;
 use crate::cell::Cell;
-use crate::closer::{Closer, Intent, Motive};
+use crate::closer::Closer;
 use crate::job::Job;
 use crate::mechanism::{Mechanism, Stance};
-use crate::need::{Bars, Line, Need};
-use crate::operator::{Followed, Pending};
+use crate::need::{Line, Need};
+use crate::operator::{Followed, Holding, Pending};
 use crate::plan::normal_feeders;
 use crate::restore::{Planning, Setback};
-use crate::signal::{Draw, Letter, Signal};
+use crate::signal::{Letter, Signal};
 use crate::step::{Step, ms};
 
 use larkspur_grid::{CellKind, Key, NeighbourIx, Side, Slice};
-use larkspur_mesh::{Effect, Flag, Inputs, Life, Order, OrderId, Pace, Protocol, Reading, Refusal, Time};
+use larkspur_mesh::{Effect, Inputs, Life, Order, OrderId, Pace, Protocol, Reading, Refusal, Time};
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::ops::Deref;
@@ -47,8 +47,6 @@ pub struct Healer {
 
     /// The side that it must be feeding, while it waits for that side's key.
     pub(crate) presumed: Option<Side>,
-    /// The side that it last brought voltage to, until something else does.
-    pub(crate) last_fed: Option<Side>,
     pub(crate) closer: Option<Closer>,
     pub(crate) last_ask: u32,
     pub(crate) wants_open: bool,
@@ -64,10 +62,7 @@ pub struct Healer {
     pub(crate) waves: [Option<Followed>; 2],
     /// When it opened to give a feeder its normal layout back, and whether its island is part of that feeder.
     pub(crate) yielded: Option<(Time, bool)>,
-    /// It has closed, but no voltage has come through it yet. It opens again if that joins an island to a held one.
-    pub(crate) unproven: bool,
-    /// The side from which word of a hold came before it opened.
-    pub(crate) hold_came_from: Option<Side>,
+    pub(crate) holding: Holding,
     /// The number of its first word, on each side, to carry the hot-line tag that it carries now.
     pub(crate) tagged_since: [Option<u32>; 2],
     pub(crate) last_id: u32,
@@ -128,7 +123,6 @@ impl Protocol for Healer {
             cells,
             mechanism: Mechanism::default(),
             feeds: None,
-            last_fed: None,
             presumed: None,
 
             closer: None,
@@ -142,8 +136,7 @@ impl Protocol for Healer {
             repairs: Vec::new(),
             waves: [None; 2],
             yielded: None,
-            unproven: false,
-            hold_came_from: None,
+            holding: Holding::default(),
             tagged_since: [None; 2],
             last_id: 0,
             detail: Detail::default(),
@@ -233,42 +226,6 @@ impl Healer {
     pub(crate) fn new_id(&mut self) -> u32 {
         self.last_id += 1;
         (self.life.0 as u32).wrapping_add(self.last_id.wrapping_mul(0x9E37_79B9))
-    }
-
-    /// Keeps the trapped key in step with the contacts.
-    fn follow_mechanism(&mut self, step: &mut Step) {
-        let was = self.mechanism.stance;
-        self.mechanism.observe(self.feeds, step);
-        self.unproven &= self.mechanism.stance != Stance::Open
-            && self.feeds.is_some_and(|fed| self.mechanism.is_unchanged(fed, step));
-        // Only this switch can change the voltage of a cell whose key it traps.
-        let stirred = |side: &Side| {
-            self.cells[*side].live || self.cells[*side].changes != self.cells[*side].own_word().changes
-        };
-        let feeding = self.feeds.or(self.normal_feed.filter(|_| self.is_unsure()));
-        self.last_fed = feeding.filter(stirred).or(self.last_fed.filter(|fed| !stirred(fed)));
-        if self.mechanism.stance != Stance::Open || self.is_naming_held_side(step) {
-            return;
-        }
-        self.bound_to_open = false;
-
-        let Some(fed) = self.feeds.take() else { return };
-
-        self.last_fed.take_if(|_| was == Stance::Closed);
-        let supply = &self.cells[fed.other()];
-        let tripped = was == Stance::Closed
-            && step.reading.sides[fed].flag == Some(Flag::Into)
-            && step.reading.hold.is_none();
-        // With no roster, a member that this life has never heard may have a hot-line tag.
-        if let Draw::UpTo(draw) = supply.own_word().stake.draw
-            && tripped
-            && supply.live
-            && supply.roster.is_some()
-            && supply.own_word().changes == supply.changes
-        {
-            let intent = Intent { fed, motive: Motive::Tripped };
-            self.closer = Some(Closer::new(intent, supply.changes, Some(draw.unbarred(Bars::all()))));
-        }
     }
 
     /// Returns whether anything changed that another round could act on.

@@ -16,6 +16,7 @@
 mod allowance;
 mod cell;
 mod closer;
+mod contacts;
 mod detail;
 mod fault;
 mod healer;

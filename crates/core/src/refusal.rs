@@ -70,7 +70,7 @@ impl Healer {
                 cell.members.iter().find(|member| member.word.stuck).map(|member| Why::Jammed(member.name));
             return Some(silent.or(jammed).filter(|_| cell.repaired).unwrap_or(Why::Faulted));
         }
-        if let Some((by, _)) = cell.behind_hold() {
+        if let Some(by) = cell.held_by() {
             return Some(Why::Held(by));
         }
         let Some(need) = cell.need() else {

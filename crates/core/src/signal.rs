@@ -2,6 +2,7 @@
 
 use crate::key::CellKey;
 use crate::need::{Bars, Need};
+use crate::operator::HoldWord;
 use crate::why::Why;
 use larkspur_grid::{Key, Reason};
 use larkspur_mesh::Flag;
@@ -45,8 +46,7 @@ pub struct Word {
     pub curious: bool,
     /// An operator's close, at or behind this member, needs the key.
     pub summons: bool,
-    /// The held switch that keeps this cell dark, and how many switches away it is.
-    pub behind_hold: Option<(Key, u8)>,
+    pub behind_hold: Option<HoldWord>,
     /// From the holder: the cell can't be used, so its members should open.
     pub lost: bool,
     /// From the holder: why the cell is dark.

@@ -10,10 +10,28 @@ use crate::why::Why;
 use larkspur_grid::{Key, Side};
 use larkspur_mesh::{Command, Hold};
 
+/// The held switch that keeps a cell dark, and how many switches away it is.
+pub type HoldWord = (Key, u8);
+
+/// What a switch remembers in order to tell which sections a hold covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Holding {
+    /// The side that it last brought voltage to, until something else does.
+    pub last_fed: Option<Side>,
+    /// It has closed, but no voltage has come through it yet. It opens again if that joins an island to a held one.
+    pub unproven: bool,
+    /// The side from which word of a hold came before it opened.
+    pub hold_came_from: Option<Side>,
+}
+
 impl Cell {
     /// The nearest held switch that keeps this cell dark, and how many switches away it is.
     pub fn behind_hold(&self) -> Option<(Key, u8)> {
         self.hold_heard_of().into_iter().chain(self.own_word().behind_hold).min_by_key(|&(_, hops)| hops)
+    }
+
+    pub fn held_by(&self) -> Option<Key> {
+        self.behind_hold().map(|(by, _)| by)
     }
 
     fn hold_heard_of(&self) -> Option<(Key, u8)> {
@@ -22,18 +40,31 @@ impl Cell {
 }
 
 impl Healer {
+    pub(crate) fn note_close(&mut self) {
+        self.holding.unproven = true;
+    }
+
+    /// For a switch that has restarted closed, as it seeks its key.
+    pub(crate) fn recall_fed_side(&mut self) {
+        self.holding.last_fed =
+            self.feeds.filter(|&fed| self.cells[fed].live || self.normal_feed == Some(fed));
+    }
+
     pub(super) fn keep_hold(&mut self, step: &mut Step) {
         let heard =
             |side: &Side| self.cells[*side].hold_heard_of().is_some() && !self.cells[side.other()].live;
-        self.hold_came_from = match self.mechanism.stance {
+        self.holding.hold_came_from = match self.mechanism.stance {
             Stance::Open => {
                 let tag_points_away =
                     step.reading.hold.and_then(|hold| hold.fed).map(Side::other).filter(heard);
-                self.hold_came_from.or(tag_points_away).filter(|_| self.cells.iter().all(|cell| !cell.live))
+                self.holding
+                    .hold_came_from
+                    .or(tag_points_away)
+                    .filter(|_| self.cells.iter().all(|cell| !cell.live))
             }
             // Only a switch that was closed when the island was held is part of that island.
             Stance::Moving => None,
-            _ if self.unproven => None,
+            _ if self.holding.unproven => None,
             _ => Side::BOTH.into_iter().find(heard),
         };
         // A tag on a closed switch is left from an order that was cut short.
@@ -44,7 +75,7 @@ impl Healer {
 
     /// A switch that has closed or turned round in the dark has yet to feed anything, so holding it keeps nothing dark.
     pub(crate) fn side_to_hold(&self) -> Option<Side> {
-        self.feeds.filter(|_| self.feeds == self.last_fed)
+        self.feeds.filter(|_| self.feeds == self.holding.last_fed)
     }
 
     /// A handle that is pulled in the dark names no side. Returns true while this switch is naming the one that it fed.
@@ -74,8 +105,8 @@ impl Healer {
             None
         } else if step.reading.hold.is_some_and(|hold| hold.fed == Some(side)) {
             Some((self.name(), 0))
-        } else if (self.mechanism.stance != Stance::Open && !self.unproven)
-            || self.hold_came_from == Some(side.other())
+        } else if (self.mechanism.stance != Stance::Open && !self.holding.unproven)
+            || self.holding.hold_came_from == Some(side.other())
         {
             let (by, hops) = self.cells[side.other()].hold_heard_of()?;
             Some((by, hops.checked_add(1)?))

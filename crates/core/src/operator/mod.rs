@@ -4,6 +4,7 @@ mod hold;
 mod hot_line;
 mod wave;
 
+pub use hold::{HoldWord, Holding};
 pub use wave::Followed;
 
 use crate::Healer;
@@ -126,7 +127,7 @@ impl Healer {
             // It turned out to have fed nothing, so its hold keeps nothing dark.
             (Stance::Open, _)
                 if pending.opening
-                    && self.last_fed.is_none()
+                    && self.holding.last_fed.is_none()
                     && step.reading.hold != Some(Hold { fed: None })
                     && !step.reading.handle_down =>
             {
@@ -135,7 +136,7 @@ impl Healer {
             (Stance::Open, _) if step.reading.hold.is_some() => return Progress::Over(Ok(())),
             (Stance::Open, _) if step.log_failed => return Progress::Over(Err(Why::LogFailed)),
             // It may have opened of its own accord just as the order was given.
-            (Stance::Open, _) => self.last_fed,
+            (Stance::Open, _) => self.holding.last_fed,
             (Stance::Closed, _) if self.mechanism.failed_since(pending.at) => return self.jammed(),
             (Stance::Closed, _) if step.log_failed => return Progress::Over(Err(Why::LogFailed)),
             // Even a side that it has yet to feed may come live while it travels.
