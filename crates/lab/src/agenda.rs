@@ -55,6 +55,11 @@ impl<T> Agenda<T> {
         self.sorted.last().max(self.latecomers.peek()).map(|due| due.rank.0)
     }
 
+    /// A guess at the item that comes out after `others` more.
+    pub fn upcoming(&self, others: usize) -> Option<&T> {
+        self.sorted.iter().nth_back(others).map(|due| &due.item)
+    }
+
     /// The earliest item, if it is due by `now`.
     pub fn pop(&mut self, now: Time) -> Option<(Time, T)> {
         self.next_time().filter(|&at| at <= now)?;

@@ -7,16 +7,15 @@ mod agenda;
 mod chance;
 mod director;
 mod muster;
-mod narrate;
 mod network;
 mod plant;
+mod prefetch;
 mod sim;
 mod time;
 
 pub use agenda::Agenda;
 pub use director::{Cue, Director, DiskHealth};
 pub use muster::Muster;
-pub use narrate::narrate;
 pub use network::{Fate, LinkChange, Network};
 pub use plant::{Circuit, News, Plant, Reach, Strike, TRIP_AFTER};
 pub use sim::{Engine, Fleet, Observer, Recorder, SimError, engine, simulate};

@@ -1,13 +1,13 @@
 //! The fate of each datagram.
 
 use crate::chance::{Stream, stream};
+use crate::prefetch::prefetch;
 use crate::time::millis;
 use larkspur_grid::Comms;
 use larkspur_mesh::{MAX_DATAGRAM, Time};
 use larkspur_scenario::{Network as Conditions, Stats};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,12 +44,11 @@ pub struct Fate {
     pub lost_since: Option<Time>,
 }
 
-/// It keeps state only for the senders that it has seen, and each has its own luck, so the senders can be
-/// shared out among any number of these.
+/// Each sender has its own luck, so the senders can be shared out among any number of these.
 pub struct Network {
     conditions: Conditions,
     seed: u64,
-    senders: FxHashMap<usize, Sender>,
+    senders: Vec<Option<Sender>>,
 }
 
 struct Sender {
@@ -74,7 +73,7 @@ struct Link {
 
 impl Network {
     pub fn new(conditions: Conditions, seed: u64) -> Network {
-        Network { conditions, seed, senders: FxHashMap::default() }
+        Network { conditions, seed, senders: Vec::new() }
     }
 
     pub fn change(&mut self, change: LinkChange) {
@@ -111,7 +110,7 @@ impl Network {
     /// The traffic since the last call.
     pub fn take_stats(&mut self) -> Stats {
         let mut stats = Stats::default();
-        for sender in self.senders.values_mut() {
+        for sender in self.senders.iter_mut().flatten() {
             let radio_bytes = std::mem::take(&mut sender.radio_bytes);
             stats.datagrams += std::mem::take(&mut sender.datagrams);
             stats.radio_bytes += radio_bytes;
@@ -120,8 +119,19 @@ impl Network {
         stats
     }
 
+    pub(crate) fn prefetch_sender(&self, switch: usize) {
+        self.senders.get(switch).into_iter().for_each(prefetch);
+    }
+
+    pub(crate) fn prefetch_links(&self, switch: usize) {
+        self.senders.get(switch).into_iter().flatten().for_each(|sender| prefetch(&sender.links[..]));
+    }
+
     fn sender(&mut self, switch: usize) -> &mut Sender {
-        self.senders.entry(switch).or_insert_with(|| Sender {
+        if self.senders.len() <= switch {
+            self.senders.resize_with(switch + 1, || None);
+        }
+        self.senders[switch].get_or_insert_with(|| Sender {
             rng: stream(self.seed, Stream::Network, switch),
             radio_free: Time(0),
             links: Vec::new(),

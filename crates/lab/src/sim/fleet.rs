@@ -2,6 +2,7 @@ use super::{Observer, SimError, world::World};
 use larkspur_grid::{Comms, Grid, Neighbour, Slice};
 use larkspur_mesh::{Protocol, Secret};
 use larkspur_scenario::Scenario;
+use rustc_hash::FxHashMap;
 use std::sync::Arc;
 
 /// A grid's controllers, provisioned once for any number of runs.
@@ -10,16 +11,22 @@ pub struct Fleet<'g> {
     pub(super) slices: Vec<Arc<Slice>>,
     /// For each controller, the grid's index of each of its slice's neighbours, and the link's medium.
     pub(super) neighbours: Vec<Box<[(usize, Comms)]>>,
+    /// For each controller, the grid's index of each edge of its domain.
+    pub(super) domain_switches: Vec<Arc<[u32]>>,
 }
 
 impl<'g> Fleet<'g> {
     pub fn new(grid: &'g Grid) -> Fleet<'g> {
         let slices: Vec<Arc<Slice>> = grid.slices().into_iter().map(Arc::new).collect();
-        let link = |other: &Neighbour| {
-            (grid.switch_index(&other.id).expect("a slice names only its grid's switches"), other.comms)
-        };
+        let index = |id: &str| grid.switch_index(id).expect("a slice names only its grid's switches");
+        let link = |other: &Neighbour| (index(&other.id), other.comms);
         let neighbours = slices.iter().map(|slice| slice.neighbours.iter().map(link).collect());
-        Fleet { grid, neighbours: neighbours.collect(), slices }
+        let mut by_domain: FxHashMap<_, Arc<[u32]>> = FxHashMap::default();
+        let domain_switches = slices.iter().map(|slice| {
+            let switches = || slice.domain.edges.iter().map(|edge| index(&edge.id) as u32).collect();
+            by_domain.entry(Arc::as_ptr(&slice.domain)).or_insert_with(switches).clone()
+        });
+        Fleet { grid, neighbours: neighbours.collect(), domain_switches: domain_switches.collect(), slices }
     }
 
     pub fn grid(&self) -> &'g Grid {

@@ -3,6 +3,7 @@
 mod disk;
 mod fleet;
 mod machine;
+mod narrate;
 mod recorder;
 mod stage;
 mod watch;

@@ -1,12 +1,14 @@
 //! The event loop.
 
 use super::machine::{Input, Machine, NEVER, Process};
+use super::narrate::narrate;
 use super::stage::Stage;
 use super::watch::Watch;
 use super::{Fleet, Observer, SimError};
 use crate::agenda::Agenda;
+use crate::prefetch::prefetch;
 use crate::time::millis;
-use crate::{Cue, Director, Network, News, Plant, narrate};
+use crate::{Cue, Director, Network, News, Plant};
 use larkspur_mesh::{Action, Boot, Controller, Event, Life, Protocol, Time};
 use larkspur_scenario::{Disk, Ev, Scenario};
 use rand::Rng;
@@ -20,6 +22,8 @@ const LONGEST_START_UP: Duration = Duration::from_secs(120);
 /// What a socket holds for a process that isn't reading it.
 const SOCKET_DATAGRAMS: usize = 256;
 const MOST_IDLE_POLLS: u32 = 10_000;
+/// This many events take about as long as a fetch from memory.
+const LOOK_AHEAD: usize = 2;
 
 enum Due {
     PowerOn,
@@ -111,9 +115,26 @@ impl<'a, P: Protocol> World<'a, P> {
         } else if let Some((at, switch)) = self.turns.pop_front_if(|turn| turn.0 <= self.now) {
             self.attend(at, switch, Due::Turn)?;
         } else if let Some((at, (switch, due))) = self.agenda.pop(self.now) {
+            self.look_ahead();
             self.attend(at, switch, due)?;
         }
         Ok(true)
+    }
+
+    /// Fetches what the coming events will touch: first what is found by index, and later what that points to.
+    fn look_ahead(&self) {
+        if let Some(&(switch, ref due)) = self.agenda.upcoming(2 * LOOK_AHEAD) {
+            prefetch(&self.machines[switch]);
+            prefetch(&self.fleet.neighbours[switch]);
+            self.network.prefetch_sender(switch);
+            if let Due::Datagram(bytes) = due {
+                prefetch(&bytes[..]);
+            }
+        }
+        if let Some(&(switch, _)) = self.agenda.upcoming(LOOK_AHEAD) {
+            prefetch(&*self.fleet.neighbours[switch]);
+            self.network.prefetch_links(switch);
+        }
     }
 
     fn direct(&mut self) {
@@ -301,7 +322,7 @@ impl<'a, P: Protocol> World<'a, P> {
     }
 
     fn act(&mut self, switch: usize, action: Action) {
-        let (now, slice) = (self.now, &self.fleet.slices[switch]);
+        let now = self.now;
         if let Some(t) = self.stage.trace_ms(now) {
             self.stage.observer.acts(t, switch);
         }
@@ -338,9 +359,7 @@ impl<'a, P: Protocol> World<'a, P> {
                 self.stage.note(now, switch, format!("warns: {warning}"))
             }
             Action::Event(event) => {
-                if let Some(ev) =
-                    narrate(self.fleet.grid, &slice.domain, switch, event, self.stage.director.as_ref())
-                {
+                if let Some(ev) = narrate(self.fleet, switch, event, self.stage.director.as_ref()) {
                     self.stage.record(now, ev);
                 }
             }

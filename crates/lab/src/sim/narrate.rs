@@ -1,21 +1,18 @@
 //! Turns what a controller says, in its slice's terms, into the trace's records.
 
+use super::Fleet;
 use crate::Director;
-use larkspur_grid::{CellIx, Domain, EdgeIx, Grid};
+use larkspur_grid::{CellIx, EdgeIx};
 use larkspur_mesh::{self as mesh, Event};
 use larkspur_scenario::{Ev, Refusal};
 
 /// None for what the trace leaves out: marks, warnings, and the ends of orders that no scenario's operator gave.
 /// There is no director before time 0.
-pub fn narrate(
-    grid: &Grid,
-    domain: &Domain,
-    by: usize,
-    event: Event,
-    director: Option<&Director>,
-) -> Option<Ev> {
-    let switch = |edge: EdgeIx| grid.switch_index(&domain.edges.get(usize::from(edge))?.id);
-    let section = |cell: CellIx| grid.section_index(&domain.cells.get(usize::from(cell))?.id);
+pub fn narrate(fleet: &Fleet, by: usize, event: Event, director: Option<&Director>) -> Option<Ev> {
+    let switch =
+        |edge: EdgeIx| fleet.domain_switches[by].get(usize::from(edge)).map(|&switch| switch as usize);
+    let section =
+        |cell: CellIx| fleet.grid.section_index(&fleet.slices[by].domain.cells.get(usize::from(cell))?.id);
     let refused = |sections, mesh::Refusal { reason, detail }, request| {
         Ev::Refused(Box::new(Refusal { by, sections, reason, detail, request }))
     };
