@@ -72,9 +72,22 @@ impl<P: Protocol> Controller<P> {
         self
     }
 
+    /// The version that the switchgear's watermark holds: see [`Action::Append`].
+    pub fn with_watermark(mut self, version: u64) -> Self {
+        self.own.stay_above(version);
+        self
+    }
+
     pub fn handle_datagram(&mut self, now: Time, bytes: &[u8]) -> Result<(), Dropped> {
         let from = self.links.find(wire::addresses(bytes)?).ok_or(Dropped::Stranger)?;
         let link = self.links.one_mut(from);
+        if let Some(theirs) = wire::other_format(bytes) {
+            if !std::mem::replace(&mut link.format_reported, true) {
+                let neighbour = self.slice.neighbours[from].id.clone();
+                self.warnings.push(Warning::OtherFormat { neighbour, theirs });
+            }
+            return Err(Dropped::OtherFormat);
+        }
         let news = link.receive(now, bytes)?;
         if news.new_life {
             link.outbox.owe_all(now, &self.gossip.table);

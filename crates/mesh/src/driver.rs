@@ -1,5 +1,6 @@
 //! What passes between a controller and its driver: the field program, the simulator or a model checker.
 
+use crate::wire::FORMAT;
 use crate::{Command, Life, OrderId, Refusal};
 use larkspur_grid::{CellIx, EdgeIx, NeighbourIx, Position};
 use serde::{Deserialize, Serialize};
@@ -55,7 +56,8 @@ pub enum Action {
         bytes: Vec<u8>,
     },
     Command(Command),
-    /// Append [`SyncToken::entry`] to the log and sync it, then hand the token back. One is out at a time.
+    /// Write the version of [`SyncToken::entry`] to the switchgear's watermark, which outlasts the disk. Then append
+    /// the entry to the log, sync it, and hand the token back. One is out at a time.
     Append(SyncToken),
     Event(Event),
 }
@@ -85,6 +87,11 @@ pub enum Event {
 pub enum Warning {
     #[error("neighbour {0:?} was provisioned from another revision of the grid")]
     OtherRevision(String),
+    #[error(
+        "neighbour {neighbour:?} speaks wire format {theirs} and this program speaks {FORMAT}, so each counts the \
+         other as silent until both run the same release"
+    )]
+    OtherFormat { neighbour: String, theirs: u8 },
     #[error("neighbour {0:?} sends signals that this program can't read")]
     UnreadableSignal(String),
     #[error("a signal of {bytes} bytes for neighbour {neighbour:?} does not fit in a datagram")]

@@ -13,7 +13,7 @@ const WAIT_WHEN_FORGOTTEN: Duration = Duration::from_millis(1_300);
 /// one can tell, and it is unsure by about one hop's delay for each hop.
 const WAIT_FOR_EACH_HOP: Duration = Duration::from_millis(36);
 const WAIT_WHEN_ALONE: Duration = Duration::from_millis(3_000);
-/// Where the clock is no help: room for operations that a lost disk held and no neighbour had heard of yet.
+/// Where the clock is no help: room for operations that a lost disk held and nothing else had heard of yet.
 const LOST_OPERATIONS: u64 = 1_000;
 const USUAL_SYNC: Duration = Duration::from_millis(20);
 const RETRY_GAP: Duration = Duration::from_millis(250);
@@ -79,13 +79,19 @@ impl Own {
         }
     }
 
+    /// A neighbour holds this version, from an earlier life.
     pub fn hear_earlier_life(&mut self, version: u64) {
+        self.outranked |= (self.highest_tick..HIGHEST_TICK).contains(&(version / 2));
+        self.remembered |= version > 0;
+        self.stay_above(version);
+    }
+
+    /// An earlier life took this version, and perhaps a few more.
+    pub fn stay_above(&mut self, version: u64) {
         let tick = (version / 2).min(HIGHEST_TICK);
-        self.outranked |= (self.highest_tick..HIGHEST_TICK).contains(&tick);
         if tick > self.highest_tick {
             self.highest_tick = if tick < self.born_tick { tick } else { tick + LOST_OPERATIONS };
         }
-        self.remembered |= version > 0;
     }
 
     pub fn meet_newcomer(&mut self) {

@@ -7,7 +7,8 @@ use larkspur_grid::Key;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-const FORMAT: u8 = 1;
+/// It covers the protocol's signals and details too. Every format starts with this byte and the two addresses.
+pub const FORMAT: u8 = 2;
 const KEY_BYTES: usize = size_of::<Key>();
 const ADDRESS_BYTES: usize = 1 + 2 * KEY_BYTES;
 const SEAL_BYTES: usize = 8;
@@ -78,11 +79,12 @@ pub fn addresses(datagram: &[u8]) -> Result<[Key; 2], Dropped> {
     if !(ADDRESS_BYTES + SEAL_BYTES..=MAX_DATAGRAM).contains(&datagram.len()) {
         return Err(Dropped::Malformed);
     }
-    if datagram[0] != FORMAT {
-        return Err(Dropped::OtherFormat);
-    }
     let (keys, _) = datagram[1..].as_chunks::<KEY_BYTES>();
     Ok([Key(keys[0]), Key(keys[1])])
+}
+
+pub fn other_format(datagram: &[u8]) -> Option<u8> {
+    datagram.first().copied().filter(|&format| format != FORMAT)
 }
 
 pub fn begin(from: Key, to: Key, header: &Header) -> Vec<u8> {

@@ -50,6 +50,7 @@ struct Port {
     /// Real counters don't start together, so no protocol may compare two switches' counts unaided.
     count_offsets: [u32; 2],
     load_amps: u32,
+    watermark: u64,
     lands: Option<Time>,
     trips: Option<Time>,
 }
@@ -67,6 +68,7 @@ impl<'g> Plant<'g> {
                 reading: circuit.reading(grid, switch),
                 count_offsets,
                 load_amps: 0,
+                watermark: 0,
                 lands: None,
                 trips: None,
             }
@@ -91,6 +93,11 @@ impl<'g> Plant<'g> {
     pub fn attach(&mut self, switch: usize) {
         self.circuit.attach(switch);
         self.ports[switch].reading.commands_taken = 0;
+    }
+
+    /// The port's word for the controller's last version. The plant makes no use of it.
+    pub fn watermark(&mut self, switch: usize) -> &mut u64 {
+        &mut self.ports[switch].watermark
     }
 
     pub fn command(&mut self, now: Time, switch: usize, command: Command, news: &mut News) {

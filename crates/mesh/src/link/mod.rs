@@ -28,6 +28,8 @@ pub struct Link<S> {
     pub keys: [Key; 2],
     pub by_radio: bool,
     pub outbox: Outbox,
+    /// A datagram in another format can't be authenticated, so it is reported once between handshakes.
+    pub format_reported: bool,
     secret: Secret,
     session_key: Secret,
     revision: Revision,
@@ -54,6 +56,7 @@ impl<S: PartialEq + Serialize> Link<S> {
             keys,
             by_radio: neighbour.comms == Comms::Radio,
             outbox: Outbox::new(slice.domain.edges.len(), neighbour),
+            format_reported: false,
             secret,
             session_key: secret,
             revision,

@@ -75,7 +75,7 @@ impl<S: PartialEq + Serialize> Link<S> {
     fn begin_session(&mut self, now: Time, revision: Revision) {
         let lives = self.handshake.lives().expect("a life was just adopted");
         self.session_key = wire::session_key(&self.secret, lives);
-        self.peer_revision = revision;
+        (self.peer_revision, self.format_reported) = (revision, false);
         (self.signal_heard, self.batch_heard) = (0, 0);
         (self.hello_unsent, self.caller_at) = (!self.handshake.is_mutual(), Time::NEVER);
         self.clocks.forget_peer();

@@ -21,6 +21,7 @@ fn versions_never_go_back_through_restarts_cuts_and_lost_disks() {
                 1 | 2 => rig.start(pole),
                 disk @ (3 | 4) => {
                     rig.poles[pole].disk.truncate(disk - 3);
+                    rig.poles[pole].watermark = 0;
                     rig.start(pole);
                 }
                 5 => _ = rig.cuts.insert([pole, (pole + 1) % 8]),
@@ -108,8 +109,20 @@ fn a_clock_that_steps_back_and_then_a_lost_disk_still_give_a_higher_version() {
     restart_and_agree(&mut rig, 1..2);
     let second = rig.at(1).own_switch().unwrap();
     rig.poles[1].disk.clear();
+    rig.poles[1].watermark = 0;
     restart_and_agree(&mut rig, 1..2);
     assert!(first.version < second.version && second.version < rig.at(1).own_switch().unwrap().version);
+}
+
+#[test]
+fn the_watermark_keeps_a_version_that_the_clock_the_disk_and_every_neighbour_have_lost() {
+    let mut rig = Rig::settled(&grids::line(3), 1);
+    rig.poles[1].clock_ms -= 3_600_000;
+    restart_and_agree(&mut rig, 1..2);
+    let before = rig.at(1).own_switch().unwrap();
+    rig.poles[1].disk.clear();
+    restart_and_agree(&mut rig, 0..3);
+    assert!(before.version < rig.at(1).own_switch().unwrap().version);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, grids};
 use larkspur_grid::Key;
-use larkspur_mesh::{Dropped, addresses};
+use larkspur_mesh::{Dropped, Event, Warning, addresses};
 
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
@@ -20,10 +20,16 @@ fn a_hello_a_signal_and_a_record_keep_their_bytes() {
 }
 
 #[test]
-fn a_relay_can_read_the_addresses_and_another_format_is_named() {
+fn a_relay_can_read_the_addresses_and_another_format_is_named_once() {
     let mut rig = Rig::settled(&grids::line(2), 1);
     let mut bytes = rig.sent[0].bytes.clone();
     assert_eq!(addresses(&bytes), Ok([Key::of("0"), Key::of("1")]));
-    bytes[0] += 1;
-    assert_eq!(rig.deliver(1, &bytes), Err(Dropped::OtherFormat));
+    bytes[0] = 1;
+    for _ in 0..3 {
+        assert_eq!(rig.deliver(1, &bytes), Err(Dropped::OtherFormat));
+        rig.run(10);
+    }
+    let warnings = rig.poles[1].events.iter().filter(|(_, event)| matches!(event, Event::Warning(_)));
+    let named = Event::Warning(Warning::OtherFormat { neighbour: "0".into(), theirs: 1 });
+    assert_eq!(warnings.map(|(_, event)| event).collect::<Vec<_>>(), [&named]);
 }

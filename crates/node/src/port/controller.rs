@@ -88,6 +88,15 @@ impl Port {
         !self.granted || self.issued != self.taken
     }
 
+    /// The last version that any life took, or 0.
+    pub fn watermark(&self) -> u64 {
+        self.page.load(word::WATERMARK)
+    }
+
+    pub fn set_watermark(&self, version: u64) {
+        self.page.store(word::WATERMARK, version);
+    }
+
     pub fn disk_fault(&self) -> DiskFault {
         DiskFault::decode(self.page.load(word::BENCH))
     }

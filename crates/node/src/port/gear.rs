@@ -96,6 +96,16 @@ impl Gear {
         self.page.store(word::LEASE, time.0);
     }
 
+    /// Where the page doesn't outlast a loss of supply, save this in the switchgear whenever it changes.
+    pub fn watermark(&self) -> u64 {
+        self.page.load(word::WATERMARK)
+    }
+
+    /// Puts a saved [`Gear::watermark`] back. Call it before the first [`Gear::take`].
+    pub fn restore_watermark(&self, saved: u64) {
+        self.page.store(word::WATERMARK, saved.max(self.watermark()));
+    }
+
     pub fn set_disk_fault(&self, fault: DiskFault) {
         self.page.store(word::BENCH, fault.encode());
     }

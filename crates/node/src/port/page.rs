@@ -25,6 +25,7 @@ pub mod word {
     pub const READING: usize = 10;
     pub const CLAIM: usize = 16;
     pub const CONTROLLER_BELL: usize = 17;
+    pub const WATERMARK: usize = 20;
     pub const COMMANDS: usize = 256;
 }
 

@@ -90,7 +90,8 @@ impl<P: Protocol> Node<P> {
         let boot = Boot { life, wall_clock_us: disk.wall_clock_us(), logged };
         Ok(Self {
             controller: Controller::start(slice, &secrets, boot, clock::monotonic())
-                .with_radio_kbps(launch.radio_kbps),
+                .with_radio_kbps(launch.radio_kbps)
+                .with_watermark(port.watermark()),
             life,
             socket,
             addresses: links.neighbours.iter().map(|link| link.address).collect(),
@@ -155,7 +156,10 @@ impl<P: Protocol> Node<P> {
                     self.port.command(command)?;
                     self.next_ring = now;
                 }
-                Action::Append(token) => self.disk.log_operation(token, now + fault.delay),
+                Action::Append(token) => {
+                    self.port.set_watermark(token.entry().version);
+                    self.disk.log_operation(token, now + fault.delay);
+                }
                 Action::Event(_) => {}
             }
         }

@@ -124,6 +124,19 @@ fn a_restarted_driver_repeats_no_command_and_stops_the_controller() {
 }
 
 #[test]
+fn the_watermark_outlasts_a_driver_and_can_be_carried_to_a_new_page() {
+    let (mut first, page) = gear();
+    start(&mut first, &page, 1).set_watermark(77);
+    let mut restarted = Gear::create(page.path(), SWITCH, address(0), reading(0)).unwrap();
+    restarted.restore_watermark(70);
+    assert_eq!(start(&mut restarted, &page, 2).watermark(), 77);
+
+    let (mut replaced, page) = gear();
+    replaced.restore_watermark(restarted.watermark());
+    assert_eq!(start(&mut replaced, &page, 3).watermark(), 77);
+}
+
+#[test]
 fn a_reading_whose_lease_has_run_out_is_not_used() {
     let (mut gear, page) = gear();
     let mut port = start(&mut gear, &page, 1);

@@ -21,6 +21,7 @@ pub struct Pole {
     pub disk_ms: u64,
     pub disk_full: bool,
     pub clock_ms: u64,
+    pub watermark: u64,
     pub events: Vec<(u64, Event)>,
     syncing: Option<(u64, SyncToken)>,
     highest_shown: BTreeMap<EdgeIx, u64>,
@@ -64,6 +65,7 @@ impl Rig {
             disk_ms: 2,
             disk_full: false,
             clock_ms: rng.random_range(1 << 30..1 << 42),
+            watermark: 0,
             events: Vec::new(),
             syncing: None,
             highest_shown: BTreeMap::new(),
@@ -120,7 +122,7 @@ impl Rig {
             Boot { life, wall_clock_us: pole.clock_ms * 1000 + now.0, logged: pole.disk.last().copied() };
         let secrets = vec![SECRET; pole.slice.neighbours.len()];
         let controller = Controller::start(pole.slice.clone(), &secrets, boot, now);
-        pole.controller = Some(controller.with_radio_kbps(self.radio_kbps));
+        pole.controller = Some(controller.with_radio_kbps(self.radio_kbps).with_watermark(pole.watermark));
     }
 
     pub fn kill(&mut self, pole: usize) {
@@ -248,7 +250,10 @@ impl Rig {
             }
             Action::Command(Command::Move(position)) => (pole.position, pole.stirred) = (position, true),
             Action::Command(command) => panic!("the toy never gives {command:?}"),
-            Action::Append(token) => assert!(pole.syncing.replace((self.ms + pole.disk_ms, token)).is_none()),
+            Action::Append(token) => {
+                pole.watermark = token.entry().version;
+                assert!(pole.syncing.replace((self.ms + pole.disk_ms, token)).is_none());
+            }
             Action::Event(event) => {
                 if let Event::View { edge, version, .. } = event {
                     let owner = pole.slice.domain.edges[usize::from(edge)].id.clone();
