@@ -7,7 +7,7 @@ use crate::Error;
 use crate::codec::{checked, encode_onto, with_checksum};
 use crate::error::InFile;
 use larkspur_grid::Key;
-use larkspur_mesh::{Entry, Life, OrderId, Refusal};
+use larkspur_mesh::{Entry, Life, Order, OrderId, Refusal};
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -36,6 +36,8 @@ pub enum Report {
     Served(OrderId, Result<(), Refusal>),
     Mark(String),
     Warning(String),
+    /// The controller is about to act on an order, whoever gave it.
+    Taken(OrderId, Order),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

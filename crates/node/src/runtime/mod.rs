@@ -127,7 +127,10 @@ impl<P: Protocol> Node<P> {
                     self.controller.handle_synced(token);
                 }
                 Logged::NoOperation(token) => self.controller.handle_log_failure(now, token),
-                Logged::Order(id, order) => self.controller.handle_order(now, id, order),
+                Logged::Order(id, order) => {
+                    self.reporter.add(Report::Taken(id, order));
+                    self.controller.handle_order(now, id, order);
+                }
             }
         }
         self.disk.take_warnings().for_each(|warning| self.reporter.warn(warning));

@@ -162,7 +162,7 @@ impl<'a> Story<'a> {
                 ((request, section), Ok(())) => Ev::Served { by, request, section },
                 ((request, _), Err(refusal)) => refused(Vec::new(), refusal, Some(request)),
             },
-            Report::Started { .. } | Report::Mark(_) | Report::Warning(_) => return None,
+            Report::Started { .. } | Report::Mark(_) | Report::Warning(_) | Report::Taken(..) => return None,
         })
     }
 }
