@@ -2,14 +2,15 @@
 //!
 //! A member may draw more from a cell only once the holder has written that in the ledger, and the holder grants only
 //! what its own allowance covers. So an ask walks up to the source and the grant walks back. Asks are served in the
-//! order that they came, whole or not at all, and each is relayed at once as if those before it had been granted.
+//! order that they came, and each is relayed at once as if those before it had been granted. A plan's ask is cut down
+//! to what fits, which saves it a second round trip. Any other is granted whole or not at all.
 
 use crate::Healer;
 use crate::cell::Cell;
 use crate::key::Entry;
 use crate::mechanism::Stance;
-use crate::need::{Bars, Need, Shortfall};
-use crate::signal::{Answer, Ask, Room};
+use crate::need::{Bars, Need, Shortfall, within};
+use crate::signal::{Answer, Ask, Grant, Room};
 use crate::step::Step;
 use crate::why::Why;
 use larkspur_grid::Side;
@@ -27,10 +28,25 @@ pub struct Claim {
 }
 
 enum Ruling {
-    Grant,
+    Grant(Need),
     Deny(Why),
-    Relay(Ask),
+    /// As much of the claim as fits here, and the holder's own ask for it.
+    Relay(Need, Ask),
     Wait,
+}
+
+impl Ask {
+    /// The whole need if it passes `limit`, or else, if it is divisible, the need less the watts that it is over by.
+    fn as_much_as(self, limit: impl Fn(Need) -> Result<(), Shortfall>) -> Result<Need, Shortfall> {
+        match limit(self.need) {
+            Ok(()) => Ok(self.need),
+            Err(lack @ Shortfall::Watts(over)) if self.divisible => {
+                let part = self.need.at_most(self.need.watts.saturating_sub(over));
+                limit(part).map(|()| part).map_err(|_| lack)
+            }
+            Err(lack) => Err(lack),
+        }
+    }
 }
 
 impl Cell {
@@ -53,14 +69,20 @@ impl Cell {
         };
         let room = spare.filter(|_| member.word.curious).map(|spare| match spare {
             Room::Watts(watts) => Room::Watts(watts.saturating_add(entry.draw.unwrap_or_default().watts)),
-            Room::Unreachable => Room::Unreachable,
+            silent => silent,
         });
         Answer { granted: entry.granted, denied: member.denied, room }
     }
 
     /// The most that this controller could draw from the cell.
     pub fn room(&self) -> Option<Room> {
-        if self.stranded_by().is_some() { Some(Room::Unreachable) } else { self.answer_to_me().room }
+        if self.stranded_by().is_some() {
+            Some(Room::Unreachable)
+        } else if self.is_stalled() {
+            Some(Room::Stalled)
+        } else {
+            self.answer_to_me().room
+        }
     }
 
     fn queue_asks(&mut self) {
@@ -75,7 +97,7 @@ impl Cell {
                 && self.roster.is_some()
                 && member.word.roster == self.roster;
             claims.retain(|claim| claim.member != ix || (heeded && asks.contains(&claim.ask)));
-            for &ask in asks.iter().filter(|ask| heeded && ask.id > entry.granted) {
+            for &ask in asks.iter().filter(|ask| heeded && ask.id > entry.granted.id) {
                 if !claims.iter().any(|claim| claim.member == ix && claim.ask == ask) {
                     claims.push(Claim { member: ix, ask, relayed: None });
                 }
@@ -84,14 +106,15 @@ impl Cell {
         self.claims = claims;
     }
 
-    fn settle_first_claim(&mut self, outcome: Result<(), Why>) {
+    fn settle_first_claim(&mut self, outcome: Result<Need, Why>) {
         let Claim { member, ask, .. } = self.claims.remove(0);
         match (outcome, &mut self.key) {
-            (Ok(()), Some(key)) => {
-                key.ledger[member].granted = ask.id;
-                key.ledger[member].allow(ask.need);
+            (Ok(need), Some(key)) => {
+                let entry = &mut key.ledger[member];
+                entry.allow(need);
+                entry.granted = Grant { id: ask.id, watts: entry.draw.unwrap_or(need).watts };
             }
-            (Ok(()), None) => {}
+            (Ok(_), None) => {}
             (Err(why), _) => {
                 self.members[member].denied = Some((ask.id, why));
                 self.claims.retain(|claim| claim.member != member);
@@ -114,15 +137,14 @@ impl Healer {
         };
         let mut place = 0;
         while let Some(&claim) = self.cells[side].claims.get(place).filter(|_| place < MOST_ASKS) {
-            let before = trial[claim.member];
-            trial[claim.member].allow(claim.ask.need);
             match self.rule_on(side, claim, &trial, place == 0) {
-                Ruling::Grant => self.cells[side].settle_first_claim(Ok(())),
-                Ruling::Deny(why) => {
-                    trial[claim.member] = before;
-                    self.cells[side].settle_first_claim(Err(why));
+                Ruling::Grant(need) => {
+                    trial[claim.member].allow(need);
+                    self.cells[side].settle_first_claim(Ok(need));
                 }
-                Ruling::Relay(ask) => {
+                Ruling::Deny(why) => self.cells[side].settle_first_claim(Err(why)),
+                Ruling::Relay(need, ask) => {
+                    trial[claim.member].allow(need);
                     let claims = &mut self.cells[side].claims;
                     if claim.relayed != Some(ask) {
                         // Ids must grow along the list, so those behind a new ask are renewed too.
@@ -140,54 +162,69 @@ impl Healer {
         self.cells[side].claims[place..].iter_mut().for_each(|waiting| waiting.relayed = None);
     }
 
+    /// `trial` is the ledger as if the claims before this one had been granted.
     fn rule_on(&mut self, side: Side, claim: Claim, trial: &[Entry], first: bool) -> Ruling {
         let cell = &self.cells[side];
-        let total = cell.need_with(trial);
+        let total = |need: Need| {
+            let mut ledger = trial.to_vec();
+            ledger[claim.member].allow(need);
+            cell.need_with(&ledger)
+        };
         let short = |at, shortfall: Shortfall| {
             if first { Ruling::Deny(Why::Short(at, shortfall)) } else { Ruling::Wait }
         };
-        if cell.bus.is_some() && !cell.live {
-            return Ruling::Wait;
-        }
         if let Some(bus) = cell.bus {
-            return bus
-                .admits(claim.ask.need, total)
-                .map_or_else(|lack| short(cell.name, lack), |()| Ruling::Grant);
+            return match claim.ask.as_much_as(|need| bus.admits(need, total(need))) {
+                _ if !cell.live => Ruling::Wait,
+                Ok(need) => Ruling::Grant(need),
+                Err(lack) => short(cell.name, lack),
+            };
         }
-        if !(total.bars - Bars::HOT_LINE).is_empty()
+        if !(total(claim.ask.need).bars - Bars::HOT_LINE).is_empty()
             || !(self.feeds == Some(side) || self.is_about_to_feed(side))
         {
             return Ruling::Wait;
         }
-        let wanted = self.carry(side, total);
-        if let Err(lack) = self.line.admits(wanted) {
-            return short(self.name(), lack);
-        }
+        let carried = |need: Need| self.carry(side, total(need));
+        let need = match claim.ask.as_much_as(|need| self.line.admits(carried(need))) {
+            Ok(need) => need,
+            Err(lack) => return short(self.name(), lack),
+        };
+        let wanted = carried(need);
         // A worst case can be too large to grow, and the ledger above may hold a smaller figure than it.
         if first && cell.live && !wanted.guessed && self.draw().is_some_and(|draw| draw.covers(wanted)) {
-            return Ruling::Grant;
+            return Ruling::Grant(need);
         }
         let answer = self.cells[side.other()].answer_to_me();
-        match (claim.relayed.filter(|relayed| relayed.need.covers(wanted)), answer.denied) {
-            (Some(relayed), _) if first && relayed.id <= answer.granted => {
-                self.closer.iter_mut().for_each(|closer| closer.allow(relayed.need));
-                Ruling::Grant
+        let Some(relayed) = claim.relayed.filter(|relayed| relayed.need.covers(wanted)) else {
+            return Ruling::Relay(need, self.new_ask(wanted, claim.ask.divisible));
+        };
+        match (answer.granted.of(relayed), answer.denied) {
+            (Some(allowance), _) if first => {
+                match (Ask { need, ..claim.ask })
+                    .as_much_as(|need| within(carried(need).watts, allowance.watts))
+                {
+                    Ok(need) => {
+                        self.closer.iter_mut().for_each(|closer| closer.allow(allowance));
+                        Ruling::Grant(need)
+                    }
+                    Err(lack) => short(self.name(), lack),
+                }
             }
-            (Some(relayed), Some((id, why))) if first && id == relayed.id => {
+            (_, Some((id, why))) if first && id == relayed.id => {
                 if relayed.need == wanted {
                     Ruling::Deny(why)
                 } else {
-                    Ruling::Relay(self.new_ask(wanted))
+                    Ruling::Relay(need, self.new_ask(wanted, claim.ask.divisible))
                 }
             }
-            (Some(relayed), _) => Ruling::Relay(relayed),
-            (None, _) => Ruling::Relay(self.new_ask(wanted)),
+            _ => Ruling::Relay(need, relayed),
         }
     }
 
-    pub(crate) fn new_ask(&mut self, need: Need) -> Ask {
+    pub(crate) fn new_ask(&mut self, need: Need, divisible: bool) -> Ask {
         self.last_ask += 1;
-        Ask { id: self.last_ask, need }
+        Ask { id: self.last_ask, need, divisible }
     }
 
     /// What a need in the cell on this side comes to on the other.
@@ -213,7 +250,7 @@ impl Healer {
             Room::Watts(limit) => {
                 Room::Watts(limit.min(self.line.rating_watts).saturating_sub(self.draw()?.watts))
             }
-            Room::Unreachable => Room::Unreachable,
+            silent => silent,
         })
     }
 }

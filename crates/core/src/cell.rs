@@ -12,9 +12,11 @@ use larkspur_mesh::{Life, Time};
 use std::time::Duration;
 
 /// Added to the links' own patience, this outlasts the latest datagram that the promises allow for.
-const GONE_AFTER: Duration = ms(450);
+const MISSING_AFTER: Duration = ms(450);
 /// A restart splits the roster for a round trip. Longer than this, the split is not going to heal soon.
 const ESTRANGED_AFTER: Duration = ms(1200);
+/// A missing member is most likely rebooting. After this it is given up even where nothing is waiting for it.
+const GONE_AFTER: Duration = ms(2000);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Cell {
@@ -32,6 +34,8 @@ pub struct Cell {
     pub live: bool,
     pub changes: u32,
     pub changed_at: Time,
+    /// It has been dark for so long that a restoration can't wait for anyone who is missing.
+    pub urgent: bool,
 
     pub roster: Option<u64>,
     pub key_found: bool,
@@ -64,6 +68,8 @@ pub struct Member {
     offset: Option<u32>,
     silent_since: Option<Time>,
     estranged_since: Option<Time>,
+    missing_since: Option<Time>,
+    /// It is missing, and no longer waited for.
     pub gone: bool,
     /// The `moves` of the last key taken from it.
     pub taken: u32,
@@ -83,6 +89,7 @@ impl Member {
             offset: neighbour.is_none().then_some(0),
             silent_since: None,
             estranged_since: None,
+            missing_since: None,
             gone: false,
             taken: 0,
             denied: None,
@@ -96,6 +103,10 @@ impl Member {
 
     pub fn is_current(&self, own_changes: u32) -> bool {
         self.offset.is_some_and(|offset| self.word.changes == own_changes.wrapping_add(offset))
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.word.shedding && !self.gone
     }
 
     pub fn is_lined_up(&self) -> bool {
@@ -127,6 +138,7 @@ impl Cell {
             live: false,
             changes: 0,
             changed_at: now,
+            urgent: false,
             roster: None,
             key_found: false,
             key: None,
@@ -172,12 +184,13 @@ impl Cell {
         self.handover = None;
     }
 
-    pub fn sense(&mut self, side: Side, silent: &[bool], step: &Step) {
+    pub fn sense(&mut self, side: Side, silent: &[bool], patience: Duration, step: &Step) {
         let sensed = step.reading.sides[side];
         if (sensed.live, sensed.changes) != (self.live, self.changes) {
             (self.live, self.changes, self.changed_at) = (sensed.live, sensed.changes, step.now);
             (self.repaired, self.why, self.told) = (false, None, None);
         }
+        self.urgent = self.dark_for(step, patience);
         for member in &mut self.members {
             let Some(neighbour) = member.neighbour else { continue };
             // Our count has not moved since the probe left, so the member read its own at this same count.
@@ -186,8 +199,10 @@ impl Cell {
                 member.offset.get_or_insert(member.word.changes.wrapping_sub(self.changes));
             }
             let estranged = self.roster.is_none() || member.word.roster != self.roster;
-            member.gone = step.lasted(silent[neighbour], &mut member.silent_since, GONE_AFTER)
+            let missing = step.lasted(silent[neighbour], &mut member.silent_since, MISSING_AFTER)
                 | step.lasted(estranged, &mut member.estranged_since, ESTRANGED_AFTER);
+            member.gone =
+                step.lasted(missing, &mut member.missing_since, GONE_AFTER) || (missing && self.urgent);
         }
     }
 
@@ -219,15 +234,20 @@ impl Cell {
 
     /// Nobody that can be reached holds the key, and someone who can't be is why.
     pub fn stranded_by(&self) -> Option<Key> {
-        if self.key.is_some() || self.holder().is_some_and(|holder| !holder.gone) {
-            return None;
-        }
-        let gone = self.members.iter().filter(|member| member.gone);
-        gone.max_by_key(|member| (member.is_silent(), member.word.holds_key)).map(|member| member.name)
+        self.out_of_reach(|member| member.gone)
     }
 
-    pub fn was_stranded_while_live(&self) -> bool {
-        self.holder().and_then(|holder| holder.silent_since).is_some_and(|since| since < self.changed_at)
+    /// The same, though whoever is missing may yet be back in time.
+    pub fn is_stalled(&self) -> bool {
+        self.out_of_reach(|member| member.missing_since.is_some()).is_some()
+    }
+
+    fn out_of_reach(&self, is_away: impl Fn(&Member) -> bool) -> Option<Key> {
+        if self.key.is_some() || self.others().any(|(_, member)| member.word.holds_key && !is_away(member)) {
+            return None;
+        }
+        let away = self.members.iter().filter(|member| is_away(member));
+        away.max_by_key(|member| (member.is_silent(), member.word.holds_key)).map(|member| member.name)
     }
 
     pub fn dark_for(&self, step: &Step, wait: Duration) -> bool {

@@ -3,7 +3,7 @@
 use crate::Healer;
 use crate::detail::State;
 use crate::mechanism::Stance;
-use crate::need::{Bars, Need};
+use crate::need::{Bars, Need, within};
 use crate::signal::Ask;
 use crate::step::Step;
 use crate::why::Why;
@@ -21,23 +21,15 @@ pub struct Intent {
 pub enum Motive {
     /// Protection opened it, and it keeps its allowance to close again once the fault is isolated.
     Tripped,
-    /// It asks for `estimate` ahead of the key. While `settling`, cuts are still bringing the true need down to that.
+    /// It asks for `estimate` ahead of the key. Cuts bring the true need down to that.
     Planned {
         estimate: Need,
-        settling: bool,
     },
     Normalize,
     Operator,
 }
 
 impl Motive {
-    fn wants_the_same_as(self, other: Motive) -> bool {
-        match (self, other) {
-            (Motive::Planned { estimate, .. }, Motive::Planned { estimate: other, .. }) => estimate == other,
-            _ => self == other,
-        }
-    }
-
     fn closes_in_the_dark(self) -> bool {
         matches!(self, Motive::Planned { .. } | Motive::Normalize)
     }
@@ -76,13 +68,7 @@ impl Healer {
             let no_outage_since = |then: u32| changes.wrapping_sub(then) <= u32::from(supply.live);
             match self.closer {
                 Some(closer) if closer.intent.fed == intent.fed && no_outage_since(closer.supply_changes) => {
-                    Closer {
-                        intent,
-                        failure: closer
-                            .failure
-                            .filter(|_| closer.intent.motive.wants_the_same_as(intent.motive)),
-                        ..closer
-                    }
+                    Closer { intent, failure: closer.failure.filter(|_| closer.intent == intent), ..closer }
                 }
                 _ => Closer::new(intent, changes, None),
             }
@@ -93,8 +79,14 @@ impl Healer {
         let Some(mut closer) = self.closer else { return };
         let Intent { fed, motive } = closer.intent;
         let answer = self.cells[fed.other()].answer_to_me();
-        if let Some(ask) = closer.ask.take_if(|ask| ask.id <= answer.granted) {
-            closer.allow(ask.need);
+        if let Some((ask, granted)) = closer.ask.and_then(|ask| Some((ask, answer.granted.of(ask)?))) {
+            closer.ask = None;
+            closer.allow(granted);
+            if let Err(lack) = within(ask.need.watts, granted.watts) {
+                step.mark("an ask was granted in part");
+                closer.failure = Some((ask.need, Why::Short(self.name(), lack)));
+                closer.room_at_denial = Some(self.room_watts());
+            }
         }
         if let Some((id, why)) = answer.denied
             && let Some(ask) = closer.ask.take_if(|ask| ask.id == id)
@@ -119,11 +111,12 @@ impl Healer {
         let supplied = self.cells[fed.other()].live || motive.closes_in_the_dark();
         let wanted = match (motive, need) {
             (Motive::Tripped, _) => None,
-            (Motive::Planned { estimate, .. }, None) => Some(estimate),
-            (Motive::Planned { estimate, settling }, Some(need)) => {
+            (Motive::Planned { estimate }, None) => Some(estimate),
+            (Motive::Planned { estimate }, Some(need)) => {
                 let settled =
                     need.bars.is_empty() && need.watts <= estimate.watts.saturating_add(estimate.watts / 100);
-                Some(if (settling && !settled) || need.bars.contains(Bars::FAULT) { estimate } else { need })
+                let settling = !settled && self.is_settling(fed);
+                Some(if settling || need.bars.contains(Bars::FAULT) { estimate } else { need })
             }
             (_, need) => need,
         };
@@ -139,7 +132,7 @@ impl Healer {
                 Some(why) => closer.failure = Some((wanted, why)),
                 None if asked || covered(wanted) || wanted.bars.contains(Bars::FAULT) => {}
                 None => {
-                    closer.ask = Some(self.new_ask(wanted));
+                    closer.ask = Some(self.new_ask(wanted, matches!(motive, Motive::Planned { .. })));
                     self.cells[fed].claims.clear();
                 }
             }

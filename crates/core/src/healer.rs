@@ -7,6 +7,7 @@ use crate::job::Job;
 use crate::mechanism::{Mechanism, Stance};
 use crate::need::{Line, Need};
 use crate::operator::{Followed, Holding, Pending};
+use crate::patience::patience;
 use crate::plan::normal_feeders;
 use crate::restore::{Planning, Setback};
 use crate::signal::{Letter, Signal};
@@ -36,6 +37,7 @@ pub struct Healer {
     pub(crate) normal_feed: Option<Side>,
     /// Any part of the normal layout fits, unless a capacitor that it leaves out was holding the voltage up.
     pub(crate) normal_parts_fit: bool,
+    patience: Fixed<Duration>,
     pub(crate) life: Life,
     pub(crate) started_at: Time,
     caught_up: bool,
@@ -116,6 +118,7 @@ impl Protocol for Healer {
             line: Fixed(Line::of(own)),
             normal_feed: Side::BOTH.into_iter().find(|&side| feeder_of(side) == Some(slice.own)),
             normal_parts_fit: !has_capacitor,
+            patience: Fixed(patience(&slice)),
             slice: Fixed(slice),
             life,
             started_at: now,
@@ -176,7 +179,7 @@ impl Protocol for Healer {
         let step = &mut Step::new(inputs, effects);
         self.take_repairs(step);
         for side in Side::BOTH {
-            self.cells[side].sense(side, inputs.silent, step);
+            self.cells[side].sense(side, inputs.silent, *self.patience, step);
             self.cells[side].exchange_keys();
         }
         self.follow_mechanism(step);
@@ -239,7 +242,7 @@ impl Healer {
         self.seek_a_key(step);
         self.outlive_setback(step);
         self.follow_tasks(step);
-        let intent = self.obey_operators(step).or_else(|| self.planned_intent(step));
+        let intent = self.obey_operators(step).or_else(|| self.planned_intent());
         self.intend(intent);
         self.bound_to_open &= self.cells.iter().all(|cell| !cell.live);
         self.wants_open = self.mechanism.stance != Stance::Open && self.must_open(step);

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 /// An ask that meets a dead controller is told so. This is only for one that is lost some other way.
 const GRANT_PATIENCE: Duration = ms(6000);
-/// The longest that a key or a reply is waited for, beyond the plan's own patience.
-const JOB_PATIENCE: Duration = ms(3000);
+/// The longest that a key or a reply is waited for.
+const JOB_PATIENCE: Duration = ms(4500);
 
 /// This controller's part in a plan.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -55,13 +55,6 @@ impl Job {
     fn supply_wait(&self) -> Duration {
         match self.role {
             Role::Close { supply_wait_ms, .. } => ms(supply_wait_ms.into()),
-            _ => Duration::ZERO,
-        }
-    }
-
-    fn patience(&self) -> Duration {
-        match self.role {
-            Role::Close { patience_ms, .. } => ms(patience_ms.into()),
             _ => Duration::ZERO,
         }
     }
@@ -124,6 +117,7 @@ impl Healer {
 
     pub(crate) fn begin_job(&mut self, job: Job) {
         self.bound_to_open |= job.role == Role::Cut;
+        self.closer.iter_mut().for_each(|closer| closer.failure = None);
         self.job = Some(job);
     }
 
@@ -149,7 +143,7 @@ impl Healer {
         stranded
             || (withdrawn && (key_to_come || job.role == Role::Pass))
             || stalled
-            || step.waited(job.since, patience + job.patience() + self.operate_time())
+            || step.waited(job.since, patience + self.operate_time())
     }
 
     /// Whether the free key on this side has nowhere to go.
@@ -169,7 +163,7 @@ impl Healer {
                 let no_supply = !supply.live && (supply.is_unusable() || step.waited(job.since, wait));
                 no_supply
                     || self.closer.is_some_and(|closer| closer.failure.is_some())
-                    || supply.room() == Some(Room::Unreachable)
+                    || self.room_for(side) == Some(Room::Unreachable)
                     || self.mechanism.failed_since(job.since)
                     || self.detail.state.contains(State::HELD)
                     || self.mechanism.stance != Stance::Open
@@ -179,18 +173,37 @@ impl Healer {
         }
     }
 
-    pub(crate) fn planned_intent(&self, step: &Step) -> Option<Intent> {
+    /// What it tells the cell on this side: a cut that it leads to, or its own, is about to lighten that cell.
+    pub(crate) fn sheds(&self, side: Side) -> bool {
+        let opening = self.wants_open && !self.mechanism.is_jammed();
+        let draws_less = self.feeds == Some(side.other()) && (opening || self.is_settling(side.other()));
+        !self.cells[side].live && (draws_less || self.awaits_cuts(side))
+    }
+
+    /// The need of the cell on this side is about to fall.
+    pub(crate) fn is_settling(&self, side: Side) -> bool {
+        self.awaits_cuts(side) || self.cells[side].others().any(|(_, member)| member.is_shedding())
+    }
+
+    fn awaits_cuts(&self, side: Side) -> bool {
+        let Some(job) = &self.job else { return false };
+        job.tasks[side].iter().filter(|(_, task)| !task.role.takes_key()).any(|(to, _)| {
+            let member = &self.cells[side].members[usize::from(*to)];
+            member.is_shedding()
+                || (!member.gone && member.note.reply.is_none_or(|(plan, _)| plan != job.plan))
+        })
+    }
+
+    pub(crate) fn planned_intent(&self) -> Option<Intent> {
         match &self.job {
-            Some(job @ Job { role: Role::Close { estimate, .. }, near, .. }) => {
-                // Asking for more would void an ask that is on its way, and that the cuts may yet make enough.
-                let asking =
-                    self.closer.is_some_and(|closer| closer.ask.is_some_and(|ask| ask.need == *estimate));
-                let settling =
-                    !step.waited(job.since, job.patience()) || (asking && !job.patience().is_zero());
-                Some(Intent { fed: *near, motive: Motive::Planned { estimate: *estimate, settling } })
+            Some(Job { role: Role::Close { estimate, .. }, near, .. }) => {
+                Some(Intent { fed: *near, motive: Motive::Planned { estimate: *estimate } })
             }
             Some(_) => None,
-            None => self.closer.map(|closer| closer.intent).filter(|&intent| self.may_reclose(intent)),
+            None => self
+                .closer
+                .map(|closer| closer.intent)
+                .filter(|&intent| self.planning[intent.fed].keeps_allowance || self.may_reclose(intent)),
         }
     }
 

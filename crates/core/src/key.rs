@@ -9,7 +9,7 @@
 
 use crate::cell::Cell;
 use crate::need::{Bars, Need};
-use crate::signal::{Draw, Word};
+use crate::signal::{Draw, Grant, Word};
 use crate::step::Step;
 use larkspur_mesh::Flag;
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ pub struct CellKey {
 pub struct Entry {
     /// The member's newest word that has been booked.
     pub number: u32,
-    pub granted: u32,
+    pub granted: Grant,
     /// None if it can't be drawing, so that nobody has to wait for its report.
     pub draw: Option<Need>,
     pub bars: Bars,
@@ -37,7 +37,7 @@ pub struct Entry {
 impl Entry {
     /// What the member's earlier life drew stands until its new life knows better.
     pub fn begin_life(&mut self) {
-        (self.number, self.granted) = (0, 0);
+        (self.number, self.granted) = (0, Grant::default());
     }
 
     pub fn allow(&mut self, need: Need) {
@@ -59,7 +59,7 @@ impl Entry {
             }
         }
         let granted = self.granted;
-        word.asks.iter().filter(|ask| ask.id <= granted).for_each(|ask| self.allow(ask.need));
+        word.asks.iter().filter_map(|&ask| granted.of(ask)).for_each(|need| self.allow(need));
     }
 }
 

@@ -25,6 +25,7 @@ mod key;
 mod mechanism;
 mod need;
 mod operator;
+mod patience;
 mod plan;
 mod refusal;
 mod restore;

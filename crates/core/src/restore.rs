@@ -17,9 +17,6 @@ use std::time::Duration;
 const PLAN_GAP: Duration = ms(100);
 /// How long a switch whose feeding cell has no holder waits for the island to be fed some other way.
 const BREAK_AWAY_AFTER: Duration = ms(1500);
-/// It waits longer only if its own part would still be back by this time, on links half as fast as usual.
-const BREAK_AWAY_BY: Duration = ms(4700);
-const BREAK_AWAY_AT_LATEST: Duration = ms(2600);
 /// A backup that has said nothing for this long is taken to be out of reach.
 const ANSWER_PATIENCE: Duration = ms(2900);
 /// How long a denial limits what a tie offers.
@@ -33,6 +30,8 @@ pub struct Planning {
     /// Why the last plan found nothing to do.
     pub verdict: Option<Why>,
     pub awaits_view: bool,
+    /// Its ask was granted in part, and it keeps that part until it has planned again.
+    pub keeps_allowance: bool,
 }
 
 /// A denial that the view and the room did not foresee. Asking for less each time finds what does fit.
@@ -69,9 +68,18 @@ impl Healer {
             && cell.need().is_some_and(fits)
     }
 
+    /// The room that there is for the cell on this side. A backup that has stalled is waited for while there is time.
+    pub(crate) fn room_for(&self, fed: Side) -> Option<Room> {
+        match self.cells[fed.other()].room()? {
+            Room::Stalled => self.cells[fed].urgent.then_some(Room::Unreachable),
+            room => Some(room),
+        }
+    }
+
     /// What this open switch could give its dark side.
     pub(crate) fn offer(&self) -> Option<Room> {
-        let room = self.cells.iter().find(|cell| cell.own_word().curious)?.room();
+        let supply = Side::BOTH.into_iter().find(|&side| self.cells[side].own_word().curious)?;
+        let room = self.room_for(supply.other());
         match (
             room.filter(|_| self.mechanism.stance == Stance::Open),
             self.setback.map(|setback| setback.most),
@@ -96,8 +104,9 @@ impl Healer {
         let Some(job) = self.job.take() else { return };
         self.planning.iter_mut().for_each(|planning| planning.basis = None);
         let (Role::Close { estimate, .. }, Some(closer)) = (job.role, self.closer) else { return };
+        self.planning[job.near].keeps_allowance = closer.failure.is_some() && closer.allowance.is_some();
         let supply = &self.cells[job.near.other()];
-        let room = supply.room();
+        let room = self.room_for(job.near);
         let (most, sags) = match (closer.failure, room) {
             (Some((asked, Why::Short(_, Shortfall::Watts(_)))), Some(Room::Watts(room)))
                 if room < asked.watts =>
@@ -139,19 +148,12 @@ impl Healer {
             return;
         }
         let first_of_outage = planning.last.is_none_or(|last| last < self.cells[side].changed_at);
-        (planning.basis, planning.last) = (basis, Some(step.now));
+        (planning.basis, planning.last, planning.keeps_allowance) = (basis, Some(step.now), false);
         let cut_loose = self.feeds == Some(side);
         let beside_fault = first_of_outage && cut_loose && self.cells[side.other()].is_unusable();
         match self.layout(step).plan(Request { root: side, cut_loose, beside_fault }) {
             Outcome::Plan { .. } if self.is_yielding(side) => self.planning[side].verdict = None,
-            Outcome::Plan { takes_ms, .. } if breaking_away => {
-                // A holder that died in this outage is most likely rebooting, and the island does best if it stays whole.
-                let cell = &self.cells[side.other()];
-                let slack = BREAK_AWAY_BY.saturating_sub(2 * ms(takes_ms.into()) + self.operate_time());
-                if !cell.was_stranded_while_live() && !cell.dark_for(step, slack.min(BREAK_AWAY_AT_LATEST)) {
-                    self.planning[side].basis = None;
-                    return;
-                }
+            Outcome::Plan { .. } if breaking_away => {
                 step.mark("a switch broke away from a stranded cell");
                 self.bound_to_open = true;
                 self.planning[side] = Planning::default();
@@ -199,7 +201,7 @@ impl Healer {
             .is_some_and(|job| !self.is_yielding(side) && (job.concerns(side) || self.leads(side.other())));
         (self.leads(side) || stranded())
             && !busy
-            && self.closer.is_none()
+            && (self.closer.is_none() || self.planning[side].keeps_allowance)
             && !self.awaits_normal_switch()
             && cell.behind_hold().is_none()
             && cell.need().is_some_and(|need| !need.bars.intersects(Bars::FAULT | Bars::HELD | Bars::LOCKED))

@@ -41,6 +41,8 @@ pub struct Word {
     pub close_pending: bool,
     /// It is closed and can't be opened or turned round.
     pub stuck: bool,
+    /// A switch at or beyond it is about to open, so the cell's need will fall.
+    pub shedding: bool,
     pub repaired: bool,
     /// It wants to know how much it could draw.
     pub curious: bool,
@@ -86,6 +88,8 @@ pub enum Draw {
 pub struct Ask {
     pub id: u32,
     pub need: Need,
+    /// A plan can make use of fewer watts than it asks for, so it is granted what there is.
+    pub divisible: bool,
 }
 
 /// What a member says to one other member.
@@ -108,10 +112,22 @@ pub struct Note {
 /// The holder's answer to a member's asks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Answer {
-    /// Every ask up to this id.
-    pub granted: u32,
+    pub granted: Grant,
     pub denied: Option<(u32, Why)>,
     pub room: Option<Room>,
+}
+
+/// Every ask up to `id` is granted, but none for more than `watts`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grant {
+    pub id: u32,
+    pub watts: u32,
+}
+
+impl Grant {
+    pub fn of(self, ask: Ask) -> Option<Need> {
+        (ask.id <= self.id).then(|| ask.need.at_most(self.watts))
+    }
 }
 
 /// The most that a member could draw now.
@@ -120,6 +136,8 @@ pub enum Room {
     Watts(u32),
     /// A controller on the way to the source doesn't answer.
     Unreachable,
+    /// The same, but it has only just fallen silent.
+    Stalled,
 }
 
 pub type PlanId = u32;
@@ -144,8 +162,6 @@ pub enum Role {
     /// Takes the key and closes.
     Close {
         estimate: Need,
-        /// How long the plan's cuts may take to bring the island's need down to the estimate.
-        patience_ms: u16,
         /// How long the supply may stay dark with no sign of being restored.
         supply_wait_ms: u16,
     },

@@ -46,6 +46,7 @@ impl Healer {
             close_pending: self.mechanism.stance == Stance::Closing && self.mechanism.is_busy(step),
             stuck: self.mechanism.stance != Stance::Open
                 && (self.mechanism.is_jammed() || self.is_long_unsure(step)),
+            shedding: self.sheds(side),
             repaired: cell.repaired,
             curious: self.is_curious(side),
             summons: self.summons(side),

@@ -91,7 +91,7 @@ fn in_the_way(layout: &Layout, cell: usize) -> Option<Why> {
     let here = layout.domain.cells[cell].key;
     let silent = || layout.silent_member(cell).map(|edge| Why::Silent(name(edge)));
     let jammed = || {
-        layout.members(cell).find(|&edge| layout.has(edge, State::JAMMED)).map(|edge| Why::Jammed(name(edge)))
+        layout.members(cell).find(|&edge| layout.has(edge, State::JAMMED)).map(|edge| layout.why_stuck(edge))
     };
     match layout.marks[cell] {
         Mark::Held => Some(Why::Held(here)),

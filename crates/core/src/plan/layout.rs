@@ -2,7 +2,7 @@
 
 use crate::Detail;
 use crate::detail::{Mark, State};
-
+use crate::why::Why;
 use larkspur_grid::{Cell, CellKind, Domain, Edge, EdgeIx, Position, Side, Slice};
 use larkspur_mesh::View;
 
@@ -183,6 +183,13 @@ impl<'a> Layout<'a> {
     /// Any member of a section that another has given up on.
     pub fn silent_member(&self, cell: usize) -> Option<usize> {
         self.members(cell).find(|&member| self.members(cell).any(|judge| self.gives_up(cell, judge, member)))
+    }
+
+    /// A switch shows as jammed. If its controller has died since, the jam may be long over.
+    pub fn why_stuck(&self, edge: usize) -> Why {
+        let Edge { key, ends, .. } = self.domain.edges[edge];
+        let given_up = |cell: usize| self.members(cell).any(|judge| self.gives_up(cell, judge, edge));
+        if ends.map(usize::from).into_iter().any(given_up) { Why::Silent(key) } else { Why::Jammed(key) }
     }
 
     pub fn fixed_watts(&self, cell: usize) -> u32 {

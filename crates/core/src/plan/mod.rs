@@ -37,8 +37,6 @@ pub enum Outcome {
         /// It feeds all of the island.
         whole: bool,
         yield_tenths: u8,
-        /// How long it should take on ordinary radios.
-        takes_ms: u32,
     },
     Nothing(Why),
 }

@@ -27,7 +27,6 @@ pub struct Way {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Close {
-    pub takes_ms: u32,
     pub cost_ms: u32,
     /// How long the supply may take to come live.
     pub wait_ms: u32,
@@ -164,7 +163,7 @@ impl<'a> Region<'a> {
         let abnormal_ms = if layout.feeds_normally(edge, cell) { 0 } else { ABNORMAL_MS };
         let takes_ms =
             self.depth(here) * HOP_MS + key_or_grant_ms + layout.domain.edges[edge].operate_ms as u32;
-        Some(Way { close: Some(Close { takes_ms, cost_ms: takes_ms + abnormal_ms, wait_ms }), ..way })
+        Some(Way { close: Some(Close { cost_ms: takes_ms + abnormal_ms, wait_ms }), ..way })
     }
 
     /// Hops from the island's planner.
@@ -191,7 +190,7 @@ impl<'a> Region<'a> {
             }
             Some(Room::Watts(room)) => (None, room),
             _ if traced => (Some(from), u32::MAX),
-            Some(Room::Unreachable) => (None, u32::MAX),
+            Some(Room::Unreachable | Room::Stalled) => (None, u32::MAX),
             None if layout.domain.cells[from].kind == CellKind::Outside || edge == layout.own => {
                 (None, u32::MAX)
             }
@@ -218,7 +217,7 @@ impl<'a> Region<'a> {
         } else if layout.has(edge, State::YIELDED) {
             Some(Why::Working)
         } else if layout.has(edge, State::JAMMED) {
-            Some(Why::Jammed(name(edge)))
+            Some(layout.why_stuck(edge))
         } else if layout.has(edge, State::UNSURE) || room == Some(Room::Unreachable) {
             Some(Why::NoAnswerThrough(name(edge)))
         } else {

@@ -10,8 +10,6 @@ use std::sync::Arc;
 
 /// The tree must fit in a datagram. Whoever is left with a key and no task plans the rest.
 const MOST_TASKS: usize = 120;
-/// Time for a task to reach a cut and for the news to come back: some to spare, and some for each hop of its depth.
-const CUT_NEWS_MS: u32 = 1000;
 const ROUND_TRIP_HOP_MS: u32 = 70;
 
 pub fn of(region: &Region, solution: &Solution) -> Outcome {
@@ -23,10 +21,7 @@ pub fn of(region: &Region, solution: &Solution) -> Outcome {
         .max()
         .unwrap_or(0);
     let yield_tenths = ((ROUND_TRIP_HOP_MS * deepest).clamp(900, 2500) / 100) as u8;
-    let mut writer = Writer { region, solution, yield_tenths, tasks: 0, whole: true, slowest_cut_ms: 0 };
-    // A first pass learns whether there are cuts, which the closing switches must wait for.
-    writer.tasks_in(Visit { cell: region.root, edge: own, from: None });
-    writer.tasks = 0;
+    let mut writer = Writer { region, solution, yield_tenths, tasks: 0, whole: true };
     let mut near = writer.tasks_in(Visit { cell: region.root, edge: own, from: None });
     let own_place = region.layout.members(region.root).position(|edge| edge == own);
     let own_task =
@@ -35,20 +30,7 @@ pub fn of(region: &Region, solution: &Solution) -> Outcome {
         own_task.map_or(Task { role: Role::Pass, yield_tenths, onward: Vec::new() }, Arc::unwrap_or_clone);
     let mut tasks = [Vec::new(), Vec::new()];
     (tasks[region.own_side()], tasks[region.own_side().other()]) = (near, onward);
-    let takes_ms = solution
-        .picks
-        .iter()
-        .filter_map(|&way| region.ways[way].close)
-        .map(|close| close.takes_ms)
-        .max()
-        .unwrap_or(0);
-    Outcome::Plan {
-        role,
-        tasks,
-        yield_tenths,
-        whole: writer.whole,
-        takes_ms: takes_ms.max(writer.slowest_cut_ms),
-    }
+    Outcome::Plan { role, tasks, yield_tenths, whole: writer.whole }
 }
 
 struct Writer<'a, 'r> {
@@ -57,7 +39,6 @@ struct Writer<'a, 'r> {
     tasks: usize,
     yield_tenths: u8,
     whole: bool,
-    slowest_cut_ms: u32,
 }
 
 impl Writer<'_, '_> {
@@ -99,11 +80,6 @@ impl Writer<'_, '_> {
             }
             None => (Role::Pass, Vec::new()),
         };
-        if role == Role::Cut {
-            let news_ms = CUT_NEWS_MS + ROUND_TRIP_HOP_MS * region.depth(here);
-            self.slowest_cut_ms =
-                self.slowest_cut_ms.max(layout.domain.edges[edge].operate_ms as u32 + news_ms);
-        }
         if role == Role::Pass && onward.is_empty() {
             self.tasks -= 1;
             return None;
@@ -117,11 +93,6 @@ impl Writer<'_, '_> {
             .find(|way| way.visit.cell == cell)
             .and_then(|way| way.close)
             .map_or(0, |close| close.wait_ms);
-        let patience_ms = self.slowest_cut_ms.try_into().unwrap_or(u16::MAX);
-        Role::Close {
-            estimate: self.solution.loading.draw(cell),
-            patience_ms,
-            supply_wait_ms: wait_ms as u16,
-        }
+        Role::Close { estimate: self.solution.loading.draw(cell), supply_wait_ms: wait_ms as u16 }
     }
 }
