@@ -14,7 +14,7 @@ mod sim;
 mod time;
 
 pub use agenda::Agenda;
-pub use director::{Cue, Director, DiskHealth};
+pub use director::{Cue, Delivery, Director, DiskHealth, refused};
 pub use muster::Muster;
 pub use network::{Fate, LinkChange, Network};
 pub use plant::{Circuit, News, Plant, Reach, Strike, TRIP_AFTER};

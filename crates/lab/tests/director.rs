@@ -1,7 +1,7 @@
 mod common;
 
 use larkspur_grid::Grid;
-use larkspur_lab::{Cue, Director, News, Plant, Strike};
+use larkspur_lab::{Cue, Delivery, Director, News, Plant, Strike};
 use larkspur_mesh::{Order, Time};
 use larkspur_scenario::{Disk, Ev, Record, Scenario};
 use std::time::Duration;
@@ -35,8 +35,13 @@ fn cues(grid: &Grid, events: &str, told: &[(u64, Ev)]) -> Vec<(u64, Cue)> {
 }
 
 fn orders(cues: Vec<(u64, Cue)>) -> Vec<(u64, usize, Order)> {
-    let order =
-        |(ms, cue)| if let Cue::Order { switch, order, .. } = cue { Some((ms, switch, order)) } else { None };
+    let order = |(ms, cue)| {
+        if let Cue::Deliver(Delivery::Order { switch, order, .. }) = cue {
+            Some((ms, switch, order))
+        } else {
+            None
+        }
+    };
     cues.into_iter().filter_map(order).collect()
 }
 
@@ -54,7 +59,7 @@ fn a_cut_lasts_until_the_later_end_in_each_direction() {
     let events = r#"{"at_ms": 0, "do": "cut", "between": ["N1", "R"], "for_ms": 500},
         {"at_ms": 100, "do": "cut", "between": ["R", "N1"], "one_way": true, "for_ms": 900}"#;
     let healed = cues(&common::grid(), events, &[]).into_iter().filter_map(|(ms, cue)| match cue {
-        Cue::Link(change) if !change.cut => Some((ms, change.from)),
+        Cue::Deliver(Delivery::Link(change)) if !change.cut => Some((ms, change.from)),
         _ => None,
     });
     assert_eq!(healed.collect::<Vec<_>>(), [(500, N1), (1000, R)]);

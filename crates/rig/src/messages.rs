@@ -4,8 +4,8 @@ use crate::channel::{Receiver, Sender};
 use crate::clock::Clock;
 use crate::tally::{Tally, Usage};
 use larkspur_grid::{Comms, Key};
-use larkspur_lab::{DiskHealth, LinkChange};
-use larkspur_mesh::{Command, Order, OrderId, Reading, Time};
+use larkspur_lab::Delivery;
+use larkspur_mesh::{Command, Reading, Time};
 use larkspur_node::events::Report;
 use larkspur_node::folder::Files;
 use larkspur_node::operator::Contact;
@@ -15,12 +15,19 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 /// A host's place in the lab's list.
 pub type HostIx = usize;
 
 /// The most controllers on one host: each has a page mapped, and Linux allows 65,530 mappings by default.
 pub const MAX_CONTROLLERS_PER_HOST: usize = 60_000;
+
+/// The least time between two sendings on one host's connection, either way. The lab pays for each packet and
+/// hardly for its size, so this holds it to 10,000 sendings a second each way, however many hosts there are.
+pub fn beat(hosts: usize) -> Duration {
+    Duration::from_micros(100) * hosts as u32
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum ToHost {
@@ -35,16 +42,7 @@ pub enum ToHost {
         control: Control,
         receipt: Option<u64>,
     },
-    Link(LinkChange),
-    Disk {
-        switch: usize,
-        health: DiskHealth,
-    },
-    Order {
-        switch: usize,
-        id: OrderId,
-        order: Order,
-    },
+    Deliver(Delivery),
     /// Measurements start now, and these controllers' disks are copied for restarts with an old disk.
     TimeZero {
         copy_disks: Vec<usize>,
@@ -187,19 +185,21 @@ pub struct Pulse {
 }
 
 /// Queues messages for a connection, so that no thread waits on a slow or frozen peer.
-pub struct Outbox<M>(crossbeam_channel::Sender<M>);
+pub struct Outbox<M>(crossbeam_channel::Sender<Vec<M>>);
 
 impl<M: Serialize> Outbox<M> {
-    /// Also returns the job that sends them. It ends when the outbox is dropped or the connection fails.
-    pub fn new(mut sender: Sender, clock: impl AsRef<Clock>) -> (Self, impl FnOnce()) {
-        let (outbox, queue) = crossbeam_channel::unbounded();
+    /// Also returns the job that sends them, and waits `rest` after each sending. It ends when the outbox is dropped or
+    /// the connection fails.
+    pub fn new(mut sender: Sender, clock: impl AsRef<Clock>, rest: Duration) -> (Self, impl FnOnce()) {
+        let (outbox, queue) = crossbeam_channel::unbounded::<Vec<M>>();
         let job = move || {
             crate::threads::run_ahead();
-            while let Ok(first) = queue.recv() {
-                let messages = std::iter::once(first).chain(queue.try_iter().take(1000)).collect();
+            while let Ok(mut messages) = queue.recv() {
+                messages.extend(queue.try_iter().take(queue.len()).flatten());
                 if post(&mut sender, clock.as_ref(), messages).is_err() {
                     return;
                 }
+                std::thread::sleep(rest);
             }
         };
         (Outbox(outbox), job)
@@ -207,7 +207,11 @@ impl<M: Serialize> Outbox<M> {
 
     /// A broken connection is for its reader to notice.
     pub fn send(&self, message: M) {
-        let _ = self.0.send(message);
+        self.send_together(vec![message]);
+    }
+
+    pub fn send_together(&self, messages: Vec<M>) {
+        let _ = self.0.send(messages);
     }
 }
 

@@ -22,6 +22,8 @@ pub struct Tally {
     pub delayed: u64,
     pub worst_delay: Duration,
     pub worst_plant_lag: Duration,
+    /// The longest that a host's message, once in the lab, waited for the plant's thread.
+    pub worst_plant_queue: Duration,
     /// Sent to other hosts, and received from them.
     pub exported: u64,
     pub imported: u64,
@@ -34,6 +36,7 @@ impl Tally {
         self.delayed += other.delayed;
         self.worst_delay = self.worst_delay.max(other.worst_delay);
         self.worst_plant_lag = self.worst_plant_lag.max(other.worst_plant_lag);
+        self.worst_plant_queue = self.worst_plant_queue.max(other.worst_plant_queue);
         self.exported += other.exported;
         self.imported += other.imported;
     }

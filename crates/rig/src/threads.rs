@@ -10,29 +10,37 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 const AHEAD: i32 = -20;
 /// What is added to the controllers' niceness instead, for a user who may not lower any.
 const BEHIND: i32 = 10;
+const THIS_THREAD: i32 = 0;
 
 /// Puts the calling thread ahead of the controllers, if the user may. Niceness alone gives it only a fifth of a core
 /// that 375 of them also want, so it asks for real time first.
 pub fn run_ahead() {
-    if !set_policy(libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, 1) {
+    if !set_policy(THIS_THREAD, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, 1) {
         set_niceness(AHEAD);
     }
 }
 
 /// For a thread that starts controllers, which inherit this. They also stop preempting each other as they wake.
 pub fn run_behind() {
-    set_policy(libc::SCHED_BATCH, 0);
+    set_policy(THIS_THREAD, libc::SCHED_BATCH, 0);
     // SAFETY: it touches no memory.
     let usual = unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
     set_niceness(if set_niceness(AHEAD) { usual } else { usual + BEHIND });
 }
 
-fn set_policy(policy: i32, priority: i32) -> bool {
-    // SAFETY: zeros are a valid parameter, and it outlives the call. On Linux it acts on the calling thread alone.
+/// Puts one controller ahead of the others while `wait` lasts, if the user may.
+pub fn hurry(pid: i32, wait: impl FnOnce()) {
+    set_policy(pid, libc::SCHED_RR, 1);
+    wait();
+    set_policy(pid, libc::SCHED_BATCH, 0);
+}
+
+fn set_policy(thread: i32, policy: i32, priority: i32) -> bool {
+    // SAFETY: zeros are a valid parameter, and it outlives the call.
     unsafe {
         let mut parameter: libc::sched_param = std::mem::zeroed();
         parameter.sched_priority = priority;
-        libc::sched_setscheduler(0, policy, &parameter) == 0
+        libc::sched_setscheduler(thread, policy, &parameter) == 0
     }
 }
 

@@ -1,6 +1,6 @@
 //! The conditions in force. Each lasts until the last event that causes it has ended.
 
-use super::{Cue, DiskHealth};
+use super::{Cue, Delivery, DiskHealth};
 use crate::time::millis;
 use crate::{LinkChange, Strike};
 use larkspur_scenario::{Action, Disk, DiskState};
@@ -87,7 +87,7 @@ impl Conditions {
                 self.count(if state == DiskState::Slow { slow } else { full }, action, begins);
                 let health =
                     DiskHealth { delay: self.delay(slow).unwrap_or_default(), full: self.holds(full) };
-                cues.push(Cue::Disk { switch, health });
+                cues.push(Cue::Deliver(Delivery::Disk { switch, health }));
             }
             _ => {}
         }
@@ -126,7 +126,8 @@ impl Conditions {
             Action::Lossy { loss, burst_ms, .. } => Some((loss, burst_ms)),
             _ => None,
         });
-        Cue::Link(LinkChange { from, to, cut, slow, lossy: losses.max_by(|a, b| a.0.total_cmp(&b.0)) })
+        let lossy = losses.max_by(|a, b| a.0.total_cmp(&b.0));
+        Cue::Deliver(Delivery::Link(LinkChange { from, to, cut, slow, lossy }))
     }
 
     /// Overlapping kills make one restart, with the last disk that was not kept.

@@ -12,21 +12,17 @@ use std::time::Duration;
 pub enum Cue {
     Record(Ev),
     Plant(Strike),
+    Deliver(Delivery),
+    Kill { switch: usize },
+    Restart { switch: usize, disk: Disk, clock_back: Duration },
+    Pause { switch: usize },
+    Resume { switch: usize },
+}
+
+/// A cue that is carried out where the controller is, and neither starts nor stops it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Delivery {
     Link(LinkChange),
-    Kill {
-        switch: usize,
-    },
-    Restart {
-        switch: usize,
-        disk: Disk,
-        clock_back: Duration,
-    },
-    Pause {
-        switch: usize,
-    },
-    Resume {
-        switch: usize,
-    },
     Disk {
         switch: usize,
         health: DiskHealth,
@@ -37,6 +33,17 @@ pub enum Cue {
         id: OrderId,
         order: Order,
     },
+}
+
+impl Delivery {
+    /// For a link, its sender.
+    pub fn switch(self) -> usize {
+        match self {
+            Delivery::Link(LinkChange { from: switch, .. })
+            | Delivery::Disk { switch, .. }
+            | Delivery::Order { switch, .. } => switch,
+        }
+    }
 }
 
 /// It outlasts the controller.

@@ -4,7 +4,7 @@ mod conditions;
 mod cue;
 mod waiting;
 
-pub use cue::{Cue, DiskHealth};
+pub use cue::{Cue, Delivery, DiskHealth};
 
 use crate::agenda::Agenda;
 use crate::chance::{Stream, stream};
@@ -12,8 +12,8 @@ use crate::time::millis;
 use crate::{Circuit, Strike};
 use conditions::Conditions;
 use larkspur_grid::{End, Grid};
-use larkspur_mesh::{Order, OrderId, Time};
-use larkspur_scenario::{Action, Ev, Event, Record, Request, Scenario};
+use larkspur_mesh::{self as mesh, Order, OrderId, Time};
+use larkspur_scenario::{Action, Ev, Event, Record, Refusal, Request, Scenario};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashMap;
@@ -43,8 +43,8 @@ pub struct Director<'g> {
     /// For each repair not yet heard, when the crew next reports it.
     crews: FxHashMap<usize, Time>,
     rng: Pcg64Mcg,
-    /// Operators' requests, and the section of each that has one.
-    requests: FxHashMap<OrderId, (Request, Option<usize>)>,
+    /// What each order to each controller asks for.
+    requests: FxHashMap<(usize, OrderId), Action>,
     last_order_id: u64,
 }
 
@@ -116,9 +116,46 @@ impl<'g> Director<'g> {
         true
     }
 
-    /// The operator's request that an order stands for, and its section. None for a crew's report.
-    pub fn request(&self, id: OrderId) -> Option<(Request, Option<usize>)> {
-        self.requests.get(&id).copied()
+    /// The record of an order's end. None for a crew's report.
+    pub fn served(&self, by: usize, id: OrderId, outcome: Result<(), mesh::Refusal>) -> Option<Ev> {
+        let action = *self.requests.get(&(by, id))?;
+        let (request, _) = action.request(self.grid)?;
+        Some(match outcome {
+            Ok(()) => Ev::Served { by, request, section: tagged_section(action) },
+            Err(refusal) => refused(by, Vec::new(), refusal, Some(request)),
+        })
+    }
+
+    /// A controller has taken an order. If it came from a client, this is the event that asks the same.
+    pub fn overhear(
+        &mut self,
+        switch: usize,
+        id: OrderId,
+        order: Order,
+        circuit: &Circuit,
+    ) -> Option<Action> {
+        if (FIRST_ORDER_ID..=self.last_order_id).contains(&id.0) {
+            return None;
+        }
+        self.requests.remove(&(switch, id));
+        let action = match order {
+            // The events would raise the handle first. A client can't, so its order changes nothing.
+            Order::Close | Order::Release if circuit.reading(self.grid, switch).handle_down => return None,
+            Order::Open => Action::Open { switch },
+            Order::Close => Action::Close { switch },
+            Order::Release => Action::Release { switch },
+            Order::Normalize => Action::Normalize { switch },
+            Order::Automation(true) => Action::AutomationOn { switch },
+            Order::Automation(false) => Action::AutomationOff { switch },
+            Order::HotLine(side, hung) => match (self.grid.ends(switch)[side], Some(switch)) {
+                (End::Section(section), switch) if hung => Action::Tag { section, switch },
+                (End::Section(section), switch) => Action::Untag { section, switch },
+                (End::Source(_), _) => return None,
+            },
+            Order::Repaired(_) => return None,
+        };
+        self.requests.insert((switch, id), action);
+        Some(action)
     }
 
     /// Neither killed nor paused.
@@ -143,11 +180,7 @@ impl<'g> Director<'g> {
             _ => self.conditions.set(action, true, cues),
         }
         if let Some((request, switch)) = action.request(self.grid) {
-            let section = match action {
-                Action::Tag { section, .. } | Action::Untag { section, .. } => Some(section),
-                _ => None,
-            };
-            let order = match (request, section) {
+            let order = match (request, tagged_section(action)) {
                 (_, Some(section)) => {
                     Order::HotLine(self.grid.side_at(switch, End::Section(section)), request == Request::Tag)
                 }
@@ -159,7 +192,7 @@ impl<'g> Director<'g> {
             };
             if !self.conditions.is_dead(switch) {
                 let id = self.give(switch, order, cues);
-                self.requests.insert(id, (request, section));
+                self.requests.insert((switch, id), action);
             }
         }
     }
@@ -167,7 +200,7 @@ impl<'g> Director<'g> {
     fn give(&mut self, switch: usize, order: Order, cues: &mut Vec<Cue>) -> OrderId {
         self.last_order_id += 1;
         let id = OrderId(self.last_order_id);
-        cues.push(Cue::Order { switch, id, order });
+        cues.push(Cue::Deliver(Delivery::Order { switch, id, order }));
         id
     }
 
@@ -186,5 +219,18 @@ impl<'g> Director<'g> {
             self.give(switch, Order::Repaired(self.grid.side_at(switch, end)), cues);
         }
         self.send_crew(now + CREW_PATIENCE, section);
+    }
+}
+
+/// A controller's refusal, as the trace records it.
+pub fn refused(by: usize, sections: Vec<usize>, refusal: mesh::Refusal, request: Option<Request>) -> Ev {
+    let mesh::Refusal { reason, detail } = refusal;
+    Ev::Refused(Box::new(Refusal { by, sections, reason, detail, request }))
+}
+
+fn tagged_section(action: Action) -> Option<usize> {
+    match action {
+        Action::Tag { section, .. } | Action::Untag { section, .. } => Some(section),
+        _ => None,
     }
 }

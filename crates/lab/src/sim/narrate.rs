@@ -1,10 +1,10 @@
 //! Turns what a controller says, in its slice's terms, into the trace's records.
 
 use super::Fleet;
-use crate::Director;
+use crate::{Director, refused};
 use larkspur_grid::{CellIx, EdgeIx};
-use larkspur_mesh::{self as mesh, Event};
-use larkspur_scenario::{Ev, Refusal};
+use larkspur_mesh::Event;
+use larkspur_scenario::Ev;
 
 /// None for what the trace leaves out: marks, warnings, and the ends of orders that no scenario's operator gave.
 /// There is no director before time 0.
@@ -13,9 +13,6 @@ pub fn narrate(fleet: &Fleet, by: usize, event: Event, director: Option<&Directo
         |edge: EdgeIx| fleet.domain_switches[by].get(usize::from(edge)).map(|&switch| switch as usize);
     let section =
         |cell: CellIx| fleet.grid.section_index(&fleet.slices[by].domain.cells.get(usize::from(cell))?.id);
-    let refused = |sections, mesh::Refusal { reason, detail }, request| {
-        Ev::Refused(Box::new(Refusal { by, sections, reason, detail, request }))
-    };
     Some(match event {
         Event::Ready => Ev::Ready { by },
         Event::View { edge, position, version } => Ev::View { by, switch: switch(edge)?, position, version },
@@ -24,15 +21,9 @@ pub fn narrate(fleet: &Fleet, by: usize, event: Event, director: Option<&Directo
         Event::Located(cell) => Ev::Located { by, section: section(cell)? },
         Event::Cleared(cell) => Ev::Cleared { by, section: section(cell)? },
         Event::Refused(cells, refusal) => {
-            refused(cells.into_iter().filter_map(section).collect(), refusal, None)
+            refused(by, cells.into_iter().filter_map(section).collect(), refusal, None)
         }
-        Event::Served(id, outcome) => {
-            let (request, section) = director?.request(id)?;
-            match outcome {
-                Ok(()) => Ev::Served { by, request, section },
-                Err(refusal) => refused(Vec::new(), refusal, Some(request)),
-            }
-        }
+        Event::Served(id, outcome) => director?.served(by, id, outcome)?,
         Event::Mark(_) | Event::Warning(_) => return None,
     })
 }

@@ -8,7 +8,7 @@ use super::{Fleet, Observer, SimError};
 use crate::agenda::Agenda;
 use crate::prefetch::prefetch;
 use crate::time::millis;
-use crate::{Cue, Director, Network, News, Plant};
+use crate::{Cue, Delivery, Director, Network, News, Plant};
 use larkspur_mesh::{Action, Boot, Controller, Event, Life, Protocol, Time};
 use larkspur_scenario::{Disk, Ev, Scenario};
 use rand::Rng;
@@ -149,7 +149,7 @@ impl<'a, P: Protocol> World<'a, P> {
                     self.plant.strike(self.now, strike, &mut self.news);
                     self.spread_news();
                 }
-                Cue::Link(change) => self.network.change(change),
+                Cue::Deliver(Delivery::Link(change)) => self.network.change(change),
                 Cue::Kill { switch } => {
                     let machine = &mut self.machines[switch];
                     machine.process = None;
@@ -162,11 +162,13 @@ impl<'a, P: Protocol> World<'a, P> {
                     }
                     self.stir(switch, None);
                 }
-                Cue::Disk { switch, health } => {
+                Cue::Deliver(Delivery::Disk { switch, health }) => {
                     self.machines[switch].disk.health = health;
                     self.book_sync(switch);
                 }
-                Cue::Order { switch, id, order } => self.stir(switch, Some(Input::Order(id, order))),
+                Cue::Deliver(Delivery::Order { switch, id, order }) => {
+                    self.stir(switch, Some(Input::Order(id, order)))
+                }
             }
         }
     }

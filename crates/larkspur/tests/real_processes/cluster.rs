@@ -1,4 +1,7 @@
 use crate::support::*;
+use larkspur_check::Promise;
+use larkspur_grid::Grid;
+use larkspur_scenario::Scenario;
 use serde_json::{Value, json};
 use std::fs;
 use std::path::PathBuf;
@@ -52,6 +55,30 @@ fn the_fleet_heals_with_no_page_no_gateway_and_no_client() {
     );
     cluster.order("repair", &["n1"]);
     eventually("n1 live again", || cluster.order("status", &[])["dark"] == json!([]));
+}
+
+#[test]
+fn a_clients_orders_are_in_the_trace_so_the_checker_knows_their_holds() {
+    let cluster = Cluster::up(&["--no-web"]);
+    let dir = cluster.0.path();
+    for order in [["open", "N1"], ["tag", "n2"], ["untag", "n2"], ["close", "N1"]] {
+        succeed(dir, &[&["ask", "c"], &order[..]].concat());
+        cluster.await_records(1, json!({"ev": "served", "do": order[0]}));
+        assert_eq!(count(&cluster.out(), json!({"ev": "event", "do": order[0]})), 1);
+    }
+    cluster.strike(json!({"do": "release", "switch": "N1"}));
+    cluster.await_records(1, json!({"ev": "served", "do": "release"}));
+    cluster.order("down", &[]);
+    assert_eq!(count(&cluster.out(), json!({"ev": "event"})), 5, "the lab's own order is recorded once");
+
+    let grid = Grid::load(TWO_FEEDERS).unwrap();
+    let scenario = Scenario::parse(r#"{"duration_ms": 1, "events": []}"#, &grid).unwrap();
+    let report = larkspur_check::check(&grid, &scenario, &records(&cluster.out(), &grid));
+    assert_eq!(
+        report.broken().filter(|promise| !promise.is_deadline() && *promise != Promise::Harness).count(),
+        0
+    );
+    assert!(report.verdict(Promise::Holds).held > 0, "{report}");
 }
 
 #[test]

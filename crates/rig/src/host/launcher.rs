@@ -1,11 +1,11 @@
-//! Starts, signals and stops a share of the host's controllers. They die with this thread.
+//! Starts a share of the host's controllers, and clears them away when they end. They die with this thread.
 
 use super::folders::DiskCopy;
-use super::process::{Process, reap};
+use super::process::{Process, ended};
 use super::site::{Post, Site};
 use super::usage::{cpu_us, proportional_memory_kib};
 use crate::error::{Context, Result};
-use crate::messages::{Control, FromHost};
+use crate::messages::FromHost;
 use crate::tally::Usage;
 use crossbeam_channel::{Receiver, Sender};
 use larkspur_node::Launch;
@@ -17,15 +17,16 @@ use std::time::{Duration, Instant};
 const REAP_EVERY: Duration = Duration::from_millis(250);
 
 pub enum Job {
-    Control { switch: usize, control: Control, receipt: Option<u64> },
+    Start { switch: usize, turn: u64, disk: Disk, clock_offset_ms: i64 },
     CopyDisk(usize),
     TimeZero,
     Measure(Sender<Usage>),
 }
 
-#[derive(Default)]
-struct Child {
-    process: Option<Process>,
+struct Child<'a> {
+    post: &'a Post,
+    /// That of the process in its berth, which only this thread puts there or clears away.
+    pid: Option<i32>,
     old_disk: DiskCopy,
     /// Its earlier lives' processor time since time 0, less this life's before then.
     cpu_offset_us: i64,
@@ -33,26 +34,28 @@ struct Child {
 
 pub struct Launcher<'a> {
     site: &'a Site,
-    children: FxHashMap<usize, Child>,
+    children: FxHashMap<usize, Child<'a>>,
 }
 
-impl Child {
+impl Child<'_> {
     fn cpu_us(&self) -> i64 {
-        self.cpu_offset_us + self.process.as_ref().map_or(0, |process| cpu_us(process.id()) as i64)
+        self.cpu_offset_us + self.pid.map_or(0, |pid| cpu_us(pid) as i64)
     }
 
-    fn kill(&mut self) {
-        self.cpu_offset_us = self.cpu_us();
-        if let Some(process) = self.process.take() {
-            process.kill();
-        }
+    /// Returns once the process is gone, and says whether it had been told to go.
+    fn clear_away(&mut self) -> bool {
+        (self.cpu_offset_us, self.pid) = (self.cpu_us(), None);
+        let mut berth = self.post.berth.lock();
+        let (process, killed) = (berth.process.take(), berth.killed);
+        drop(berth);
+        process.into_iter().for_each(Process::kill);
+        killed
     }
 }
 
-impl Launcher<'_> {
+impl<'a> Launcher<'a> {
     pub fn run(site: &Site, jobs: Receiver<Job>) -> Result<()> {
         crate::threads::run_behind();
-
         let mut launcher = Launcher { site, children: FxHashMap::default() };
         let mut reaped = Instant::now();
         while !site.stop.is_raised() {
@@ -69,12 +72,10 @@ impl Launcher<'_> {
 
     fn work(&mut self, job: Job) -> Result<()> {
         match job {
-            Job::Control { switch, control, receipt } => {
-                self.control(self.site.post(switch)?, control, receipt)?
+            Job::Start { switch, turn, disk, clock_offset_ms } => {
+                self.start(switch, turn, disk, clock_offset_ms)?
             }
-            Job::CopyDisk(switch) => {
-                self.children.entry(switch).or_default().old_disk = self.site.folders.copy_disk(switch)?;
-            }
+            Job::CopyDisk(switch) => self.child(switch)?.old_disk = self.site.folders.copy_disk(switch)?,
             Job::TimeZero => {
                 self.children.values_mut().for_each(|child| child.cpu_offset_us -= child.cpu_us())
             }
@@ -83,51 +84,41 @@ impl Launcher<'_> {
         Ok(())
     }
 
-    /// A receipt is stamped after the process has stopped, or before it runs again.
-    fn control(&mut self, post: &Post, control: Control, receipt: Option<u64>) -> Result<()> {
+    fn child(&mut self, switch: usize) -> Result<&mut Child<'a>> {
+        let post = self.site.post(switch)?;
+        let child = Child { post, pid: None, old_disk: DiskCopy::default(), cpu_offset_us: 0 };
+        Ok(self.children.entry(switch).or_insert(child))
+    }
+
+    fn start(&mut self, switch: usize, turn: u64, disk: Disk, clock_offset_ms: i64) -> Result<()> {
         let site = self.site;
-        let child = self.children.entry(post.switch).or_default();
-        let sign = || {
-            if let Some(receipt) = receipt {
-                site.outbox.send(FromHost::Receipt { receipt, at: site.clock.now() });
+        let child = self.child(switch)?;
+        child.clear_away();
+        match disk {
+            Disk::Kept => {}
+            Disk::Old => site.folders.replace_disk(switch, &child.old_disk)?,
+            Disk::Empty => site.folders.replace_disk(switch, &DiskCopy::default())?,
+            Disk::Corrupt => site.folders.corrupt_disk(switch)?,
+        }
+        let mut berth = child.post.berth.lock();
+        if berth.turn == turn {
+            let process = spawn(site, child.post, clock_offset_ms)?;
+            if berth.paused {
+                process.pause();
             }
-        };
-        match control {
-            Control::Start { disk, clock_offset_ms } => {
-                child.kill();
-                match disk {
-                    Disk::Kept => {}
-                    Disk::Old => site.folders.replace_disk(post.switch, &child.old_disk)?,
-                    Disk::Empty => site.folders.replace_disk(post.switch, &DiskCopy::default())?,
-                    Disk::Corrupt => site.folders.corrupt_disk(post.switch)?,
-                }
-                sign();
-                child.process = Some(start(site, post, clock_offset_ms)?);
-            }
-            Control::Kill => {
-                child.kill();
-                sign();
-            }
-            Control::Pause => {
-                child.process.iter().for_each(Process::pause);
-                sign();
-            }
-            Control::Resume => {
-                sign();
-                child.process.iter().for_each(|process| process.signal(Signal::SIGCONT));
-            }
-            Control::Nothing => sign(),
+            child.pid = Some(process.id());
+            (berth.process, berth.killed) = (Some(process), false);
         }
         Ok(())
     }
 
     fn report_exits(&mut self) {
-        while let Some((pid, how)) = reap() {
-            for (&switch, child) in &mut self.children {
-                if child.process.take_if(|process| process.id() == pid).is_some() {
-                    let how = format!("{how}; {}", self.site.folders.last_words());
-                    self.site.outbox.send(FromHost::Exited { switch, how });
-                }
+        while let Some((pid, how)) = ended()
+            && let Some(child) = self.children.values_mut().find(|child| child.pid == Some(pid))
+        {
+            if !child.clear_away() {
+                let how = format!("{how}; {}", self.site.folders.last_words());
+                self.site.outbox.send(FromHost::Exited { switch: child.post.switch, how });
             }
         }
     }
@@ -136,23 +127,22 @@ impl Launcher<'_> {
         let mut usage = Usage::default();
         self.children.values().for_each(|child| usage.cpu_us.note(child.cpu_us().max(0) as u64));
         // Apart from the rest, since it is slow enough for the others' processor time to grow meanwhile.
-        let running = self.children.values().filter_map(|child| child.process.as_ref());
-        running
-            .filter_map(|process| proportional_memory_kib(process.id()))
-            .for_each(|kib| usage.memory_kib.note(kib));
+        let running = self.children.values().filter_map(|child| child.pid);
+        running.filter_map(proportional_memory_kib).for_each(|kib| usage.memory_kib.note(kib));
         usage
     }
 }
 
 impl Drop for Launcher<'_> {
     fn drop(&mut self) {
-        let processes: Vec<Process> = self.children.drain().filter_map(|(_, child)| child.process).collect();
+        let processes: Vec<Process> =
+            self.children.values().filter_map(|child| child.post.berth.lock().process.take()).collect();
         processes.iter().for_each(|process| process.signal(Signal::SIGKILL));
         processes.into_iter().for_each(Process::kill);
     }
 }
 
-fn start(site: &Site, post: &Post, clock_offset_ms: i64) -> Result<Process> {
+fn spawn(site: &Site, post: &Post, clock_offset_ms: i64) -> Result<Process> {
     let launch = Launch {
         switchgear: site.scratch.page(post.switch),
         events: Some(site.scratch.events(site.addresses.shard_of(post.switch))),

@@ -13,6 +13,7 @@ mod process;
 mod scratch;
 mod session;
 mod shard;
+mod signaller;
 mod site;
 mod socket;
 mod usage;
@@ -23,7 +24,7 @@ pub(crate) use disk_probe::{DISK_SILENCE, SLOW_SYNC};
 use crate::channel::{self, Channel};
 use crate::clock::Clock;
 use crate::error::{Context, Error, Result};
-use crate::messages::{self, FromHost, Outbox, ToHost};
+use crate::messages::{self, FromHost, Outbox, ToHost, beat};
 use crate::{AccessKey, Stop};
 use parking_lot::Mutex;
 use session::Session;
@@ -87,7 +88,7 @@ impl Host {
         let first = messages::collect(&mut receiver, &clock).ok().and_then(|mut messages| messages.pop());
         let Some(ToHost::Open(plan)) = first else { return Ok(false) };
         receiver.set_patience(Some(LAB_PATIENCE)).about(self.address())?;
-        let (outbox, deliver) = Outbox::new(sender, clock.clone());
+        let (outbox, deliver) = Outbox::new(sender, clock.clone(), beat(plan.borders.len()));
         std::thread::spawn(deliver);
         let Some(_in_use) = self.in_use.try_lock() else {
             outbox.send(FromHost::Busy);

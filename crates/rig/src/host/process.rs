@@ -66,7 +66,11 @@ impl Process {
     /// Returns once it has stopped.
     pub fn pause(&self) {
         self.signal(Signal::SIGSTOP);
-        let _ = waitid(Id::Pid(self.0), WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT);
+        // It has to run in order to stop, and hundreds of others may be waiting for its core.
+        crate::threads::hurry(self.id(), || {
+            let _ =
+                waitid(Id::Pid(self.0), WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT);
+        });
     }
 
     /// Returns once it is gone.
@@ -76,9 +80,10 @@ impl Process {
     }
 }
 
-/// Collects a child of the calling thread that has ended by itself, and says how it ended.
-pub fn reap() -> Option<(i32, String)> {
-    match waitpid(None, Some(WaitPidFlag::WNOHANG | WaitPidFlag::__WNOTHREAD)) {
+/// A child of the calling thread that has ended, and how. It stays until [`Process::kill`] clears it away.
+pub fn ended() -> Option<(i32, String)> {
+    let peek = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT | WaitPidFlag::__WNOTHREAD;
+    match waitid(Id::All, peek) {
         Ok(WaitStatus::Exited(pid, status)) => Some((pid.as_raw(), format!("exited with status {status}"))),
         Ok(WaitStatus::Signaled(pid, signal, _)) => Some((pid.as_raw(), format!("was ended by {signal}"))),
         _ => None,

@@ -7,6 +7,7 @@ use super::launcher::{Job, Launcher};
 use super::operator::{Call, give_orders};
 use super::scratch::Scratch;
 use super::shard::{Errand, Shard};
+use super::signaller::{self, Summons};
 use super::site::Site;
 use super::socket::Socket;
 use super::usage::{cpu_us, socket_drops};
@@ -18,7 +19,7 @@ use crate::messages::{self, Addresses, Control, FromHost, MAX_CONTROLLERS_PER_HO
 use crate::tally::Usage;
 use crate::threads::RaiseOnDrop;
 use crossbeam_channel::{Sender, unbounded};
-use larkspur_lab::DiskHealth;
+use larkspur_lab::{Delivery, DiskHealth};
 use larkspur_node::events::EventReader;
 use larkspur_node::port::DiskFault;
 use rayon::prelude::*;
@@ -27,7 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Scope;
 
-/// A launcher waits for each kill, which can take as long as a sync, so there are several even on a small host.
+/// A launcher waits for the disk, and a signaller for a process that does, so there are several even on a small host.
 const LAUNCHERS: usize = 16;
 const CONTROLLERS_PER_SHARD: usize = 200;
 
@@ -41,7 +42,7 @@ pub struct Session {
 struct Crew<'a> {
     site: &'a Site,
     launchers: Vec<Sender<Job>>,
-
+    signallers: Vec<Sender<Summons>>,
     operator: Sender<Call>,
     own_cpu_at_zero_us: u64,
 }
@@ -145,10 +146,15 @@ impl Session {
         for (socket, errands) in self.sockets.iter().zip(&self.errands) {
             scope.spawn(move || Shard::run(site, socket, border, errands));
         }
+        let launchers =
+            (0..LAUNCHERS.min(site.posts.len()).max(1)).map(launcher).collect::<Result<Vec<_>>>()?;
+        let signaller = |launcher| {
+            employ(scope, site, "signaller", |summonses| signaller::obey(site, summonses, launcher))
+        };
         Ok(Crew {
             site,
-            launchers: (0..LAUNCHERS.min(site.posts.len()).max(1)).map(launcher).collect::<Result<_>>()?,
-
+            signallers: launchers.iter().cloned().map(signaller).collect::<Result<_>>()?,
+            launchers,
             operator: employ(scope, site, "operator", |calls| give_orders(site, calls))?,
             own_cpu_at_zero_us: own_cpu_us(),
         })
@@ -186,18 +192,22 @@ impl<'a> Crew<'a> {
                 if matches!(control, Control::Pause) {
                     site.post(switch)?.was_paused.store(true, Relaxed);
                 }
-                self.assign(switch, Job::Control { switch, control, receipt });
+                let _ = share_of(switch, &self.signallers).send(Summons { switch, control, receipt });
             }
-            ToHost::Link(link) => drop(site.shard_of(link.from).send(Errand::Link(link))),
-            ToHost::Disk { switch, health: DiskHealth { full, delay } } => {
+            ToHost::Deliver(Delivery::Link(link)) => drop(site.shard_of(link.from).send(Errand::Link(link))),
+            ToHost::Deliver(Delivery::Disk { switch, health: DiskHealth { full, delay } }) => {
                 site.post(switch)?.gear.lock().set_disk_fault(DiskFault { full, delay })
             }
-            ToHost::Order { switch, id, order } => drop(self.operator.send(Call::Order(switch, id, order))),
+            ToHost::Deliver(Delivery::Order { switch, id, order }) => {
+                drop(self.operator.send(Call::Order(switch, id, order)))
+            }
             ToHost::TimeZero { copy_disks } => {
                 self.own_cpu_at_zero_us = own_cpu_us();
                 site.shards.iter().for_each(|shard| drop(shard.send(Errand::TimeZero)));
                 self.launchers.iter().for_each(|launcher| drop(launcher.send(Job::TimeZero)));
-                copy_disks.into_iter().for_each(|switch| self.assign(switch, Job::CopyDisk(switch)));
+                for switch in copy_disks {
+                    let _ = share_of(switch, &self.launchers).send(Job::CopyDisk(switch));
+                }
             }
             ToHost::Measure => {
                 let (answer, answers) = unbounded();
@@ -211,10 +221,10 @@ impl<'a> Crew<'a> {
         }
         Ok(())
     }
+}
 
-    fn assign(&self, switch: usize, job: Job) {
-        let _ = self.launchers[switch % self.launchers.len()].send(job);
-    }
+fn share_of<T>(switch: usize, threads: &[T]) -> &T {
+    &threads[switch % threads.len()]
 }
 
 fn sum_up(site: &Site, mut usage: Usage, shares: crossbeam_channel::Receiver<Usage>) -> Usage {

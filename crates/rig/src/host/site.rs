@@ -5,6 +5,7 @@ use super::folders::Folders;
 use super::gate::Gate;
 use super::scratch::Scratch;
 use super::shard::{Errand, Flight};
+use super::signaller::Berth;
 use crate::clock::Clock;
 use crate::error::{Error, Result};
 use crate::messages::{Addresses, FromHost, Outbox, Plan, PlantStep, Route, Station};
@@ -58,6 +59,7 @@ pub struct Post {
     pub contact: Contact,
     pub routes: Vec<Route>,
     pub gear: Mutex<Gear>,
+    pub berth: Mutex<Berth>,
     /// Then its socket may overflow, and not by accident.
     pub was_paused: AtomicBool,
 }
@@ -68,7 +70,14 @@ impl Site {
         files.write(&self.folders.of(switch))?;
         let shard = self.addresses.shards[self.addresses.shard_of(switch)];
         let gear = Gear::create(&self.scratch.page(switch), contact.key, shard, BLANK)?;
-        Ok(Post { switch, contact, routes, gear: Mutex::new(gear), was_paused: false.into() })
+        Ok(Post {
+            switch,
+            contact,
+            routes,
+            gear: Mutex::new(gear),
+            berth: Mutex::default(),
+            was_paused: false.into(),
+        })
     }
 
     pub fn post(&self, switch: usize) -> Result<&Post> {

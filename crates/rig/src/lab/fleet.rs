@@ -2,8 +2,8 @@
 
 use super::keeper::Line;
 use super::placement::Placement;
-use crate::messages::{Control, HostIx, PlantStep, ToHost};
-use larkspur_lab::{Cue, DiskHealth, LinkChange, Plant};
+use crate::messages::{Control, HostIx, PlantStep, ToHost, beat};
+use larkspur_lab::{Cue, Delivery, DiskHealth, LinkChange, Plant};
 use larkspur_mesh::Time;
 use larkspur_node::port::Progress;
 use larkspur_scenario::Disk;
@@ -50,6 +50,9 @@ pub struct Fleet<'a> {
     /// The switches whose pages are out of date.
     stale: Vec<usize>,
     steps: u64,
+    /// No step is sent before this, and whether some line has messages waiting for it.
+    next_beat: Time,
+    has_waiting: bool,
     /// Controllers that are powered on together get their pages together, however long it takes to start them all.
     /// If some ran while others were still being started, the views would be flooded over and over.
     /// By wave and switch.
@@ -73,6 +76,8 @@ impl<'a> Fleet<'a> {
             impaired_links: BTreeMap::new(),
             stale: Vec::new(),
             steps: 0,
+            next_beat: Time(0),
+            has_waiting: false,
             claims: BTreeMap::new(),
             first_wave: None,
             awaited: 0,
@@ -90,7 +95,7 @@ impl<'a> Fleet<'a> {
 
     /// Starts the whole fleet, one region after another if the hosts are too small for it all at once. A machine
     /// that can't keep up makes neighbours seem silent, and their probes then keep it from ever catching up.
-    pub fn power_on_all(&mut self, plant: &Plant, now: Time) {
+    pub fn power_on_all(&mut self, now: Time) {
         let hosts = 0..self.lines.len();
         let needed = |host: HostIx| {
             let cores = self.lines[host].as_ref().map_or(1, |line| line.cores.max(1));
@@ -102,22 +107,21 @@ impl<'a> Fleet<'a> {
             for (place, &switch) in switches.iter().enumerate() {
                 self.members[switch].wave = place * waves / switches.len();
             }
-            self.power_on(host, plant, now);
+            self.power_on(host, now);
         }
         self.grant_by = now + LONGEST_START_SPREAD;
         self.first_wave = None;
     }
 
     /// Brings a host that has just joined up to date, and starts its controllers.
-    pub fn power_on(&mut self, host: HostIx, plant: &Plant, now: Time) {
+    pub fn power_on(&mut self, host: HostIx, now: Time) {
         self.grant_by = now + LONGEST_RESTART_SPREAD;
         let switches = self.placement.switches_on(host);
         switches.iter().for_each(|&switch| self.grant(switch, Progress::default()));
-        self.show(plant, now);
-        for change in
-            self.impaired_links.values().filter(|change| self.placement.host_of(change.from) == host)
-        {
-            self.tell(change.from, ToHost::Link(*change));
+        let impaired =
+            self.impaired_links.values().filter(|change| self.placement.host_of(change.from) == host);
+        for change in impaired.copied().collect::<Vec<_>>() {
+            self.deliver(Delivery::Link(change));
         }
         for &switch in switches {
             let member = &mut self.members[switch];
@@ -126,7 +130,7 @@ impl<'a> Fleet<'a> {
             }
             let Member { state, disk: health, clock_offset_ms, .. } = *member;
             if health != DiskHealth::default() {
-                self.tell(switch, ToHost::Disk { switch, health });
+                self.deliver(Delivery::Disk { switch, health });
             }
             if state == State::Running {
                 self.awaited += usize::from(!std::mem::replace(&mut self.members[switch].awaited, true));
@@ -155,7 +159,12 @@ impl<'a> Fleet<'a> {
         self.stale.append(switches);
     }
 
-    /// Sends the plant's next step, if any page is out of date.
+    /// When there is next a step to send.
+    pub fn next_wake(&self) -> Option<Time> {
+        (self.has_waiting || !self.stale.is_empty()).then_some(self.next_beat)
+    }
+
+    /// Sends the plant's next step, if one is due.
     pub fn show(&mut self, plant: &Plant, now: Time) {
         if self.awaited == 0 || now >= self.grant_by {
             let waited = now - *self.first_wave.get_or_insert(now);
@@ -165,7 +174,7 @@ impl<'a> Fleet<'a> {
                 self.grant(switch, progress);
             }
         }
-        if !self.stale.is_empty() {
+        if self.next_wake().is_some_and(|wake| wake <= now) {
             self.step(plant, now);
         }
     }
@@ -173,6 +182,7 @@ impl<'a> Fleet<'a> {
     /// Sends a step even if it is empty: it keeps the hosts' clocks in time, and tells them that the lab is there.
     pub fn step(&mut self, plant: &Plant, now: Time) {
         self.steps += 1;
+        (self.next_beat, self.has_waiting) = (now + beat(self.lines.len()), false);
         self.stale.sort_unstable();
         self.stale.dedup();
         let mut readings = vec![Vec::new(); self.lines.len()];
@@ -183,9 +193,10 @@ impl<'a> Fleet<'a> {
                 self.members[switch].progress,
             ));
         }
-        for (line, readings) in self.lines.iter().zip(readings) {
+        for (line, readings) in self.lines.iter_mut().zip(readings) {
             if let Some(line) = line {
-                line.outbox.send(ToHost::Plant(PlantStep { number: self.steps, at: now, readings }));
+                let step = ToHost::Plant(PlantStep { number: self.steps, at: now, readings });
+                line.outbox.send_together(std::iter::once(step).chain(line.waiting.drain(..)).collect());
             }
         }
     }
@@ -202,33 +213,38 @@ impl<'a> Fleet<'a> {
             Cue::Restart { switch, disk, clock_back } => {
                 return self.restart(switch, disk, clock_back.as_millis() as i64);
             }
-            Cue::Link(change) => {
-                if change.is_impaired() {
-                    self.impaired_links.insert([change.from, change.to], change);
-                } else {
-                    self.impaired_links.remove(&[change.from, change.to]);
-                }
-                self.tell(change.from, ToHost::Link(change));
-            }
-            Cue::Disk { switch, health } => {
-                self.members[switch].disk = health;
-                self.tell(switch, ToHost::Disk { switch, health });
-            }
-            Cue::Order { switch, id, order } => drop(self.tell(switch, ToHost::Order { switch, id, order })),
+            Cue::Deliver(delivery) => self.deliver(delivery),
             Cue::Record(_) | Cue::Plant(_) => {}
         }
         None
     }
 
-    /// False if the controller's host is away.
-    pub fn tell(&self, switch: usize, message: ToHost) -> bool {
-        self.lines[self.placement.host_of(switch)].as_ref().map(|line| line.outbox.send(message)).is_some()
+    /// Keeps note of what lasts, in case the host has to be told again.
+    fn deliver(&mut self, delivery: Delivery) {
+        match delivery {
+            Delivery::Link(change) if change.is_impaired() => {
+                self.impaired_links.insert([change.from, change.to], change);
+            }
+            Delivery::Link(change) => drop(self.impaired_links.remove(&[change.from, change.to])),
+            Delivery::Disk { switch, health } => self.members[switch].disk = health,
+            Delivery::Order { .. } => {}
+        }
+        self.tell(delivery.switch(), ToHost::Deliver(delivery));
     }
 
-    pub fn tell_all(&self, message: impl Fn(HostIx) -> ToHost) {
-        for (host, line) in self.lines.iter().enumerate() {
-            line.iter().for_each(|line| line.outbox.send(message(host)));
+    /// The message follows the plant's next step, so it never overtakes a reading. It is lost if the host is away.
+    pub fn tell(&mut self, switch: usize, message: ToHost) {
+        if let Some(line) = &mut self.lines[self.placement.host_of(switch)] {
+            line.waiting.push(message);
+            self.has_waiting = true;
         }
+    }
+
+    pub fn tell_all(&mut self, message: impl Fn(HostIx) -> ToHost) {
+        for (host, line) in self.lines.iter_mut().enumerate() {
+            line.iter_mut().for_each(|line| line.waiting.push(message(host)));
+        }
+        self.has_waiting = true;
     }
 
     fn restart(&mut self, switch: usize, disk: Disk, clock_back_ms: i64) -> Option<Control> {

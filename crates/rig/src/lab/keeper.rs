@@ -34,6 +34,8 @@ pub struct Line {
     /// Tells this connection's messages from those of the host's earlier ones.
     pub number: u32,
     pub outbox: Outbox<ToHost>,
+    /// What leaves after the plant's next step.
+    pub waiting: Vec<ToHost>,
     pub disks_kept: bool,
     pub cores: usize,
     pub contacts: Vec<Contact>,
@@ -105,10 +107,10 @@ impl Keeper<'_> {
         })?;
         receiver.set_patience(None)?;
         let closer = self.joining.lock().take().ok_or(ErrorKind::Interrupted)?;
-        let (outbox, deliver) = Outbox::new(sender, self.clock.clone());
+        let (outbox, deliver) = Outbox::new(sender, self.clock.clone(), Duration::ZERO);
         scope.spawn(deliver);
         self.heard_us.store(self.clock.now().0, SeqCst);
-        let line = Line { number, outbox, disks_kept, cores, contacts, _closer: closer };
+        let line = Line { number, outbox, waiting: Vec::new(), disks_kept, cores, contacts, _closer: closer };
         let _ = self.inputs.send(Input::Joined(host, line));
         scope.spawn(move || self.listen(receiver, host, number));
         Ok(())
@@ -158,8 +160,9 @@ impl Keeper<'_> {
     fn listen(&self, mut receiver: Receiver, host: HostIx, line: u32) {
         crate::threads::run_ahead();
         while let Ok(messages) = collect(&mut receiver, &self.clock) {
-            self.heard_us.store(self.clock.now().0, SeqCst);
-            let _ = self.inputs.send(Input::Heard { host, line, messages });
+            let at = self.clock.now();
+            self.heard_us.store(at.0, SeqCst);
+            let _ = self.inputs.send(Input::Heard { host, line, at, messages });
         }
         let _ = self.inputs.send(Input::Left { host, line });
     }

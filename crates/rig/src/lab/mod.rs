@@ -5,6 +5,7 @@ mod attendance;
 mod fleet;
 mod keeper;
 mod placement;
+mod receipts;
 mod scribe;
 mod start_up;
 mod status;
@@ -24,11 +25,11 @@ use crate::{AccessKey, Host, Stop, field_program};
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use keeper::{Keeper, Line};
 use larkspur_grid::Grid;
+use larkspur_mesh::Time;
 use larkspur_node::folder::Keyring;
 use larkspur_node::operator::ROSTER_FILE;
 use larkspur_scenario::{Event, Record, Scenario, TraceWriter};
 use placement::Placement;
-
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -97,7 +98,7 @@ pub enum Progress {
 enum Input {
     Joined(HostIx, Line),
     Unusable(HostIx, Error),
-    Heard { host: HostIx, line: u32, messages: Vec<FromHost> },
+    Heard { host: HostIx, line: u32, at: Time, messages: Vec<FromHost> },
     Left { host: HostIx, line: u32 },
     Strike(Event),
     Status(Sender<Status>),

@@ -7,10 +7,10 @@ use crate::host::SLOW_SYNC;
 use crate::messages::Stamped;
 use crossbeam_channel::Sender;
 use larkspur_grid::{Grid, Key};
-use larkspur_lab::{Director, Muster, trace_ms};
-use larkspur_mesh::{self as mesh, Entry, Time};
+use larkspur_lab::{Circuit, Director, Muster, refused, trace_ms};
+use larkspur_mesh::{Entry, Time};
 use larkspur_node::events::Report;
-use larkspur_scenario::{Action, DiskState, Ev, Event, Record, Refusal, Scenario, Stats};
+use larkspur_scenario::{Action, DiskState, Ev, Event, Record, Scenario, Stats};
 use rustc_hash::FxHashMap;
 
 pub const NEVER: Time = Time(u64::MAX);
@@ -85,9 +85,9 @@ impl<'a> Story<'a> {
         }
     }
 
-    pub fn hear(&mut self, Stamped { at, by, reports }: Stamped) {
+    pub fn hear(&mut self, Stamped { at, by, reports }: Stamped, circuit: &Circuit) {
         for report in reports {
-            if let Some(ev) = self.narrate(by, report) {
+            if let Some(ev) = self.narrate(at, by, report, circuit) {
                 self.record(at, ev);
             }
         }
@@ -130,20 +130,19 @@ impl<'a> Story<'a> {
     }
 
     /// A run that was cut short has no `stats` and no `done`.
-    pub fn close(mut self, now: Time, stats: Option<Stats>) {
+    pub fn close(&mut self, now: Time, stats: Option<Stats>) {
         let zero = if self.has_begun() { self.zero } else { now };
         self.records.extend(
             stats.into_iter().flat_map(|stats| [Ev::Stats(stats.into()), Ev::Done]).map(|ev| (self.end, ev)),
         );
-        let _ = self.scribe.send(Sheaf { records: self.records, settled: Some((zero, NEVER)) });
+        let _ = self
+            .scribe
+            .send(Sheaf { records: std::mem::take(&mut self.records), settled: Some((zero, NEVER)) });
     }
 
-    fn narrate(&self, by: usize, report: Report) -> Option<Ev> {
+    fn narrate(&mut self, at: Time, by: usize, report: Report, circuit: &Circuit) -> Option<Ev> {
         let switch = |key| self.switch_of.get(&key).copied();
         let section = |key| self.section_of.get(&key).copied();
-        let refused = |sections, mesh::Refusal { reason, detail }, request| {
-            Ev::Refused(Box::new(Refusal { by, sections, reason, detail, request }))
-        };
         Some(match report {
             Report::View(key, Entry { position, version }) => {
                 Ev::View { by, switch: switch(key)?, position, version }
@@ -156,13 +155,14 @@ impl<'a> Story<'a> {
             Report::Located(key) => Ev::Located { by, section: section(key)? },
             Report::Cleared(key) => Ev::Cleared { by, section: section(key)? },
             Report::Refused(keys, refusal) => {
-                refused(keys.into_iter().filter_map(section).collect(), refusal, None)
+                refused(by, keys.into_iter().filter_map(section).collect(), refusal, None)
             }
-            Report::Served(id, outcome) => match (self.director.as_ref()?.request(id)?, outcome) {
-                ((request, section), Ok(())) => Ev::Served { by, request, section },
-                ((request, _), Err(refusal)) => refused(Vec::new(), refusal, Some(request)),
-            },
-            Report::Started { .. } | Report::Mark(_) | Report::Warning(_) | Report::Taken(..) => return None,
+            Report::Taken(id, order) => {
+                let action = self.director.as_mut()?.overhear(by, id, order, circuit)?;
+                Ev::Event(Box::new(Event::at(trace_ms(at, self.zero), action)))
+            }
+            Report::Served(id, outcome) => self.director.as_ref()?.served(by, id, outcome)?,
+            Report::Started { .. } | Report::Mark(_) | Report::Warning(_) => return None,
         })
     }
 }

@@ -82,13 +82,14 @@ impl fmt::Display for Summary {
         )?;
         writeln!(
             f,
-            "Of {} datagrams the harness dropped {} by accident and delivered {} over {} ms late (at worst {} ms). The plant was at most {} ms away.",
+            "Of {} datagrams the harness dropped {} by accident and delivered {} over {} ms late (at worst {} ms). The plant was at most {} ms away, and at most {} ms behind with its work.",
             tally.datagrams,
             tally.dropped,
             tally.delayed,
             LATE.as_millis(),
             tally.worst_delay.as_millis(),
             tally.worst_plant_lag.as_millis(),
+            tally.worst_plant_queue.as_millis(),
         )?;
         if *hosts > 1 {
             let missing = tally.exported.saturating_sub(tally.imported);
