@@ -62,6 +62,8 @@ pub struct Member {
     pub name: Key,
     pub neighbour: Option<NeighbourIx>,
     pub life: Option<Life>,
+    /// When this life of it was first heard.
+    pub heard_at: Time,
     pub word: Word,
     pub note: Note,
     /// Its count of voltage changes less ours.
@@ -84,6 +86,7 @@ impl Member {
             name,
             neighbour,
             life,
+            heard_at: Time::NEVER,
             word: Word::default(),
             note: Note::default(),
             offset: neighbour.is_none().then_some(0),
@@ -162,7 +165,8 @@ impl Cell {
         let member = &mut self.members[from];
         (member.word, member.note) = (word, note);
         if member.life != Some(life) {
-            (member.life, member.denied, member.plan) = (Some(life), None, None);
+            (member.life, member.heard_at, member.denied, member.plan) =
+                (Some(life), Time::NEVER, None, None);
             self.claims.retain(|claim| claim.member != from);
             if let Some(key) = &mut self.key {
                 key.ledger[from].begin_life();
@@ -193,6 +197,7 @@ impl Cell {
         self.urgent = self.dark_for(step, patience);
         for member in &mut self.members {
             let Some(neighbour) = member.neighbour else { continue };
+            member.heard_at = member.heard_at.min(step.now);
             // Our count has not moved since the probe left, so the member read its own at this same count.
             // The voltages must agree too, in case its sensors lag ours.
             if member.note.echo == Some(self.changes) && member.word.live == self.live {

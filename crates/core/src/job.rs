@@ -14,6 +14,7 @@ use std::time::Duration;
 
 /// An ask that meets a dead controller is told so. This is only for one that is lost some other way.
 const GRANT_PATIENCE: Duration = ms(6000);
+const TASK_RETURNS_IN: Duration = ms(500);
 /// The longest that a key or a reply is waited for.
 const JOB_PATIENCE: Duration = ms(4500);
 
@@ -132,8 +133,10 @@ impl Healer {
         // A cut makes an island of its own, which no longer depends on the planner's.
         let withdrawn = job.from.is_some_and(|from| {
             let sender = &near.members[from];
-            job.role != Role::Cut
-                && (sender.gone || sender.note.task.as_ref().is_none_or(|(plan, _)| *plan != job.plan))
+            let dropped = sender.note.task.as_ref().is_none_or(|(plan, _)| *plan != job.plan);
+            // A sender that has restarted is about to be given the same task again.
+            let catching_up = sender.plan.is_none() && !step.waited(sender.heard_at, TASK_RETURNS_IN);
+            job.role != Role::Cut && (sender.gone || (dropped && !catching_up))
         });
         let stalled = Side::BOTH.into_iter().any(|side| self.leads(side) && self.is_stalled(job, side, step));
         let key_to_come = job.role.takes_key() && near.key.is_none() && self.feeds != Some(job.near);

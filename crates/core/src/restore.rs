@@ -9,7 +9,7 @@ use crate::plan::{Layout, Outcome, Request};
 use crate::signal::{Role, Room};
 use crate::step::{Step, ms};
 use crate::why::Why;
-use larkspur_grid::Side;
+use larkspur_grid::{EdgeIx, Side};
 use larkspur_mesh::Time;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use std::time::Duration;
 const PLAN_GAP: Duration = ms(100);
 /// How long a switch whose feeding cell has no holder waits for the island to be fed some other way.
 const BREAK_AWAY_AFTER: Duration = ms(1500);
+/// How long the neighbours take to send a restarted controller its view.
+const VIEW_FILLS_IN: Duration = ms(500);
 /// A backup that has said nothing for this long is taken to be out of reach.
 const ANSWER_PATIENCE: Duration = ms(2900);
 /// How long a denial limits what a tie offers.
@@ -142,8 +144,11 @@ impl Healer {
             return;
         }
         let basis = Some((step.view.changes(), self.detail));
+        self.planning[side].awaits_view = true;
+        if self.view_is_filling(step) {
+            return;
+        }
         let planning = &mut self.planning[side];
-        planning.awaits_view = true;
         if basis == planning.basis || planning.last.is_some_and(|last| !step.waited(last, PLAN_GAP)) {
             return;
         }
@@ -176,6 +181,12 @@ impl Healer {
             Outcome::Plan { .. } => {}
             Outcome::Nothing(why) => self.planning[side].verdict = Some(why).filter(|_| !breaking_away),
         }
+    }
+
+    /// A plan from the first few records after a restart would miss ways in, and could block them for good.
+    fn view_is_filling(&self, step: &Step) -> bool {
+        let mut edges = 0..self.slice.domain.edges.len() as EdgeIx;
+        !step.waited(self.started_at, VIEW_FILLS_IN) && edges.any(|edge| step.view.get(edge).is_none())
     }
 
     pub(crate) fn layout<'a>(&'a self, step: &Step) -> Layout<'a> {
