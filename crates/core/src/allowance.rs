@@ -16,33 +16,49 @@ use crate::why::Why;
 use larkspur_grid::Side;
 
 /// More asks than this wait their turn, which bounds the size of a signal.
-const MOST_ASKS: usize = 4;
+const MOST_ASKS: usize = 12;
 
 /// A member's ask in the holder's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Claim {
     pub member: usize,
+    /// Cut down to what fits here.
     ask: Ask,
     /// The holder's own ask on its behalf.
     relayed: Option<Ask>,
 }
 
 enum Ruling {
-    Grant(Need),
+    /// With the allowance from above that covers it, if it took one.
+    Grant(Need, Option<Need>),
     Deny(Why),
     /// As much of the claim as fits here, and the holder's own ask for it.
     Relay(Need, Ask),
     Wait,
 }
 
-impl Ask {
-    /// The whole need if it passes `limit`, or else, if it is divisible, the need less the watts that it is over by.
-    fn as_much_as(self, limit: impl Fn(Need) -> Result<(), Shortfall>) -> Result<Need, Shortfall> {
-        match limit(self.need) {
-            Ok(()) => Ok(self.need),
-            Err(lack @ Shortfall::Watts(over)) if self.divisible => {
-                let part = self.need.at_most(self.need.watts.saturating_sub(over));
-                limit(part).map(|()| part).map_err(|_| lack)
+impl Claim {
+    /// The member's draw with this claim, on top of what `ledger` gives it.
+    fn need(&self, ledger: &[Entry]) -> Need {
+        self.ask.need.at_most(ledger[self.member].watts().saturating_add(self.ask.more_watts))
+    }
+
+    /// The whole claim if it passes `limit`. Or else, if it is divisible, the claim less the watts that it is over by.
+    fn as_much_as(
+        &self,
+        ledger: &[Entry],
+        limit: impl Fn(Need) -> Result<(), Shortfall>,
+    ) -> Result<Need, Shortfall> {
+        let need = self.need(ledger);
+        match limit(need) {
+            Ok(()) => Ok(need),
+            Err(lack @ Shortfall::Watts(over)) if self.ask.divisible => {
+                let part = need.at_most(need.watts.saturating_sub(over));
+                if part.watts > ledger[self.member].watts() && limit(part).is_ok() {
+                    Ok(part)
+                } else {
+                    Err(lack)
+                }
             }
             Err(lack) => Err(lack),
         }
@@ -56,7 +72,7 @@ impl Cell {
             return self.answer_to(self.me, None);
         }
         let holder = self.others().find(|(_, member)| member.word.holds_key && self.in_roster(member));
-        holder.map(|(_, holder)| holder.note.answer).unwrap_or_default()
+        holder.map(|(_, holder)| holder.note.answer.clone()).unwrap_or_default()
     }
 
     /// `spare` is how much more the cell as a whole could draw.
@@ -68,10 +84,10 @@ impl Cell {
             _ => spare,
         };
         let room = spare.filter(|_| member.word.curious).map(|spare| match spare {
-            Room::Watts(watts) => Room::Watts(watts.saturating_add(entry.draw.unwrap_or_default().watts)),
+            Room::Watts(watts) => Room::Watts(watts.saturating_add(entry.watts())),
             silent => silent,
         });
-        Answer { granted: entry.granted, denied: member.denied, room }
+        Answer { granted: entry.granted, denied: member.denied.clone(), room }
     }
 
     /// The most that this controller could draw from the cell.
@@ -85,41 +101,45 @@ impl Cell {
         }
     }
 
+    /// Whether the ledger has booked the member's present word, and a grant to it would count.
+    fn heeds(&self, ix: usize) -> bool {
+        let member = &self.members[ix];
+        self.in_roster(member)
+            && self.key.as_ref().is_some_and(|key| key.ledger[ix].number == member.word.number)
+    }
+
     fn queue_asks(&mut self) {
         let Some(key) = &self.key else { return };
-        let mut claims = std::mem::take(&mut self.claims);
-        for (ix, (member, entry)) in self.members.iter_mut().zip(&key.ledger).enumerate() {
-            let asks = &member.word.asks;
-            member.denied.take_if(|(id, _)| asks.iter().all(|ask| ask.id != *id));
-            // A grant covers every earlier id, so nothing is granted to a member until it drops a denied ask.
-            let heeded = member.denied.is_none()
-                && member.word.number == entry.number
-                && self.roster.is_some()
-                && member.word.roster == self.roster;
-            claims.retain(|claim| claim.member != ix || (heeded && asks.contains(&claim.ask)));
-            for &ask in asks.iter().filter(|ask| heeded && ask.id > entry.granted.id) {
-                if !claims.iter().any(|claim| claim.member == ix && claim.ask == ask) {
-                    claims.push(Claim { member: ix, ask, relayed: None });
+        for (ix, entry) in key.ledger.iter().enumerate() {
+            let heeded = self.heeds(ix);
+            let member = &mut self.members[ix];
+            let is_listed = |id: u32| member.word.asks.iter().any(|ask| ask.id == id);
+            member.denied.retain(|&(id, _)| is_listed(id));
+            self.claims.retain(|claim| claim.member != ix || is_listed(claim.ask.id));
+            for &ask in member.word.asks.iter().filter(|ask| heeded && ask.id > entry.granted.id) {
+                let is_known = member.denied.iter().any(|&(id, _)| id == ask.id)
+                    || self.claims.iter().any(|claim| claim.member == ix && claim.ask.id == ask.id);
+                if !is_known {
+                    self.claims.push(Claim { member: ix, ask, relayed: None });
                 }
             }
         }
-        self.claims = claims;
     }
 
-    fn settle_first_claim(&mut self, outcome: Result<Need, Why>) {
+    fn grant_first_claim(&mut self, need: Need) {
         let Claim { member, ask, .. } = self.claims.remove(0);
-        match (outcome, &mut self.key) {
-            (Ok(need), Some(key)) => {
-                let entry = &mut key.ledger[member];
-                entry.allow(need);
-                entry.granted = Grant { id: ask.id, watts: entry.draw.unwrap_or(need).watts };
-            }
-            (Ok(_), None) => {}
-            (Err(why), _) => {
-                self.members[member].denied = Some((ask.id, why));
-                self.claims.retain(|claim| claim.member != member);
-            }
+        if let Some(key) = &mut self.key {
+            let entry = &mut key.ledger[member];
+            entry.allow(need);
+            entry.granted = Grant { id: ask.id, need: entry.draw };
         }
+    }
+
+    /// The cell's need if the member drew `need`.
+    fn need_if(&self, ledger: &[Entry], member: usize, need: Need) -> Need {
+        let mut ledger = ledger.to_vec();
+        ledger[member].allow(need);
+        self.need_with(&ledger)
     }
 
     pub fn relayed_asks(&self) -> impl Iterator<Item = Ask> {
@@ -137,23 +157,38 @@ impl Healer {
         };
         let mut place = 0;
         while let Some(&claim) = self.cells[side].claims.get(place).filter(|_| place < MOST_ASKS) {
-            match self.rule_on(side, claim, &trial, place == 0) {
-                Ruling::Grant(need) => {
+            let ruling = self.rule_on(side, claim, &trial, place == 0);
+            let cell = &mut self.cells[side];
+            match ruling {
+                Ruling::Grant(need, allowance) => {
+                    self.closer
+                        .iter_mut()
+                        .zip(allowance)
+                        .for_each(|(closer, allowance)| closer.allow(allowance));
                     trial[claim.member].allow(need);
-                    self.cells[side].settle_first_claim(Ok(need));
+                    cell.grant_first_claim(need);
                 }
-                Ruling::Deny(why) => self.cells[side].settle_first_claim(Err(why)),
-                Ruling::Relay(need, ask) => {
-                    trial[claim.member].allow(need);
-                    let claims = &mut self.cells[side].claims;
-                    if claim.relayed != Some(ask) {
+                Ruling::Deny(why) => {
+                    cell.claims.remove(place);
+                    cell.members[claim.member].denied.push((claim.ask.id, why));
+                }
+                Ruling::Relay(need, relayed) => {
+                    if claim.relayed != Some(relayed) {
+                        self.last_ask = relayed.id;
                         // Ids must grow along the list, so those behind a new ask are renewed too.
-                        claims[place..].iter_mut().for_each(|later| later.relayed = None);
-                        claims[place].relayed = Some(ask);
+                        cell.claims[place..].iter_mut().for_each(|later| later.relayed = None);
+                        let more_watts = need.watts.saturating_sub(trial[claim.member].watts());
+                        let ask = if need == claim.need(&trial) {
+                            claim.ask
+                        } else {
+                            Ask { need, more_watts, ..claim.ask }
+                        };
+                        cell.claims[place] = Claim { ask, relayed: Some(relayed), ..claim };
                         if place > 0 {
                             step.mark("an ask was relayed behind another");
                         }
                     }
+                    trial[claim.member].allow(need);
                     place += 1;
                 }
                 Ruling::Wait => break,
@@ -163,21 +198,14 @@ impl Healer {
     }
 
     /// `trial` is the ledger as if the claims before this one had been granted.
-    fn rule_on(&mut self, side: Side, claim: Claim, trial: &[Entry], first: bool) -> Ruling {
+    fn rule_on(&self, side: Side, claim: Claim, trial: &[Entry], first: bool) -> Ruling {
         let cell = &self.cells[side];
-        let total = |need: Need| {
-            let mut ledger = trial.to_vec();
-            ledger[claim.member].allow(need);
-            cell.need_with(&ledger)
-        };
-        let short = |at, shortfall: Shortfall| {
-            if first { Ruling::Deny(Why::Short(at, shortfall)) } else { Ruling::Wait }
-        };
+        let total = |need: Need| cell.need_if(trial, claim.member, need);
         if let Some(bus) = cell.bus {
-            return match claim.ask.as_much_as(|need| bus.admits(need, total(need))) {
-                _ if !cell.live => Ruling::Wait,
-                Ok(need) => Ruling::Grant(need),
-                Err(lack) => short(cell.name, lack),
+            return match claim.as_much_as(trial, |need| bus.admits(need, total(need))) {
+                _ if !cell.live || !cell.heeds(claim.member) => Ruling::Wait,
+                Ok(need) => Ruling::Grant(need, None),
+                Err(lack) => Ruling::Deny(Why::Short(cell.name, lack)),
             };
         }
         if !(total(claim.ask.need).bars - Bars::HOT_LINE).is_empty()
@@ -185,46 +213,67 @@ impl Healer {
         {
             return Ruling::Wait;
         }
-        let carried = |need: Need| self.carry(side, total(need));
-        let need = match claim.ask.as_much_as(|need| self.line.admits(carried(need))) {
-            Ok(need) => need,
-            Err(lack) => return short(self.name(), lack),
-        };
-        let wanted = carried(need);
-        // A worst case can be too large to grow, and the ledger above may hold a smaller figure than it.
-        if first && cell.live && !wanted.guessed && self.draw().is_some_and(|draw| draw.covers(wanted)) {
-            return Ruling::Grant(need);
+        if let Some(ruling) = self.follow_relayed(side, claim, trial, first) {
+            return ruling;
         }
-        let answer = self.cells[side.other()].answer_to_me();
-        let Some(relayed) = claim.relayed.filter(|relayed| relayed.need.covers(wanted)) else {
-            return Ruling::Relay(need, self.new_ask(wanted, claim.ask.divisible));
+        let fit = |ledger: &[Entry]| {
+            claim.as_much_as(ledger, |need| {
+                self.line.admits(self.carry(side, cell.need_if(ledger, claim.member, need)))
+            })
         };
-        match (answer.granted.of(relayed), answer.denied) {
-            (Some(allowance), _) if first => {
-                match (Ask { need, ..claim.ask })
-                    .as_much_as(|need| within(carried(need).watts, allowance.watts))
-                {
-                    Ok(need) => {
-                        self.closer.iter_mut().for_each(|closer| closer.allow(allowance));
-                        Ruling::Grant(need)
-                    }
-                    Err(lack) => short(self.name(), lack),
+        let need = match fit(trial) {
+            Ok(need) => need,
+            // It would fit if the claims before it failed, as they yet may.
+            Err(_)
+                if !claim.ask.divisible && cell.key.as_ref().is_some_and(|key| fit(&key.ledger).is_ok()) =>
+            {
+                return Ruling::Wait;
+            }
+            Err(lack) => return Ruling::Deny(Why::Short(self.name(), lack)),
+        };
+        let wanted = self.carry(side, total(need));
+        // A worst case can be too large to grow, and the ledger above may hold a smaller figure than it.
+        let is_covered = cell.live && !wanted.guessed && self.draw().is_some_and(|draw| draw.covers(wanted));
+        if first && is_covered && cell.heeds(claim.member) {
+            return Ruling::Grant(need, None);
+        }
+        let before = self.carry(side, cell.need_with(trial));
+        // A second try is for the whole figure, in case the holder above has another idea of what came before.
+        let more_watts = if claim.relayed.is_some() || wanted.guessed {
+            u32::MAX
+        } else {
+            wanted.watts.saturating_sub(before.watts)
+        };
+        Ruling::Relay(need, Ask { id: self.last_ask + 1, need: wanted, more_watts, ..claim.ask })
+    }
+
+    /// What the holder above has made of the claim. None if it is to be relayed, for the first time or afresh.
+    fn follow_relayed(&self, side: Side, claim: Claim, trial: &[Entry], first: bool) -> Option<Ruling> {
+        let (cell, relayed) = (&self.cells[side], claim.relayed?);
+        let carried = |need: Need| self.carry(side, cell.need_if(trial, claim.member, need));
+        let answer = self.cells[side.other()].answer_to_me();
+        match (answer.denial_of(relayed), answer.grant_of(relayed)) {
+            (Some(why @ Why::Short(_, Shortfall::Watts(_))), _) => Some(Ruling::Deny(why)),
+            // The voltage may have been wanted for an earlier claim that has failed since.
+            (Some(why), _) if first => {
+                carried(claim.need(trial)).covers(relayed.need).then_some(Ruling::Deny(why))
+            }
+            (None, Some(allowance)) if first && cell.heeds(claim.member) => {
+                let allowance = allowance?;
+                let need = claim.as_much_as(trial, |need| within(carried(need).watts, allowance.watts));
+                match need {
+                    Ok(need) if allowance.covers(carried(need)) => Some(Ruling::Grant(need, Some(allowance))),
+                    Err(lack) if claim.ask.divisible => Some(Ruling::Deny(Why::Short(self.name(), lack))),
+                    _ => None,
                 }
             }
-            (_, Some((id, why))) if first && id == relayed.id => {
-                if relayed.need == wanted {
-                    Ruling::Deny(why)
-                } else {
-                    Ruling::Relay(need, self.new_ask(wanted, claim.ask.divisible))
-                }
-            }
-            _ => Ruling::Relay(need, relayed),
+            _ => Some(Ruling::Relay(claim.need(trial), relayed)),
         }
     }
 
     pub(crate) fn new_ask(&mut self, need: Need, divisible: bool) -> Ask {
         self.last_ask += 1;
-        Ask { id: self.last_ask, need, divisible }
+        Ask { id: self.last_ask, need, more_watts: u32::MAX, divisible }
     }
 
     /// What a need in the cell on this side comes to on the other.

@@ -75,7 +75,7 @@ pub struct Member {
     pub gone: bool,
     /// The `moves` of the last key taken from it.
     pub taken: u32,
-    pub denied: Option<(u32, Why)>,
+    pub denied: Vec<(u32, Why)>,
     /// The last plan that it sent.
     pub plan: Option<PlanId>,
 }
@@ -95,7 +95,7 @@ impl Member {
             missing_since: None,
             gone: false,
             taken: 0,
-            denied: None,
+            denied: Vec::new(),
             plan: None,
         }
     }
@@ -165,8 +165,8 @@ impl Cell {
         let member = &mut self.members[from];
         (member.word, member.note) = (word, note);
         if member.life != Some(life) {
-            (member.life, member.heard_at, member.denied, member.plan) =
-                (Some(life), Time::NEVER, None, None);
+            (member.life, member.heard_at, member.plan) = (Some(life), Time::NEVER, None);
+            member.denied.clear();
             self.claims.retain(|claim| claim.member != from);
             if let Some(key) = &mut self.key {
                 key.ledger[from].begin_life();

@@ -79,21 +79,19 @@ impl Healer {
         let Some(mut closer) = self.closer else { return };
         let Intent { fed, motive } = closer.intent;
         let answer = self.cells[fed.other()].answer_to_me();
-        if let Some((ask, granted)) = closer.ask.and_then(|ask| Some((ask, answer.granted.of(ask)?))) {
-            closer.ask = None;
-            closer.allow(granted);
-            if let Err(lack) = within(ask.need.watts, granted.watts) {
-                step.mark("an ask was granted in part");
-                closer.failure = Some((ask.need, Why::Short(self.name(), lack)));
-                closer.room_at_denial = Some(self.room_watts());
+        if let Some(ask) = closer.ask {
+            let granted = answer.grant_of(ask);
+            let lack = granted.flatten().and_then(|part| within(ask.need.watts, part.watts).err());
+            let why = answer
+                .denial_of(ask)
+                .or(lack.filter(|_| ask.divisible).map(|lack| Why::Short(self.name(), lack)));
+            granted.flatten().into_iter().for_each(|part| closer.allow(part));
+            closer.ask.take_if(|_| granted.is_some() || why.is_some());
+            if let Some(why) = why {
+                step.mark(if lack.is_some() { "an ask was granted in part" } else { "an ask was denied" });
+                (closer.failure, closer.room_at_denial) = (Some((ask.need, why)), Some(self.room_watts()));
+                closer.allowance.take_if(|_| !ask.divisible);
             }
-        }
-        if let Some((id, why)) = answer.denied
-            && let Some(ask) = closer.ask.take_if(|ask| ask.id == id)
-        {
-            step.mark("an ask was denied");
-            (closer.failure, closer.allowance) = (Some((ask.need, why)), None);
-            closer.room_at_denial = Some(self.room_watts());
         }
         let overruled = if motive == Motive::Operator { Bars::HELD } else { Bars::empty() };
         let need = self.cells[fed].need().map(|need| self.carry(fed, need).unbarred(overruled));

@@ -40,6 +40,10 @@ impl Entry {
         (self.number, self.granted) = (0, Grant::default());
     }
 
+    pub fn watts(&self) -> u32 {
+        self.draw.map_or(0, |draw| draw.watts)
+    }
+
     pub fn allow(&mut self, need: Need) {
         self.draw = Some(self.draw.map_or(need, |draw| draw.or(need)));
     }
@@ -58,8 +62,8 @@ impl Entry {
                 self.draw = Some(if flagged_onward { draw.barred(Bars::FAULT) } else { draw });
             }
         }
-        let granted = self.granted;
-        word.asks.iter().filter_map(|&ask| granted.of(ask)).for_each(|need| self.allow(need));
+        self.granted.need.take_if(|_| word.asks.iter().all(|ask| ask.id > self.granted.id));
+        self.granted.need.into_iter().for_each(|need| self.allow(need));
     }
 }
 

@@ -88,6 +88,8 @@ pub enum Draw {
 pub struct Ask {
     pub id: u32,
     pub need: Need,
+    /// What it adds to the asks before it, so that one of those can fail without spoiling this.
+    pub more_watts: u32,
     /// A plan can make use of fewer watts than it asks for, so it is granted what there is.
     pub divisible: bool,
 }
@@ -110,23 +112,29 @@ pub struct Note {
 }
 
 /// The holder's answer to a member's asks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Answer {
     pub granted: Grant,
-    pub denied: Option<(u32, Why)>,
+    pub denied: Vec<(u32, Why)>,
     pub room: Option<Room>,
 }
 
-/// Every ask up to `id` is granted, but none for more than `watts`.
+/// What a member may draw, in answer to its asks up to `id`. It stays booked for as long as one of them is listed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Grant {
     pub id: u32,
-    pub watts: u32,
+    pub need: Option<Need>,
 }
 
-impl Grant {
-    pub fn of(self, ask: Ask) -> Option<Need> {
-        (ask.id <= self.id).then(|| ask.need.at_most(self.watts))
+impl Answer {
+    pub fn denial_of(&self, ask: Ask) -> Option<Why> {
+        self.denied.iter().find(|(id, _)| *id == ask.id).map(|&(_, why)| why)
+    }
+
+    /// None until the ask has been ruled on. Then as much of it as may be drawn, if any.
+    pub fn grant_of(&self, ask: Ask) -> Option<Option<Need>> {
+        let part = |granted: Need| Some(ask.need.at_most(granted.watts)).filter(|&part| granted.covers(part));
+        (ask.id <= self.granted.id).then(|| self.granted.need.and_then(part))
     }
 }
 
