@@ -4,6 +4,7 @@ use crate::allowance::Claim;
 use crate::fault::Condition;
 use crate::key::CellKey;
 use crate::need::{Bus, Need};
+use crate::operator::Outage;
 use crate::signal::{Note, PlanId, Word};
 use crate::step::{Step, ms};
 use crate::why::Why;
@@ -78,6 +79,8 @@ pub struct Member {
     pub denied: Vec<(u32, Why)>,
     /// The last plan that it sent.
     pub plan: Option<PlanId>,
+    /// The last that it told of, in any life.
+    pub outage: Option<Outage>,
 }
 
 impl Member {
@@ -97,6 +100,7 @@ impl Member {
             taken: 0,
             denied: Vec::new(),
             plan: None,
+            outage: None,
         }
     }
 
@@ -105,7 +109,11 @@ impl Member {
     }
 
     pub fn is_current(&self, own_changes: u32) -> bool {
-        self.offset.is_some_and(|offset| self.word.changes == own_changes.wrapping_add(offset))
+        self.its_count(own_changes) == Some(self.word.changes)
+    }
+
+    pub fn its_count(&self, own_changes: u32) -> Option<u32> {
+        self.offset.map(|offset| own_changes.wrapping_add(offset))
     }
 
     pub fn is_shedding(&self) -> bool {
@@ -164,6 +172,7 @@ impl Cell {
     pub fn hear(&mut self, from: usize, life: Life, word: Word, note: Note) {
         let member = &mut self.members[from];
         (member.word, member.note) = (word, note);
+        member.outage = member.word.outage.or(member.outage);
         if member.life != Some(life) {
             (member.life, member.heard_at, member.plan) = (Some(life), Time::NEVER, None);
             member.denied.clear();

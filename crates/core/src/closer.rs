@@ -102,7 +102,6 @@ impl Healer {
         {
             self.mechanism.send(step, Command::Move(Position::Closed));
             self.feeds = Some(fed);
-            self.note_close();
             self.closer = None;
             return;
         }
@@ -153,8 +152,7 @@ impl Healer {
     /// All that a close needs apart from the key and the allowance, from a reading taken just now.
     fn is_clear_to_close(&self, intent: Intent, step: &Step) -> bool {
         let (fed, supply) = (&self.cells[intent.fed], &self.cells[intent.fed.other()]);
-        let unheld =
-            step.reading.hold.is_none() && !step.reading.automation_off && fed.behind_hold().is_none();
+        let unheld = step.reading.hold.is_none() && !step.reading.automation_off && fed.held_by().is_none();
         let permitted = intent.motive == Motive::Operator || unheld;
         // A grant through a dark supply has come from a live one beyond it, so a chain of switches closes together.
         let supplied = supply.live || (intent.motive.closes_in_the_dark() && supply.bus.is_none());

@@ -6,7 +6,6 @@ use crate::mechanism::Stance;
 use crate::need::Bars;
 use crate::signal::Draw;
 use crate::step::Step;
-use larkspur_grid::Side;
 use larkspur_mesh::Flag;
 
 impl Healer {
@@ -14,22 +13,12 @@ impl Healer {
     pub(crate) fn follow_mechanism(&mut self, step: &mut Step) {
         let was = self.mechanism.stance;
         self.mechanism.observe(self.feeds, step);
-        self.holding.unproven &= self.mechanism.stance != Stance::Open
-            && self.feeds.is_some_and(|fed| self.mechanism.is_unchanged(fed, step));
-        // Only this switch can change the voltage of a cell whose key it traps.
-        let stirred = |side: &Side| {
-            self.cells[*side].live || self.cells[*side].changes != self.cells[*side].own_word().changes
-        };
-        let feeding = self.feeds.or(self.normal_feed.filter(|_| self.is_unsure()));
-        self.holding.last_fed = feeding.filter(stirred).or(self.holding.last_fed.filter(|fed| !stirred(fed)));
+        self.follow_outages(was, step);
         if self.mechanism.stance != Stance::Open || self.is_naming_held_side(step) {
             return;
         }
         self.bound_to_open = false;
-
         let Some(fed) = self.feeds.take() else { return };
-
-        self.holding.last_fed.take_if(|_| was == Stance::Closed);
         let supply = &self.cells[fed.other()];
         let tripped = was == Stance::Closed
             && step.reading.sides[fed].flag == Some(Flag::Into)

@@ -179,12 +179,12 @@ impl Healer {
             return false;
         }
         let unsure = self.feeds.is_none() && self.cells[0].dark_for(step, UNSURE_PATIENCE);
-        let held = self.cells.iter().any(|cell| cell.behind_hold().is_some());
+        let held = self.cells.iter().any(|cell| cell.held_by().is_some());
         let source_off = self.cells.iter().any(|cell| cell.bus.is_some());
         self.cells.iter().any(Cell::is_unusable)
             || self.bound_to_open
             || source_off
-            || if held { self.holding.unproven } else { unsure }
+            || if held { self.joins_two_outages() } else { unsure }
     }
 
     fn cannot_open(&self) -> bool {

@@ -6,7 +6,7 @@ use crate::closer::Closer;
 use crate::job::Job;
 use crate::mechanism::{Mechanism, Stance};
 use crate::need::{Line, Need};
-use crate::operator::{Followed, Holding, Pending};
+use crate::operator::{Followed, OutageWatch, Pending};
 use crate::patience::patience;
 use crate::plan::normal_feeders;
 use crate::restore::{Planning, Setback};
@@ -64,7 +64,7 @@ pub struct Healer {
     pub(crate) waves: [Option<Followed>; 2],
     /// When it opened to give a feeder its normal layout back, and whether its island is part of that feeder.
     pub(crate) yielded: Option<(Time, bool)>,
-    pub(crate) holding: Holding,
+    pub(crate) outage_watch: OutageWatch,
     /// The number of its first word, on each side, to carry the hot-line tag that it carries now.
     pub(crate) tagged_since: [Option<u32>; 2],
     pub(crate) last_id: u32,
@@ -139,7 +139,7 @@ impl Protocol for Healer {
             repairs: Vec::new(),
             waves: [None; 2],
             yielded: None,
-            holding: Holding::default(),
+            outage_watch: OutageWatch::default(),
             tagged_since: [None; 2],
             last_id: 0,
             detail: Detail::default(),
@@ -307,7 +307,7 @@ impl Healer {
         let fresh_outage = |cell: &Cell| {
             !cell.live
                 && !cell.condition.is_faulted()
-                && cell.behind_hold().is_none()
+                && cell.held_by().is_none()
                 && !cell.dark_for(step, ALERT_FOR)
         };
         self.job.is_some()

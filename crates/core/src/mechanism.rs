@@ -59,7 +59,7 @@ impl Mechanism {
     }
 
     /// The voltage on this side has not changed since the last move was commanded.
-    pub fn is_unchanged(&self, side: Side, step: &Step) -> bool {
+    fn is_unchanged(&self, side: Side, step: &Step) -> bool {
         step.reading.sides[side].changes == self.counts_at_command[side]
     }
 

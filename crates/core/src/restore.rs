@@ -214,7 +214,7 @@ impl Healer {
             && !busy
             && (self.closer.is_none() || self.planning[side].keeps_allowance)
             && !self.awaits_normal_switch()
-            && cell.behind_hold().is_none()
+            && cell.held_by().is_none()
             && cell.need().is_some_and(|need| !need.bars.intersects(Bars::FAULT | Bars::HELD | Bars::LOCKED))
             && !cell.is_unusable()
             && (cell.summoner().is_none() || !self.leads(side))

@@ -50,7 +50,7 @@ impl Healer {
             repaired: cell.repaired,
             curious: self.is_curious(side),
             summons: self.summons(side),
-            behind_hold: self.word_of_hold(side, step),
+            outage: cell.members[cell.me].outage,
             lost: holds_key && cell.condition.is_unusable(),
             why: cell.why.map(|(why, _)| why).filter(|_| holds_key),
             told: cell.told,
@@ -70,10 +70,7 @@ impl Healer {
             let witness = (sensed.flag == Some(Flag::OutOf)).then(Need::default);
             draw.or(witness).map_or(Draw::Nothing, Draw::UpTo)
         };
-        let mut bars = Bars::empty();
-        if step.reading.hold.is_some_and(|hold| hold.fed == Some(side)) {
-            bars |= if step.reading.handle_down { Bars::LOCKED } else { Bars::HELD };
-        }
+        let mut bars = self.hold_bars(side, step);
         bars.set(Bars::HOT_LINE, sensed.hot_line);
         Stake { draw, flag: sensed.flag, bars }
     }
@@ -90,9 +87,7 @@ impl Healer {
         let tripped = self.closer.is_some_and(|closer| closer.intent.motive == Motive::Tripped);
         supply.live
             && match self.mechanism.stance {
-                Stance::Open => {
-                    !other.live && !other.is_unusable() && other.behind_hold().is_none() && !tripped
-                }
+                Stance::Open => !other.live && !other.is_unusable() && other.held_by().is_none() && !tripped,
                 _ => self.feeds == Some(side.other()) && other.current_words().any(|word| word.curious),
             }
     }
@@ -110,6 +105,7 @@ impl Healer {
             task: self.job.as_ref().and_then(|job| job.task_for(side, to)),
             reply: member.plan.map(|plan| (plan, carrying_out == Some(plan))),
             tag_seen: self.tag_seen(side, to),
+            reminder: member.reminder(),
         }
     }
 }

@@ -31,7 +31,6 @@ impl Healer {
         if self.is_unsure() {
             let has_key = |&side: &Side| self.cells[side].key.is_some() && self.cells[side].bus.is_none();
             self.feeds = self.normal_feed.into_iter().chain(Side::BOTH).find(has_key);
-            self.recall_fed_side();
         }
         if !self.is_long_unsure(step) {
             self.presumed = None;

@@ -2,9 +2,10 @@
 
 mod hold;
 mod hot_line;
+mod outage;
 mod wave;
 
-pub use hold::{HoldWord, Holding};
+pub use outage::{Outage, OutageWatch};
 pub use wave::Followed;
 
 use crate::Healer;
@@ -16,7 +17,7 @@ use crate::signal::{Wave, WaveKind};
 use crate::step::{Step, ms};
 use crate::why::Why;
 use larkspur_grid::Side;
-use larkspur_mesh::{Command, Effect, Hold, Order, OrderId, Refusal, Time};
+use larkspur_mesh::{Command, Effect, Order, OrderId, Refusal, Time};
 use std::time::Duration;
 
 /// An order is answered within 5 s, with a little left for the log.
@@ -68,7 +69,7 @@ impl Healer {
 
     /// Returns the close that an operator wants, if any.
     pub(crate) fn obey_operators(&mut self, step: &mut Step) -> Option<Intent> {
-        self.keep_hold(step);
+        self.drop_stale_hold(step);
         let ordered = self.serve_orders(step);
         let restoring_normal = self.follow_waves(step);
         ordered.or(restoring_normal)
@@ -119,46 +120,6 @@ impl Healer {
             Order::Normalize if at_source => self.lead_wave(pending, WaveKind::Normalize, step),
             _ => Progress::Over(Err(Why::NotForThisSwitch)),
         }
-    }
-
-    fn open_and_hold(&mut self, pending: &mut Pending, step: &mut Step) -> Progress {
-        let stance = self.mechanism.stance;
-        let fed = match (stance, self.feeds) {
-            // It turned out to have fed nothing, so its hold keeps nothing dark.
-            (Stance::Open, _)
-                if pending.opening
-                    && self.holding.last_fed.is_none()
-                    && step.reading.hold != Some(Hold { fed: None })
-                    && !step.reading.handle_down =>
-            {
-                None
-            }
-            (Stance::Open, _) if step.reading.hold.is_some() => return Progress::Over(Ok(())),
-            (Stance::Open, _) if step.log_failed => return Progress::Over(Err(Why::LogFailed)),
-            // It may have opened of its own accord just as the order was given.
-            (Stance::Open, _) => self.holding.last_fed,
-            (Stance::Closed, _) if self.mechanism.failed_since(pending.at) => return self.jammed(),
-            (Stance::Closed, _) if step.log_failed => return Progress::Over(Err(Why::LogFailed)),
-            // Even a side that it has yet to feed may come live while it travels.
-            (Stance::Closed | Stance::Opening, Some(fed)) => Some(fed),
-
-            (Stance::Closed | Stance::Opening, None) if self.presumed.is_some() => self.presumed,
-            _ => {
-                return Progress::Waiting(
-                    self.cells.iter().find_map(Cell::stranded_by).map_or(Why::Working, Why::Silent),
-                );
-            }
-        };
-        pending.opening |= self.feeds.is_some() && stance != Stance::Open;
-        let hold = Some(Hold { fed });
-        if step.reading.hold != hold {
-            self.mechanism.send(step, Command::SetHold(hold));
-        } else if stance == Stance::Closed {
-            self.mechanism.open(step);
-        }
-        let cause =
-            if self.mechanism.is_jammed() { Why::Jammed(self.name()) } else { Why::NearFault(self.name()) };
-        if self.mechanism.stance == Stance::Closed { Progress::Waiting(cause) } else { Progress::Committed }
     }
 
     fn close_and_release(&mut self, pending: &mut Pending, step: &mut Step) -> Progress {
@@ -217,10 +178,6 @@ impl Healer {
             refusal.detail += " The order is in force at every switch that it reached.";
         }
         refusal
-    }
-
-    pub(crate) fn is_ordered_open(&self) -> bool {
-        self.orders.front().is_some_and(|pending| pending.order == Order::Open)
     }
 
     fn jammed(&self) -> Progress {

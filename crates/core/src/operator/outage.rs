@@ -1,0 +1,235 @@
+//! What a hold covers: the cells that lost their voltage through its switch.
+//!
+//! The switch that last fed a cell tells the members why it went dark. If its own supply failed in the same instant, it
+//! repeats what it is told there, even after it has opened. So word of a hold follows the tree that the hold darkened,
+//! however that is cut up later. An open switch bars the cell until it knows that no hold is the cause, so no part can
+//! outrun the word.
+
+use crate::Healer;
+use crate::cell::{Cell, Member};
+use crate::mechanism::Stance;
+use crate::step::{Step, ms};
+use larkspur_grid::{Key, Side};
+use larkspur_mesh::{Flag, Time};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::time::Duration;
+
+/// Fault current that has lasted this long was ended by protection, so nobody need wait for word from above.
+const TRIPS_AFTER: Duration = ms(80);
+
+/// A cell's loss of voltage, as told by the switch that fed it. Its counts are the switchgear's, so it still means
+/// the same when a member hands it back after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outage {
+    /// The switch's count of the cell's voltage changes once the cell was dark.
+    began: u32,
+    /// The same for its other cell, if the two went dark together.
+    above: Option<u32>,
+    /// False if the switch has restarted, and only may have fed the cell.
+    certain: bool,
+    cause: Cause,
+}
+
+/// From the least to the most binding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum Cause {
+    Unknown,
+    NoHold,
+    Hold {
+        /// If not, the cells were dark already, and it covers only those that were still joined to it.
+        darkened: bool,
+        hops: Reverse<u8>,
+        by: Key,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct OutageWatch {
+    /// The voltage counts at the last step.
+    counts: Option<[u32; 2]>,
+    /// It has yet to find out what an earlier life knew of the cell on this side.
+    recalling: [bool; 2],
+    fault_current_since: Option<Time>,
+}
+
+impl Member {
+    /// What an earlier life of this member said, until the new one has taken it up.
+    pub fn reminder(&self) -> Option<Outage> {
+        self.outage.filter(|_| self.word.outage.is_none())
+    }
+}
+
+impl Cell {
+    /// The held switch that keeps this cell dark.
+    pub fn held_by(&self) -> Option<Key> {
+        match self.members.iter().filter_map(|member| member.outage_at(self.changes)).map(|o| o.cause).max() {
+            Some(Cause::Hold { by, .. }) => Some(by),
+            _ => None,
+        }
+    }
+
+    /// The present outage, if this switch fed the cell.
+    fn own_outage(&self) -> Option<Outage> {
+        self.members[self.me].outage_at(self.changes)
+    }
+
+    fn has_heard_all(&self) -> bool {
+        self.others().all(|(_, member)| member.gone || self.is_current(member))
+    }
+
+    /// What the other members say of the outage that began at this count. A controller that is down can't teach a hold.
+    fn cause_of(&self, began: u32) -> Cause {
+        let told = self.others().filter_map(|(_, member)| {
+            let outage = member.outage_at(began)?;
+            Some((outage.certain, if member.gone { outage.cause.max(Cause::NoHold) } else { outage.cause }))
+        });
+        match told.max() {
+            Some((_, cause)) => cause,
+            None if self.has_heard_all() => Cause::NoHold,
+            None => Cause::Unknown,
+        }
+    }
+}
+
+impl Member {
+    fn outage_at(&self, own_changes: u32) -> Option<Outage> {
+        self.outage.filter(|outage| Some(outage.began) == self.its_count(own_changes))
+    }
+}
+
+impl Healer {
+    /// `was` is the stance before this reading. Call it while the switch still traps the key that it had then.
+    pub(crate) fn follow_outages(&mut self, was: Stance, step: &Step) {
+        let counts = self.cells.each_ref().map(|cell| cell.changes);
+        let last = self.outage_watch.counts.replace(counts);
+        for side in Side::BOTH {
+            let cell = &self.cells[side];
+            if cell.bus.is_some() {
+                continue;
+            }
+            let changed = last.is_some_and(|last| last[side] != counts[side]);
+            let may_feed = self.feeds.map_or(was != Stance::Open, |fed| fed == side);
+            let news = if changed && !cell.live && may_feed {
+                Some(self.witnessed(side, was, step))
+            } else if last.is_none() || self.outage_watch.recalling[side] {
+                self.recalled(side, step)
+            } else {
+                None
+            };
+            let settled = news.is_some() || self.cells[side].has_heard_all();
+            self.outage_watch.recalling[side] =
+                (self.outage_watch.recalling[side] || last.is_none()) && !settled;
+            let me = self.cells[side].me;
+            let outage = news.or(self.cells[side].members[me].outage);
+            self.cells[side].members[me].outage = outage.map(|outage| self.reconsidered(side, outage, step));
+        }
+        let under_fault = step.reading.sides.iter().any(|side| side.live && side.flag == Some(Flag::Into));
+        let since = &mut self.outage_watch.fault_current_since;
+        *since = under_fault.then(|| since.unwrap_or(step.now));
+    }
+
+    fn witnessed(&self, side: Side, was: Stance, step: &Step) -> Outage {
+        let tripped_here = (was, self.mechanism.stance) == (Stance::Closed, Stance::Open)
+            && step.reading.sides[side].flag == Some(Flag::Into)
+            && !step.reading.handle_down;
+        let above = self.supply_outage(side).filter(|_| !tripped_here);
+        let certain = self.feeds.is_some() || above.is_none();
+        let tripped =
+            self.outage_watch.fault_current_since.is_some_and(|since| since + TRIPS_AFTER <= step.now);
+        let outage = Outage { began: self.cells[side].changes, above, certain, cause: Cause::Unknown };
+        self.first_thoughts(side, outage, tripped, step)
+    }
+
+    /// The members remember for a switch that has restarted. Failing that, it owns an outage that nobody else does.
+    fn recalled(&self, side: Side, step: &Step) -> Option<Outage> {
+        let cell = &self.cells[side];
+        let reminders = || cell.others().filter_map(|(_, member)| member.note.reminder);
+        let present = reminders().find(|outage| outage.began == cell.changes);
+        if present.is_some() || !cell.has_heard_all() {
+            return present;
+        }
+        let owned = cell.others().any(|(_, other)| other.outage_at(cell.changes).is_some_and(|o| o.certain));
+        let tagged = self.is_tagged_towards(side, step);
+        let may_have_fed = self.mechanism.stance != Stance::Open || self.normal_feed == Some(side) || tagged;
+        if cell.live || owned || !may_have_fed {
+            return reminders().next();
+        }
+        let outage = Outage {
+            began: cell.changes,
+            above: self.supply_outage(side),
+            certain: false,
+            cause: Cause::Unknown,
+        };
+        Some(self.first_thoughts(side, outage, false, step))
+    }
+
+    fn supply_outage(&self, side: Side) -> Option<u32> {
+        let supply = &self.cells[side.other()];
+        (!supply.live && supply.bus.is_none()).then_some(supply.changes)
+    }
+
+    fn first_thoughts(&self, side: Side, outage: Outage, tripped: bool, step: &Step) -> Outage {
+        let cause = if self.mechanism.stance == Stance::Open && self.is_tagged_towards(side, step) {
+            self.own_hold(true)
+        } else if tripped || !outage.certain {
+            Cause::NoHold
+        } else {
+            Cause::Unknown
+        };
+        Outage { cause, ..outage }
+    }
+
+    fn own_hold(&self, darkened: bool) -> Cause {
+        Cause::Hold { darkened, hops: Reverse(0), by: self.name() }
+    }
+
+    fn reconsidered(&self, side: Side, outage: Outage, step: &Step) -> Outage {
+        let stance = self.mechanism.stance;
+        // A switch that closes again joins two islands afresh.
+        let above = outage.above.filter(|_| stance != Stance::Closing || outage.cause != Cause::NoHold);
+        let was_held = matches!(outage.cause, Cause::Hold { .. });
+        let inherited = match above.map(|began| self.cells[side.other()].cause_of(began)) {
+            Some(Cause::Unknown) => outage.cause,
+            Some(Cause::Hold { darkened, hops: Reverse(hops), by })
+                if (darkened || was_held || stance != Stance::Open) && hops < u8::MAX =>
+            {
+                Cause::Hold { darkened, hops: Reverse(hops + 1), by }
+            }
+            None if outage.cause == Cause::Unknown && self.is_asked_to_open() => Cause::Unknown,
+            _ => Cause::NoHold,
+        };
+        let darkened = outage.cause == self.own_hold(true) || (above, outage.cause) == (None, Cause::Unknown);
+        let own = outage.began == self.cells[side].changes
+            && self.is_tagged_towards(side, step)
+            && (darkened || inherited != Cause::Unknown);
+        Outage {
+            above,
+            cause: if own { self.own_hold(darkened).max(inherited) } else { inherited },
+            ..outage
+        }
+    }
+
+    /// It no longer joins this cell to the one above, and a hold is or may be what darkened it.
+    pub(crate) fn guards(&self, side: Side) -> bool {
+        self.mechanism.stance != Stance::Closed
+            && self.cells[side].own_outage().is_some_and(|outage| outage.cause != Cause::NoHold)
+    }
+
+    /// The dark side that it was the last to feed.
+    pub(crate) fn last_fed(&self) -> Option<Side> {
+        Side::BOTH.into_iter().find(|&side| {
+            self.cells[side]
+                .own_outage()
+                .is_some_and(|outage| outage.certain || self.normal_feed == Some(side))
+        })
+    }
+
+    /// It has closed since its two cells went dark, so they are not parts of one outage.
+    pub(crate) fn joins_two_outages(&self) -> bool {
+        Side::BOTH.into_iter().all(|side| {
+            let above = self.cells[side].own_outage().and_then(|outage| outage.above);
+            !self.outage_watch.recalling[side] && above != Some(self.cells[side.other()].changes)
+        })
+    }
+}
