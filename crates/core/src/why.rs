@@ -31,13 +31,19 @@ pub enum Why {
     SoleBackup(Key),
     NotForThisSwitch,
     LogFailed,
+    /// The best backup is through `via`, a feeder's breaker or else a tie, and is short at this switch or source.
+    BackupShort {
+        via: Key,
+        at: Key,
+        lack: Shortfall,
+    },
 }
 
 impl Why {
     pub fn reason(self) -> Reason {
         match self {
             Why::NoPath | Why::NoSupply => Reason::NoPath,
-            Why::Short(_, lack) => lack.reason(),
+            Why::Short(_, lack) | Why::BackupShort { lack, .. } => lack.reason(),
             Why::WeakLine(_) => Reason::NoCapacity,
             Why::Beyond(_, reason, _) => reason,
             Why::Working | Why::Silent(_) | Why::NoAnswerThrough(_) => Reason::Unreachable,
@@ -66,6 +72,10 @@ impl Why {
                 format!("Fed from {}, the voltage would fall too low.", name(at))
             }
             Why::Short(at, Shortfall::Phases) => format!("{} lacks a phase that the load needs.", name(at)),
+            Why::BackupShort { via, at, lack } if via == at => Why::Short(at, lack).refusal(slice).detail,
+            Why::BackupShort { via, at, lack } => {
+                format!("{} It would come through {}.", Why::Short(at, lack).refusal(slice).detail, name(via))
+            }
             Why::WeakLine(at) => {
                 format!("A switch beyond {} lacks the rating or the phases for the load.", name(at))
             }

@@ -33,6 +33,13 @@ fn it_says_what_comes_back_and_why_the_rest_stays_dark() {
 }
 
 #[test]
+fn a_refusal_names_the_backup_feeder_where_another_switch_is_the_limit() {
+    let grid = Grid::from_json(&GRID.replace(r#""id": "S1","#, r#""id": "S1", "rating_kw": 3100,"#)).unwrap();
+    let study = study(&grid, &Options::default()).unwrap();
+    assert_eq!(study.outcomes[0].why[0], "The best supply is 500 kW short, at S1. It would come through BS.");
+}
+
+#[test]
 fn no_cell_of_the_csv_is_a_formula() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("faults.csv");

@@ -57,9 +57,9 @@ pub fn why_not(region: &Region) -> Why {
 /// The cause that an operator can do most about comes first.
 fn rank(why: Why) -> (u8, u32) {
     match why {
-        Why::Short(_, Shortfall::Watts(watts)) => (0, watts),
-        Why::Short(_, Shortfall::Voltage) => (1, 0),
-        Why::Short(_, Shortfall::Phases) => (4, 0),
+        Why::BackupShort { lack: Shortfall::Watts(watts), .. } => (0, watts),
+        Why::BackupShort { lack: Shortfall::Voltage, .. } => (1, 0),
+        Why::BackupShort { lack: Shortfall::Phases, .. } => (4, 0),
         Why::Working => (3, 0),
         _ => (2, 0),
     }
@@ -106,6 +106,9 @@ fn shortfall(region: &Region, inlet: Way, towards_root: &[Option<Option<Visit>>]
     let onward = std::iter::successors(towards_root[inlet.visit.cell].flatten(), |step| {
         towards_root[step.cell].flatten()
     });
+    let Visit { cell, edge: tie, .. } = inlet.visit;
+    let via =
+        region.layout.domain.edges[region.base.head(region.layout.across(tie, cell)).unwrap_or(tie)].key;
     // The view's own limits name the place that is short; the backup's word only says how much there is.
     let rooms = [u32::MAX, inlet.room];
     for room in rooms {
@@ -115,9 +118,9 @@ fn shortfall(region: &Region, inlet: Way, towards_root: &[Option<Option<Visit>>]
         {
             match loading.feed(visit, room, region.loads[visit.cell]) {
                 Err((at, _)) if region.layout.has(inlet.visit.edge, State::SAGS) => {
-                    return Why::Short(at, Shortfall::Voltage);
+                    return Why::BackupShort { via, at, lack: Shortfall::Voltage };
                 }
-                Err((at, lack)) => return Why::Short(at, lack),
+                Err((at, lack)) => return Why::BackupShort { via, at, lack },
                 Ok(()) if region.holder[visit.cell].is_some() => break,
                 Ok(()) => {}
             }

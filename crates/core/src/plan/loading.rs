@@ -75,6 +75,11 @@ impl<'a> Loading<'a> {
         std::iter::successors(self.fed[cell], |fed| self.fed[fed.from?])
     }
 
+    /// The last switch in the view on the way to a live cell's source, which is its feeder's breaker if that is in view.
+    pub fn head(&self, cell: usize) -> Option<usize> {
+        self.path_up(cell).last().map(|fed| fed.edge)
+    }
+
     pub fn depth(&self, cell: usize) -> usize {
         self.path_up(cell).count()
     }
