@@ -58,11 +58,6 @@ impl Word for Reason {
     ];
 }
 
-/// A refusal's reason as the trace spells it.
-pub fn reason_name(reason: Reason) -> &'static str {
-    reason.word()
-}
-
 /// Something that a file holds as a JSON object.
 pub(crate) trait Fields {
     fn fields(&self, visit: &mut Visit<'_>);

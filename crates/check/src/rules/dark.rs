@@ -174,8 +174,7 @@ impl Dark {
                 match reasons {
                     [] => format!("{id:?} has been dark since {since:.0} ms, and no refusal names it."),
                     reasons => {
-                        let reasons: Vec<_> =
-                            reasons.iter().map(|&reason| larkspur_scenario::reason_name(reason)).collect();
+                        let reasons: Vec<_> = reasons.iter().map(Reason::to_string).collect();
                         format!(
                             "{id:?} has been dark since {since:.0} ms, and was refused as {}, which does not hold.",
                             reasons.join(" and ")
