@@ -2,7 +2,7 @@
 
 use super::{Darkened, FaultStory, Figures, MAX_VIOLATIONS_SHOWN, Report, Samples, Verdict};
 use larkspur_grid::Position;
-use larkspur_scenario::{Cause, reason_name};
+use larkspur_scenario::Cause;
 use std::fmt::{Display, Formatter, Result};
 
 const MAX_IDS_SHOWN: usize = 6;
@@ -201,7 +201,7 @@ impl Display for FaultStory {
             let why = match (alike[0].faulted, alike[0].reason, alike[0].detail.as_deref()) {
                 (true, ..) => "faulted".to_owned(),
                 (_, Some(reason), detail) => {
-                    format!("{}: {:?}", reason_name(reason), detail.unwrap_or_default())
+                    format!("{reason}: {:?}", detail.unwrap_or_default())
                 }
                 _ => "no reason was given".to_owned(),
             };
