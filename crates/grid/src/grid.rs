@@ -1,6 +1,6 @@
 //! A grid that has passed every check, with its look-ups.
 
-use crate::feeders::Feeders;
+use crate::feeders::{Feeders, sorted_set};
 use crate::normal::NormalLayout;
 use crate::wiring::Wiring;
 use crate::{Comms, End, GridFile, InputError, Position, Section, Side, Source, Switch, fields, json};
@@ -18,7 +18,13 @@ pub struct Grid {
 impl Grid {
     pub fn load(path: impl AsRef<Path>) -> Result<Grid, InputError> {
         let path = path.as_ref();
-        Grid::new(json::read(path)?).map_err(|error| error.in_file(path))
+        let file = json::read(path).map_err(|mut error| {
+            if path.is_file() && path.extension().is_some_and(|ending| !ending.eq_ignore_ascii_case("json")) {
+                error.cause += ". If this is a network model, `larkspur import` makes a grid file of it";
+            }
+            error
+        });
+        Grid::new(file?).map_err(|error| error.in_file(path))
     }
 
     pub fn from_json(text: &str) -> Result<Grid, InputError> {
@@ -100,10 +106,7 @@ impl Grid {
     /// The switches that share a section or a source with this one, each once and in the file's order.
     pub fn neighbours(&self, switch: usize) -> Vec<usize> {
         let members = self.ends(switch).into_iter().flat_map(|end| self.members(end));
-        let mut neighbours: Vec<usize> = members.copied().filter(|&other| other != switch).collect();
-        neighbours.sort_unstable();
-        neighbours.dedup();
-        neighbours
+        sorted_set(members.copied().filter(|&other| other != switch))
     }
 
     pub fn are_neighbours(&self, a: usize, b: usize) -> bool {

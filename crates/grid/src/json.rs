@@ -60,7 +60,7 @@ pub fn nearest<'a>(unknown: &str, known: impl IntoIterator<Item = &'a str>) -> O
 }
 
 /// Rewords one of serde's messages, so that an unknown field or value names the nearest known one.
-pub fn with_suggestion(message: &str) -> String {
+fn with_suggestion(message: &str) -> String {
     let suggest = |prefix: &str, noun: &str| {
         let (unknown, expected) = message.strip_prefix(prefix)?.rsplit_once("`, expected ")?;
         let known: Vec<&str> = expected.split('`').skip(1).step_by(2).collect();

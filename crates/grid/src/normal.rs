@@ -155,6 +155,12 @@ impl Grid {
         &self.normal_flow(feeder).branches[branch]
     }
 
+    /// The section, the one that normally feeds it, and so on up to its feeder's first.
+    pub fn ancestry(&self, section: usize) -> impl Iterator<Item = usize> {
+        let (feeder, branch) = self.normal.places[section];
+        self.normal_flow(feeder).path_up(branch).map(|branch| branch.section)
+    }
+
     /// The lowest voltage that a close may leave a section at.
     pub fn floor_pu(&self, section: usize) -> f64 {
         self.file().min_voltage_pu.min(self.normal_branch(section).voltage_pu)

@@ -189,8 +189,7 @@ fn tagged(object: &mut Object<'_>) -> Result<(usize, Option<usize>), InputError>
 fn link(object: &mut Object<'_>) -> Result<[usize; 2], InputError> {
     let item = object.need("between")?;
     let between = item.pair(Item::switch)?;
-    let [first, second] = between.map(|switch| item.grid().ends(switch));
-    if between[0] == between[1] || !first.iter().any(|end| second.contains(end)) {
+    if !item.grid().are_neighbours(between[0], between[1]) {
         return Err(item.expected("two switches that share a section or a source"));
     }
     Ok(between)

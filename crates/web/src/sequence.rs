@@ -175,26 +175,13 @@ impl Sequence {
 }
 
 fn subject(grid: &Grid, action: Action) -> Item {
-    use Action::*;
     match action {
-        Fault { section } | Repair { section } | Tag { section, .. } | Untag { section, .. } => {
-            Item::section(grid, section)
-        }
-        SourceOff { source } => Item::Node(node_of(grid, End::Source(source))),
-        Cut { between, .. } | Slow { between, .. } | Action::Lossy { between, .. } => {
-            Item::Switch(between[0])
-        }
-        Open { switch }
-        | Close { switch }
-        | Release { switch }
-        | HandOpen { switch }
-        | Normalize { switch }
-        | AutomationOff { switch }
-        | AutomationOn { switch }
-        | Jam { switch }
-        | Kill { switch, .. }
-        | Pause { switch }
-        | Disk { switch, .. } => Item::Switch(switch),
+        Action::Fault { section }
+        | Action::Repair { section }
+        | Action::Tag { section, .. }
+        | Action::Untag { section, .. } => Item::section(grid, section),
+        Action::SourceOff { source } => Item::Node(node_of(grid, End::Source(source))),
+        _ => Item::Switch(action.subject()),
     }
 }
 

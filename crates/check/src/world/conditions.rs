@@ -2,6 +2,7 @@
 
 use super::history::{STILL, State, link};
 use super::{World, is_mild_loss};
+use larkspur_grid::End;
 use larkspur_scenario::{Action, DiskState, Event};
 use rustc_hash::FxHashMap;
 
@@ -31,11 +32,14 @@ fn subject(action: Action) -> Option<State> {
     })
 }
 
+/// The sections and sources that a link lies in.
+fn shared_ends(world: &World, between: [usize; 2]) -> impl Iterator<Item = End> + use<> {
+    let [first, second] = between.map(|switch| world.grid.ends(switch));
+    first.into_iter().filter(move |end| second.contains(end))
+}
+
 /// The states that a condition puts into the history.
 fn states(world: &World, action: Action) -> Vec<State> {
-    let shared = |[a, b]: [usize; 2]| {
-        world.grid.ends(a).into_iter().filter(move |end| world.grid.ends(b).contains(end))
-    };
     let more = match action {
         Action::Slow { delay_ms, .. } | Action::Disk { state: DiskState::Slow, delay_ms, .. }
             if delay_ms <= TOLERABLE_DELAY_MS =>
@@ -44,9 +48,9 @@ fn states(world: &World, action: Action) -> Vec<State> {
         }
         Action::Lossy { loss, burst_ms, .. } if is_mild_loss(loss, burst_ms) => return Vec::new(),
         Action::Cut { between, .. } | Action::Lossy { between, .. } => {
-            shared(between).map(State::CutIn).collect()
+            shared_ends(world, between).map(State::CutIn).collect()
         }
-        Action::Slow { between, .. } => shared(between).map(State::SlowIn).collect(),
+        Action::Slow { between, .. } => shared_ends(world, between).map(State::SlowIn).collect(),
         Action::Disk { switch, state: DiskState::Full, .. } => vec![State::FullDisk(switch)],
         _ => Vec::new(),
     };
@@ -97,9 +101,7 @@ impl Conditions {
 
 /// Notes that a link lost five datagrams running, in the 400 ms from `since`.
 pub fn note_losses(world: &mut World, between: [usize; 2], since: f64) {
-    let [first, second] = between.map(|switch| world.grid.ends(switch));
-    let shared = first.into_iter().filter(|end| second.contains(end)).map(State::LossyIn);
-    for state in shared.chain([State::Lossy(between)]) {
+    for state in shared_ends(world, between).map(State::LossyIn).chain([State::Lossy(between)]) {
         let until = (since + LOST_WINDOW_MS).min(world.now).max(world.history.until(state));
         world.history.begin(state, until);
         world.history.end(state, until);

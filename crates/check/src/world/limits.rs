@@ -1,6 +1,6 @@
 //! Whether a breaker's tree keeps to its ratings, voltages and phases.
 
-use larkspur_grid::{Branch, Flow, Grid};
+use larkspur_grid::{Branch, Flow, Grid, Phases};
 
 /// Sums of decimal loads are inexact, and a flow exactly at its rating is allowed.
 pub const ROUNDING_KW: f64 = 1e-6;
@@ -61,11 +61,14 @@ impl<'a> Limits<'a> {
     /// Judges a breaker's tree, beside what the source's other breakers draw.
     pub fn shortfall(&self, flow: &Flow, others_kw: f64) -> Shortfall {
         let is_overloaded = |branch: &Branch| branch.kw > self.rating_kw(branch.switch);
+        // Most trees are three-phase throughout, which spares a walk up from each section.
+        let is_narrow = |branch: &Branch| self.grid.switches()[branch.switch].phases != Phases::ABC;
         Shortfall {
             capacity: flow.kw() + others_kw > self.capacity_kw(flow.source)
                 || flow.branches.iter().any(is_overloaded),
             voltage: flow.branches.iter().any(|branch| self.is_low(branch)),
-            phases: (0..flow.branches.len()).any(|index| self.lacks_phase(flow, index).is_some()),
+            phases: flow.branches.iter().any(is_narrow)
+                && (0..flow.branches.len()).any(|index| self.lacks_phase(flow, index).is_some()),
         }
     }
 }

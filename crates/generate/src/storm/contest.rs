@@ -1,12 +1,10 @@
 //! Finds three faults whose islands must compete for one backup.
 
-use super::routes::{Tie, ancestry, parent, spare_kw, ties_at, ways_out};
+use super::routes::{Tie, spare_kw, ties_at, ways_out};
 use crate::dice::Dice;
+use crate::{CONTEST_ISLAND_KW, CONTEST_SPARE_KW};
 use larkspur_grid::{End, Grid};
 use rand::seq::SliceRandom;
-
-const IDEAL_ISLAND_KW: f64 = 2000.0;
-const IDEAL_SPARE_KW: f64 = 4000.0;
 
 /// Three islands with no other backup. Each would fit on this one, and all three would not.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,8 +25,8 @@ pub(super) fn find(grid: &Grid, dice: &mut Dice) -> Option<Contest> {
         (0..grid.feeders().len()).filter_map(|backup| contest_for(grid, backup)).collect();
     contests.shuffle(dice);
     let distance = |contest: &Contest| {
-        let islands: f64 = contest.islands_kw.iter().map(|kw| (kw - IDEAL_ISLAND_KW).abs()).sum();
-        islands + (contest.spare_kw - IDEAL_SPARE_KW).abs()
+        let islands: f64 = contest.islands_kw.iter().map(|kw| (kw - CONTEST_ISLAND_KW).abs()).sum();
+        islands + (contest.spare_kw - CONTEST_SPARE_KW).abs()
     };
     contests.into_iter().min_by(|a, b| distance(a).total_cmp(&distance(b)))
 }
@@ -51,8 +49,8 @@ fn contest_for(grid: &Grid, backup: usize) -> Option<Contest> {
     islands.retain(|&island| feeders_seen.insert(grid.feeder_of(island)));
     let islands = *islands.first_chunk::<3>()?;
     let islands_kw = islands.map(load_kw);
-    let faults =
-        islands.map(|island| parent(grid, island).expect("a dependant is not a feeder's first section"));
+    let faults = islands
+        .map(|island| grid.ancestry(island).nth(1).expect("a dependant is not a feeder's first section"));
     (islands_kw.iter().sum::<f64>() > spare_kw).then_some(Contest {
         backup,
         spare_kw,
@@ -65,9 +63,9 @@ fn contest_for(grid: &Grid, backup: usize) -> Option<Contest> {
 /// The first sections of the islands that `tie` could carry, and that have no way out but to `backup`.
 fn dependants(grid: &Grid, tie: Tie, backup: usize) -> impl Iterator<Item = usize> {
     let spare_kw = spare_kw(grid, tie);
-    ancestry(grid, tie.near).take_while(move |&island| {
+    grid.ancestry(tie.near).take_while(move |&island| {
         let to_backup = |way: &Tie| way.far.section().is_some_and(|far| grid.feeder_of(far) == backup);
         let fits = grid.normal_branch(island).kw <= spare_kw;
-        fits && parent(grid, island).is_some() && ways_out(grid, island).iter().all(to_backup)
+        fits && grid.ancestry(island).nth(1).is_some() && ways_out(grid, island).iter().all(to_backup)
     })
 }

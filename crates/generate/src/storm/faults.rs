@@ -1,6 +1,6 @@
 //! Chooses the area that a storm strikes, and where and when its faults fall.
 
-use super::routes::{ancestry, backups, ties_at};
+use super::routes::{backups, ties_at};
 use super::{Contest, START_MS, StormSpec};
 use crate::dice::Dice;
 use larkspur_grid::{Grid, InputError};
@@ -115,7 +115,7 @@ impl<'g> Healthy<'g> {
     fn take_head_of_longest_line(&mut self) -> Option<usize> {
         let grid = self.grid;
         let tied = self.sections.iter().flatten().filter(|&&section| ties_at(grid, section).next().is_some());
-        let deepest = *tied.max_by_key(|&&section| ancestry(grid, section).count())?;
+        let deepest = *tied.max_by_key(|&&section| grid.ancestry(section).count())?;
         Some(self.sections[grid.feeder_of(deepest)].remove(0))
     }
 

@@ -2,15 +2,6 @@
 
 use larkspur_grid::{End, Grid};
 
-pub(super) fn parent(grid: &Grid, section: usize) -> Option<usize> {
-    grid.across(grid.normal_branch(section).switch, End::Section(section)).section()
-}
-
-/// The section, its parent, and so on up to the feeder's first.
-pub(super) fn ancestry(grid: &Grid, section: usize) -> impl Iterator<Item = usize> {
-    std::iter::successors(Some(section), |&section| parent(grid, section))
-}
-
 /// The section and all that it feeds.
 pub(super) fn subtree(grid: &Grid, root: usize) -> Vec<usize> {
     let mut sections = vec![root];
@@ -56,7 +47,7 @@ pub(super) fn backups(grid: &Grid, section: usize) -> Vec<Tie> {
 pub(super) fn spare_kw(grid: &Grid, tie: Tie) -> f64 {
     let rating_kw = |switch: usize| grid.switches()[switch].rating_kw.unwrap_or(f64::INFINITY);
     let way =
-        tie.far.section().into_iter().flat_map(|far| ancestry(grid, far)).map(|at| grid.normal_branch(at));
+        tie.far.section().into_iter().flat_map(|far| grid.ancestry(far)).map(|at| grid.normal_branch(at));
     way.map(|branch| rating_kw(branch.switch) - branch.kw).fold(rating_kw(tie.switch), f64::min)
 }
 
@@ -66,11 +57,11 @@ pub(super) fn restoration_path(grid: &Grid, fault: usize) -> Vec<usize> {
     let feed = |section: usize| grid.normal_branch(section).switch;
     let best =
         backups(grid, fault).into_iter().max_by(|&a, &b| spare_kw(grid, a).total_cmp(&spare_kw(grid, b)));
-    let Some(tie) = best else { return ancestry(grid, fault).map(feed).collect() };
+    let Some(tie) = best else { return grid.ancestry(fault).map(feed).collect() };
     let mut path: Vec<usize> =
-        ancestry(grid, tie.near).take_while(|&at| at != fault).chain([fault]).map(feed).collect();
+        grid.ancestry(tie.near).take_while(|&at| at != fault).chain([fault]).map(feed).collect();
     path.reverse();
     path.push(tie.switch);
-    path.extend(tie.far.section().into_iter().flat_map(|far| ancestry(grid, far)).map(feed));
+    path.extend(tie.far.section().into_iter().flat_map(|far| grid.ancestry(far)).map(feed));
     path
 }

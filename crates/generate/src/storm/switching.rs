@@ -4,7 +4,7 @@
 //! The one exception is that work on the contest's feeders ends before the contest starts.
 
 use super::faults::Strikes;
-use super::routes::{ancestry, spare_kw, subtree, ties_at};
+use super::routes::{spare_kw, subtree, ties_at};
 use super::{Contest, START_MS, StormSpec};
 use crate::dice::{Dice, Purpose, dice};
 use larkspur_grid::Grid;
@@ -140,10 +140,8 @@ impl Sites<'_> {
     fn take(&mut self, root: usize, backup: Option<usize>) -> Option<usize> {
         let grid = self.grid;
         let switched = subtree(grid, root);
-        let supplying: Vec<usize> = ancestry(grid, root)
-            .skip(1)
-            .chain(backup.into_iter().flat_map(|at| ancestry(grid, at)))
-            .collect();
+        let supplying: Vec<usize> =
+            grid.ancestry(root).skip(1).chain(backup.into_iter().flat_map(|at| grid.ancestry(at))).collect();
         let clashes = switched.iter().any(|&section| self.uses[section] != Use::Free)
             || supplying.iter().any(|&section| self.uses[section] == Use::Switched || section == root);
         if clashes {

@@ -1,12 +1,10 @@
 //! Builds one feeder: a trunk, its laterals, their loads and their ratings.
 
 use crate::dice::{Dice, apportion, heavy_tailed};
+use crate::{CONTEST_ISLAND_KW, CONTEST_SPARE_KW};
 use larkspur_grid::{Comms, GridFile, Kind, Position, Section, Switch};
 use rand::Rng;
 use std::ops::Range;
-
-const CONTEST_ISLAND_KW: usize = 2000;
-const CONTEST_SPARE_KW: f64 = 4000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Terrain {
@@ -184,7 +182,7 @@ fn draw_loads(plan: &Plan, nodes: &[Node], trunk: usize, dice: &mut Dice) -> Vec
         }
     }
     let mut loads = vec![0.0; nodes.len()];
-    for (far, total_kw) in [(false, plan.terrain.draw_load_kw(dice)), (true, CONTEST_ISLAND_KW)] {
+    for (far, total_kw) in [(false, plan.terrain.draw_load_kw(dice)), (true, CONTEST_ISLAND_KW as usize)] {
         let part: Vec<usize> = (0..nodes.len()).filter(|&index| is_far[index] == far).collect();
         let weights: Vec<f64> = part.iter().map(|_| heavy_tailed(dice)).collect();
         part.iter().zip(apportion(total_kw, &weights, 1)).for_each(|(&index, kw)| loads[index] = kw as f64);

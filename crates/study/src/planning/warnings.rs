@@ -90,11 +90,11 @@ impl Links<'_> {
     fn long_restoration(&self, tie: usize) -> Option<Warning> {
         let grid = self.grid;
         let way_up = |end: End| {
-            let step = |&(_, end): &(usize, End)| {
-                let feed = grid.normal_branch(end.section()?).switch;
-                Some((feed, grid.across(feed, end)))
-            };
-            std::iter::successors(Some((tie, end)), step).map(|(switch, _)| switch).collect::<Vec<usize>>()
+            let above = end.section().into_iter().flat_map(|section| grid.ancestry(section));
+            [tie]
+                .into_iter()
+                .chain(above.map(|section| grid.normal_branch(section).switch))
+                .collect::<Vec<_>>()
         };
         let ways = grid.ends(tie).map(way_up);
         let hops = || ways.iter().flat_map(|way| way.windows(2));
