@@ -28,6 +28,24 @@ fn a_corrupt_log_is_reported_and_the_version_still_rises() {
 }
 
 #[test]
+fn the_version_rises_when_the_clock_is_behind_the_disk_is_lost_and_no_neighbour_runs() {
+    let mut rack = Rack::up();
+    let mut version = rack.ask("switch N1")["version"].as_u64().unwrap();
+    ["BN", "T", "BS"].into_iter().for_each(|id| rack.kill(id));
+    for loses_disk in [false, true] {
+        rack.kill("N1");
+        if loses_disk {
+            fs::remove_dir_all(rack.folder("N1").join("disk")).unwrap();
+        }
+        let launch = larkspur_node::Launch { clock_offset_ms: -3_600_000, ..rack.launch("N1") };
+        rack.start_as("N1", Command::new(NODE).args(launch.to_arguments()));
+        rack.await_ready("N1");
+        let before = std::mem::replace(&mut version, rack.ask("switch N1")["version"].as_u64().unwrap());
+        assert!(before < version, "{version} after {before}");
+    }
+}
+
+#[test]
 fn a_controller_believes_the_contacts_over_its_log() {
     let mut rack = Rack::up();
     rack.kill("N1");
