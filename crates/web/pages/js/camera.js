@@ -4,7 +4,7 @@
 
 /** Pixels left for labels round a scene that is fitted. */
 const MARGIN = 60;
-const MARGIN_ABOVE = 36;
+const MARGIN_ABOVE = 48;
 /** The most pixels to a line when fitting, and when zooming by hand. */
 const FIT_ROOM = 170;
 const MOST_ROOM = 900;

@@ -51,9 +51,9 @@ function timeline(story, replay) {
 /** @param {Story[]} stories @param {(story: Story) => void} replay */
 export function timelines(stories, replay) {
   if (stories.length === 0) return [el("p.note", "No fault struck in this run.")];
-  const scale = ticks(SPAN_MS, 6).map((ms) =>
-    placed(el("span.mark", `${ms / 1000} s${ms === DEADLINE_MS ? " deadline" : ""}`), ms),
-  );
+  /** @type {Record<number, string>} */
+  const notes = { [DEADLINE_MS]: " deadline", [SPAN_MS]: "+" };
+  const scale = ticks(SPAN_MS, 6).map((ms) => placed(el("span.mark", `${ms / 1000} s${notes[ms] ?? ""}`), ms));
   return [
     el("p.key", ...Object.entries(MARKS).map(([kind, [mark, name]]) => el("span", el(`b.${kind}`, mark), ` ${name}`))),
     el("div.heads", el("span", "Struck"), el("span", "Section"), el("span.track", ...scale), el("span", "Outcome")),
