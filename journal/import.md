@@ -56,12 +56,50 @@ from `merge/equivalent.rs`.
 
 B was chosen. C is nearly safe against the bare model, but real feeders have their regulators, and against those it
 avoids two unsound layouts by wasting eight more, with losses that are no use for ratings. None of the three removes the
-error, because a balanced point can't show one overloaded phase. `--min-voltage` is the margin for that, and
-[the manual](../docs/import.md) gives the size of the error.
+error, because a balanced point can't show one overloaded phase.
 
-One surprise was a restoration on IEEE 123 that the grid puts near 0.90 p.u. and OpenDSS at 0.856. With the same tie closed
-and the regulators idle, OpenDSS gives 0.913. The regulator isn't reversible, and fed backwards it runs its tap the wrong way.
-The grid file has no way to say that a switch must not be fed backwards.
+## A voltage floor that holds on the real feeder
+
+With a floor of 0.9 p.u., the controllers made restorations that OpenDSS put at 0.879 on IEEE 9500 and 0.856 on IEEE 123. The
+manual only warned of it. Listing each restoration with its lowest bus and the regulators' taps showed three causes:
+
+1. One phase falls further than the balanced mean, up to 1.8 times as far from the source's voltage.
+2. A one-way regulator that is fed backwards runs its tap the wrong way. That is the 0.856: with the regulators idle it is 0.913.
+3. A reversible one does the same while the reverse power is under its threshold, 50 kW here. We call it *blind*.
+
+For the first, each floor was tried on IEEE 9500, with a fault on each section and every restoration solved in OpenDSS.
+
+| floor | from | kW restored | true lowest |
+| --- | --- | --- | --- |
+| 0.90 | | 363,391 | 0.879 |
+| 0.94 | | 361,403 | 0.897 |
+| 0.95 | A fixed margin of 0.05. Scaling by the normal layout's worst phase, 1.7 times the balanced fall, gives 0.951. | 359,692 | 0.891 |
+| 0.962 | Half the fall from the source | 355,321 | 0.936, and 0.874 with a blind regulator |
+| 0.97 | A fixed margin of the worst error seen | 342,736 | 0.907, with a blind regulator |
+
+The guess was that a higher floor would cost much of the load. It costs 2%, because the planner sheds a few spurs. The guess that
+the normal layout shows the size of the error was wrong too: the error grows under a transfer, and 0.95 is
+not enough. Half the fall was chosen, in proportion to the share of single-phase load. It follows the source's voltage, as a
+fixed margin doesn't, and leaves balanced models alone. A three-phase power flow in the importer was not built: it could still
+give the grid only one floor.
+
+For the second, a rating is the one way that a grid file can limit a tie. Any path that feeds a regulator backwards leaves its
+last tie and follows the normal tree up to the regulator, so it carries at least those sections' load. A rating just below that
+blocks them all. It binds both ways, so it can also stop a sound transfer in the other direction.
+
+The third is not mended. Rating the ties of reversible regulators too lost 8% of the load (335,068 kW) and made it worse, with
+five layouts below 0.9: a low rating is just what leaves a light load behind the regulator.
+
+The rules were then tried on eight grids that they weren't chosen on: IEEE 9500 with 12 to 60 random controllers besides its
+ties, and IEEE 123 with 10 to 50 more. The totals include IEEE 9500 as it comes.
+
+| defaults | kW restored | restorations | below 0.9 p.u. | the same, with a blind regulator |
+| --- | --- | --- | --- | --- |
+| 0.9 p.u., no regulator rule | 1,472,620 | 126 | 13, down to 0.843 | 0 |
+| Both rules | 1,413,289 | 125 | 0; the lowest is 0.907 | 3, down to 0.874 |
+
+The higher floor makes a blind regulator more likely, since plans stop sooner. These are two feeder models, so the factor of two
+is a measurement and no proof.
 
 ## Ratings
 

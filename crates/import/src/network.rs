@@ -115,6 +115,8 @@ pub struct Regulation {
     pub target_pu: f64,
     /// The line whose drop it makes up for.
     pub compensation_ohms: Complex64,
+    /// It notices when it is fed from the second end. One that doesn't then runs its tap to the limit.
+    pub reversible: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -147,6 +149,15 @@ pub struct Load {
     /// kW and kvar.
     pub power: Complex64,
     pub customers: u32,
+    /// It draws the same on all three phases.
+    pub balanced: bool,
+}
+
+impl Load {
+    /// Balanced, with no count of customers.
+    pub fn new(id: impl Into<String>, place: Place, bus: usize, power: Complex64) -> Load {
+        Load { id: id.into(), place, bus, power, customers: 0, balanced: true }
+    }
 }
 
 pub struct Supply {

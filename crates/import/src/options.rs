@@ -12,12 +12,13 @@ pub struct Options {
     pub ratings: Vec<RatingRule>,
     /// A breaker with no rating gets this many times its normal flow.
     pub headroom: f64,
-    pub min_voltage_pu: f64,
+    /// None means 0.9, with a margin if the model is unbalanced.
+    pub min_voltage_pu: Option<f64>,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { controllers: vec![], ties: vec![], ratings: vec![], headroom: 1.5, min_voltage_pu: 0.9 }
+        Options { controllers: vec![], ties: vec![], ratings: vec![], headroom: 1.5, min_voltage_pu: None }
     }
 }
 

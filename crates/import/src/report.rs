@@ -62,6 +62,10 @@ impl Report {
         }
     }
 
+    pub(crate) fn out_of_service(&mut self, place: &Place, load: &str, kw: f64) {
+        self.leave_out("Loads that are out of service:").about(place, format_args!("{load}: {kw:.1} kW"));
+    }
+
     pub(crate) fn not_in_normal_state(&mut self, place: &Place, id: &str, normally_closed: bool) {
         let states = if normally_closed { "normally closed, open" } else { "normally open, closed" };
         self.assume("The grid holds the normal state, which differs from the present state of:")

@@ -103,3 +103,34 @@ fn crowded_sections_and_sources_are_brought_within_the_limits_with_no_load_lost(
     let source = by_default(&spurs("sub")).unwrap();
     assert_eq!((source.grid.sources().len(), source.report.totals.sections_kw), (2, 2485.0));
 }
+
+#[test]
+fn the_voltage_floor_rises_with_the_share_of_single_phase_load_unless_it_is_given() {
+    let floor = |parts: &str, min_voltage_pu| {
+        circuit(parts, &Options { min_voltage_pu, ..Options::default() }).unwrap().grid.file().min_voltage_pu
+    };
+    let on_one_phase = |kw| format!("New Load.single bus1=d.1 phases=1 kv=5.8 kw={kw} pf=1");
+    assert_eq!(floor(TRUNK, None), 0.9);
+    assert_eq!(floor(&format!("{TRUNK}; {}", on_one_phase(500)), None), 0.917);
+    let all_single = format!("switch B sub a; line l a d 200; {}", on_one_phase(500));
+    assert_eq!([floor(&all_single, None), floor(&all_single, Some(0.92))], [0.95, 0.92]);
+}
+
+#[test]
+fn no_tie_can_feed_a_one_way_regulator_backwards_unless_it_is_rated_by_name() {
+    let feeders = "switch B sub a; load a 100; switch S1 a b; load b 200;
+        New Transformer.r buses=[b c] kvs=[10 10] kvas=[5000 5000] xhl=0.01;
+        New RegControl.r transformer=r winding=2 vreg=120 ptratio=48;
+        switch S2 c d; load d 400; switch C sub e; load e 50;
+        switch beyond d e; switch before b e; open line.beyond; open line.before";
+    let ratings = |parts: &str, rules: &[&str]| {
+        let ratings = rules.iter().map(|rule| rule.parse().unwrap()).collect();
+        let imported = circuit(&parts.replace("\n", ""), &Options { ratings, ..Options::default() }).unwrap();
+        ["beyond", "before"].map(|tie| imported.switch(tie).rating_kw)
+    };
+    // Feeding d alone is 400 kW. Feeding the regulator's section too is 600.
+    assert_eq!(ratings(feeders, &[]), [Some(599.0), None]);
+    assert_eq!(ratings(feeders, &["3000"]), [Some(599.0), Some(3000.0)]);
+    assert_eq!(ratings(feeders, &["beyond=3000"]), [Some(3000.0), None]);
+    assert_eq!(ratings(&feeders.replace("ptratio", "reversible=yes ptratio"), &[]), [None, None]);
+}

@@ -1,6 +1,7 @@
 //! The `larkspur` command line.
 
 mod commands;
+mod output;
 
 use clap::Parser;
 use std::process::ExitCode;
@@ -39,7 +40,7 @@ enum Command {
     Provision(commands::provision::Args),
     /// Start and stop controllers on this machine for a lab on another
     Host(commands::host::Args),
-    /// Search for broken promises: the swarm, the crash sweep and the model checker
+    /// Search for broken promises: random runs, a crash at every point, and the hard cases
     Verify(commands::verify::Args),
     /// Measure the published figures
     Bench(commands::bench::Args),

@@ -13,6 +13,10 @@ const PARALLEL: &str = r#"{"t": 900, "ev": "command", "switch": "T", "to": "clos
 {"t": 960, "ev": "position", "switch": "T", "to": "closed", "cause": "command"}"#;
 
 fn check(trace: &str, options: &[&str]) -> (Option<i32>, String) {
+    check_as("trace.jsonl", trace, options)
+}
+
+fn check_as(trace_argument: &str, trace: &str, options: &[&str]) -> (Option<i32>, String) {
     let folder = tempfile::tempdir().unwrap();
     let files = [("grid.json", GRID), ("scenario.json", r#"{"duration_ms": 1000}"#), ("trace.jsonl", trace)];
     files.iter().for_each(|(name, text)| std::fs::write(folder.path().join(name), text).unwrap());
@@ -20,7 +24,7 @@ fn check(trace: &str, options: &[&str]) -> (Option<i32>, String) {
     let output = command
         .current_dir(&folder)
         .arg("check")
-        .args(files.map(|file| file.0))
+        .args(["grid.json", "scenario.json", trace_argument])
         .args(options)
         .output()
         .unwrap();
@@ -31,6 +35,11 @@ fn check(trace: &str, options: &[&str]) -> (Option<i32>, String) {
 fn a_trace_that_keeps_every_promise_exits_0() {
     let (status, text) = check(DONE, &[]);
     assert!(status == Some(0) && text.ends_with("Every promise held.\n"), "{text}");
+}
+
+#[test]
+fn a_runs_folder_stands_for_its_trace() {
+    assert_eq!(check_as(".", DONE, &[]), check(DONE, &[]));
 }
 
 #[test]

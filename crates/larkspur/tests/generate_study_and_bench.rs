@@ -34,6 +34,7 @@ fn bad_requests_exit_2_and_lose_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
     succeeds(folder, "generate small --out grid.json");
+    std::fs::write(folder.join("case.m"), "mpc.baseMVA = 10;").unwrap();
     let grid = std::fs::read(folder.join("grid.json")).unwrap();
     for (command, expected) in [
         ("generate storm grid.json --out ./grid.json", "would overwrite the grid"),
@@ -41,6 +42,8 @@ fn bad_requests_exit_2_and_lose_nothing() {
         ("generate storm grid.json --faults 18446744073709551615 --out storm.json", "faults: is"),
         ("generate utility --controllers 99999999999 --out grid.json", "must be from 20 to 2400000"),
         ("study missing.json", "missing.json: can't be read"),
+        ("study case.m", "`larkspur import` makes a grid file"),
+        ("import tabels --out new.json", "tabels: can't be read"),
         ("study grid.json --out grid.json", "cannot make the folder grid.json"),
         ("bench --controllers 3", "controllers: is 3"),
     ] {
@@ -48,6 +51,19 @@ fn bad_requests_exit_2_and_lose_nothing() {
         assert!(status == 2 && text.contains(expected), "{command}: {text}");
     }
     assert_eq!(std::fs::read(folder.join("grid.json")).unwrap(), grid);
+}
+
+#[test]
+fn a_reader_that_has_gone_costs_neither_the_files_nor_the_exit_status() {
+    let folder = tempfile::tempdir().unwrap();
+    for command in ["generate small --out grid.json", "study grid.json", "verify cases one-fault --seeds 1"] {
+        let (reader, closed_pipe) = std::io::pipe().unwrap();
+        drop(reader);
+        let mut program = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        let status = program.args(command.split(' ')).current_dir(&folder).stdout(closed_pipe).status();
+        assert_eq!(status.unwrap().code(), Some(0), "{command}");
+    }
+    assert!(folder.path().join("study/faults.csv").is_file());
 }
 
 #[test]

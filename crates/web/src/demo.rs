@@ -7,13 +7,22 @@ use console::{Style, style};
 use larkspur_check::{Darkened, FaultStory, Promise, Report, Verdict};
 use larkspur_grid::Grid;
 use larkspur_scenario::{Action, Disk, Scenario};
-use std::io::{self, Write};
+use std::fmt::{self, Display, Formatter};
 
 const WIDEST: usize = 100;
 const MARGIN: usize = 9;
 
 /// Says what is about to happen.
-pub fn introduce(out: &mut impl Write, grid: &Grid, scenario: &Scenario) -> io::Result<()> {
+pub fn introduction(grid: &Grid, scenario: &Scenario) -> impl Display {
+    fmt::from_fn(|out| introduce(out, grid, scenario))
+}
+
+/// Tells each fault, each promise's verdict, and the sum of it.
+pub fn account(grid: &Grid, report: &Report) -> impl Display {
+    fmt::from_fn(|out| recount(out, grid, report))
+}
+
+fn introduce(out: &mut Formatter, grid: &Grid, scenario: &Scenario) -> fmt::Result {
     let customers = grid.sections().iter().map(|section| section.customers as usize).sum();
     heading(out, "The utility")?;
     let utility = format!(
@@ -57,8 +66,7 @@ pub fn introduce(out: &mut impl Write, grid: &Grid, scenario: &Scenario) -> io::
     Ok(())
 }
 
-/// Tells each fault, each promise's verdict, and the sum of it.
-pub fn recount(out: &mut impl Write, grid: &Grid, report: &Report) -> io::Result<()> {
+fn recount(out: &mut Formatter, grid: &Grid, report: &Report) -> fmt::Result {
     for (index, fault) in report.faults.iter().enumerate() {
         heading(
             out,
@@ -86,12 +94,7 @@ pub fn recount(out: &mut impl Write, grid: &Grid, report: &Report) -> io::Result
     Ok(())
 }
 
-fn switching_log(
-    out: &mut impl Write,
-    grid: &Grid,
-    fault: &FaultStory,
-    all: &[FaultStory],
-) -> io::Result<()> {
+fn switching_log(out: &mut Formatter, grid: &Grid, fault: &FaultStory, all: &[FaultStory]) -> fmt::Result {
     story::concealment(fault).iter().try_for_each(|text| hanging(out, "  ", text))?;
     for step in story::steps(grid, fault, all) {
         let ink = match step.kind {
@@ -104,7 +107,7 @@ fn switching_log(
     story::left_dark(fault).iter().try_for_each(|text| entry(out, Style::new().yellow(), "Dark", text))
 }
 
-fn promise(out: &mut impl Write, report: &Report, verdict: &Verdict) -> io::Result<()> {
+fn promise(out: &mut Formatter, report: &Report, verdict: &Verdict) -> fmt::Result {
     let (ink, word, cases) = match (verdict.broken, verdict.held) {
         (0, 0) => (Style::new(), "no case", String::new()),
         (0, held) => (Style::new().green(), "held", format!(" ({})", counted(held as usize, "case"))),
@@ -152,16 +155,16 @@ fn summary(report: &Report) -> String {
 }
 
 /// A line with a word or a time in the margin.
-fn entry(out: &mut impl Write, ink: Style, margin: &str, text: &str) -> io::Result<()> {
+fn entry(out: &mut Formatter, ink: Style, margin: &str, text: &str) -> fmt::Result {
     hanging(out, &format!("  {:<MARGIN$}", ink.apply_to(margin)), text)
 }
 
-fn heading(out: &mut impl Write, text: &str) -> io::Result<()> {
+fn heading(out: &mut Formatter, text: &str) -> fmt::Result {
     writeln!(out, "\n{}", style(text).bold())
 }
 
 /// Wraps `text` to the terminal, with every line starting where `lead` ends.
-fn hanging(out: &mut impl Write, lead: &str, text: &str) -> io::Result<()> {
+fn hanging(out: &mut Formatter, lead: &str, text: &str) -> fmt::Result {
     let width =
         console::Term::stdout().size_checked().map_or(WIDEST, |(_, columns)| WIDEST.min(columns.into()));
     let indent = " ".repeat(console::measure_text_width(lead));

@@ -13,7 +13,7 @@ mod story;
 mod words;
 
 pub use live::{LivePage, Strike};
-pub use report::{CSV_FILE, REPORT_FILE, ReportWriter, write_report};
+pub use report::{CSV_FILE, REPORT_FILE, ReportWriter};
 
 use std::io;
 use std::net::SocketAddr;
@@ -21,8 +21,6 @@ use std::path::PathBuf;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error(transparent)]
-    Trace(#[from] larkspur_grid::InputError),
     #[error("cannot write {}: {cause}", path.display())]
     Write { path: PathBuf, cause: io::Error },
     #[error("cannot serve the live page at {address}: {cause}")]

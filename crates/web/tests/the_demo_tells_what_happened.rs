@@ -45,9 +45,7 @@ fn healed() -> Report {
 }
 
 fn assert_tells(report: &Report, sentences: &[&str]) {
-    let mut out = Vec::new();
-    larkspur_web::demo::recount(&mut out, &common::grid(&common::row_of_feeders(2, 5)), report).unwrap();
-    let text = String::from_utf8(out).unwrap();
+    let text = larkspur_web::demo::account(&common::grid(&common::row_of_feeders(2, 5)), report).to_string();
     let unwrapped = console::strip_ansi_codes(&text).split_whitespace().collect::<Vec<_>>().join(" ");
     for sentence in sentences {
         assert!(unwrapped.contains(sentence), "{sentence:?} is missing from:\n{text}");

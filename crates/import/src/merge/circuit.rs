@@ -14,6 +14,8 @@ pub struct Circuit {
     pub supplies: Vec<Supply>,
     /// Of all the load together. It turns ratings in kVA into kW.
     pub power_factor: f64,
+    /// The share of the load that is not spread evenly over three phases.
+    pub unbalanced_share: f64,
     links_at: Vec<Vec<usize>>,
 }
 
@@ -115,6 +117,7 @@ impl Circuit {
         spread_voltage_levels(&mut network);
         let Network { name, place, buses, branches, loads, supplies } = network;
         let mut nodes: Vec<Node> = buses.into_iter().map(Node::new).collect();
+        let mut unbalanced_kw = 0.0;
         for load in loads {
             if !load.power.is_finite() {
                 return Err(load.place.error(format!("the load of {} is not a number", load.id)));
@@ -128,13 +131,16 @@ impl Circuit {
                 report.assume("A negative load is generation, and became 0:").about(&load.place, what);
             } else if load.power != Complex64::ZERO {
                 node.load += load.power;
+                unbalanced_kw += if load.balanced { 0.0 } else { load.power.re };
                 node.load_place.get_or_insert(load.place);
             }
         }
         let total: Complex64 = nodes.iter().map(|node| node.load).sum();
-        let power_factor = if total.re > 0.0 { total.re / total.norm() } else { 1.0 };
+        let (power_factor, unbalanced_share) =
+            if total.re > 0.0 { (total.re / total.norm(), unbalanced_kw / total.re) } else { (1.0, 0.0) };
         let links = links(branches, &nodes, report)?;
-        let mut circuit = Circuit { name, place, nodes, links, supplies, power_factor, links_at: vec![] };
+        let mut circuit =
+            Circuit { name, place, nodes, links, supplies, power_factor, unbalanced_share, links_at: vec![] };
         circuit.index();
         Ok(circuit)
     }

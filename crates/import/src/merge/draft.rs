@@ -1,9 +1,9 @@
 //! Writes the sources, sections and switches of the grid.
 
 use super::circuit::{Circuit, Link};
-use super::equivalent;
 use super::sections::{Part, Tree};
 use super::sources::{Station, Stations};
+use super::{equivalent, voltage};
 use crate::Report;
 use crate::network::Duty;
 use larkspur_grid::{End, GridFile, Kind, MAX_MEMBERS, Phases, Position, Section, Source, Switch};
@@ -24,6 +24,8 @@ pub struct Limit {
     /// Infinite if the model has none.
     pub derived_kw: f64,
     pub stated_kw: Option<f64>,
+    /// A tie that carries this much may be feeding a one-way regulator backwards. Infinite if it can't.
+    pub backfeed_kw: f64,
 }
 
 /// How often each name has been asked for.
@@ -128,6 +130,7 @@ impl Writer<'_> {
 
     fn add_switches(&mut self, report: &mut Report) {
         let shares = equivalent::shares(self.circuit, self.stations, self.tree);
+        let backfeed_kw = voltage::backfeed_kw(self.circuit, self.tree);
         let mut ids = Ids::default();
         for (index, link) in self.circuit.links.iter().enumerate() {
             let Some(ends) = self.tree.ends_of(link) else { continue };
@@ -163,6 +166,11 @@ impl Writer<'_> {
             draft.switch_limits.push(Limit {
                 derived_kw: shares[index].kva * self.circuit.power_factor,
                 stated_kw: link.stated_kw,
+                backfeed_kw: if link.closed {
+                    f64::INFINITY
+                } else {
+                    backfeed_kw[link.ends[0]].min(backfeed_kw[link.ends[1]])
+                },
             });
             draft.links.push(index);
         }
@@ -201,7 +209,8 @@ impl Writer<'_> {
             draft.file.sources.push(Source { kv: round(main.kv, 3), voltage_pu, x, y, ..Source::new(id) });
             let for_feeders = |kw: f64| (kw - own_kw) * group.len() as f64 / breakers.len() as f64;
             let derived_kw = for_feeders(feed.kva * self.circuit.power_factor);
-            draft.source_limits.push(Limit { derived_kw, stated_kw: feed.stated_kw.map(for_feeders) });
+            let stated_kw = feed.stated_kw.map(for_feeders);
+            draft.source_limits.push(Limit { derived_kw, stated_kw, backfeed_kw: f64::INFINITY });
         }
     }
 }

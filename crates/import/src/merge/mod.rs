@@ -7,6 +7,7 @@ mod equivalent;
 mod ratings;
 mod sections;
 mod sources;
+mod voltage;
 
 use crate::network::Network;
 use crate::{Error, Options, Report};
@@ -21,7 +22,8 @@ pub fn into_grid(mut network: Network, options: &Options, report: &mut Report) -
     let stations = sources::find(&circuit, report);
     controls::fit_to_stations(&mut circuit, &stations, report);
     let tree = sections::find(&mut circuit, &stations, report)?;
-    let draft = draft::write(&circuit, &stations, &tree, report);
+    let mut draft = draft::write(&circuit, &stations, &tree, report);
+    voltage::set_floor(&mut draft.file, &circuit, options, report);
     let grid = ratings::settle(draft, &circuit, options, report)?;
     count(&grid, report);
     Ok(grid)

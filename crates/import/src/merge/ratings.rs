@@ -56,11 +56,6 @@ pub fn settle(
         ));
     }
 
-    file.min_voltage_pu = options.min_voltage_pu;
-    report.assume(&format!(
-        "No close may take a section below {} p.u. (see --min-voltage).",
-        options.min_voltage_pu
-    ));
     file.switches.iter_mut().for_each(|switch| switch.rating_kw = Some(UNLIMITED_KW));
     let unrated = validate(file)?;
     let (switch_kw, source_kw) = normal_kw(&unrated);
@@ -96,6 +91,13 @@ pub fn settle(
             report.assume(&text).about(place, format_args!("{}: {kw} kW", switch.id));
             switch.rating_kw = Some(kw);
         }
+        let forward_kw = (switch_limits[index].backfeed_kw.ceil() - 1.0).max(0.0);
+        if forward_kw < switch.rating_kw.unwrap_or(f64::INFINITY) {
+            report
+                .assume("These ties are rated too low to feed a one-way regulator backwards (see --rating NAME=KW):")
+                .about(place, format_args!("{}: {forward_kw} kW", switch.id));
+            switch.rating_kw = Some(forward_kw);
+        }
     }
     for (index, source) in file.sources.iter_mut().enumerate() {
         source.capacity_kw =
@@ -109,10 +111,10 @@ fn state_ratings(file: &GridFile, limits: &mut [Limit], options: &Options) -> Re
     for rule in &options.ratings {
         let named = select("--rating", rule.name.as_slice(), &ids)?;
         for (limit, is_named) in limits.iter_mut().zip(named) {
-            if is_named
-                || (rule.name.is_none() && limit.stated_kw.is_none() && limit.derived_kw.is_infinite())
-            {
-                limit.stated_kw = Some(rule.kw);
+            if is_named {
+                (limit.stated_kw, limit.backfeed_kw) = (Some(rule.kw), f64::INFINITY);
+            } else if rule.name.is_none() && limit.derived_kw.is_infinite() {
+                limit.stated_kw.get_or_insert(rule.kw);
             }
         }
     }

@@ -34,13 +34,18 @@ fn format_of(path: &Path) -> Option<Format> {
 }
 
 pub fn model(paths: &[PathBuf], report: &mut Report) -> Result<Network, Error> {
+    for path in paths {
+        std::fs::metadata(path)
+            .map_err(|error| Place::file(path).error(format!("can't be read: {error}")))?;
+    }
     let files = match paths {
         [folder] if folder.is_dir() => files_in(folder)?,
         _ => paths.to_vec(),
     };
     let Some(first) = files.first() else {
         let folder = paths.first().map_or(Path::new("."), PathBuf::as_path);
-        return Err(Place::file(folder).error(format!("there is no model here: expected {FORMATS}")));
+        return Err(Place::file(folder)
+            .error("there are no CIM files or tables in this folder: name the model's file"));
     };
     let format = format_of(first).ok_or_else(|| Place::file(first).error(format!("expected {FORMATS}")))?;
     let comes_in_parts = matches!(format, Format::Cim | Format::Tables);

@@ -248,17 +248,10 @@ impl Reader {
                 let power = drawn_mva(&row)? * 1e3 * row.factor("scaling");
                 let (bus, _) = self.bus(&row, "bus")?;
                 if row.is("in_service") {
-                    self.network.loads.push(Load {
-                        id: row.id(),
-                        place: row.place,
-                        bus,
-                        power,
-                        customers: 0,
-                    });
+                    let balanced = table != "asymmetric_load";
+                    self.network.loads.push(Load { balanced, ..Load::new(row.id(), row.place, bus, power) });
                 } else {
-                    report
-                        .leave_out("Loads that are out of service:")
-                        .about(&row.place, format_args!("{}: {:.1} kW", row.id(), power.re));
+                    report.out_of_service(&row.place, &row.id(), power.re);
                 }
             }
         }

@@ -21,6 +21,7 @@ TARGET, GRIDS, OUT = map(Path, sys.argv[1:])
 STORM_NETWORK = {"loss": 0.05, "late_share": 0.02, "late_ms": 800}
 MOST_LOSS_ERROR = 0.001
 MOST_VOLTAGE_ERROR_PU = 0.0005
+LOWEST_TRUE_PU = 0.9
 # Each model, with its published load in kW.
 MODELS = {
     "matpower/case16ci.m": 28700.0,
@@ -132,6 +133,8 @@ def compare(model: Model, ours: list[Solution], theirs: list[Solution]) -> tuple
         agrees = worst_losses <= MOST_LOSS_ERROR and worst_pu <= MOST_VOLTAGE_ERROR_PU and len(pairs) > 1
         return row, [] if agrees else [f"the power flow doesn't agree after a restoration: {row}"]
     lowest = [min(a.voltages.values()) - min(b.voltages.values()) for a, b in pairs]
+    true_lowest = min(min(b.voltages.values()) for b in theirs if not b.regulator_is_blind)
+    blind = [min(b.voltages.values()) for b in theirs if b.regulator_is_blind]
     fullest = max(b.fullest_line for b in theirs)
     cells = [
         f"{ours[0].losses_kw:.1f} / {theirs[0].losses_kw:.1f}",
@@ -139,10 +142,12 @@ def compare(model: Model, ours: list[Solution], theirs: list[Solution]) -> tuple
         str(len(pairs) - 1),
         f"{min(losses):+.0%} to {max(losses):+.0%}",
         f"{min(lowest):+.3f} to {max(lowest):+.3f}",
-        f"{min(min(b.voltages.values()) for b in theirs):.3f}",
+        f"{true_lowest:.3f}",
+        f"{len(blind)}, down to {min(blind):.3f}" if blind else "",
         f"{fullest:.1%}" if fullest else "",
     ]
-    return f"| {model.name} | {' | '.join(cells)} |", []
+    row = f"| {model.name} | {' | '.join(cells)} |"
+    return row, [] if true_lowest >= LOWEST_TRUE_PU else [f"a restoration leaves a phase too low: {row}"]
 
 
 def fault_every_section(model: Model, pool: ProcessPoolExecutor) -> tuple[str, list[str]]:
@@ -163,7 +168,7 @@ def fault_every_section(model: Model, pool: ProcessPoolExecutor) -> tuple[str, l
 def main() -> int:
     studies = ["| model | faults | kW restored | best possible | share | bounds |"]
     exact = ["| case | restorations | losses, worst error | voltage, worst error |"]
-    merged = ["| model | losses | lowest voltage | restorations | losses | lowest voltage | true lowest | fullest line |"]
+    merged = ["| model | losses | lowest | restorations | losses | lowest | true lowest | blind | fullest line |"]
     failures = []
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for name, published_kw in MODELS.items():

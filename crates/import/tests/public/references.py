@@ -20,6 +20,8 @@ class Solution:
     losses_kw: float
     voltages: dict[str, float]
     fullest_line: float = 0.0
+    # A reversible regulator is fed backwards with too little load to notice, and has run to the end of its taps.
+    regulator_is_blind: bool = False
 
 
 def matpower_table(text: str, name: str) -> list[list[float]]:
@@ -110,4 +112,15 @@ class OpenDss:
             if 1 < dss.Bus.kVBase() < 22 and live:
                 voltages[bus] = min(live)
         primary = (line for line in dss.Lines if line.Bus1().split(".")[0] in voltages)
-        return Solution(sum(dss.CktElement.Losses()[0] for _ in primary) / 1e3, voltages)
+        losses_kw = sum(dss.CktElement.Losses()[0] for _ in primary) / 1e3
+        return Solution(losses_kw, voltages, regulator_is_blind=any(map(self.is_blind, dss.RegControls.AllNames())))
+
+    @staticmethod
+    def is_blind(control: str) -> bool:
+        dss.RegControls.Name(control)
+        if not dss.RegControls.IsReversible() or dss.RegControls.TapNumber() < 16:
+            return False
+        dss.Text.Command(f"? regcontrol.{control}.revThreshold")
+        threshold_kw = float(dss.Text.Result())
+        dss.Circuit.SetActiveElement(f"transformer.{dss.RegControls.Transformer()}")
+        return bool(-threshold_kw < dss.CktElement.Powers()[0] < 1)

@@ -1,12 +1,10 @@
+use crate::output::{print, text_or_json};
 use larkspur_grid::Side;
 use larkspur_mesh::{Order, OrderId};
 use larkspur_node::Error;
 use larkspur_node::inquiry::{Console, OrdersReport};
 use larkspur_node::operator::{Client, Contact};
 use miette::IntoDiagnostic;
-use serde::Serialize;
-use std::fmt::Display;
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -20,6 +18,7 @@ pub struct Args {
     dir: PathBuf,
     #[command(subcommand)]
     what: What,
+    /// Print the answer as JSON
     #[arg(long, global = true)]
     json: bool,
     /// How long to wait for each answer [default: 3000 for a question, 8000 for an order]
@@ -122,11 +121,13 @@ impl Id {
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let console =
         |usual_ms| Console::open(&args.dir, Duration::from_millis(args.wait_ms.unwrap_or(usual_ms)));
-    let went_well = match args.what {
+    let answer = match args.what {
         What::Question(question) => console(3000).and_then(|console| ask(console, question, args.json)),
         What::Order(instruction) => console(8000).and_then(|console| give(console, instruction, args.json)),
     };
-    Ok(if went_well.into_diagnostic()? { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let (text, went_well) = answer.into_diagnostic()?;
+    print(text)?;
+    Ok(if went_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 impl Switch {
@@ -135,23 +136,23 @@ impl Switch {
     }
 }
 
-fn ask(mut console: Console, question: Question, json: bool) -> Result<bool, Error> {
-    match question {
-        Question::Switch(of) => show(&console.switch(&of.contact(&console)?)?, json),
-        Question::View(of) => show(&console.view(&of.contact(&console)?)?, json),
-        Question::Topology(of) => show(&console.topology(&of.contact(&console)?)?, json),
-        Question::Log { of, last } => show(&console.log(&of.contact(&console)?, last)?, json),
-        Question::Why { section } => show(&console.why(&section)?, json),
+/// The answer as it is printed, and whether it is good news.
+fn ask(mut console: Console, question: Question, json: bool) -> Result<(String, bool), Error> {
+    let text = match question {
+        Question::Switch(of) => text_or_json(&console.switch(&of.contact(&console)?)?, json),
+        Question::View(of) => text_or_json(&console.view(&of.contact(&console)?)?, json),
+        Question::Topology(of) => text_or_json(&console.topology(&of.contact(&console)?)?, json),
+        Question::Log { of, last } => text_or_json(&console.log(&of.contact(&console)?, last)?, json),
+        Question::Why { section } => text_or_json(&console.why(&section)?, json),
         Question::Agree(of) => {
             let agreement = console.agreement(&of.contact(&console)?)?;
-            show(&agreement, json);
-            return Ok(agreement.agrees);
+            return Ok((text_or_json(&agreement, json), agreement.agrees));
         }
-    }
-    Ok(true)
+    };
+    Ok((text, true))
 }
 
-fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<bool, Error> {
+fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(String, bool), Error> {
     let mut to_switch =
         |SwitchOrder { to, id }, order| console.order(&to.contact(&console)?, id.or_fresh(), order);
     let report = match instruction {
@@ -165,18 +166,11 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<bo
         Instruction::Untag(of) => of.give(&mut console, |side| Order::HotLine(side, false)),
         Instruction::Repaired(of) => of.give(&mut console, Order::Repaired),
     }?;
-    show(&report, json);
-    Ok(report.done)
+    Ok((text_or_json(&report, json), report.done))
 }
 
 impl SectionOrder {
     fn give(&self, console: &mut Console, order: fn(Side) -> Order) -> Result<OrdersReport, Error> {
         console.order_for_section(&self.section, self.at.as_deref(), self.id.or_fresh(), order)
     }
-}
-
-pub fn show(report: &(impl Display + Serialize), json: bool) {
-    let text = if json { format!("{:#}\n", serde_json::json!(report)) } else { report.to_string() };
-    // A reader that has seen enough, such as `head`, is no error.
-    let _ = std::io::stdout().write_all(text.as_bytes());
 }

@@ -1,5 +1,6 @@
+use crate::output::{make_folder, print_line};
 use larkspur_study::bench::{self, Bench};
-use miette::{IntoDiagnostic, WrapErr};
+use miette::IntoDiagnostic;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::SystemTime;
@@ -52,9 +53,7 @@ pub fn run(mut args: Args) -> miette::Result<ExitCode> {
         rival: !args.no_rival,
         out: args.out,
     };
-    std::fs::create_dir_all(&bench.out)
-        .into_diagnostic()
-        .wrap_err_with(|| format!("cannot make the folder {}", bench.out.display()))?;
+    make_folder(&bench.out)?;
     let program = std::env::current_exe().into_diagnostic()?;
     let mut broke_a_promise = false;
     // Scale goes first, because a child's peak memory starts from this process's.
@@ -67,7 +66,7 @@ pub fn run(mut args: Args) -> miette::Result<ExitCode> {
             Part::Scale => bench::scale(&bench, &program, args.largest),
         };
         let findings = findings.into_diagnostic()?;
-        println!("{}", findings.markdown);
+        print_line(&findings.markdown)?;
         broke_a_promise |= findings.broke_a_promise;
     }
     Ok(ExitCode::from(u8::from(broke_a_promise)))

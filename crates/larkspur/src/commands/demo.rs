@@ -1,9 +1,10 @@
 use super::run::{progress_bar, show};
+use super::sim::trial::judge;
+use crate::output::{print, print_line, write_file};
 use larkspur_generate::{StormSpec, UtilitySpec, storm, utility};
-use larkspur_rig::{Settings, TRACE_FILE};
-use larkspur_web::{REPORT_FILE, demo, write_report};
-use miette::{IntoDiagnostic, WrapErr};
-use std::io::{Write, stdout};
+use larkspur_rig::Settings;
+use larkspur_web::{REPORT_FILE, demo};
+use miette::IntoDiagnostic;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -37,23 +38,18 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         Some(dir) => dir,
         None => tempfile::Builder::new().prefix("larkspur-demo-").tempdir().into_diagnostic()?.keep(),
     };
-    std::fs::create_dir_all(&dir)
-        .and_then(|()| std::fs::write(dir.join("grid.json"), grid.file().to_json()))
-        .and_then(|()| std::fs::write(dir.join("scenario.json"), scenario.to_json(&grid)))
-        .into_diagnostic()
-        .wrap_err_with(|| format!("cannot write in {}", dir.display()))?;
+    write_file(&dir.join("grid.json"), &grid.file().to_json())?;
+    write_file(&dir.join("scenario.json"), &scenario.to_json(&grid))?;
 
-    demo::introduce(&mut stdout(), &grid, &scenario).into_diagnostic()?;
+    print(demo::introduction(&grid, &scenario))?;
     let bar = progress_bar();
     let outcome =
         larkspur_rig::run(&grid, &scenario, &dir, &Settings::local()?, &|progress| show(&bar, progress));
     bar.finish_and_clear();
     outcome?;
 
-    let report = larkspur_check::check_file(&grid, &scenario, &dir.join(TRACE_FILE)).into_diagnostic()?;
-    write_report(&dir, &grid, &report).into_diagnostic()?;
-    demo::recount(&mut stdout(), &grid, &report).into_diagnostic()?;
-    writeln!(stdout(), "\nTo replay the storm on a map, open {}", dir.join(REPORT_FILE).display())
-        .into_diagnostic()?;
+    let report = judge(&grid, &scenario, &dir)?;
+    print(demo::account(&grid, &report))?;
+    print_line(format_args!("\nTo replay the storm on a map, open {}", dir.join(REPORT_FILE).display()))?;
     Ok(ExitCode::from(report.exit_status()))
 }

@@ -1,3 +1,4 @@
+use crate::output::print_line;
 use larkspur_node::operator::Roster;
 use larkspur_scada::{Gateway, Settings};
 use miette::IntoDiagnostic;
@@ -15,8 +16,10 @@ pub struct Args {
     /// The point list (CSV). If it exists, its addresses are kept and new points are added
     #[arg(long, value_name = "FILE")]
     points: PathBuf,
+    /// The TCP address for masters to connect to
     #[arg(long, default_value = "127.0.0.1:2404", value_name = "ADDRESS")]
     listen: SocketAddr,
+    /// The station's common address
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u16).range(1..0xFFFF))]
     common_address: u16,
     /// Take select-before-operate commands from the master at this address. May be repeated
@@ -33,7 +36,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let settings =
         Settings { source, listen, common_address, point_list: points, commands_from, poll_period };
     let gateway = Gateway::new(&Roster::read(&dir).into_diagnostic()?, settings).into_diagnostic()?;
-    println!("Serving IEC 60870-5-104 on {}", gateway.address().into_diagnostic()?);
+    print_line(format_args!("Serving IEC 60870-5-104 on {}", gateway.address().into_diagnostic()?))?;
     let Err(error) = gateway.run();
     Err(error).into_diagnostic()
 }

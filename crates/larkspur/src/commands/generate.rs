@@ -1,7 +1,8 @@
+use crate::output::{print_line, spare, write_file};
 use larkspur_generate::{Storm, StormSpec, UtilitySpec};
 use larkspur_grid::Grid;
 use larkspur_scenario::Action;
-use miette::{Context, IntoDiagnostic};
+use miette::IntoDiagnostic;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -24,9 +25,10 @@ enum What {
 #[derive(clap::Args)]
 struct Common {
     /// The file to write
-    #[arg(long)]
+    #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    #[arg(long, default_value_t = 1)]
+    /// The same seed and options give the same file
+    #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
 }
 
@@ -34,7 +36,8 @@ struct Common {
 struct UtilityArgs {
     #[command(flatten)]
     common: Common,
-    #[arg(long, default_value_t = UtilitySpec::default().controllers)]
+    /// How many switches, each with its controller
+    #[arg(long, value_name = "N", default_value_t = UtilitySpec::default().controllers)]
     controllers: usize,
     /// [default: one for each 20 controllers]
     #[arg(long)]
@@ -49,6 +52,7 @@ struct UtilityArgs {
 
 #[derive(clap::Args)]
 struct StormArgs {
+    /// The grid file
     grid: PathBuf,
     #[command(flatten)]
     common: Common,
@@ -90,12 +94,10 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         What::Storm(args) => {
             let grid = Grid::load(&args.grid).into_diagnostic()?;
             let out = &args.common.out;
-            if out.canonicalize().is_ok_and(|out| args.grid.canonicalize().is_ok_and(|grid| grid == out)) {
-                miette::bail!("{}: --out would overwrite the grid", out.display());
-            }
+            spare(&args.grid, "grid", out)?;
             let storm = larkspur_generate::storm(&grid, &args.spec(&grid)).into_diagnostic()?;
-            write(out, &storm.scenario.to_json(&grid))?;
-            print_storm(&grid, &storm, out);
+            write_file(out, &storm.scenario.to_json(&grid))?;
+            print_storm(&grid, &storm, out)?;
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -134,32 +136,25 @@ impl StormArgs {
     }
 }
 
-fn write(out: &Path, text: &str) -> miette::Result<()> {
-    let folder = out.parent().unwrap_or(Path::new(""));
-    let written = std::fs::create_dir_all(folder).and_then(|()| std::fs::write(out, text));
-    written.into_diagnostic().wrap_err_with(|| format!("{}: can't be written", out.display()))
-}
-
 fn write_grid(grid: &Grid, out: &Path) -> miette::Result<()> {
-    write(out, &grid.file().to_json())?;
+    write_file(out, &grid.file().to_json())?;
     let controllers = grid.switches().len();
-    println!(
+    print_line(format_args!(
         "{}: {} substations, {} feeders, {controllers} controllers ({} at ties), {:.1} MW",
         out.display(),
         grid.sources().len(),
         grid.feeders().len(),
         controllers - grid.sections().len(),
         grid.sections().iter().map(|section| section.load_kw).sum::<f64>() / 1000.0,
-    );
-    Ok(())
+    ))
 }
 
-fn print_storm(grid: &Grid, storm: &Storm, out: &Path) {
+fn print_storm(grid: &Grid, storm: &Storm, out: &Path) -> miette::Result<()> {
     let events = || storm.scenario.events.iter();
     let kills = |lasting: bool| {
         events().filter(|e| matches!(e.action, Action::Kill { .. }) && e.for_ms.is_some() == lasting).count()
     };
-    println!(
+    print_line(format_args!(
         "{}: {} faults on {} feeders, {} reboots, {} dead controllers, {} moves planned by operators and crews",
         out.display(),
         events().filter(|event| matches!(event.action, Action::Fault { .. })).count(),
@@ -167,16 +162,16 @@ fn print_storm(grid: &Grid, storm: &Storm, out: &Path) {
         kills(true),
         kills(false),
         storm.planned_moves,
-    );
+    ))?;
     match &storm.contest {
         Some(contest) => {
             let [a, b, c] = contest.islands_kw;
             let breaker = &grid.switches()[grid.feeders()[contest.backup].breaker].id;
-            println!(
+            print_line(format_args!(
                 "Islands of {a:.0}, {b:.0} and {c:.0} kW compete for {:.0} kW at {breaker:?}.",
                 contest.spare_kw
-            );
+            ))
         }
-        None => println!("It has no contest of three islands for one backup."),
+        None => print_line("It has no contest of three islands for one backup."),
     }
 }

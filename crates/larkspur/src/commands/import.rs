@@ -1,5 +1,6 @@
+use crate::output::{print_line, spare, write_file};
 use larkspur_import::{Options, RatingRule};
-use miette::{IntoDiagnostic, WrapErr};
+use miette::IntoDiagnostic;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -24,23 +25,19 @@ pub struct Args {
     /// A breaker with no rating gets this many times its normal flow
     #[arg(long, value_name = "TIMES", default_value_t = Options::default().headroom)]
     headroom: f64,
-    /// The lowest voltage that a close may leave a section at
-    #[arg(long, value_name = "PU", default_value_t = Options::default().min_voltage_pu)]
-    min_voltage: f64,
+    /// The lowest voltage that a close may leave a section at [default: 0.9, and more if the model is unbalanced]
+    #[arg(long, value_name = "PU")]
+    min_voltage: Option<f64>,
 }
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let Args { model, out, controllers, ties, rating, headroom, min_voltage } = args;
     miette::ensure!((1.0..=1e3).contains(&headroom), "--headroom is {headroom}, and must be from 1 to 1000");
-    let is_out = |path: &PathBuf| {
-        path.canonicalize().is_ok_and(|path| out.canonicalize().is_ok_and(|out| path == out))
-    };
-    miette::ensure!(!model.iter().any(is_out), "{}: --out would overwrite the model", out.display());
+    model.iter().try_for_each(|path| spare(path, "model", &out))?;
 
     let options = Options { controllers, ties, ratings: rating, headroom, min_voltage_pu: min_voltage };
     let (grid, report) = larkspur_import::import(&model, &options).into_diagnostic()?;
-    let written = std::fs::write(&out, grid.file().to_json());
-    written.into_diagnostic().wrap_err_with(|| format!("{}: can't be written", out.display()))?;
-    println!("{report}\nWrote {}", out.display());
+    write_file(&out, &grid.file().to_json())?;
+    print_line(format_args!("{report}\nWrote {}", out.display()))?;
     Ok(ExitCode::SUCCESS)
 }

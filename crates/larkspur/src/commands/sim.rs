@@ -2,11 +2,12 @@ pub mod trial;
 
 use larkspur_core::Healer;
 use larkspur_lab::{Engine, Fleet, Recorder, engine};
+use larkspur_rig::TRACE_FILE;
 use larkspur_textbook::{OnePass, Textbook};
 use miette::{IntoDiagnostic, WrapErr, miette};
 use std::fs::File;
 use std::process::ExitCode;
-use trial::{TRACE_FILE, Trial, conclude};
+use trial::{Trial, conclude};
 
 #[derive(clap::Args)]
 pub struct Args {

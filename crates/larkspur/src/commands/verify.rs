@@ -1,4 +1,5 @@
 use super::sim::Protocol;
+use crate::output::{print, print_line};
 use clap::ValueEnum;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use indicatif::ProgressBar;
@@ -112,13 +113,15 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             let sweep = match Sweep::new(options.protocol.engine(), trial) {
                 Ok(sweep) => sweep,
                 Err(failure) => {
-                    println!("The run fails even with no crash. {failure}");
+                    print_line(format_args!("The run fails even with no crash. {failure}"))?;
                     return Ok(ExitCode::FAILURE);
                 }
             };
             let points = sweep.points().div_ceil(stride) as u64;
             miette::ensure!(points > 0, "no switch moves in this scenario, so there is nothing to interrupt");
-            println!("{points} points, with a pause and a kill with each kind of disk at each\n");
+            print_line(format_args!(
+                "{points} points, with a pause and a kill with each kind of disk at each\n"
+            ))?;
             options.search(points, |_, bar| sweep.run(stride, || bar.inc(1)))
         }
         Search::Shrink { grid, scenario, options } => {
@@ -128,8 +131,8 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         Search::Cases { names, seeds, options } => {
             let chosen: Vec<_> = names.iter().map(|name| case(name)).collect::<Result<_, _>>()?;
             let chosen = if chosen.is_empty() { cases::all() } else { chosen };
-            chosen.iter().for_each(|case| println!("{:<36}{}", case.name, case.about()));
-            println!();
+            let titles = chosen.iter().map(|case| format!("{:<36}{}\n", case.name, case.about()));
+            print_line(titles.collect::<String>())?;
             options.search(seeds * chosen.len() as u64, |engine, bar| {
                 cases::run(engine, &chosen, seeds, || bar.inc(1))
             })
@@ -154,10 +157,9 @@ impl Options {
         let (failed, examples) = with_threads(self.threads, || {
             let findings = find(engine, &bar);
             bar.finish_and_clear();
-            print!("{findings}");
-            (findings.failed(), findings.shrunk(engine, self.keep.into()))
+            print(&findings).map(|()| (findings.failed(), findings.shrunk(engine, self.keep.into())))
         })
-        .into_diagnostic()?;
+        .into_diagnostic()??;
         examples.iter().try_for_each(|example| self.keep_example(example))?;
         Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -169,9 +171,11 @@ impl Options {
             [Trial::GRID_FILE, Trial::SCENARIO_FILE, "out"].map(|file| quoted(dir.join(file)));
         let protocol = self.protocol.to_possible_value().expect("no protocol is hidden");
         let (switches, events) = (trial.grid.switches().len(), trial.scenario.events.len());
-        println!("\n{failure}\n  With {switches} switches and {events} events. Replay it with:");
-        println!("  larkspur sim {grid} {scenario} --out {out} --protocol {}", protocol.get_name());
-        Ok(())
+        print_line(format_args!(
+            "\n{failure}\n  With {switches} switches and {events} events. Replay it with:\n  \
+             larkspur sim {grid} {scenario} --out {out} --protocol {}",
+            protocol.get_name()
+        ))
     }
 }
 

@@ -9,9 +9,8 @@ use crate::{Error, account, page};
 use excerpt::Excerpt;
 use larkspur_check::Report;
 use larkspur_grid::Grid;
-use larkspur_scenario::{Record, TraceReader};
+use larkspur_scenario::Record;
 use serde::Serialize;
-use std::borrow::Borrow;
 use std::path::Path;
 
 pub const REPORT_FILE: &str = "report.html";
@@ -32,16 +31,7 @@ struct Run<'g> {
     excerpt: Excerpt<'g>,
 }
 
-/// Writes [`REPORT_FILE`] and [`CSV_FILE`] beside the `trace.jsonl` in `dir`, which `report` judges.
-pub fn write_report(dir: &Path, grid: &Grid, report: &Report) -> Result<(), Error> {
-    let mut writer = ReportWriter::new(grid);
-    for record in TraceReader::open(&dir.join("trace.jsonl"), grid)? {
-        writer.observe(record?);
-    }
-    writer.write(dir, report)
-}
-
-/// Does what [`write_report`] does, for a caller that has the records and so need not read them back.
+/// Takes a trace's records in order, and then writes [`REPORT_FILE`] and [`CSV_FILE`].
 pub struct ReportWriter<'g> {
     grid: &'g Grid,
     sequence: Sequence,
@@ -54,8 +44,7 @@ impl<'g> ReportWriter<'g> {
         ReportWriter { grid, sequence: Sequence::new(), entries: Vec::new(), end_ms: 1.0 }
     }
 
-    pub fn observe(&mut self, record: impl Borrow<Record>) {
-        let record = record.borrow();
+    pub fn observe(&mut self, record: &Record) {
         self.end_ms = self.end_ms.max(record.t);
         self.entries.extend(self.sequence.tell(self.grid, record));
     }

@@ -5,7 +5,7 @@ pub mod served;
 use larkspur_check::Report;
 use larkspur_grid::Grid;
 use larkspur_scenario::Record;
-use larkspur_web::{CSV_FILE, REPORT_FILE, write_report};
+use larkspur_web::{CSV_FILE, REPORT_FILE, ReportWriter};
 use serde_json::{Value, json};
 
 /// A row of feeders of `length` sections each, with a tie from the end of each to the end of the next.
@@ -52,9 +52,9 @@ impl Written {
 
 pub fn report_of(grid: &Grid, trace: &[Value]) -> Written {
     let dir = tempfile::tempdir().unwrap();
-    let lines: Vec<String> = trace.iter().map(Value::to_string).collect();
-    std::fs::write(dir.path().join("trace.jsonl"), lines.join("\n")).unwrap();
-    write_report(dir.path(), grid, &Report::default()).unwrap();
+    let mut writer = ReportWriter::new(grid);
+    trace.iter().for_each(|line| writer.observe(&record(grid, line.clone())));
+    writer.write(dir.path(), &Report::default()).unwrap();
     let rows = csv::Reader::from_path(dir.path().join(CSV_FILE)).unwrap().into_records();
     Written {
         html: std::fs::read_to_string(dir.path().join(REPORT_FILE)).unwrap(),

@@ -203,13 +203,9 @@ impl<'a> Reader<'a> {
         };
         let power = power_of(object)?.or(by_phase).ok_or_else(missing)? * self.kw_per_unit();
         let ([bus], customers) = (self.ends(object)?, object.number("customerCount")?.unwrap_or(0.0) as u32);
-        self.network.loads.push(Load {
-            id: object.name().into(),
-            place: object.place.clone(),
-            bus,
-            power,
-            customers,
-        });
+        let balanced = self.graph.parts(object, "EnergyConsumerPhase").next().is_none();
+        let load = Load::new(object.name(), object.place.clone(), bus, power);
+        self.network.loads.push(Load { customers, balanced, ..load });
         Ok(())
     }
 

@@ -108,7 +108,9 @@ impl<'a> Reader<'a> {
         };
         let compensation_ohms =
             Complex64::new(or_zero(control, "lineDropR")?, or_zero(control, "lineDropX")?) * ratio / amps;
-        let regulation = |target| Regulation { target_pu: target * ratio / volts, compensation_ohms };
+        let reversible = control.flag("reversible") == Some(true);
+        let regulation =
+            |target| Regulation { target_pu: target * ratio / volts, compensation_ohms, reversible };
         Ok((tap, control.number("targetValue")?.map(regulation)))
     }
 }

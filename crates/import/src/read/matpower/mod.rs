@@ -47,7 +47,7 @@ pub fn read(path: &Path, report: &mut Report) -> Result<Network, Error> {
         }
         isolated.push(kind == ISOLATED);
         let power = Complex64::new(mw, mvar) * 1e3 * mw_scale;
-        network.loads.push(Load { id: format!("bus {number}"), place, bus, power, customers: 0 });
+        network.loads.push(Load::new(format!("bus {number}"), place, bus, power));
     }
     report.shunts(buses.iter().filter(|(_, bus)| bus[4] != 0.0 || bus[5] != 0.0).count());
     let bus_numbered = |number: f64, place: &Place| {

@@ -199,6 +199,7 @@ impl Reader<'_> {
             target_pu: setting("vreg", 120.0) * ratio / sensed_volts,
             compensation_ohms: Complex64::new(setting("r", 0.0), setting("x", 0.0)) * ratio
                 / setting("ctprim", 300.0),
+            reversible: control.get("reversible").is_some_and(|flag| flag.to_bool()),
         }
     }
 
@@ -245,14 +246,13 @@ impl Reader<'_> {
             let power = load::power(object, load, &script.raw) * if is_fixed { 1.0 } else { multiplier };
             let place = script.place(object);
             if !script.is_closed(object) {
-                report
-                    .leave_out("Loads that are out of service:")
-                    .about(&place, format_args!("{}: {:.1} kW", load.name, power.re));
+                report.out_of_service(&place, &load.name, power.re);
                 continue;
             }
             let (bus, customers) =
                 (self.bus(&load.bus), self.number(object, "numcust").unwrap_or(1.0) as u32);
-            self.network.loads.push(Load { id: load.name.clone(), place, bus, power, customers });
+            let balanced = self.number(object, "phases").is_none_or(|phases| phases >= 3.0);
+            self.network.loads.push(Load { customers, balanced, ..Load::new(&load.name, place, bus, power) });
         }
     }
 }

@@ -67,6 +67,8 @@ impl Script {
         let reduced =
             |code: &RawObject| Some((key("linecode", &code.name), kron::reduced(code, &as_written)?));
         let reduced_codes = as_written.of_class("linecode").filter_map(reduced).collect();
+        // A large model's script takes a gigabyte, and the second run makes another.
+        drop((as_written, files));
         let mut files = Files { skip_switching: true, reduced_codes, ..Files::default() };
         let raw = files.run(path, &all_closed);
         for (place, statement) in &files.not_run {

@@ -104,13 +104,8 @@ impl Reader {
         }
         let power =
             Complex64::new(row.number("load_kw")?.unwrap_or(0.0), row.number("load_kvar")?.unwrap_or(0.0));
-        self.network.loads.push(Load {
-            id,
-            place: row.place.clone(),
-            bus,
-            power,
-            customers: row.whole("customers")?,
-        });
+        let customers = row.whole("customers")?;
+        self.network.loads.push(Load { customers, ..Load::new(id, row.place.clone(), bus, power) });
         Ok(())
     }
 

@@ -1,15 +1,14 @@
 //! The beginning and the end that `sim` and `run` share.
 
-use larkspur_check::Checker;
+use crate::output::{make_folder, print_line};
+use larkspur_check::{Checker, Report};
 use larkspur_grid::Grid;
+use larkspur_rig::TRACE_FILE;
 use larkspur_scenario::{Scenario, TraceReader};
 use larkspur_web::{REPORT_FILE, ReportWriter};
-use miette::{IntoDiagnostic, WrapErr};
-use std::io::Write;
+use miette::IntoDiagnostic;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-
-pub const TRACE_FILE: &str = "trace.jsonl";
 
 #[derive(clap::Args)]
 pub struct Trial {
@@ -31,15 +30,13 @@ impl Trial {
         let grid = Grid::load(&self.grid).into_diagnostic()?;
         let mut scenario = Scenario::read(&self.scenario, &grid).into_diagnostic()?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
-        std::fs::create_dir_all(&self.out)
-            .into_diagnostic()
-            .wrap_err_with(|| format!("cannot make the folder {}", self.out.display()))?;
+        make_folder(&self.out)?;
         Ok((grid, scenario))
     }
 }
 
-/// Judges the trace in `dir`, writes the report beside it and prints the verdicts.
-pub fn conclude(grid: &Grid, scenario: &Scenario, dir: &Path) -> miette::Result<ExitCode> {
+/// Judges the trace in `dir`, and writes the report beside it.
+pub fn judge(grid: &Grid, scenario: &Scenario, dir: &Path) -> miette::Result<Report> {
     let (mut checker, mut page) = (Checker::new(grid, scenario), ReportWriter::new(grid));
     for record in TraceReader::open(&dir.join(TRACE_FILE), grid).into_diagnostic()? {
         let record = record.into_diagnostic()?;
@@ -48,7 +45,12 @@ pub fn conclude(grid: &Grid, scenario: &Scenario, dir: &Path) -> miette::Result<
     }
     let report = checker.finish();
     page.write(dir, &report).into_diagnostic()?;
-    // A reader that has closed the pipe must not cost the exit status.
-    _ = writeln!(std::io::stdout(), "{report}\nThe report is {}", dir.join(REPORT_FILE).display());
+    Ok(report)
+}
+
+/// Also prints the verdicts.
+pub fn conclude(grid: &Grid, scenario: &Scenario, dir: &Path) -> miette::Result<ExitCode> {
+    let report = judge(grid, scenario, dir)?;
+    print_line(format_args!("{report}\nThe report is {}", dir.join(REPORT_FILE).display()))?;
     Ok(ExitCode::from(report.exit_status()))
 }

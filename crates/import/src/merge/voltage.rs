@@ -1,0 +1,46 @@
+//! Keeps restorations within the voltage floor on the real feeder, where the grid's power flow can't see it.
+
+use super::circuit::{Circuit, Link};
+use super::draft::round;
+use super::sections::Tree;
+use crate::{Options, Report};
+use larkspur_grid::GridFile;
+
+/// Sets the grid's `min_voltage_pu`, which comes in as the lowest that any phase should have.
+///
+/// The grid is solved as if balanced. With single-phase loads the worst phase falls up to about twice as far
+/// from the source's voltage, so a model with only such loads is allowed half the fall.
+pub fn set_floor(file: &mut GridFile, circuit: &Circuit, options: &Options, report: &mut Report) {
+    let lowest_pu = file.min_voltage_pu;
+    let source_pu = file.sources.iter().map(|source| source.voltage_pu).fold(lowest_pu, f64::max);
+    let with_margin = round(source_pu - (source_pu - lowest_pu) / (1.0 + circuit.unbalanced_share), 3);
+    let floor_pu = options.min_voltage_pu.unwrap_or(with_margin);
+    file.min_voltage_pu = floor_pu;
+    report.assume(&format!("No close may take a section below {floor_pu} p.u. (see --min-voltage)."));
+    if circuit.unbalanced_share > 0.0 {
+        report.assume(&format!(
+            "{:.0}% of the load is on single phases, so {with_margin} p.u. in the grid may be {lowest_pu} p.u. on the worst phase.",
+            100.0 * circuit.unbalanced_share
+        ));
+    }
+}
+
+/// For each bus, the least that a tie there carries once it feeds a one-way regulator backwards: the load of the
+/// sections from the bus up to that regulator. Infinite with none above it.
+pub fn backfeed_kw(circuit: &Circuit, tree: &Tree) -> Vec<f64> {
+    let is_one_way =
+        |link: &Link| link.transformer.and_then(|it| it.regulation).is_some_and(|it| !it.reversible);
+    let mut least_kw = vec![f64::INFINITY; circuit.nodes.len()];
+    for part in &tree.parts {
+        for &(bus, by) in &part.buses {
+            let link = &circuit.links[by.unwrap_or(part.entry)];
+            let above_kw = least_kw[link.across(bus)];
+            least_kw[bus] = match by {
+                _ if is_one_way(link) => part.load.re,
+                Some(_) => above_kw,
+                None => above_kw + part.load.re,
+            };
+        }
+    }
+    least_kw
+}
