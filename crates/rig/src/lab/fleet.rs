@@ -258,6 +258,10 @@ impl<'a> Fleet<'a> {
 
     fn set(&mut self, switch: usize, state: State, control: Control) -> Option<Control> {
         self.members[switch].state = state;
+        if state != State::Running {
+            // It won't claim its page, and the rest of its host must not wait for it.
+            self.awaited -= usize::from(std::mem::take(&mut self.members[switch].awaited));
+        }
         Some(control)
     }
 }
