@@ -8,7 +8,7 @@ const SLOT_US: u64 = 4096;
 
 /// Items come out in order of time, and of arrival among equal times. They wait unsorted in slots of a few
 /// milliseconds, and a slot is sorted when its turn comes, so a million waiting timers don't slow it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Agenda<T> {
     /// The slot whose turn it is, the earliest last.
     sorted: Vec<Due<T>>,
@@ -19,7 +19,7 @@ pub struct Agenda<T> {
     arrivals: u64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Due<T> {
     rank: (Time, u64),
     item: T,

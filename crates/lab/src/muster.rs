@@ -5,6 +5,7 @@ use larkspur_scenario::Ev;
 use rustc_hash::FxHashMap;
 
 /// Fed with the records of start-up, in which no controller restarts.
+#[derive(Clone)]
 pub struct Muster {
     rolls: Vec<Roll>,
     unready: usize,

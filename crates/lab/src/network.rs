@@ -45,12 +45,14 @@ pub struct Fate {
 }
 
 /// Each sender has its own luck, so the senders can be shared out among any number of these.
+#[derive(Clone)]
 pub struct Network {
     conditions: Conditions,
     seed: u64,
     senders: Vec<Option<Sender>>,
 }
 
+#[derive(Clone)]
 struct Sender {
     rng: Pcg64Mcg,
     radio_free: Time,
@@ -59,7 +61,7 @@ struct Sender {
     radio_bytes: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Link {
     to: usize,
     cut: bool,

@@ -1,12 +1,13 @@
 mod common;
 
 use larkspur_grid::{NeighbourIx, Position, Side, Slice};
-use larkspur_lab::{SimError, simulate};
+use larkspur_lab::{Fleet, SimError, simulate};
 use larkspur_mesh::{Command, Contacts, Effect, Inputs, Life, Order, OrderId, Pace, Protocol, Refusal, Time};
-use larkspur_scenario::{Ev, Record, Scenario};
+use larkspur_scenario::{Action, Ev, Event, Record, Scenario};
 use std::sync::Arc;
 
 /// Opens its switch, once, when both sides are dark.
+#[derive(Clone)]
 struct OpensWhenDark {
     commanded: bool,
 }
@@ -63,6 +64,23 @@ fn command_time(records: &[Record]) -> f64 {
 fn the_same_seed_gives_the_same_trace_and_another_does_not() {
     assert_eq!(try_run(5, 0.2, ""), try_run(5, 0.2, ""));
     assert_ne!(try_run(5, 0.2, ""), try_run(6, 0.2, ""));
+}
+
+#[test]
+fn a_shared_start_up_gives_the_same_traces_as_separate_ones() {
+    let grid = common::grid();
+    let fault = |seed, section| Scenario {
+        seed,
+        events: vec![Event::at(0.0, Action::Fault { section })],
+        ..Scenario::quiet(2000.0)
+    };
+    Fleet::new(&grid).after_start_up::<OpensWhenDark, _>(&fault(1, 0), |started| {
+        for scenario in [fault(1, 2), fault(1, 0), fault(2, 2)] {
+            let mut records = Vec::new();
+            started.run(&scenario, &mut records).unwrap();
+            assert_eq!(records, simulate::<OpensWhenDark>(&grid, &scenario).unwrap());
+        }
+    });
 }
 
 #[test]

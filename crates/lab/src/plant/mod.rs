@@ -36,6 +36,7 @@ pub struct News {
 }
 
 /// The [`Circuit`] in time, with its flows. Times are on the driver's clock.
+#[derive(Clone)]
 pub struct Plant<'g> {
     grid: &'g Grid,
     circuit: Circuit,
@@ -45,6 +46,7 @@ pub struct Plant<'g> {
     agenda: Agenda<usize>,
 }
 
+#[derive(Clone)]
 struct Port {
     reading: Reading,
     /// Real counters don't start together, so no protocol may compare two switches' counts unaided.

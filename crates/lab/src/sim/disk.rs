@@ -52,6 +52,11 @@ impl Disk {
         self.unsynced = None;
     }
 
+    /// None while a write is under way, since its token can't be copied.
+    pub fn copy(&self) -> Option<Disk> {
+        self.unsynced.is_none().then_some(Disk { unsynced: None, ..*self })
+    }
+
     pub fn remember_time_zero(&mut self) {
         self.at_time_zero = self.durable;
     }

@@ -38,6 +38,19 @@ impl<'g> Fleet<'g> {
         World::<P>::new(self, scenario, observer).run()
     }
 
+    /// Starts up once with the seed and the network of `like`, for `play` to run many scenarios from there.
+    pub fn after_start_up<P: Protocol + Clone, R>(
+        &self,
+        like: &Scenario,
+        play: impl FnOnce(&Started<'_, P>) -> R,
+    ) -> R {
+        // Records wait in the world until time 0, so none comes here.
+        let mut unheard = Vec::new();
+        let mut world = World::new(self, like, &mut unheard);
+        let outcome = world.start_up();
+        play(&Started { fleet: self, world, outcome })
+    }
+
     /// Nobody listens in on a simulation, so a pair's secret need only differ from the other pairs'.
     pub(super) fn secrets(&self, switch: usize) -> Vec<Secret> {
         let secret = |&(other, _): &(usize, Comms)| {
@@ -45,5 +58,23 @@ impl<'g> Fleet<'g> {
             Secret(std::array::from_fn(|i| words.as_flattened()[i]))
         };
         self.neighbours[switch].iter().map(secret).collect()
+    }
+}
+
+/// A fleet at time 0. In a short scenario, most of the work is in getting there.
+pub struct Started<'a, P: Protocol> {
+    fleet: &'a Fleet<'a>,
+    world: World<'a, P>,
+    outcome: Result<(), SimError>,
+}
+
+impl<P: Protocol + Clone> Started<'_, P> {
+    /// Gives the records that [`Fleet::run`] gives, but watches nobody. Where it can't go on from a copy, it
+    /// starts afresh.
+    pub fn run(&self, scenario: &Scenario, observer: &mut dyn Observer) -> Result<(), SimError> {
+        match self.world.copy(scenario, observer) {
+            Some(world) => world.play(self.outcome.clone()),
+            None => self.fleet.run::<P>(scenario, observer),
+        }
     }
 }

@@ -75,3 +75,27 @@ impl<P: Protocol> Process<P> {
         Time(self.controller.next_wake().0.saturating_sub(self.skew_us))
     }
 }
+
+impl<P: Protocol + Clone> Machine<P> {
+    /// None while the token of a write is out. The copy is not watched.
+    pub fn copy(&self) -> Option<Self> {
+        let process = self.process.as_ref()?;
+        let input = |input: &Input| match input {
+            Input::Datagram(bytes) => Some(Input::Datagram(bytes.clone())),
+            Input::Order(..) | Input::Synced(_) | Input::LogFailed(_) => None,
+        };
+        let action = |action: &Action| match action {
+            Action::Send { to, bytes } => Some(Action::Send { to: *to, bytes: bytes.clone() }),
+            Action::Event(event) => Some(Action::Event(event.clone())),
+            Action::Command(_) | Action::Append(_) => None,
+        };
+        let process = Process {
+            controller: process.controller.clone(),
+            inbox: process.inbox.iter().map(input).collect::<Option<_>>()?,
+            outbox: process.outbox.iter().map(action).collect::<Option<_>>()?,
+            watch: None,
+            ..*process
+        };
+        Some(Machine { process: Some(process), disk: self.disk.copy()?, rng: self.rng.clone(), ..*self })
+    }
+}

@@ -9,7 +9,7 @@ mod stage;
 mod watch;
 mod world;
 
-pub use fleet::Fleet;
+pub use fleet::{Fleet, Started};
 pub use recorder::Recorder;
 
 use larkspur_grid::Grid;

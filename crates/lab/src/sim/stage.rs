@@ -10,6 +10,7 @@ use larkspur_scenario::{Ev, Record, Scenario};
 /// Larger grids leave start-up's `view` records out of the trace.
 const MOST_SWITCHES_WITH_EARLY_VIEWS: usize = 200;
 
+#[derive(Clone)]
 enum Line {
     Record(Ev),
     Note(usize, String),
@@ -35,6 +36,13 @@ impl<'a> Stage<'a> {
             early: Vec::new(),
             keeps_early_views: grid.switches().len() <= MOST_SWITCHES_WITH_EARLY_VIEWS,
         }
+    }
+
+    /// The same start-up, for another observer.
+    pub fn copy<'b>(&self, observer: &'b mut dyn Observer) -> Stage<'b> {
+        let Stage { zero, keeps_early_views, .. } = *self;
+        let (muster, early) = (self.muster.clone(), self.early.clone());
+        Stage { observer, muster, director: None, zero, early, keeps_early_views }
     }
 
     pub fn begin(&mut self, grid: &'a Grid, scenario: &Scenario, zero: Time) {

@@ -25,6 +25,7 @@ const MOST_IDLE_POLLS: u32 = 10_000;
 /// This many events take about as long as a fetch from memory.
 const LOOK_AHEAD: usize = 2;
 
+#[derive(Clone)]
 enum Due {
     PowerOn,
     Datagram(Vec<u8>),
@@ -70,6 +71,35 @@ impl<'a, P: Protocol> World<'a, P> {
 
     pub fn run(mut self) -> Result<(), SimError> {
         let started = self.start_up();
+        self.play(started)
+    }
+
+    /// This world at the end of its start-up, for another scenario with the same seed and network.
+    pub fn copy<'b>(&self, scenario: &'b Scenario, observer: &'b mut dyn Observer) -> Option<World<'b, P>>
+    where
+        'a: 'b,
+        P: Clone,
+    {
+        if (scenario.seed, scenario.network) != (self.scenario.seed, self.scenario.network) {
+            return None;
+        }
+        Some(World {
+            fleet: self.fleet,
+            scenario,
+            now: self.now,
+            agenda: self.agenda.clone(),
+            turns: self.turns.clone(),
+            machines: self.machines.iter().map(Machine::copy).collect::<Option<_>>()?,
+            plant: self.plant.clone(),
+            network: self.network.clone(),
+            stage: self.stage.copy(observer),
+            news: self.news.clone(),
+            spare_inbox: Vec::new(),
+            spare_outbox: Vec::new(),
+        })
+    }
+
+    pub fn play(mut self, started: Result<(), SimError>) -> Result<(), SimError> {
         // Even a start-up that failed is told, since it is the evidence.
         self.stage.begin(self.fleet.grid, self.scenario, self.now + ACTION_TIME);
         started?;
@@ -83,7 +113,7 @@ impl<'a, P: Protocol> World<'a, P> {
         Ok(())
     }
 
-    fn start_up(&mut self) -> Result<(), SimError> {
+    pub fn start_up(&mut self) -> Result<(), SimError> {
         for (switch, machine) in self.machines.iter_mut().enumerate() {
             let at = if switch == 0 { 0 } else { machine.rng.random_range(0..POWER_ON_SPREAD_US) };
             self.agenda.push(Time(at), (switch, Due::PowerOn));
