@@ -8,7 +8,7 @@ use crate::operator::Outage;
 use crate::signal::{Note, PlanId, Word};
 use crate::step::{Step, ms};
 use crate::why::Why;
-use larkspur_grid::{CellIx, Key, NeighbourIx, Reason, Side, Slice};
+use larkspur_grid::{CellIx, Key, NeighbourIx, Side, Slice};
 use larkspur_mesh::{Life, Time};
 use std::time::Duration;
 
@@ -51,7 +51,7 @@ pub struct Cell {
     pub located: Option<u32>,
     pub repaired: bool,
     pub why: Option<(Why, Time)>,
-    pub told: Option<Reason>,
+    pub told: Option<Why>,
     /// A repair starts the outage afresh, so what other members have told doesn't count.
     pub repaired_at: Time,
     /// When it last stopped counting as faulted.

@@ -122,6 +122,7 @@ impl Healer {
             (Some(fed), _) => (self.slice.edge().normal == Position::Open
                 || self.mechanism.stance == Stance::Closing)
                 .then_some((fed, self.draw()?.watts)),
+            (None, Some(Closer { intent, .. })) if self.is_asking_in_vain(intent.fed) => None,
             (None, Some(Closer { intent, ask, allowance, .. })) => {
                 Some((intent.fed, ask.map(|ask| ask.need).or(allowance)?.watts))
             }
@@ -167,7 +168,7 @@ impl Healer {
         state.set(State::UNSURE, self.is_long_unsure(step));
         state.set(State::HELD, step.reading.hold.is_some() || step.reading.automation_off);
         state.set(State::YIELDED, self.yielded.is_some());
-        state.set(State::SAGS, self.setback.is_some_and(|setback| setback.sags));
+        state.set(State::SAGS, self.sags());
 
         Detail {
             state,

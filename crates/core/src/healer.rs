@@ -6,10 +6,11 @@ use crate::closer::Closer;
 use crate::job::Job;
 use crate::mechanism::{Mechanism, Stance};
 use crate::need::{Line, Need};
+use crate::offer::Setback;
 use crate::operator::{Followed, OutageWatch, Pending};
 use crate::patience::patience;
 use crate::plan::normal_feeders;
-use crate::restore::{Planning, Setback};
+use crate::restore::Planning;
 use crate::signal::{Letter, Signal};
 use crate::step::{Step, ms};
 
@@ -242,7 +243,7 @@ impl Healer {
         self.seek_a_key(step);
         self.outlive_setback(step);
         self.follow_tasks(step);
-        let intent = self.obey_operators(step).or_else(|| self.planned_intent());
+        let intent = self.obey_operators(step).or_else(|| self.planned_intent(step));
         self.intend(intent);
         self.bound_to_open &= self.cells.iter().all(|cell| !cell.live);
         self.wants_open = self.mechanism.stance != Stance::Open && self.must_open(step);

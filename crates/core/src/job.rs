@@ -4,7 +4,7 @@ use crate::Healer;
 use crate::closer::{Intent, Motive};
 use crate::detail::State;
 use crate::mechanism::Stance;
-use crate::signal::{PlanId, Role, Room, Task};
+use crate::signal::{PlanId, Role, Task};
 use crate::step::{Step, ms};
 use crate::why::Why;
 use larkspur_grid::Side;
@@ -166,7 +166,7 @@ impl Healer {
                 let no_supply = !supply.live && (supply.is_unusable() || step.waited(job.since, wait));
                 no_supply
                     || self.closer.is_some_and(|closer| closer.failure.is_some())
-                    || self.room_for(side) == Some(Room::Unreachable)
+                    || self.is_asking_in_vain(side)
                     || self.mechanism.failed_since(job.since)
                     || self.detail.state.contains(State::HELD)
                     || self.mechanism.stance != Stance::Open
@@ -197,7 +197,11 @@ impl Healer {
         })
     }
 
-    pub(crate) fn planned_intent(&self) -> Option<Intent> {
+    pub(crate) fn planned_intent(&self, step: &Step) -> Option<Intent> {
+        let keeps_claim = |fed: Side| {
+            self.planning[fed].keeps_claim
+                && !(self.is_asking_in_vain(fed) && self.cells[fed].dark_for(step, GRANT_PATIENCE))
+        };
         match &self.job {
             Some(Job { role: Role::Close { estimate, .. }, near, .. }) => {
                 Some(Intent { fed: *near, motive: Motive::Planned { estimate: *estimate } })
@@ -206,7 +210,7 @@ impl Healer {
             None => self
                 .closer
                 .map(|closer| closer.intent)
-                .filter(|&intent| self.planning[intent.fed].keeps_allowance || self.may_reclose(intent)),
+                .filter(|&intent| keeps_claim(intent.fed) || self.may_reclose(intent)),
         }
     }
 

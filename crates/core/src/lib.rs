@@ -24,6 +24,7 @@ mod job;
 mod key;
 mod mechanism;
 mod need;
+mod offer;
 mod operator;
 mod patience;
 mod plan;

@@ -35,7 +35,10 @@ impl Healer {
             cell.current_words().filter(|_| cell.repaired_at <= cell.changed_at).filter_map(|word| word.told)
         };
         let speaks_first = cell.key.is_some() || cell.stranded_by().is_some();
-        let is_news = cell.told != Some(why.reason())
+        // A shortfall that was only foreseen is told again once it is a fact.
+        let is_stale =
+            |told: Why| told.reason() != why.reason() || (told.is_foreseen() && !why.is_foreseen());
+        let is_news = cell.told.is_none_or(is_stale)
             && (cell.key.is_some() || told_by_others().all(|told| told != why.reason()));
         let due = match why {
             Why::Faulted => {
@@ -56,7 +59,7 @@ impl Healer {
             }
         };
         if due {
-            cell.told = Some(why.reason());
+            cell.told = Some(why);
             step.effects.push(Effect::Refused(vec![cell.index], why.refusal(&self.slice)));
         }
     }

@@ -4,9 +4,9 @@ use crate::Healer;
 use crate::closer::{Intent, Motive};
 use crate::job::Job;
 use crate::mechanism::Stance;
-use crate::need::{Bars, Shortfall};
+use crate::need::Bars;
 use crate::plan::{Layout, Outcome, Request};
-use crate::signal::{Role, Room};
+use crate::signal::Role;
 use crate::step::{Step, ms};
 use crate::why::Why;
 use larkspur_grid::{EdgeIx, Side};
@@ -19,10 +19,6 @@ const PLAN_GAP: Duration = ms(100);
 const BREAK_AWAY_AFTER: Duration = ms(1500);
 /// How long the neighbours take to send a restarted controller its view.
 const VIEW_FILLS_IN: Duration = ms(500);
-/// A backup that has said nothing for this long is taken to be out of reach.
-const ANSWER_PATIENCE: Duration = ms(2900);
-/// How long a denial limits what a tie offers.
-const SETBACK_LASTS: Duration = ms(3000);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Planning {
@@ -32,18 +28,8 @@ pub struct Planning {
     /// Why the last plan found nothing to do.
     pub verdict: Option<Why>,
     pub awaits_view: bool,
-    /// Its ask was granted in part, and it keeps that part until it has planned again.
-    pub keeps_allowance: bool,
-}
-
-/// A denial that the view and the room did not foresee. Asking for less each time finds what does fit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Setback {
-    most: Room,
-    pub sags: bool,
-    /// More room than this means that the backup's load has fallen, and the denial is out of date.
-    room_then: u32,
-    at: Time,
+    /// Its job is over, but it keeps a partial grant or an unanswered ask until it has a plan that does without.
+    pub keeps_claim: bool,
 }
 
 impl Healer {
@@ -70,70 +56,13 @@ impl Healer {
             && cell.need().is_some_and(fits)
     }
 
-    /// The room that there is for the cell on this side. A backup that has stalled is waited for while there is time.
-    pub(crate) fn room_for(&self, fed: Side) -> Option<Room> {
-        match self.cells[fed.other()].room()? {
-            Room::Stalled => self.cells[fed].urgent.then_some(Room::Unreachable),
-            room => Some(room),
-        }
-    }
-
-    /// What this open switch could give its dark side.
-    pub(crate) fn offer(&self) -> Option<Room> {
-        let supply = Side::BOTH.into_iter().find(|&side| self.cells[side].own_word().curious)?;
-        let room = self.room_for(supply.other());
-        match (
-            room.filter(|_| self.mechanism.stance == Stance::Open),
-            self.setback.map(|setback| setback.most),
-        ) {
-            (Some(Room::Watts(room)), Some(Room::Watts(most))) => Some(Room::Watts(room.min(most))),
-            (None, Some(Room::Unreachable)) => Some(Room::Unreachable),
-            (room, _) => room,
-        }
-    }
-
-    pub(crate) fn room_watts(&self) -> u32 {
-        let room = self.cells.iter().find(|cell| cell.live).and_then(|cell| cell.room());
-        if let Some(Room::Watts(watts)) = room { watts } else { 0 }
-    }
-
-    pub(crate) fn outlive_setback(&mut self, step: &Step) {
-        let room = self.room_watts();
-        self.setback.take_if(|setback| room > setback.room_then || step.waited(setback.at, SETBACK_LASTS));
-    }
-
     pub(crate) fn end_job(&mut self, step: &mut Step) {
         let Some(job) = self.job.take() else { return };
         self.planning.iter_mut().for_each(|planning| planning.basis = None);
         let (Role::Close { estimate, .. }, Some(closer)) = (job.role, self.closer) else { return };
-        self.planning[job.near].keeps_allowance = closer.failure.is_some() && closer.allowance.is_some();
-        let supply = &self.cells[job.near.other()];
-        let room = self.room_for(job.near);
-        let (most, sags) = match (closer.failure, room) {
-            (Some((asked, Why::Short(_, Shortfall::Watts(_)))), Some(Room::Watts(room)))
-                if room < asked.watts =>
-            {
-                return;
-            }
-            (Some((asked, Why::Short(_, lack))), _) => {
-                step.mark("a denial was not foreseen");
-                let tried = asked.watts.min(estimate.watts);
-                let less = match lack {
-                    Shortfall::Watts(short) => tried.saturating_sub(short),
-                    _ => tried / 5 * 4,
-                };
-                (Room::Watts(less), lack == Shortfall::Voltage)
-            }
-            (None, None)
-                if closer.ask.is_some()
-                    && supply.live
-                    && step.waited(supply.changed_at.max(job.since), ANSWER_PATIENCE) =>
-            {
-                (Room::Unreachable, false)
-            }
-            _ => return,
-        };
-        self.setback = Some(Setback { most, sags, room_then: self.room_watts(), at: step.now });
+        self.planning[job.near].keeps_claim =
+            (closer.failure.is_some() && closer.allowance.is_some()) || self.is_asking_in_vain(job.near);
+        self.note_setback(&job, estimate, closer, step);
     }
 
     /// An open switch between two dark islands can lead both, so each side is planned for apart.
@@ -153,7 +82,8 @@ impl Healer {
             return;
         }
         let first_of_outage = planning.last.is_none_or(|last| last < self.cells[side].changed_at);
-        (planning.basis, planning.last, planning.keeps_allowance) = (basis, Some(step.now), false);
+        let kept_claim = std::mem::take(&mut planning.keeps_claim);
+        (planning.basis, planning.last) = (basis, Some(step.now));
         let cut_loose = self.feeds == Some(side);
         let beside_fault = first_of_outage && cut_loose && self.cells[side.other()].is_unusable();
         match self.layout(step).plan(Request { root: side, cut_loose, beside_fault }) {
@@ -179,7 +109,10 @@ impl Healer {
                 });
             }
             Outcome::Plan { .. } => {}
-            Outcome::Nothing(why) => self.planning[side].verdict = Some(why).filter(|_| !breaking_away),
+            Outcome::Nothing(why) => {
+                self.planning[side].verdict = Some(why).filter(|_| !breaking_away);
+                self.planning[side].keeps_claim = kept_claim && self.is_asking_in_vain(side);
+            }
         }
     }
 
@@ -212,7 +145,7 @@ impl Healer {
             .is_some_and(|job| !self.is_yielding(side) && (job.concerns(side) || self.leads(side.other())));
         (self.leads(side) || stranded())
             && !busy
-            && (self.closer.is_none() || self.planning[side].keeps_allowance)
+            && (self.closer.is_none() || self.planning[side].keeps_claim)
             && !self.awaits_normal_switch()
             && cell.held_by().is_none()
             && cell.need().is_some_and(|need| !need.bars.intersects(Bars::FAULT | Bars::HELD | Bars::LOCKED))

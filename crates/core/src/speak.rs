@@ -6,6 +6,7 @@ use crate::mechanism::Stance;
 use crate::need::{Bars, Need};
 use crate::signal::{Ask, Draw, Note, Stake, Word};
 use crate::step::Step;
+use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_mesh::Flag;
 
@@ -53,7 +54,7 @@ impl Healer {
             outage: cell.members[cell.me].outage,
             lost: holds_key && cell.condition.is_unusable(),
             why: cell.why.map(|(why, _)| why).filter(|_| holds_key),
-            told: cell.told,
+            told: cell.told.map(Why::reason),
             automation_off: feeds_normally && step.reading.automation_off,
             wave: self.waves[side.other()].filter(|_| feeds_normally).and_then(|followed| followed.onward()),
             wave_reply: self.waves[side].and_then(|followed| followed.reply()),

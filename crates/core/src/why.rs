@@ -36,6 +36,8 @@ pub enum Why {
         via: Key,
         at: Key,
         lack: Shortfall,
+        /// It counts load that is only about to be connected.
+        foreseen: bool,
     },
 }
 
@@ -57,6 +59,10 @@ impl Why {
         }
     }
 
+    pub fn is_foreseen(self) -> bool {
+        matches!(self, Why::BackupShort { foreseen: true, .. })
+    }
+
     pub fn refusal(self, slice: &Slice) -> Refusal {
         let name = |key| name_of(slice, key);
         let detail = match self {
@@ -72,9 +78,12 @@ impl Why {
                 format!("Fed from {}, the voltage would fall too low.", name(at))
             }
             Why::Short(at, Shortfall::Phases) => format!("{} lacks a phase that the load needs.", name(at)),
-            Why::BackupShort { via, at, lack } if via == at => Why::Short(at, lack).refusal(slice).detail,
-            Why::BackupShort { via, at, lack } => {
-                format!("{} It would come through {}.", Why::Short(at, lack).refusal(slice).detail, name(via))
+
+            Why::BackupShort { via, at, lack, foreseen } => {
+                let through =
+                    if via == at { String::new() } else { format!(" It would come through {}.", name(via)) };
+                let counted = if foreseen { " That counts load which is about to be restored." } else { "" };
+                format!("{}{through}{counted}", Why::Short(at, lack).refusal(slice).detail)
             }
             Why::WeakLine(at) => {
                 format!("A switch beyond {} lacks the rating or the phases for the load.", name(at))

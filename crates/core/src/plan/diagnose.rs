@@ -109,6 +109,7 @@ fn shortfall(region: &Region, inlet: Way, towards_root: &[Option<Option<Visit>>]
     let Visit { cell, edge: tie, .. } = inlet.visit;
     let via =
         region.layout.domain.edges[region.base.head(region.layout.across(tie, cell)).unwrap_or(tie)].key;
+    let foreseen = region.base.counts_on_a_close();
     // The view's own limits name the place that is short; the backup's word only says how much there is.
     let rooms = [u32::MAX, inlet.room];
     for room in rooms {
@@ -118,9 +119,9 @@ fn shortfall(region: &Region, inlet: Way, towards_root: &[Option<Option<Visit>>]
         {
             match loading.feed(visit, room, region.loads[visit.cell]) {
                 Err((at, _)) if region.layout.has(inlet.visit.edge, State::SAGS) => {
-                    return Why::BackupShort { via, at, lack: Shortfall::Voltage };
+                    return Why::BackupShort { via, at, lack: Shortfall::Voltage, foreseen };
                 }
-                Err((at, lack)) => return Why::BackupShort { via, at, lack },
+                Err((at, lack)) => return Why::BackupShort { via, at, lack, foreseen },
                 Ok(()) if region.holder[visit.cell].is_some() => break,
                 Ok(()) => {}
             }

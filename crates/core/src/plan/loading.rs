@@ -2,6 +2,7 @@
 
 use super::layout::{Layout, Visit};
 use crate::need::{Bus, Line, Need, Shortfall, within};
+use crate::signal::Room;
 use larkspur_grid::Key;
 
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +38,9 @@ impl<'a> Loading<'a> {
         for &Visit { cell, edge, from } in live.iter().rev() {
             let within = loading.totals[cell].plus(load(cell));
             let draw = loading.carry(edge, cell, within);
-            loading.fed[cell] = Some(Fed { edge, from, room: u32::MAX, within, draw });
+            // A tie that is about to close knows its backup's room better than the view does.
+            let room = if let Some(Room::Watts(room)) = layout.details[edge].room { room } else { u32::MAX };
+            loading.fed[cell] = Some(Fed { edge, from, room, within, draw });
             if let Some(from) = from {
                 loading.totals[from] = loading.totals[from].plus(draw);
             }
@@ -78,6 +81,11 @@ impl<'a> Loading<'a> {
     /// The last switch in the view on the way to a live cell's source, which is its feeder's breaker if that is in view.
     pub fn head(&self, cell: usize) -> Option<usize> {
         self.path_up(cell).last().map(|fed| fed.edge)
+    }
+
+    /// Some of its load is beyond a switch that has yet to close.
+    pub fn counts_on_a_close(&self) -> bool {
+        self.fed.iter().flatten().any(|fed| !self.layout.closed[fed.edge])
     }
 
     pub fn depth(&self, cell: usize) -> usize {

@@ -1,0 +1,114 @@
+//! What an open switch tells planners that it could give its dark side: its backup's room, less what denials have shown.
+
+use crate::Healer;
+use crate::closer::Closer;
+use crate::job::Job;
+use crate::mechanism::Stance;
+use crate::need::{Need, Shortfall};
+use crate::signal::Room;
+use crate::step::{Step, ms};
+use crate::why::Why;
+use larkspur_grid::Side;
+use larkspur_mesh::Time;
+use std::time::Duration;
+
+/// A backup that has said nothing for this long is taken to be out of reach.
+const ANSWER_PATIENCE: Duration = ms(2900);
+/// How long a setback lasts, the first and second time. The first may only have crossed news of more room.
+/// After that it lasts until there is more room.
+const SETBACK_LASTS: [Duration; 2] = [ms(300), ms(3000)];
+
+/// A denial that the view and the room did not foresee. Asking for less each time finds what does fit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Setback {
+    most: Room,
+    sags: bool,
+    /// More room than this means that the backup's load has fallen, and the denial is out of date.
+    room_then: u32,
+    at: Time,
+    repeats: usize,
+    lapsed: bool,
+}
+
+impl Healer {
+    /// The room that there is for the cell on this side. A backup that has stalled is waited for while there is time.
+    fn room_for(&self, fed: Side) -> Option<Room> {
+        match self.cells[fed.other()].room()? {
+            Room::Stalled => self.cells[fed].urgent.then_some(Room::Unreachable),
+            room => Some(room),
+        }
+    }
+
+    pub(crate) fn is_asking_in_vain(&self, fed: Side) -> bool {
+        self.closer.is_some_and(|closer| closer.ask.is_some())
+            && self.room_for(fed) == Some(Room::Unreachable)
+    }
+
+    pub(crate) fn offer(&self) -> Option<Room> {
+        let supply = Side::BOTH.into_iter().find(|&side| self.cells[side].own_word().curious)?;
+        let room = self.room_for(supply.other()).filter(|_| self.mechanism.stance == Stance::Open);
+        match (room, self.setback_in_force().map(|setback| setback.most)) {
+            (Some(Room::Watts(room)), Some(Room::Watts(most))) => Some(Room::Watts(room.min(most))),
+            (None, Some(Room::Unreachable)) => Some(Room::Unreachable),
+            (room, _) => room,
+        }
+    }
+
+    /// It has been denied for voltage.
+    pub(crate) fn sags(&self) -> bool {
+        self.setback_in_force().is_some_and(|setback| setback.sags)
+    }
+
+    fn setback_in_force(&self) -> Option<Setback> {
+        self.setback.filter(|setback| !setback.lapsed)
+    }
+
+    pub(crate) fn room_watts(&self) -> u32 {
+        let room = self.cells.iter().find(|cell| cell.live).and_then(|cell| cell.room());
+        if let Some(Room::Watts(watts)) = room { watts } else { 0 }
+    }
+
+    pub(crate) fn outlive_setback(&mut self, step: &Step) {
+        let (room, is_needed) = (self.room_watts(), self.cells.iter().any(|cell| !cell.live));
+        self.setback = self.setback.filter(|setback| is_needed && room <= setback.room_then).map(|setback| {
+            let lapsed =
+                SETBACK_LASTS.get(setback.repeats).is_some_and(|&lasts| step.waited(setback.at, lasts));
+            Setback { room_then: room, lapsed, ..setback }
+        });
+    }
+
+    pub(crate) fn note_setback(&mut self, job: &Job, estimate: Need, closer: Closer, step: &mut Step) {
+        let supply = &self.cells[job.near.other()];
+        let (most, lack) = match (closer.failure, self.room_for(job.near)) {
+            (Some((asked, Why::Short(_, Shortfall::Watts(_)))), Some(Room::Watts(room)))
+                if room < asked.watts =>
+            {
+                return;
+            }
+            (Some((asked, Why::Short(_, lack))), _) => {
+                step.mark("a denial was not foreseen");
+                let tried = asked.watts.min(estimate.watts);
+                let less = match lack {
+                    Shortfall::Watts(short) => asked.watts.saturating_sub(short).min(tried.saturating_sub(1)),
+                    _ => tried / 5 * 4,
+                };
+                (Room::Watts(less), Some(lack))
+            }
+            (None, None)
+                if closer.ask.is_some()
+                    && supply.live
+                    && step.waited(supply.changed_at.max(job.since), ANSWER_PATIENCE) =>
+            {
+                (Room::Unreachable, None)
+            }
+            _ => return,
+        };
+        let may_have_crossed = matches!(lack, Some(Shortfall::Watts(_)));
+        let repeats = self
+            .setback
+            .map_or(usize::from(!may_have_crossed), |last| last.repeats + usize::from(last.lapsed));
+        let sags = lack == Some(Shortfall::Voltage);
+        self.setback =
+            Some(Setback { most, sags, room_then: self.room_watts(), at: step.now, repeats, lapsed: false });
+    }
+}
