@@ -111,7 +111,7 @@ impl Healer {
             let changed = last.is_some_and(|last| last[side] != counts[side]);
             let may_feed = self.feeds.map_or(was != Stance::Open, |fed| fed == side);
             let news = if changed && !cell.live && may_feed {
-                Some(self.witnessed(side, was, step))
+                Some(self.witnessed(side, step))
             } else if last.is_none() || self.outage_watch.recalling[side] {
                 self.recalled(side, step)
             } else {
@@ -129,11 +129,8 @@ impl Healer {
         *since = under_fault.then(|| since.unwrap_or(step.now));
     }
 
-    fn witnessed(&self, side: Side, was: Stance, step: &Step) -> Outage {
-        let tripped_here = (was, self.mechanism.stance) == (Stance::Closed, Stance::Open)
-            && step.reading.sides[side].flag == Some(Flag::Into)
-            && !step.reading.handle_down;
-        let above = self.supply_outage(side).filter(|_| !tripped_here);
+    fn witnessed(&self, side: Side, step: &Step) -> Outage {
+        let above = self.supply_outage(side, step);
         let certain = self.feeds.is_some() || above.is_none();
         let tripped =
             self.outage_watch.fault_current_since.is_some_and(|since| since + TRIPS_AFTER <= step.now);
@@ -157,16 +154,20 @@ impl Healer {
         }
         let outage = Outage {
             began: cell.changes,
-            above: self.supply_outage(side),
+            above: self.supply_outage(side, step),
             certain: false,
             cause: Cause::Unknown,
         };
         Some(self.first_thoughts(side, outage, false, step))
     }
 
-    fn supply_outage(&self, side: Side) -> Option<u32> {
+    /// The count of the other cell, unless that is known to have been live since this one went dark.
+    fn supply_outage(&self, side: Side, step: &Step) -> Option<u32> {
         let supply = &self.cells[side.other()];
-        (!supply.live && supply.bus.is_none()).then_some(supply.changes)
+        // Fault current flags both sides, and a side's flag lasts until it is live.
+        let flags = [side, side.other()].map(|side| step.reading.sides[side].flag);
+        let live_since = supply.live || flags == [Some(Flag::Into), None];
+        (!live_since && supply.bus.is_none()).then_some(supply.changes)
     }
 
     fn first_thoughts(&self, side: Side, outage: Outage, tripped: bool, step: &Step) -> Outage {
