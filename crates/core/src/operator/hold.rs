@@ -14,7 +14,7 @@ impl Healer {
     pub(super) fn open_and_hold(&mut self, pending: &mut Pending, step: &mut Step) -> Progress {
         let stance = self.mechanism.stance;
         let fed = match (stance, self.feeds.or(self.presumed)) {
-            // It named the side whose key it trapped, which may not be the one that it fed.
+            // Only now is it sure which side it fed.
             (Stance::Open, _)
                 if pending.opening
                     && step.reading.hold != Some(Hold { fed: self.last_fed() })
@@ -30,17 +30,22 @@ impl Healer {
             (Stance::Closed, _) if step.log_failed => return Progress::Over(Err(Why::LogFailed)),
             // Even a side that it has yet to feed may come live while it travels.
             (Stance::Closed | Stance::Opening, Some(fed)) => Some(fed),
+            // It moves for reasons of its own, and must come to rest held even if this life ends first.
+            _ if step.reading.hold.is_none() && (stance != Stance::Closed || self.must_open(step)) => None,
+            (Stance::Opening, None) => return Progress::Committed,
             _ => {
                 return Progress::Waiting(
                     self.cells.iter().find_map(Cell::stranded_by).map_or(Why::Working, Why::Silent),
                 );
             }
         };
-        pending.opening |= self.feeds.is_some() && stance != Stance::Open;
+        pending.opening |= stance != Stance::Open;
         let hold = Some(Hold { fed });
         if step.reading.hold != hold {
             self.mechanism.send(step, Command::SetHold(hold));
-        } else if stance == Stance::Closed {
+            return Progress::Committed;
+        }
+        if stance == Stance::Closed {
             self.mechanism.open(step);
         }
         let cause =
@@ -69,7 +74,7 @@ impl Healer {
     /// A handle that is pulled in the dark names no side. Returns true while this switch is naming the one that it fed.
     pub(crate) fn is_naming_held_side(&mut self, step: &mut Step) -> bool {
         let unnamed = step.reading.handle_down && step.reading.hold.is_none_or(|hold| hold.fed.is_none());
-        let fed = self.last_fed().filter(|_| unnamed && self.feeds.is_some());
+        let fed = self.last_fed().filter(|_| unnamed);
         if fed.is_some() {
             self.mechanism.latch(step, Command::SetHold(Some(Hold { fed })));
         }

@@ -22,6 +22,8 @@ use std::time::Duration;
 
 /// An order is answered within 5 s, with a little left for the log.
 const ORDER_PATIENCE: Duration = ms(4700);
+/// A repair, a lifted tag or capacity that has come free may be a late datagram away, so a refusal waits this long.
+const NEWS_PATIENCE: Duration = ms(1000);
 /// A crew that reports a repair is told afresh why the section is still dark, but no more often than this.
 const RETELL_GAP: Duration = ms(3000);
 
@@ -37,11 +39,25 @@ pub struct Pending {
     /// What takes back its latch if it is refused.
     undo: Option<Command>,
     wave: Option<Wave>,
+    /// When and why it was first blocked.
+    blocked: Option<(Time, Why)>,
+    /// Why the same order, just ahead of it, was refused.
+    precedent: Option<Why>,
 }
 
 impl Pending {
     pub fn new(id: OrderId, order: Order, at: Time) -> Pending {
-        Pending { id, order, at, closing: false, opening: false, undo: None, wave: None }
+        Pending {
+            id,
+            order,
+            at,
+            closing: false,
+            opening: false,
+            undo: None,
+            wave: None,
+            blocked: None,
+            precedent: None,
+        }
     }
 }
 
@@ -50,6 +66,8 @@ enum Progress {
     /// With the cause to give if time runs out.
     Waiting(Why),
     Closing(Intent, Why),
+    /// It is tried once more, when news has had time to remove the cause.
+    Blocked(Why),
     /// The mechanism is at work, and the order can't be taken back.
     Committed,
 }
@@ -77,29 +95,51 @@ impl Healer {
 
     fn serve_orders(&mut self, step: &mut Step) -> Option<Intent> {
         while let Some(mut pending) = self.orders.pop_front() {
-            let progress = self.advance(&mut pending, step);
-            let moves = matches!(pending.order, Order::Open | Order::Close);
-            let reserved = if moves { self.operate_time().min(ms(1000)) } else { Duration::ZERO };
-            let outcome = match progress {
-                Progress::Over(outcome) => outcome,
-                Progress::Waiting(why) | Progress::Closing(_, why)
-                    if step.waited(pending.at, ORDER_PATIENCE - reserved) =>
-                {
-                    Err(why)
+            let pressed = self.is_pressed(&pending, step);
+            let progress = match pending.blocked {
+                Some((since, why)) if !pressed && !step.waited(since, NEWS_PATIENCE) => {
+                    Progress::Waiting(why)
+                }
+                _ => self.advance(&mut pending, step),
+            };
+            match progress {
+                Progress::Over(outcome) => self.answer(pending, outcome, step),
+                Progress::Waiting(why) | Progress::Closing(_, why) | Progress::Blocked(why) if pressed => {
+                    self.answer(pending, Err(why), step)
+                }
+                Progress::Blocked(why) if pending.blocked.is_some() => self.answer(pending, Err(why), step),
+                Progress::Blocked(why) => {
+                    self.orders.push_front(Pending { blocked: Some((step.now, why)), ..pending })
                 }
                 _ => {
                     self.orders.push_front(pending);
                     return if let Progress::Closing(intent, _) = progress { Some(intent) } else { None };
                 }
-            };
-            if let Some(undo) = pending.undo.filter(|_| outcome.is_err()) {
-                self.mechanism.send(step, undo);
             }
-            self.closer.take_if(|closer| closer.intent.motive == Motive::Operator);
-            step.effects
-                .push(Effect::Served(pending.id, outcome.map_err(|why| self.refuse(pending.order, why))));
         }
         None
+    }
+
+    /// Any later, and this order or one behind it could not be carried out in time.
+    fn is_pressed(&self, pending: &Pending, step: &Step) -> bool {
+        self.orders.iter().chain([pending]).any(|pending| {
+            let moves = matches!(pending.order, Order::Open | Order::Close);
+            let reserved = if moves { self.operate_time().min(ms(1000)) } else { Duration::ZERO };
+            step.waited(pending.at, ORDER_PATIENCE - reserved)
+        })
+    }
+
+    fn answer(&mut self, pending: Pending, outcome: Result<(), Why>, step: &mut Step) {
+        if let Some(undo) = pending.undo.filter(|_| outcome.is_err()) {
+            self.mechanism.send(step, undo);
+        }
+        self.closer.take_if(|closer| closer.intent.motive == Motive::Operator);
+        if let Some(repeat) = self.orders.front_mut().filter(|next| next.order == pending.order) {
+            repeat.precedent = outcome.err();
+            // The latches that one wave has set are as good for a repeat, which may have no time for another.
+            repeat.wave = pending.wave.filter(|wave| outcome.is_ok() && wave.kind != WaveKind::Normalize);
+        }
+        step.effects.push(Effect::Served(pending.id, outcome.map_err(|why| self.refuse(pending.order, why))));
     }
 
     fn advance(&mut self, pending: &mut Pending, step: &mut Step) -> Progress {
@@ -139,13 +179,15 @@ impl Healer {
             _ if step.reading.handle_down => return Progress::Over(Err(Why::Held(self.name()))),
             _ if step.log_failed => return Progress::Over(Err(Why::LogFailed)),
             [true, true] => return Progress::Over(Err(Why::BothSidesLive)),
-            [false, false] => return Progress::Waiting(Why::NoSupply),
+            // The supply may be on its way back, but later orders have deadlines of their own.
+            [false, false] if self.orders.is_empty() => return Progress::Waiting(Why::NoSupply),
+            [false, false] => return Progress::Blocked(Why::NoSupply),
             [_, true] => Side::A,
             [true, _] => Side::B,
         };
         let (cell, intent) = (&self.cells[fed], Intent { fed, motive: Motive::Operator });
         if let Some(why) = self.closing_barred(fed).or(self.closing_failure(intent)) {
-            return Progress::Over(Err(why));
+            return Progress::Blocked(why);
         }
         let cause = match (self.cells.iter().find_map(Cell::stranded_by), cell.need()) {
             (Some(silent), _) => Why::Silent(silent),
@@ -156,7 +198,7 @@ impl Healer {
         Progress::Closing(intent, cause)
     }
 
-    /// Why an operator's close can't go ahead, however long it waits.
+    /// Why an operator's close can't be asked for.
     fn closing_barred(&self, fed: Side) -> Option<Why> {
         let cell = &self.cells[fed];
         if cell.bus.is_some() {
@@ -174,7 +216,7 @@ impl Healer {
 
     fn refuse(&self, order: Order, why: Why) -> Refusal {
         let mut refusal = why.refusal(&self.slice);
-        if matches!(order, Order::Automation(_)) && why != Why::NotForThisSwitch {
+        if order == Order::Automation(true) && why != Why::NotForThisSwitch {
             refusal.detail += " The order is in force at every switch that it reached.";
         }
         refusal
@@ -186,24 +228,24 @@ impl Healer {
 
     /// A plan brings the key to its tie. An operator's close has no plan, and calls for the key.
     pub(crate) fn wants_key(&self, side: Side) -> bool {
+        let normalizing = self.waves.iter().flatten().any(Followed::is_normalizing);
         self.closer.is_some_and(|closer| {
-            closer.intent.fed == side && matches!(closer.intent.motive, Motive::Operator | Motive::Normalize)
+            closer.intent.fed == side && (closer.intent.motive == Motive::Operator || normalizing)
         })
     }
 
-    /// The call for a key climbs the dark island to the free one.
+    /// The call for a key climbs the dark island to the free one. A return to normal calls ahead, as far as the tie.
     pub(crate) fn summons(&self, side: Side) -> bool {
         let relays = self.feeds == Some(side.other())
             && self.mechanism.stance == Stance::Closed
-            && self.cells[side.other()].summoner().is_some();
-        !self.cells[side].live && self.cells[side].key.is_none() && (self.wants_key(side) || relays)
+            && self.cells[side.other()].summoner().is_some()
+            && (!self.cells[side].live || self.normal_feed == Some(side));
+        self.cells[side].key.is_none() && (self.wants_key(side) || relays)
     }
 }
 
 impl Cell {
     pub fn summoner(&self) -> Option<usize> {
-        self.others()
-            .find(|(_, member)| member.word.summons && !member.gone && self.is_current(member))
-            .map(|(ix, _)| ix)
+        self.others().find(|(_, member)| member.word.summons && !member.gone).map(|(ix, _)| ix)
     }
 }

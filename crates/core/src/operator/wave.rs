@@ -1,15 +1,17 @@
 //! Orders for a whole feeder. A wave runs down the normal layout from the breaker, and the replies run back up.
 
-use super::{Pending, Progress};
+use super::{NEWS_PATIENCE, Pending, Progress};
 use crate::Healer;
+use crate::cell::Cell;
 use crate::closer::{Intent, Motive};
 use crate::mechanism::Stance;
-use crate::plan::{Outcome, Request};
+use crate::need::{Line, Need};
+use crate::plan::{Outcome, Request, Visit, normal_feeders, walk};
 use crate::signal::{Wave, WaveKind};
 use crate::step::{Step, ms};
 use crate::why::Why;
 use larkspur_grid::Side;
-use larkspur_mesh::{Command, Time};
+use larkspur_mesh::{Command, Order, Time};
 use std::time::Duration;
 
 /// How long a tie that has opened leaves its island to the normal switches.
@@ -24,10 +26,20 @@ pub struct Followed {
     since: Time,
     under_way: bool,
     failure: Option<Why>,
+    /// What this switch will draw in the normal layout.
+    estimate: Option<Need>,
     reply: Option<Result<(), Why>>,
 }
 
 impl Followed {
+    pub fn is_normalizing(&self) -> bool {
+        self.wave.kind == WaveKind::Normalize && self.under_way && self.reply.is_none()
+    }
+
+    fn fails_after_news(&self, why: Why, step: &Step) -> Result<bool, Why> {
+        if step.waited(self.since, NEWS_PATIENCE) { Err(why) } else { Ok(false) }
+    }
+
     pub fn onward(&self) -> Option<Wave> {
         self.under_way.then_some(self.wave)
     }
@@ -37,12 +49,21 @@ impl Followed {
     }
 }
 
+impl Cell {
+    fn is_fed_as_normal(&self) -> bool {
+        self.bus.is_some() || self.normal_feeder.is_some_and(|feeder| self.members[feeder].word.holds_key)
+    }
+}
+
 impl Healer {
     pub(super) fn set_automation(&mut self, pending: &mut Pending, on: bool, step: &mut Step) -> Progress {
         if step.reading.automation_off == on {
             self.mechanism.send(step, Command::SetAutomationOff(!on));
-
+            pending.undo = (!on).then_some(Command::SetAutomationOff(false));
             Progress::Committed
+        } else if self.orders.front().is_some_and(|next| next.order == Order::Automation(!on)) {
+            // The next order takes it back, and needs the time for a wave of its own.
+            Progress::Over(Ok(()))
         } else {
             self.lead_wave(pending, WaveKind::Automation { on }, step)
         }
@@ -59,8 +80,8 @@ impl Healer {
             .and_then(|followed| followed.reply)
         {
             Some(outcome) => Progress::Over(outcome),
-            None if !step.waited(pending.at, super::ORDER_PATIENCE) => Progress::Committed,
-            None => match self.layout(step).trouble_on_feeder() {
+            None if !self.is_pressed(pending, step) => Progress::Committed,
+            None => match self.layout(step).trouble_on_feeder().or(pending.precedent) {
                 None if kind == WaveKind::Normalize
                     && self.orders.is_empty()
                     && !step.waited(pending.at, WAVE_PATIENCE) =>
@@ -84,8 +105,14 @@ impl Healer {
                 Some(feeder) => cell.members[feeder].word.wave.filter(|_| !cell.members[feeder].gone),
                 None => self.orders.front().and_then(|pending| pending.wave),
             };
-            let fresh =
-                |wave| Followed { wave, since: step.now, under_way: false, failure: None, reply: None };
+            let fresh = |wave| Followed {
+                wave,
+                since: step.now,
+                under_way: false,
+                failure: None,
+                estimate: None,
+                reply: None,
+            };
             self.waves[side] =
                 incoming.map(|wave| self.waves[side].filter(|last| last.wave == wave).unwrap_or(fresh(wave)));
             let Some(mut followed) =
@@ -136,7 +163,9 @@ impl Healer {
         for (_, member) in self.normal_feed.into_iter().flat_map(|fed| self.cells[fed].others()) {
             outcome = outcome.and(match member.word.wave_reply {
                 Some((id, reply)) if id == followed.wave.id => reply,
-                _ if member.gone => Err(Why::Silent(member.name)),
+                _ if member.gone && step.waited(followed.since, NEWS_PATIENCE) => {
+                    Err(Why::Silent(member.name))
+                }
                 _ => {
                     complete = false;
                     Ok(())
@@ -170,16 +199,37 @@ impl Healer {
         if self.mechanism.failed_since(followed.since) {
             return Err(Why::Jammed(self.name()));
         }
-        self.closing_barred(fed).map_or(Ok(()), Err)?;
+        if let Some(why) = self.closing_barred(fed).or(cell.held_by().map(Why::Held)) {
+            return followed.fails_after_news(why, step);
+        }
         // Until the ties have opened, the feeder may be carrying more than it will.
         if let Some(why) = self.closing_failure(wanted).filter(|_| step.waited(followed.since, YIELD_FOR)) {
             return Err(why);
         }
         followed.under_way = true;
-        if !cell.live {
+        if cell.key.is_none() && supply.is_fed_as_normal() {
+            // The ask goes up the feeder while the wave goes down to the tie and the key comes back.
+            let estimate = *followed.estimate.get_or_insert_with(|| self.normal_draw(fed));
+            *intent = Some(Intent { fed, motive: Motive::Planned { estimate } });
+        } else if !cell.live {
             *intent = Some(wanted);
         }
         Ok(false)
+    }
+
+    fn normal_draw(&self, fed: Side) -> Need {
+        let domain = &self.slice.domain;
+        let feeders = normal_feeders(domain);
+        let start = Visit { cell: self.cells[fed].index.into(), edge: self.slice.own.into(), from: None };
+        let is_fed_so = |_, next: Visit| feeders[next.cell].map(usize::from) == Some(next.edge);
+        let mut needs: Vec<Need> = domain.cells.iter().map(|cell| Need::of(&cell.kind)).collect();
+        for visit in walk(domain, start, &mut vec![false; needs.len()], is_fed_so).iter().rev() {
+            if let Some(from) = visit.from {
+                let line = Line::of(&domain.edges[visit.edge]);
+                needs[from] = needs[from].plus(line.carry(needs[visit.cell], self.normal_parts_fit));
+            }
+        }
+        self.carry(fed, needs[start.cell])
     }
 
     fn open_as_normal(&mut self, followed: &mut Followed, side: Side, step: &mut Step) -> Result<bool, Why> {
@@ -196,7 +246,7 @@ impl Healer {
             }
             let request = Request { root: fed, cut_loose: true, beside_fault: false };
             if !matches!(self.layout(step).plan(request), Outcome::Plan { whole: true, .. }) {
-                return Err(Why::SoleBackup(self.name()));
+                return followed.fails_after_news(Why::SoleBackup(self.name()), step);
             }
         }
         followed.under_way = true;
