@@ -104,6 +104,22 @@ impl Move {
 }
 
 impl Trouble {
+    /// The sections whose controllers it keeps from working together.
+    pub fn hinders(self, arena: &Arena) -> impl Iterator<Item = usize> {
+        let ends = match self {
+            Trouble::Down(by) | Trouble::Paused(by) => Some((by, by)),
+            Trouble::Slow(link) | Trouble::Cut(link) | Trouble::FalseSilence(link) => {
+                Some((arena.links[link].from, arena.links[link].to))
+            }
+            _ => None,
+        };
+        ends.into_iter().flat_map(move |(from, to)| {
+            arena
+                .sections_at(from)
+                .filter(move |&section| arena.sections_at(to).any(|other| other == section))
+        })
+    }
+
     fn describe(self, arena: &Arena) -> String {
         let id = |switch| arena.switch_id(switch);
         match self {

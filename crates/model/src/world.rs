@@ -75,15 +75,9 @@ impl World {
 
     /// The move must be possible. Returns what a controller did in it.
     pub fn apply(&mut self, arena: &Arena, next: Move) -> Result<Vec<Effect>, Broken> {
-        // A release can overtake word of an earlier hold as a clock or a switch can.
-        let overtakes =
-            matches!(next, Move::Tick | Move::Land(_) | Move::Event(Event::Order(_, Order::Release)));
-        let hasty = matches!(next, Move::Rush(_)) || (overtakes && self.is_busy(arena));
-        if hasty || !self.troubles.is_empty() {
-            self.judge.holds.hinder_word();
-        } else if matches!(next, Move::Event(_)) && !self.is_busy(arena) {
-            self.judge.holds.word_can_spread = true;
-        }
+        let overtakes = matches!(next, Move::Tick | Move::Land(_)) && self.is_busy(arena);
+        let hasty = overtakes || matches!(next, Move::Rush(_));
+        self.note_hindrances(arena, next, hasty);
         match next {
             Move::Step(by) => return self.step(arena, by),
             Move::Hear { link, skip } => self.hear(arena, link, skip),
@@ -121,6 +115,18 @@ impl World {
             self.crews.retain(|&(section, _)| !circuit.is_back_in_service(&arena.grid, section));
         }
         Ok(Vec::new())
+    }
+
+    /// A clock that runs ahead of a signal makes that signal late.
+    fn note_hindrances(&mut self, arena: &Arena, next: Move, hasty: bool) {
+        match next {
+            Move::Rush(by) => self.judge.holds.hinder(arena.sections_at(by)),
+            Move::Tick if hasty => self.judge.holds.hinder(arena.sections()),
+            Move::Event(_) if self.travels.is_empty() && self.commands.is_empty() && !self.is_busy(arena) => {
+                self.judge.holds.quiet(self.troubles.iter().flat_map(|spell| spell.trouble.hinders(arena)));
+            }
+            _ => {}
+        }
     }
 
     pub fn has(&self, trouble: Trouble) -> bool {
@@ -264,7 +270,7 @@ impl World {
 
     fn begin(&mut self, arena: &Arena, trouble: Trouble, span: Span) {
         self.troubles.push(Spell { trouble, span, noticed: false });
-        self.judge.holds.hinder_word();
+        self.judge.holds.hinder(trouble.hinders(arena));
         match trouble {
             Trouble::Down(by) => {
                 self.stations[by] = None;

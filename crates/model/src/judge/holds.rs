@@ -2,9 +2,12 @@
 
 use super::{Broken, Decision, Promise, keep, lit};
 use crate::Arena;
-use larkspur_grid::{End, Side};
+use larkspur_grid::{End, Position, Side};
 use larkspur_lab::Circuit;
 use larkspur_mesh::{Order, OrderId};
+
+/// A bit for each section.
+type Sections = u64;
 
 #[derive(Clone, Copy, Hash)]
 struct Request {
@@ -19,19 +22,19 @@ struct Request {
 struct Hold {
     switch: usize,
     handle_down: bool,
-    /// The handle is what darkened its section. One pulled later can't stop an operator's close that is under way.
+    /// The handle darkened its section, or was pulled later and word of that has had time to arrive.
     locks_out: bool,
     /// The section that its opening darkened, for as long as that stays dark.
     fed: Option<usize>,
-    /// The sections beyond that one, for as long as nothing has kept word of the hold from them.
-    further: Vec<usize>,
+    /// The sections beyond that one, each with the way to it.
+    further: Vec<(usize, Sections)>,
 }
 
 #[derive(Clone, Default, Hash)]
 pub struct Holds {
     orders_given: u64,
-    /// Nothing has been slow or has failed since the controllers were last quiet.
-    pub word_can_spread: bool,
+    /// Those whose controllers have been down, slow or out of touch since all were last quiet.
+    hindered: Sections,
     /// Orders that are not yet answered, oldest first.
     requests: Vec<Request>,
     holds: Vec<Hold>,
@@ -105,20 +108,29 @@ impl Holds {
 
     pub fn handle_pulled(&mut self, arena: &Arena, switch: usize, before: &Circuit, after: &Circuit) {
         let hold = self.hold_darkened(arena, switch, before, after);
-        (hold.handle_down, hold.locks_out) = (true, !lit(arena, after, before).is_empty());
+        hold.handle_down = true;
+        hold.locks_out |= !lit(arena, after, before).is_empty();
     }
 
-    /// Something has been slow or has failed, so only the section that a held switch fed is sure to know.
-    pub fn hinder_word(&mut self) {
-        self.word_can_spread = false;
-        self.holds.iter_mut().for_each(|hold| hold.further.clear());
+    /// Word of a hold may not get through these sections.
+    pub fn hinder(&mut self, sections: impl Iterator<Item = usize>) {
+        self.hindered = sections.fold(self.hindered, |hindered, section| hindered | 1 << section);
+    }
+
+    /// Every signal that can arrive has been acted on, and no switch is about to move.
+    pub fn quiet(&mut self, still_hindered: impl Iterator<Item = usize>) {
+        self.hindered = 0;
+        self.hinder(still_hindered);
+        for hold in &mut self.holds {
+            hold.locks_out |= hold.handle_down && hold.fed.is_some_and(|fed| self.hindered & 1 << fed == 0);
+        }
     }
 
     pub fn circuit_changed(&mut self, circuit: &Circuit) {
         let is_live = |section| circuit.is_live(End::Section(section));
         for hold in &mut self.holds {
             hold.fed.take_if(|fed| is_live(*fed));
-            hold.further.retain(|&section| hold.fed.is_some() && !is_live(section));
+            hold.further.retain(|&(section, _)| hold.fed.is_some() && !is_live(section));
         }
     }
 
@@ -137,8 +149,11 @@ impl Holds {
         for hold in self.holds.iter().filter(|hold| hold.switch != switch) {
             let fed = hold.fed.iter().find(|fed| lit.contains(fed) && (hold.locks_out || !asked));
             keep(Promise::Holds, fed.map(energizes))?;
-            let further = hold.further.iter().find(|further| lit.contains(further) && !asked);
-            keep(Promise::WordOfHold, further.map(energizes))?;
+            let further = hold
+                .further
+                .iter()
+                .find(|(further, way)| lit.contains(further) && !asked && way & self.hindered == 0);
+            keep(Promise::WordOfHold, further.map(|(further, _)| energizes(further)))?;
         }
 
         let mut tagged = self.tags.iter().filter_map(|&(at, side)| arena.grid.ends(at)[side].section());
@@ -186,10 +201,9 @@ impl Holds {
         after: &Circuit,
     ) -> &mut Hold {
         let darkened = lit(arena, after, before);
-        let further = if self.word_can_spread { darkened.clone() } else { Vec::new() };
         let hold = self.bind(switch);
         if let Some(fed) = arena.sections_at(switch).find(|section| darkened.contains(section)) {
-            (hold.fed, hold.further) = (Some(fed), further);
+            (hold.fed, hold.further) = (Some(fed), ways_from(arena, after, fed));
         }
         hold
     }
@@ -203,4 +217,17 @@ impl Holds {
     fn end(&mut self, switch: usize) {
         self.holds.retain(|hold| hold.switch != switch || hold.handle_down);
     }
+}
+
+/// Each section that closed switches join to `fed`, with the sections from there to it.
+fn ways_from(arena: &Arena, circuit: &Circuit, fed: usize) -> Vec<(usize, Sections)> {
+    let mut ways = vec![(fed, 1 << fed)];
+    let mut next = 0;
+    while let Some(&(section, way)) = ways.get(next) {
+        let closed = arena.boundary(section).filter(|&switch| circuit.position(switch) == Position::Closed);
+        let onward = closed.flat_map(|switch| arena.sections_at(switch)).filter(|far| way & 1 << far == 0);
+        ways.extend(onward.map(|far| (far, way | 1 << far)));
+        next += 1;
+    }
+    ways
 }

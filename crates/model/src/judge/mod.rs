@@ -128,8 +128,7 @@ impl Judge {
     ) -> Result<(), Broken> {
         let decision = std::mem::take(&mut self.travels[switch]);
         if after.position(switch) == Position::Open {
-            // A switch that opens with no tag does so for reasons of its own, whatever order is waiting.
-            if decision.serving == Some(Order::Open) && after.reading(&arena.grid, switch).hold.is_some() {
+            if decision.serving == Some(Order::Open) {
                 self.holds.opened(arena, switch, before, after);
             }
             return Ok(());
