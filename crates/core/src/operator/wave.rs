@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// How long a tie that has opened leaves its island to the normal switches.
 const YIELD_FOR: Duration = ms(3000);
+/// How long a dark island waits for a normal supply that is dark too, before it may be restored some other way.
+const SUPPLY_PATIENCE: Duration = ms(2000);
 /// A long feeder may be back to normal in time and yet be slow to say so.
 pub(super) const WAVE_PATIENCE: Duration = ms(8000);
 
@@ -207,6 +209,12 @@ impl Healer {
             return Err(why);
         }
         followed.under_way = true;
+        if !supply.live
+            && cell.dark_for(step, SUPPLY_PATIENCE)
+            && step.waited(followed.since, SUPPLY_PATIENCE)
+        {
+            return Ok(false);
+        }
         if cell.key.is_none() && supply.is_fed_as_normal() {
             // The ask goes up the feeder while the wave goes down to the tie and the key comes back.
             let estimate = *followed.estimate.get_or_insert_with(|| self.normal_draw(fed));
