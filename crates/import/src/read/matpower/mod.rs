@@ -1,6 +1,7 @@
 //! MATPOWER case files, format 2.
 
 mod script;
+mod tokens;
 
 use crate::network::{
     Branch, Bus, Duty, Impedance, Load, Network, Rating, SQRT_3, Supply, Switch, Transformer,
