@@ -57,6 +57,29 @@ fn the_last_open_or_close_counts_and_a_disabled_line_is_a_tie() {
 }
 
 #[test]
+fn a_line_is_open_while_either_terminal_is_or_its_relay_has_tripped() {
+    for more in
+        ["open line.tie 2\nclose line.tie 1", "close line.tie\nNew Relay.r MonitoredObj=Line.tie action=trip"]
+    {
+        assert_eq!(
+            import_text("a.dss", &script(more)).unwrap().switch("tie").normal,
+            Position::Open,
+            "{more}"
+        );
+    }
+}
+
+#[test]
+fn a_disabled_load_is_left_out_and_named() {
+    let extra = "New Load.extra bus1=n1 kv=11 kw=70 pf=1\n";
+    let with = |more: &str| import_text("a.dss", &script(&format!("{extra}{more}"))).unwrap();
+    with("Disable Load.Extra").noted("out of service", "extra: 70.0 kW");
+    let kw =
+        ["Disable Load.Extra", "disable load.extra\nenable load.extra", "disable load.*\nenable load.extra"];
+    assert_eq!(kw.map(|more| with(more).report.totals.sections_kw), [2220.0, 2290.0, 70.0]);
+}
+
+#[test]
 fn a_tie_left_closed_on_a_dummy_bus_is_a_tie() {
     let saved = script("").replace("bus2=s2 switch", "bus2=S2_OPEN switch").replace("Open Line.tie", "");
     assert_eq!(import_text("a.dss", &saved).unwrap().grid.file(), import("opendss/master.dss").grid.file());

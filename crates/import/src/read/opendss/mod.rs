@@ -222,7 +222,9 @@ impl Reader<'_> {
                     continue;
                 };
                 line.switch = Switch::of(duty);
-                let closed = |name| control.get(name).map(|state| !state.text.starts_with(['o', 'O']));
+                // `Open` or `Trip`, which may be shortened.
+                let closed =
+                    |name| control.get(name).map(|state| !state.text.starts_with(['o', 'O', 't', 'T']));
                 let present = closed("state").or(closed("action")).unwrap_or(line.closed);
                 line.closed = closed("normal").unwrap_or(present);
                 if present != line.closed {

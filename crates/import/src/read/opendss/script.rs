@@ -41,23 +41,7 @@ impl Script {
         let master = crate::read::text(path)?;
         let mut files = Files::default();
         let as_written = files.run(path, &master);
-        let mut opened = HashSet::new();
-        for command in
-            as_written.commands.iter().filter(|command| ["open", "close"].contains(&&*command.verb))
-        {
-            let object =
-                Scanner::new(&command.args, None).next_param().map(|word| word.value.text.to_lowercase());
-            let object = object.unwrap_or_default();
-            if object.split_once('.').and_then(|(class, name)| as_written.find(class, name)).is_none() {
-                let cause = format!("`{} {object}` names nothing in the circuit", command.verb);
-                return Err(files
-                    .places
-                    .get(&format!("open {object}"))
-                    .unwrap_or(&Place::file(path))
-                    .error(cause));
-            }
-            _ = if command.verb == "open" { opened.insert(object) } else { opened.remove(&object) };
-        }
+        let mut opened = files.opened(&as_written, path)?;
         let mut all_closed = master;
         for line in as_written.of_class("line").filter(|line| !is_enabled(line)) {
             opened.insert(key("line", &line.name));
@@ -148,15 +132,31 @@ impl Files {
         powerio_dist::dss::__parse_raw_with(&master, &path.to_string_lossy(), self)
     }
 
+    /// The objects that `Open` has left with a terminal open, by [`key`].
+    fn opened(&self, script: &RawDss, master: &Path) -> Result<HashSet<String>, Error> {
+        let mut terminals = HashSet::new();
+        for command in script.commands.iter().filter(|command| ["open", "close"].contains(&&*command.verb)) {
+            let mut words = words(&command.args);
+            let (object, terminal) = (words.next().unwrap_or_default(), words.next().unwrap_or("1".into()));
+            if object.split_once('.').and_then(|(class, name)| script.find(class, name)).is_none() {
+                let place = self.places.get(&format!("open {object}")).cloned();
+                let cause = format!("`{} {object}` names nothing in the circuit", command.verb);
+                return Err(place.unwrap_or(Place::file(master)).error(cause));
+            }
+            let end = (object, terminal);
+            _ = if command.verb == "open" { terminals.insert(end) } else { terminals.remove(&end) };
+        }
+        Ok(terminals.into_iter().map(|(object, _)| object).collect())
+    }
+
     /// Notes the places of a file's statements, and returns the text to run.
     fn scan(&mut self, path: &Path, text: &str) -> String {
         let file = Place::file(path);
         let mut kept = String::with_capacity(text.len());
         let mut reduced = None;
         for (line, number) in crate::read::lines(text).zip(1..) {
-            let mut words = Scanner::new(line, None);
-            let mut word =
-                || words.next_param().map(|word| word.value.text.to_lowercase()).unwrap_or_default();
+            let mut words = words(line);
+            let mut word = || words.next().unwrap_or_default();
             let verb = word();
             let is_switching = verb == "open" || verb == "close";
             if verb == "new" {
@@ -170,6 +170,7 @@ impl Files {
             }
             match reduced {
                 _ if is_switching && self.skip_switching => {}
+                _ if verb == "enable" || verb == "disable" => kept += &as_edit(&word(), verb == "enable"),
                 Some(reduced) if verb == "new" || verb.starts_with('~') => {
                     kept += &kron::rewrite(line, reduced)
                 }
@@ -178,6 +179,20 @@ impl Files {
             kept.push('\n');
         }
         kept
+    }
+}
+
+/// A statement's values, in lower case.
+fn words(statement: &str) -> impl Iterator<Item = String> {
+    let mut scanner = Scanner::new(statement, None);
+    std::iter::from_fn(move || scanner.next_param()).map(|word| word.value.text.to_lowercase())
+}
+
+/// The library runs `Enable` and `Disable` only on lines and sources, and an edit on anything.
+fn as_edit(object: &str, enabled: bool) -> String {
+    match object.strip_suffix(".*") {
+        Some(class) => format!("batchedit {class}..* enabled={enabled}"),
+        None => format!("edit \"{object}\" enabled={enabled}"),
     }
 }
 
