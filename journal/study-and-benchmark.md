@@ -10,7 +10,13 @@ all 12,000 controllers for one fault takes several seconds, so that was out by a
 | The whole grid | 273 ms at 900 controllers, and in proportion from there | kept as `--whole-grid`, for checking |
 | The faulted feeder and those tied to it | 20 ms at 900 controllers, 22 ms at 12,000 | chosen |
 | Several distant faults in one whole-grid run | not built | they would have to be proved not to share a backup or a source, which is the same argument as the neighbourhood's |
-| A copy of the started fleet for each fault | not built | the neighbourhood already needs an eighth of the budget |
+| The same, from a copy of the started fleet | 10 ms at 12,000 | chosen too |
+
+The copy was first left out, since the generated utility met the goal without it. Imported models didn't look like that: with
+a few feeders of 80 or more switches, a fault took 90 ms, and about 70% of that was the same start-up again. With the copy,
+`faults.csv` is the same byte for byte, and the processor time falls from 30 to 11 s on `mv_oberrhein`, from 45 to 15 s on
+`case533mt_hi`, and from 245 to 115 s on the default utility. A write's token can't be copied, on purpose, so a fleet that has
+one out at time 0 is started afresh.
 
 Electrically, the neighbourhood is exact. A single fault in the normal layout darkens one feeder, and no live load
 is moved, so a path can leave that feeder by only one tie. The one thing further away that matters is the other feeders'

@@ -1,6 +1,7 @@
 //! One simulated run, judged as it goes.
 
 use larkspur_check::{Checker, Report};
+use larkspur_grid::Grid;
 use larkspur_lab::{Fleet, Observer, SimError};
 use larkspur_mesh::Protocol;
 use larkspur_scenario::{Record, Scenario};
@@ -23,7 +24,17 @@ pub fn judge<P: Protocol>(
     scenario: &Scenario,
     watch: impl FnMut(&Record),
 ) -> Result<Report, SimError> {
-    let mut judge = Judge { checker: Checker::new(fleet.grid(), scenario), watch };
-    fleet.run::<P>(scenario, &mut judge)?;
+    judge_with(fleet.grid(), scenario, watch, |observer| fleet.run::<P>(scenario, observer))
+}
+
+/// The same, for any way to run the scenario.
+pub fn judge_with(
+    grid: &Grid,
+    scenario: &Scenario,
+    watch: impl FnMut(&Record),
+    run: impl FnOnce(&mut dyn Observer) -> Result<(), SimError>,
+) -> Result<Report, SimError> {
+    let mut judge = Judge { checker: Checker::new(grid, scenario), watch };
+    run(&mut judge)?;
     Ok(judge.checker.finish())
 }

@@ -11,7 +11,7 @@ pub use warnings::{Concern, Warning};
 use crate::{Error, progress, trial};
 use larkspur_core::Healer;
 use larkspur_grid::Grid;
-use larkspur_lab::Fleet;
+use larkspur_lab::{Fleet, Started};
 use larkspur_scenario::{Action, Event, Network, Scenario};
 use rayon::prelude::*;
 
@@ -19,6 +19,8 @@ use rayon::prelude::*;
 const DEADLINES_MS: f64 = 6200.0;
 /// Isolating, splitting the island and closing, each of which slow switchgear drags out.
 const MOVES_IN_A_ROW: f64 = 3.0;
+/// A start-up costs as much as three or four faults. More to each would leave cores idle on a grid of few feeders.
+const FAULTS_PER_START_UP: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -37,11 +39,15 @@ pub struct Study {
 /// Uses every core. The result doesn't depend on how many there are.
 pub fn study(grid: &Grid, options: &Options) -> Result<Study, Error> {
     let bar = progress("Faulting each section", grid.sections().len());
+    let quiet = Scenario { seed: options.seed, network: options.network, ..Scenario::quiet(0.0) };
     let study_feeder = |feeder: usize| {
         let area = if options.whole_grid { grid.clone() } else { neighbourhood::around(grid, feeder)? };
         let fleet = Fleet::new(&area);
-        let sections = grid.feeders()[feeder].sections.par_iter().inspect(|_| bar.inc(1));
-        sections.map(|&section| fault(&fleet, &grid.sections()[section].id, options)).collect()
+        let fault_each = |sections: &[usize]| -> Vec<_> {
+            let ids = sections.iter().map(|&section| &grid.sections()[section].id).inspect(|_| bar.inc(1));
+            fleet.after_start_up(&quiet, |started| ids.map(|id| fault(&area, started, id, &quiet)).collect())
+        };
+        grid.feeders()[feeder].sections.par_chunks(FAULTS_PER_START_UP).flat_map_iter(fault_each).collect()
     };
     let by_feeder: Result<Vec<Vec<Outcome>>, Error> =
         (0..grid.feeders().len()).into_par_iter().map(study_feeder).collect();
@@ -51,18 +57,16 @@ pub fn study(grid: &Grid, options: &Options) -> Result<Study, Error> {
     Ok(Study { outcomes, warnings })
 }
 
-fn fault(fleet: &Fleet, id: &str, options: &Options) -> Result<Outcome, Error> {
-    let grid = fleet.grid();
+fn fault(grid: &Grid, started: &Started<Healer>, id: &str, quiet: &Scenario) -> Result<Outcome, Error> {
     let section = grid.section_index(id).expect("a neighbourhood holds its own feeder");
     let feeder = &grid.feeders()[grid.feeder_of(section)];
     let slowest_ms = feeder.switches.iter().map(|&switch| grid.operate_ms(switch)).fold(0.0, f64::max);
     let scenario = Scenario {
-        seed: options.seed,
         duration_ms: DEADLINES_MS + MOVES_IN_A_ROW * (slowest_ms - 400.0).max(0.0),
-        network: options.network,
         events: vec![Event::at(0.0, Action::Fault { section })],
+        ..*quiet
     };
-    let report = trial::judge::<Healer>(fleet, &scenario, |_| {});
+    let report = trial::judge_with(grid, &scenario, |_| {}, |observer| started.run(&scenario, observer));
     let report = report.map_err(|cause| Error::Sim { run: format!("the fault on {id:?}"), cause })?;
     Ok(Outcome::new(&grid.switches()[feeder.breaker].id, report))
 }
