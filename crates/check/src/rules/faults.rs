@@ -76,6 +76,8 @@ impl Faults {
     pub fn repaired(&mut self, world: &World, docket: &mut Docket, section: usize) {
         let standing = self.0.entry(section).or_default();
         let heard_at = world.is_live(section).then_some(world.now);
+        // The crew reports a repair until the section is cleared or live.
+        standing.located_at.take_if(|_| heard_at.is_some());
         standing.repair = Some(Repair { at: world.now, heard_at, cleared_by: Vec::new(), overtaken: false });
         standing.close_cases(docket, Excuse::Superseded);
     }

@@ -14,6 +14,8 @@ use rustc_hash::FxHashMap;
 
 /// A close is decided at most this long before its command: the time allowed for a restoration.
 const DECISION_MS: f64 = 5_000.0;
+/// The latest datagram that the promises allow for, and a repeat or two.
+const ONE_HOP_MS: f64 = 1_000.0;
 
 #[derive(Default)]
 struct Hold {
@@ -23,6 +25,8 @@ struct Hold {
     behind: Vec<(usize, Option<usize>)>,
     /// Its opening is what darkened them. If not, they were dark already and the hold tag names no side.
     darkened_them: bool,
+    /// When the handle was pulled, if the switch was open already.
+    pulled_open_at: Option<f64>,
 }
 
 /// One controller's hot-line tag or automation off. Each crew lifts its own.
@@ -74,7 +78,10 @@ impl Holds {
 
     pub fn pull_handle(&mut self, world: &mut World, switch: usize) {
         self.bind(world, switch);
-        self.holds.entry(switch).or_default().handle_down = true;
+        let hold = self.holds.entry(switch).or_default();
+        if !std::mem::replace(&mut hold.handle_down, true) {
+            hold.pulled_open_at = (!world.circuit.closed[switch]).then_some(world.now);
+        }
     }
 
     pub fn raise_handle(&mut self, switch: usize) {
@@ -246,6 +253,8 @@ impl Holds {
                     hold.binding_since.filter(|_| hold.darkened_them && (hold.locks_out(section) || !asked))
                 {
                     let excuse = hold.unlearnable(world, section, since.max(commanded_at - DECISION_MS));
+                    let excuse =
+                        excuse.or(hold.unseen_handle(world, section, commanded_at).filter(|_| asked));
                     findings.push(Finding::miss(excuse, || {
                         let (name, held) = (world.section_id(section), world.switch_id(held));
                         format!(
@@ -263,6 +272,20 @@ impl Hold {
     /// With the handle down, not even an operator may feed the section that the switch fed.
     fn locks_out(&self, section: usize) -> bool {
         self.handle_down && self.behind.first().is_some_and(|&(fed, _)| fed == section)
+    }
+
+    /// An operator may feed what an `open` left dark. A handle that is pulled afterwards changes no voltage, so it
+    /// can stop that close only if word of it arrives before the command.
+    fn unseen_handle(&self, world: &World, section: usize, commanded_at: f64) -> Option<Excuse> {
+        let pulled_at = self.pulled_open_at?;
+        if commanded_at <= pulled_at {
+            return Some(Excuse::CommandedBefore);
+        }
+        let end = End::Section(section);
+        let hindered =
+            world.apart(end).or(world.delayed(end)).after(pulled_at.max(commanded_at - ONE_HOP_MS));
+        (commanded_at <= pulled_at + ONE_HOP_MS || hindered.or(world.harsh_network()).is_some())
+            .then_some(Excuse::HoldNotLearnable)
     }
 
     /// The section that the switch fed has no excuse. One further on has, if the way to it was broken.

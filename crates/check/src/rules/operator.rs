@@ -176,7 +176,9 @@ impl Operator {
                     break;
                 }
                 waiting[index].effect_seen = true;
-                let obeyed = controller == switch && commanded_at.is_some_and(|at| at >= asked.at);
+                let obeyed = controller == switch
+                    && !asked.may_be_lost
+                    && commanded_at.is_some_and(|at| at >= asked.at);
                 if asked.kind == Request::Open && obeyed && !will_end_hold(&waiting[index..]) {
                     holds.bind(world, switch);
                 }
@@ -258,7 +260,9 @@ impl Operator {
                 may_be_lost: false,
             }
         });
-        if !asked.effect_seen && asked.is_met(world) == Some(false) {
+        // An answer waits for the disk, so the next request may have moved the switch back by then.
+        let was_met = matches!(kind, Request::Open | Request::Close) && world.circuit.moved_at[by] > asked.at;
+        if !asked.effect_seen && !was_met && asked.is_met(world) == Some(false) {
             if self.is_normal_but_for_news(world, &asked) {
                 return docket.excuse(Promise::Operator, Excuse::Superseded);
             }
@@ -293,10 +297,14 @@ impl Operator {
         let Some(asked) = self.take(docket, refusal.by, is_it) else { return };
         holds.ban_answered(world, &asked, false);
         // An open that was carried out and could not be logged is refused, and its hold may stand.
-        let may_stand = self.is_asked(asked.controller, Request::Open)
-            || world.log_full(asked.controller, asked.at).is_some();
+        let may_be_done = world.log_full(asked.controller, asked.at).is_some();
+        let may_stand = self.is_asked(asked.controller, Request::Open) || may_be_done;
         if asked.kind == Request::Open && !may_stand {
             holds.withdraw(world, asked.controller);
+        }
+        // So may a release have ended one.
+        if asked.kind == Request::Release && may_be_done && !holds.is_handle_down(asked.controller) {
+            holds.may_end(asked.controller);
         }
         if asked.judged {
             return;
@@ -366,7 +374,7 @@ impl Operator {
             return docket.held(Promise::Operator);
         }
         let own = world.down(controller).or(world.history.obstacle([State::BadDisk(controller)]));
-        let delayed = Obstacle::latest(world.grid.ends(controller).map(|end| world.delayed(end)));
+        let delayed = Obstacle::latest(request_safety::reach(world, &asked).map(|end| world.delayed(end)));
         let excuse = (own.or(delayed).after(asked.at).or(world.harsh_network()))
             .or(world.slow_switch([controller].into_iter()));
         let finding = Finding::miss(excuse, || {

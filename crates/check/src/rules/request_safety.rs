@@ -69,6 +69,14 @@ impl Way {
     }
 }
 
+/// The sections that a request has to cross before it can be answered either way.
+pub fn reach(world: &World, asked: &Asked) -> impl Iterator<Item = End> {
+    let feeder = world.grid.feeders().get(world.circuit.feeder(asked.controller));
+    let switches =
+        feeder.filter(|_| asked.kind == Request::Normalize).into_iter().flat_map(|feeder| &feeder.switches);
+    switches.copied().chain([asked.controller]).flat_map(|switch| world.grid.ends(switch))
+}
+
 /// A normally-open breaker heads no feeder that a request could act on.
 fn no_feeder(world: &World, asked: &Asked) -> Option<Excuse> {
     let is_for_a_feeder =

@@ -41,3 +41,12 @@ fn a_returning_source_excuses_a_close_that_it_prompted() {
     };
     assert_eq!(broken(3600), broken(2650) + 1);
 }
+
+#[test]
+fn a_section_that_is_repaired_while_live_is_located_no_longer() {
+    let live =
+        "900 source_off North for_ms=1000; 100 fault n1; 180 trips BN; 210 located BN n1; 1500 closes BN";
+    let fed_again = "3000 opens BN; 4000 closes BN";
+    let broken = |script: String| bench().judge(&script).verdict(NoCloseOntoFault).broken;
+    assert_eq!(broken(format!("{live}; 1950 repair n1; {fed_again}")), broken(live.to_owned()));
+}

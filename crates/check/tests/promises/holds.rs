@@ -98,3 +98,12 @@ fn an_untag_that_a_dead_controller_never_got_lifts_nothing() {
     let tagged = "500 opens N1; 1000 tag n3; 1100 served N2 tag";
     bench().breaks(Holds, &format!("{tagged}; 1900 kill N2; 2000 untag n3; 3000 closes N1"), "hot-line tag");
 }
+
+#[test]
+fn a_handle_pulled_on_an_open_switch_stops_an_operators_close_once_word_can_have_arrived() {
+    let close = format!("{HELD}; 2500 close T; 5000 closes T");
+    bench().excuses(Holds, &format!("{close}; 4900 hand_open N1"), Excuse::CommandedBefore);
+    bench().excuses(Holds, &format!("{close}; 4000 hand_open N1"), Excuse::HoldNotLearnable);
+    bench().breaks(Holds, &format!("{close}; 3000 hand_open N1"), "behind the hold");
+    bench().breaks(Holds, &format!("{HELD}; 4900 hand_open N1; 5000 closes T"), "behind the hold");
+}

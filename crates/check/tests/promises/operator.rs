@@ -87,3 +87,10 @@ fn a_return_to_normal_may_be_served_before_word_of_a_pulled_handle_arrives() {
     bench().excuses(Operator, &format!("{pulled}; 4899 served BN normalize"), Excuse::Superseded);
     bench().breaks(Operator, &format!("{pulled}; 4901 served BN normalize"), "shows otherwise");
 }
+
+#[test]
+fn a_slow_link_anywhere_on_the_feeder_is_on_the_way_of_a_return_to_normal() {
+    let late = "500 opens N2; 900 closes T; 2000 normalize BN";
+    bench().breaks(Operator, late, "neither done nor refused");
+    bench().excuses(Operator, &format!("{late}; 0 slow N2 T delay_ms=3000"), Excuse::SlowLink);
+}
