@@ -143,7 +143,9 @@ impl Healer {
         let asking = self.closer.is_some_and(|closer| closer.ask.is_some()) && !key_to_come;
         let patience = if asking { GRANT_PATIENCE } else { JOB_PATIENCE };
         let stranded = job.role == Role::Turn && self.cells.iter().any(|cell| cell.stranded_by().is_some());
+        let held = matches!(job.role, Role::Close { .. }) && step.reading.hold.is_some();
         stranded
+            || held
             || (withdrawn && (key_to_come || job.role == Role::Pass))
             || stalled
             || step.waited(job.since, patience + self.operate_time())
