@@ -8,7 +8,7 @@ use crate::own::{Own, Witnesses};
 use crate::radio::Radio;
 use crate::{
     Action, Boot, Contacts, Dropped, Effect, Entry, Event, Inputs, LinkHealth, Order, OrderId, Pace,
-    Protocol, Reading, Refusal, Secret, SyncToken, Time, View, Warning, wire,
+    Protocol, Reading, Refusal, Secret, SyncToken, Time, View, Warning, packing, wire,
 };
 use larkspur_grid::{EdgeIx, NeighbourIx, Side, Slice};
 use std::sync::Arc;
@@ -74,7 +74,7 @@ impl<P: Protocol> Controller<P> {
 
     /// The version that the switchgear's watermark holds: see [`Action::Append`].
     pub fn with_watermark(mut self, version: u64) -> Self {
-        self.own.stay_above(version);
+        self.own.read_watermark(version);
         self
     }
 
@@ -97,9 +97,9 @@ impl<P: Protocol> Controller<P> {
             }
         }
         if let Some((signal, life)) = news.signal.zip(link.peer()) {
-            match postcard::take_from_bytes(signal) {
-                Ok((signal, [])) => self.protocol.hear(from, life, signal),
-                _ => self.warnings.push(Warning::UnreadableSignal(self.slice.neighbours[from].id.clone())),
+            match packing::decode(signal) {
+                Some(signal) => self.protocol.hear(from, life, signal),
+                None => self.warnings.push(Warning::UnreadableSignal(self.slice.neighbours[from].id.clone())),
             }
             self.stepped_on = None;
         }

@@ -9,6 +9,7 @@ mod links;
 mod order;
 mod own;
 mod pacing;
+mod packing;
 mod protocol;
 mod radio;
 mod switchgear;

@@ -1,11 +1,12 @@
 //! All of a controller's links, and the order in which they get its radio.
 
 use crate::gossip::Table;
-use crate::link::{Link, Mood};
-use crate::radio::{Class, DEFAULT_RADIO_KBPS, Radio};
+use crate::link::{Class, Due, Link, Mood};
+use crate::radio::{DEFAULT_RADIO_KBPS, Radio};
 use crate::{Action, Time};
 use larkspur_grid::{Key, NeighbourIx};
 use serde::Serialize;
+use std::cmp::Reverse;
 
 #[derive(Clone)]
 pub struct Links<S> {
@@ -20,7 +21,7 @@ pub struct Links<S> {
 
 #[derive(Clone, Copy)]
 struct Summary {
-    due: [Time; 4],
+    due: Due,
     soonest: Time,
     silent_at: Time,
     neighbour: Key,
@@ -33,7 +34,7 @@ impl Summary {
         let (due, silent_at) = (link.due(mood), link.silent_at());
         Self {
             due,
-            soonest: due.into_iter().fold(Time::NEVER, Time::min),
+            soonest: due.into_iter().map(|(_, at)| at).fold(Time::NEVER, Time::min),
             silent_at,
             neighbour: link.keys[1],
             by_radio: link.by_radio,
@@ -102,22 +103,19 @@ impl<S: PartialEq + Serialize> Links<S> {
             let mut pressing = None;
             for (to, (summary, &silent)) in self.summaries.iter().zip(silent).enumerate() {
                 next_wake = next_wake.min(if silent { Time::NEVER } else { summary.silent_at });
-                if summary.soonest > now {
-                    next_wake = next_wake.min(summary.soonest);
-                    continue;
-                }
-                for (class, due) in Class::ALL.into_iter().zip(summary.due) {
-                    let due = if summary.by_radio { due.max(self.radio.free_at(class)) } else { due };
-                    next_wake = next_wake.min(due);
-                    let rank = (class, to < self.turn, to);
-                    if due <= now && pressing.is_none_or(|most| rank < most) {
-                        pressing = Some(rank);
-                    }
+                let sends_at = summary.soonest.max(if summary.by_radio { self.radio.free_at() } else { now });
+                next_wake = next_wake.min(sends_at);
+                if sends_at <= now {
+                    let (class, _) = summary.due.into_iter().find(|&(_, at)| at <= now).expect("one is due");
+                    // Cell mates are told much the same, and the one that is told more is the one to act.
+                    let length = if class == Class::First { self.links[to].signal_bytes() } else { 0 };
+                    let rank = (class, Reverse(length), to < self.turn, to);
+                    pressing = Some(pressing.unwrap_or(rank).min(rank));
                 }
             }
-            let Some((class, _, to)) = pressing else { return next_wake };
+            let Some((class, _, _, to)) = pressing else { return next_wake };
             let link = &mut self.links[to];
-            let bytes = link.send(now, class, table, &self.radio);
+            let bytes = link.send(now, class, mood, table, &self.radio);
             if link.by_radio {
                 self.radio.charge(now, bytes.len());
             }

@@ -35,6 +35,7 @@ pub struct Own {
     born: Time,
     born_tick: u64,
     highest_tick: u64,
+    has_watermark: bool,
     remembered: bool,
     had_company: bool,
     wait_when_forgotten: Duration,
@@ -65,6 +66,7 @@ impl Own {
             born: now,
             born_tick: boot.wall_clock_us / 1000 + 1,
             highest_tick: boot.logged.map_or(0, |entry| entry.version / 2).min(HIGHEST_TICK),
+            has_watermark: false,
             remembered: false,
             had_company: false,
             wait_when_forgotten: (WAIT_FOR_EACH_HOP * hops_to_furthest(slice))
@@ -86,8 +88,13 @@ impl Own {
         self.stay_above(version);
     }
 
+    pub fn read_watermark(&mut self, version: u64) {
+        self.has_watermark = version > 0;
+        self.stay_above(version);
+    }
+
     /// An earlier life took this version, and perhaps a few more.
-    pub fn stay_above(&mut self, version: u64) {
+    fn stay_above(&mut self, version: u64) {
         let tick = (version / 2).min(HIGHEST_TICK);
         if tick > self.highest_tick {
             self.highest_tick = if tick < self.born_tick { tick } else { tick + LOST_OPERATIONS };
@@ -185,6 +192,7 @@ impl Own {
         match (self.log, witnesses) {
             (Log::RetryAt(at), _) => at,
             (Log::Settling, Witnesses::AllVouched) => self.born,
+            (Log::Settling, _) if self.remembered && self.has_watermark => self.born,
             (Log::Settling, _) if self.remembered => self.born + WAIT_WHEN_REMEMBERED,
             (Log::Settling, Witnesses::Some) => self.born + self.wait_when_forgotten,
             (Log::Settling, Witnesses::None) => self.born + WAIT_WHEN_ALONE,

@@ -60,9 +60,12 @@ pub const LONGEST_BATCH_GAP: Duration = ms(200);
 pub const START_UP: Duration = ms(1_000);
 /// If nobody remembers a controller, the rest of the network is taken to be starting too, for at most this long.
 pub const MASS_START: Duration = ms(15_000);
-/// How long the neighbours get to vouch for a record before the owners are asked, and how long from a start.
+/// How long the neighbours get to vouch for a record before the owners are asked.
 pub const VOUCH_WITHIN: Duration = ms(120);
-pub const FIRST_ASK_AFTER: Duration = ms(500);
+/// An ask floods the domain with answers. So after a start it waits for a missing neighbour to reboot, and with none
+/// missing, as long as the deadlines allow.
+pub const FIRST_ASK_AFTER: Duration = ms(1_600);
+pub const LAST_RESORT_ASK_AFTER: Duration = ms(3_200);
 /// An ask that is made this long after a start is answered as quickly as a change.
 pub const OVERDUE_AFTER: Duration = ms(3_000);
 /// The least time between one controller's asks, and between one owner's answers.
@@ -71,3 +74,8 @@ pub const ANSWER_GAP: Duration = ms(1_500);
 /// Outside a mass start, this many answers may come closer together than that.
 pub const QUICK_ANSWERS: u32 = 3;
 pub const QUICK_ANSWER_GAP: Duration = ms(300);
+
+/// A neighbour that has run this much longer has the better view, and sends it first.
+pub const MUCH_OLDER: Duration = ms(2_000);
+/// How long after each batch of that view it is still left to finish.
+pub const LISTEN_FOR: Duration = ms(250);

@@ -1,4 +1,5 @@
-//! A model of the controller's own radio, so that its queue forms here, where signals can go first.
+//! A model of the controller's own radio. A datagram is made only when the radio is free for it, so the queue forms
+//! here, where the most pressing goes first and the rest gathers company.
 
 use crate::Time;
 use crate::pacing::STRAINED_BY;
@@ -6,32 +7,11 @@ use std::time::Duration;
 
 pub const DEFAULT_RADIO_KBPS: u32 = 250;
 const IP_AND_UDP_HEADER_BYTES: usize = 28;
+/// A driver's timer may be this late, and the radio should not stand idle for that.
+const TIMER_SLACK: Duration = Duration::from_millis(1);
 /// A signal may find one batch of records ahead of it on the air, so a batch takes no longer than this.
 const BATCH_AIRTIME_MS: usize = 40;
-pub const SMALLEST_BATCH_BYTES: usize = 240;
-
-/// In order of precedence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Class {
-    /// A new signal, or an answer.
-    First,
-    Repeat,
-    Changes,
-    Records,
-}
-
-impl Class {
-    pub const ALL: [Class; 4] = [Class::First, Class::Repeat, Class::Changes, Class::Records];
-
-    /// The longest queue that it may join.
-    fn patience(self) -> Duration {
-        Duration::from_millis(match self {
-            Class::First => 100,
-            Class::Repeat | Class::Changes => 15,
-            Class::Records => 10,
-        })
-    }
-}
+const SMALLEST_BATCH_BYTES: usize = 240;
 
 #[derive(Clone, Debug)]
 pub struct Radio {
@@ -46,8 +26,8 @@ impl Radio {
         Self { kbps: kbps.max(1), busy_until: Time(0), strained_until: Time(0) }
     }
 
-    pub fn free_at(&self, class: Class) -> Time {
-        self.busy_until.before(class.patience())
+    pub fn free_at(&self) -> Time {
+        self.busy_until.before(TIMER_SLACK)
     }
 
     pub fn charge(&mut self, now: Time, bytes: usize) {
@@ -62,7 +42,9 @@ impl Radio {
         self.strained_until > now + STRAINED_BY
     }
 
-    pub fn batch_bytes(&self) -> usize {
-        (self.kbps as usize * BATCH_AIRTIME_MS / 8).max(SMALLEST_BATCH_BYTES)
+    /// Records that ride with something more pressing, or are only backstops, get half the room.
+    pub fn batch_bytes(&self, is_bulk: bool) -> usize {
+        let airtime_ms = if is_bulk { BATCH_AIRTIME_MS } else { BATCH_AIRTIME_MS / 2 };
+        (self.kbps as usize * airtime_ms / 8).max(SMALLEST_BATCH_BYTES)
     }
 }

@@ -61,13 +61,15 @@ pub enum Answer {
     Soon,
     Now,
     Later,
+    /// At once, since many more records wait for it.
+    ForMore,
 }
 
 impl Answer {
     /// How long it may wait for a datagram to ride on.
     pub fn delay(self) -> Duration {
         match self {
-            Answer::Now | Answer::NotNeeded => Duration::ZERO,
+            Answer::Now | Answer::ForMore | Answer::NotNeeded => Duration::ZERO,
             Answer::Soon => ANSWER_SOON,
             Answer::Later => ANSWER_LATER,
         }

@@ -5,7 +5,10 @@
 
 use super::record::{Ask, Haste};
 use crate::Time;
-use crate::pacing::{ANSWER_GAP, ASK_GAP, FIRST_ASK_AFTER, QUICK_ANSWER_GAP, QUICK_ANSWERS, VOUCH_WITHIN};
+use crate::pacing::{
+    ANSWER_GAP, ASK_GAP, FIRST_ASK_AFTER, LAST_RESORT_ASK_AFTER, QUICK_ANSWER_GAP, QUICK_ANSWERS,
+    VOUCH_WITHIN,
+};
 
 #[derive(Clone, Debug)]
 pub struct Freshness {
@@ -39,6 +42,11 @@ impl Freshness {
     pub fn heard_unproved(&mut self, now: Time, born: Time) {
         let allowed_at = self.asked_at.map_or(born + FIRST_ASK_AFTER, |at| at + ASK_GAP);
         self.ask_at = self.ask_at.min(allowed_at.max(now + VOUCH_WITHIN));
+    }
+
+    /// Every neighbour is running, so they will vouch for the view unless one of them is kept from it, and asks.
+    pub fn expect_vouches(&mut self, born: Time) {
+        self.ask_at = self.ask_at.max(born + LAST_RESORT_ASK_AFTER);
     }
 
     /// A new `ask` for the own record, if one is due.

@@ -8,18 +8,17 @@ mod record;
 mod table;
 
 pub use depth::hops_to_furthest;
-pub use outbox::Outbox;
+pub use outbox::{Need, Outbox};
 pub use table::Table;
 
-use crate::link::Batch;
+use crate::link::{Batch, Link};
 use crate::links::Links;
 use crate::own::Own;
 use crate::pacing::{OVERDUE_AFTER, SPARE, START_UP};
-use crate::{Dropped, Life, Time, wire};
+use crate::{Dropped, Life, Time, packing};
 use freshness::Freshness;
 use larkspur_grid::{EdgeIx, NeighbourIx, Slice};
-use outbox::Need;
-use record::{Carried, UNIT};
+use record::{Carried, UNIT, Vouch};
 use serde::{Serialize, de::DeserializeOwned};
 
 #[derive(Clone, Debug)]
@@ -43,7 +42,7 @@ impl<D: Copy + Default + PartialEq + Serialize + DeserializeOwned> Gossip<D> {
         }
     }
 
-    pub fn hear<S>(
+    pub fn hear<S: PartialEq + Serialize>(
         &mut self,
         now: Time,
         from: NeighbourIx,
@@ -54,20 +53,23 @@ impl<D: Copy + Default + PartialEq + Serialize + DeserializeOwned> Gossip<D> {
         if batch.sender_age < OVERDUE_AFTER {
             own.meet_newcomer();
         }
-        let mut rest = batch.records;
-        while !rest.is_empty() {
-            let carried: Carried<D>;
-            (carried, rest) = wire::take(rest)?;
+        for carried in packing::values(batch.records) {
+            let carried: Carried<D> = carried?;
             let named = links.all()[from].outbox.edge_named(carried.name, &self.table.domain);
             let Some(edge) = named else { continue };
-            if carried.proved {
-                links.one_mut(from).outbox.vouch(edge);
+            // An owner's earlier lives told the neighbour directly, and not from beyond.
+            let counts = edge != self.table.own && links.all()[from].takes_signals();
+            if counts || carried.vouch == Vouch::Proved {
+                links.one_mut(from).outbox.hear_vouch(edge, carried.vouch);
             }
             if edge == self.table.own {
                 self.hear_own(carried.record, own);
             } else {
                 self.merge(now, from, edge, &carried, &batch, links);
             }
+        }
+        if links.all().iter().all(|link| link.peer().is_some()) {
+            self.freshness.expect_vouches(self.born);
         }
         Ok(())
     }
@@ -82,6 +84,7 @@ impl<D: Copy + Default + PartialEq + Serialize + DeserializeOwned> Gossip<D> {
         links: &mut Links<S>,
     ) {
         let held = *self.table.record(edge);
+        let was_proved = self.table.is_proved(edge);
         let is_newer = carried.record.rank() > held.rank();
         if is_newer {
             let spare = (UNIT * u32::from(carried.spare)).saturating_sub(batch.late_by);
@@ -111,9 +114,25 @@ impl<D: Copy + Default + PartialEq + Serialize + DeserializeOwned> Gossip<D> {
                 self.freshness.heard_unproved(now, self.born);
             }
         }
-        // A sender that lacks a proof may still be waiting for us to vouch.
-        if carried.record.rank() >= held.rank() && (carried.proved || !self.table.is_proved(edge)) {
+        if carried.record.rank() >= held.rank() && !links.all()[from].outbox.may_want_vouch(edge) {
             links.one_mut(from).outbox.settle(edge);
         }
+        if has_position && !was_proved {
+            self.vouch(now, edge, links);
+        }
+    }
+
+    /// Vouches for the switch to each neighbour once everyone who is not a cell mate of that one has.
+    fn vouch<S>(&self, now: Time, edge: EdgeIx, links: &mut Links<S>) {
+        let missing = |shares| {
+            let lacks = |link: &Link<S>| link.outbox.shares() == shares && !link.outbox.has_vouched(edge);
+            !self.table.is_proved(edge) && links.all().iter().any(lacks)
+        };
+        let missing = [missing([true, false]), missing([false, true])];
+        let hurry_at = self.table.hurry_at(edge).max(now + SPARE);
+        links.update(|_, link| {
+            let is_covered = (0..2).all(|side| link.outbox.shares()[side] || !missing[side]);
+            is_covered && link.outbox.vouch(now, edge, hurry_at)
+        });
     }
 }

@@ -3,10 +3,10 @@
 //! Every batch repeats all the records that are in flight, so the number of the newest batch heard acknowledges them.
 
 use super::Table;
-use super::record::Name;
-use crate::Time;
-use crate::pacing::{ANSWER_LATER, BATCH_SHARE, LONGEST_BATCH_GAP, SPARE, repeat_gap};
-use crate::wire::{self, Answer, MAX_UNSEALED};
+use super::record::{Name, Vouch};
+use crate::pacing::{ANSWER_LATER, BATCH_SHARE, LISTEN_FOR, LONGEST_BATCH_GAP, SPARE, repeat_gap};
+use crate::wire::{Answer, MAX_UNSEALED};
+use crate::{Time, packing};
 use larkspur_grid::{Domain, EdgeIx, Neighbour};
 use serde::Serialize;
 use std::collections::VecDeque;
@@ -29,8 +29,12 @@ enum Standing {
 #[derive(Clone, Copy, Debug)]
 struct Mark {
     standing: Standing,
-    /// The neighbour has sent this life of ours a proved record of the switch.
+    /// The neighbour has vouched for the switch to this life of ours.
     vouched: bool,
+    /// This life can vouch for it to the neighbour.
+    vouching: bool,
+    /// The neighbour's present life has shown a proved record of it.
+    proved: bool,
     /// Why it is owed or in flight.
     need: Need,
 }
@@ -46,6 +50,8 @@ pub enum Need {
 }
 
 impl Need {
+    const ALL: [Need; 3] = [Need::First, Need::InTurn, Need::Backstop];
+
     /// A backstop is seldom the first copy to arrive, so it gets more time before it is repeated early.
     fn hurry_at(self, out_of_spare_at: Time) -> Time {
         if self == Need::Backstop { out_of_spare_at + SPARE } else { out_of_spare_at }
@@ -58,13 +64,14 @@ pub struct Outbox {
     same_common: bool,
     shares: [bool; 2],
     marks: Box<[Mark]>,
-    owed: VecDeque<EdgeIx>,
-    /// How many at the front of `owed` are changes.
-    pressing: usize,
-    owed_at: Time,
+    /// For each [`Need`], the switches that are owed, and when the first of them is due.
+    owed: [VecDeque<EdgeIx>; 3],
+    owed_at: [Time; 3],
     /// Each with the first batch that held it.
     flying: Vec<(EdgeIx, u64)>,
     batch: u64,
+    /// Until then only changes are sent.
+    listens_until: Time,
     sent_at: Time,
     /// The first time at which a record that is owed or in flight has no spare time left.
     hurry_at: Time,
@@ -73,22 +80,36 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(edges: usize, neighbour: &Neighbour) -> Self {
-        let mut marks: Box<[Mark]> =
-            vec![Mark { standing: Standing::Foreign, vouched: true, need: Need::InTurn }; edges].into();
+        let mut marks: Box<[Mark]> = vec![
+            Mark {
+                standing: Standing::Foreign,
+                vouched: true,
+                vouching: false,
+                proved: false,
+                need: Need::InTurn
+            };
+            edges
+        ]
+        .into();
         for &edge in neighbour.common.iter() {
-            marks[usize::from(edge)] =
-                Mark { standing: Standing::Settled, vouched: false, need: Need::InTurn };
+            marks[usize::from(edge)] = Mark {
+                standing: Standing::Settled,
+                vouched: false,
+                vouching: false,
+                proved: false,
+                need: Need::InTurn,
+            };
         }
         Self {
             common: neighbour.common.clone(),
             same_common: true,
             shares: neighbour.shares,
             marks,
-            owed: VecDeque::new(),
-            pressing: 0,
-            owed_at: Time::NEVER,
+            owed: Default::default(),
+            owed_at: [Time::NEVER; 3],
             flying: Vec::new(),
             batch: 0,
+            listens_until: Time(0),
             sent_at: Time(0),
             hurry_at: Time::NEVER,
             hurried_copies: 0,
@@ -97,6 +118,7 @@ impl Outbox {
 
     pub fn begin_session(&mut self, same_common: bool) {
         self.same_common = same_common;
+        self.marks.iter_mut().for_each(|mark| mark.proved = false);
     }
 
     /// A new life of the neighbour knows nothing.
@@ -115,16 +137,15 @@ impl Outbox {
             return false;
         } else if need == Need::First {
             self.withdraw(edge);
-            self.owed.push_front(edge);
-            self.pressing += 1;
-        } else if standing != Standing::Owed {
+            self.owed[need as usize].push_front(edge);
+        } else if (standing, earlier) != (Standing::Owed, need) {
             self.withdraw(edge);
-            self.owed.push_back(edge);
+            self.owed[need as usize].push_back(edge);
         }
         let mark = &mut self.marks[usize::from(edge)];
         (mark.standing, mark.need) = (Standing::Owed, need);
         self.hurry_at = self.hurry_at.min(need.hurry_at(hurry_at));
-        self.owed_at = self.owed_at.min(match need {
+        self.owed_at[need as usize] = self.owed_at[need as usize].min(match need {
             Need::First | Need::InTurn => {
                 self.sent_at + ((hurry_at - (now + SPARE)) / BATCH_SHARE).min(LONGEST_BATCH_GAP)
             }
@@ -147,9 +168,12 @@ impl Outbox {
             Standing::Foreign | Standing::Settled => return false,
             Standing::Flying => self.flying.retain(|&(flying, _)| flying != edge),
             Standing::Owed => {
-                let place = self.owed.iter().position(|&owed| owed == edge).expect("what is owed is queued");
-                self.owed.remove(place);
-                self.pressing -= usize::from(place < self.pressing);
+                let need = self.marks[usize::from(edge)].need as usize;
+                let place = self.owed[need].iter().position(|&owed| owed == edge);
+                self.owed[need].remove(place.expect("what is owed is queued"));
+                if self.owed[need].is_empty() {
+                    self.owed_at[need] = Time::NEVER;
+                }
             }
         }
         true
@@ -167,23 +191,43 @@ impl Outbox {
     }
 
     fn rest(&mut self) {
-        if self.owed.is_empty() {
-            self.owed_at = Time::NEVER;
-            if self.flying.is_empty() {
-                self.hurry_at = Time::NEVER;
-                self.owed.shrink_to(BULK);
-                self.flying.shrink_to(BULK);
-            }
+        if self.is_empty() {
+            self.hurry_at = Time::NEVER;
+            self.owed.iter_mut().for_each(|owed| owed.shrink_to(BULK));
+            self.flying.shrink_to(BULK);
         }
     }
 
-    pub fn vouch(&mut self, edge: EdgeIx) {
-        self.marks[usize::from(edge)].vouched = true;
+    pub fn hear_vouch(&mut self, edge: EdgeIx, vouch: Vouch) {
+        let mark = &mut self.marks[usize::from(edge)];
+        mark.vouched |= vouch > Vouch::None;
+        mark.proved |= vouch == Vouch::Proved;
+    }
+
+    /// From now on the record goes with our vouch. Says whether it has to go again for that.
+    pub fn vouch(&mut self, now: Time, edge: EdgeIx, hurry_at: Time) -> bool {
+        let mark = &mut self.marks[usize::from(edge)];
+        let is_new = !std::mem::replace(&mut mark.vouching, true);
+        is_new
+            && !mark.proved
+            && mark.standing != Standing::Owed
+            && self.owe(now, edge, hurry_at, Need::InTurn)
+    }
+
+    /// The neighbour may be waiting for a vouch that we can give.
+    pub fn may_want_vouch(&self, edge: EdgeIx) -> bool {
+        let mark = self.marks[usize::from(edge)];
+        mark.vouching && !mark.proved
     }
 
     /// The neighbour has vouched for the switch, or can never have told us of it.
     pub fn has_vouched(&self, edge: EdgeIx) -> bool {
         self.marks[usize::from(edge)].vouched
+    }
+
+    /// The neighbour is sending its whole view, which will settle most of what it is owed.
+    pub fn listen(&mut self, now: Time) {
+        self.listens_until = now + LISTEN_FOR;
     }
 
     pub fn is_cell_mate_of(&self, shares: [bool; 2]) -> bool {
@@ -210,43 +254,62 @@ impl Outbox {
         }
     }
 
+    /// How many records are owed or in flight.
+    fn len(&self) -> usize {
+        self.flying.len() + self.owed.iter().map(VecDeque::len).sum::<usize>()
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.owed.is_empty() && self.flying.is_empty()
+        self.len() == 0
     }
 
     pub fn is_flying(&self) -> bool {
         !self.flying.is_empty()
     }
 
-    /// Anything but a change waits until the batch before is answered, so that it is seldom sent twice.
-    pub fn can_add(&self) -> bool {
-        self.pressing > 0 || !self.owed.is_empty() && self.flying.is_empty()
+    fn owes_change(&self) -> bool {
+        !self.owed[Need::First as usize].is_empty()
     }
 
-    /// A change is owed or in flight.
-    pub fn has_change(&self) -> bool {
-        self.pressing > 0
-            || self.flying.first().is_some_and(|&(edge, _)| self.marks[usize::from(edge)].need == Need::First)
+    /// The most pressing need of what is owed or in flight.
+    pub fn need(&self) -> Need {
+        let flying = self.flying.first().map(|&(edge, _)| self.marks[usize::from(edge)].need);
+        let is_waiting = |&need: &Need| flying == Some(need) || !self.owed[need as usize].is_empty();
+        Need::ALL.into_iter().find(is_waiting).unwrap_or(Need::Backstop)
+    }
+
+    /// The first record that a batch may take on now, if it takes none that is needed less than `least`.
+    fn next_owed(&self, now: Time, least: Need) -> Option<EdgeIx> {
+        let least = if now < self.listens_until { Need::First } else { least };
+        self.owed[..=least as usize].iter().find_map(VecDeque::front).copied()
+    }
+
+    /// Anything but a change waits until the batch before is answered, so that it is seldom sent twice.
+    pub fn can_add(&self, now: Time, least: Need) -> bool {
+        self.owes_change() || self.flying.is_empty() && self.next_owed(now, least).is_some()
     }
 
     /// When the next batch goes. An answer that is sent at once takes `patience` as a rule.
     pub fn due(&self, patience: Duration, least_gap: Duration, may_hurry: bool) -> Time {
-        let overdue = self.sent_at + (patience + self.answer(self.sent_at).delay()).max(least_gap);
-        let repeat_at = if self.flying.is_empty() {
-            return self.owed_at;
-        } else if may_hurry && (self.flying.len() <= FEW || self.has_change()) {
+        let [changes_at, in_turn_at, backstops_at] = self.owed_at;
+        let owed_at = changes_at.min(in_turn_at.min(backstops_at).max(self.listens_until));
+        if self.flying.is_empty() {
+            return owed_at;
+        }
+        let mut repeat_at = self.sent_at + (patience + self.answer(self.sent_at).delay()).max(least_gap);
+        if may_hurry && (self.flying.len() <= FEW || self.need() == Need::First) {
             let hurried = self.sent_at + repeat_gap(self.hurried_copies).max(least_gap);
-            overdue.min(hurried.max(self.hurry_at))
-        } else {
-            overdue
-        };
-        let can_add = self.pressing > 0 || may_hurry && self.flying.len() + self.owed.len() <= FEW;
-        if can_add { repeat_at.min(self.owed_at.max(self.sent_at + least_gap)) } else { repeat_at }
+            repeat_at = repeat_at.min(hurried.max(self.hurry_at));
+        }
+        let can_add = self.owes_change() || may_hurry && self.len() <= FEW;
+        if can_add { repeat_at.min(owed_at.max(self.sent_at + least_gap)) } else { repeat_at }
     }
 
     /// How soon a batch that is sent now should be answered.
     pub fn answer(&self, now: Time) -> Answer {
-        if self.hurry_at <= now || self.owed.len() + self.flying.len() > BULK {
+        if self.len() - self.owed[Need::Backstop as usize].len() > BULK {
+            Answer::ForMore
+        } else if self.hurry_at <= now {
             Answer::Now
         } else if self.hurry_at <= now + SPARE + ANSWER_LATER / 2 {
             Answer::Soon
@@ -256,48 +319,54 @@ impl Outbox {
     }
 
     pub fn next_batch(&mut self) -> u64 {
-        self.batch += u64::from(!self.owed.is_empty());
+        self.batch += u64::from(self.len() > self.flying.len());
         self.batch
     }
 
-    /// Fills the datagram, up to `limit` bytes unless it has more changes than that, with the batch that [`Outbox::next_batch`] has just numbered.
+    /// Writes the batch that [`Outbox::next_batch`] has just numbered, up to `limit` bytes unless its changes need more.
     pub fn write<D: Copy + Serialize>(
         &mut self,
         now: Time,
         table: &Table<D>,
+        least: Need,
         datagram: &mut Vec<u8>,
         limit: usize,
     ) {
         self.hurry_at = Time::NEVER;
-        for edge in self.owed.drain(..std::mem::take(&mut self.pressing)) {
+        for edge in self.owed[Need::First as usize].drain(..) {
             self.flying.insert(0, (edge, self.batch));
             self.marks[usize::from(edge)].standing = Standing::Flying;
         }
         let mut written = 0;
-        while let Some(edge) = self.flying.get(written).map(|&(edge, _)| edge).or(self.owed.front().copied())
+        while let Some(edge) =
+            self.flying.get(written).map(|&(edge, _)| edge).or_else(|| self.next_owed(now, least))
         {
-            let before = datagram.len();
-            wire::append(datagram, &table.carry(now, edge, self.name(edge, &table.domain)));
-            let is_change = self.marks[usize::from(edge)].need == Need::First;
-            if datagram.len() > if is_change { MAX_UNSEALED } else { limit } {
+            let (Mark { need, vouching, .. }, before) = (self.marks[usize::from(edge)], datagram.len());
+            packing::append(datagram, &table.carry(now, edge, self.name(edge, &table.domain), vouching));
+            if datagram.len() > if need == Need::First { MAX_UNSEALED } else { limit } {
                 datagram.truncate(before);
                 break;
             }
             if written == self.flying.len() {
-                self.owed.pop_front();
+                self.owed[need as usize].pop_front();
                 self.flying.push((edge, self.batch));
                 self.marks[usize::from(edge)].standing = Standing::Flying;
             }
-            self.hurry_at =
-                self.hurry_at.min(self.marks[usize::from(edge)].need.hurry_at(table.hurry_at(edge)));
+            self.hurry_at = self.hurry_at.min(need.hurry_at(table.hurry_at(edge)));
             written += 1;
         }
         // What no longer fits must not be acknowledged with this batch.
         for (edge, _) in self.flying.drain(written..).rev() {
-            self.marks[usize::from(edge)].standing = Standing::Owed;
-            self.owed.push_front(edge);
+            let mark = &mut self.marks[usize::from(edge)];
+            mark.standing = Standing::Owed;
+            self.owed[mark.need as usize].push_front(edge);
+            self.owed_at[mark.need as usize] = now;
         }
-        self.owed_at = if self.owed.is_empty() { Time::NEVER } else { now };
+        for (owed, owed_at) in self.owed.iter().zip(&mut self.owed_at) {
+            if owed.is_empty() {
+                *owed_at = Time::NEVER;
+            }
+        }
         self.hurried_copies = if self.hurry_at <= now { self.hurried_copies.saturating_add(1) } else { 0 };
         self.sent_at = now;
     }

@@ -60,8 +60,17 @@ pub struct Carried<D> {
     pub age: u16,
     /// In [`UNIT`]s: how much more delay it may gather before it must hurry.
     pub spare: u16,
-    /// The sender has never held a newer record of this switch, in this life or an earlier one.
-    pub proved: bool,
+    pub vouch: Vouch,
+}
+
+/// What the sender can say of the records of this switch that it has held, in this life or an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Vouch {
+    None,
+    /// It got no newer one from beyond the cells that it shares with the receiver.
+    Beyond,
+    /// It never held a newer one.
+    Proved,
 }
 
 pub const UNIT: Duration = Duration::from_millis(4);

@@ -2,9 +2,13 @@
 //!
 //! A record is **proved** once it can't be older than any that an earlier life of this controller held. There are
 //! two proofs. Either its owner had nothing newer at some time after this life began, or every neighbour that could
-//! have told an earlier life has sent this life a proved record of its own.
+//! have told an earlier life has **vouched** for it to this life.
+//!
+//! A neighbour vouches once its own record is proved, or once all *its* neighbours that are not also ours have vouched.
+//! Whatever an earlier life held came along some chain from the owner. The first of our neighbours on that chain got it
+//! from beyond our cells, so by induction along the chain, its vouch comes with a record that is no older.
 
-use super::record::{Carried, Name, Record, UNIT};
+use super::record::{Carried, Name, Record, UNIT, Vouch};
 use crate::{Entry, Known, Time, View};
 use larkspur_grid::{Domain, EdgeIx, Position};
 use std::sync::Arc;
@@ -144,7 +148,7 @@ impl<D: Copy> Table<D> {
         }
     }
 
-    pub fn carry(&self, now: Time, edge: EdgeIx, name: Name) -> Carried<D> {
+    pub fn carry(&self, now: Time, edge: EdgeIx, name: Name, is_vouched_beyond: bool) -> Carried<D> {
         let slot = self.slot(edge);
         let current_at = if edge == self.own && slot.proved { now } else { slot.current_at };
         let age = now.0.saturating_sub(current_at.0);
@@ -153,7 +157,12 @@ impl<D: Copy> Table<D> {
             u16::try_from((age + age / 1000).div_ceil(UNIT_US) + 1).ok().filter(|_| current_at > self.born);
         let spare = (slot.hurry_at.0.saturating_sub(now.0) + UNIT_US / 2) / UNIT_US;
         let spare = u16::try_from(spare).unwrap_or(u16::MAX);
-        Carried { name, record: slot.record, age: age.unwrap_or(0), spare, proved: slot.proved }
+        let vouch = match (slot.proved, is_vouched_beyond) {
+            (true, _) => Vouch::Proved,
+            (false, true) => Vouch::Beyond,
+            (false, false) => Vouch::None,
+        };
+        Carried { name, record: slot.record, age: age.unwrap_or(0), spare, vouch }
     }
 }
 

@@ -71,6 +71,10 @@ impl Clocks {
             .map(|sent| sent.before(span(overtaken_by.saturating_add(overtaken_by.div_ceil(DRIFT_PARTS)))))
     }
 
+    pub fn age(&self, now: Time) -> Duration {
+        now - self.born
+    }
+
     pub fn sent_at(&self) -> Time {
         self.born + span(self.last_stamp)
     }

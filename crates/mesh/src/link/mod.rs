@@ -9,7 +9,7 @@ mod watch;
 
 pub use handshake::Challenge;
 pub use receive::Batch;
-pub use send::Mood;
+pub use send::{Class, Due, Mood};
 pub use signal::TooLarge;
 
 use crate::gossip::Outbox;
@@ -89,6 +89,10 @@ impl<S: PartialEq + Serialize> Link<S> {
 
     pub fn set_signal(&mut self, signal: S) -> Result<bool, TooLarge> {
         self.signal.set(signal)
+    }
+
+    pub fn signal_bytes(&self) -> usize {
+        self.signal.newest().map_or(0, |(_, bytes)| bytes.len())
     }
 
     pub fn is_other_revision(&self) -> bool {

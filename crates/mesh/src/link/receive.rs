@@ -3,7 +3,7 @@
 use super::Link;
 use super::clocks::span;
 use super::handshake::Verdict;
-use crate::pacing::{ANSWER_CROSSES_WITHIN, CALLER_GAP};
+use crate::pacing::{ANSWER_CROSSES_WITHIN, CALLER_GAP, MUCH_OLDER};
 use crate::wire::{self, Answer, Body, Header, Revision};
 use crate::{Dropped, Time};
 use serde::Serialize;
@@ -58,6 +58,9 @@ impl<S: PartialEq + Serialize> Link<S> {
                     Verdict::Current => {}
                 }
                 if !hello.adopted {
+                    if let Ok(((number, signal), _)) = wire::take(rest) {
+                        news.signal = self.hear_signal(number, signal);
+                    }
                     return Ok(news);
                 }
             }
@@ -79,9 +82,15 @@ impl<S: PartialEq + Serialize> Link<S> {
         (self.signal_heard, self.batch_heard) = (0, 0);
         (self.hello_unsent, self.caller_at) = (!self.handshake.is_mutual(), Time::NEVER);
         self.clocks.forget_peer();
-        self.signal.forget();
+        self.signal.start_again();
         self.watch.answered(now);
         self.outbox.begin_session(self.revision.common == revision.common);
+    }
+
+    fn hear_signal<'a>(&mut self, number: u64, signal: &'a [u8]) -> Option<&'a [u8]> {
+        let is_new = number > self.signal_heard;
+        self.signal_heard = self.signal_heard.max(number);
+        (is_new && self.shares_cells()).then_some(signal)
     }
 
     fn read_body<'a>(&mut self, now: Time, bytes: &'a [u8], news: &mut News<'a>) -> Result<(), Dropped> {
@@ -105,11 +114,13 @@ impl<S: PartialEq + Serialize> Link<S> {
             answer => now + answer.delay(),
         });
         if let Some((number, signal)) = signal {
-            self.signal_heard = number;
-            news.signal = self.shares_cells().then_some(signal);
+            news.signal = self.hear_signal(number, signal);
         }
         if has_batch {
             self.batch_heard = body.batch;
+            if body.answer == Answer::ForMore && span(body.stamp) > self.clocks.age(now) + MUCH_OLDER {
+                self.outbox.listen(now);
+            }
             let sent_after = self.clocks.sent_after(&body);
             let late_by = sent_after.map_or(Duration::ZERO, |sent| now - (sent + self.clocks.round_trip()));
             news.batch = Some(Batch { records, sent_after, late_by, sender_age: span(body.stamp) });

@@ -2,17 +2,33 @@
 
 use super::Link;
 use crate::Time;
-use crate::gossip::Table;
+use crate::gossip::{Need, Table};
 use crate::pacing::{ABSENT_AFTER, CONGESTED_GAP, GONE_AFTER, STRAINED_GAP, repeat_gap};
-use crate::radio::{Class, Radio, SMALLEST_BATCH_BYTES};
+use crate::radio::Radio;
 use crate::wire::{self, Answer, Body, Header, MAX_UNSEALED};
 use serde::Serialize;
 use std::time::Duration;
 
 /// Even on a slow link the first repeat comes this soon, so that five copies still fit in 400 ms.
 const MOST_PATIENCE: Duration = Duration::from_millis(160);
-/// Records ride with a signal only if it leaves them most of the datagram.
+/// Only a signal this short shares a datagram with records, or goes to a life that has not proved itself.
 const SMALL_SIGNAL_BYTES: usize = 200;
+
+/// What a datagram is sent for, in order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// The first copy of a signal or a hello.
+    First,
+    /// The answer to a life that has not proved itself.
+    Caller,
+    Answer,
+    /// A further copy of a signal or a hello, or a probe.
+    Repeat,
+    Records(Need),
+}
+
+/// When each class is next due, in order of precedence.
+pub type Due = [(Class, Time); 5];
 
 /// What the whole controller's state means for each link's pace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,15 +38,13 @@ pub struct Mood {
 }
 
 impl<S: PartialEq + Serialize> Link<S> {
-    /// For each class, when there is next something to send.
-    pub fn due(&self, Mood { alert, strained }: Mood) -> [Time; 4] {
+    pub fn due(&self, Mood { alert, strained }: Mood) -> Due {
         let strained = strained && self.by_radio;
         let spaced_at = if strained { self.clocks.sent_at() + STRAINED_GAP } else { Time(0) };
         let unsent = self.hello_unsent || self.signal.is_unsent();
-        let first = if unsent { Time(0) } else { self.answer_at.max(spaced_at) };
         let records = self.records_at(strained);
         let repeat = if self.repeats_signal() {
-            self.signal.repeat_at(self.least_gap())
+            self.signal_repeat_at()
         } else if !self.handshake.is_mutual() {
             self.watch.hello_at(self.peer().is_some())
         } else if records != Time::NEVER && self.outbox.is_flying() {
@@ -38,8 +52,13 @@ impl<S: PartialEq + Serialize> Link<S> {
         } else {
             self.watch.probe_at(alert, self.patience())
         };
-        let changes = if self.outbox.has_change() { records } else { Time::NEVER };
-        [first, repeat.min(self.caller_at), changes, records]
+        [
+            (Class::First, if unsent { Time(0) } else { Time::NEVER }),
+            (Class::Caller, self.caller_at),
+            (Class::Answer, self.answer_at.max(spaced_at)),
+            (Class::Repeat, repeat),
+            (Class::Records(self.outbox.need()), records),
+        ]
     }
 
     /// How long an answer that is sent at once takes, as a rule.
@@ -49,6 +68,12 @@ impl<S: PartialEq + Serialize> Link<S> {
 
     fn repeats_signal(&self) -> bool {
         self.signal.is_unheard() && self.watch.silence() < GONE_AFTER
+    }
+
+    /// A radio's delays vary, so of two copies sent together the sooner is early as well as seldom lost.
+    fn signal_repeat_at(&self) -> Time {
+        let has_twin = self.by_radio && self.watch.least_gap().is_zero();
+        self.signal.repeat_at(self.least_gap(), has_twin)
     }
 
     fn takes_records(&self) -> bool {
@@ -72,11 +97,12 @@ impl<S: PartialEq + Serialize> Link<S> {
         &mut self,
         now: Time,
         class: Class,
+        mood: Mood,
         table: &Table<D>,
         radio: &Radio,
     ) -> Vec<u8> {
         let [from, to] = self.keys;
-        let answers_caller = class == Class::Repeat && self.caller_at <= now;
+        let answers_caller = class == Class::Caller;
         let hello =
             if answers_caller { Some(self.handshake.answer_to_caller()) } else { self.handshake.hello() };
         let (header, key) = match (hello, self.handshake.lives()) {
@@ -92,9 +118,13 @@ impl<S: PartialEq + Serialize> Link<S> {
             self.hello_unsent = false;
         }
         if hello.is_none_or(|hello| hello.adopted) {
-            self.write_body(now, class, table, radio, &mut datagram);
+            self.write_body(now, class, mood.strained && self.by_radio, table, radio, &mut datagram);
         } else if self.peer().is_none() {
             self.watch.asked(now);
+        } else {
+            // If the caller is a new life, this lets it speak to the point as soon as it is adopted.
+            let signal = self.signal.newest().filter(|(_, bytes)| bytes.len() <= SMALL_SIGNAL_BYTES);
+            signal.iter().for_each(|signal| wire::append(&mut datagram, signal));
         }
         wire::seal(&mut datagram, &key);
         datagram
@@ -104,25 +134,24 @@ impl<S: PartialEq + Serialize> Link<S> {
         &mut self,
         now: Time,
         class: Class,
+        strained: bool,
         table: &Table<D>,
         radio: &Radio,
         datagram: &mut Vec<u8>,
     ) {
-        let has_signal = self.signal.is_unsent()
-            || self.repeats_signal() && self.signal.repeat_at(self.least_gap()) <= now;
-        let has_change = self.outbox.has_change();
-        let has_room = has_change || !self.by_radio || radio.free_at(Class::Records) <= now;
-        let wants_records =
-            self.records_at(class < Class::Changes) <= now || self.takes_records() && self.outbox.can_add();
+        let has_signal = self.signal.is_unsent() || self.repeats_signal() && self.signal_repeat_at() <= now;
+        // A strained radio has no air to give to backstops while anything else is waiting.
+        let least =
+            if strained && class != Class::Records(Need::Backstop) { Need::InTurn } else { Need::Backstop };
+        let wants_records = matches!(class, Class::Records(_))
+            || self.records_at(true) <= now && self.outbox.is_flying()
+            || self.takes_records() && self.outbox.can_add(now, least);
         let signal = if has_signal { self.signal.send(now) } else { None };
-        let is_small = signal.is_none_or(|(_, bytes)| bytes.len() <= SMALL_SIGNAL_BYTES);
-        let has_records = wants_records && has_room && is_small;
-        let answer = if has_signal || class == Class::Repeat || !self.handshake.is_mutual() {
-            Answer::Now
-        } else if has_records {
-            self.outbox.answer(now)
-        } else {
-            Answer::NotNeeded
+        let has_records = wants_records && signal.is_none_or(|(_, bytes)| bytes.len() <= SMALL_SIGNAL_BYTES);
+        let answer = match has_records.then(|| self.outbox.answer(now)) {
+            Some(Answer::ForMore) => Answer::ForMore,
+            _ if has_signal || class == Class::Repeat || !self.handshake.is_mutual() => Answer::Now,
+            answer => answer.unwrap_or(Answer::NotNeeded),
         };
         let (stamp, heard, held) = self.clocks.stamps(now);
         let batch = if has_records { self.outbox.next_batch() } else { 0 };
@@ -132,12 +161,9 @@ impl<S: PartialEq + Serialize> Link<S> {
             &Body { stamp, heard, held, answer, signal_heard, batch_heard, signal, batch },
         );
         if has_records {
-            let limit = if self.by_radio {
-                datagram.len() + if has_change { SMALLEST_BATCH_BYTES } else { radio.batch_bytes() }
-            } else {
-                MAX_UNSEALED
-            };
-            self.outbox.write(now, table, datagram, limit.min(MAX_UNSEALED));
+            let is_bulk = self.outbox.need() == Need::InTurn && class != Class::First;
+            let room = if self.by_radio { radio.batch_bytes(is_bulk) } else { MAX_UNSEALED };
+            self.outbox.write(now, table, least, datagram, (datagram.len() + room).min(MAX_UNSEALED));
         }
         self.answer_at = Time::NEVER;
         if answer != Answer::NotNeeded {

@@ -1,8 +1,8 @@
 //! The newest signal for one neighbour, repeated until it is heard.
 
-use crate::Time;
 use crate::pacing::repeat_gap;
-use crate::wire::{self, MAX_SIGNAL};
+use crate::wire::MAX_SIGNAL;
+use crate::{Time, packing};
 use serde::Serialize;
 use std::time::Duration;
 
@@ -10,8 +10,9 @@ use std::time::Duration;
 pub struct Outgoing<S> {
     newest: Option<S>,
     number: u64,
-    /// The newest signal's bytes, until the neighbour has them.
-    unheard: Option<Vec<u8>>,
+    /// Empty if there is no newest signal, or it is too large.
+    bytes: Vec<u8>,
+    is_heard: bool,
     copies: u8,
     sent_at: Time,
 }
@@ -21,7 +22,7 @@ pub struct TooLarge(pub usize);
 
 impl<S: PartialEq + Serialize> Outgoing<S> {
     pub fn new() -> Self {
-        Self { newest: None, number: 0, unheard: None, copies: 0, sent_at: Time(0) }
+        Self { newest: None, number: 0, bytes: Vec::new(), is_heard: false, copies: 0, sent_at: Time(0) }
     }
 
     /// Says whether the signal differs from the one before.
@@ -29,41 +30,50 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
         if self.newest.as_ref() == Some(&signal) {
             return Ok(false);
         }
-        let mut bytes = Vec::with_capacity(64);
-        wire::append(&mut bytes, &signal);
-        (self.newest, self.unheard) = (Some(signal), None);
-        if bytes.len() > MAX_SIGNAL {
+        let bytes = packing::encode(&signal);
+        (self.newest, self.number) = (Some(signal), self.number + 1);
+        if bytes.len() > MAX_SIGNAL + packing::MOST_GROWTH {
+            self.bytes.clear();
             return Err(TooLarge(bytes.len()));
         }
-        (self.number, self.unheard, self.copies) = (self.number + 1, Some(bytes), 0);
+        self.bytes = bytes;
+        self.start_again();
         Ok(true)
     }
 
-    /// A new life of the neighbour has heard nothing. It gets the next signal that is set, even if that is the same.
-    pub fn forget(&mut self) {
-        (self.newest, self.unheard) = (None, None);
+    /// For a new signal, or a new life of the neighbour.
+    pub fn start_again(&mut self) {
+        (self.is_heard, self.copies) = (false, 0);
+    }
+
+    /// The newest signal and its number, heard or not.
+    pub fn newest(&self) -> Option<(u64, &[u8])> {
+        (!self.bytes.is_empty()).then_some((self.number, &self.bytes))
     }
 
     pub fn acknowledge(&mut self, number: u64) {
-        if number == self.number {
-            self.unheard = None;
-        }
+        self.is_heard |= number == self.number;
     }
 
     pub fn is_unheard(&self) -> bool {
-        self.unheard.is_some()
+        !self.is_heard && !self.bytes.is_empty()
     }
 
     pub fn is_unsent(&self) -> bool {
         self.is_unheard() && self.copies == 0
     }
 
-    pub fn repeat_at(&self, least_gap: Duration) -> Time {
-        self.sent_at + repeat_gap(self.copies).max(least_gap)
+    pub fn repeat_at(&self, least_gap: Duration, has_twin: bool) -> Time {
+        self.sent_at
+            + if has_twin && self.copies == 1 {
+                Duration::ZERO
+            } else {
+                repeat_gap(self.copies).max(least_gap)
+            }
     }
 
     pub fn send(&mut self, now: Time) -> Option<(u64, &[u8])> {
         (self.copies, self.sent_at) = (self.copies.saturating_add(1), now);
-        self.unheard.as_deref().map(|bytes| (self.number, bytes))
+        self.newest()
     }
 }

@@ -67,6 +67,7 @@ impl Watch {
     pub fn hello_at(&self, ever_heard: bool) -> Time {
         let gap = match self.asks {
             asks if ever_heard => repeat_gap(asks).max(self.least_gap()),
+            asks @ ..=3 => repeat_gap(asks),
             ..=ASKS_BEFORE_SILENT => CONGESTED_GAP,
             _ => UNKNOWN_GAP,
         };

@@ -66,6 +66,18 @@ fn one_restart_is_vouched_for_by_the_neighbours_and_disturbs_no_owner() {
 }
 
 #[test]
+fn neighbours_that_restart_together_vouch_for_each_other_and_disturb_no_owner() {
+    let mut rig = Rig::settled(&grids::line(31), 1);
+    let before = rig.sent.len();
+    (13..17).for_each(|pole| rig.start(pole));
+    rig.within(1_000, |rig| (13..17).all(|pole| rig.at(pole).is_ready()) && rig.agrees());
+    rig.run(4_000);
+    // Four new records, their answers and an idle probe or two.
+    let far_away = rig.sent[before..].iter().filter(|sent| sent.from == 0).count();
+    assert!(far_away <= 8, "{far_away}");
+}
+
+#[test]
 fn a_controller_beside_a_dead_one_asks_owners_thirty_hops_away_in_time() {
     for seed in 0..20 {
         let mut rig = Rig::settled(&grids::line(32), seed).stormy();

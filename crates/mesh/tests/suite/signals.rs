@@ -49,14 +49,24 @@ fn a_new_life_is_heard_even_if_it_says_what_the_last_one_did() {
 }
 
 #[test]
-fn an_unheard_signal_is_repeated_after_20_ms_and_five_times_in_400() {
+fn a_new_life_hears_after_two_trips_and_is_heard_after_three() {
+    let mut rig = Rig::settled(&grids::line(2), 1);
+    rig.delay_ms = [25, 25];
+    let before = rig.at(0).protocol().heard[0];
+    rig.start(1);
+    let hears = rig.within(55, |rig| rig.heard(1, 0).is_some());
+    rig.within(80 - hears, |rig| rig.at(0).protocol().heard[0] > before);
+}
+
+#[test]
+fn an_unheard_signal_is_repeated_as_soon_as_the_radio_is_free_and_five_times_in_400() {
     let mut rig = Rig::settled(&grids::line(2), 1);
     rig.cut(0, 1);
     rig.order(0, SPEAK);
     let began = rig.ms;
     rig.run(400);
     let times: Vec<_> = rig.sent.iter().filter(|s| s.from == 0 && s.ms > began).map(|sent| sent.ms).collect();
-    assert_eq!(times[1] - times[0], 20);
+    assert!(times[1] - times[0] <= 4, "{times:?}");
     assert!(times.len() >= 5, "{times:?}");
 }
 

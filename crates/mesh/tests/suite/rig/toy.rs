@@ -68,7 +68,7 @@ impl<const CHECKS: bool> Protocol for Toy<CHECKS> {
     }
 
     fn signal(&self, _: NeighbourIx) -> Self::Signal {
-        (self.count, vec![0; self.padding])
+        (self.count, vec![0xFF; self.padding])
     }
 
     fn detail(&self) -> u8 {
