@@ -204,6 +204,7 @@ impl Healer {
         if let Some(bus) = cell.bus {
             return match claim.as_much_as(trial, |need| bus.admits(need, total(need))) {
                 _ if !cell.live || !cell.heeds(claim.member) => Ruling::Wait,
+                fit if fit != Ok(claim.need(trial)) && self.is_settling(side) => Ruling::Wait,
                 Ok(need) => Ruling::Grant(need, None),
                 Err(lack) => Ruling::Deny(Why::Short(cell.name, lack)),
             };
@@ -222,6 +223,7 @@ impl Healer {
             })
         };
         let need = match fit(trial) {
+            fit if fit != Ok(claim.need(trial)) && self.is_settling(side) => return Ruling::Wait,
             Ok(need) => need,
             // It would fit if the claims before it failed, as they yet may.
             Err(_)
@@ -296,6 +298,7 @@ impl Healer {
         let side =
             self.feeds.filter(|&side| self.cells[side].live && self.mechanism.stance == Stance::Closed)?;
         Some(match self.cells[side.other()].room()? {
+            Room::Watts(_) if self.is_settling(side) => return None,
             Room::Watts(limit) => {
                 Room::Watts(limit.min(self.line.rating_watts).saturating_sub(self.draw()?.watts))
             }

@@ -215,8 +215,8 @@ impl Cell {
             let estranged = self.roster.is_none() || member.word.roster != self.roster;
             let missing = step.lasted(silent[neighbour], &mut member.silent_since, MISSING_AFTER)
                 | step.lasted(estranged, &mut member.estranged_since, ESTRANGED_AFTER);
-            member.gone =
-                step.lasted(missing, &mut member.missing_since, GONE_AFTER) || (missing && self.urgent);
+            member.gone = step.lasted(missing, &mut member.missing_since, GONE_AFTER)
+                || (self.urgent && (missing || silent[neighbour]));
         }
     }
 

@@ -57,6 +57,8 @@ pub enum Mark {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Detail {
     pub(crate) state: State,
+    /// While its log can't be written, and so the record's own position may be out of date.
+    pub(crate) unlogged: Option<Position>,
     pub(crate) marks: [Mark; 2],
     /// For each side, a bit for each member of the cell that this controller can't work with.
     pub(crate) gone: [u32; 2],
@@ -172,6 +174,7 @@ impl Healer {
 
         Detail {
             state,
+            unlogged: step.log_failed.then_some(if open { Position::Open } else { Position::Closed }),
             marks: self.cells.each_ref().map(Cell::mark),
             gone: self.cells.each_ref().map(Cell::gone_bits),
             fixed_watts: self.cells.each_ref().map(Cell::fixed_watts),

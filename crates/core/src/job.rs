@@ -71,6 +71,12 @@ impl Healer {
         if self.job.as_ref().is_some_and(|job| self.is_over(job, step)) {
             self.end_job(step);
         }
+        // A member that restarts must not be given a task that it has finished with, whose key has gone elsewhere.
+        let Some(job) = &mut self.job else { return };
+        for (cell, tasks) in self.cells.iter().zip(&mut job.tasks).filter(|(cell, _)| cell.key.is_none()) {
+            let is_finished = |to: u8| cell.members[usize::from(to)].note.reply == Some((job.plan, false));
+            tasks.retain(|(to, task)| !(task.role.takes_key() && is_finished(*to)));
+        }
     }
 
     fn consider_task(&mut self, near: Side, from: usize, step: &mut Step) {
@@ -178,11 +184,12 @@ impl Healer {
         }
     }
 
-    /// What it tells the cell on this side: a cut that it leads to, or its own, is about to lighten that cell.
+    /// What it tells the cell on this side: a cut or a trip, its own or one that it leads to, is about to lighten that cell.
     pub(crate) fn sheds(&self, side: Side) -> bool {
         let opening = self.wants_open && !self.mechanism.is_jammed();
         let draws_less = self.feeds == Some(side.other()) && (opening || self.is_settling(side.other()));
-        !self.cells[side].live && (draws_less || self.awaits_cuts(side))
+        let tripped = Intent { fed: side.other(), motive: Motive::Tripped };
+        draws_less || self.closer.is_some_and(|closer| closer.intent == tripped) || self.awaits_cuts(side)
     }
 
     /// The need of the cell on this side is about to fall.

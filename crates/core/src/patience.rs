@@ -12,7 +12,7 @@ use std::time::Duration;
 const RESTORE_BY: Duration = ms(4600);
 /// A hop on the radio, with some to spare for repeats.
 const HOP: Duration = ms(32);
-const LONGEST: Duration = ms(2900);
+const LONGEST: Duration = ms(2600);
 
 pub fn patience(slice: &Slice) -> Duration {
     let domain = &*slice.domain;

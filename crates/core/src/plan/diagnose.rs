@@ -19,9 +19,9 @@ pub fn why_not(region: &Region) -> Why {
             continue;
         }
         towards_root[cell] = Some(step);
-        let blocked = blocked.or_else(|| in_the_way(layout, cell));
+        let blocked = either(blocked, in_the_way(layout, cell));
         for edge in layout.members(cell) {
-            let (far, blocked) = (layout.across(edge, cell), blocked.or_else(|| region.obstacle(edge, cell)));
+            let (far, blocked) = (layout.across(edge, cell), either(blocked, region.obstacle(edge, cell)));
             if layout.marks[far] == Mark::Faulted {
                 // Word of a repair would have to come the same way.
                 causes.extend(blocked.filter(|why| matches!(why, Why::Silent(_))));
@@ -52,6 +52,12 @@ pub fn why_not(region: &Region) -> Why {
         Some(Why::Working) => hearsay.unwrap_or(Why::Working),
         cause => cause.unwrap_or(Why::NoPath),
     }
+}
+
+/// The nearer of two obstacles, unless the other is a silence, past which the view may be out of date.
+fn either(nearer: Option<Why>, further: Option<Why>) -> Option<Why> {
+    let is_silence = |why: &Why| matches!(why, Why::Silent(_));
+    nearer.filter(is_silence).or(further.filter(is_silence)).or(nearer).or(further)
 }
 
 /// The cause that an operator can do most about comes first.

@@ -92,7 +92,8 @@ impl<'a> Layout<'a> {
         let record = |(ix, edge): (usize, &Edge)| match view.get(ix as EdgeIx) {
             _ if ix == own => (own_closed, own_detail),
             Some(known) => (
-                known.position == Position::Closed && !known.detail.state.contains(State::OPENING),
+                known.detail.unlogged.unwrap_or(known.position) == Position::Closed
+                    && !known.detail.state.contains(State::OPENING),
                 known.detail,
             ),
             None => (edge.normal == Position::Closed, Detail::default()),
