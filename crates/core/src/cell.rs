@@ -40,6 +40,9 @@ pub struct Cell {
 
     pub roster: Option<u64>,
     pub key_found: bool,
+    keyless_since: Option<Time>,
+    /// Its census has stalled, as when two other members can't hear each other.
+    keyless: bool,
     pub key: Option<Box<CellKey>>,
     /// A key on its way to a member.
     pub handover: Option<(usize, Box<CellKey>)>,
@@ -152,6 +155,8 @@ impl Cell {
             urgent: false,
             roster: None,
             key_found: false,
+            keyless_since: None,
+            keyless: false,
             key: None,
             handover: None,
             claims: Vec::new(),
@@ -204,6 +209,8 @@ impl Cell {
             (self.repaired, self.why, self.told) = (false, None, None);
         }
         self.urgent = self.dark_for(step, patience);
+        let unheld = self.key.is_none() && self.holder().is_none();
+        self.keyless = step.lasted(unheld, &mut self.keyless_since, ESTRANGED_AFTER) && self.urgent;
         for member in &mut self.members {
             let Some(neighbour) = member.neighbour else { continue };
             member.heard_at = member.heard_at.min(step.now);
@@ -248,7 +255,7 @@ impl Cell {
 
     /// Nobody that can be reached holds the key, and someone who can't be is why.
     pub fn stranded_by(&self) -> Option<Key> {
-        self.out_of_reach(|member| member.gone)
+        self.out_of_reach(|member| member.gone).or(self.keyless.then_some(self.members[0].name))
     }
 
     /// The same, though whoever is missing may yet be back in time.

@@ -8,7 +8,7 @@ use crate::signal::Ask;
 use crate::step::Step;
 use crate::why::Why;
 use larkspur_grid::{Position, Side};
-use larkspur_mesh::Command;
+use larkspur_mesh::{Command, Time};
 
 /// Someone's wish that this switch should feed the cell on one side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,6 +43,7 @@ pub struct Closer {
     supply_changes: u32,
     pub allowance: Option<Need>,
     pub ask: Option<Ask>,
+    pub asked_at: Time,
     /// What was wanted, and why it can't be had.
     pub failure: Option<(Need, Why)>,
     /// More room than there was at a denial makes it worth asking again.
@@ -55,7 +56,15 @@ impl Closer {
     }
 
     pub fn new(intent: Intent, supply_changes: u32, allowance: Option<Need>) -> Closer {
-        Closer { intent, supply_changes, allowance, ask: None, failure: None, room_at_denial: None }
+        Closer {
+            intent,
+            supply_changes,
+            allowance,
+            ask: None,
+            asked_at: Time::NEVER,
+            failure: None,
+            room_at_denial: None,
+        }
     }
 }
 
@@ -130,6 +139,7 @@ impl Healer {
                 None if asked || covered(wanted) || wanted.bars.contains(Bars::FAULT) => {}
                 None => {
                     closer.ask = Some(self.new_ask(wanted, matches!(motive, Motive::Planned { .. })));
+                    closer.asked_at = step.now;
                     self.cells[fed].claims.clear();
                 }
             }

@@ -118,13 +118,13 @@ impl Cell {
 }
 
 impl Healer {
-    fn carries(&self) -> Option<(Side, u32)> {
+    fn carries(&self, step: &Step) -> Option<(Side, u32)> {
         let planned = self.closer.filter(|closer| matches!(closer.intent.motive, Motive::Planned { .. }));
         match (self.feeds, planned) {
             (Some(fed), _) => (self.slice.edge().normal == Position::Open
                 || self.mechanism.stance == Stance::Closing)
                 .then_some((fed, self.draw()?.watts)),
-            (None, Some(Closer { intent, .. })) if self.is_asking_in_vain(intent.fed) => None,
+            (None, Some(Closer { intent, .. })) if self.is_asking_in_vain(intent.fed, step) => None,
             (None, Some(Closer { intent, ask, allowance, .. })) => {
                 Some((intent.fed, ask.map(|ask| ask.need).or(allowance)?.watts))
             }
@@ -153,7 +153,7 @@ impl Healer {
             && !self.mechanism.is_jammed()
             || stance == Stance::Closed && step.reading.hold.is_some()
         {
-            let carries = if self.job.is_some() { self.carries() } else { self.detail.carries };
+            let carries = if self.job.is_some() { self.carries(step) } else { self.detail.carries };
             return Detail { carries, ..self.detail };
         }
         let open = stance == Stance::Open;
@@ -178,9 +178,9 @@ impl Healer {
             marks: self.cells.each_ref().map(Cell::mark),
             gone: self.cells.each_ref().map(Cell::gone_bits),
             fixed_watts: self.cells.each_ref().map(Cell::fixed_watts),
-            carries: self.carries(),
+            carries: self.carries(step),
             other_feeders_watts: self.other_feeders.map_or(0, |(watts, _)| watts),
-            room: self.offer(),
+            room: self.offer(step),
             reasons: self
                 .cells
                 .each_ref()

@@ -12,8 +12,8 @@ use larkspur_mesh::Time;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// An ask that meets a dead controller is told so. This is only for one that is lost some other way.
-const GRANT_PATIENCE: Duration = ms(6000);
+/// How long an ask is kept up with no answer.
+const GRANT_PATIENCE: Duration = ms(8000);
 const TASK_RETURNS_IN: Duration = ms(500);
 /// The longest that a key or a reply is waited for.
 const JOB_PATIENCE: Duration = ms(4500);
@@ -174,7 +174,7 @@ impl Healer {
                 let no_supply = !supply.live && (supply.is_unusable() || step.waited(job.since, wait));
                 no_supply
                     || self.closer.is_some_and(|closer| closer.failure.is_some())
-                    || self.is_asking_in_vain(side)
+                    || self.is_asking_in_vain(side, step)
                     || self.mechanism.failed_since(job.since)
                     || self.detail.state.contains(State::HELD)
                     || self.mechanism.stance != Stance::Open
@@ -207,10 +207,8 @@ impl Healer {
     }
 
     pub(crate) fn planned_intent(&self, step: &Step) -> Option<Intent> {
-        let keeps_claim = |fed: Side| {
-            self.planning[fed].keeps_claim
-                && !(self.is_asking_in_vain(fed) && self.cells[fed].dark_for(step, GRANT_PATIENCE))
-        };
+        let keeps_claim =
+            |fed: Side| self.planning[fed].keeps_claim && !self.has_asked_for(GRANT_PATIENCE, step);
         match &self.job {
             Some(Job { role: Role::Close { estimate, .. }, near, .. }) => {
                 Some(Intent { fed: *near, motive: Motive::Planned { estimate: *estimate } })

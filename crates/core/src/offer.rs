@@ -2,7 +2,6 @@
 
 use crate::Healer;
 use crate::closer::Closer;
-use crate::job::Job;
 use crate::mechanism::Stance;
 use crate::need::{Need, Shortfall};
 use crate::signal::Room;
@@ -21,7 +20,7 @@ const SETBACK_LASTS: [Duration; 2] = [ms(300), ms(3000)];
 /// A denial that the view and the room did not foresee. Asking for less each time finds what does fit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Setback {
-    most: Room,
+    most_watts: u32,
     sags: bool,
     /// More room than this means that the backup's load has fallen, and the denial is out of date.
     room_then: u32,
@@ -32,24 +31,32 @@ pub struct Setback {
 
 impl Healer {
     /// The room that there is for the cell on this side. A backup that has stalled is waited for while there is time.
-    fn room_for(&self, fed: Side) -> Option<Room> {
-        match self.cells[fed.other()].room()? {
-            Room::Stalled => self.cells[fed].urgent.then_some(Room::Unreachable),
-            room => Some(room),
+    fn room_for(&self, fed: Side, step: &Step) -> Option<Room> {
+        match self.cells[fed.other()].room() {
+            _ if self.has_asked_for(ANSWER_PATIENCE, step) => Some(Room::Unreachable),
+            Some(Room::Stalled) => self.cells[fed].urgent.then_some(Room::Unreachable),
+            room => room,
         }
     }
 
-    pub(crate) fn is_asking_in_vain(&self, fed: Side) -> bool {
-        self.closer.is_some_and(|closer| closer.ask.is_some())
-            && self.room_for(fed) == Some(Room::Unreachable)
+    /// Its ask has been with a live supply for this long.
+    pub(crate) fn has_asked_for(&self, wait: Duration, step: &Step) -> bool {
+        self.closer.is_some_and(|closer| {
+            let supply = &self.cells[closer.intent.fed.other()];
+            closer.ask.is_some() && supply.live && step.waited(closer.asked_at.max(supply.changed_at), wait)
+        })
     }
 
-    pub(crate) fn offer(&self) -> Option<Room> {
+    pub(crate) fn is_asking_in_vain(&self, fed: Side, step: &Step) -> bool {
+        self.closer.is_some_and(|closer| closer.ask.is_some())
+            && self.room_for(fed, step) == Some(Room::Unreachable)
+    }
+
+    pub(crate) fn offer(&self, step: &Step) -> Option<Room> {
         let supply = Side::BOTH.into_iter().find(|&side| self.cells[side].own_word().curious)?;
-        let room = self.room_for(supply.other()).filter(|_| self.mechanism.stance == Stance::Open);
-        match (room, self.setback_in_force().map(|setback| setback.most)) {
-            (Some(Room::Watts(room)), Some(Room::Watts(most))) => Some(Room::Watts(room.min(most))),
-            (None, Some(Room::Unreachable)) => Some(Room::Unreachable),
+        let room = self.room_for(supply.other(), step).filter(|_| self.mechanism.stance == Stance::Open);
+        match (room, self.setback_in_force()) {
+            (Some(Room::Watts(room)), Some(setback)) => Some(Room::Watts(room.min(setback.most_watts))),
             (room, _) => room,
         }
     }
@@ -77,38 +84,21 @@ impl Healer {
         });
     }
 
-    pub(crate) fn note_setback(&mut self, job: &Job, estimate: Need, closer: Closer, step: &mut Step) {
-        let supply = &self.cells[job.near.other()];
-        let (most, lack) = match (closer.failure, self.room_for(job.near)) {
-            (Some((asked, Why::Short(_, Shortfall::Watts(_)))), Some(Room::Watts(room)))
-                if room < asked.watts =>
-            {
-                return;
+    pub(crate) fn note_setback(&mut self, closer: Closer, estimate: Need, step: &mut Step) {
+        let Some((asked, Why::Short(_, lack))) = closer.failure else { return };
+        let tried = asked.watts.min(estimate.watts);
+        let (most_watts, may_have_crossed) = match (lack, self.room_for(closer.intent.fed, step)) {
+            (Shortfall::Watts(_), Some(Room::Watts(room))) if room < asked.watts => return,
+            (Shortfall::Watts(short), _) => {
+                (asked.watts.saturating_sub(short).min(tried.saturating_sub(1)), true)
             }
-            (Some((asked, Why::Short(_, lack))), _) => {
-                step.mark("a denial was not foreseen");
-                let tried = asked.watts.min(estimate.watts);
-                let less = match lack {
-                    Shortfall::Watts(short) => asked.watts.saturating_sub(short).min(tried.saturating_sub(1)),
-                    _ => tried / 5 * 4,
-                };
-                (Room::Watts(less), Some(lack))
-            }
-            (None, None)
-                if closer.ask.is_some()
-                    && supply.live
-                    && step.waited(supply.changed_at.max(job.since), ANSWER_PATIENCE) =>
-            {
-                (Room::Unreachable, None)
-            }
-            _ => return,
+            _ => (tried / 5 * 4, false),
         };
-        let may_have_crossed = matches!(lack, Some(Shortfall::Watts(_)));
+        step.mark("a denial was not foreseen");
         let repeats = self
             .setback
             .map_or(usize::from(!may_have_crossed), |last| last.repeats + usize::from(last.lapsed));
-        let sags = lack == Some(Shortfall::Voltage);
-        self.setback =
-            Some(Setback { most, sags, room_then: self.room_watts(), at: step.now, repeats, lapsed: false });
+        let (sags, room_then) = (lack == Shortfall::Voltage, self.room_watts());
+        self.setback = Some(Setback { most_watts, sags, room_then, at: step.now, repeats, lapsed: false });
     }
 }

@@ -60,9 +60,9 @@ impl Healer {
         let Some(job) = self.job.take() else { return };
         self.planning.iter_mut().for_each(|planning| planning.basis = None);
         let (Role::Close { estimate, .. }, Some(closer)) = (job.role, self.closer) else { return };
-        self.planning[job.near].keeps_claim =
-            (closer.failure.is_some() && closer.allowance.is_some()) || self.is_asking_in_vain(job.near);
-        self.note_setback(&job, estimate, closer, step);
+        self.planning[job.near].keeps_claim = (closer.failure.is_some() && closer.allowance.is_some())
+            || self.is_asking_in_vain(job.near, step);
+        self.note_setback(closer, estimate, step);
     }
 
     /// An open switch between two dark islands can lead both, so each side is planned for apart.
@@ -111,7 +111,7 @@ impl Healer {
             Outcome::Plan { .. } => {}
             Outcome::Nothing(why) => {
                 self.planning[side].verdict = Some(why).filter(|_| !breaking_away);
-                self.planning[side].keeps_claim = kept_claim && self.is_asking_in_vain(side);
+                self.planning[side].keeps_claim = kept_claim && self.is_asking_in_vain(side, step);
             }
         }
     }
