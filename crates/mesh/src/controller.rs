@@ -186,6 +186,9 @@ impl<P: Protocol> Controller<P> {
             return;
         }
         self.stepped_on = Some(stepped_on);
+        if let Some(round_trip) = self.links.median_round_trip() {
+            self.protocol.hear_round_trip(round_trip);
+        }
         let mut effects = Vec::new();
         self.pace = self
             .protocol

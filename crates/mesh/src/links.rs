@@ -7,6 +7,7 @@ use crate::{Action, Time};
 use larkspur_grid::{Key, NeighbourIx};
 use serde::Serialize;
 use std::cmp::Reverse;
+use std::time::Duration;
 
 #[derive(Clone)]
 pub struct Links<S> {
@@ -58,6 +59,15 @@ impl<S> Links<S> {
         for (neighbour, (link, summary)) in self.links.iter_mut().zip(&mut self.summaries).enumerate() {
             summary.stale |= change(neighbour, link);
         }
+    }
+
+    /// Of the radio links that have been measured, or else of the fibers.
+    pub fn median_round_trip(&self) -> Option<Duration> {
+        let has_radio = self.summaries.iter().any(|summary| summary.by_radio);
+        let links = self.links.iter().filter(|link| link.by_radio == has_radio);
+        let mut measured: Vec<Duration> = links.filter_map(Link::measured_round_trip).collect();
+        measured.sort_unstable();
+        measured.get(measured.len() / 2).copied()
     }
 
     pub fn find(&self, [sender, receiver]: [Key; 2]) -> Option<NeighbourIx> {

@@ -22,6 +22,8 @@ pub trait Protocol {
     /// `signal` was sent after this life of ours began, by the life of the neighbour that is named.
     fn hear(&mut self, from: NeighbourIx, life: Life, signal: Self::Signal);
     fn order(&mut self, now: Time, id: OrderId, order: Order);
+    /// The median round trip of its radio links, or of its fibers if it has no radio. It is told before each step.
+    fn hear_round_trip(&mut self, _round_trip: Duration) {}
     /// Acts on everything heard so far. It runs whenever a signal, an order, the reading or the view has changed,
     /// when a neighbour falls silent or answers again, and at [`Pace::wake`].
     fn step(&mut self, inputs: &Inputs<'_, Self::Detail>, effects: &mut Vec<Effect>) -> Pace;

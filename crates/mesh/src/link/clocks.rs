@@ -79,6 +79,10 @@ impl Clocks {
         self.born + span(self.last_stamp)
     }
 
+    pub fn is_measured(&self) -> bool {
+        self.answered > 0
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }

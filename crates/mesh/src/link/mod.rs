@@ -20,6 +20,7 @@ use handshake::Handshake;
 use larkspur_grid::{Comms, Key, Neighbour, Side, Slice};
 use serde::Serialize;
 use signal::Outgoing;
+use std::time::Duration;
 use watch::Watch;
 
 #[derive(Clone, Debug)]
@@ -46,6 +47,12 @@ pub struct Link<S> {
     caller_answered_at: Option<Time>,
     /// The hello has changed since it was last sent.
     hello_unsent: bool,
+}
+
+impl<S> Link<S> {
+    pub fn measured_round_trip(&self) -> Option<Duration> {
+        self.clocks.is_measured().then(|| self.clocks.round_trip())
+    }
 }
 
 impl<S: PartialEq + Serialize> Link<S> {

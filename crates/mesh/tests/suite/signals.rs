@@ -81,3 +81,15 @@ fn a_signal_of_a_thousand_bytes_arrives_and_a_larger_one_is_reported() {
     let too_large = |(_, event): &&_| matches!(event, Event::Warning(Warning::SignalTooLarge { .. }));
     assert_eq!(rig.poles[0].events.iter().filter(too_large).count(), 1);
 }
+
+#[test]
+fn the_protocol_is_told_the_round_trip() {
+    let mut rig = Rig::new(grids::line(3).slices(), 1);
+    rig.delay_ms = [50, 50];
+    rig.start_all();
+    rig.run(7_000);
+    rig.order(1, SPEAK);
+    rig.run(1);
+    let round_trip = rig.at(1).protocol().round_trip;
+    assert!((99..=102).contains(&round_trip.as_millis()), "{round_trip:?}");
+}

@@ -3,6 +3,7 @@
 use larkspur_grid::{NeighbourIx, Position, Side, Slice};
 use larkspur_mesh::*;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub const ALERT: Order = Order::Automation(false);
 pub const SPEAK: Order = Order::Release;
@@ -15,6 +16,7 @@ pub struct Toy<const CHECKS: bool = true> {
     pub silent: Vec<bool>,
     pub details: Vec<Option<u8>>,
     pub count: u32,
+    pub round_trip: Duration,
     padding: usize,
     detail: u8,
     alert: bool,
@@ -48,6 +50,10 @@ impl<const CHECKS: bool> Protocol for Toy<CHECKS> {
             SHOUT => (self.count, self.padding) = (self.count + 1, self.padding + 1000),
             _ => self.count += 1,
         }
+    }
+
+    fn hear_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip;
     }
 
     fn step(&mut self, inputs: &Inputs<'_, u8>, effects: &mut Vec<Effect>) -> Pace {
