@@ -10,8 +10,11 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 const STACK_BYTES: usize = 64 << 10;
+/// Unless it is waiting for the disk, which can take a second.
+const STOPS_WITHIN: Duration = Duration::from_millis(20);
 
 pub struct Process(Pid);
 
@@ -63,13 +66,18 @@ impl Process {
         let _ = kill(self.0, signal);
     }
 
-    /// Returns once it has stopped.
+    /// Returns once it has stopped, or must be waiting inside the kernel, where it will stop as the wait ends.
     pub fn pause(&self) {
         self.signal(Signal::SIGSTOP);
+        let peek = WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT | WaitPidFlag::WNOHANG;
         // It has to run in order to stop, and hundreds of others may be waiting for its core.
         crate::threads::hurry(self.id(), || {
-            let _ =
-                waitid(Id::Pid(self.0), WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT);
+            let signalled = Instant::now();
+            while waitid(Id::Pid(self.0), peek) == Ok(WaitStatus::StillAlive)
+                && signalled.elapsed() < STOPS_WITHIN
+            {
+                std::thread::sleep(STOPS_WITHIN / 100);
+            }
         });
     }
 

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Scope;
 
-/// A launcher waits for the disk, and a signaller for a process that does, so there are several even on a small host.
+/// A launcher waits for the disk, so there are several even on a small host.
 const LAUNCHERS: usize = 16;
 const CONTROLLERS_PER_SHARD: usize = 200;
 
