@@ -8,7 +8,7 @@ use crate::mechanism::{Mechanism, Stance};
 use crate::need::{Line, Need};
 use crate::offer::Setback;
 use crate::operator::{Followed, OutageWatch, Pending};
-use crate::patience::patience;
+use crate::patience::Patience;
 use crate::plan::normal_feeders;
 use crate::restore::Planning;
 use crate::signal::{Letter, Signal};
@@ -38,7 +38,7 @@ pub struct Healer {
     pub(crate) normal_feed: Option<Side>,
     /// Any part of the normal layout fits, unless a capacitor that it leaves out was holding the voltage up.
     pub(crate) normal_parts_fit: bool,
-    patience: Fixed<Duration>,
+    patience: Fixed<Patience>,
     pub(crate) life: Life,
     pub(crate) started_at: Time,
     caught_up: bool,
@@ -119,7 +119,7 @@ impl Protocol for Healer {
             line: Fixed(Line::of(own)),
             normal_feed: Side::BOTH.into_iter().find(|&side| feeder_of(side) == Some(slice.own)),
             normal_parts_fit: !has_capacitor,
-            patience: Fixed(patience(&slice)),
+            patience: Fixed(Patience::new(&slice)),
             slice: Fixed(slice),
             life,
             started_at: now,
@@ -180,7 +180,7 @@ impl Protocol for Healer {
         let step = &mut Step::new(inputs, effects);
         self.take_repairs(step);
         for side in Side::BOTH {
-            self.cells[side].sense(side, inputs.silent, *self.patience, step);
+            self.cells[side].sense(side, inputs.silent, self.patience.wait(), step);
             self.cells[side].exchange_keys();
         }
         self.follow_mechanism(step);
@@ -195,6 +195,10 @@ impl Protocol for Healer {
         let pace = Pace { wake: step.wake(), alert, caught_up: self.caught_up };
         self.settled.0 = Some((reading, inputs.silent.to_vec(), pace));
         pace
+    }
+
+    fn hear_round_trip(&mut self, round_trip: Duration) {
+        self.patience.0.round_trip = round_trip;
     }
 
     fn watches_view(&self) -> bool {

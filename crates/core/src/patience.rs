@@ -10,34 +10,49 @@ use std::time::Duration;
 
 /// The deadline, less the trip and the planning.
 const RESTORE_BY: Duration = ms(4600);
-/// A hop on the radio, with some to spare for repeats.
-const HOP: Duration = ms(32);
+/// The least that a hop is taken to cost, however quick the links are.
+const HOP: Duration = ms(25);
+/// Any longer would leave no time for a second failure.
 const LONGEST: Duration = ms(2600);
 
-pub fn patience(slice: &Slice) -> Duration {
-    let domain = &*slice.domain;
-    let feeders = normal_feeders(domain);
-    let above = |&cell: &usize| Some(across(&domain.edges[usize::from(feeders[cell]?)], cell));
-    let depth = |cell: usize| std::iter::successors(Some(cell), above).count() as u32 - 1;
-    let operate = |edge: usize| ms(domain.edges[edge].operate_ms as u64);
-    let is_closed = |edge: usize| domain.edges[edge].normal == Position::Closed;
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    /// The most that a restoration from here takes in the normal layout: hops, and one open and one close.
+    hops: u32,
+    moves: Duration,
+    pub round_trip: Duration,
+}
 
-    let (mut seen, mut hops) = (vec![false; domain.cells.len()], vec![0; domain.cells.len()]);
-    let ends = slice.edge().ends.map(usize::from);
-    let mut slowest = Duration::ZERO;
-    for end in ends.into_iter().filter(|&end| feeders[end].is_some()) {
-        let start = Visit { cell: end, edge: slice.own.into(), from: None };
-        for Visit { cell, edge, from } in walk(domain, start, &mut seen, |_, next| is_closed(next.edge)) {
-            hops[cell] = from.map_or(1, |from| hops[from] + 1);
-            // A task to the tie, its ask to the breaker and the grant back, with one open and one close.
-            let members = domain.cells[cell].members.iter().map(|&tie| usize::from(tie));
-            let ways = members.filter(|&tie| !is_closed(tie)).map(|tie| {
-                HOP * (hops[cell] + 2 * depth(across(&domain.edges[tie], cell)))
-                    + operate(edge)
-                    + operate(tie)
-            });
-            slowest = ways.fold(slowest, Duration::max);
+impl Patience {
+    pub fn new(slice: &Slice) -> Patience {
+        let domain = &*slice.domain;
+        let feeders = normal_feeders(domain);
+        let above = |&cell: &usize| Some(across(&domain.edges[usize::from(feeders[cell]?)], cell));
+        let depth = |cell: usize| std::iter::successors(Some(cell), above).count() as u32 - 1;
+        let operate = |edge: usize| ms(domain.edges[edge].operate_ms as u64);
+        let is_closed = |edge: usize| domain.edges[edge].normal == Position::Closed;
+
+        let (mut seen, mut hops) = (vec![false; domain.cells.len()], vec![0; domain.cells.len()]);
+        let mut patience = Patience { hops: 0, moves: Duration::ZERO, round_trip: Duration::ZERO };
+        for end in slice.edge().ends.map(usize::from).into_iter().filter(|&end| feeders[end].is_some()) {
+            let start = Visit { cell: end, edge: slice.own.into(), from: None };
+            for Visit { cell, edge, from } in walk(domain, start, &mut seen, |_, next| is_closed(next.edge)) {
+                hops[cell] = from.map_or(1, |from| hops[from] + 1);
+                for member in domain.cells[cell].members.iter().map(|&member| usize::from(member)) {
+                    // The task goes to the switch. Then a tie's ask goes to its breaker and back, or word of a cut comes back.
+                    let backup =
+                        if is_closed(member) { 0 } else { depth(across(&domain.edges[member], cell)) };
+                    patience.hops = patience.hops.max(hops[cell] + (2 * backup).max(hops[cell]));
+                    patience.moves = patience.moves.max(operate(edge) + operate(member));
+                }
+            }
         }
+        patience
     }
-    RESTORE_BY.saturating_sub(slowest).min(LONGEST)
+
+    pub fn wait(&self) -> Duration {
+        // A fifth is added for repeats.
+        let hop = HOP.max(self.round_trip / 2) * 6 / 5;
+        RESTORE_BY.saturating_sub(self.moves + hop * self.hops).min(LONGEST)
+    }
 }
