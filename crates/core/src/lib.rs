@@ -18,6 +18,7 @@ mod cell;
 mod closer;
 mod contacts;
 mod detail;
+mod early;
 mod fault;
 mod healer;
 mod job;
