@@ -10,7 +10,7 @@ use crate::cell::Cell;
 use crate::key::Entry;
 use crate::mechanism::Stance;
 use crate::need::{Bars, Need, Shortfall, within};
-use crate::signal::{Answer, Ask, Grant, Room, Terms};
+use crate::signal::{Answer, Ask, Grant, Room};
 use crate::step::Step;
 use crate::why::Why;
 use larkspur_grid::Side;
@@ -52,7 +52,7 @@ impl Claim {
         let need = self.need(ledger);
         match limit(need) {
             Ok(()) => Ok(need),
-            Err(lack @ Shortfall::Watts(over)) if self.ask.terms != Terms::Whole => {
+            Err(lack @ Shortfall::Watts(over)) if self.ask.divisible => {
                 let part = need.at_most(need.watts.saturating_sub(over));
                 if part.watts > ledger[self.member].watts() && limit(part).is_ok() {
                     Ok(part)
@@ -201,11 +201,10 @@ impl Healer {
     fn rule_on(&self, side: Side, claim: Claim, trial: &[Entry], first: bool) -> Ruling {
         let cell = &self.cells[side];
         let total = |need: Need| cell.need_if(trial, claim.member, need);
-        let more_is_coming = claim.ask.terms != Terms::Guess && self.is_settling(side);
         if let Some(bus) = cell.bus {
             return match claim.as_much_as(trial, |need| bus.admits(need, total(need))) {
                 _ if !cell.live || !cell.heeds(claim.member) => Ruling::Wait,
-                fit if fit != Ok(claim.need(trial)) && more_is_coming => Ruling::Wait,
+                fit if fit != Ok(claim.need(trial)) && self.is_settling(side) => Ruling::Wait,
                 Ok(need) => Ruling::Grant(need, None),
                 Err(lack) => Ruling::Deny(Why::Short(cell.name, lack)),
             };
@@ -224,12 +223,11 @@ impl Healer {
             })
         };
         let need = match fit(trial) {
-            fit if fit != Ok(claim.need(trial)) && more_is_coming => return Ruling::Wait,
+            fit if fit != Ok(claim.need(trial)) && self.is_settling(side) => return Ruling::Wait,
             Ok(need) => need,
             // It would fit if the claims before it failed, as they yet may.
             Err(_)
-                if claim.ask.terms == Terms::Whole
-                    && cell.key.as_ref().is_some_and(|key| fit(&key.ledger).is_ok()) =>
+                if !claim.ask.divisible && cell.key.as_ref().is_some_and(|key| fit(&key.ledger).is_ok()) =>
             {
                 return Ruling::Wait;
             }
@@ -267,9 +265,7 @@ impl Healer {
                 let need = claim.as_much_as(trial, |need| within(carried(need).watts, allowance.watts));
                 match need {
                     Ok(need) if allowance.covers(carried(need)) => Some(Ruling::Grant(need, Some(allowance))),
-                    Err(lack) if claim.ask.terms != Terms::Whole => {
-                        Some(Ruling::Deny(Why::Short(self.name(), lack)))
-                    }
+                    Err(lack) if claim.ask.divisible => Some(Ruling::Deny(Why::Short(self.name(), lack))),
                     _ => None,
                 }
             }
@@ -277,9 +273,9 @@ impl Healer {
         }
     }
 
-    pub(crate) fn new_ask(&mut self, need: Need, terms: Terms) -> Ask {
+    pub(crate) fn new_ask(&mut self, need: Need, divisible: bool) -> Ask {
         self.last_ask += 1;
-        Ask { id: self.last_ask, need, more_watts: u32::MAX, terms }
+        Ask { id: self.last_ask, need, more_watts: u32::MAX, divisible }
     }
 
     /// What a need in the cell on this side comes to on the other.

@@ -4,7 +4,7 @@ use crate::Healer;
 use crate::detail::State;
 use crate::mechanism::Stance;
 use crate::need::{Bars, Need, within};
-use crate::signal::{Ask, Terms};
+use crate::signal::Ask;
 use crate::step::Step;
 use crate::why::Why;
 use larkspur_grid::{Position, Side};
@@ -25,21 +25,11 @@ pub enum Motive {
     Planned {
         estimate: Need,
     },
-    /// It only asks, while a plan may be on its way.
-    Early(Need),
     Normalize,
     Operator,
 }
 
 impl Motive {
-    fn terms(self) -> Terms {
-        match self {
-            Motive::Planned { .. } => Terms::Divisible,
-            Motive::Early(_) => Terms::Guess,
-            _ => Terms::Whole,
-        }
-    }
-
     fn closes_in_the_dark(self) -> bool {
         matches!(self, Motive::Planned { .. } | Motive::Normalize)
     }
@@ -87,17 +77,7 @@ impl Healer {
             let no_outage_since = |then: u32| changes.wrapping_sub(then) <= u32::from(supply.live);
             match self.closer {
                 Some(closer) if closer.intent.fed == intent.fed && no_outage_since(closer.supply_changes) => {
-                    let most = match (closer.intent.motive, intent.motive) {
-                        (Motive::Early(_), Motive::Planned { estimate }) => estimate.watts,
-                        _ => u32::MAX,
-                    };
-                    let allowance = closer.allowance.map(|has| has.at_most(most));
-                    Closer {
-                        intent,
-                        allowance,
-                        failure: closer.failure.filter(|_| closer.intent == intent),
-                        ..closer
-                    }
+                    Closer { intent, failure: closer.failure.filter(|_| closer.intent == intent), ..closer }
                 }
                 _ => Closer::new(intent, changes, None),
             }
@@ -108,21 +88,18 @@ impl Healer {
         let Some(mut closer) = self.closer else { return };
         let Intent { fed, motive } = closer.intent;
         let answer = self.cells[fed.other()].answer_to_me();
-        if let Some(mut ask) = closer.ask {
-            if let (Terms::Guess, Motive::Planned { estimate }) = (ask.terms, motive) {
-                ask.need = ask.need.at_most(estimate.watts);
-            }
+        if let Some(ask) = closer.ask {
             let granted = answer.grant_of(ask);
             let lack = granted.flatten().and_then(|part| within(ask.need.watts, part.watts).err());
             let why = answer
                 .denial_of(ask)
-                .or(lack.filter(|_| ask.terms != Terms::Whole).map(|lack| Why::Short(self.name(), lack)));
+                .or(lack.filter(|_| ask.divisible).map(|lack| Why::Short(self.name(), lack)));
             granted.flatten().into_iter().for_each(|part| closer.allow(part));
             closer.ask.take_if(|_| granted.is_some() || why.is_some());
             if let Some(why) = why {
                 step.mark(if lack.is_some() { "an ask was granted in part" } else { "an ask was denied" });
                 (closer.failure, closer.room_at_denial) = (Some((ask.need, why)), Some(self.room_watts()));
-                closer.allowance.take_if(|_| ask.terms == Terms::Whole);
+                closer.allowance.take_if(|_| !ask.divisible);
             }
         }
         let overruled = if motive == Motive::Operator { Bars::HELD } else { Bars::empty() };
@@ -140,7 +117,6 @@ impl Healer {
         let supplied = self.cells[fed.other()].live || motive.closes_in_the_dark();
         let wanted = match (motive, need) {
             (Motive::Tripped, _) => None,
-            (Motive::Early(guess), _) => Some(guess),
             (Motive::Planned { estimate }, None) => Some(estimate),
             (Motive::Planned { estimate }, Some(need)) => {
                 let settled =
@@ -162,7 +138,7 @@ impl Healer {
                 Some(why) => closer.failure = Some((wanted, why)),
                 None if asked || covered(wanted) || wanted.bars.contains(Bars::FAULT) => {}
                 None => {
-                    closer.ask = Some(self.new_ask(wanted, motive.terms()));
+                    closer.ask = Some(self.new_ask(wanted, matches!(motive, Motive::Planned { .. })));
                     closer.asked_at = step.now;
                     self.cells[fed].claims.clear();
                 }
@@ -191,7 +167,6 @@ impl Healer {
         // A grant through a dark supply has come from a live one beyond it, so a chain of switches closes together.
         let supplied = supply.live || (intent.motive.closes_in_the_dark() && supply.bus.is_none());
         permitted
-            && !matches!(intent.motive, Motive::Early(_))
             && supplied
             && !fed.live
             && fed.condition.is_sound()
@@ -206,7 +181,6 @@ impl Healer {
         let Some((closer, need)) = self.closer.zip(self.cells[side].need()) else { return false };
         let covers = |has: Need| has.covers(self.carry(side, need));
         closer.intent.fed == side
-            && !matches!(closer.intent.motive, Motive::Early(_))
             && closer.failure.is_none()
             && !self.mechanism.is_jammed()
             && !self.touches_hot_line()

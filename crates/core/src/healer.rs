@@ -3,7 +3,6 @@
 use crate::Detail;
 use crate::cell::Cell;
 use crate::closer::Closer;
-use crate::early::Early;
 use crate::job::Job;
 use crate::mechanism::{Mechanism, Stance};
 use crate::need::{Line, Need};
@@ -40,7 +39,6 @@ pub struct Healer {
     /// Any part of the normal layout fits, unless a capacitor that it leaves out was holding the voltage up.
     pub(crate) normal_parts_fit: bool,
     patience: Fixed<Patience>,
-    pub(crate) early: Fixed<[Option<Early>; 2]>,
     pub(crate) life: Life,
     pub(crate) started_at: Time,
     caught_up: bool,
@@ -122,7 +120,6 @@ impl Protocol for Healer {
             normal_feed: Side::BOTH.into_iter().find(|&side| feeder_of(side) == Some(slice.own)),
             normal_parts_fit: !has_capacitor,
             patience: Fixed(Patience::new(&slice)),
-            early: Fixed(Side::BOTH.map(|side| Early::new(&slice, side))),
             slice: Fixed(slice),
             life,
             started_at: now,
@@ -250,10 +247,7 @@ impl Healer {
         self.seek_a_key(step);
         self.outlive_setback(step);
         self.follow_tasks(step);
-        let intent = self
-            .obey_operators(step)
-            .or_else(|| self.planned_intent(step))
-            .or_else(|| self.early_intent(step));
+        let intent = self.obey_operators(step).or_else(|| self.planned_intent(step));
         self.intend(intent);
         self.bound_to_open &= self.cells.iter().all(|cell| !cell.live);
         self.wants_open = self.mechanism.stance != Stance::Open && self.must_open(step);

@@ -188,9 +188,8 @@ impl Healer {
     pub(crate) fn sheds(&self, side: Side) -> bool {
         let opening = self.wants_open && !self.mechanism.is_jammed();
         let draws_less = self.feeds == Some(side.other()) && (opening || self.is_settling(side.other()));
-        let gives_back =
-            |Intent { fed, motive }| fed != side && matches!(motive, Motive::Tripped | Motive::Early(_));
-        draws_less || self.closer.is_some_and(|closer| gives_back(closer.intent)) || self.awaits_cuts(side)
+        let tripped = Intent { fed: side.other(), motive: Motive::Tripped };
+        draws_less || self.closer.is_some_and(|closer| closer.intent == tripped) || self.awaits_cuts(side)
     }
 
     /// The need of the cell on this side is about to fall.

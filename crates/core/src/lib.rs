@@ -18,7 +18,6 @@ mod cell;
 mod closer;
 mod contacts;
 mod detail;
-mod early;
 mod fault;
 mod healer;
 mod job;

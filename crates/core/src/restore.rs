@@ -145,8 +145,7 @@ impl Healer {
             .is_some_and(|job| !self.is_yielding(side) && (job.concerns(side) || self.leads(side.other())));
         (self.leads(side) || stranded())
             && !busy
-            && (self.closer.is_none_or(|closer| matches!(closer.intent.motive, Motive::Early(_)))
-                || self.planning[side].keeps_claim)
+            && (self.closer.is_none() || self.planning[side].keeps_claim)
             && !self.awaits_normal_switch()
             && cell.held_by().is_none()
             && cell.need().is_some_and(|need| !need.bars.intersects(Bars::FAULT | Bars::HELD | Bars::LOCKED))

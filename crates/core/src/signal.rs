@@ -91,16 +91,8 @@ pub struct Ask {
     pub need: Need,
     /// What it adds to the asks before it, so that one of those can fail without spoiling this.
     pub more_watts: u32,
-    pub terms: Terms,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Terms {
-    Whole,
     /// A plan can make use of fewer watts than it asks for, so it is granted what there is.
-    Divisible,
-    /// The same, ahead of any plan. It takes what there is now, and waits for nothing.
-    Guess,
+    pub divisible: bool,
 }
 
 /// What a member says to one other member.
