@@ -16,6 +16,10 @@ pub fn repeat_gap(copies: u8) -> Duration {
 
 /// Where round trips are long the gaps grow up to this, which still sends five copies in 400 ms.
 pub const CONGESTED_GAP: Duration = ms(95);
+/// Whatever a round trip takes beyond this is spent in a queue, which repeats would only lengthen. They then keep that
+/// far apart, and so do probes; only the first few copies of a signal don't wait.
+pub const LONGEST_ORDINARY_ROUND_TRIP: Duration = ms(300);
+pub const QUICK_COPIES: u8 = 5;
 /// A neighbour is not silent until it has been asked this often, so a frozen controller blames nobody as it wakes.
 pub const ASKS_BEFORE_SILENT: u8 = 5;
 /// A neighbour that talks but doesn't answer is behind a slow link at first, and after this long a one-way cut.

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// It covers the protocol's signals and details too. Every format starts with this byte and the two addresses.
 pub const FORMAT: u8 = 2;
+/// Higher first bytes belong to the operators and the switchgear, which share the socket.
+const LAST_FORMAT: u8 = 0x7F;
 const KEY_BYTES: usize = size_of::<Key>();
 const ADDRESS_BYTES: usize = 1 + 2 * KEY_BYTES;
 const SEAL_BYTES: usize = 8;
@@ -78,7 +80,7 @@ impl Answer {
 
 /// Who sent a datagram and whom it is for, as it claims.
 pub fn addresses(datagram: &[u8]) -> Result<[Key; 2], Dropped> {
-    if !(ADDRESS_BYTES + SEAL_BYTES..=MAX_DATAGRAM).contains(&datagram.len()) {
+    if !(ADDRESS_BYTES + SEAL_BYTES..=MAX_DATAGRAM).contains(&datagram.len()) || datagram[0] > LAST_FORMAT {
         return Err(Dropped::Malformed);
     }
     let (keys, _) = datagram[1..].as_chunks::<KEY_BYTES>();

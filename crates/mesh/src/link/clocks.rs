@@ -1,6 +1,7 @@
 //! What the stamps on a link's datagrams tell: which are new, the round trip, and how long ago one was sent.
 
 use crate::Time;
+use crate::pacing::LONGEST_ORDINARY_ROUND_TRIP;
 use crate::wire::Body;
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ pub struct Clocks {
     /// The datagram stamped `heard` was sent no earlier than this, on our clock.
     heard_sent: Option<Time>,
     round_trip: Duration,
+    /// The last two round trips, as they were measured.
+    latest: [Duration; 2],
 }
 
 pub fn span(ticks: u64) -> Duration {
@@ -32,8 +35,17 @@ fn at_least(ticks: u64) -> Duration {
 
 impl Clocks {
     pub fn new(born: Time) -> Self {
-        let round_trip = FIRST_ROUND_TRIP;
-        Self { born, last_stamp: 0, answered: 0, heard: 0, heard_at: born, heard_sent: None, round_trip }
+        let (round_trip, latest) = (FIRST_ROUND_TRIP, [Duration::ZERO; 2]);
+        Self {
+            born,
+            last_stamp: 0,
+            answered: 0,
+            heard: 0,
+            heard_at: born,
+            heard_sent: None,
+            round_trip,
+            latest,
+        }
     }
 
     pub fn forget_peer(&mut self) {
@@ -58,6 +70,7 @@ impl Clocks {
         (self.heard, self.heard_at) = (body.stamp, now);
         let asked = by_echo.filter(|_| body.heard > self.answered)?;
         let is_first = std::mem::replace(&mut self.answered, body.heard) == 0;
+        self.latest = [self.latest[1], now - asked];
         // One late datagram says little about the next, so it counts for no more than a slow one.
         let sample = (now - asked).min(self.round_trip * 2 + Duration::from_millis(5));
         self.round_trip = if is_first { sample } else { (self.round_trip * 7 + sample) / 8 };
@@ -85,6 +98,11 @@ impl Clocks {
 
     pub fn round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    /// How far the round trip is above any ordinary one. It takes two in a row to tell a queue from a late datagram.
+    pub fn queueing(&self) -> Duration {
+        self.latest[0].min(self.latest[1]).saturating_sub(LONGEST_ORDINARY_ROUND_TRIP)
     }
 
     pub fn heard_at(&self) -> Option<Time> {

@@ -83,7 +83,7 @@ impl<S: PartialEq + Serialize> Link<S> {
         (self.hello_unsent, self.caller_at) = (!self.handshake.is_mutual(), Time::NEVER);
         self.clocks.forget_peer();
         self.signal.start_again();
-        self.watch.answered(now);
+        self.watch.answered(now, self.clocks.queueing());
         self.outbox.begin_session(self.revision.common == revision.common);
     }
 
@@ -100,7 +100,7 @@ impl<S: PartialEq + Serialize> Link<S> {
         if self.clocks.is_new(&body) {
             self.watch.heard(now);
             if let Some(reached_at) = self.clocks.hear(now, &body) {
-                self.watch.answered(reached_at);
+                self.watch.answered(reached_at, self.clocks.queueing());
             }
             self.signal.acknowledge(body.signal_heard);
             self.outbox.acknowledge(body.batch_heard);

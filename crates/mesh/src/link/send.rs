@@ -73,7 +73,7 @@ impl<S: PartialEq + Serialize> Link<S> {
     /// A radio's delays vary, so of two copies sent together the sooner is early as well as seldom lost.
     fn signal_repeat_at(&self) -> Time {
         let has_twin = self.by_radio && self.watch.least_gap().is_zero();
-        self.signal.repeat_at(self.least_gap(), has_twin)
+        self.signal.repeat_at(self.least_gap(), self.watch.queueing(), has_twin)
     }
 
     fn takes_records(&self) -> bool {
@@ -84,7 +84,7 @@ impl<S: PartialEq + Serialize> Link<S> {
         if self.outbox.is_empty() || !self.takes_records() {
             return Time::NEVER;
         }
-        self.outbox.due(self.patience(), self.least_gap(), !strained)
+        self.outbox.due(self.patience(), self.least_gap().max(self.watch.queueing()), !strained)
     }
 
     /// A round trip far above the ordinary means a queue somewhere, which quick repeats would only lengthen.

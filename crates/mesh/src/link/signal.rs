@@ -1,6 +1,6 @@
 //! The newest signal for one neighbour, repeated until it is heard.
 
-use crate::pacing::repeat_gap;
+use crate::pacing::{QUICK_COPIES, repeat_gap};
 use crate::wire::MAX_SIGNAL;
 use crate::{Time, packing};
 use serde::Serialize;
@@ -63,7 +63,8 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
         self.is_unheard() && self.copies == 0
     }
 
-    pub fn repeat_at(&self, least_gap: Duration, has_twin: bool) -> Time {
+    pub fn repeat_at(&self, least_gap: Duration, queueing: Duration, has_twin: bool) -> Time {
+        let least_gap = if self.copies < QUICK_COPIES { least_gap } else { least_gap.max(queueing) };
         self.sent_at
             + if has_twin && self.copies == 1 {
                 Duration::ZERO

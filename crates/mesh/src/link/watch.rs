@@ -6,7 +6,7 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Watch {
-    /// When the latest round trip began. On a slow link the next probe is then due at once, so answers never pause.
+    /// When the latest round trip began.
     reached_at: Time,
     heard_at: Time,
     /// Since the last answer.
@@ -15,13 +15,23 @@ pub struct Watch {
     last_asked_at: Time,
     /// In 256ths: how much longer than the least this end waits before a probe.
     stagger: u16,
+    /// How much longer than usual an answer takes.
+    queueing: Duration,
 }
 
 impl Watch {
     /// One probe and its answer satisfy both ends, so the end that doesn't lead waits longer and seldom probes.
     pub fn new(now: Time, leads: bool, random: u8) -> Self {
         let stagger = if leads { u16::from(random / 2) } else { 224 };
-        Self { reached_at: now, heard_at: now, asks: 0, first_asked_at: now, last_asked_at: now, stagger }
+        Self {
+            reached_at: now,
+            heard_at: now,
+            asks: 0,
+            first_asked_at: now,
+            last_asked_at: now,
+            stagger,
+            queueing: Duration::ZERO,
+        }
     }
 
     pub fn asked(&mut self, now: Time) {
@@ -32,12 +42,16 @@ impl Watch {
         self.last_asked_at = now;
     }
 
+    pub fn queueing(&self) -> Duration {
+        self.queueing
+    }
+
     pub fn heard(&mut self, now: Time) {
         self.heard_at = now;
     }
 
-    pub fn answered(&mut self, reached_at: Time) {
-        (self.reached_at, self.asks) = (reached_at, 0);
+    pub fn answered(&mut self, reached_at: Time, queueing: Duration) {
+        (self.reached_at, self.asks, self.queueing) = (reached_at, 0, queueing);
     }
 
     /// When the neighbour fell silent, or will if nothing more happens.
@@ -46,6 +60,7 @@ impl Watch {
             return Time::NEVER;
         }
         (self.first_asked_at.max(self.heard_at) + SILENT_AFTER).min(self.first_asked_at + DEAF_AFTER)
+            + self.queueing * 2
     }
 
     /// How long nothing at all had come from it when it was last asked.
@@ -71,7 +86,7 @@ impl Watch {
             ..=ASKS_BEFORE_SILENT => CONGESTED_GAP,
             _ => UNKNOWN_GAP,
         };
-        self.last_asked_at + gap
+        self.last_asked_at + gap.max(self.queueing)
     }
 
     /// When to probe, if nothing else is waiting for an answer. One takes `patience` as a rule.
@@ -80,10 +95,11 @@ impl Watch {
             0 => {
                 let gap = if alert { ALERT_PROBE_GAP } else { IDLE_PROBE_GAP };
                 self.reached_at
+                    + self.queueing * 2
                     + Duration::from_micros(gap.as_micros() as u64 * (256 + u64::from(self.stagger)) / 256)
             }
-            1 => self.last_asked_at + patience,
-            asks => self.last_asked_at + repeat_gap(asks - 1).max(self.least_gap()),
+            1 => self.last_asked_at + patience.max(self.queueing),
+            asks => self.last_asked_at + repeat_gap(asks - 1).max(self.least_gap()).max(self.queueing),
         }
     }
 }

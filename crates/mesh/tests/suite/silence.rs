@@ -54,3 +54,20 @@ fn a_link_that_takes_800_ms_is_silent_only_until_its_first_answer() {
         assert!(!is_silent(&rig));
     }
 }
+
+#[test]
+fn behind_a_long_queue_a_neighbour_is_not_silent_and_a_change_is_seldom_sent_twice() {
+    let mut rig = alert_pair();
+    rig.delay_ms = [1_500, 1_500];
+    rig.run(10_000);
+    let before = rig.sent.len();
+    for _ in 0..30 {
+        rig.flip(0);
+        rig.run(1_000);
+        assert!(!is_silent(&rig));
+    }
+    let sent = rig.sent[before..].iter().filter(|sent| sent.from == 0).count();
+    assert!(sent <= 2 * 30, "{sent}");
+    rig.delay_ms = [10, 40];
+    rig.within(5_000, Rig::agrees);
+}
