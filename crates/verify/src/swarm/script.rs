@@ -273,12 +273,13 @@ impl<'a> Script<'a> {
         self.undoing.iter().copied().filter(wanted).collect::<Vec<_>>().choose(self.rng).copied()
     }
 
-    /// A version outlives a restart on the disk or on the clock. With the clock set back and the disk lost, even at
-    /// different restarts, it may be nowhere at all, so no controller meets both.
+    /// A clock steps back only at a restart that keeps the disk, but the next restart may lose it.
     fn kill(&mut self, switch: usize) -> Action {
         if switch % 4 == self.bad_clocks {
-            let clock_back_ms = self.pick(&[0.0, 2000.0, 86_400_000.0]);
-            return Action::Kill { switch, disk: Disk::Kept, clock_back_ms };
+            let steps = [0.0, 2000.0, 86_400_000.0].map(|back_ms| (Disk::Kept, back_ms));
+            let losses = [Disk::Old, Disk::Empty].map(|disk| (disk, 0.0));
+            let (disk, clock_back_ms) = self.pick(&[&steps[..], &losses].concat());
+            return Action::Kill { switch, disk, clock_back_ms };
         }
         let disk = self.pick(&[Disk::Kept, Disk::Old, Disk::Old, Disk::Empty, Disk::Corrupt]);
         Action::Kill { switch, disk, clock_back_ms: 0.0 }
