@@ -30,6 +30,7 @@ pub struct Followed {
     failure: Option<Why>,
     /// What this switch will draw in the normal layout.
     estimate: Option<Need>,
+    asked_too_soon: bool,
     reply: Option<Result<(), Why>>,
 }
 
@@ -113,6 +114,7 @@ impl Healer {
                 under_way: false,
                 failure: None,
                 estimate: None,
+                asked_too_soon: false,
                 reply: None,
             };
             self.waves[side] =
@@ -215,13 +217,14 @@ impl Healer {
         {
             return Ok(false);
         }
-        if cell.key.is_none() && supply.is_fed_as_normal() {
-            // The ask goes up the feeder while the wave goes down to the tie and the key comes back.
-            let estimate = *followed.estimate.get_or_insert_with(|| self.normal_draw(fed));
-            *intent = Some(Intent { fed, motive: Motive::Planned { estimate } });
-        } else if !cell.live {
-            *intent = Some(wanted);
-        }
+        // The ask goes up the feeder while the wave goes down to the tie and the key comes back. If the feeder can't
+        // carry the load twice over, it is made again once the tie has opened.
+        let estimate = *followed.estimate.get_or_insert_with(|| self.normal_draw(fed));
+        let ahead = Intent { fed, motive: Motive::Planned { estimate } };
+        followed.asked_too_soon =
+            cell.live && (followed.asked_too_soon || self.closing_failure(ahead).is_some());
+        let asks_ahead = cell.key.is_none() && supply.is_fed_as_normal() && !followed.asked_too_soon;
+        *intent = Some(if asks_ahead { ahead } else { wanted });
         Ok(false)
     }
 
