@@ -13,7 +13,7 @@ use crate::cell::Cell;
 use crate::closer::{Intent, Motive};
 use crate::mechanism::Stance;
 use crate::need::Bars;
-use crate::signal::{Wave, WaveKind};
+use crate::signal::{Room, Wave, WaveKind};
 use crate::step::{Step, ms};
 use crate::why::Why;
 use larkspur_grid::Side;
@@ -150,6 +150,9 @@ impl Healer {
                 pending.closing |= pending.order == Order::Close && self.mechanism.stance == Stance::Closing;
                 Progress::Committed
             }
+            Order::HotLine(_, true) | Order::Automation(false) if step.log_failed => {
+                Progress::Over(Err(Why::LogFailed))
+            }
             Order::Open => self.open_and_hold(pending, step),
             Order::Close => self.close_and_release(pending, step),
             Order::Release => self.release(step),
@@ -195,7 +198,9 @@ impl Healer {
             (None, Some(_)) => Why::NoAnswerThrough(self.name()),
             (None, None) => cell.why.map_or(Why::Working, |(why, _)| why),
         };
-        Progress::Closing(intent, cause)
+        // While the backup is out of reach, the key is left to whoever can restore the island.
+        let out_of_reach = matches!(self.cells[fed.other()].room(), Some(Room::Stalled | Room::Unreachable));
+        if out_of_reach { Progress::Waiting(cause) } else { Progress::Closing(intent, cause) }
     }
 
     /// Why an operator's close can't be asked for.

@@ -7,9 +7,10 @@
 
 use crate::Healer;
 use crate::cell::{Cell, Member};
+use crate::detail::State;
 use crate::mechanism::Stance;
 use crate::step::{Step, ms};
-use larkspur_grid::{Key, Side};
+use larkspur_grid::{EdgeIx, Key, Side};
 use larkspur_mesh::{Flag, Time};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -17,6 +18,8 @@ use std::time::Duration;
 
 /// Fault current that has lasted this long was ended by protection, so nobody need wait for word from above.
 const TRIPS_AFTER: Duration = ms(80);
+/// How often the view is read for the end of a hold whose teller is gone.
+const VIEW_GAP: Duration = ms(250);
 
 /// A cell's loss of voltage, as told by the switch that fed it. Its counts are the switchgear's, so it still means
 /// the same when a member hands it back after a restart.
@@ -29,6 +32,8 @@ pub struct Outage {
     /// False if the switch has restarted, and only may have fed the cell.
     certain: bool,
     cause: Cause,
+    /// It is about the switch's other cell, and told here only so that these members remember it too.
+    copy: bool,
 }
 
 /// From the least to the most binding.
@@ -42,6 +47,12 @@ enum Cause {
         hops: Reverse<u8>,
         by: Key,
     },
+}
+
+impl Cause {
+    fn held_by(self) -> Option<Key> {
+        if let Cause::Hold { by, .. } = self { Some(by) } else { None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -63,10 +74,8 @@ impl Member {
 impl Cell {
     /// The held switch that keeps this cell dark.
     pub fn held_by(&self) -> Option<Key> {
-        match self.members.iter().filter_map(|member| member.outage_at(self.changes)).map(|o| o.cause).max() {
-            Some(Cause::Hold { by, .. }) => Some(by),
-            _ => None,
-        }
+        let outages = self.members.iter().filter_map(|member| member.outage_at(self.changes));
+        outages.map(|outage| outage.cause).max()?.held_by()
     }
 
     /// The present outage, if this switch fed the cell.
@@ -94,13 +103,14 @@ impl Cell {
 
 impl Member {
     fn outage_at(&self, own_changes: u32) -> Option<Outage> {
-        self.outage.filter(|outage| Some(outage.began) == self.its_count(own_changes))
+        self.outage.filter(|outage| !outage.copy && Some(outage.began) == self.its_count(own_changes))
     }
 }
 
 impl Healer {
     /// `was` is the stance before this reading. Call it while the switch still traps the key that it had then.
     pub(crate) fn follow_outages(&mut self, was: Stance, step: &Step) {
+        self.outlive_tellers(step);
         let counts = self.cells.each_ref().map(|cell| cell.changes);
         let last = self.outage_watch.counts.replace(counts);
         for side in Side::BOTH {
@@ -117,16 +127,54 @@ impl Healer {
             } else {
                 None
             };
-            let settled = news.is_some() || self.cells[side].has_heard_all();
+            let settled = news.is_some() || self.has_heard_all();
             self.outage_watch.recalling[side] =
                 (self.outage_watch.recalling[side] || last.is_none()) && !settled;
             let me = self.cells[side].me;
             let outage = news.or(self.cells[side].members[me].outage);
-            self.cells[side].members[me].outage = outage.map(|outage| self.reconsidered(side, outage, step));
+            self.cells[side].members[me].outage =
+                outage.map(|outage| if outage.copy { outage } else { self.reconsidered(side, outage, step) });
         }
+        self.copy_outage();
         let under_fault = step.reading.sides.iter().any(|side| side.live && side.flag == Some(Flag::Into));
         let since = &mut self.outage_watch.fault_current_since;
         *since = under_fault.then(|| since.unwrap_or(step.now));
+    }
+
+    /// A closed switch that restarts can guess what it fed. An open one can't.
+    fn copy_outage(&mut self) {
+        for side in Side::BOTH.into_iter().filter(|_| self.mechanism.stance != Stance::Closed) {
+            if let (Some(outage), None) =
+                (self.cells[side].own_outage(), self.cells[side.other()].own_outage())
+            {
+                let supply = &mut self.cells[side.other()];
+                supply.members[supply.me].outage = Some(Outage { copy: true, ..outage });
+            }
+        }
+    }
+
+    /// A member that is gone can't take back its word of a hold, but the held switch's record comes by any road.
+    fn outlive_tellers(&mut self, step: &Step) {
+        let edges = &self.slice.domain.edges;
+        let is_released = |by: Key| {
+            let record =
+                edges.iter().position(|edge| edge.key == by).and_then(|ix| step.view.get(ix as EdgeIx));
+            step.waited(step.now, VIEW_GAP);
+            record.is_some_and(|record| !record.detail.state.contains(State::HELD))
+        };
+        let members = self.cells.iter_mut().flat_map(|cell| &mut cell.members);
+        for member in members.filter(|member| member.neighbour.is_some()) {
+            member.outage = member.word.outage.or(member.outage).map(|outage| {
+                // The held switch's own word may be newer than its record.
+                let hearsay = outage.cause.held_by().filter(|&by| by != member.name && !outage.copy);
+                let lapsed = member.gone && hearsay.is_some_and(is_released);
+                Outage { cause: if lapsed { Cause::NoHold } else { outage.cause }, ..outage }
+            });
+        }
+    }
+
+    fn has_heard_all(&self) -> bool {
+        self.cells.iter().all(Cell::has_heard_all)
     }
 
     fn witnessed(&self, side: Side, step: &Step) -> Outage {
@@ -134,29 +182,39 @@ impl Healer {
         let certain = self.feeds.is_some() || above.is_none();
         let tripped =
             self.outage_watch.fault_current_since.is_some_and(|since| since + TRIPS_AFTER <= step.now);
-        let outage = Outage { began: self.cells[side].changes, above, certain, cause: Cause::Unknown };
+        let outage =
+            Outage { began: self.cells[side].changes, above, certain, cause: Cause::Unknown, copy: false };
         self.first_thoughts(side, outage, tripped, step)
     }
 
     /// The members remember for a switch that has restarted. Failing that, it owns an outage that nobody else does.
     fn recalled(&self, side: Side, step: &Step) -> Option<Outage> {
         let cell = &self.cells[side];
-        let reminders = || cell.others().filter_map(|(_, member)| member.note.reminder);
-        let present = reminders().find(|outage| outage.began == cell.changes);
-        if present.is_some() || !cell.has_heard_all() {
+        let supply = &self.cells[side.other()];
+        let told = |cell: &'_ Cell, copy: bool| {
+            let reminders = cell.others().filter_map(|(_, member)| member.note.reminder);
+            reminders
+                .filter(|outage| outage.copy == copy)
+                .map(|outage| Outage { copy: false, ..outage })
+                .collect::<Vec<_>>()
+        };
+        let reminders = [told(cell, false), told(supply, true)].concat();
+        let present = reminders.iter().copied().find(|outage| outage.began == cell.changes);
+        if present.is_some() || !self.has_heard_all() {
             return present;
         }
         let owned = cell.others().any(|(_, other)| other.outage_at(cell.changes).is_some_and(|o| o.certain));
         let tagged = self.is_tagged_towards(side, step);
         let may_have_fed = self.mechanism.stance != Stance::Open || self.normal_feed == Some(side) || tagged;
         if cell.live || owned || !may_have_fed {
-            return reminders().next();
+            return reminders.first().copied();
         }
         let outage = Outage {
             began: cell.changes,
             above: self.supply_outage(side, step),
             certain: false,
             cause: Cause::Unknown,
+            copy: false,
         };
         Some(self.first_thoughts(side, outage, false, step))
     }
@@ -164,9 +222,11 @@ impl Healer {
     /// The count of the other cell, unless that is known to have been live since this one went dark.
     fn supply_outage(&self, side: Side, step: &Step) -> Option<u32> {
         let supply = &self.cells[side.other()];
-        // Fault current flags both sides, and a side's flag lasts until it is live.
+        // Fault current flags both sides, and a side's flag lasts until it is live. A handle names the side that it darkens.
         let flags = [side, side.other()].map(|side| step.reading.sides[side].flag);
-        let live_since = supply.live || flags == [Some(Flag::Into), None];
+        let opened_first = flags == [Some(Flag::Into), None]
+            || (step.reading.handle_down && self.is_tagged_towards(side, step));
+        let live_since = supply.live || (self.mechanism.stance == Stance::Open && opened_first);
         (!live_since && supply.bus.is_none()).then_some(supply.changes)
     }
 
@@ -189,11 +249,11 @@ impl Healer {
         let stance = self.mechanism.stance;
         // A switch that closes again joins two islands afresh.
         let above = outage.above.filter(|_| stance != Stance::Closing || outage.cause != Cause::NoHold);
-        let was_held = matches!(outage.cause, Cause::Hold { .. });
         let inherited = match above.map(|began| self.cells[side.other()].cause_of(began)) {
             Some(Cause::Unknown) => outage.cause,
             Some(Cause::Hold { darkened, hops: Reverse(hops), by })
-                if (darkened || was_held || stance != Stance::Open) && hops < u8::MAX =>
+                if (darkened || outage.cause.held_by() == Some(by) || stance != Stance::Open)
+                    && hops < u8::MAX =>
             {
                 Cause::Hold { darkened, hops: Reverse(hops + 1), by }
             }
