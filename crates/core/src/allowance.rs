@@ -258,7 +258,7 @@ impl Healer {
             (Some(why @ Why::Short(_, Shortfall::Watts(_))), _) => Some(Ruling::Deny(why)),
             // The voltage may have been wanted for an earlier claim that has failed since.
             (Some(why), _) if first => {
-                carried(claim.need(trial)).covers(relayed.need).then_some(Ruling::Deny(why))
+                carried(claim.ask.need).covers(relayed.need).then_some(Ruling::Deny(why))
             }
             (None, Some(allowance)) if first && cell.heeds(claim.member) => {
                 let allowance = allowance?;
