@@ -11,12 +11,16 @@ use crate::key::Entry;
 use crate::mechanism::Stance;
 use crate::need::{Bars, Need, Shortfall, within};
 use crate::signal::{Answer, Ask, Grant, Room};
-use crate::step::Step;
+use crate::step::{Step, ms};
 use crate::why::Why;
 use larkspur_grid::Side;
+use larkspur_mesh::Time;
+use std::time::Duration;
 
 /// More asks than this wait their turn, which bounds the size of a signal.
 const MOST_ASKS: usize = 12;
+/// Time for earlier grants to be used, and for word of switches that have opened to arrive.
+const INSISTS_FOR: Duration = ms(1200);
 
 /// A member's ask in the holder's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +30,7 @@ pub struct Claim {
     ask: Ask,
     /// The holder's own ask on its behalf.
     relayed: Option<Ask>,
+    since: Time,
 }
 
 enum Ruling {
@@ -108,7 +113,7 @@ impl Cell {
             && self.key.as_ref().is_some_and(|key| key.ledger[ix].number == member.word.number)
     }
 
-    fn queue_asks(&mut self) {
+    fn queue_asks(&mut self, now: Time) {
         let Some(key) = &self.key else { return };
         for (ix, entry) in key.ledger.iter().enumerate() {
             let heeded = self.heeds(ix);
@@ -120,7 +125,7 @@ impl Cell {
                 let is_known = member.denied.iter().any(|&(id, _)| id == ask.id)
                     || self.claims.iter().any(|claim| claim.member == ix && claim.ask.id == ask.id);
                 if !is_known {
-                    self.claims.push(Claim { member: ix, ask, relayed: None });
+                    self.claims.push(Claim { member: ix, ask, relayed: None, since: now });
                 }
             }
         }
@@ -150,14 +155,14 @@ impl Cell {
 impl Healer {
     /// Rules on the asks in the cell on this side, if this controller holds its key.
     pub(crate) fn serve_asks(&mut self, side: Side, step: &mut Step) {
-        self.cells[side].queue_asks();
+        self.cells[side].queue_asks(step.now);
         let mut trial = match &self.cells[side].key {
             Some(key) if !self.cells[side].claims.is_empty() => key.ledger.clone(),
             _ => return,
         };
         let mut place = 0;
         while let Some(&claim) = self.cells[side].claims.get(place).filter(|_| place < MOST_ASKS) {
-            let ruling = self.rule_on(side, claim, &trial, place == 0);
+            let ruling = self.rule_on(side, claim, &trial, place == 0, step);
             let cell = &mut self.cells[side];
             match ruling {
                 Ruling::Grant(need, allowance) => {
@@ -198,13 +203,17 @@ impl Healer {
     }
 
     /// `trial` is the ledger as if the claims before this one had been granted.
-    fn rule_on(&self, side: Side, claim: Claim, trial: &[Entry], first: bool) -> Ruling {
+    fn rule_on(&self, side: Side, claim: Claim, trial: &[Entry], first: bool, step: &Step) -> Ruling {
         let cell = &self.cells[side];
         let total = |need: Need| cell.need_if(trial, claim.member, need);
+        let may_yet_fit = |fit: Result<Need, Shortfall>| {
+            fit != Ok(claim.need(trial))
+                && (self.is_settling(side) || (claim.ask.insists && !step.waited(claim.since, INSISTS_FOR)))
+        };
         if let Some(bus) = cell.bus {
             return match claim.as_much_as(trial, |need| bus.admits(need, total(need))) {
                 _ if !cell.live || !cell.heeds(claim.member) => Ruling::Wait,
-                fit if fit != Ok(claim.need(trial)) && self.is_settling(side) => Ruling::Wait,
+                fit if may_yet_fit(fit) => Ruling::Wait,
                 Ok(need) => Ruling::Grant(need, None),
                 Err(lack) => Ruling::Deny(Why::Short(cell.name, lack)),
             };
@@ -223,7 +232,7 @@ impl Healer {
             })
         };
         let need = match fit(trial) {
-            fit if fit != Ok(claim.need(trial)) && self.is_settling(side) => return Ruling::Wait,
+            fit if may_yet_fit(fit) => return Ruling::Wait,
             Ok(need) => need,
             // It would fit if the claims before it failed, as they yet may.
             Err(_)
@@ -271,11 +280,6 @@ impl Healer {
             }
             _ => Some(Ruling::Relay(claim.need(trial), relayed)),
         }
-    }
-
-    pub(crate) fn new_ask(&mut self, need: Need, divisible: bool) -> Ask {
-        self.last_ask += 1;
-        Ask { id: self.last_ask, need, more_watts: u32::MAX, divisible }
     }
 
     /// What a need in the cell on this side comes to on the other.

@@ -93,6 +93,8 @@ pub struct Ask {
     pub more_watts: u32,
     /// A plan can make use of fewer watts than it asks for, so it is granted what there is.
     pub divisible: bool,
+    /// It has lost once already. If it falls short again it holds up those behind it, until the books show the real load.
+    pub insists: bool,
 }
 
 /// What a member says to one other member.
