@@ -14,13 +14,12 @@ use crate::signal::{Answer, Ask, Grant, Room};
 use crate::step::{Step, ms};
 use crate::why::Why;
 use larkspur_grid::Side;
-use larkspur_mesh::Time;
 use std::time::Duration;
 
 /// More asks than this wait their turn, which bounds the size of a signal.
 const MOST_ASKS: usize = 12;
-/// Time for earlier grants to be used, and for word of switches that have opened to arrive.
-const INSISTS_FOR: Duration = ms(1200);
+/// Time for a denial to reach the asker, and for its next ask to come.
+const SET_ASIDE_FOR: Duration = ms(2000);
 
 /// A member's ask in the holder's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -30,7 +29,6 @@ pub struct Claim {
     ask: Ask,
     /// The holder's own ask on its behalf.
     relayed: Option<Ask>,
-    since: Time,
 }
 
 enum Ruling {
@@ -113,7 +111,7 @@ impl Cell {
             && self.key.as_ref().is_some_and(|key| key.ledger[ix].number == member.word.number)
     }
 
-    fn queue_asks(&mut self, now: Time) {
+    fn queue_asks(&mut self) {
         let Some(key) = &self.key else { return };
         for (ix, entry) in key.ledger.iter().enumerate() {
             let heeded = self.heeds(ix);
@@ -125,7 +123,7 @@ impl Cell {
                 let is_known = member.denied.iter().any(|&(id, _)| id == ask.id)
                     || self.claims.iter().any(|claim| claim.member == ix && claim.ask.id == ask.id);
                 if !is_known {
-                    self.claims.push(Claim { member: ix, ask, relayed: None, since: now });
+                    self.claims.push(Claim { member: ix, ask, relayed: None });
                 }
             }
         }
@@ -155,7 +153,7 @@ impl Cell {
 impl Healer {
     /// Rules on the asks in the cell on this side, if this controller holds its key.
     pub(crate) fn serve_asks(&mut self, side: Side, step: &mut Step) {
-        self.cells[side].queue_asks(step.now);
+        self.cells[side].queue_asks();
         let mut trial = match &self.cells[side].key {
             Some(key) if !self.cells[side].claims.is_empty() => key.ledger.clone(),
             _ => return,
@@ -175,11 +173,16 @@ impl Healer {
                 }
                 Ruling::Deny(why) => {
                     cell.claims.remove(place);
+                    if claim.ask.insists && claim.relayed.is_none() {
+                        let watts = claim.need(&trial).watts.saturating_sub(trial[claim.member].watts());
+                        cell.set_aside = Some((watts, step.now));
+                    }
                     cell.members[claim.member].denied.push((claim.ask.id, why));
                 }
                 Ruling::Relay(need, relayed) => {
                     if claim.relayed != Some(relayed) {
                         self.last_ask = relayed.id;
+                        cell.set_aside.take_if(|_| claim.ask.insists);
                         // Ids must grow along the list, so those behind a new ask are renewed too.
                         cell.claims[place..].iter_mut().for_each(|later| later.relayed = None);
                         let more_watts = need.watts.saturating_sub(trial[claim.member].watts());
@@ -206,10 +209,8 @@ impl Healer {
     fn rule_on(&self, side: Side, claim: Claim, trial: &[Entry], first: bool, step: &Step) -> Ruling {
         let cell = &self.cells[side];
         let total = |need: Need| cell.need_if(trial, claim.member, need);
-        let may_yet_fit = |fit: Result<Need, Shortfall>| {
-            fit != Ok(claim.need(trial))
-                && (self.is_settling(side) || (claim.ask.insists && !step.waited(claim.since, INSISTS_FOR)))
-        };
+        let may_yet_fit =
+            |fit: Result<Need, Shortfall>| fit != Ok(claim.need(trial)) && self.is_settling(side);
         if let Some(bus) = cell.bus {
             return match claim.as_much_as(trial, |need| bus.admits(need, total(need))) {
                 _ if !cell.live || !cell.heeds(claim.member) => Ruling::Wait,
@@ -226,9 +227,11 @@ impl Healer {
         if let Some(ruling) = self.follow_relayed(side, claim, trial, first) {
             return ruling;
         }
+        let set_aside = cell.set_aside.filter(|&(_, at)| !claim.ask.insists && step.now < at + SET_ASIDE_FOR);
+        let set_aside = Need::of_watts(set_aside.map_or(0, |(watts, _)| watts));
         let fit = |ledger: &[Entry]| {
             claim.as_much_as(ledger, |need| {
-                self.line.admits(self.carry(side, cell.need_if(ledger, claim.member, need)))
+                self.line.admits(self.carry(side, cell.need_if(ledger, claim.member, need).plus(set_aside)))
             })
         };
         let need = match fit(trial) {
