@@ -11,15 +11,12 @@ use crate::key::Entry;
 use crate::mechanism::Stance;
 use crate::need::{Bars, Need, Shortfall, within};
 use crate::signal::{Answer, Ask, Grant, Room};
-use crate::step::{Step, ms};
+use crate::step::Step;
 use crate::why::Why;
 use larkspur_grid::Side;
-use std::time::Duration;
 
 /// More asks than this wait their turn, which bounds the size of a signal.
 const MOST_ASKS: usize = 12;
-/// Time for a denial to reach the asker, and for its next ask to come.
-const SET_ASIDE_FOR: Duration = ms(2000);
 
 /// A member's ask in the holder's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -160,7 +157,7 @@ impl Healer {
         };
         let mut place = 0;
         while let Some(&claim) = self.cells[side].claims.get(place).filter(|_| place < MOST_ASKS) {
-            let ruling = self.rule_on(side, claim, &trial, place == 0, step);
+            let ruling = self.rule_on(side, claim, &trial, place == 0);
             let cell = &mut self.cells[side];
             match ruling {
                 Ruling::Grant(need, allowance) => {
@@ -173,16 +170,11 @@ impl Healer {
                 }
                 Ruling::Deny(why) => {
                     cell.claims.remove(place);
-                    if claim.ask.insists && claim.relayed.is_none() {
-                        let watts = claim.need(&trial).watts.saturating_sub(trial[claim.member].watts());
-                        cell.set_aside = Some((watts, step.now));
-                    }
                     cell.members[claim.member].denied.push((claim.ask.id, why));
                 }
                 Ruling::Relay(need, relayed) => {
                     if claim.relayed != Some(relayed) {
                         self.last_ask = relayed.id;
-                        cell.set_aside.take_if(|_| claim.ask.insists);
                         // Ids must grow along the list, so those behind a new ask are renewed too.
                         cell.claims[place..].iter_mut().for_each(|later| later.relayed = None);
                         let more_watts = need.watts.saturating_sub(trial[claim.member].watts());
@@ -206,15 +198,13 @@ impl Healer {
     }
 
     /// `trial` is the ledger as if the claims before this one had been granted.
-    fn rule_on(&self, side: Side, claim: Claim, trial: &[Entry], first: bool, step: &Step) -> Ruling {
+    fn rule_on(&self, side: Side, claim: Claim, trial: &[Entry], first: bool) -> Ruling {
         let cell = &self.cells[side];
         let total = |need: Need| cell.need_if(trial, claim.member, need);
-        let may_yet_fit =
-            |fit: Result<Need, Shortfall>| fit != Ok(claim.need(trial)) && self.is_settling(side);
         if let Some(bus) = cell.bus {
             return match claim.as_much_as(trial, |need| bus.admits(need, total(need))) {
                 _ if !cell.live || !cell.heeds(claim.member) => Ruling::Wait,
-                fit if may_yet_fit(fit) => Ruling::Wait,
+                fit if fit != Ok(claim.need(trial)) && self.is_settling(side) => Ruling::Wait,
                 Ok(need) => Ruling::Grant(need, None),
                 Err(lack) => Ruling::Deny(Why::Short(cell.name, lack)),
             };
@@ -227,15 +217,13 @@ impl Healer {
         if let Some(ruling) = self.follow_relayed(side, claim, trial, first) {
             return ruling;
         }
-        let set_aside = cell.set_aside.filter(|&(_, at)| !claim.ask.insists && step.now < at + SET_ASIDE_FOR);
-        let set_aside = Need::of_watts(set_aside.map_or(0, |(watts, _)| watts));
         let fit = |ledger: &[Entry]| {
             claim.as_much_as(ledger, |need| {
-                self.line.admits(self.carry(side, cell.need_if(ledger, claim.member, need).plus(set_aside)))
+                self.line.admits(self.carry(side, cell.need_if(ledger, claim.member, need)))
             })
         };
         let need = match fit(trial) {
-            fit if may_yet_fit(fit) => return Ruling::Wait,
+            fit if fit != Ok(claim.need(trial)) && self.is_settling(side) => return Ruling::Wait,
             Ok(need) => need,
             // It would fit if the claims before it failed, as they yet may.
             Err(_)
@@ -283,6 +271,11 @@ impl Healer {
             }
             _ => Some(Ruling::Relay(claim.need(trial), relayed)),
         }
+    }
+
+    pub(crate) fn new_ask(&mut self, need: Need, divisible: bool) -> Ask {
+        self.last_ask += 1;
+        Ask { id: self.last_ask, need, more_watts: u32::MAX, divisible }
     }
 
     /// What a need in the cell on this side comes to on the other.

@@ -48,7 +48,6 @@ pub struct Cell {
     pub handover: Option<(usize, Box<CellKey>)>,
     /// The members' asks in the order that they came, while this controller holds the key.
     pub claims: Vec<Claim>,
-    pub set_aside: Option<(u32, Time)>,
 
     pub condition: Condition,
     /// The count of voltage changes at which this controller last announced the cell as faulted.
@@ -161,7 +160,6 @@ impl Cell {
             key: None,
             handover: None,
             claims: Vec::new(),
-            set_aside: None,
             condition: Condition::Sound,
             located: None,
             repaired: false,

@@ -3,15 +3,12 @@
 use crate::Healer;
 use crate::detail::State;
 use crate::mechanism::Stance;
-use crate::need::{Bars, Need, Shortfall, within};
+use crate::need::{Bars, Need, within};
 use crate::signal::Ask;
-use crate::step::{Step, ms};
+use crate::step::Step;
 use crate::why::Why;
 use larkspur_grid::{Position, Side};
 use larkspur_mesh::{Command, Time};
-use std::time::Duration;
-
-const OUTBID_REMEMBERED: Duration = ms(4000);
 
 /// Someone's wish that this switch should feed the cell on one side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -102,7 +99,6 @@ impl Healer {
             if let Some(why) = why {
                 step.mark(if lack.is_some() { "an ask was granted in part" } else { "an ask was denied" });
                 (closer.failure, closer.room_at_denial) = (Some((ask.need, why)), Some(self.room_watts()));
-                self.outbid_at = matches!(why, Why::Short(_, Shortfall::Watts(_))).then_some(step.now);
                 closer.allowance.take_if(|_| !ask.divisible);
             }
         }
@@ -142,20 +138,13 @@ impl Healer {
                 Some(why) => closer.failure = Some((wanted, why)),
                 None if asked || covered(wanted) || wanted.bars.contains(Bars::FAULT) => {}
                 None => {
-                    closer.ask = Some(self.new_ask(wanted, motive, step));
+                    closer.ask = Some(self.new_ask(wanted, matches!(motive, Motive::Planned { .. })));
                     closer.asked_at = step.now;
                     self.cells[fed].claims.clear();
                 }
             }
         }
         self.closer = Some(closer);
-    }
-
-    fn new_ask(&mut self, need: Need, motive: Motive, step: &Step) -> Ask {
-        self.last_ask += 1;
-        let divisible = matches!(motive, Motive::Planned { .. });
-        let insists = divisible && self.outbid_at.is_some_and(|at| step.now < at + OUTBID_REMEMBERED);
-        Ask { id: self.last_ask, need, more_watts: u32::MAX, divisible, insists }
     }
 
     fn obstacle(&self, fed: Side, wanted: Need) -> Option<Why> {

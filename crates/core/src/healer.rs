@@ -52,8 +52,6 @@ pub struct Healer {
     pub(crate) presumed: Option<Side>,
     pub(crate) closer: Option<Closer>,
     pub(crate) last_ask: u32,
-    /// When its last ask fell short of watts.
-    pub(crate) outbid_at: Option<Time>,
     pub(crate) wants_open: bool,
     /// It has resolved to open, and keeps trying until it does or is live again.
     pub(crate) bound_to_open: bool,
@@ -133,7 +131,6 @@ impl Protocol for Healer {
 
             closer: None,
             last_ask: 0,
-            outbid_at: None,
             wants_open: false,
             bound_to_open: false,
             job: None,

@@ -93,8 +93,6 @@ pub struct Ask {
     pub more_watts: u32,
     /// A plan can make use of fewer watts than it asks for, so it is granted what there is.
     pub divisible: bool,
-    /// It has lost once already. If it falls short again, what it wants is set aside for its next try.
-    pub insists: bool,
 }
 
 /// What a member says to one other member.
