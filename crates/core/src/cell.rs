@@ -227,13 +227,17 @@ impl Cell {
         self.handover = None;
     }
 
-    pub fn sense(&mut self, side: Side, silent: &[bool], patience: Duration, step: &Step) {
+    pub fn sense(&mut self, side: Side, step: &Step) {
         let sensed = step.reading.sides[side];
         if (sensed.live, sensed.changes) != (self.live, self.changes) {
             (self.live, self.changes, self.changed_at) = (sensed.live, sensed.changes, step.now);
             (self.repaired, self.why, self.told) = (false, None, None);
         }
-        self.urgent = self.dark_for(step, patience);
+    }
+
+    /// Lines the members' counts up with its own, and finds out who is no longer to be waited for.
+    pub fn watch_members(&mut self, silent: &[bool], urgent: bool, step: &Step) {
+        self.urgent = urgent;
         let unheld = self.key.is_none() && self.holder().is_none();
         self.keyless = step.lasted(unheld, &mut self.keyless_since, ESTRANGED_AFTER) && self.urgent;
         for member in &mut self.members {

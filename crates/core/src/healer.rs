@@ -180,7 +180,11 @@ impl Protocol for Healer {
         let step = &mut Step::new(inputs, effects);
         self.take_repairs(step);
         for side in Side::BOTH {
-            self.cells[side].sense(side, inputs.silent, self.patience.wait(), step);
+            self.cells[side].sense(side, step);
+        }
+        for side in Side::BOTH {
+            let urgent = self.cells[side].dark_for(step, self.patience.wait()) || self.woke_to_urgency(side);
+            self.cells[side].watch_members(inputs.silent, urgent, step);
             self.cells[side].exchange_keys();
         }
         self.follow_mechanism(step);

@@ -3,9 +3,11 @@
 //! Such a neighbour is most likely rebooting. Live load is never moved, so a lesser plan that goes round it would block
 //! the better one for good. It is waited for as long as the slowest way round could still be taken in time.
 
+use crate::Healer;
+use crate::cell::Cell;
 use crate::plan::{Visit, across, normal_feeders, walk};
 use crate::step::ms;
-use larkspur_grid::{Position, Slice};
+use larkspur_grid::{Position, Side, Slice};
 use std::time::Duration;
 
 /// The deadline, less the trip and the planning.
@@ -14,6 +16,7 @@ const RESTORE_BY: Duration = ms(4600);
 const HOP: Duration = ms(25);
 /// Any longer would leave no time for a second failure.
 const LONGEST: Duration = ms(2600);
+const FIRST_READING_WITHIN: Duration = ms(50);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
@@ -54,5 +57,14 @@ impl Patience {
         // A fifth is added for repeats.
         let hop = HOP.max(self.round_trip / 2) * 6 / 5;
         RESTORE_BY.saturating_sub(self.moves + hop * self.hops).min(LONGEST)
+    }
+}
+
+impl Healer {
+    /// It started with this side dark, and its neighbours say that the outage is an old one.
+    pub(crate) fn woke_to_urgency(&self, side: Side) -> bool {
+        let was_dark = |cell: &Cell| !cell.live && cell.changed_at < self.started_at + FIRST_READING_WITHIN;
+        was_dark(&self.cells[side])
+            && self.cells.iter().any(|cell| was_dark(cell) && cell.current_words().any(|word| word.urgent))
     }
 }

@@ -7,7 +7,7 @@ use crate::need::Bars;
 use crate::step::{Step, ms};
 use crate::why::Why;
 use larkspur_grid::Side;
-use larkspur_mesh::Effect;
+use larkspur_mesh::{Effect, Flag};
 use std::time::Duration;
 
 /// By now the fault is isolated, and the plans have been made.
@@ -71,7 +71,13 @@ impl Healer {
         if cell.condition.is_faulted() {
             let jammed =
                 cell.members.iter().find(|member| member.word.stuck).map(|member| Why::Jammed(member.name));
-            return Some(silent.or(jammed).filter(|_| cell.repaired).unwrap_or(Why::Faulted));
+            // Only the member that is flagged into the cell would tell of a repair.
+            let may_be_repaired = cell.repaired
+                || cell
+                    .members
+                    .iter()
+                    .any(|member| member.gone && member.word.stake.flag == Some(Flag::Into));
+            return Some(silent.or(jammed).filter(|_| may_be_repaired).unwrap_or(Why::Faulted));
         }
         if let Some(by) = cell.held_by() {
             return Some(Why::Held(by));

@@ -136,7 +136,7 @@ impl Healer {
         let stranded = || {
             (self.feeds, self.mechanism.stance, self.bound_to_open) == (Some(side), Stance::Closed, false)
                 && other.stranded_by().is_some()
-                && other.dark_for(step, BREAK_AWAY_AFTER)
+                && (other.dark_for(step, BREAK_AWAY_AFTER) || self.woke_to_urgency(side.other()))
         };
         // A switch has one job at a time, but one whose key has left is only passing tasks on and can give way.
         let busy = self

@@ -37,6 +37,8 @@ pub struct Word {
     /// Its count of the cell's voltage changes, which says what outage the rest of the word is about.
     pub changes: u32,
     pub live: bool,
+    /// The cell has been dark for too long to wait for anyone. A member that has restarted can't tell that itself.
+    pub urgent: bool,
     /// A close is on its way to the mechanism, so the cell must not be declared faulted yet.
     pub close_pending: bool,
     /// It is closed and can't be opened or turned round.
