@@ -86,7 +86,8 @@ impl Healer {
     }
 
     pub(crate) fn hold_bars(&self, side: Side, step: &Step) -> Bars {
-        let tagged = self.is_tagged_towards(side, step);
+        // The tag is set ahead of the move, so it may name a side that the switch never came to feed.
+        let tagged = self.is_tagged_towards(side, step) && !self.cells[side].was_fed_by_another();
         if tagged && step.reading.handle_down {
             Bars::LOCKED
         } else if tagged || self.guards(side) {

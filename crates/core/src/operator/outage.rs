@@ -10,7 +10,7 @@ use crate::cell::{Cell, Member};
 use crate::detail::State;
 use crate::mechanism::Stance;
 use crate::step::{Step, ms};
-use larkspur_grid::{EdgeIx, Key, Side};
+use larkspur_grid::{EdgeIx, Key, Position, Side};
 use larkspur_mesh::{Flag, Time};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -81,6 +81,11 @@ impl Cell {
     /// The present outage, if this switch fed the cell.
     fn own_outage(&self) -> Option<Outage> {
         self.members[self.me].outage_at(self.changes)
+    }
+
+    /// The present outage is known to have come through another member.
+    pub(super) fn was_fed_by_another(&self) -> bool {
+        self.others().any(|(_, other)| other.outage_at(self.changes).is_some_and(|outage| outage.certain))
     }
 
     fn has_heard_all(&self) -> bool {
@@ -156,18 +161,19 @@ impl Healer {
     /// A member that is gone can't take back its word of a hold, but the held switch's record comes by any road.
     fn outlive_tellers(&mut self, step: &Step) {
         let edges = &self.slice.domain.edges;
-        let is_released = |by: Key| {
+        let is_released = |by: Key, teller: Key| {
             let record =
                 edges.iter().position(|edge| edge.key == by).and_then(|ix| step.view.get(ix as EdgeIx));
             step.waited(step.now, VIEW_GAP);
+            // A held switch that died as it opened may have left a record from before the hold.
+            let record = record.filter(|record| by != teller || record.position == Position::Open);
             record.is_some_and(|record| !record.detail.state.contains(State::HELD))
         };
         let members = self.cells.iter_mut().flat_map(|cell| &mut cell.members);
         for member in members.filter(|member| member.neighbour.is_some()) {
             member.outage = member.word.outage.or(member.outage).map(|outage| {
-                // The held switch's own word may be newer than its record.
-                let hearsay = outage.cause.held_by().filter(|&by| by != member.name && !outage.copy);
-                let lapsed = member.gone && hearsay.is_some_and(is_released);
+                let held_by = outage.cause.held_by().filter(|_| member.gone && !outage.copy);
+                let lapsed = held_by.is_some_and(|by| is_released(by, member.name));
                 Outage { cause: if lapsed { Cause::NoHold } else { outage.cause }, ..outage }
             });
         }
@@ -203,10 +209,9 @@ impl Healer {
         if present.is_some() || !self.has_heard_all() {
             return present;
         }
-        let owned = cell.others().any(|(_, other)| other.outage_at(cell.changes).is_some_and(|o| o.certain));
         let tagged = self.is_tagged_towards(side, step);
         let may_have_fed = self.mechanism.stance != Stance::Open || self.normal_feed == Some(side) || tagged;
-        if cell.live || owned || !may_have_fed {
+        if cell.live || cell.was_fed_by_another() || !may_have_fed {
             return reminders.first().copied();
         }
         let outage = Outage {
