@@ -1,0 +1,88 @@
+# What a hold covers
+
+## The problem
+
+A million seeds broke Holds 27 times and Operator 73 times. At that rate a run of ten minutes shows five failures, so we
+made a denser swarm for the purpose: the `operators` profile with opens and handles at two to four times their weight, at least one aimed
+event in every seed, and some holds left standing while the rest is put right. Its first 180,000 seeds broke Holds 26 times and
+Operator 36 times. Shrunk, the Holds failures were of four kinds.
+
+| kind | example | share |
+| --- | --- | --- |
+| A part was cut loose before the word reached it | A handle is pulled while fault current flows. The isolator opens at once and a tie closes. Or a switch below was travelling already. | half |
+| A restart forgot that the word had come | The isolator is killed, and its island is fed 10 s later, after the repair. | a quarter |
+| A handle was pulled on an open switch while an operator's close of another was travelling | No protocol can call that close back. | a fifth |
+| The word stopped at a section that had been fed again | | one |
+
+The one failure in a 12,000-controller storm (seed 114873003) was of the first kind: the held switch landed 45 ms before a
+tie below it, which was already opening.
+
+The old rule was "a closed switch passes the word on", with three patches: `last_fed`, `unproven` and `hold_came_from`. Letting every
+open switch pass it had been tried, and kept islands dark that were owed.
+
+## The mechanism
+
+The promise is about the past: which sections lost their voltage *through* the held switch. Positions say only what is
+joined now. So each switch records the last outage that came through it, as its voltage counts on both sides, and tells that
+cell's members the cause. If its two cells went dark together, it repeats the cause that it hears above for that same count.
+
+| old question | answer from the record |
+| --- | --- |
+| Which side does a hold name? | The one whose present outage is this switch's. |
+| Does an open switch pass the word? | If it carried the outage, and the hold caused that outage or was heard of before the switch opened. |
+| Has a close in the dark joined a held island? | If its two cells' outages are not one. |
+
+Three things make it tight.
+
+- **No news is not good news.** The cause starts as unknown, and an open switch bars its cell until it is known. Without this a part can
+  always outrun the word, since a recloser opens in 60 ms and a datagram can be 800 ms late.
+- **The neighbours remember.** The counts outlast the controller, so a record validates itself and can be kept anywhere. The members of
+  both cells hand it back after a restart. The switchgear port is unchanged.
+- **The view ends a hold whose teller is dead.** The record of the held switch comes by any road. It can only end a hold
+  that no running controller vouches for.
+
+## The trade-off: who may say "no hold"
+
+Strictly, only the device at the top of an outage knows its cause, and it may be 30 hops above the fault. But a switch that saw fault current
+last 80 ms knows that protection ended it. Twelve storms of faults only on 12,000 controllers, seeds 700 to 711, 451 faults:
+
+| design | on time | restore p50 | p99 | radio bytes |
+| --- | --- | --- | --- | --- |
+| The old rule (f81ac10's parent) | 98.76% | 996 ms | 3,907 ms | 3,011 |
+| 80 ms of current is proof of a trip (f81ac10) | 98.76% | 1,002 ms | 4,017 ms | 3,025 |
+| Always wait for word from the top (f81ac10 with `TRIPS_AFTER` out of reach) | 98.76% | 1,028 ms | 4,253 ms | 3,089 |
+
+We expected waiting to cost far more; most of it hides behind the isolator's 400 ms. We kept the shortcut for the p99, which is the second
+goal. The p99 rests on five faults, so the first two rows may not differ. A controller that measures less than 80 ms only waits
+longer. The shortcut is wrong if a hold ends a current that two overlapping faults kept up for 80 ms, and then the word must win a race as before.
+
+## Wrong guesses
+
+| guess | what showed it | now |
+| --- | --- | --- |
+| A restarted switch with its own tag set was the top of its outage. | Four Holds failures in 60,000 dense seeds: a hold above had come first. | With no record, it takes both to be true. |
+| So guessing "together" is harmless. | Sections beside an old fault were refused as held. | A flag that has cleared on one side only shows that they were not together. The other cell's members keep a copy too. |
+| Those flags always show that. | A switch beyond a second fault keeps an old flag while live. One Holds failure. | Only an open switch goes by them. |
+| "It was held before it opened" needs no name. | The switch's own hold let a later one above it through. That was about half of all Restore failures in the dense swarm. | It must be the same hold. |
+| The model's looser rule was harmless. | Made strict, it found an `open` that was lost when its switch opened by itself and then restarted. | The tag is set first, with no side. |
+
+## Orders
+
+| failure | cause | now |
+| --- | --- | --- |
+| A safe close was refused | The repair, or the freed capacity, was one datagram away. | A blocked close is tried once more after 1 s. Keeping its ask alive meanwhile kept the island's key from the planner, and a stale denial was never retried. |
+| An order was late or refused | The one ahead of it used up its time. | The first in the queue gives way when any behind it is due. |
+| `normalize` was late | Wave, key and ask crossed the feeder one after another: 4.7 s on 29 switches. | The ask and the call for the key set out as the wave passes. |
+| `normalize` was never answered | A hold on another feeder kept the section dark, and the breaker's view showed nothing wrong. | The normal switch says so. |
+
+The checker was wrong by the letter in a few cases, each argued in its commit. One was the four closes "onto a fault": a section
+that was repaired while live stayed located, though one that came live a millisecond after its repair did not. That diagnosis is from
+the earlier trace and a hand-written one; the dense swarm never drew the case.
+
+## What is left
+
+- A switch keeps one outage for each side. If two or more sections in a row behind a hold are fed again and go dark again, word of the hold no longer
+  crosses them. It showed once in about 500,000 dense seeds. A longer history would only move the limit.
+- If a switch and every member of both its cells restart together, it guesses, and errs towards dark.
+- `normalize` still needs about three crossings of the feeder. With 100 ms radios and 25 switches or more, that can pass 5 s.
+  Letting the allowance ride down with the wave would make it one.
