@@ -63,7 +63,7 @@ longer. The shortcut is wrong if a hold ends a current that two overlapping faul
 | A restarted switch with its own tag set was the top of its outage. | Four Holds failures in 60,000 dense seeds: a hold above had come first. | With no record, it takes both to be true. |
 | So guessing "together" is harmless. | Sections beside an old fault were refused as held. | A flag that has cleared on one side only shows that they were not together. The other cell's members keep a copy too. |
 | Those flags always show that. | A switch beyond a second fault keeps an old flag while live. One Holds failure. | Only an open switch goes by them. |
-| "It was held before it opened" needs no name. | The switch's own hold let a later one above it through. That was about half of all Restore failures in the dense swarm. | It must be the same hold. |
+| "It was held before it opened" needs no name. | The switch's own hold let a later one above it through. That was over a third of all Restore failures in the dense swarm. | It must be the same hold. |
 | The model's looser rule was harmless. | Made strict, it found an `open` that was lost when its switch opened by itself and then restarted. | The tag is set first, with no side. |
 
 ## Orders
@@ -72,7 +72,7 @@ longer. The shortcut is wrong if a hold ends a current that two overlapping faul
 | --- | --- | --- |
 | A safe close was refused | The repair, or the freed capacity, was one datagram away. | A blocked close is tried once more after 1 s. Keeping its ask alive meanwhile kept the island's key from the planner, and a stale denial was never retried. |
 | An order was late or refused | The one ahead of it used up its time. | The first in the queue gives way when any behind it is due. |
-| `normalize` was late | Wave, key and ask crossed the feeder one after another: 4.7 s on 29 switches. | The ask and the call for the key set out as the wave passes. |
+| `normalize` was late | Wave, key and ask crossed the feeder one after another: 4.7 s on 29 switches. | The ask and the call for the key set out as the wave passes. Where a tie within the feeder still holds the capacity, the ask is denied, and is made again at once. |
 | `normalize` was never answered | A hold on another feeder kept the section dark, and the breaker's view showed nothing wrong. | The normal switch says so. |
 
 The checker was wrong by the letter in a few cases, each argued in its commit. One was the four closes "onto a fault": a section

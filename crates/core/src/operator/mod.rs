@@ -32,7 +32,7 @@ pub struct Pending {
     id: OrderId,
     order: Order,
     at: Time,
-    /// A close has been commanded for it.
+    /// The switch has been closed or closing since it was given.
     closing: bool,
     /// It has named the side whose key it traps, ahead of opening.
     opening: bool,
@@ -41,8 +41,8 @@ pub struct Pending {
     wave: Option<Wave>,
     /// When and why it was first blocked.
     blocked: Option<(Time, Why)>,
-    /// Why the same order, just ahead of it, was refused.
-    precedent: Option<Why>,
+    /// What was wrong as it began, which is the cause to give if it runs out of time.
+    setback: Option<Why>,
 }
 
 impl Pending {
@@ -56,7 +56,7 @@ impl Pending {
             undo: None,
             wave: None,
             blocked: None,
-            precedent: None,
+            setback: None,
         }
     }
 }
@@ -88,6 +88,10 @@ impl Healer {
     /// Returns the close that an operator wants, if any.
     pub(crate) fn obey_operators(&mut self, step: &mut Step) -> Option<Intent> {
         self.drop_stale_hold(step);
+        if self.mechanism.stance == Stance::Closed && !self.wants_open {
+            let before_any_open = self.orders.iter_mut().take_while(|pending| pending.order != Order::Open);
+            before_any_open.for_each(|pending| pending.closing |= pending.order == Order::Close);
+        }
         let ordered = self.serve_orders(step);
         let restoring_normal = self.follow_waves(step);
         ordered.or(restoring_normal)
@@ -135,7 +139,7 @@ impl Healer {
         }
         self.closer.take_if(|closer| closer.intent.motive == Motive::Operator);
         if let Some(repeat) = self.orders.front_mut().filter(|next| next.order == pending.order) {
-            repeat.precedent = outcome.err();
+            repeat.setback = outcome.err();
             // The latches that one wave has set are as good for a repeat, which may have no time for another.
             repeat.wave = pending.wave.filter(|wave| outcome.is_ok() && wave.kind != WaveKind::Normalize);
         }
@@ -169,7 +173,7 @@ impl Healer {
         match self.mechanism.stance {
             Stance::Closed if !self.wants_open => return self.release(step),
             Stance::Open if self.mechanism.failed_since(pending.at) => return self.jammed(),
-            // It closed onto a hidden fault, and has tripped already.
+            // It has opened again already, as after a close onto a hidden fault.
             Stance::Open if pending.closing => return self.release(step),
             Stance::Open => {}
             Stance::Closing => {

@@ -30,7 +30,7 @@ pub struct Followed {
     failure: Option<Why>,
     /// What this switch will draw in the normal layout.
     estimate: Option<Need>,
-    asked_too_soon: bool,
+    asked_again: bool,
     reply: Option<Result<(), Why>>,
 }
 
@@ -73,6 +73,9 @@ impl Healer {
     }
 
     pub(super) fn lead_wave(&mut self, pending: &mut Pending, kind: WaveKind, step: &Step) -> Progress {
+        if pending.wave.is_none() {
+            pending.setback = pending.setback.or_else(|| self.layout(step).trouble_on_feeder());
+        }
         let wave = pending.wave.unwrap_or_else(|| Wave { id: self.new_id(), kind });
         pending.wave = Some(wave);
         match self
@@ -84,7 +87,7 @@ impl Healer {
         {
             Some(outcome) => Progress::Over(outcome),
             None if !self.is_pressed(pending, step) => Progress::Committed,
-            None => match self.layout(step).trouble_on_feeder().or(pending.precedent) {
+            None => match self.layout(step).trouble_on_feeder().or(pending.setback) {
                 None if kind == WaveKind::Normalize
                     && self.orders.is_empty()
                     && !step.waited(pending.at, WAVE_PATIENCE) =>
@@ -114,7 +117,7 @@ impl Healer {
                 under_way: false,
                 failure: None,
                 estimate: None,
-                asked_too_soon: false,
+                asked_again: false,
                 reply: None,
             };
             self.waves[side] =
@@ -181,7 +184,7 @@ impl Healer {
 
     /// The wave stops at a switch that can't be closed, so the ties beyond it keep feeding what they feed.
     fn close_as_normal(
-        &self,
+        &mut self,
         followed: &mut Followed,
         fed: Side,
         intent: &mut Option<Intent>,
@@ -217,14 +220,15 @@ impl Healer {
         {
             return Ok(false);
         }
-        // The ask goes up the feeder while the wave goes down to the tie and the key comes back. If the feeder can't
-        // carry the load twice over, it is made again once the tie has opened.
+        // The ask goes up the feeder while the wave goes down to the tie and the key comes back.
         let estimate = *followed.estimate.get_or_insert_with(|| self.normal_draw(fed));
-        let ahead = Intent { fed, motive: Motive::Planned { estimate } };
-        followed.asked_too_soon =
-            cell.live && (followed.asked_too_soon || self.closing_failure(ahead).is_some());
-        let asks_ahead = cell.key.is_none() && supply.is_fed_as_normal() && !followed.asked_too_soon;
-        *intent = Some(if asks_ahead { ahead } else { wanted });
+        let asks_ahead = cell.key.is_none() && supply.is_fed_as_normal();
+        *intent =
+            Some(if asks_ahead { Intent { fed, motive: Motive::Planned { estimate } } } else { wanted });
+        // A feeder that can't carry the load twice over has room once the tie is open, and word of that would be slow.
+        if !cell.live && !followed.asked_again {
+            followed.asked_again = self.closer.as_mut().and_then(|closer| closer.failure.take()).is_some();
+        }
         Ok(false)
     }
 
