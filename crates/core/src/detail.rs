@@ -77,7 +77,7 @@ pub struct Detail {
 
 impl Cell {
     fn mark(&self) -> Mark {
-        let held = !self.own_word().stake.bars.is_empty();
+        let held = !self.own_word().stake.bars.is_empty() && !self.awaits_cause();
         match self.condition {
             Condition::Faulted { .. } => Mark::Faulted,
             Condition::Lost { why: Why::Jammed(_), .. } => Mark::Jammed,

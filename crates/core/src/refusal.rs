@@ -90,7 +90,7 @@ impl Healer {
             Some(why)
         } else if self.leads(side) {
             let held = need.bars.intersects(Bars::HELD | Bars::LOCKED).then_some(Why::Held(cell.name));
-            held.or(self.planning[side].verdict)
+            held.filter(|_| !cell.awaits_cause()).or(self.planning[side].verdict)
         } else {
             self.cells[side.other()]
                 .why

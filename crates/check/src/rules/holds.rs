@@ -25,6 +25,8 @@ struct Hold {
     behind: Vec<(usize, Option<usize>)>,
     /// Its opening is what darkened them. If not, they were dark already and the hold tag names no side.
     darkened_them: bool,
+    /// Word of it sets out then, which may be before it binds.
+    darkened_at: f64,
     /// When the handle was pulled, if the switch was open already.
     pulled_open_at: Option<f64>,
 }
@@ -116,7 +118,8 @@ impl Holds {
             Some(fed) => {
                 self.free_all(world, switch);
                 self.place_behind(world, switch, fed);
-                self.holds.entry(switch).or_default().darkened_them = on_purpose;
+                let hold = self.holds.entry(switch).or_default();
+                (hold.darkened_them, hold.darkened_at) = (on_purpose, world.now);
             }
             None => self.may_begin(world, switch),
         }
@@ -252,7 +255,11 @@ impl Holds {
                 if let Some(since) =
                     hold.binding_since.filter(|_| hold.darkened_them && (hold.locks_out(section) || !asked))
                 {
-                    let excuse = hold.unlearnable(world, section, since.max(commanded_at - DECISION_MS));
+                    let excuse = hold.unlearnable(
+                        world,
+                        section,
+                        since.min(hold.darkened_at).max(commanded_at - DECISION_MS),
+                    );
                     let excuse =
                         excuse.or(hold.unseen_handle(world, section, commanded_at).filter(|_| asked));
                     findings.push(Finding::miss(excuse, || {

@@ -390,5 +390,5 @@ impl Operator {
 }
 
 fn will_end_hold(later: &[Asked]) -> bool {
-    later.iter().any(|asked| asked.kind == Request::Release && !asked.judged)
+    later.iter().any(|asked| asked.kind == Request::Release && !(asked.judged && asked.may_be_lost))
 }

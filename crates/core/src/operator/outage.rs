@@ -83,6 +83,11 @@ impl Cell {
         self.members[self.me].outage_at(self.changes)
     }
 
+    /// This switch bars the cell only until it learns why the supply failed.
+    pub fn awaits_cause(&self) -> bool {
+        self.own_outage().is_some_and(|outage| outage.cause == Cause::Unknown)
+    }
+
     /// The present outage is known to have come through another member.
     pub(super) fn was_fed_by_another(&self) -> bool {
         self.others().any(|(_, other)| other.outage_at(self.changes).is_some_and(|outage| outage.certain))
