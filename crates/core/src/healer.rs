@@ -15,7 +15,7 @@ use crate::signal::{Letter, Signal};
 use crate::step::{Step, ms};
 
 use larkspur_grid::{CellKind, Key, NeighbourIx, Side, Slice};
-use larkspur_mesh::{Effect, Inputs, Life, Order, OrderId, Pace, Protocol, Reading, Refusal, Time};
+use larkspur_mesh::{Effect, Inputs, Life, Order, OrderId, Pace, Protocol, Refusal, Time};
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::ops::Deref;
@@ -73,8 +73,6 @@ pub struct Healer {
     pub(crate) detail: Detail,
     /// What it last told its domain of the source's other feeders, and when.
     pub(crate) other_feeders: Option<(u32, Time)>,
-    /// The last step's inputs and result. Most steps are for news in the view that nothing is waiting on.
-    settled: Fixed<Option<(Reading, Vec<bool>, Pace)>>,
 }
 
 /// State that the model checker need not tell apart.
@@ -145,7 +143,6 @@ impl Protocol for Healer {
             last_id: 0,
             detail: Detail::default(),
             other_feeders: None,
-            settled: Fixed(None),
         }
     }
 
@@ -156,7 +153,6 @@ impl Protocol for Healer {
                 signal.iter().position(|letter| letter.cell == cell.name).map(|at| signal.swap_remove(at));
             let (word, note) = letter.map(|letter| (letter.word, letter.note)).unwrap_or_default();
             cell.hear(member, life, word, note);
-            self.settled.0 = None;
         }
     }
 
@@ -165,25 +161,16 @@ impl Protocol for Healer {
             Order::Repaired(side) => self.repairs.push((id, side)),
             order => self.orders.push_back(Pending::new(id, order, now)),
         }
-        self.settled.0 = None;
     }
 
     fn step(&mut self, inputs: &Inputs<'_, Detail>, effects: &mut Vec<Effect>) -> Pace {
-        let reading = Reading { load_amps: 0, ..inputs.reading };
-        if let Some((last_reading, silent, pace)) = &*self.settled
-            && (*last_reading, &silent[..]) == (reading, inputs.silent)
-            && pace.wake.is_none_or(|wake| inputs.now < wake)
-            && self.planning.iter().all(|planning| !planning.awaits_view)
-        {
-            return *pace;
-        }
         let step = &mut Step::new(inputs, effects);
         self.take_repairs(step);
         for side in Side::BOTH {
             self.cells[side].sense(side, step);
         }
         for side in Side::BOTH {
-            let urgent = self.cells[side].dark_for(step, self.patience.wait()) || self.woke_to_urgency(side);
+            let urgent = self.is_out_of_patience(side, step) || self.woke_to_urgency(side);
             self.cells[side].watch_members(inputs.silent, urgent, step);
             self.cells[side].exchange_keys();
         }
@@ -196,9 +183,7 @@ impl Protocol for Healer {
         self.caught_up =
             self.caught_up || self.has_caught_up() || step.waited(self.started_at, START_PATIENCE);
         let alert = self.is_alert(step);
-        let pace = Pace { wake: step.wake(), alert, caught_up: self.caught_up };
-        self.settled.0 = Some((reading, inputs.silent.to_vec(), pace));
-        pace
+        Pace { wake: step.wake(), alert, caught_up: self.caught_up }
     }
 
     fn hear_round_trip(&mut self, round_trip: Duration) {

@@ -44,7 +44,7 @@ impl Healer {
             asks,
             changes: cell.changes,
             live: cell.live,
-            urgent: cell.urgent,
+            urgent: self.is_out_of_patience(side, step),
             close_pending: self.mechanism.stance == Stance::Closing && self.mechanism.is_busy(step),
             stuck: self.mechanism.stance != Stance::Open
                 && (self.mechanism.is_jammed() || self.is_long_unsure(step)),
