@@ -6,9 +6,7 @@ The ask's round trip to the breaker is 8 to 36 hops. After the key it would come
 as its task arrives, while the isolating switch is still moving. The median time to restore came to 1.07 times the floor in
 the first measurement (2,400 controllers, 200 faults).
 
-Asking when the key arrives, asking at loss of voltage, and standing grants were **not built**, so this trade-off is not
-settled by measurement. From the traces: asking at the key would add the shorter of 400 ms and the round trip to every
-restoration. Asking at loss of voltage could help only backups over 8 hops long, and each operator's open would set it off.
+Asking when the key arrives, asking at loss of voltage, and standing grants all [measured worse](trade-offs.md#3-when-to-ask-for-capacity).
 
 Asks are relayed as a cumulative list, not one at a time. With 6,000 moves in ten seconds a feeder sees about one close a
 second, and a queue of round trips would have set the tail. A denial is acted on only at the head of the list, since an
@@ -39,6 +37,6 @@ ask, and cost a second round trip. The wait now grows with the depth of the cuts
 
 ## A source's ledger
 
-The source's first breaker keeps it. Standing shares were not built. A planner sees few of a source's feeders, so its first
+The source's first breaker keeps it. [Standing shares](trade-offs.md#2-a-sources-ledger) gain too little. A planner sees few of a source's feeders, so its first
 plan often ran into the source's capacity. Breakers now publish what the other feeders draw, at most once a second and only
 when the source could fill first.
