@@ -121,7 +121,15 @@ fn run(protocol: &str, case: &str, seed: u64) -> Report {
     for fault in &report.faults {
         let FaultStory { section, restorable_kw, on_time_kw, .. } = fault;
         let (ms, role) = (fault.time_to_restore_ms.unwrap_or(f64::NAN), role(&grid, &dead, fault));
-        println!("fault\t{case}\t{seed}\t{section}\t{restorable_kw:.0}\t{on_time_kw:.0}\t{ms:.0}\t{role}");
+        let moves = fault
+            .moves
+            .iter()
+            .map(|step| format!(" {} {:?} {:.0};", step.switch, step.to, step.t_ms - fault.at_ms));
+        let refusals: BTreeSet<_> = fault.sections.iter().filter_map(|dark| dark.detail.as_ref()).collect();
+        let story = format!("at {:.0}:{} {refusals:?}", fault.at_ms, moves.collect::<String>());
+        println!(
+            "fault\t{case}\t{seed}\t{section}\t{restorable_kw:.0}\t{on_time_kw:.0}\t{ms:.0}\t{role}\t{story}"
+        );
     }
     for violation in &report.violations {
         println!(
