@@ -15,11 +15,6 @@ use std::time::Duration;
 
 /// The least time between two plans, so that one burst of news makes one plan.
 const PLAN_GAP: Duration = ms(100);
-/// How long a switch whose feeding cell has no holder waits for the island to be fed some other way.
-const BREAK_AWAY_AFTER: Duration = ms(1500);
-/// It waits longer only if its own part would still be back by this time, on links half as fast as usual.
-const BREAK_AWAY_BY: Duration = ms(4700);
-const BREAK_AWAY_AT_LATEST: Duration = ms(2600);
 /// A backup that has said nothing for this long is taken to be out of reach.
 const ANSWER_PATIENCE: Duration = ms(2900);
 /// How long a denial limits what a tie offers.
@@ -127,7 +122,6 @@ impl Healer {
 
     /// An open switch between two dark islands can lead both, so each side is planned for apart.
     pub(crate) fn plan(&mut self, side: Side, step: &mut Step) {
-        let breaking_away = !self.leads(side);
         if !self.should_plan(side, step) {
             self.planning[side] = Planning { last: self.planning[side].last, ..Planning::default() };
             return;
@@ -144,18 +138,6 @@ impl Healer {
         let beside_fault = first_of_outage && cut_loose && self.cells[side.other()].is_unusable();
         match self.layout(step).plan(Request { root: side, cut_loose, beside_fault }) {
             Outcome::Plan { .. } if self.is_yielding(side) => self.planning[side].verdict = None,
-            Outcome::Plan { takes_ms, .. } if breaking_away => {
-                // A holder that died in this outage is most likely rebooting, and the island does best if it stays whole.
-                let cell = &self.cells[side.other()];
-                let slack = BREAK_AWAY_BY.saturating_sub(2 * ms(takes_ms.into()) + self.operate_time());
-                if !cell.was_stranded_while_live() && !cell.dark_for(step, slack.min(BREAK_AWAY_AT_LATEST)) {
-                    self.planning[side].basis = None;
-                    return;
-                }
-                step.mark("a switch broke away from a stranded cell");
-                self.bound_to_open = true;
-                self.planning[side] = Planning::default();
-            }
             Outcome::Plan { role, tasks, yield_tenths, .. }
                 if Side::BOTH.iter().all(|&side| self.accepts(side, &tasks[side])) =>
             {
@@ -172,7 +154,7 @@ impl Healer {
                 });
             }
             Outcome::Plan { .. } => {}
-            Outcome::Nothing(why) => self.planning[side].verdict = Some(why).filter(|_| !breaking_away),
+            Outcome::Nothing(why) => self.planning[side].verdict = Some(why),
         }
     }
 
@@ -186,24 +168,19 @@ impl Healer {
     }
 
     fn should_plan(&self, side: Side, step: &Step) -> bool {
-        let (cell, other) = (&self.cells[side], &self.cells[side.other()]);
-        let stranded = || {
-            (self.feeds, self.mechanism.stance, self.bound_to_open) == (Some(side), Stance::Closed, false)
-                && other.stranded_by().is_some()
-                && other.dark_for(step, BREAK_AWAY_AFTER)
-        };
+        let cell = &self.cells[side];
         // A switch has one job at a time, but one whose key has left is only passing tasks on and can give way.
         let busy = self
             .job
             .as_ref()
             .is_some_and(|job| !self.is_yielding(side) && (job.concerns(side) || self.leads(side.other())));
-        (self.leads(side) || stranded())
+        self.leads(side)
             && !busy
             && self.closer.is_none()
             && !self.awaits_normal_switch()
             && cell.behind_hold().is_none()
             && cell.need().is_some_and(|need| !need.bars.intersects(Bars::FAULT | Bars::HELD | Bars::LOCKED))
             && !cell.is_unusable()
-            && (cell.summoner().is_none() || !self.leads(side))
+            && cell.summoner().is_none()
     }
 }
