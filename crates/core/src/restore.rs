@@ -15,11 +15,6 @@ use std::time::Duration;
 
 /// The least time between two plans, so that one burst of news makes one plan.
 const PLAN_GAP: Duration = ms(100);
-/// How long a switch whose feeding cell has no holder waits for the island to be fed some other way.
-const BREAK_AWAY_AFTER: Duration = ms(1500);
-/// It waits longer only if its own part would still be back by this time, on links half as fast as usual.
-const BREAK_AWAY_BY: Duration = ms(4700);
-const BREAK_AWAY_AT_LATEST: Duration = ms(2600);
 /// A backup that has said nothing for this long is taken to be out of reach.
 const ANSWER_PATIENCE: Duration = ms(2900);
 /// How long a denial limits what a tie offers.
@@ -144,14 +139,7 @@ impl Healer {
         let beside_fault = first_of_outage && cut_loose && self.cells[side.other()].is_unusable();
         match self.layout(step).plan(Request { root: side, cut_loose, beside_fault }) {
             Outcome::Plan { .. } if self.is_yielding(side) => self.planning[side].verdict = None,
-            Outcome::Plan { takes_ms, .. } if breaking_away => {
-                // A holder that died in this outage is most likely rebooting, and the island does best if it stays whole.
-                let cell = &self.cells[side.other()];
-                let slack = BREAK_AWAY_BY.saturating_sub(2 * ms(takes_ms.into()) + self.operate_time());
-                if !cell.was_stranded_while_live() && !cell.dark_for(step, slack.min(BREAK_AWAY_AT_LATEST)) {
-                    self.planning[side].basis = None;
-                    return;
-                }
+            Outcome::Plan { .. } if breaking_away => {
                 step.mark("a switch broke away from a stranded cell");
                 self.bound_to_open = true;
                 self.planning[side] = Planning::default();
@@ -190,7 +178,7 @@ impl Healer {
         let stranded = || {
             (self.feeds, self.mechanism.stance, self.bound_to_open) == (Some(side), Stance::Closed, false)
                 && other.stranded_by().is_some()
-                && other.dark_for(step, BREAK_AWAY_AFTER)
+                && !other.live
         };
         // A switch has one job at a time, but one whose key has left is only passing tasks on and can give way.
         let busy = self
