@@ -17,9 +17,9 @@ use std::time::Duration;
 const PLAN_GAP: Duration = ms(100);
 /// How long a switch whose feeding cell has no holder waits for the island to be fed some other way.
 const BREAK_AWAY_AFTER: Duration = ms(1500);
-/// It waits longer only if its own part would still be back by this time, on links half as fast as usual.
+/// It waits longer only if its own part would still be back by this time, on links a quarter slower than usual.
 const BREAK_AWAY_BY: Duration = ms(4700);
-const BREAK_AWAY_AT_LATEST: Duration = ms(2600);
+
 /// A backup that has said nothing for this long is taken to be out of reach.
 const ANSWER_PATIENCE: Duration = ms(2900);
 /// How long a denial limits what a tie offers.
@@ -147,8 +147,8 @@ impl Healer {
             Outcome::Plan { takes_ms, .. } if breaking_away => {
                 // A holder that died in this outage is most likely rebooting, and the island does best if it stays whole.
                 let cell = &self.cells[side.other()];
-                let slack = BREAK_AWAY_BY.saturating_sub(2 * ms(takes_ms.into()) + self.operate_time());
-                if !cell.was_stranded_while_live() && !cell.dark_for(step, slack.min(BREAK_AWAY_AT_LATEST)) {
+                let slack = BREAK_AWAY_BY.saturating_sub(ms(takes_ms.into()) * 5 / 4 + self.operate_time());
+                if !cell.was_stranded_while_live() && !cell.dark_for(step, slack) {
                     self.planning[side].basis = None;
                     return;
                 }
