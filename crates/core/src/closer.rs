@@ -119,7 +119,7 @@ impl Healer {
         let supplied = self.cells[fed.other()].live || motive.closes_in_the_dark();
         let wanted = match (motive, need) {
             (Motive::Tripped, _) => None,
-            (Motive::Planned { estimate, .. }, None) => Some(estimate),
+            (Motive::Planned { .. }, None) => None,
             (Motive::Planned { estimate, settling }, Some(need)) => {
                 let settled =
                     need.bars.is_empty() && need.watts <= estimate.watts.saturating_add(estimate.watts / 100);
