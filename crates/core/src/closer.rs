@@ -28,6 +28,8 @@ pub enum Motive {
     },
     Normalize,
     Operator,
+    /// It only asks, for the most that a plan could want of it.
+    Ahead(Need),
 }
 
 impl Motive {
@@ -58,6 +60,10 @@ pub struct Closer {
 }
 
 impl Closer {
+    pub fn is_ahead(&self) -> bool {
+        matches!(self.intent.motive, Motive::Ahead(_))
+    }
+
     pub fn allow(&mut self, need: Need) {
         self.allowance = Some(self.allowance.map_or(need, |has| has.or(need)));
     }
@@ -93,6 +99,9 @@ impl Healer {
         let Some(mut closer) = self.closer else { return };
         let Intent { fed, motive } = closer.intent;
         let answer = self.cells[fed.other()].answer_to_me();
+        if let Motive::Ahead(guess) = motive {
+            self.guess = Some(guess);
+        }
         if let Some(ask) = closer.ask.take_if(|ask| ask.id <= answer.granted) {
             closer.allow(ask.need);
         }
@@ -100,8 +109,17 @@ impl Healer {
             && let Some(ask) = closer.ask.take_if(|ask| ask.id == id)
         {
             step.mark("an ask was denied");
-            (closer.failure, closer.allowance) = (Some((ask.need, why)), None);
+            // The denial of a guess says nothing of the plan's smaller need.
+            let guessed = self.guess == Some(ask.need) && !closer.is_ahead();
+            (closer.failure, closer.allowance) = (Some((ask.need, why)).filter(|_| !guessed), None);
             closer.room_at_denial = Some(self.room_watts());
+        }
+        // What the plan doesn't need of a guess is given back at once.
+        if let Motive::Planned { estimate, .. } = motive
+            && closer.allowance == self.guess
+            && self.guess.is_some_and(|guess| guess.covers(estimate))
+        {
+            closer.allowance = Some(estimate);
         }
         let overruled = if motive == Motive::Operator { Bars::HELD } else { Bars::empty() };
         let need = self.cells[fed].need().map(|need| self.carry(fed, need).unbarred(overruled));
@@ -119,6 +137,7 @@ impl Healer {
         let supplied = self.cells[fed.other()].live || motive.closes_in_the_dark();
         let wanted = match (motive, need) {
             (Motive::Tripped, _) => None,
+            (Motive::Ahead(guess), _) => Some(guess),
             (Motive::Planned { estimate, .. }, None) => Some(estimate),
             (Motive::Planned { estimate, settling }, Some(need)) => {
                 let settled =
@@ -168,6 +187,7 @@ impl Healer {
         // A grant through a dark supply has come from a live one beyond it, so a chain of switches closes together.
         let supplied = supply.live || (intent.motive.closes_in_the_dark() && supply.bus.is_none());
         permitted
+            && !matches!(intent.motive, Motive::Ahead(_))
             && supplied
             && !fed.live
             && fed.condition.is_sound()
@@ -182,6 +202,7 @@ impl Healer {
         let Some((closer, need)) = self.closer.zip(self.cells[side].need()) else { return false };
         let covers = |has: Need| has.covers(self.carry(side, need));
         closer.intent.fed == side
+            && !closer.is_ahead()
             && closer.failure.is_none()
             && !self.mechanism.is_jammed()
             && !self.touches_hot_line()

@@ -38,7 +38,9 @@ pub struct Healer {
     pub(crate) normal_parts_fit: bool,
     pub(crate) life: Life,
     pub(crate) started_at: Time,
-    caught_up: bool,
+    pub(crate) caught_up: bool,
+    /// The outage for which it last asked ahead of a plan.
+    pub(crate) asked_ahead: Option<(Side, u32)>,
 
     pub(crate) cells: [Cell; 2],
     pub(crate) mechanism: Mechanism,
@@ -48,6 +50,7 @@ pub struct Healer {
     /// The side that it must be feeding, while it waits for that side's key.
     pub(crate) presumed: Option<Side>,
     pub(crate) closer: Option<Closer>,
+    pub(crate) guess: Option<Need>,
     pub(crate) last_ask: u32,
     pub(crate) wants_open: bool,
     /// It has resolved to open, and keeps trying until it does or is live again.
@@ -120,12 +123,14 @@ impl Protocol for Healer {
             life,
             started_at: now,
             caught_up: false,
+            asked_ahead: None,
             cells,
             mechanism: Mechanism::default(),
             feeds: None,
             presumed: None,
 
             closer: None,
+            guess: None,
             last_ask: 0,
             wants_open: false,
             bound_to_open: false,
@@ -239,7 +244,10 @@ impl Healer {
         self.seek_a_key(step);
         self.outlive_setback(step);
         self.follow_tasks(step);
-        let intent = self.obey_operators(step).or_else(|| self.planned_intent(step));
+        let intent = self
+            .obey_operators(step)
+            .or_else(|| self.planned_intent(step))
+            .or_else(|| self.intent_ahead(step));
         self.intend(intent);
         self.bound_to_open &= self.cells.iter().all(|cell| !cell.live);
         self.wants_open = self.mechanism.stance != Stance::Open && self.must_open(step);

@@ -13,6 +13,7 @@
 //!
 //! `healer` runs them in turn, and `speak` turns the result into the messages that `signal` defines.
 
+mod ahead;
 mod allowance;
 mod cell;
 mod closer;

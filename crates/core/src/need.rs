@@ -164,6 +164,10 @@ impl Need {
             .map_or(self, |booked| Need { bars: self.bars, ..booked })
     }
 
+    pub fn at_most(self, watts: u32) -> Need {
+        Need { watts: self.watts.min(watts), load_watts: self.load_watts.min(watts), ..self }
+    }
+
     pub fn covers(self, other: Need) -> bool {
         self.or(other) == self
     }

@@ -199,7 +199,7 @@ impl Healer {
             .is_some_and(|job| !self.is_yielding(side) && (job.concerns(side) || self.leads(side.other())));
         (self.leads(side) || stranded())
             && !busy
-            && self.closer.is_none()
+            && self.closer.is_none_or(|closer| closer.is_ahead())
             && !self.awaits_normal_switch()
             && cell.behind_hold().is_none()
             && cell.need().is_some_and(|need| !need.bars.intersects(Bars::FAULT | Bars::HELD | Bars::LOCKED))

@@ -12,6 +12,7 @@ mod tasks;
 
 pub use layout::{Layout, Visit, across, is_section, normal_feeders, walk};
 
+use crate::need::{Line, Need};
 use crate::signal::{Role, Task};
 use crate::why::Why;
 use larkspur_grid::Side;
@@ -44,6 +45,16 @@ pub enum Outcome {
 }
 
 impl Layout<'_> {
+    /// All of the tree on this side of the open own switch, or as much as the view shows its backup to have spare.
+    pub fn most_to_pick_up(&self, fed: Side) -> Option<Need> {
+        let region = Region::new(self, Request { root: fed, cut_loose: false, beside_fault: false });
+        let whole =
+            region.cells.iter().map(|visit| region.loads[visit.cell]).fold(Need::default(), Need::plus);
+        let spare = region.base.spare_watts(self.across(self.own, region.root));
+        let most = Line::of(&self.domain.edges[self.own]).rating_watts.min(spare);
+        (most >= region.loads[region.root].watts).then(|| whole.at_most(most))
+    }
+
     pub fn plan(mut self, request: Request) -> Outcome {
         if request.cut_loose {
             self.open_own_switch();
