@@ -30,6 +30,7 @@ enum Ruling {
     Grant,
     Deny(Why),
     Relay(Ask),
+    Recall,
     Wait,
 }
 
@@ -48,11 +49,15 @@ impl Cell {
         let Some(key) = &self.key else { return Answer::default() };
         let (entry, member) = (key.ledger[ix], &self.members[ix]);
         let spare = match (self.bus, self.need()) {
-            (Some(bus), Some(need)) => Some(Room::Watts(bus.capacity_watts.saturating_sub(need.watts))),
+            (Some(bus), Some(need)) => {
+                Some(Room::Watts(bus.capacity_watts.saturating_sub(need.firm_watts())))
+            }
             _ => spare,
         };
         let room = spare.filter(|_| member.word.curious).map(|spare| match spare {
-            Room::Watts(watts) => Room::Watts(watts.saturating_add(entry.draw.unwrap_or_default().watts)),
+            Room::Watts(watts) => {
+                Room::Watts(watts.saturating_add(entry.draw.unwrap_or_default().firm_watts()))
+            }
             Room::Unreachable => Room::Unreachable,
         });
         Answer { granted: entry.granted, denied: member.denied, room }
@@ -108,6 +113,7 @@ impl Healer {
     /// Rules on the asks in the cell on this side, if this controller holds its key.
     pub(crate) fn serve_asks(&mut self, side: Side, step: &mut Step) {
         self.cells[side].queue_asks();
+        self.cells[side].is_short = false;
         let mut trial = match &self.cells[side].key {
             Some(key) if !self.cells[side].claims.is_empty() => key.ledger.clone(),
             _ => return,
@@ -135,6 +141,10 @@ impl Healer {
                     place += 1;
                 }
                 Ruling::Wait => break,
+                Ruling::Recall => {
+                    self.cells[side].is_short = true;
+                    break;
+                }
             }
         }
         self.cells[side].claims[place..].iter_mut().for_each(|waiting| waiting.relayed = None);
@@ -143,8 +153,17 @@ impl Healer {
     fn rule_on(&mut self, side: Side, claim: Claim, trial: &[Entry], first: bool) -> Ruling {
         let cell = &self.cells[side];
         let total = cell.need_with(trial);
-        let short = |at, shortfall: Shortfall| {
-            if first { Ruling::Deny(Why::Short(at, shortfall)) } else { Ruling::Wait }
+        let for_standing = cell
+            .key
+            .as_ref()
+            .is_some_and(|key| cell.need_with(&key.ledger).firm_watts() >= total.firm_watts());
+        let short = |at, shortfall: Shortfall| match shortfall {
+            _ if !first => Ruling::Wait,
+            Shortfall::Watts(over) if !for_standing && over <= total.idle_watts => Ruling::Recall,
+            Shortfall::Watts(over) if !for_standing => {
+                Ruling::Deny(Why::Short(at, Shortfall::Watts(over - total.idle_watts)))
+            }
+            _ => Ruling::Deny(Why::Short(at, shortfall)),
         };
         if cell.bus.is_some() && !cell.live {
             return Ruling::Wait;
@@ -211,7 +230,7 @@ impl Healer {
             self.feeds.filter(|&side| self.cells[side].live && self.mechanism.stance == Stance::Closed)?;
         Some(match self.cells[side.other()].room()? {
             Room::Watts(limit) => {
-                Room::Watts(limit.min(self.line.rating_watts).saturating_sub(self.draw()?.watts))
+                Room::Watts(limit.min(self.line.rating_watts).saturating_sub(self.draw()?.firm_watts()))
             }
             Room::Unreachable => Room::Unreachable,
         })

@@ -40,6 +40,8 @@ pub struct Cell {
     pub handover: Option<(usize, Box<CellKey>)>,
     /// The members' asks in the order that they came, while this controller holds the key.
     pub claims: Vec<Claim>,
+    /// The first of them waits for standing grants to be given up.
+    pub is_short: bool,
 
     pub condition: Condition,
     /// The count of voltage changes at which this controller last announced the cell as faulted.
@@ -132,6 +134,7 @@ impl Cell {
             key: None,
             handover: None,
             claims: Vec::new(),
+            is_short: false,
             condition: Condition::Sound,
             located: None,
             repaired: false,

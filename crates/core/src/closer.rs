@@ -84,7 +84,18 @@ impl Healer {
                         ..closer
                     }
                 }
-                _ => Closer::new(intent, changes, None),
+                _ => {
+                    let standing = self.standing[intent.fed.other()]
+                        .has
+                        .filter(|_| supply.live && supply.changes == supply.own_word().changes);
+                    let allowance = match intent.motive {
+                        Motive::Planned { estimate, .. } => {
+                            standing.filter(|has| has.firm().covers(estimate)).map(|_| estimate)
+                        }
+                        _ => None,
+                    };
+                    Closer::new(intent, changes, allowance)
+                }
             }
         });
     }

@@ -121,7 +121,7 @@ impl Healer {
         match (self.feeds, planned) {
             (Some(fed), _) => (self.slice.edge().normal == Position::Open
                 || self.mechanism.stance == Stance::Closing)
-                .then_some((fed, self.draw()?.watts)),
+                .then_some((fed, self.draw()?.firm_watts())),
             (None, Some(Closer { intent, ask, allowance, .. })) => {
                 Some((intent.fed, ask.map(|ask| ask.need).or(allowance)?.watts))
             }
@@ -132,9 +132,9 @@ impl Healer {
     /// Most of a source's feeders lie outside any one domain, so its breakers tell their own domains how full it is.
     pub(crate) fn watch_source(&mut self, step: &Step) {
         let Some((cell, bus)) = self.cells.iter().find_map(|cell| Some((cell, cell.bus?))) else { return };
-        let draws = cell
-            .others()
-            .map(|(_, member)| if let Draw::UpTo(need) = member.word.stake.draw { need.watts } else { 0 });
+        let draws = cell.others().map(|(_, member)| {
+            if let Draw::UpTo(need) = member.word.stake.draw { need.firm_watts() } else { 0 }
+        });
         let watts = draws.fold(0, u32::saturating_add);
         let watts = if watts.saturating_add(self.line.rating_watts) > bus.capacity_watts { watts } else { 0 };
         if self.other_feeders.is_none_or(|(told, at)| told != watts && step.waited(at, SOURCE_NEWS_GAP)) {

@@ -38,7 +38,8 @@ pub struct Healer {
     pub(crate) normal_parts_fit: bool,
     pub(crate) life: Life,
     pub(crate) started_at: Time,
-    caught_up: bool,
+    pub(crate) caught_up: bool,
+    pub(crate) standing: [crate::standing::Standing; 2],
 
     pub(crate) cells: [Cell; 2],
     pub(crate) mechanism: Mechanism,
@@ -120,6 +121,7 @@ impl Protocol for Healer {
             life,
             started_at: now,
             caught_up: false,
+            standing: Default::default(),
             cells,
             mechanism: Mechanism::default(),
             feeds: None,
@@ -185,8 +187,10 @@ impl Protocol for Healer {
             step.mark("a step did not settle");
             step.waited(step.now, ms(20));
         }
-        self.caught_up =
-            self.caught_up || self.has_caught_up() || step.waited(self.started_at, START_PATIENCE);
+        if !self.caught_up && (self.has_caught_up() || step.waited(self.started_at, START_PATIENCE)) {
+            self.caught_up = true;
+            step.waited(step.now, ms(1));
+        }
         let alert = self.is_alert(step);
         let pace = Pace { wake: step.wake(), alert, caught_up: self.caught_up };
         self.settled.0 = Some((reading, inputs.silent.to_vec(), pace));
@@ -241,6 +245,9 @@ impl Healer {
         self.follow_tasks(step);
         let intent = self.obey_operators(step).or_else(|| self.planned_intent(step));
         self.intend(intent);
+        for side in Side::BOTH {
+            self.keep_standing(side, step);
+        }
         self.bound_to_open &= self.cells.iter().all(|cell| !cell.live);
         self.wants_open = self.mechanism.stance != Stance::Open && self.must_open(step);
         if self.wants_open {
@@ -289,7 +296,9 @@ impl Healer {
     }
 
     pub(crate) fn allowance_on(&self, side: Side) -> Option<Need> {
-        self.closer.filter(|closer| closer.intent.fed != side)?.allowance
+        self.closer
+            .filter(|closer| closer.intent.fed != side)
+            .map_or(self.standing[side].has, |closer| closer.allowance)
     }
 
     fn has_caught_up(&self) -> bool {

@@ -169,7 +169,8 @@ impl Healer {
                 let no_supply = !supply.live && (supply.is_unusable() || step.waited(job.since, wait));
                 no_supply
                     || self.closer.is_some_and(|closer| closer.failure.is_some())
-                    || supply.room() == Some(Room::Unreachable)
+                    || (supply.room() == Some(Room::Unreachable)
+                        && self.closer.is_some_and(|closer| closer.ask.is_some()))
                     || self.mechanism.failed_since(job.since)
                     || self.detail.state.contains(State::HELD)
                     || self.mechanism.stance != Stance::Open

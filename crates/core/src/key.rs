@@ -85,6 +85,8 @@ impl Cell {
         let Some(key) = &mut self.key else { return };
         for (entry, member) in key.ledger.iter_mut().zip(&self.members) {
             entry.book(&member.word);
+            // What a silent member holds can't be recalled.
+            entry.draw = entry.draw.map(|draw| if member.gone { draw.firm() } else { draw });
             if self.live {
                 // The switchgear forgets a hold's side once it is live, even if its controller is dead.
                 entry.bars &= Bars::HOT_LINE;

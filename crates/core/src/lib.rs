@@ -30,6 +30,7 @@ mod refusal;
 mod restore;
 mod signal;
 mod speak;
+mod standing;
 mod step;
 mod unsure;
 mod why;

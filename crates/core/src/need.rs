@@ -30,6 +30,8 @@ bitflags::bitflags! {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Need {
     pub watts: u32,
+    /// The part of `watts` that is standing grants, and can be recalled.
+    pub idle_watts: u32,
     /// The part of `watts` that is not losses.
     load_watts: u32,
     lagging_vars: u32,
@@ -110,6 +112,7 @@ impl Need {
     pub fn plus(self, other: Need) -> Need {
         Need {
             watts: self.watts.saturating_add(other.watts),
+            idle_watts: self.idle_watts.saturating_add(other.idle_watts),
             load_watts: self.load_watts.saturating_add(other.load_watts),
             lagging_vars: self.lagging_vars.saturating_add(other.lagging_vars),
             leading_vars: self.leading_vars.saturating_add(other.leading_vars),
@@ -121,6 +124,7 @@ impl Need {
     pub fn or(self, other: Need) -> Need {
         Need {
             watts: self.watts.max(other.watts),
+            idle_watts: self.watts.max(other.watts) - self.firm_watts().max(other.firm_watts()),
             lagging_vars: self.lagging_vars.max(other.lagging_vars),
             leading_vars: self.leading_vars.max(other.leading_vars),
             voltage_squared: self.voltage_squared.max(other.voltage_squared),
@@ -162,6 +166,22 @@ impl Need {
         booked
             .filter(|booked| self.guessed && !booked.guessed && booked.watts <= self.watts)
             .map_or(self, |booked| Need { bars: self.bars, ..booked })
+    }
+
+    pub fn firm_watts(self) -> u32 {
+        self.watts.saturating_sub(self.idle_watts)
+    }
+
+    pub fn idle(self) -> Need {
+        Need { idle_watts: self.watts, ..self }
+    }
+
+    pub fn firm(self) -> Need {
+        Need { idle_watts: 0, ..self }
+    }
+
+    pub fn at_most(self, watts: u32) -> Need {
+        Need { watts: self.watts.min(watts), load_watts: self.load_watts.min(watts), ..self }
     }
 
     pub fn covers(self, other: Need) -> bool {
@@ -221,7 +241,13 @@ impl Line {
     /// Whatever lies beyond it, it was never granted more than its rating or its phases.
     pub fn cap(&self, need: Need) -> Need {
         let watts = need.watts.min(self.rating_watts);
-        Need { watts, load_watts: need.load_watts.min(watts), phases: need.phases & self.phases, ..need }
+        Need {
+            watts,
+            idle_watts: 0,
+            load_watts: need.load_watts.min(watts),
+            phases: need.phases & self.phases,
+            ..need
+        }
     }
 
     /// `carried` is the result of [`Line::carry`].

@@ -71,7 +71,12 @@ impl Healer {
 
     /// What this open switch could give its dark side.
     pub(crate) fn offer(&self) -> Option<Room> {
-        let room = self.cells.iter().find(|cell| cell.own_word().curious)?.room();
+        let supply = Side::BOTH.into_iter().find(|&side| self.cells[side].own_word().curious)?;
+        // A standing grant needs no answer from above.
+        let room = match (self.cells[supply].room(), self.allowance_on(supply)) {
+            (Some(Room::Unreachable), Some(has)) => Some(Room::Watts(has.watts)),
+            (room, _) => room,
+        };
         match (
             room.filter(|_| self.mechanism.stance == Stance::Open),
             self.setback.map(|setback| setback.most),

@@ -46,6 +46,8 @@ pub struct Word {
     pub curious: bool,
     /// An operator's close, at or behind this member, needs the key.
     pub summons: bool,
+    /// From the holder: standing grants must be given up.
+    pub recalls: bool,
     pub behind_hold: Option<HoldWord>,
     /// From the holder: the cell can't be used, so its members should open.
     pub lost: bool,

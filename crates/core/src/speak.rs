@@ -49,6 +49,7 @@ impl Healer {
             repaired: cell.repaired,
             curious: self.is_curious(side),
             summons: self.summons(side),
+            recalls: self.recalls(side),
             behind_hold: self.word_of_hold(side, step),
             lost: holds_key && cell.condition.is_unusable(),
             why: cell.why.map(|(why, _)| why).filter(|_| holds_key),
@@ -80,7 +81,10 @@ impl Healer {
     fn asks(&self, side: Side) -> Vec<Ask> {
         let fed = self.feeds.or(self.closer.map(|closer| closer.intent.fed)).filter(|&fed| fed != side);
         let own = fed.and(self.closer).and_then(|closer| closer.ask);
-        own.into_iter().chain(fed.into_iter().flat_map(|fed| self.cells[fed].relayed_asks())).collect()
+        own.into_iter()
+            .chain(self.standing[side].ask)
+            .chain(fed.into_iter().flat_map(|fed| self.cells[fed].relayed_asks()))
+            .collect()
     }
 
     /// A switch that could feed a dark cell, and every switch above it, follows how much room there is.

@@ -12,6 +12,7 @@ mod tasks;
 
 pub use layout::{Layout, Visit, across, is_section, normal_feeders, walk};
 
+use crate::need::{Line, Need};
 use crate::signal::{Role, Task};
 use crate::why::Why;
 use larkspur_grid::Side;
@@ -44,6 +45,26 @@ pub enum Outcome {
 }
 
 impl Layout<'_> {
+    /// An equal part, among the ties of the feeder on this side, of what the view shows it to have spare.
+    pub fn part_of_spare(&self, supply: Side) -> Option<Need> {
+        let region =
+            Region::new(self, Request { root: supply.other(), cut_loose: false, beside_fault: false });
+        let whole =
+            region.cells.iter().map(|visit| region.loads[visit.cell]).fold(Need::default(), Need::plus);
+        let near = self.across(self.own, region.root);
+        region.base.feeder_of(near)?;
+        let mut seen = vec![false; self.domain.cells.len()];
+        let tree =
+            walk(self.domain, Visit { cell: near, edge: self.own, from: None }, &mut seen, |_, next| {
+                self.closed[next.edge]
+            });
+        let ties =
+            tree.iter().flat_map(|visit| self.members(visit.cell)).filter(|&edge| !self.closed[edge]).count();
+        let part = region.base.spare_watts(near) / ties.max(1) as u32;
+        let most = Line::of(&self.domain.edges[self.own]).rating_watts.min(part);
+        (most >= region.loads[region.root].watts).then(|| whole.at_most(most))
+    }
+
     pub fn plan(mut self, request: Request) -> Outcome {
         if request.cut_loose {
             self.open_own_switch();
