@@ -187,7 +187,13 @@ impl Healer {
             return Ruling::Grant;
         }
         let answer = self.cells[side.other()].answer_to_me();
-        match (claim.relayed.filter(|relayed| relayed.need.covers(wanted)), answer.denied) {
+        // An ask is for a whole draw, so one that still counts recalled grants must be made again.
+        let is_stale =
+            |relayed: &Ask| relayed.need.idle_watts > wanted.idle_watts && self.is_recalled(side.other());
+        match (
+            claim.relayed.filter(|relayed| relayed.need.covers(wanted) && !is_stale(relayed)),
+            answer.denied,
+        ) {
             (Some(relayed), _) if first && relayed.id <= answer.granted => {
                 self.closer.iter_mut().for_each(|closer| closer.allow(relayed.need));
                 Ruling::Grant

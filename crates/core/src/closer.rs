@@ -128,7 +128,8 @@ impl Healer {
             return;
         }
         let supplied = self.cells[fed.other()].live || motive.closes_in_the_dark();
-        let wanted = match (motive, need) {
+        // The island's own ties are giving up their standing grants.
+        let wanted = match (motive, need.map(|need| need.at_most(need.firm_watts()).firm())) {
             (Motive::Tripped, _) => None,
             (Motive::Planned { estimate, .. }, None) => Some(estimate),
             (Motive::Planned { estimate, settling }, Some(need)) => {

@@ -61,10 +61,11 @@ impl Healer {
 
     /// A recall runs down every branch that has a standing grant in it.
     pub(crate) fn recalls(&self, side: Side) -> bool {
+        let above = self.cells[side.other()].own_word();
         let has_idle = |draw| matches!(draw, Draw::UpTo(Need { idle_watts: 1.., .. }));
         self.cells[side].is_short
             || (self.feeds == Some(side)
                 && self.is_recalled(side.other())
-                && has_idle(self.cells[side.other()].own_word().stake.draw))
+                && (has_idle(above.stake.draw) || above.asks.iter().any(|ask| ask.need.idle_watts > 0)))
     }
 }
