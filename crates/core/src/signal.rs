@@ -103,6 +103,8 @@ pub struct Note {
     pub reply: Option<(PlanId, bool)>,
     /// The number of the receiver's word with a hot-line tag, once no close can get past it.
     pub tag_seen: Option<u32>,
+    /// From the holder to a member with no roster: the place and life of each member that has gone silent.
+    pub vouches: Vec<(u8, u64)>,
 }
 
 /// The holder's answer to a member's asks.
