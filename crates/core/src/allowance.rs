@@ -48,7 +48,7 @@ impl Cell {
         let Some(key) = &self.key else { return Answer::default() };
         let (entry, member) = (key.ledger[ix], &self.members[ix]);
         let spare = match (self.bus, self.need()) {
-            (Some(bus), Some(need)) => Some(Room::Watts(bus.capacity_watts.saturating_sub(need.watts))),
+            (Some(_), Some(need)) => Some(Room::Watts(self.capacity_watts().saturating_sub(need.watts))),
             _ => spare,
         };
         let room = spare.filter(|_| member.word.curious).map(|spare| match spare {
@@ -108,6 +108,7 @@ impl Healer {
     /// Rules on the asks in the cell on this side, if this controller holds its key.
     pub(crate) fn serve_asks(&mut self, side: Side, step: &mut Step) {
         self.cells[side].queue_asks();
+        self.cells[side].shares.iter_mut().for_each(|shares| shares.sought = 0);
         let mut trial = match &self.cells[side].key {
             Some(key) if !self.cells[side].claims.is_empty() => key.ledger.clone(),
             _ => return,
@@ -149,10 +150,18 @@ impl Healer {
         if cell.bus.is_some() && !cell.live {
             return Ruling::Wait;
         }
-        if let Some(bus) = cell.bus {
-            return bus
-                .admits(claim.ask.need, total)
-                .map_or_else(|lack| short(cell.name, lack), |()| Ruling::Grant);
+        if let Some(mut bus) = cell.bus {
+            bus.capacity_watts = cell.capacity_watts();
+            if let Err(lack) = bus.admits(claim.ask.need, total) {
+                return short(cell.name, lack);
+            }
+            return match &mut self.cells[side].shares {
+                Some(shares) if !shares.covers(total.watts) => {
+                    shares.sought = total.watts;
+                    Ruling::Wait
+                }
+                _ => Ruling::Grant,
+            };
         }
         if !(total.bars - Bars::HOT_LINE).is_empty()
             || !(self.feeds == Some(side) || self.is_about_to_feed(side))

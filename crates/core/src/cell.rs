@@ -4,6 +4,7 @@ use crate::allowance::Claim;
 use crate::fault::Condition;
 use crate::key::CellKey;
 use crate::need::{Bus, Need};
+use crate::shares::Shares;
 use crate::signal::{Note, PlanId, Word};
 use crate::step::{Step, ms};
 use crate::why::Why;
@@ -22,6 +23,8 @@ pub struct Cell {
     pub name: Key,
     pub load: Need,
     pub bus: Option<Bus>,
+    /// For a source with a capacity.
+    pub shares: Option<Box<Shares>>,
     digest: u64,
     /// In order of key, this controller among them. The first is the clerk.
     pub members: Vec<Member>,
@@ -109,8 +112,13 @@ impl Cell {
         let index = own.ends[side];
         let data = &slice.domain.cells[usize::from(index)];
         let bus = Bus::of(&data.kind);
-        // The breakers of a source with no limit have nothing to agree on, so each keeps a ledger of its own.
-        let shared = bus.is_none_or(|bus| bus.capacity_watts < u32::MAX);
+        // Each breaker keeps a ledger of its own.
+        let shared = bus.is_none();
+        let peers =
+            slice.neighbours.iter().enumerate().filter(|(_, other)| other.shares[side]).map(|(ix, _)| ix);
+        let shares = bus
+            .filter(|bus| bus.capacity_watts < u32::MAX)
+            .map(|bus| Box::new(Shares::new(bus.capacity_watts, peers, life)));
         let others = slice.neighbours.iter().enumerate().filter(|(_, other)| shared && other.shares[side]);
         let mut members: Vec<_> = others.map(|(ix, other)| Member::new(other.key, Some(ix), None)).collect();
         let me = members.partition_point(|member| member.name < own.key);
@@ -120,6 +128,7 @@ impl Cell {
             name: data.key,
             load: Need::of(&data.kind),
             bus,
+            shares,
             digest: slice.cell_digests[side],
             normal_feeder: members.iter().position(|member| Some(member.name) == normal_feeder),
             members,

@@ -6,7 +6,7 @@ use crate::closer::{Closer, Motive};
 use crate::fault::Condition;
 use crate::mechanism::Stance;
 use crate::need::Bars;
-use crate::signal::{Draw, Room};
+use crate::signal::Room;
 use crate::step::{Step, ms};
 use crate::why::Why;
 use larkspur_grid::{Position, Reason, Side};
@@ -132,10 +132,7 @@ impl Healer {
     /// Most of a source's feeders lie outside any one domain, so its breakers tell their own domains how full it is.
     pub(crate) fn watch_source(&mut self, step: &Step) {
         let Some((cell, bus)) = self.cells.iter().find_map(|cell| Some((cell, cell.bus?))) else { return };
-        let draws = cell
-            .others()
-            .map(|(_, member)| if let Draw::UpTo(need) = member.word.stake.draw { need.watts } else { 0 });
-        let watts = draws.fold(0, u32::saturating_add);
+        let watts = bus.capacity_watts.saturating_sub(cell.capacity_watts());
         let watts = if watts.saturating_add(self.line.rating_watts) > bus.capacity_watts { watts } else { 0 };
         if self.other_feeders.is_none_or(|(told, at)| told != watts && step.waited(at, SOURCE_NEWS_GAP)) {
             self.other_feeders = Some((watts, step.now));

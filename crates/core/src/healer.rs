@@ -147,6 +147,12 @@ impl Protocol for Healer {
 
     fn hear(&mut self, from: NeighbourIx, life: Life, mut signal: Signal) {
         for cell in &mut self.cells {
+            let terms =
+                signal.iter().find(|letter| letter.cell == cell.name).and_then(|letter| letter.note.terms);
+            if let (Some(shares), Some(terms)) = (&mut cell.shares, terms) {
+                shares.hear(from, terms);
+                self.settled.0 = None;
+            }
             let Some(member) = cell.member_for(from) else { continue };
             let letter =
                 signal.iter().position(|letter| letter.cell == cell.name).map(|at| signal.swap_remove(at));
@@ -181,7 +187,7 @@ impl Protocol for Healer {
         }
         self.follow_mechanism(step);
         self.watch_source(step);
-        if !(0..MOST_ROUNDS).any(|_| !self.round(step)) {
+        if !(0..MOST_ROUNDS).any(|_| !self.round(step, inputs.silent)) {
             step.mark("a step did not settle");
             step.waited(step.now, ms(20));
         }
@@ -200,6 +206,10 @@ impl Protocol for Healer {
     fn signal(&self, to: NeighbourIx) -> Signal {
         let letter = |side| {
             let cell: &Cell = &self.cells[side];
+            if let Some(shares) = &cell.shares {
+                let note = crate::signal::Note { terms: Some(shares.terms_for(to)?), ..Default::default() };
+                return Some(Letter { cell: cell.name, word: Default::default(), note });
+            }
             let note = self.note(side, cell.member_for(to)?);
             Some(Letter { cell: cell.name, word: cell.own_word().clone(), note })
         };
@@ -229,7 +239,7 @@ impl Healer {
     }
 
     /// Returns whether anything changed that another round could act on.
-    fn round(&mut self, step: &mut Step) -> bool {
+    fn round(&mut self, step: &mut Step, silent: &[bool]) -> bool {
         let before = self.unspoken(step);
         let mut spoke = self.take_stock(step);
         for side in Side::BOTH {
@@ -250,6 +260,7 @@ impl Healer {
         self.try_to_close(step);
         for side in Side::BOTH {
             self.serve_asks(side, step);
+            spoke |= self.trade_shares(side, silent);
         }
         self.move_keys(step);
         self.detail = self.describe(step);

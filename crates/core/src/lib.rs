@@ -28,6 +28,7 @@ mod operator;
 mod plan;
 mod refusal;
 mod restore;
+mod shares;
 mod signal;
 mod speak;
 mod step;

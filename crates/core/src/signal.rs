@@ -103,6 +103,7 @@ pub struct Note {
     pub reply: Option<(PlanId, bool)>,
     /// The number of the receiver's word with a hot-line tag, once no close can get past it.
     pub tag_seen: Option<u32>,
+    pub terms: Option<crate::shares::Terms>,
 }
 
 /// The holder's answer to a member's asks.

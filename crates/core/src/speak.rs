@@ -109,6 +109,7 @@ impl Healer {
             task: self.job.as_ref().and_then(|job| job.task_for(side, to)),
             reply: member.plan.map(|plan| (plan, carrying_out == Some(plan))),
             tag_seen: self.tag_seen(side, to),
+            terms: None,
         }
     }
 }
