@@ -2,8 +2,14 @@
 
 use crate::words::{Draw, Poll, PollId, Reply, Standing, Word};
 use larkspur_grid::{Cell, CellKind, Edge, NeighbourIx, Side, Slice};
-use larkspur_mesh::{Flag, SideReading};
+use larkspur_mesh::{Flag, SideReading, Time};
 use std::sync::Arc;
+use std::time::Duration;
+
+/// How long a poll waits for a silent member, whose link may be only slow. In a dark cell a member speaks unasked, so
+/// its word takes one crossing. In a live one it only answers, which takes two.
+const GONE_AFTER: Duration = Duration::from_millis(450);
+const GONE_IF_LIVE_AFTER: Duration = Duration::from_millis(1_300);
 
 #[derive(Clone, Debug)]
 pub struct Cells {
@@ -17,7 +23,9 @@ struct Member {
     word: Option<Word>,
     /// Its count of voltage changes less ours, taken while nothing moves at start-up.
     offset: Option<u32>,
-    silent: bool,
+    /// When a silent member is given up.
+    gone_at: Option<Time>,
+    gone: bool,
 }
 
 impl Member {
@@ -32,7 +40,13 @@ impl Cells {
         let members = Side::BOTH.map(|side| {
             let sharing = slice.neighbours.iter().enumerate().filter(|(_, neighbour)| neighbour.shares[side]);
             sharing
-                .map(|(neighbour, _)| Member { neighbour, word: None, offset: None, silent: false })
+                .map(|(neighbour, _)| Member {
+                    neighbour,
+                    word: None,
+                    offset: None,
+                    gone_at: None,
+                    gone: false,
+                })
                 .collect()
         });
         Self { slice, members }
@@ -66,7 +80,7 @@ impl Cells {
     /// Whether no member with a lower key is there to speak for the cell.
     pub fn speaks_for(&self, side: Side) -> bool {
         let is_before = |member: &&Member| self.slice.neighbours[member.neighbour].key < self.edge().key;
-        self.members[side].iter().take_while(is_before).all(|member| member.silent)
+        self.members[side].iter().take_while(is_before).all(|member| member.gone)
     }
 
     pub fn hear(&mut self, from: NeighbourIx, words: Vec<Word>) {
@@ -80,10 +94,13 @@ impl Cells {
         }
     }
 
-    pub fn observe(&mut self, sides: &[SideReading; 2], silent: &[bool]) {
+    pub fn observe(&mut self, now: Time, sides: &[SideReading; 2], silent: &[bool]) {
         for (members, own) in self.members.iter_mut().zip(sides) {
             for member in members {
-                member.silent = silent[member.neighbour];
+                let due = now + if own.live { GONE_IF_LIVE_AFTER } else { GONE_AFTER };
+                member.gone_at =
+                    silent[member.neighbour].then(|| member.gone_at.map_or(due, |at| at.min(due)));
+                member.gone = member.gone_at.is_some_and(|at| at <= now);
                 let alike = member.word.as_ref().filter(|word| word.live == own.live);
                 member.offset = member.offset.or(alike.map(|word| word.changes.wrapping_sub(own.changes)));
             }
@@ -120,7 +137,27 @@ impl Cells {
     }
 
     pub fn is_apart(&self, side: Side) -> bool {
-        self.members[side].iter().any(|member| member.silent)
+        self.members[side].iter().any(|member| member.gone_at.is_some())
+    }
+
+    /// Whether a poll of the island would end at a member that doesn't answer.
+    pub fn has_lost_a_member(&self, side: Side) -> bool {
+        self.members[side].iter().any(|member| member.gone)
+    }
+
+    /// The member that a poll of the backup goes to next. None at the top.
+    pub fn next_up(&self, side: Side) -> Option<NeighbourIx> {
+        if self.is_source(side) { self.capacity_kw(side).and(self.clerk(side)) } else { self.feeder(side) }
+    }
+
+    /// Whether a poll of the backup would end at a member that doesn't answer.
+    pub fn is_cut_off(&self, side: Side) -> bool {
+        let next = self.next_up(side);
+        self.members[side].iter().any(|member| member.gone && Some(member.neighbour) == next)
+    }
+
+    pub fn wakes(&self) -> impl Iterator<Item = Time> {
+        self.members.iter().flatten().filter_map(|member| member.gone_at)
     }
 
     fn words(&self, side: Side) -> impl Iterator<Item = (NeighbourIx, &Word)> {
@@ -145,7 +182,7 @@ impl Cells {
         if self.is_source(side) { Draw::Source } else { self.members_kw(side) }
     }
 
-    pub fn feeder(&self, side: Side) -> Option<NeighbourIx> {
+    fn feeder(&self, side: Side) -> Option<NeighbourIx> {
         self.words(side).find(|(_, word)| word.draw == Draw::Source).map(|(neighbour, _)| neighbour)
     }
 

@@ -9,6 +9,7 @@
 mod attempt;
 mod capacity;
 mod cells;
+mod limit;
 mod mechanism;
 mod orders;
 mod picture;

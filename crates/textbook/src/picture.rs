@@ -75,7 +75,7 @@ impl<'a> Picture<'a> {
             if self.closed[way.edge]
                 && !self.live[way.far]
                 && self.is_section(way.far)
-                && !self.is_faulty(way.far)
+                && self.standings[way.far] == Standing::Sound
             {
                 self.fed_by[way.far] =
                     Some(Way { edge: way.edge, near_side: way.near_side.other(), far: cell });
@@ -90,10 +90,6 @@ impl<'a> Picture<'a> {
         matches!(self.domain.cells[cell].kind, CellKind::Section { .. })
     }
 
-    pub fn is_faulty(&self, cell: usize) -> bool {
-        matches!(self.standings[cell], Standing::Lost | Standing::Suspect)
-    }
-
     pub fn is_stuck_shut(&self, cell: usize) -> bool {
         ways(self.domain, cell).any(|way| self.closed[way.edge] && self.details[way.edge].stuck)
     }
@@ -105,6 +101,16 @@ impl<'a> Picture<'a> {
     /// The switches from a live cell up to its source.
     pub fn path_up(&self, cell: usize) -> impl Iterator<Item = usize> {
         std::iter::successors(self.fed_by[cell], |way| self.fed_by[way.far]).map(|way| way.edge)
+    }
+
+    /// Whether a poll from this live cell would get to its source.
+    pub fn reaches_source(&self, cell: usize) -> bool {
+        let is_cut_off = |cell, edge: usize| {
+            ways(self.domain, cell)
+                .any(|way| way.edge == edge && self.details[edge].sides[way.near_side] == Standing::CutOff)
+        };
+        std::iter::successors(self.fed_by[cell], |way| self.fed_by[way.far])
+            .all(|way| !is_cut_off(way.far, way.edge))
     }
 
     pub fn room_kw(&self, edge: usize) -> f64 {

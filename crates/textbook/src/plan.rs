@@ -39,7 +39,7 @@ pub fn share(picture: &mut Picture<'_>, start: usize, own: usize, patience: Pati
         let detail = &picture.details[way.edge];
         let is_free =
             !picture.closed[way.edge] && picture.live[way.far] && detail.hold.is_none() && !detail.stuck;
-        way.edge == own || is_free && patience < Patience::Alone
+        (way.edge == own || is_free && patience < Patience::Alone) && picture.reaches_source(way.far)
     };
     let ties: Vec<(usize, Way)> = unclaimed
         .iter()
@@ -76,7 +76,7 @@ fn island(picture: &Picture<'_>, start: usize, patience: Patience) -> Option<Vec
     let leaves_domain = joined.iter().any(|&cell| picture.domain.cells[cell].kind == CellKind::Outside);
     let is_unexplained = picture.live[start]
         || has(Standing::Suspect) && patience == Patience::Fresh
-        || leaves_domain && !has(Standing::Lost);
+        || leaves_domain && !has(Standing::Lost) && !has(Standing::Apart);
     if is_unexplained || joined.iter().any(|&cell| picture.is_held_dark(cell)) {
         return None;
     }

@@ -99,7 +99,7 @@ impl Polls {
     pub fn ask_island(&mut self, scene: &Scene<'_>, side: Side, poll: &Poll, most_kw: f64) -> Option<Reply> {
         let (Poll::Island { id, .. }, cells) = (poll, scene.cells) else { return None };
         let verdict = cells.verdict(side, scene.reading.sides[side]);
-        if verdict == Some(Standing::Lost) {
+        if verdict == Some(Standing::Lost) || cells.has_lost_a_member(side) {
             return Some(if id.locks { Reply::Blocked(Reason::NoPath) } else { Reply::Clear });
         }
         self.asked[side].push((None, poll.clone()));
@@ -127,17 +127,14 @@ impl Polls {
         if claim.id.locks && here != Reply::Clear {
             return Some(here);
         }
-        let next = if cells.is_source(up) {
-            cells.capacity_kw(up).and(cells.clerk(up))
-        } else {
-            Some(cells.feeder(up)?)
-        };
-        let above = match next {
+        let above = match cells.next_up(up) {
             Some(next) => {
                 self.asked[up].push((Some(next), Poll::Backup(claim)));
-                cells.replies(up, Some(next), claim.id).next()??
+                let unanswered = cells.is_cut_off(up).then_some(Reply::Blocked(Reason::Unreachable));
+                cells.replies(up, Some(next), claim.id).next()?.or(unanswered)?
             }
-            None => self.ask_source(scene, up, claim)?,
+            None if cells.is_source(up) => self.ask_source(scene, up, claim)?,
+            None => return None,
         };
         Some(match (here, above) {
             (Reply::Spare { kw }, Reply::Spare { kw: above_kw }) => Reply::Spare { kw: kw.min(above_kw) },

@@ -2,6 +2,7 @@
 
 use crate::attempt::{Attempt, Progress, Purpose, locks_on};
 use crate::cells::Cells;
+use crate::limit::Limit;
 use crate::mechanism::Mechanism;
 use crate::orders::CLOSE_WITHIN;
 use crate::picture::Picture;
@@ -21,8 +22,7 @@ use std::time::Duration;
 const VERDICTS_WITHIN: Duration = Duration::from_millis(1_500);
 const OTHER_TIES_WITHIN: Duration = Duration::from_millis(5_000);
 const REFUSE_AFTER: Duration = Duration::from_millis(4_000);
-/// How long what a failed attempt showed is believed: a shortage, and anything else.
-const SHORT_FOR: Duration = Duration::from_millis(2_500);
+/// The rest after an attempt that failed for anything but its backup.
 const BLOCKED_FOR: Duration = Duration::from_millis(200);
 
 /// See [`crate::Textbook`] and [`crate::OnePass`].
@@ -40,8 +40,7 @@ pub struct Poller<const POLLS_FIRST: bool> {
     attempts: u16,
     /// The side and the count of voltage changes of the last outage that it polled.
     polled: Option<(Side, u32)>,
-    /// The most that it can pick up, and until when that is believed.
-    limit: Option<(f64, Time)>,
+    limit: Option<Limit>,
     rest_until: Time,
     standings: [Standing; 2],
     dark_since: [Option<Time>; 2],
@@ -135,7 +134,7 @@ impl<const POLLS_FIRST: bool> Protocol for Poller<POLLS_FIRST> {
     }
 
     fn detail(&self) -> Detail {
-        let limit_kw = self.limit.map(|(kw, _)| kw);
+        let limit_kw = self.limit.map(|limit| limit.kw);
         Detail { sides: self.standings, hold: self.hold, stuck: self.mechanism.is_stuck(), limit_kw }
     }
 
@@ -151,16 +150,26 @@ impl<const POLLS_FIRST: bool> Poller<POLLS_FIRST> {
 
     fn sense(&mut self, inputs: &Inputs<'_, Detail>) {
         let (now, reading) = (inputs.now, inputs.reading);
-        self.cells.observe(&reading.sides, inputs.silent);
+        self.cells.observe(now, &reading.sides, inputs.silent);
+        let was_closed = self.mechanism.position == Position::Closed;
         self.mechanism.observe(now, reading.contacts);
-        self.limit.take_if(|(_, until)| *until <= now);
+        let dark = self.dark_side(&reading);
+        self.limit.take_if(|limit| Some(limit.dark) != dark);
         for side in Side::BOTH {
             let live = reading.sides[side].live;
             self.dark_since[side] = if live { None } else { self.dark_since[side].or(Some(now)) };
-            if live && self.mechanism.position == Position::Open {
-                self.fed.take_if(|fed| *fed == side);
-            } else if live && matches!(self.cells.beyond(side), Draw::Kw(_)) {
+            let is_open = self.mechanism.position == Position::Open;
+            // The neighbours' draws lag a change of supply, so the side that its own opening darkens overrules them.
+            let is_fed = if is_open {
+                was_closed && dark == Some(side)
+            } else {
+                live && matches!(self.cells.beyond(side), Draw::Kw(_))
+                    && self.cells.beyond(side.other()) == Draw::Source
+            };
+            if is_fed {
                 self.fed = Some(side);
+            } else if live && is_open {
+                self.fed.take_if(|fed| *fed == side);
             }
         }
         // The commands that set the tag may still be on their way, so only the handle overrules what was set.
@@ -175,6 +184,7 @@ impl<const POLLS_FIRST: bool> Poller<POLLS_FIRST> {
             let standing = match self.cells.verdict(side, reading.sides[side]) {
                 Some(Standing::Lost) => Standing::Lost,
                 _ if !reading.sides[side].live && self.cells.is_apart(side) => Standing::Apart,
+                _ if reading.sides[side].live && self.cells.is_cut_off(side) => Standing::CutOff,
                 None if flagged_into => Standing::Suspect,
                 _ => Standing::Sound,
             };
@@ -239,23 +249,29 @@ impl<const POLLS_FIRST: bool> Poller<POLLS_FIRST> {
         let scene = Scene { cells: &self.cells, reading, mechanism: &self.mechanism, hold: self.hold };
         self.polls.begin(&scene, self.attempt.as_ref().map(|attempt| attempt.claim));
         let progress = self.attempt.as_mut().map(|attempt| attempt.advance(now, &scene, &mut self.polls));
-        if let Some(Progress::Over | Progress::Answered(_)) = progress {
-            let by_operator = self.attempt.take().is_some_and(|attempt| attempt.by_operator);
+        let is_over = matches!(progress, Some(Progress::Over | Progress::Answered(_)));
+        if let Some(attempt) = self.attempt.take_if(|_| is_over) {
             self.polls.begin(&scene, None);
             match progress {
-                Some(Progress::Answered(Reply::Blocked(reason))) if by_operator => {
+                Some(Progress::Answered(Reply::Blocked(reason))) if attempt.by_operator => {
                     self.close_failed = Some(reason)
                 }
-                Some(Progress::Answered(_)) if by_operator => self.close_failed = Some(Reason::NoCapacity),
-                Some(Progress::Answered(Reply::Spare { kw })) => {
-                    self.limit = Some((kw, now + SHORT_FOR));
-                    self.rest_until = Time(now.0 + 1);
+                Some(Progress::Answered(_)) if attempt.by_operator => {
+                    self.close_failed = Some(Reason::NoCapacity)
                 }
-                Some(Progress::Answered(Reply::Blocked(Reason::Unreachable))) => {
-                    self.limit = Some((-1.0, now + SHORT_FOR));
+                Some(Progress::Answered(reply))
+                    if let Some(limit) = Limit::after(attempt.claim.id, attempt.dark, reply) =>
+                {
+                    (self.limit, self.rest_until) = (Some(limit), Time(now.0 + 1));
                 }
                 _ => self.rest_until = now + BLOCKED_FOR,
             }
+        }
+        // Its own lock would count against it.
+        if self.attempt.is_none()
+            && self.limit.as_mut().is_some_and(|limit| limit.refresh(&scene, &mut self.polls))
+        {
+            self.rest_until = self.rest_until.max(Time(now.0 + 1));
         }
         self.polls.relay(&scene, self.attempt.as_ref().is_some_and(|attempt| attempt.claim.id.locks));
         if let Some(Progress::Close) = progress {
@@ -269,7 +285,10 @@ impl<const POLLS_FIRST: bool> Poller<POLLS_FIRST> {
             let is_owed = is_due && self.standings[side] != Standing::Lost;
             let cell = self.cells.edge().ends[side];
             let picture = || Picture::new(&self.cells.slice.domain, inputs.view);
-            let reason = is_owed.then(|| refusal::reason(&picture(), usize::from(cell)));
+            let is_locked =
+                self.attempt.as_ref().is_some_and(|attempt| attempt.dark == side && attempt.claim.id.locks)
+                    || locks_on(&self.scene(&inputs.reading), side).next().is_some();
+            let reason = is_owed.then(|| refusal::reason(&picture(), usize::from(cell), is_locked));
             if std::mem::replace(&mut self.refused[side], reason) != reason && self.cells.speaks_for(side) {
                 effects.extend(reason.map(|reason| Effect::Refused(vec![cell], refusal::in_words(reason))));
             }
@@ -284,9 +303,8 @@ impl<const POLLS_FIRST: bool> Poller<POLLS_FIRST> {
             self.mechanism.wake(),
             self.attempt.as_ref().filter(|attempt| !attempt.is_closing()).map(|attempt| attempt.deadline),
             self.orders.front().map(|&(_, _, asked_at)| asked_at + CLOSE_WITHIN),
-            self.limit.map(|(_, until)| until),
             Some(self.rest_until),
         ];
-        stages.chain(timers.into_iter().flatten()).filter(|&at| at > now).min()
+        stages.chain(self.cells.wakes()).chain(timers.into_iter().flatten()).filter(|&at| at > now).min()
     }
 }

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// Sums of loads differ in their last bits with the order of adding.
 pub const ROUNDING_KW: f64 = 1e-7;
+/// What a tie can pick up from a backup that doesn't answer: not even a section with no load.
+pub const NO_ANSWER_KW: f64 = -1.0;
 
 /// What one member of a cell says to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,7 +69,7 @@ pub struct Detail {
     pub sides: [Standing; 2],
     pub hold: Option<Hold>,
     pub stuck: bool,
-    /// Its last attempt showed that it can pick up no more than this for now.
+    /// What its backup has said that it can pick up.
     pub limit_kw: Option<f64>,
 }
 
@@ -80,8 +82,10 @@ pub enum Standing {
     Suspect,
     /// Confirmed as faulted, or a source with no supply.
     Lost,
-    /// A member doesn't answer.
+    /// Dark, and a member doesn't answer.
     Apart,
+    /// Live, and the next controller towards the source doesn't answer.
+    CutOff,
 }
 
 impl Detail {
