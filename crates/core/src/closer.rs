@@ -126,9 +126,11 @@ impl Healer {
             }
             (_, need) => need,
         };
-        // A denial stands until there is more room or less is wanted. Any other obstacle is looked at afresh.
+        // A denial stands until there is clearly more room, or less is wanted. Any other obstacle is looked at afresh.
         closer.failure.take_if(|(denied, _)| {
-            closer.room_at_denial.is_none_or(|room| self.room_watts() > room)
+            closer
+                .room_at_denial
+                .is_none_or(|room| self.room_watts() > room.saturating_add(denied.watts / 100))
                 || wanted.is_some_and(|wanted| wanted.watts < denied.watts)
         });
         if let Some(wanted) = wanted.filter(|_| supplied && closer.failure.is_none()) {

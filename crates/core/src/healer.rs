@@ -38,7 +38,7 @@ pub struct Healer {
     pub(crate) normal_feed: Option<Side>,
     /// Any part of the normal layout fits, unless a capacitor that it leaves out was holding the voltage up.
     pub(crate) normal_parts_fit: bool,
-    patience: Fixed<Patience>,
+    pub(crate) patience: Fixed<Patience>,
     pub(crate) life: Life,
     pub(crate) started_at: Time,
     caught_up: bool,
@@ -191,7 +191,7 @@ impl Protocol for Healer {
     }
 
     fn watches_view(&self) -> bool {
-        self.planning.iter().any(|planning| planning.awaits_view)
+        self.setback.is_some() || self.planning.iter().any(|planning| planning.awaits_view)
     }
 
     fn signal(&self, to: NeighbourIx) -> Signal {

@@ -7,14 +7,14 @@ use crate::need::{Need, Shortfall};
 use crate::signal::Room;
 use crate::step::{Step, ms};
 use crate::why::Why;
-use larkspur_grid::Side;
+use larkspur_grid::{EdgeIx, Side};
 use larkspur_mesh::Time;
 use std::time::Duration;
 
 /// A backup that has said nothing for this long is taken to be out of reach.
 const ANSWER_PATIENCE: Duration = ms(2900);
 /// How long a setback lasts, the first and second time. The first may only have crossed news of more room.
-/// After that it lasts until there is more room.
+/// After that it lasts until there is more room, or a switch moves.
 const SETBACK_LASTS: [Duration; 2] = [ms(300), ms(3000)];
 
 /// A denial that the view and the room did not foresee. Asking for less each time finds what does fit.
@@ -25,6 +25,7 @@ pub struct Setback {
     /// More room than this means that the backup's load has fallen, and the denial is out of date.
     room_then: u32,
     at: Time,
+    layout_then: u64,
     repeats: usize,
     lapsed: bool,
 }
@@ -75,11 +76,19 @@ impl Healer {
         if let Some(Room::Watts(watts)) = room { watts } else { 0 }
     }
 
+    /// Differs whenever a switch of the domain has moved.
+    fn layout_stamp(&self, step: &Step) -> u64 {
+        let known = (0..self.slice.domain.edges.len() as EdgeIx).filter_map(|edge| step.view.get(edge));
+        known.fold(0, |stamp, known| stamp.wrapping_add(known.version))
+    }
+
     pub(crate) fn outlive_setback(&mut self, step: &Step) {
         let (room, is_needed) = (self.room_watts(), self.cells.iter().any(|cell| !cell.live));
         self.setback = self.setback.filter(|setback| is_needed && room <= setback.room_then).map(|setback| {
-            let lapsed =
-                SETBACK_LASTS.get(setback.repeats).is_some_and(|&lasts| step.waited(setback.at, lasts));
+            let lapsed = match SETBACK_LASTS.get(setback.repeats) {
+                Some(&lasts) => step.waited(setback.at, lasts),
+                None => self.layout_stamp(step) != setback.layout_then,
+            };
             Setback { room_then: room, lapsed, ..setback }
         });
     }
@@ -99,6 +108,14 @@ impl Healer {
             .setback
             .map_or(usize::from(!may_have_crossed), |last| last.repeats + usize::from(last.lapsed));
         let (sags, room_then) = (lack == Shortfall::Voltage, self.room_watts());
-        self.setback = Some(Setback { most_watts, sags, room_then, at: step.now, repeats, lapsed: false });
+        self.setback = Some(Setback {
+            most_watts,
+            sags,
+            room_then,
+            at: step.now,
+            layout_then: self.layout_stamp(step),
+            repeats,
+            lapsed: false,
+        });
     }
 }

@@ -6,7 +6,7 @@
 use crate::Healer;
 use crate::cell::Cell;
 use crate::plan::{Visit, across, normal_feeders, walk};
-use crate::step::ms;
+use crate::step::{Step, ms};
 use larkspur_grid::{Position, Side, Slice};
 use std::time::Duration;
 
@@ -53,7 +53,7 @@ impl Patience {
         patience
     }
 
-    pub fn wait(&self) -> Duration {
+    fn wait(&self) -> Duration {
         // A fifth is added for repeats.
         let hop = HOP.max(self.round_trip / 2) * 6 / 5;
         RESTORE_BY.saturating_sub(self.moves + hop * self.hops).min(LONGEST)
@@ -61,6 +61,10 @@ impl Patience {
 }
 
 impl Healer {
+    pub(crate) fn is_out_of_patience(&self, side: Side, step: &Step) -> bool {
+        self.cells[side].dark_for(step, self.patience.wait())
+    }
+
     /// It started with this side dark, and its neighbours say that the outage is an old one.
     pub(crate) fn woke_to_urgency(&self, side: Side) -> bool {
         let was_dark = |cell: &Cell| !cell.live && cell.changed_at < self.started_at + FIRST_READING_WITHIN;

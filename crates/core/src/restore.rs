@@ -111,7 +111,8 @@ impl Healer {
             Outcome::Plan { .. } => {}
             Outcome::Nothing(why) => {
                 self.planning[side].verdict = Some(why).filter(|_| !breaking_away);
-                self.planning[side].keeps_claim = kept_claim && self.is_asking_in_vain(side, step);
+                self.planning[side].keeps_claim =
+                    kept_claim && self.cells[side.other()].live && self.is_asking_in_vain(side, step);
             }
         }
     }
