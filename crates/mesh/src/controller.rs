@@ -151,6 +151,7 @@ impl<P: Protocol> Controller<P> {
             actions.push(Action::Event(Event::Ready));
         }
         actions.extend(self.warnings.drain(..).map(|warning| Action::Event(Event::Warning(warning))));
+        self.links.radio.allow_for(now - self.next_wake);
         let links_wake = self.links.transmit(now, self.pace.alert, &self.silent, &self.gossip.table, actions);
         let protocol_wake = self.pace.wake.unwrap_or(Time::NEVER);
         let wakes = [

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 pub const DEFAULT_RADIO_KBPS: u32 = 250;
 const IP_AND_UDP_HEADER_BYTES: usize = 28;
-/// A driver's timer may be this late, and the radio should not stand idle for that.
-const TIMER_SLACK: Duration = Duration::from_millis(1);
+/// How far ahead the radio is fed: a little always, to save the driver a wake-up for each short datagram.
+const LEAST_LEAD: Duration = Duration::from_millis(3);
+const MOST_LEAD: Duration = Duration::from_millis(100);
 /// A signal may find one batch of records ahead of it on the air, so a batch takes no longer than this.
 const BATCH_AIRTIME_MS: usize = 40;
 const SMALLEST_BATCH_BYTES: usize = 240;
@@ -16,6 +17,7 @@ const SMALLEST_BATCH_BYTES: usize = 240;
 #[derive(Clone, Debug)]
 pub struct Radio {
     kbps: u32,
+    lead: Duration,
     busy_until: Time,
     /// When a radio of half the speed would be done.
     strained_until: Time,
@@ -23,11 +25,16 @@ pub struct Radio {
 
 impl Radio {
     pub fn new(kbps: u32) -> Self {
-        Self { kbps: kbps.max(1), busy_until: Time(0), strained_until: Time(0) }
+        Self { kbps: kbps.max(1), lead: LEAST_LEAD, busy_until: Time(0), strained_until: Time(0) }
+    }
+
+    /// A driver that has woken late will be late again, so the radio is given enough to last until then.
+    pub fn allow_for(&mut self, lateness: Duration) {
+        self.lead = (LEAST_LEAD + lateness).min(MOST_LEAD);
     }
 
     pub fn free_at(&self) -> Time {
-        self.busy_until.before(TIMER_SLACK)
+        self.busy_until.before(self.lead)
     }
 
     pub fn charge(&mut self, now: Time, bytes: usize) {
