@@ -1,4 +1,4 @@
-//! What controllers tell a test bench. Any number of them append to one file, best kept in memory (tmpfs).
+//! What controllers tell a test bench. They append to a file, best kept in memory (tmpfs).
 //!
 //! A batch is one `write`, made before the datagrams and commands that follow from it. So it outlives a SIGKILL,
 //! it is never dropped for want of buffer space, and the file's order respects cause and effect.
@@ -11,8 +11,9 @@ use larkspur_mesh::{Entry, Life, Order, OrderId, Refusal};
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,9 +69,9 @@ impl EventWriter {
     }
 }
 
-/// Follows the file, and gives the space of what it has read back to the system.
+/// Follows the file, and gives the space of what it has read back to the system. It keeps no file open, so
+/// each of a large fleet can have one.
 pub struct EventReader {
-    file: File,
     path: PathBuf,
     unfinished: Vec<u8>,
     read_bytes: u64,
@@ -78,29 +79,24 @@ pub struct EventReader {
     torn: u64,
 }
 
-const CHUNK_BYTES: u64 = 1 << 20;
+const CHUNK_BYTES: usize = 1 << 13;
+const PAGE_BYTES: u64 = 1 << 12;
 
 impl EventReader {
     /// Makes the file, empty.
     pub fn create(path: &Path) -> Result<Self, Error> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(true).open(path).in_file(path)?;
-        Ok(Self {
-            file,
-            path: path.to_owned(),
-            unfinished: Vec::new(),
-            read_bytes: 0,
-            freed_bytes: 0,
-            torn: 0,
-        })
+        File::create(path).in_file(path)?;
+        Ok(Self { path: path.to_owned(), unfinished: Vec::new(), read_bytes: 0, freed_bytes: 0, torn: 0 })
     }
 
     /// Hands over every batch written so far, in the file's order. It never waits.
     pub fn poll(&mut self, mut each: impl FnMut(Batch)) -> Result<(), Error> {
+        let file = File::options().read(true).write(true).open(&self.path).in_file(&self.path)?;
+        let mut chunk = [0; CHUNK_BYTES];
         loop {
-            let read =
-                (&self.file).take(CHUNK_BYTES).read_to_end(&mut self.unfinished).in_file(&self.path)? as u64;
-            self.read_bytes += read;
+            let read = file.read_at(&mut chunk, self.read_bytes).in_file(&self.path)?;
+            self.unfinished.extend(&chunk[..read]);
+            self.read_bytes += read as u64;
             let whole = self.unfinished.iter().rposition(|&byte| byte == 0).unwrap_or(0);
             for frame in
                 self.unfinished[..whole].split_mut(|&byte| byte == 0).filter(|frame| !frame.is_empty())
@@ -111,8 +107,8 @@ impl EventReader {
                 }
             }
             self.unfinished.drain(..whole);
-            self.free_what_was_read();
             if read < CHUNK_BYTES {
+                self.free_what_was_read(&file);
                 return Ok(());
             }
         }
@@ -123,16 +119,11 @@ impl EventReader {
         self.torn
     }
 
-    fn free_what_was_read(&mut self) {
-        if self.read_bytes - self.freed_bytes >= CHUNK_BYTES {
+    fn free_what_was_read(&mut self, file: &File) {
+        let whole_pages = self.read_bytes / PAGE_BYTES * PAGE_BYTES;
+        if std::mem::replace(&mut self.freed_bytes, whole_pages) < whole_pages {
             // A file system that can't punch holes only uses more space.
-            let _ = fallocate(
-                &self.file,
-                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
-                0,
-                self.read_bytes,
-            );
-            self.freed_bytes = self.read_bytes;
+            let _ = fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, whole_pages);
         }
     }
 }
