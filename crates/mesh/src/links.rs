@@ -113,7 +113,9 @@ impl<S: PartialEq + Serialize> Links<S> {
             let mut pressing = None;
             for (to, (summary, &silent)) in self.summaries.iter().zip(silent).enumerate() {
                 next_wake = next_wake.min(if silent { Time::NEVER } else { summary.silent_at });
-                let sends_at = summary.soonest.max(if summary.by_radio { self.radio.free_at() } else { now });
+                let is_first_copy = summary.due[0].1 <= now;
+                let free_at = if summary.by_radio { self.radio.free_at(is_first_copy) } else { now };
+                let sends_at = summary.soonest.max(free_at);
                 next_wake = next_wake.min(sends_at);
                 if sends_at <= now {
                     let (class, _) = summary.due.into_iter().find(|&(_, at)| at <= now).expect("one is due");

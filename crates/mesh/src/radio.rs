@@ -1,4 +1,4 @@
-//! A model of the controller's own radio. A datagram is made only when the radio is free for it, so the queue forms
+//! A model of the controller's own radio. A datagram is made only when the radio is nearly free, so the queue forms
 //! here, where the most pressing goes first and the rest gathers company.
 
 use crate::Time;
@@ -10,6 +10,8 @@ const IP_AND_UDP_HEADER_BYTES: usize = 28;
 /// How far ahead the radio is fed: a little always, to save the driver a wake-up for each short datagram.
 const LEAST_LEAD: Duration = Duration::from_millis(3);
 const MOST_LEAD: Duration = Duration::from_millis(100);
+/// More would carry signals that a hub has replaced by the time that they leave.
+const FIRST_COPY_QUEUE_BYTES: usize = 600;
 /// A signal may find one batch of records ahead of it on the air, so a batch takes no longer than this.
 const BATCH_AIRTIME_MS: usize = 40;
 const SMALLEST_BATCH_BYTES: usize = 240;
@@ -33,13 +35,18 @@ impl Radio {
         self.lead = (LEAST_LEAD + lateness).min(MOST_LEAD);
     }
 
-    pub fn free_at(&self) -> Time {
-        self.busy_until.before(self.lead)
+    /// Nothing could overtake the first copy of a signal, so a few of those may wait in the radio itself.
+    pub fn free_at(&self, is_first_copy: bool) -> Time {
+        let waiting = if is_first_copy { self.airtime(FIRST_COPY_QUEUE_BYTES) } else { Duration::ZERO };
+        self.busy_until.before(self.lead.max(waiting))
+    }
+
+    fn airtime(&self, bytes: usize) -> Duration {
+        Duration::from_micros(8_000 * bytes as u64 / u64::from(self.kbps))
     }
 
     pub fn charge(&mut self, now: Time, bytes: usize) {
-        let bits = 8 * (bytes + IP_AND_UDP_HEADER_BYTES) as u64;
-        let airtime = Duration::from_micros(bits * 1000 / u64::from(self.kbps));
+        let airtime = self.airtime(bytes + IP_AND_UDP_HEADER_BYTES);
         self.busy_until = self.busy_until.max(now) + airtime;
         self.strained_until = (self.strained_until.max(now) + airtime * 2).min(now + STRAINED_BY * 4);
     }

@@ -8,6 +8,8 @@ use std::time::Duration;
 const TICK_US: u64 = 100;
 /// Two clocks' rates are taken to differ by less than one part in this many.
 const DRIFT_PARTS: u64 = 1024;
+/// It takes this many long round trips in a row to tell a queue from late datagrams.
+const QUEUE_SAMPLES: usize = 3;
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Debug)]
@@ -21,8 +23,8 @@ pub struct Clocks {
     /// The datagram stamped `heard` was sent no earlier than this, on our clock.
     heard_sent: Option<Time>,
     round_trip: Duration,
-    /// The last two round trips, as they were measured.
-    latest: [Duration; 2],
+    /// The latest round trips, as they were measured.
+    latest: [Duration; QUEUE_SAMPLES],
 }
 
 pub fn span(ticks: u64) -> Duration {
@@ -35,7 +37,7 @@ fn at_least(ticks: u64) -> Duration {
 
 impl Clocks {
     pub fn new(born: Time) -> Self {
-        let (round_trip, latest) = (FIRST_ROUND_TRIP, [Duration::ZERO; 2]);
+        let (round_trip, latest) = (FIRST_ROUND_TRIP, [Duration::ZERO; QUEUE_SAMPLES]);
         Self {
             born,
             last_stamp: 0,
@@ -70,7 +72,8 @@ impl Clocks {
         (self.heard, self.heard_at) = (body.stamp, now);
         let asked = by_echo.filter(|_| body.heard > self.answered)?;
         let is_first = std::mem::replace(&mut self.answered, body.heard) == 0;
-        self.latest = [self.latest[1], now - asked];
+        self.latest.rotate_right(1);
+        self.latest[0] = now - asked;
         // One late datagram says little about the next, so it counts for no more than a slow one.
         let sample = (now - asked).min(self.round_trip * 2 + Duration::from_millis(5));
         self.round_trip = if is_first { sample } else { (self.round_trip * 7 + sample) / 8 };
@@ -100,9 +103,9 @@ impl Clocks {
         self.round_trip
     }
 
-    /// How far the round trip is above any ordinary one. It takes two in a row to tell a queue from a late datagram.
+    /// How far the round trip is above any ordinary one.
     pub fn queueing(&self) -> Duration {
-        self.latest[0].min(self.latest[1]).saturating_sub(LONGEST_ORDINARY_ROUND_TRIP)
+        self.latest.into_iter().fold(Duration::MAX, Duration::min).saturating_sub(LONGEST_ORDINARY_ROUND_TRIP)
     }
 
     pub fn heard_at(&self) -> Option<Time> {

@@ -98,7 +98,7 @@ impl Watch {
                     + self.queueing * 2
                     + Duration::from_micros(gap.as_micros() as u64 * (256 + u64::from(self.stagger)) / 256)
             }
-            1 => self.last_asked_at + patience.max(self.queueing),
+            1 => self.last_asked_at + (patience * if alert { 1 } else { 2 }).max(self.queueing),
             asks => self.last_asked_at + repeat_gap(asks - 1).max(self.least_gap()).max(self.queueing),
         }
     }
