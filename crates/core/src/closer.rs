@@ -119,8 +119,7 @@ impl Healer {
             (Motive::Tripped, _) => None,
             (Motive::Planned { estimate }, None) => Some(estimate),
             (Motive::Planned { estimate }, Some(need)) => {
-                let settled =
-                    need.bars.is_empty() && need.watts <= estimate.watts.saturating_add(estimate.watts / 100);
+                let settled = need.bars.is_empty() && need.is_about(estimate);
                 let settling = !settled && self.is_settling(fed);
                 Some(if settling || need.bars.contains(Bars::FAULT) { estimate } else { need })
             }

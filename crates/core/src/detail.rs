@@ -19,7 +19,7 @@ const SOURCE_NEWS_GAP: Duration = ms(1000);
 bitflags::bitflags! {
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
     pub struct State: u16 {
-        /// An open switch, or a breaker, reads no voltage on this side.
+        /// An open switch, a tie or a breaker reads no voltage on this side.
         const DARK_A = 1;
         const DARK_B = 1 << 1;
         const OPENING = 1 << 2;
@@ -157,11 +157,12 @@ impl Healer {
             return Detail { carries, ..self.detail };
         }
         let open = stance == Stance::Open;
+        let is_tie = self.slice.edge().normal == Position::Open;
         let mut state = State::empty();
         for side in Side::BOTH {
             let cell = &self.cells[side];
 
-            state.set(State::dark(side), !cell.live && (open || cell.bus.is_some()));
+            state.set(State::dark(side), !cell.live && (open || is_tie || cell.bus.is_some()));
         }
         state
             .set(State::OPENING, stance == Stance::Opening && self.wants_open && !self.mechanism.is_jammed());

@@ -168,6 +168,11 @@ impl Need {
         Need { watts: self.watts.min(watts), ..self }
     }
 
+    /// No larger than a plan's estimate, but for how the two were rounded.
+    pub fn is_about(self, estimate: Need) -> bool {
+        self.watts <= estimate.watts.saturating_add(estimate.watts / 100)
+    }
+
     pub fn covers(self, other: Need) -> bool {
         self.or(other) == self
     }

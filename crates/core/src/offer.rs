@@ -7,8 +7,9 @@ use crate::need::{Need, Shortfall};
 use crate::signal::Room;
 use crate::step::{Step, ms};
 use crate::why::Why;
-use larkspur_grid::{EdgeIx, Side};
+use larkspur_grid::Side;
 use larkspur_mesh::Time;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 /// A backup that has said nothing for this long is taken to be out of reach.
@@ -78,8 +79,9 @@ impl Healer {
 
     /// Differs whenever a switch of the domain has moved.
     fn layout_stamp(&self, step: &Step) -> u64 {
-        let known = (0..self.slice.domain.edges.len() as EdgeIx).filter_map(|edge| step.view.get(edge));
-        known.fold(0, |stamp, known| stamp.wrapping_add(known.version))
+        let mut hasher = DefaultHasher::new();
+        self.layout(step).closed.hash(&mut hasher);
+        hasher.finish()
     }
 
     pub(crate) fn outlive_setback(&mut self, step: &Step) {
@@ -107,6 +109,8 @@ impl Healer {
         let repeats = self
             .setback
             .map_or(usize::from(!may_have_crossed), |last| last.repeats + usize::from(last.lapsed));
+        // If the island was larger than the view showed, the backup is not to blame, so the setback never lasts.
+        let repeats = if asked.is_about(estimate) { repeats } else { repeats.min(1) };
         let (sags, room_then) = (lack == Shortfall::Voltage, self.room_watts());
         self.setback = Some(Setback {
             most_watts,

@@ -276,7 +276,9 @@ fn trace_supplies(layout: &Layout, root: usize, fault: Option<usize>) -> (Vec<Vi
             if seen[cell]
                 || !conducts(edge, cell)
                 || !may_be_live(cell)
-                || !(is_source || layout.feeds_into(edge, cell))
+                || !(is_source
+                    || (layout.feeds_into(edge, cell)
+                        && !(layout.closed[edge] && layout.reads_dark(edge, top))))
             {
                 continue;
             }
