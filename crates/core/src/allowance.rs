@@ -52,9 +52,11 @@ impl Claim {
         let need = self.need(ledger);
         match limit(need) {
             Ok(()) => Ok(need),
-            Err(lack @ Shortfall::Watts(over)) if self.ask.divisible => {
+            Err(lack @ Shortfall::Watts(over)) if let Some(least) = self.ask.least_watts => {
                 let part = need.at_most(need.watts.saturating_sub(over));
-                if part.watts > ledger[self.member].watts() && limit(part).is_ok() {
+                if part.watts >= ledger[self.member].watts().saturating_add(least.max(1))
+                    && limit(part).is_ok()
+                {
                     Ok(part)
                 } else {
                     Err(lack)
@@ -227,7 +229,8 @@ impl Healer {
             Ok(need) => need,
             // It would fit if the claims before it failed, as they yet may.
             Err(_)
-                if !claim.ask.divisible && cell.key.as_ref().is_some_and(|key| fit(&key.ledger).is_ok()) =>
+                if claim.ask.least_watts.is_none()
+                    && cell.key.as_ref().is_some_and(|key| fit(&key.ledger).is_ok()) =>
             {
                 return Ruling::Wait;
             }
@@ -244,7 +247,10 @@ impl Healer {
         let more_watts = if claim.relayed.is_some() || wanted.guessed {
             u32::MAX
         } else {
-            wanted.watts.saturating_sub(before.watts)
+            // An earlier claim may cover this one here, and yet fail further up.
+            let asked =
+                Some(claim.ask.more_watts).filter(|&more| more < u32::MAX && need == claim.need(trial));
+            wanted.watts.saturating_sub(before.watts).max(asked.unwrap_or(0))
         };
         Ruling::Relay(need, Ask { id: self.last_ask + 1, need: wanted, more_watts, ..claim.ask })
     }
@@ -265,7 +271,9 @@ impl Healer {
                 let need = claim.as_much_as(trial, |need| within(carried(need).watts, allowance.watts));
                 match need {
                     Ok(need) if allowance.covers(carried(need)) => Some(Ruling::Grant(need, Some(allowance))),
-                    Err(lack) if claim.ask.divisible => Some(Ruling::Deny(Why::Short(self.name(), lack))),
+                    Err(lack) if claim.ask.least_watts.is_some() => {
+                        Some(Ruling::Deny(Why::Short(self.name(), lack)))
+                    }
                     _ => None,
                 }
             }
@@ -273,9 +281,9 @@ impl Healer {
         }
     }
 
-    pub(crate) fn new_ask(&mut self, need: Need, divisible: bool) -> Ask {
+    pub(crate) fn new_ask(&mut self, need: Need, least_watts: Option<u32>) -> Ask {
         self.last_ask += 1;
-        Ask { id: self.last_ask, need, more_watts: u32::MAX, divisible }
+        Ask { id: self.last_ask, need, more_watts: u32::MAX, least_watts }
     }
 
     /// What a need in the cell on this side comes to on the other.

@@ -93,13 +93,13 @@ impl Healer {
             let lack = granted.flatten().and_then(|part| within(ask.need.watts, part.watts).err());
             let why = answer
                 .denial_of(ask)
-                .or(lack.filter(|_| ask.divisible).map(|lack| Why::Short(self.name(), lack)));
+                .or(lack.filter(|_| ask.least_watts.is_some()).map(|lack| Why::Short(self.name(), lack)));
             granted.flatten().into_iter().for_each(|part| closer.allow(part));
             closer.ask.take_if(|_| granted.is_some() || why.is_some());
             if let Some(why) = why {
                 step.mark(if lack.is_some() { "an ask was granted in part" } else { "an ask was denied" });
                 (closer.failure, closer.room_at_denial) = (Some((ask.need, why)), Some(self.room_watts()));
-                closer.allowance.take_if(|_| !ask.divisible);
+                closer.allowance.take_if(|_| ask.least_watts.is_none());
             }
         }
         let overruled = if motive == Motive::Operator { Bars::HELD } else { Bars::empty() };
@@ -139,7 +139,13 @@ impl Healer {
                 Some(why) => closer.failure = Some((wanted, why)),
                 None if asked || covered(wanted) || wanted.bars.contains(Bars::FAULT) => {}
                 None => {
-                    closer.ask = Some(self.new_ask(wanted, matches!(motive, Motive::Planned { .. })));
+                    // Less than its first cell's load would be of no use, and would be kept from others for a round trip.
+                    let least = self.cells[fed]
+                        .load
+                        .watts
+                        .saturating_sub(closer.allowance.map_or(0, |has| has.watts));
+                    closer.ask =
+                        Some(self.new_ask(wanted, matches!(motive, Motive::Planned { .. }).then_some(least)));
                     closer.asked_at = step.now;
                     self.cells[fed].claims.clear();
                 }

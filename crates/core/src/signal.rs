@@ -93,8 +93,8 @@ pub struct Ask {
     pub need: Need,
     /// What it adds to the asks before it, so that one of those can fail without spoiling this.
     pub more_watts: u32,
-    /// A plan can make use of fewer watts than it asks for, so it is granted what there is.
-    pub divisible: bool,
+    /// A plan can make use of fewer watts than it asks for, so it is granted what there is, if that adds this much.
+    pub least_watts: Option<u32>,
 }
 
 /// What a member says to one other member.
