@@ -3,7 +3,7 @@
 use crate::Healer;
 use crate::detail::State;
 use crate::mechanism::Stance;
-use crate::need::{Bars, Need, within};
+use crate::need::{Bars, Need, Shortfall, within};
 use crate::signal::Ask;
 use crate::step::Step;
 use crate::why::Why;
@@ -125,12 +125,13 @@ impl Healer {
             }
             (_, need) => need,
         };
-        // A denial stands until there is clearly more room, or less is wanted. Any other obstacle is looked at afresh.
-        closer.failure.take_if(|(denied, _)| {
+        // A denial stands until there is clearly more room, or what is wanted would have fitted. Any other obstacle is looked at afresh.
+        closer.failure.take_if(|(denied, why)| {
+            let too_much = if let Why::Short(_, Shortfall::Watts(short)) = *why { short } else { 1 };
             closer
                 .room_at_denial
                 .is_none_or(|room| self.room_watts() > room.saturating_add(denied.watts / 100))
-                || wanted.is_some_and(|wanted| wanted.watts < denied.watts)
+                || wanted.is_some_and(|wanted| wanted.watts <= denied.watts.saturating_sub(too_much))
         });
         if let Some(wanted) = wanted.filter(|_| supplied && closer.failure.is_none()) {
             closer.room_at_denial = None;
