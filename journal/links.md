@@ -6,8 +6,8 @@ The storm's 7,000 moves each go to about 75 controllers, over links that lose 5%
 must cross 30 hops in 2 s, and 12,000 processes share a machine that carries about 400,000 datagrams a second. Repeating
 after 20 ms hides a loss, but a round trip takes 50 ms, so everything is then sent two or three times.
 
-All figures are from `sim` on generated utilities of 3,000 controllers with that network, and were taken by changing
-one constant in `pacing.rs` at a time. Datagrams are for one 19 s storm.
+Up to "Full radios", figures are from `sim` on generated utilities of 3,000 controllers with that network, and were
+taken by changing one constant in `pacing.rs` at a time. Datagrams are for one 19 s storm.
 
 ## Signals: when to repeat
 
@@ -103,7 +103,106 @@ I first blamed the number of datagrams, and it was the order. The last tail was 
 change pushed an older one behind the whole queue. Only timing one record hop by hop showed it. The two breaks that are
 left, in one run, are a restarted controller that still showed "unknown".
 
+## The second round: what a hop costs
+
+A radio hop takes 25 ms on average, and a signal took 31.5 ms from being set to being heard. I expected loss to be the
+difference. It was the sender's own radio: a word goes to every cell mate, each datagram is 4.6 ms of air, and answers
+and records were let into the queue ahead of the next signal.
+
+From here on, figures are from `sim` with the protocol of `d64ee08`. The timings came from probes that were not
+committed. A utility has 1,500 controllers and a storm 10 faults. Each row adds to the one above, over 40 storms of
+faults only. The mean time to restore counts anything later than 5 s as 5 s, and is good to about 8 ms.
+
+| step | hop mean, p99 | restore mean | p90 | datagrams | radio MB |
+| --- | --- | --- | --- | --- | --- |
+| Before | 31.4, 69 | 1155 | 1909 | 87k | 6.70 |
+| Zeros packed away | 30.3, 64 | 1138 | 1900 | 87k | 6.13 |
+| The second copy at once, not after 20 ms | 28.2, 59 | 1102 | 1783 | 87k | 6.19 |
+| A datagram is made only when the radio is free; longest signal first | 28.0, 58 | 1092 | 1785 | 85k | 5.98 |
+
+The second copy is free. A round trip takes over 20 ms, so it was nearly always sent anyway. These were tried and left out:
+
+| option | result |
+| --- | --- |
+| No second copy while the radio is strained | 7% *more* datagrams in the whole storm |
+| A third copy at once | 5 ms off the mean, within the noise, for 4% more bytes |
+| 70 ms before the third copy, not 30 to 50 | 10 ms slower, and more datagrams |
+| No records riding on a new signal | No gain, and on a full radio changes starved: agree max 3.7 s |
+| Repeats ahead of answers | The same at 250 kbit/s. At 25, agree p99 was 7.3 s against 3.3 |
+| The protocol names the neighbour that is to act | 14 ms better than longest first, for a new method in every protocol |
+
+Waiting for the radio is also the batching that the first round didn't find. A record waits only when the air is taken, so it
+costs no spare time on a quiet link and finds company on a busy one.
+
+It has a price on real processes, which `sim` doesn't show. Each datagram needed its own wake-up: 10% more processor
+time, and a process that woke late sent one datagram and slept again (`0cf7d4a`). So the radio is now fed 3 ms ahead
+plus the last wake-up's lateness, and new signals may queue up to 600 bytes. Letting them queue for 100 ms instead took
+agree p99 on `case533mt_hi` from 1.23 to 1.39 s.
+
+## From a start to the first signals
+
+| step, over 40 storms with reboots | it hears: mean, p99 | it is heard: mean, p99 |
+| --- | --- | --- |
+| Before | 126, 278 | 92, 230 |
+| The steps above | 115, 250 | 88, 229 |
+| The answer to a hello carries the newest signal | 66, 216 | 90, 238 |
+| Hellos repeated after 20, 30 and 45 ms, not 95 | 60, 140 | 84, 157 |
+
+The signal in that answer was written for the dead life. The model checker already delivers just that. One more trip
+could go if lives were numbered, since a neighbour could then believe the first hello. That would rest the keys on a
+counter that outlasts the disk, for 25 ms, and was not built.
+
+## Hubs
+
+`case533mt_hi` has domains of hundreds of switches and controllers with 11 radio neighbours. Its storm broke Agree for
+51 of 60 seeds, with the mean radio at 70 kbit/s. Over 10 or 30 storms each:
+
+| step | radio MB | agree p99 | Agree broken, a storm |
+| --- | --- | --- | --- |
+| Before | 97 | 1759 | 222 |
+| [Vouching through a group](view-freshness.md#neighbours-that-restart-together), and later asks | 89 | 1732 | 73 |
+| Packing, and later asks still | 64 | 1440 | 8 |
+| Waiting for the radio | 57 | 1267 | 12 |
+| A new life listens to an old neighbour's view before it sends its own | 56 | 1236 | 0.3 to 6 |
+| Records for cell mates go last on a strained radio | 54 | 1208 | 0 |
+
+As it landed, 1 of those 60 seeds breaks Agree. In a cell of k members each record still goes between most pairs, and
+that is what fills a hub. Telling only two mates in a ring would end it, but then a few cut links could stop a record
+for good.
+
+## Collapse
+
+I took this for a shortage of processor time, and first modelled one run queue for all controllers. That always
+recovered, since a process that waits also sends less. A shared *path* is what collapses. Behind a relay that carries
+20,000 datagrams a second, every neighbour falls silent, and the probes alone keep it full.
+
+| the relay's queue holds | before | with the back-off |
+| --- | --- | --- |
+| 5 s | 68,000 a second, for good | idle after 50 s |
+| 1 s | 61,000 a second, for good | idle after 30 s |
+| 0.3 s | not run | idle after 30 s |
+| 0.1 s | not run | **59,000 a second, for good** |
+
+A gap of half the queue recovered 15 s later than a gap of all of it. Two long round trips in a row were too little
+evidence: with 10% late, a change missed 2 s on 30 hops (`e358765`). Four were too slow for a relay of 12,500 a second.
+With three, the worst of 6,000 changes took 1,953 ms.
+
+On real processes, 1,500 controllers shared one core with a relay that had no real-time priority. Before, the fleet was
+not ready after 180 s. At `e358765` it was ready in 142 s, and quiet 60 s into a storm. With the real-time relay both
+recovered, in 30 to 40 s. The machine was busy, and each is one run.
+
+## All together
+
+Before, and at `28a0a92`, with the same protocol and seeds:
+
+| storms | on time | restore p50 | p90 | p99 | datagrams | radio MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60, faults only | 99.5, 99.5% | 1032, 1000 | 1960, 1797 | 3431, 3074 | 87k, 85k | 6.7, 6.0 |
+| 40, with reboots | 97.7, 98.0% | 2504, 2303 | 3779, 3512 | 7255, 6479 | 165k, 112k | 19.8, 8.6 |
+| 5 whole, 12,000 controllers | 96.9, 98.1% | 2702, 2575 | 5848, 4718 | never | 2771k, 2529k | 286, 209 |
+| 5 whole, 50 kbit/s | 75.9, 91.4% | 4501, 3225 | never | never | 614k, 553k | 64, 45 |
+
 ## What is left
 
-At 50 kbit/s the storm with switching and restarts fills the radios. Over 20 faults, locate took at most 395 ms and views
-2.5 s at p99, which was 6.2 s before the steps above. Answers are more than a third of all datagrams.
+A shared path that drops the excess without queueing it looks like a lossy link, and gets no back-off. Answers are more
+than a third of all datagrams, and 67 bytes of each datagram are headers.

@@ -15,7 +15,7 @@ with many hops to go.
 | Each owner's record names the askers that it answers | In a cold start every record grows with the domain: about 40 kB a link for 100 switches, by estimate. |
 | A bitmap of owners for each ask | Survives any failure, but is quadratic in a cold start too. |
 | An echo over a tree | Needs repair when the tree breaks, and a dead controller stalls it. |
-| **Vouching** | One round trip and no flood. Fails beside a dead or restarting neighbour. |
+| **Vouching** | One round trip and no flood. Fails beside a dead neighbour. |
 | **Age** | One rewrite serves everyone who started before it, and names nobody. Needs only that clocks run at about the same rate. |
 
 The first four were rejected on paper. The last two are built: vouching covers the ordinary restart, and age the rest.
@@ -58,8 +58,40 @@ every controller that starts alone as impatient doubled the 8 s figure, so a nei
   and answered nothing for seconds: 4 of 90,000 swarm seeds. The debt is now capped at one gap.
 - A switch that moved back during a slow sync left the wrong position as the log's last entry.
 
-## What can't be mended
+## Neighbours that restart together
+
+Only a proved record could vouch, so two neighbours that restarted together waited for each other, and then asked. In
+the storm that was two restarts in three, and each ask made every owner in the domain write. Those answers were half of
+all radio bytes.
+
+A neighbour needn't be proved to vouch. What an earlier life of ours held came along a chain from the owner, and the
+first of our neighbours on it got it from its *other* cell. So it is enough that everyone in that cell has vouched to
+it. The vouches run inward from both ends of a restarted group, and fail only beside a dead controller or round a loop
+that restarted whole. For 40 storms with reboots on 1,500 controllers, 1,077 restarts:
+
+| rule | asks | radio MB a storm | ready: mean, p99 |
+| --- | --- | --- | --- |
+| Before: ask after 0.5 s | 701 | 19.8 | 1007, 3413 |
+| Only ask later, after 2.2 s | 393 | 14.6 | 1489, 4508 |
+| Only the new vouch | 601 | 18.8 | 687, 2214 |
+| Both | 7 | 9.8 | 657, 2094 |
+
+The new vouch alone saved little, because the neighbour is usually still down at 0.5 s. The wait is now 1.6 s if a
+neighbour is missing, and 3.2 s if not. The price is that a controller that restarts beside a dead one shows "unknown"
+for 1.1 s longer.
+
+## A version that is nowhere
 
 A clock steps back, a later restart loses the disk, and every neighbour that knew the version has restarted too. That
-start looks exactly like a first one. An era number above the clock would cover some of these cases, but would make an
-old disk unsafe for good after any step, where the plain clock is safe again once it has caught up.
+start looks exactly like a first one, so something else has to outlast it. I had written this off as beyond mending.
+
+| where to keep it | why not, or why |
+| --- | --- |
+| Neighbours' disks | They can be lost too. |
+| The clock: set it forward at the restart that sees the step | It needs a privilege, fights any time service, and that life can be killed before it has looked. |
+| A count of starts in the switchgear | Sound, but only with a new driver, and every version jumps above the clock for good. |
+| **The last version, in a word of the switchgear's page** | Released drivers already keep the page through a restart. One store, no wait, and versions still follow the clock. |
+
+Only the last was built. It is written before the log is, so it is never behind anything that was shown. A driver has to
+save it for it to outlast the page, and what the saved copy lags by is covered by the same margin as a neighbour's word.
+With the watermark ignored, 5 of the swarm's first 2,500 seeds break Versions. With it none does.

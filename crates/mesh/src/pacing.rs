@@ -7,6 +7,7 @@ const fn ms(milliseconds: u64) -> Duration {
 }
 
 /// The gaps after the first, second, ... copy of something urgent. The last goes on until the neighbour is silent.
+/// A signal on a radio skips the first.
 const REPEAT_GAPS: [Duration; 4] = [ms(20), ms(30), ms(45), ms(60)];
 
 /// How long to wait for an answer to the latest of `copies` copies of something urgent.

@@ -31,7 +31,7 @@ struct Mark {
     standing: Standing,
     /// The neighbour has vouched for the switch to this life of ours.
     vouched: bool,
-    /// This life can vouch for it to the neighbour.
+    /// This life can vouch for it to the neighbour. See [`Table`].
     vouching: bool,
     /// The neighbour's present life has shown a proved record of it.
     proved: bool,

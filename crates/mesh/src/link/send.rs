@@ -9,7 +9,7 @@ use crate::wire::{self, Answer, Body, Header, MAX_UNSEALED};
 use serde::Serialize;
 use std::time::Duration;
 
-/// Even on a slow link the first repeat comes this soon, so that five copies still fit in 400 ms.
+/// Short of a queue, the first repeat comes this soon, so that five copies still fit in 400 ms.
 const MOST_PATIENCE: Duration = Duration::from_millis(160);
 /// Only a signal this short shares a datagram with records, or goes to a life that has not proved itself.
 const SMALL_SIGNAL_BYTES: usize = 200;
@@ -87,7 +87,7 @@ impl<S: PartialEq + Serialize> Link<S> {
         self.outbox.due(self.patience(), self.least_gap().max(self.watch.queueing()), !strained)
     }
 
-    /// A round trip far above the ordinary means a queue somewhere, which quick repeats would only lengthen.
+    /// Long round trips stretch even the quickest repeats, though never so far that five don't fit in 400 ms.
     fn least_gap(&self) -> Duration {
         self.watch.least_gap().max((self.clocks.round_trip() / 4).min(CONGESTED_GAP))
     }

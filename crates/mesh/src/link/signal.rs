@@ -64,13 +64,12 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
     }
 
     pub fn repeat_at(&self, least_gap: Duration, queueing: Duration, has_twin: bool) -> Time {
-        let least_gap = if self.copies < QUICK_COPIES { least_gap } else { least_gap.max(queueing) };
-        self.sent_at
-            + if has_twin && self.copies == 1 {
-                Duration::ZERO
-            } else {
-                repeat_gap(self.copies).max(least_gap)
-            }
+        let gap = repeat_gap(self.copies).max(least_gap);
+        match self.copies {
+            1 if has_twin => self.sent_at,
+            ..QUICK_COPIES => self.sent_at + gap,
+            _ => self.sent_at + gap.max(queueing),
+        }
     }
 
     pub fn send(&mut self, now: Time) -> Option<(u64, &[u8])> {
