@@ -177,6 +177,8 @@ impl Healer {
         permitted
             && supplied
             && !fed.live
+            // What lies beyond a switch that is on its way open would only blink.
+            && !(intent.motive == Motive::Tripped && self.is_settling(intent.fed))
             && fed.condition.is_sound()
             && !step.reading.handle_down
             && !self.touches_hot_line()
