@@ -8,9 +8,35 @@ the first measurement (2,400 controllers, 200 faults).
 
 Asking when the key arrives, asking at loss of voltage, and standing grants all [measured worse](trade-offs.md#3-when-to-ask-for-capacity).
 
-Asks are relayed as a cumulative list, not one at a time. With 6,000 moves in ten seconds a feeder sees about one close a
-second, and a queue of round trips would have set the tail. A denial is acted on only at the head of the list, since an
-earlier ask may yet fail.
+We tried the ask at loss of voltage once more, on top of partial grants and only at ties over 10 hops deep (a9e36d7). Over 5,500
+faults p99 went from 3.58 to 3.63 s, and with reboots the runs that broke a deadline went from 4 to 7. We had expected depth to set
+the tail. It doesn't: the 4,535 faults that no later fault disturbed have a p99 of 2.42 s. Of the 165 over 2.5 s, 125 met a later fault on
+their feeder or a backup, and in 52 that came over 1.5 s after the first. Those 52 alone are nearly one in a hundred, and most
+of them are sections that only became restorable when the later fault shed load.
+
+## The queue of asks
+
+Asks are relayed as a list, not one at a time. With 6,000 moves in ten seconds a feeder sees several closes a second, and a queue
+of round trips would set the tail. The figures below are groups of feeders that broke a deadline, in 60 storms
+([method](waiting-for-reboots.md#how-we-measured)).
+
+| design | with switching | what we saw in the traces |
+| --- | --- | --- |
+| Whole grants, four asks at a time, each for the running total (b9936dd) | 46 | A denial voided every ask behind it. On a feeder 36 deep some were never answered. |
+| A plan is granted what fits, and keeps it while it plans again (bca126f) | 24 | No second round trip after a lost contest. With faults alone, Restore's broken cases fell from 68 to 1. |
+| Each ask also says what it adds, and is denied on its own (3037a1a) | 26, with half the cases | |
+| An ask that falls short waits while a tripped switch is giving its allowance back (12cc77f), and quicker links | 12 | |
+| An ask that has lost once holds up those behind it for 1.2 s (8e9f3e7) | 20 | Those behind it then missed. Taken out. |
+| Capacity is set aside for an ask that has lost twice (1571a5d) | 13 | No better. Taken out. |
+| An ask keeps what it adds behind a tie's own ask, and a part too small to use is denied (0ac05df) | 6 | |
+
+The two ways of insisting came from a wrong guess: that small islands were starved by operators' closes. On the storm that
+prompted them, 28 of 48 seeds failed with neither and 26 with the second. Printing each hop's list of asks showed the real cause.
+An ask behind a tie's own was relayed as adding nothing, since the tie's covered it, and got nothing when the tie's failed. And a
+partial grant too small to use was kept from everyone else for a round trip. With those mended, 3 of the 48 failed.
+
+Partial grants made a new livelock, which the model checker found. On lines with losses the room overstates what fits, so a tie was
+granted too little, forgot that after 3 s, and asked again for ever.
 
 ## Losses and voltage with no power flow
 
@@ -32,8 +58,12 @@ A tie that is denied remembers it, and offers less. At first it remembered for a
 passing: the device that tripped still holds its old allowance for a hop or two. Forgetting a denial as soon as the backup's
 room grows ended those.
 
+A denial can also cross news of more room, and 3 s of that broke Restore. So a setback now lasts 0.3 s, then 3 s, and then until
+there is more room or a switch moves.
+
 On feeders 60 hops deep the tie gave up waiting for its cuts after a fixed 1.5 s and asked for more. That voided its first
-ask, and cost a second round trip. The wait now grows with the depth of the cuts, and an ask in flight is not replaced.
+ask, and cost a second round trip. A wait that grew with the depth of the cuts was too long wherever the view had been stale. Now
+each member says whether a cut beyond it is still to come (bca126f), and there is no timer.
 
 ## A source's ledger
 

@@ -40,16 +40,20 @@ it uses (8f6a2ab). On-time share over 500 faults on 2,400 controllers:
 | with reboots | 96.89% | 96.54% |
 | whole storm | 95.54% | 95.63% |
 
-It made no difference, and was taken out (435ff6d).
+It made no difference, and was taken out (435ff6d). The diagnosis was wrong too: see [waiting for reboots](waiting-for-reboots.md).
 
 ## A key at a controller that dies
 
 The starting design leaves the key stranded, and offers as the alternative that the switch before it opens. Here a switch
 below a silent holder opens only if its own plan finds a supply, since otherwise opening loses the chance of being fed through
-the dead switch. At a fixed 1.5 s it often opened just as a reboot ended. It now waits up to 2.6 s if its plan would still be
+the dead switch. At a fixed 1.5 s it often opened just as a reboot ended. We then had it wait up to 2.6 s if its plan would still be
 on time (7097e5e). With reboots the share was 96.68% over 400 faults before, and 96.89% over 500 after, which is within the noise.
+One [patience](waiting-for-reboots.md) for every silence has replaced that.
 
 ## Refusals
 
 Telling a reason after 2.5 s missed outages whose cause kept changing, so it is told after 0.7 s, once steady for 0.3 s.
 Telling each reason only once left a stale one as the last word, so every change is told.
+
+A shortfall that counted a close still to come was told early, was not yet true, and was never told again. It is now told a second
+time once it is a fact (e8d9750). With faults alone that took the broken cases of Refuse from 36 to 14 in 150 storms.

@@ -10,6 +10,7 @@
 //! | `key` | one key for each cell keeps sources apart; a census replaces a lost one |
 //! | `need`, `allowance` | the tie's ask walks up the backup, and the grant walks back |
 //! | `closer` | the close itself |
+//! | `patience`, `offer`, `unsure` | what happens when a controller is silent, an ask falls short, or a switch restarts |
 //!
 //! `healer` runs them in turn, and `speak` turns the result into the messages that `signal` defines.
 
