@@ -2,12 +2,13 @@
 
 use super::TICK;
 use super::border::Border;
+use super::event_files::EventFiles;
 use super::site::Site;
 use crate::error::Result;
 use crate::messages::{FromHost, Pulse, Stamped};
 use larkspur_mesh::Time;
 use larkspur_node::clock::monotonic;
-use larkspur_node::events::EventReader;
+use larkspur_node::events::Batch;
 use std::time::Duration;
 
 const PULSE_EVERY: Duration = Duration::from_millis(50);
@@ -16,37 +17,27 @@ pub const FREEZE: Duration = Duration::from_millis(400);
 /// After a freeze, a controller may act this long before anything is stamped.
 const THAW_MARGIN_US: u64 = 20_000;
 
-pub fn collect(site: &Site, mut files: Vec<EventReader>, border: Option<&Border>) -> Result<()> {
+pub fn collect(site: &Site, mut files: EventFiles, border: Option<&Border>) -> Result<()> {
     crate::threads::run_ahead();
     let (mut polled_us, mut pulsed_us) = (monotonic().0, 0);
     let mut active_us = polled_us;
     while !site.stop.is_raised() {
         let started_us = monotonic().0;
         let mut batches = Vec::new();
-        for file in &mut files {
-            // A controller can be stopped between reading the clock and writing. But it wrote after the last poll
-            // and after the batch before, and nothing follows from a batch until it is written.
-            let mut floor_us = polled_us;
-            file.poll(|mut batch| {
-                floor_us = floor_us.max(batch.at_us);
-                batch.at_us = floor_us;
-                batches.push(batch);
-            })?;
-        }
-        batches.sort_by_key(|batch| batch.at_us);
-        for at_us in batches.iter().map(|batch| batch.at_us).chain([monotonic().0]) {
+        // A controller can be stopped between reading the clock and writing. But it wrote after the last poll, and
+        // nothing follows from a batch until it is written.
+        files.poll(|by, batch| batches.push((by, Batch { at_us: batch.at_us.max(polled_us), ..batch })))?;
+        batches.sort_by_key(|(_, batch)| batch.at_us);
+        for at_us in batches.iter().map(|(_, batch)| batch.at_us).chain([monotonic().0]) {
             if Time(at_us) - Time(active_us) > FREEZE {
                 let (from, until) = (site.clock.at(active_us + 1), site.clock.at(at_us - THAW_MARGIN_US));
                 site.outbox.send(FromHost::Froze { from, until });
             }
             active_us = active_us.max(at_us);
         }
-        let stamp = |batch: larkspur_node::events::Batch| {
-            let by = *site.switch_of.get(&batch.by)?;
-            Some(Stamped { at: site.clock.at(batch.at_us), by, reports: batch.reports })
-        };
+        let stamp = |(by, Batch { at_us, reports, .. })| Stamped { at: site.clock.at(at_us), by, reports };
         if !batches.is_empty() {
-            site.outbox.send(FromHost::Reports(batches.into_iter().filter_map(stamp).collect()));
+            site.outbox.send(FromHost::Reports(batches.into_iter().map(stamp).collect()));
         }
         polled_us = started_us;
         if Time(polled_us) - Time(pulsed_us) >= PULSE_EVERY {

@@ -145,7 +145,7 @@ impl Drop for Launcher<'_> {
 fn spawn(site: &Site, post: &Post, clock_offset_ms: i64) -> Result<Process> {
     let launch = Launch {
         switchgear: site.scratch.page(post.switch),
-        events: Some(site.scratch.events(site.addresses.shard_of(post.switch))),
+        events: Some(site.scratch.events(post.switch)),
         clock_offset_ms,
         radio_kbps: site.plan.network.radio_kbps.ceil() as u32,
         ..Launch::new(site.folders.of(post.switch))

@@ -5,6 +5,7 @@
 mod border;
 mod collector;
 mod disk_probe;
+mod event_files;
 mod folders;
 mod gate;
 mod launcher;

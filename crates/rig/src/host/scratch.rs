@@ -9,6 +9,7 @@ use tempfile::TempDir;
 
 const PREFIX: &str = "larkspur-rig-";
 const LOCK_FILE: &str = "lock";
+const EVENT_FOLDER: &str = "events";
 
 pub struct Scratch {
     folder: TempDir,
@@ -28,6 +29,7 @@ impl Scratch {
         let path = folder.path().join(LOCK_FILE);
         let mut lock = File::create(&path).about(path.display())?;
         lock.lock().and_then(|()| lock.write_all(b"locked")).about(path.display())?;
+        fs::create_dir(folder.path().join(EVENT_FOLDER)).about(folder.path().display())?;
         Ok(Scratch { folder, _locked: lock })
     }
 
@@ -35,8 +37,12 @@ impl Scratch {
         self.folder.path().join(switch.to_string())
     }
 
-    pub fn events(&self, shard: usize) -> PathBuf {
-        self.folder.path().join(format!("events-{shard}"))
+    pub fn event_folder(&self) -> PathBuf {
+        self.folder.path().join(EVENT_FOLDER)
+    }
+
+    pub fn events(&self, switch: usize) -> PathBuf {
+        self.event_folder().join(switch.to_string())
     }
 }
 

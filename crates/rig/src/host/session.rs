@@ -2,6 +2,7 @@
 
 use super::border::Border;
 use super::collector::collect;
+use super::event_files::EventFiles;
 use super::folders::Folders;
 use super::launcher::{Job, Launcher};
 use super::operator::{Call, give_orders};
@@ -20,7 +21,6 @@ use crate::tally::Usage;
 use crate::threads::RaiseOnDrop;
 use crossbeam_channel::{Sender, unbounded};
 use larkspur_lab::{Delivery, DiskHealth};
-use larkspur_node::events::EventReader;
 use larkspur_node::port::DiskFault;
 use rayon::prelude::*;
 use std::net::UdpSocket;
@@ -133,8 +133,7 @@ impl Session {
 
     fn muster<'a>(&'a self, scope: &'a Scope<'a, '_>, border: Option<&'a Border>) -> Result<Crew<'a>> {
         let site = &self.site;
-        let files = (0..self.sockets.len()).map(|shard| EventReader::create(&site.scratch.events(shard)));
-        let files = files.collect::<Result<_, _>>()?;
+        let files = EventFiles::create(site)?;
         employ(scope, site, "collector", move |_: crossbeam_channel::Receiver<()>| {
             collect(site, files, border)
         })?;
