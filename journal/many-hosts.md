@@ -30,6 +30,36 @@ at once and wait at the receiver, which hides it.
   controller.
 - Restarting 300 of 1,200 controllers cost 390,000 datagrams and swamped hosts of 2 cores. That led to fuller datagrams in a mass
   start, and to granting a returning host's pages together.
-- We expected the plant's one thread to fail at 120,000 controllers. With faults alone it was at most 62 ms from its hosts. With
-  67,500 moves it was 716 ms away for four seconds of the storm. We did not find out whether the thread or that machine's network
-  was the limit; every view record passes through both. Hosts that were waiting for the plant then also looked cut off.
+- After a power cut the last controllers once took 5.5 s to be ready. A controller that can't prove its whole view gives up
+  at 4.7 s, counted from the grant of its page, and the lab held the grants for up to 1 s until all had started. A later run showed
+  the sum plainly: 0.19 s to the grant, and 4.89 s at most. A controller that was killed meanwhile made the rest wait the
+  whole second, which is mended (`7254808`). We kept the second, since a flood of views on a slow host costs more.
+
+## The lab at 120,000
+
+With 67,500 moves in ten seconds the plant was 716 ms from its hosts. We suspected the plant's sums, or the six million view
+records that pass through its thread, and planned to shard the one and compress the other. It was neither. Each turn of the
+plant's loop sent a step to all 60 hosts, and each host sent every command alone. Both ways now go in beats (`e462212`).
+
+One build on the same 60 hosts, with the beat set to nothing and to 6 ms:
+
+| | no beat | 6 ms |
+| --- | --- | --- |
+| The plant's thread, in the storm | 100% busy | 37 to 49% |
+| The whole lab | 4.8 to 6.2 cores | 1.8 to 2.6 |
+| Packets a second, in and out | 29,000 to 50,000, and 37,000 to 56,000 | 12,000 to 20,000 each |
+| Greatest distance from a host, and the most spent waiting for the thread | 3,073 and 181 ms | 39 and 7 ms |
+| Datagrams late | 14.8% | none of 28 million |
+| On-time share | 72.9% | 94.8%, and 95.1% in `sim` |
+
+So the plant is not sharded, and views still pass through it. There is room for about twice this load. Orders and signals wait
+for the next step too, because an order must not overtake the reading of a raised handle.
+
+Five labs of 6 hosts each on one machine are 50,000 sendings a second again. Twice, all five on one machine stalled together
+while five on another did not: once for a second, which failed those runs, and once for 220 ms. We did not find the cause.
+
+## Clients' orders in the trace
+
+The lab never sees an order from `ask` or the gateway, so the controller reports each one that it takes. The director turns
+those that it didn't give into events. Passing clients through the lab was not built: it would put the lab between an
+operator and the switch.

@@ -55,6 +55,37 @@ with 375 runnable controllers and gets a fifth of it; its lateness causes repeat
 (`8917ff4`) the same five seeds dropped nothing, and four had no late datagram. The waiting moves to the controllers, which
 then handle several datagrams for each wake-up, so a burst pays for itself. The two sets ran on different machines of one kind.
 
+## Late kills, and the lock behind them
+
+In two of five runs on 12,000 controllers a kill came 262 and 340 ms late. We reproduced it with 3,000 controllers on 8 cores,
+200 reboots and twice the usual switching, and sampled where the processes waited. There were two causes.
+
+| harness | kill's lateness: median, worst | runs with Own switch broken |
+| --- | --- | --- |
+| Dated when the process is gone (`d64ee08`) | 47 to 113 ms, 2,149 ms | 8 of 18 |
+| Stopped first, by a real-time thread (`e462212`) | 0.3 ms, 949 ms | 5 of 10 |
+| And waiting 20 ms at most for it to stop (`6e9e2b5`) | 0.5 ms, 21 ms | 17 of 32 |
+| **And an event file for each controller** | 0.5 ms, 2.9 ms | 1 of 16, for one case on the slowest machine |
+
+The first cause was `exit_aio`: the kernel takes 40 to 80 ms to end a process that has used asynchronous I/O, even when idle.
+That looked like the whole answer, and the worst case hardly moved. We then guessed at the disk, and were wrong again.
+The stuck processes were in `shmem_file_write_iter`. 750 of them appended to each event file, a writer lost its core while it held the
+file's lock, and each of the queue then had to wait for a core in turn. So the harness stalled controllers for up to
+2 s, and **the checker blamed the controllers**. Figures for one crowded machine from before this are too low.
+
+A file each needs a way to know which to read, with few open files: inotify, and an open and a close for each read. It
+costs the harness 6% more processor time. More shared files would only have shortened the queues.
+
+Dating a kill promptly let its record overtake the controller's last command, which is dated at the plant. The host now passes
+that command on first, and the lab dates the kill no earlier.
+
+## The systemd unit
+
+It ran under systemd 252 on Debian 12, in an emulated machine, installed as the manual says and with a stand-in driver. It
+waited for a late driver, obeyed an order, and came back after SIGKILL, a restart of the driver and a reboot, with its log. Its
+system-call filter allows the asynchronous sync. One flaw: without `/run/larkspur` systemd failed it with a message that seemed
+to blame the program's path, so that folder is now optional (`3e47fd0`). No test repeats this.
+
 ## Smaller choices
 
 - The standard library forks in order to set the parent-death signal, which would copy 12,000 mappings for each child. We call

@@ -34,6 +34,25 @@ Sealing real datagrams takes only 5%. The profile is flat, and its top entries a
 first touch of each controller's memory, which is why huge pages gained more than any change of algorithm. The swarm's small
 grids fit in the cache, and mimalloc gained nothing there (18.6 against 18.2 s for 1,000 seeds).
 
+### Ten and a hundred times the fleet
+
+Time for each controller was once measured to grow 2.6 times from 12,000 to 1,200,000, and we blamed the agenda. But with
+the faults in proportion and the same duration it was 0.74, 0.71 and 0.89 ms (`d64ee08`), and the agenda is under 2% of the
+profile. The earlier figure came from another machine, with other storms and longer start-ups.
+
+| step, on the default storm at 12,000 | CPU seconds | kept |
+| --- | --- | --- |
+| Before | 14.9, 14.8, 14.0 | |
+| Each domain's switch indices worked out once; the machine, datagram and sender of the fourth event ahead prefetched, and its links at the second (`9017df5`) | 12.4, 12.0, 12.0 | yes, and the trace is the same |
+| Also prefetching inside the controller, in three stages | 4 to 6% less again | no: the field program would need a method for the simulator |
+
+The earlier try at prefetching looked only one event ahead, and left out the network's state. Running a region for a while
+before the next was weighed and not built: a radio hop allows 10 ms, in which an idle controller does nothing twice.
+
+`check` takes 0.9 µs a record at 12,000 and 1.3 at 120,000 on an idle machine. On a busy one it took 2.1 at 120,000, and 2.5 for ten copies of that
+trace side by side. No loop grows with the fleet; two lookups miss the cache, of an id and of a view. Ids inline in their
+table and views in dense rows gained 6% at 120,000, which didn't pay for a dependency and a new type.
+
 ## What the lab got wrong
 
 - A sync that began on a slow disk ran on after the slow spell's `end`. The checker then rightly blamed a controller whose
