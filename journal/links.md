@@ -139,6 +139,10 @@ time, and a process that woke late sent one datagram and slept again (`0cf7d4a`)
 plus the last wake-up's lateness, and new signals may queue up to 600 bytes. Letting them queue for 100 ms instead took
 agree p99 on `case533mt_hi` from 1.23 to 1.39 s.
 
+Some of the price remains. With 1,500 real processes on four cores that other jobs were using too, the controllers took
+1.47 to 1.54 cores against 1.38 to 1.45 before, and agree p99 was 1.44 and 1.56 s against 1.36 to 1.65. Remembering
+the lateness over several wake-ups didn't help. It has not been measured on a quiet machine.
+
 ## From a start to the first signals
 
 | step, over 40 storms with reboots | it hears: mean, p99 | it is heard: mean, p99 |
@@ -187,9 +191,15 @@ A gap of half the queue recovered 15 s later than a gap of all of it. Two long r
 evidence: with 10% late, a change missed 2 s on 30 hops (`e358765`). Four were too slow for a relay of 12,500 a second.
 With three, the worst of 6,000 changes took 1,953 ms.
 
-On real processes, 1,500 controllers shared one core with a relay that had no real-time priority. Before, the fleet was
-not ready after 180 s. At `e358765` it was ready in 142 s, and quiet 60 s into a storm. With the real-time relay both
-recovered, in 30 to 40 s. The machine was busy, and each is one run.
+On real processes, the fleet shared one core with a relay that had no real-time priority, through a storm of 5 faults.
+The machine was busy, and each is one run.
+
+| controllers | before | at `e358765` | at `28a0a92` |
+| --- | --- | --- | --- |
+| 1,000 | Still saturated after 100 s, with 3.8 million datagrams dropped | not run | Quiet within 50 s |
+| 1,500 | Not ready in 180 s: 474 switches not agreed | Ready in 142 s, and quiet within 60 s | Not ready in 180 s: 32 not agreed |
+
+With the real-time relay, 1,500 recovered within 40 s both before and at `e358765`.
 
 ## All together
 
