@@ -10,10 +10,8 @@ import os
 import resource
 import subprocess
 import sys
-from collections.abc import Callable
 from pathlib import Path
 
-from . import compare
 from .grid import Grid, Unusable
 from .judge import judge
 from .plan import Plan
@@ -25,19 +23,32 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target"))
 LARKSPUR = TARGET / "release" / "larkspur"
 FULL_SIZE = 12_000
 CONTROLLERS_PER_CORE = 75
-MOST_RUNS = 3
 
 
 def larkspur(*words: object) -> None:
     subprocess.run([LARKSPUR, *map(str, words)], check=True)
 
 
-def make_record(folder: Path, controllers: int, seed: int) -> None:
+def make_plan(folder: Path, controllers: int, seed: int) -> Plan:
     folder.mkdir(parents=True, exist_ok=True)
-    grid, storm, scenario, cluster = (folder / name for name in ("grid.json", "storm.json", "scenario.json", "cluster"))
+    grid, storm = folder / "grid.json", folder / "storm.json"
     larkspur("generate", "utility", "--controllers", controllers, "--seed", seed, "--out", grid)
     larkspur("generate", "storm", grid, "--seed", seed, "--out", storm)
-    plan = Plan(Grid(json.loads(grid.read_bytes())), json.loads(storm.read_bytes()), seed)
+    return Plan(Grid(json.loads(grid.read_bytes())), json.loads(storm.read_bytes()), seed)
+
+
+def simulate(folder: Path, plan: Plan) -> None:
+    grid, scenario = folder / "grid.json", folder / "scenario.json"
+    scenario.write_text(json.dumps(plan.scenario_with_orders()), encoding="utf-8")
+    for stale in ("plan.jsonl", "calls.jsonl", "trace.jsonl"):
+        (folder / stale).unlink(missing_ok=True)
+    keep_checkers_verdicts(folder, "sim", grid, scenario, "--out", folder)
+
+
+def run_cluster(folder: Path, plan: Plan) -> None:
+    grid, scenario, cluster, trace = (
+        folder / name for name in ("grid.json", "scenario.json", "cluster", "trace.jsonl")
+    )
     scenario.write_text(json.dumps(plan.scenario), encoding="utf-8")
     write_lines(folder / "plan.jsonl", plan.calls)
     # Each waiting call has a socket.
@@ -51,7 +62,14 @@ def make_record(folder: Path, controllers: int, seed: int) -> None:
             )
     finally:
         larkspur("cluster", "down", cluster)
-    (cluster / "trace.jsonl").replace(folder / "trace.jsonl")
+    (cluster / trace.name).replace(trace)
+    keep_checkers_verdicts(folder, "check", grid, scenario, trace)
+
+
+def keep_checkers_verdicts(folder: Path, *words: object) -> None:
+    """They are for comparison, and have no say in the audit's."""
+    with (folder / "check.txt").open("wb") as report:
+        subprocess.run([LARKSPUR, *map(str, words)], stdout=report, check=False)
 
 
 def read_record(folder: Path) -> Record:
@@ -77,27 +95,14 @@ def audit(options: argparse.Namespace) -> Verdicts:
     if not options.judge_only:
         packages = ("-p", "larkspur", "-p", "larkspur-audit-client")
         subprocess.run(["cargo", "build", "--release", "--quiet", *packages], cwd=ROOT, check=True)
-        make_record(options.out, options.controllers, options.seed)
+        play = simulate if options.sim else run_cluster
+        play(options.out, make_plan(options.out, options.controllers, options.seed))
     record = read_record(options.out)
     verdicts = judge(record)
     print(f"\n{describe(record)}\n\n{verdicts.table(options.show)}")
-    (options.out / "check.txt").write_text(compare.check(LARKSPUR, options.out, record), encoding="utf-8")
-    print(f"\n`larkspur check` on the same run: {options.out / 'check.txt'}")
+    if not options.judge_only:
+        print(f"\n`larkspur check` on the same run: {options.out / 'check.txt'}")
     return verdicts
-
-
-def judge_safety(run: Callable[[], Verdicts], most_runs: int) -> int:
-    """A run in which the harness fell behind is made again, but never one that broke a safety promise."""
-    for attempt in range(1, most_runs + 1):
-        verdicts = run()
-        if verdicts.unsafe():
-            print(f"These promises must always hold, and were broken: {sorted(verdicts.unsafe())}")
-            return 1
-        if "Harness" not in verdicts.failures():
-            print(f"Deadlines missed, which don't fail with --safety-only: {sorted(verdicts.failures())}")
-            return 0
-        print(f"The harness fell behind in run {attempt} of at most {most_runs}, which proves nothing.")
-    return 2
 
 
 def main() -> int:
@@ -110,20 +115,20 @@ def main() -> int:
     parser.add_argument("--out", type=Path, default=TARGET / "audit", help="the record's folder")
     parser.add_argument("--judge-only", action="store_true", help="judge the record that is already there")
     parser.add_argument("--show", type=int, default=10, metavar="N", help="violations listed for each promise")
-    parser.add_argument(
-        "--safety-only", action="store_true", help="print missed deadlines, but fail only on the other promises"
+    clock = parser.add_mutually_exclusive_group()
+    clock.add_argument("--sim", action="store_true", help="play the same storm and orders in virtual time")
+    clock.add_argument(
+        "--untimed", "--safety-only", action="store_true", help="print what was only late, and fail on all else"
     )
     options = parser.parse_args()
     # The record is millions of objects that all live to the end.
     gc.disable()
     try:
-        if options.safety_only:
-            return judge_safety(lambda: audit(options), 1 if options.judge_only else MOST_RUNS)
         verdicts = audit(options)
     except (Unusable, OSError, json.JSONDecodeError, subprocess.CalledProcessError) as error:
         print(f"The audit could not be made: {error}", file=sys.stderr)
         return 2
-    return 2 if "Harness" in verdicts.failures() else 1 if verdicts.failures() else 0
+    return verdicts.exit_status(timed=not options.untimed)
 
 
 if __name__ == "__main__":

@@ -26,6 +26,14 @@ def judge_durability(record: Record) -> None:
         for sent, got, versions in logs[name]:
             if sent > heard and not fleet.disk_lost.touches(name, asked, got):
                 verdicts.case("Durable", version in versions, got, f"{name}'s log lacks version {version}")
+    logged: dict[str, list[tuple[float, int]]] = defaultdict(list)
+    for (name, version), times in synced.items():
+        logged[name] += [(t, version) for t in times]
+    for line in record.of_kind["recovered"]:
+        name, t = line["by"], line["t"]
+        owed = [version for when, version in logged[name] if when < t and not fleet.disk_lost.touches(name, when, t)]
+        if owed:
+            verdicts.case("Durable", line["version"] >= max(owed), t, f"{name} restarted without version {max(owed)}")
     syncs = record.times("synced", "by")
     for order in record.orders:
         if order.kind in ENDS_UP and order.outcome == "done":

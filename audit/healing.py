@@ -27,15 +27,18 @@ def judge_faults(record: Record) -> None:
     located = record.times("located", "section")
     for fault in (fault for fault in record.plant.faults if fault.first_current < inf):
         t, section, boundary = fault.first_current, fault.section, record.grid.boundary[fault.section]
-        found = any(fault.struck <= when <= t + LOCATE_MS for when in located[section])
-        isolated = all(record.plant.position[name].at(t + ISOLATE_MS) == "open" for name in boundary)
-        for promise, kept, due in (("Locate", found, t + LOCATE_MS), ("Isolate", isolated, t + ISOLATE_MS)):
+        found = min((when for when in located[section] if when >= fault.struck), default=inf)
+        positions = [record.plant.position[name] for name in boundary]
+        moments = [t + ISOLATE_MS, *(when for one in positions for when in one.changes(t + ISOLATE_MS, inf))]
+        isolated = min((when for when in moments if all(one.at(when) == "open" for one in positions)), default=inf)
+        for promise, done, due in (("Locate", found, t + LOCATE_MS), ("Isolate", isolated, t + ISOLATE_MS)):
             excuse = record.fleet.apart([section], t, due)
             if min(fault.repaired, record.end) < due:
                 excuse = "repaired, or the run ended"
             elif promise == "Isolate" and record.fleet.jammed.touches_any(boundary, t, due):
                 excuse = "jammed"
-            record.verdicts.case(promise, kept, due, f"{section} drew current at {t:.0f} ms", excuse)
+            sentence, late = f"{section} drew current at {t:.0f} ms", min(done, fault.repaired) < inf
+            record.verdicts.case(promise, done <= due, due, sentence, excuse, late)
 
 
 def judge_restarts(record: Record) -> None:
@@ -49,8 +52,8 @@ def judge_restarts(record: Record) -> None:
             or fleet.dead.touches(name, restart, due)
             or fleet.cut.touches_any((link for link in fleet.cut.spans if link & domain), restart, due)
         )
-        kept = fleet.next_ready(name, restart) <= due
-        record.verdicts.case("Restart", kept, due, f"{name} is not ready", "domain disturbed" if disturbed else None)
+        ready, excuse = fleet.next_ready(name, restart), "domain disturbed" if disturbed else None
+        record.verdicts.case("Restart", ready <= due, due, f"{name} is not ready", excuse, late=ready < inf)
 
 
 def judge_dark_sections(record: Record) -> None:
@@ -139,9 +142,15 @@ def _judge_restore(record: Record, section: str, start: float, end: float) -> No
             obstacle = _obstacle(record, path, t, t + RESTORE_MS)
             if not obstacle:
                 sentence = f"{section}, dark from {start:.0f} to {end:.0f} ms, had a path: {' '.join(path.switches)}"
-                return record.verdicts.fail("Restore", t + RESTORE_MS, sentence)
+                never = end == record.end and _has_lasting_path(record, section)
+                return record.verdicts.fail("Restore", t + RESTORE_MS, sentence, late=not never)
             excuse = max(excuse, obstacle, key=nearest_miss.index)
     record.verdicts.excuse("Restore", excuse)
+
+
+def _has_lasting_path(record: Record, section: str) -> bool:
+    since = record.end - RESTORE_MS
+    return any(not _obstacle(record, path, since, record.end) for path in _paths(record, [section], [], since))
 
 
 def _judge_refusal(record: Record, section: str, start: float, end: float, refusals: list[Json]) -> None:
@@ -152,7 +161,9 @@ def _judge_refusal(record: Record, section: str, start: float, end: float, refus
     given = {line["reason"] for line in refusals if line["t"] <= due}
     kept = any(reason_holds(record, section, reason, start, due) for reason in given)
     sentence = f"{section} has been dark since {start:.0f} ms; no true reason among {sorted(given)}"
-    record.verdicts.case("Refuse", kept, due, sentence)
+    ever = {line["reason"] for line in refusals if line["t"] <= end}
+    late = not kept and (end < record.end or any(reason_holds(record, section, one, start, end) for one in ever))
+    record.verdicts.case("Refuse", kept, due, sentence, late=late)
 
 
 def reason_holds(record: Record, section: str, reason: str, start: float, end: float) -> bool:

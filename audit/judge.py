@@ -17,9 +17,11 @@ def judge(record: Record) -> Verdicts:
     safety.judge_blocks(record)
     safety.judge_harness(record)
     durability.judge_durability(record)
+    operators.judge_turns(record)
     operators.judge_repeats(record)
     operators.judge_shown_tags(record)
     views.judge_versions(record, traced)
+    views.judge_catching_up(record, traced)
     if any(line.get("dropped_by_accident", 0) > SWAMPED * line.get("datagrams", 0) for line in record.of_kind["stats"]):
         record.verdicts.fail("Harness", record.end, "it dropped so many datagrams that nothing timed is judged")
         return record.verdicts
@@ -30,5 +32,6 @@ def judge(record: Record) -> Verdicts:
     views.judge_traced_agreement(record, traced)
     views.judge_answers(record, traced)
     views.judge_agreement_answers(record, traced)
+    views.judge_topologies(record)
     views.judge_why(record)
     return record.verdicts

@@ -1,6 +1,8 @@
 """Orders are answered in time and truly, are done when they are safe, and act once."""
 
-from .orders import ENDS_UP, Order, remembered
+from collections import defaultdict
+
+from .orders import ENDS_UP, TIMED_OUT, Order, remembered
 from .record import Record
 
 ORDER_MS = 5000
@@ -12,10 +14,14 @@ def judge_orders(record: Record) -> None:
         due, what = order.asked + ORDER_MS, f"{order.kind} at {order.switch}, asked at {order.asked:.0f} ms,"
         if order.outcome not in ("done", "refused") or order.ended > due:
             excuse = "controller not up" if fleet.down.touches(order.switch, order.asked, due) else None
-            verdicts.case("Operator", False, due, f"{what} had no answer", "run ended" if due > record.end else excuse)
+            excuse = "run ended" if due > record.end else excuse
+            # A client stops waiting, so only the trace can show that an answer never came.
+            late = order.by_client or order.ended <= record.end
+            verdicts.case("Operator", False, due, f"{what} had no answer", excuse, late)
         elif order.outcome == "refused":
             sentence = f"{what} was safe and was refused: {order.detail}"
-            verdicts.case("Operator", not _had_to_be_done(record, order), order.ended, sentence)
+            kept = not _had_to_be_done(record, order)
+            verdicts.case("Operator", kept, order.ended, sentence, late=order.reason == TIMED_OUT)
         else:
             verdicts.hold("Operator")
         if order.outcome == "done":
@@ -97,6 +103,16 @@ def _way_of_safe_close(record: Record, name: str, t: float) -> list[str]:
         or restrictions.locked_out.touches_any(island, t, t)
     )
     return [] if forbidden or not plant.has_room(live, below_kw[live], t) else way
+
+
+def judge_turns(record: Record) -> None:
+    earlier: dict[str, list[Order]] = defaultdict(list)
+    for order in (order for order in record.traced_orders if order.kind != "hand_open"):
+        if order.outcome == "done":
+            passed = [other.kind for other in earlier[order.switch] if other.ended > order.ended]
+            sentence = f"{order.switch} served {order.kind} while {passed} waited"
+            record.verdicts.case("Orders in turn", not passed, order.ended, sentence)
+        earlier[order.switch].append(order)
 
 
 def judge_repeats(record: Record) -> None:

@@ -12,6 +12,8 @@ ORDERS = ("open", "close", "release", "normalize", "tag", "untag", "automation_o
 # A reply may be on its way when its sender is killed.
 REPLY_MS = 100
 ENDS_UP = {"open": "open", "close": "closed"}
+# The reason that a controller gives when it runs out of time.
+TIMED_OUT = "unreachable"
 LIFTED_BY = {"tag": "untag", "automation_off": "automation_on"}
 
 
@@ -45,7 +47,7 @@ class Hold:
     opening: Move | None
 
 
-def scenario_orders(trace: list[Json], fleet: Fleet) -> list[Order]:
+def traced_orders(trace: list[Json], fleet: Fleet) -> list[Order]:
     orders: list[Order] = []
     waiting: dict[str, list[Order]] = defaultdict(list)
     for record in trace:
@@ -66,7 +68,7 @@ def scenario_orders(trace: list[Json], fleet: Fleet) -> list[Order]:
             for order in [order for order in waiting[record["by"]] if order.kind == kind][:1]:
                 waiting[record["by"]].remove(order)
                 order.ended, order.outcome = t, "done" if record["ev"] == "served" else "refused"
-                order.detail = record.get("detail", "")
+                order.reason, order.detail = record.get("reason", ""), record.get("detail", "")
     return orders
 
 

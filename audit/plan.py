@@ -3,6 +3,7 @@
 from random import Random
 
 from .grid import Grid
+from .orders import ORDERS
 from .timeline import Json
 
 # Time for the clients to attach and see the views before anything happens.
@@ -30,8 +31,16 @@ class Plan:
         self.calls.sort(key=lambda call: call["at_ms"])
         self.scenario = storm | {"duration_ms": SWEEP[1] - 1000, "events": self._events}
 
+    def scenario_with_orders(self) -> Json:
+        """For the simulator, which has no clients. A repeat is not an order of its own, so it is left out."""
+        orders: dict[int, Json] = {}
+        for call in (call for call in self.calls if call["ask"] in ORDERS):
+            about = {field: call[field] for field in ("at_ms", "switch", "section") if call[field] != ""}
+            orders.setdefault(call["id"], about | {"do": call["ask"]})
+        return self.scenario | {"events": [*self._events, *orders.values()]}
+
     def _call(self, at_ms: float, ask: str, switch: str, section: str = "") -> Json:
-        wait_ms = QUESTION_WAIT_MS if ask in ("switch", "view", "log", "why", "agree") else ORDER_WAIT_MS
+        wait_ms = ORDER_WAIT_MS if ask in ORDERS else QUESTION_WAIT_MS
         call = {"at_ms": at_ms, "ask": ask, "switch": switch, "section": section, "wait_ms": wait_ms}
         self.calls.append(call | {"id": self._random.getrandbits(53)})
         return self.calls[-1]
@@ -145,3 +154,5 @@ class Plan:
         for name in grid.switches:
             for ask in ("view", "log") if name in busy else ("switch",):
                 self._call(random.uniform(*SWEEP), ask, name)
+        for fault in self._faults:
+            self._call(random.uniform(*SWEEP), "topology", grid.feeder_of[fault["section"]])

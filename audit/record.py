@@ -6,7 +6,7 @@ from pathlib import Path
 
 from .fleet import Fleet
 from .grid import Grid, Unusable
-from .orders import Restrictions, attempts_by_id, may_act, scenario_orders
+from .orders import Restrictions, attempts_by_id, may_act, traced_orders
 from .plant import Plant
 from .timeline import Json
 from .verdicts import Verdicts
@@ -37,7 +37,10 @@ class Record:
         self.plant = Plant(grid, story, self.verdicts)
         self.fleet = Fleet(grid, scenario.get("network", {}), story)
         self.attempts = attempts_by_id(self.calls)
-        self.orders = scenario_orders(story, self.fleet)
+        self.traced_orders = traced_orders(story, self.fleet)
+        # The trace has the clients' orders too, but what the clients were told is the better evidence.
+        called = {attempts[0].switch for attempts in self.attempts}
+        self.orders = [order for order in self.traced_orders if order.switch not in called]
         self.orders += [order for attempts in self.attempts for order in may_act(attempts, self.fleet)]
         self.restrictions = Restrictions(self.plant, self.orders)
 

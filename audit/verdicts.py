@@ -13,6 +13,7 @@ PROMISES = [
     "Durable",
     "Own switch",
     "Versions",
+    "Catch up",
     "Locate",
     "Isolate",
     "Agree",
@@ -20,50 +21,55 @@ PROMISES = [
     "Refuse",
     "Operator",
     "Restart",
+    "Orders in turn",
     "Orders act once",
     "True answers",
     "Domain only",
     "Harness",
 ]
-DEADLINES = {"Locate", "Isolate", "Agree", "Restore", "Refuse", "Operator", "Restart"}
 
 
 class Verdicts:
     def __init__(self) -> None:
         self.held: Counter[str] = Counter()
         self.broken: dict[str, list[tuple[float, str]]] = defaultdict(list)
+        # The broken cases that a slower clock alone could explain.
+        self.late: Counter[str] = Counter()
         self.excused: dict[str, Counter[str]] = defaultdict(Counter)
 
     def hold(self, promise: str, cases: int = 1) -> None:
         self.held[promise] += cases
 
-    def fail(self, promise: str, t: float, sentence: str) -> None:
+    def fail(self, promise: str, t: float, sentence: str, late: bool = False) -> None:
         self.broken[promise].append((t, sentence))
+        self.late[promise] += late
 
-    def case(self, promise: str, kept: bool, t: float, sentence: str, excuse: str | None = None) -> None:
+    def case(
+        self, promise: str, kept: bool, t: float, sentence: str, excuse: str | None = None, late: bool = False
+    ) -> None:
         if kept:
             self.hold(promise)
         elif excuse:
             self.excuse(promise, excuse)
         else:
-            self.fail(promise, t, sentence)
+            self.fail(promise, t, sentence, late)
 
     def excuse(self, promise: str, reason: str) -> None:
         self.excused[promise][reason] += 1
 
-    def failures(self) -> set[str]:
-        return {promise for promise, cases in self.broken.items() if cases}
+    def failures(self, timed: bool = True) -> set[str]:
+        return {promise for promise, cases in self.broken.items() if len(cases) > (0 if timed else self.late[promise])}
 
-    def unsafe(self) -> set[str]:
-        """The broken promises that must hold whatever fails, a slow harness included."""
-        return self.failures() - DEADLINES - {"Harness"}
+    def exit_status(self, timed: bool) -> int:
+        failures = self.failures(timed)
+        return 2 if "Harness" in failures else 1 if failures else 0
 
     def table(self, most: int) -> str:
-        lines = [f"{'promise':24}{'held':>10}{'broken':>8}  excused"]
+        lines = [f"{'promise':24}{'held':>10}{'broken':>8}{'only late':>11}  excused"]
         for promise in PROMISES:
-            held, broken = self.held[promise], len(self.broken[promise])
+            held, broken, late = self.held[promise], len(self.broken[promise]), self.late[promise] or ""
             excuses = "; ".join(f"{count} {reason}" for reason, count in self.excused[promise].most_common())
-            lines.append(f"{promise:24}{held or 'untested':>10}{broken:>8}  {excuses}".rstrip())
+            lines.append(f"{promise:24}{held or 'untested':>10}{broken:>8}{late:>11}  {excuses}".rstrip())
         for promise in PROMISES:
             lines += [f"{promise}, at {t:.0f} ms: {sentence}" for t, sentence in sorted(self.broken[promise])[:most]]
         return "\n".join(lines)

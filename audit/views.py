@@ -2,9 +2,11 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import product
 from math import inf
 
 from .healing import REFUSE_MS, reason_holds
+from .orders import TIMED_OUT
 from .record import Record
 from .timeline import Json, Span, Timeline, without
 
@@ -83,6 +85,32 @@ def judge_versions(record: Record, views: Views) -> None:
             fix_meaning(exchange["call"]["switch"], row["position"], row["version"], exchange["got"])
 
 
+def judge_catching_up(record: Record, views: Views) -> None:
+    """Whatever its disk, a restarted controller shows nothing older than it or a neighbour had shown by then."""
+    told: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(list)
+    for exchange, rows in _rows(record):
+        viewer = exchange["call"]["switch"]
+        for row in rows if record.fleet.dead.of(viewer) else ():
+            if row["version"] is not None:
+                told[viewer, row["switch"]].append((exchange["sent"], row["version"]))
+
+    def versions(viewer: str, name: str, start: float, end: float) -> list[int]:
+        return (
+            [entry[1] for entry in views[viewer, name].during(start, end) if entry] if (viewer, name) in views else []
+        )
+
+    for viewer, spans in record.fleet.dead.spans.items():
+        witnesses = [viewer, *record.grid.neighbours(viewer)]
+        for (killed, back), name in product(spans, record.grid.domain(viewer)):
+            known = max(version for witness in witnesses for version in versions(witness, name, -inf, back))
+            shown = versions(viewer, name, back, inf) + [
+                version for sent, version in told[viewer, name] if sent > killed
+            ]
+            if shown:
+                sentence = f"{viewer} came back and showed {name} at {min(shown)}, though {known} was known"
+                record.verdicts.case("Catch up", min(shown) >= known, back, sentence)
+
+
 def _wrong_spans(truth: Timeline[str], shown: Timeline[Entry | None], born: dict[int, float] | None) -> Iterator[Span]:
     """When a view was wrong. Each move of the switch starts a new span.
 
@@ -134,7 +162,8 @@ def judge_traced_agreement(record: Record, views: Views) -> None:
             if owed is None:
                 verdicts.excuse("Agree", "not connected")
             else:
-                verdicts.fail("Agree", owed + AGREE_MS, f"{viewer} lacked {name} from {start:.0f} to {end:.0f} ms")
+                sentence = f"{viewer} lacked {name} from {start:.0f} to {end:.0f} ms"
+                verdicts.fail("Agree", owed + AGREE_MS, sentence, late=end < record.end)
         for span in _wrong_spans(truth, shown, None) if viewer == name else ():
             for start, end in without(span, fleet.down.of(name)):
                 kept = min(end, record.end) - start <= OWN_SWITCH_MS
@@ -160,7 +189,8 @@ def judge_answers(record: Record, views: Views) -> None:
                 verdicts.excuse("Agree", "unknown while moving")
             else:
                 excuse = None if _connected(record, views, viewer, name, sent - AGREE_MS, got) else "not connected"
-                verdicts.case("Agree", False, got, f"{viewer} told a client that {name} is {position}", excuse)
+                sentence = f"{viewer} told a client that {name} is {position}"
+                verdicts.case("Agree", False, got, sentence, excuse, late=True)
             if position and (viewer, name) in views:
                 traced = views[viewer, name].during(sent - TRACE_LAG_MS, got + TRACE_LAG_MS)
                 kept = (position, row["version"]) in traced or (position, AT_START) in traced
@@ -177,8 +207,30 @@ def judge_agreement_answers(record: Record, views: Views) -> None:
             excuse = (
                 "moving" if moving else None if _connected(record, views, viewer, name, since, got) else "not connected"
             )
-            record.verdicts.case("Agree", False, got, f"`agree` has {viewer} behind on {name}", excuse)
+            record.verdicts.case("Agree", False, got, f"`agree` has {viewer} behind on {name}", excuse, late=True)
         record.verdicts.hold("Agree", exchange["reply"]["agrees"])
+
+
+def judge_topologies(record: Record) -> None:
+    """A breaker's picture of its own tree, once its domain is still and known."""
+    plant = record.plant
+    for exchange in record.answers("topology"):
+        breaker, reply, got = exchange["call"]["switch"], exchange["reply"], exchange["got"]
+        domain = record.grid.domain(breaker)
+        tree = {
+            section: via
+            for section in {end for name in domain for end in record.grid.switches[name].ends} & plant.fed_by.keys()
+            if (via := plant.fed_by[section].at(got)) and domain.issuperset(way := plant.supply(section, got)[1])
+            if way[-1] == breaker
+        }
+        feeders = (feeder for feeder in reply["feeders"] if feeder["breaker"] == breaker)
+        drawn = {fed["section"]: fed["through"] for feeder in feeders for fed in feeder["sections"]}
+        # A section beyond the domain's edge may be left out.
+        inside = {section for section in tree if record.grid.feeder_of[section] in domain}
+        kept = drawn.items() <= tree.items() and inside <= drawn.keys()
+        moving = any(plant.position[name].changes(exchange["sent"] - AGREE_MS, got) for name in domain)
+        excuse = "moving or unknown" if moving or reply["unknown"] else None
+        record.verdicts.case("True answers", kept, got, f"`topology {breaker}` is not the plant's tree", excuse)
 
 
 def judge_why(record: Record) -> None:
@@ -197,4 +249,4 @@ def judge_why(record: Record) -> None:
             kept = reason_holds(record, section, reply["reason"], went_dark, got)
             excuse = "restarted" if record.fleet.down.touches(reply["by"], sent - REFUSE_MS, got) else None
             sentence = f"`why {section}`, dark since {went_dark:.0f} ms, gave {reply['reason']}: {reply['detail']}"
-            record.verdicts.case("Refuse", kept, got, sentence, excuse)
+            record.verdicts.case("Refuse", kept, got, sentence, excuse, late=reply["reason"] in (None, TIMED_OUT))

@@ -16,15 +16,34 @@ controller, the link layer or the checker, and it takes its evidence from client
 | The clock | 30 `cluster status` calls bound the trace's time; `sent` takes the lower bound and `got` the upper | A call's true time is always inside its bracket, so no tolerance is needed. |
 | Judging | Whole timelines, queried afterwards | It differs from the checker's streaming, so the two are unlikely to share a slip. Agree becomes one rule: a view that is wrong for over 2 s, with a 2 s window in which it was connected. That covers moves, healed links and restarts alike. |
 
+## Deadlines in the long check
+
+Real processes miss deadlines when the machine is busy, so a check that asserts them fails at random.
+
+| option | outcome |
+| --- | --- |
+| Assert everything on real processes | The first version. It is a timed test. |
+| Ignore the seven promises that have deadlines, and rerun if the harness falls behind (9fb7dee) | Too weak. A fault that was never located passed, as did a false reason and a safe order refused. No check held the audit's storm to a deadline. |
+| Play the same storm and orders in `sim` with all binding, and on real processes forgive only lateness | Chosen. Each broken case says whether a slower clock alone could explain it. A harness that falls behind fails the check, and nothing is rerun. |
+
+At 0519e69 with seed 1, `sim` kept every promise at 300, 600, 1,200, 2,400 and 4,800 controllers. At 12,000 it refused one
+close of 7,624 orders that fitted the real flows. That shrank to four events: the close is denied while room is granted to
+another, more room comes free, and a dark island takes it before the close's one retry.
+
+"Catches up before it answers" needed a meaning with no clock in it. "As new as the owner's record" is too much, since the
+owner may be out of reach. "As new as its own last life" is only Versions, and passes a stale record of a switch that
+moved while it was dead. The audit asks for as new as itself and every neighbour at the restart.
+
 ## False alarms, and wrong guesses
 
 - The first run numbered its orders 1, 2, 3 and got 82 "acted twice" alarms. The harness numbered its own the same way
   and labelled `served` by the id alone, so a client's `normalize` was traced as someone's `close`. With random ids, as
-  `ask` gives, a client's order leaves no record in the trace at all. So repeats are judged by the plant and the replies.
+  `ask` gives, that can't happen. Repeats are judged by the plant and the replies.
 - Two "falsely done" alarms: a controller lost its disk while the first attempt was still calling, took the order
   afterwards, and rightly answered a later repeat from memory. What counts is a loss after the answer, not after the asking.
 - Two clients calling a dead controller arrive in either order once it is back. Added to the trace in order of asking,
-  a close and an open changed places, and the checker reported a held switch closing. They are now added in order of answer.
+  a close and an open changed places, and the checker reported a held switch closing. Order of answer
+  was a guess too, and gave false alarms. The trace now records each order as its controller takes it, and `check` reads that.
 - Four "safe closes refused" were closes during which a crew pulled the handle. The switch was open already, so nothing
   moved, and the audit had looked only at moves.
 - The audit was too lax once. On an overloaded run it found 73 late views where the checker found 148: it took a view

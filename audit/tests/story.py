@@ -63,7 +63,7 @@ class Story:
         self.event(t, "kill", switch=name, for_ms=500, disk=disk)
         self.add(t + 550, "synced", by=name, version=self.row(t, name)["version"])
         for other in NAMES:
-            self.add(t + 600, "view", by=name, **self.row(t, other))
+            self.add(t + 600, "view", by=name, **self.row(t + 600, other))
         self.add(t + 700, "ready", by=name)
 
     def row(self, t, name):
@@ -96,6 +96,9 @@ class Story:
         self.drop(switch="T")
         self.drop(by="T", version=1700)
 
-    def broken(self):
+    def verdicts(self):
         trace = [*sorted(self.trace, key=lambda line: line["t"]), {"t": END, "ev": "done"}]
-        return judge(Record(Grid(self.grid), {}, trace, self.calls)).failures()
+        return judge(Record(Grid(self.grid), {}, trace, self.calls))
+
+    def broken(self):
+        return self.verdicts().failures()

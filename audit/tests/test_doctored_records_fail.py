@@ -109,6 +109,28 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.view(8000, "U")
         self.breaks("Versions")
 
+    def test_a_restart_with_the_disk_kept_recovers_the_last_synced_operation(self):
+        for disk, broken in (("old", set()), ("kept", {"Durable"})):
+            story = Story()
+            story.restart(5000, "T", disk)
+            story.add(5510, "recovered", by="T", version=1)
+            self.assertEqual(story.broken(), broken)
+
+    def test_a_controller_back_with_an_old_disk_may_not_show_what_changed_meanwhile_as_it_was(self):
+        self.story.restart(1400, "U", "old")
+        self.story.drop(ev="view", by="U", t=1503)
+        self.story.drop(ev="view", by="U", t=1703)
+        self.holds()
+        self.story.add(1950, "view", by="U", switch="T", position="open", version=1)
+        self.breaks("Catch up")
+
+    def test_a_controller_back_with_an_empty_disk_may_tell_a_client_unknown_but_nothing_stale(self):
+        self.story.restart(1750, "U", "empty")
+        self.story.view(2400, "U", T={"position": None, "version": None})
+        self.holds()
+        self.story.view(2500, "U", T={"position": "open", "version": 1})
+        self.breaks("Catch up", "True answers")
+
     def test_one_version_may_not_stand_for_two_positions(self):
         self.story.call(7000, "log", "S1", {"operations": [{"position": "open", "version": 1}]})
         self.story.view(8000, "U")
@@ -190,6 +212,20 @@ class DoctoredRecordsFail(unittest.TestCase):
 
     def test_an_order_called_done_that_moved_nothing_is_untrue(self):
         self.story.order(5000, "close", "U")
+        self.breaks("True answers")
+
+    def test_orders_to_one_switch_are_served_in_turn(self):
+        self.story.event(5000, "release", switch="S1")
+        self.story.event(5100, "close", switch="S1")
+        self.story.add(5200, "served", by="S1", do="close")
+        self.story.add(5300, "served", by="S1", do="release")
+        self.breaks("Orders in turn")
+
+    def test_a_topology_must_be_the_plants_tree(self):
+        fed = [{"section": s, "through": via} for s, via in (("s1", "BS"), ("s2", "S1"), ("s3", "S2"), ("n2", "T"))]
+        self.story.call(8000, "topology", "BS", {"feeders": [{"breaker": "BS", "sections": fed}], "unknown": []})
+        self.holds()
+        fed.pop()
         self.breaks("True answers")
 
     def test_a_repeat_may_not_act_again(self):

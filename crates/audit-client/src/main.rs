@@ -67,6 +67,7 @@ fn put(mut console: Console, call: &Call) -> Result<Value> {
     let order = match call.ask.as_str() {
         "switch" => return Ok(json!(console.switch(&contact)?)),
         "view" => return Ok(json!(console.view(&contact)?)),
+        "topology" => return Ok(json!(console.topology(&contact)?)),
         "log" => return Ok(json!(console.log(&contact, u16::MAX)?)),
         "agree" => return Ok(json!(console.agreement(&contact)?)),
         "why" => return Ok(json!(console.why(&call.section)?)),
