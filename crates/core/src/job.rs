@@ -150,7 +150,10 @@ impl Healer {
         let patience = if asking { GRANT_PATIENCE } else { JOB_PATIENCE };
         let stranded = job.role == Role::Turn && self.cells.iter().any(|cell| cell.stranded_by().is_some());
         let held = matches!(job.role, Role::Close { .. }) && step.reading.hold.is_some();
+        // The key can't come free, and the plan's ties would keep capacity from others while they waited for it.
+        let jammed = job.from.is_none() && self.feeds == Some(job.near) && self.mechanism.is_jammed();
         stranded
+            || jammed
             || held
             || (withdrawn && (key_to_come || job.role == Role::Pass))
             || stalled
