@@ -68,10 +68,6 @@ pub struct Member {
     pub life: Option<Life>,
     /// When this life of it was first heard.
     pub heard_at: Time,
-    /// Its life by the holder's word, while this controller has never heard it.
-    vouched: Option<Life>,
-    /// An older life was heard between the vouched one's name and its word. No roster may be entered twice.
-    relapsed: bool,
     pub word: Word,
     pub note: Note,
     /// Its count of voltage changes less ours.
@@ -97,8 +93,6 @@ impl Member {
             neighbour,
             life,
             heard_at: Time::NEVER,
-            vouched: None,
-            relapsed: false,
             word: Word::default(),
             note: Note::default(),
             offset: neighbour.is_none().then_some(0),
@@ -184,10 +178,7 @@ impl Cell {
         let member = &mut self.members[from];
         (member.word, member.note) = (word, note);
         member.outage = member.word.outage.or(member.outage);
-        if member.life.is_none() && member.vouched == Some(life) {
-            member.life = Some(life);
-        } else if member.life != Some(life) {
-            member.relapsed = member.vouched == Some(life);
+        if member.life != Some(life) {
             (member.life, member.heard_at, member.plan) = (Some(life), Time::NEVER, None);
             member.denied.clear();
             self.claims.retain(|claim| claim.member != from);
@@ -196,33 +187,17 @@ impl Cell {
             }
             self.enter_roster();
         }
-        if self.roster.is_none() {
-            for (place, life) in self.members[from].note.vouches.clone() {
-                if let Some(unheard) = self.members.get_mut(usize::from(place)).filter(|m| m.life.is_none()) {
-                    unheard.vouched = Some(Life(life));
-                }
-            }
-            self.enter_roster();
-        }
-    }
-
-    /// A new life never hears a dead member, so the holder names that member's life. It doesn't if the member may have a
-    /// hot-line tag, which only its own word would show.
-    pub fn vouches_to(&self, newcomer: &Member) -> Vec<(u8, u64)> {
-        let admits = self.key.is_some() && newcomer.word.roster.is_none();
-        let silent = self.others().filter(|(_, m)| admits && m.is_silent() && !m.word.stake.is_tagged());
-        silent.filter_map(|(place, member)| Some((place as u8, member.life?.0))).collect()
     }
 
     pub fn enter_roster(&mut self) {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.digest.to_le_bytes());
-        for member in &self.members {
-            let Some(Life(life)) = member.life.or(member.vouched) else { return };
-            hasher.update(&life.to_le_bytes()).update(&[member.relapsed.into()]);
+        for member in &mut self.members {
+            let Some(Life(life)) = member.life else { return };
+            hasher.update(&life.to_le_bytes());
+            member.taken = 0;
         }
         self.roster = hasher.finalize().as_bytes().first_chunk().copied().map(u64::from_le_bytes);
-        self.members.iter_mut().for_each(|member| member.taken = 0);
         self.key_found = self.key.is_some();
         self.handover = None;
     }

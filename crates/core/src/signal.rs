@@ -114,8 +114,6 @@ pub struct Note {
     pub tag_seen: Option<u32>,
     /// The outage that the receiver told of before it restarted.
     pub reminder: Option<Outage>,
-    /// From the holder to a member with no roster: the place and life of each member that has gone silent.
-    pub vouches: Vec<(u8, u64)>,
 }
 
 /// The holder's answer to a member's asks.

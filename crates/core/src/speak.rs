@@ -108,7 +108,6 @@ impl Healer {
             reply: member.plan.map(|plan| (plan, carrying_out == Some(plan))),
             tag_seen: self.tag_seen(side, to),
             reminder: member.reminder(),
-            vouches: cell.vouches_to(member),
         }
     }
 }
