@@ -119,6 +119,10 @@ impl Member {
         self.offset.map(|offset| own_changes.wrapping_add(offset))
     }
 
+    pub fn has_replied_to(&self, plan: PlanId) -> bool {
+        self.note.reply.is_some_and(|(replied, _)| replied == plan)
+    }
+
     pub fn is_shedding(&self) -> bool {
         self.word.shedding && !self.gone
     }

@@ -98,7 +98,8 @@ impl Healer {
             closer.ask.take_if(|_| granted.is_some() || why.is_some());
             if let Some(why) = why {
                 step.mark(if lack.is_some() { "an ask was granted in part" } else { "an ask was denied" });
-                (closer.failure, closer.room_at_denial) = (Some((ask.need, why)), Some(self.room_watts()));
+                (closer.failure, closer.room_at_denial) =
+                    (Some((ask.need, why)), Some(self.room_watts().unwrap_or(0)));
                 closer.allowance.take_if(|_| ask.least_watts.is_none());
             }
         }
@@ -130,7 +131,7 @@ impl Healer {
             let too_much = if let Why::Short(_, Shortfall::Watts(short)) = *why { short } else { 1 };
             closer
                 .room_at_denial
-                .is_none_or(|room| self.room_watts() > room.saturating_add(denied.watts / 100))
+                .is_none_or(|room| self.room_watts() > Some(room.saturating_add(denied.watts / 100)))
                 || wanted.is_some_and(|wanted| wanted.watts <= denied.watts.saturating_sub(too_much))
         });
         if let Some(wanted) = wanted.filter(|_| supplied && closer.failure.is_none()) {

@@ -82,7 +82,8 @@ impl Healer {
     fn consider_task(&mut self, near: Side, from: usize, step: &mut Step) {
         let cell = &self.cells[near];
         let member = &cell.members[from];
-        let Some((plan, task)) = member.note.task.clone().filter(|(plan, _)| member.plan != Some(*plan))
+        let Some((plan, task)) =
+            member.note.plan.zip(member.note.task.clone()).filter(|(plan, _)| member.plan != Some(*plan))
         else {
             return;
         };
@@ -139,7 +140,7 @@ impl Healer {
         // A cut makes an island of its own, which no longer depends on the planner's.
         let withdrawn = job.from.is_some_and(|from| {
             let sender = &near.members[from];
-            let dropped = sender.note.task.as_ref().is_none_or(|(plan, _)| *plan != job.plan);
+            let dropped = sender.note.plan != Some(job.plan);
             // A sender that has restarted is about to be given the same task again.
             let catching_up = sender.plan.is_none() && !step.waited(sender.heard_at, TASK_RETURNS_IN);
             job.role != Role::Cut && (sender.gone || (dropped && !catching_up))
@@ -204,8 +205,7 @@ impl Healer {
         let Some(job) = &self.job else { return false };
         job.tasks[side].iter().filter(|(_, task)| !task.role.takes_key()).any(|(to, _)| {
             let member = &self.cells[side].members[usize::from(*to)];
-            member.is_shedding()
-                || (!member.gone && member.note.reply.is_none_or(|(plan, _)| plan != job.plan))
+            member.is_shedding() || (!member.gone && !member.has_replied_to(job.plan))
         })
     }
 

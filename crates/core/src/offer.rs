@@ -72,9 +72,10 @@ impl Healer {
         self.setback.filter(|setback| !setback.lapsed)
     }
 
-    pub(crate) fn room_watts(&self) -> u32 {
-        let room = self.cells.iter().find(|cell| cell.live).and_then(|cell| cell.room());
-        if let Some(Room::Watts(watts)) = room { watts } else { 0 }
+    /// What its live side says that it could draw, if it has said.
+    pub(crate) fn room_watts(&self) -> Option<u32> {
+        let room = self.cells.iter().find(|cell| cell.live)?.room();
+        if let Some(Room::Watts(watts)) = room { Some(watts) } else { None }
     }
 
     /// Differs whenever a switch of the domain has moved.
@@ -86,13 +87,24 @@ impl Healer {
 
     pub(crate) fn outlive_setback(&mut self, step: &Step) {
         let (room, is_needed) = (self.room_watts(), self.cells.iter().any(|cell| !cell.live));
-        self.setback = self.setback.filter(|setback| is_needed && room <= setback.room_then).map(|setback| {
-            let lapsed = match SETBACK_LASTS.get(setback.repeats) {
-                Some(&lasts) => step.waited(setback.at, lasts),
-                None => self.layout_stamp(step) != setback.layout_then,
-            };
-            Setback { room_then: room, lapsed, ..setback }
-        });
+        self.setback = self
+            .setback
+            .filter(|setback| {
+                is_needed
+                    && room
+                        .is_none_or(|room| room <= setback.room_then.saturating_add(setback.most_watts / 100))
+            })
+            .map(|setback| {
+                let lapsed = match SETBACK_LASTS.get(setback.repeats) {
+                    Some(&lasts) => step.waited(setback.at, lasts),
+                    None => self.layout_stamp(step) != setback.layout_then,
+                };
+                Setback {
+                    room_then: room.map_or(setback.room_then, |room| room.min(setback.room_then)),
+                    lapsed,
+                    ..setback
+                }
+            });
     }
 
     pub(crate) fn note_setback(&mut self, closer: Closer, estimate: Need, step: &mut Step) {
@@ -111,7 +123,7 @@ impl Healer {
             .map_or(usize::from(!may_have_crossed), |last| last.repeats + usize::from(last.lapsed));
         // If the island was larger than the view showed, the backup is not to blame, so the setback never lasts.
         let repeats = if asked.is_about(estimate) { repeats } else { repeats.min(1) };
-        let (sags, room_then) = (lack == Shortfall::Voltage, self.room_watts());
+        let (sags, room_then) = (lack == Shortfall::Voltage, self.room_watts().unwrap_or(u32::MAX));
         self.setback = Some(Setback {
             most_watts,
             sags,

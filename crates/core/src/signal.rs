@@ -107,7 +107,10 @@ pub struct Note {
     /// The `moves` of the last key that the sender took.
     pub taken: u32,
     pub answer: Answer,
-    pub task: Option<(PlanId, Arc<Task>)>,
+    /// The plan that the receiver has a part in.
+    pub plan: Option<PlanId>,
+    /// That part, until the receiver has replied. The key comes only after that, so the two never share a datagram.
+    pub task: Option<Arc<Task>>,
     /// The last plan that the receiver sent, and whether the sender is carrying it out.
     pub reply: Option<(PlanId, bool)>,
     /// The number of the receiver's word with a hot-line tag, once no close can get past it.

@@ -98,13 +98,15 @@ impl Healer {
         let cell = &self.cells[side];
         let member = &cell.members[to];
         let carrying_out = self.job.as_ref().map(|job| job.plan);
+        let part = self.job.as_ref().and_then(|job| job.task_for(side, to));
         Note {
             probe: (!member.is_lined_up()).then_some(cell.changes),
             echo: member.note.probe,
             handover: cell.handover.as_ref().filter(|(taker, _)| *taker == to).map(|(_, key)| key.clone()),
             taken: member.taken,
             answer: cell.answer_to(to, member.word.curious.then(|| self.spare()).flatten()),
-            task: self.job.as_ref().and_then(|job| job.task_for(side, to)),
+            plan: part.as_ref().map(|&(plan, _)| plan),
+            task: part.filter(|&(plan, _)| !member.has_replied_to(plan)).map(|(_, task)| task),
             reply: member.plan.map(|plan| (plan, carrying_out == Some(plan))),
             tag_seen: self.tag_seen(side, to),
             reminder: member.reminder(),

@@ -178,9 +178,14 @@ impl<P: Protocol> Controller<P> {
     /// Runs the protocol if anything that it depends on has changed.
     fn step(&mut self, now: Time, reading: Reading, actions: &mut Vec<Action>) {
         let (view, log_failed) = (&self.gossip.table, self.own.log_failed());
-        let stepped_on = Stepped { reading, view_changes: view.changes(), log_failed };
+        // The load current changes with every move on the feeder, and decides nothing.
+        let stepped_on = Stepped {
+            reading: Reading { load_amps: 0, ..reading },
+            view_changes: view.changes(),
+            log_failed,
+        };
         let is_same = |last: Stepped| {
-            (last.reading, last.log_failed) == (reading, log_failed)
+            (last.reading, last.log_failed) == (stepped_on.reading, log_failed)
                 && (last.view_changes == view.changes() || !self.protocol.watches_view())
         };
         if self.stepped_on.is_some_and(is_same) && self.pace.wake.is_none_or(|wake| wake > now) {

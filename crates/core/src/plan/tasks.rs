@@ -9,7 +9,10 @@ use larkspur_grid::CellKind;
 use std::sync::Arc;
 
 /// The tree must fit in a datagram. Whoever is left with a key and no task plans the rest.
-const MOST_TASKS: usize = 120;
+const MOST_BYTES: usize = 800;
+const TASK_BYTES: usize = 4;
+const CLOSE_BYTES: usize = 32;
+/// How long the plan's asks take to set out, for each hop to its furthest close.
 const ROUND_TRIP_HOP_MS: u32 = 70;
 
 pub fn of(region: &Region, solution: &Solution) -> Outcome {
@@ -21,7 +24,7 @@ pub fn of(region: &Region, solution: &Solution) -> Outcome {
         .max()
         .unwrap_or(0);
     let yield_tenths = ((ROUND_TRIP_HOP_MS * deepest).clamp(900, 2500) / 100) as u8;
-    let mut writer = Writer { region, solution, yield_tenths, tasks: 0, whole: true };
+    let mut writer = Writer { region, solution, yield_tenths, bytes: 0, whole: true };
     let mut near = writer.tasks_in(Visit { cell: region.root, edge: own, from: None });
     let own_place = region.layout.members(region.root).position(|edge| edge == own);
     let own_task =
@@ -36,7 +39,7 @@ pub fn of(region: &Region, solution: &Solution) -> Outcome {
 struct Writer<'a, 'r> {
     region: &'r Region<'a>,
     solution: &'r Solution<'r>,
-    tasks: usize,
+    bytes: usize,
     yield_tenths: u8,
     whole: bool,
 }
@@ -56,7 +59,7 @@ impl Writer<'_, '_> {
 
     fn task(&mut self, here: Visit, edge: usize) -> Option<Task> {
         let (region, layout, loading) = (self.region, self.region.layout, &self.solution.loading);
-        if self.tasks >= MOST_TASKS {
+        if self.bytes >= MOST_BYTES {
             return None;
         }
         let feeds_here = loading.feeder_of(here.cell) == Some(edge);
@@ -65,7 +68,7 @@ impl Writer<'_, '_> {
         let leaves_domain = layout.closed[edge]
             && can_direct(layout, here, edge)
             && layout.domain.cells[far].kind == CellKind::Outside;
-        self.tasks += 1;
+        self.bytes += if feeds_here && below.is_none() { CLOSE_BYTES } else { TASK_BYTES };
         let (role, onward) = match below {
             Some(below) if feeds_here => (Role::Turn, self.tasks_in(below)),
             Some(below) if is_cut(loading, edge, [here.cell, far]) => (Role::Cut, self.tasks_in(below)),
@@ -81,7 +84,7 @@ impl Writer<'_, '_> {
             None => (Role::Pass, Vec::new()),
         };
         if role == Role::Pass && onward.is_empty() {
-            self.tasks -= 1;
+            self.bytes -= TASK_BYTES;
             return None;
         }
         Some(Task { role, yield_tenths: self.yield_tenths, onward })
