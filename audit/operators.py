@@ -112,7 +112,9 @@ def judge_turns(record: Record) -> None:
             passed = [other.kind for other in earlier[order.switch] if other.ended > order.ended]
             sentence = f"{order.switch} served {order.kind} while {passed} waited"
             record.verdicts.case("Orders in turn", not passed, order.ended, sentence)
-        earlier[order.switch].append(order)
+        # A controller that was frozen before it could start never got the order.
+        if order.outcome != "unanswered" or not record.fleet.down.touches(order.switch, order.asked, order.asked):
+            earlier[order.switch].append(order)
 
 
 def judge_repeats(record: Record) -> None:

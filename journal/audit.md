@@ -30,6 +30,9 @@ At 0519e69 with seed 1, `sim` kept every promise at 300, 600, 1,200, 2,400 and 4
 close of 7,624 orders that fitted the real flows. That shrank to four events: the close is denied while room is granted to
 another, more room comes free, and a dark island takes it before the close's one retry.
 
+Seeds 1 to 24 at 2,400 controllers, at 0ecb733, show how lucky the default is: 17 kept every promise. Six refused one or two closes for
+capacity, which the checker passes. Two missed Restore, and the checker excuses one of those as capacity promised to a silent controller.
+
 "Catches up before it answers" needed a meaning with no clock in it. "As new as the owner's record" is too much, since the
 owner may be out of reach. "As new as its own last life" is only Versions, and passes a stale record of a switch that
 moved while it was dead. The audit asks for as new as itself and every neighbour at the restart.
@@ -46,6 +49,7 @@ moved while it was dead. The audit asks for as new as itself and every neighbour
   was a guess too, and gave false alarms. The trace now records each order as its controller takes it, and `check` reads that.
 - Four "safe closes refused" were closes during which a crew pulled the handle. The switch was open already, so nothing
   moved, and the audit had looked only at moves.
+- One order "served out of turn" had passed two that were sent to a controller frozen before it could start, and so were lost.
 - The audit was too lax once. On an overloaded run it found 73 late views where the checker found 148: it took a view
   that was right by chance, two moves behind, for agreement. It now asks for a version from after the move.
 - A fleet of 12,000 twice failed to start in 180 s when other jobs left it about 6.5 cores. The audit needs a quiet machine.
