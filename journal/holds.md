@@ -81,6 +81,8 @@ the earlier trace and a hand-written one; the dense swarm never drew the case.
 
 ## What is left
 
+The last 50,000 dense seeds, which no fix had seen, broke Holds 0 times and Operator 5 times; the first 180,000 would predict 7 and 10.
+
 - A switch keeps one outage for each side. If two or more sections in a row behind a hold are fed again and go dark again, word of the hold no longer
   crosses them. It showed once in about 500,000 dense seeds. A longer history would only move the limit.
 - If a switch and every member of both its cells restart together, it guesses, and errs towards dark.
