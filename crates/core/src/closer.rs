@@ -44,6 +44,7 @@ pub struct Closer {
     pub allowance: Option<Need>,
     pub ask: Option<Ask>,
     pub asked_at: Time,
+    pub room_when_asked: Option<u32>,
     /// What was wanted, and why it can't be had.
     pub failure: Option<(Need, Why)>,
     /// More room than there was at a denial makes it worth asking again.
@@ -62,6 +63,7 @@ impl Closer {
             allowance,
             ask: None,
             asked_at: Time::NEVER,
+            room_when_asked: None,
             failure: None,
             room_at_denial: None,
         }
@@ -148,7 +150,7 @@ impl Healer {
                         .saturating_sub(closer.allowance.map_or(0, |has| has.watts));
                     closer.ask =
                         Some(self.new_ask(wanted, matches!(motive, Motive::Planned { .. }).then_some(least)));
-                    closer.asked_at = step.now;
+                    (closer.asked_at, closer.room_when_asked) = (step.now, self.room_watts());
                     self.cells[fed].claims.clear();
                 }
             }

@@ -173,6 +173,10 @@ impl Need {
         self.watts <= estimate.watts.saturating_add(estimate.watts / 100)
     }
 
+    pub fn has_losses(self) -> bool {
+        self.watts > self.load_watts
+    }
+
     pub fn covers(self, other: Need) -> bool {
         self.or(other) == self
     }

@@ -87,31 +87,25 @@ impl Healer {
 
     pub(crate) fn outlive_setback(&mut self, step: &Step) {
         let (room, is_needed) = (self.room_watts(), self.cells.iter().any(|cell| !cell.live));
-        self.setback = self
-            .setback
-            .filter(|setback| {
-                is_needed
-                    && room
-                        .is_none_or(|room| room <= setback.room_then.saturating_add(setback.most_watts / 100))
-            })
-            .map(|setback| {
-                let lapsed = match SETBACK_LASTS.get(setback.repeats) {
-                    Some(&lasts) => step.waited(setback.at, lasts),
-                    None => self.layout_stamp(step) != setback.layout_then,
-                };
-                Setback {
-                    room_then: room.map_or(setback.room_then, |room| room.min(setback.room_then)),
-                    lapsed,
-                    ..setback
-                }
-            });
+        self.setback.take_if(|setback| {
+            !is_needed || room > Some(setback.room_then.saturating_add(setback.most_watts / 100))
+        });
+        let Some(setback) = self.setback else { return };
+        let lapsed = match SETBACK_LASTS.get(setback.repeats) {
+            Some(&lasts) => step.waited(setback.at, lasts),
+            None => self.layout_stamp(step) != setback.layout_then,
+        };
+        self.setback = Some(Setback { lapsed, ..setback });
     }
 
     pub(crate) fn note_setback(&mut self, closer: Closer, estimate: Need, step: &mut Step) {
         let Some((asked, Why::Short(_, lack))) = closer.failure else { return };
         let tried = asked.watts.min(estimate.watts);
+        // The room leaves out the losses that an ask would add, so it can dip while the ask is booked and then mislead again.
         let (most_watts, may_have_crossed) = match (lack, self.room_for(closer.intent.fed, step)) {
-            (Shortfall::Watts(_), Some(Room::Watts(room))) if room < asked.watts => return,
+            (Shortfall::Watts(_), Some(Room::Watts(room))) if room < asked.watts && !asked.has_losses() => {
+                return;
+            }
             (Shortfall::Watts(short), _) => {
                 (asked.watts.saturating_sub(short).min(tried.saturating_sub(1)), true)
             }
@@ -123,7 +117,8 @@ impl Healer {
             .map_or(usize::from(!may_have_crossed), |last| last.repeats + usize::from(last.lapsed));
         // If the island was larger than the view showed, the backup is not to blame, so the setback never lasts.
         let repeats = if asked.is_about(estimate) { repeats } else { repeats.min(1) };
-        let (sags, room_then) = (lack == Shortfall::Voltage, self.room_watts().unwrap_or(u32::MAX));
+        let (sags, room_then) =
+            (lack == Shortfall::Voltage, self.room_watts().max(closer.room_when_asked).unwrap_or(u32::MAX));
         self.setback = Some(Setback {
             most_watts,
             sags,
