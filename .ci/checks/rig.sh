@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The long runs on real processes: the storms, the hard cases, and a hundred storms on one fleet.
-# A broken safety promise or a wrong outcome fails. Missed deadlines are printed, and don't.
+# Each storm is also simulated, and there every deadline binds.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 

@@ -39,7 +39,7 @@ fn every_hard_case_ends_rightly_in_the_middle_of_a_storm() {
     fs::write(dir.join("grid.json"), grid.to_string()).unwrap();
     fs::write(dir.join("scenario.json"), scenario.to_string()).unwrap();
 
-    run_safely(dir);
+    run_soundly(dir);
 
     let trace = fs::read_to_string(dir.join("out/trace.jsonl")).unwrap();
     let wrong = cases.iter().filter_map(|case| {

@@ -5,7 +5,7 @@ use tempfile::tempdir;
 
 fn storm(dir: &Path, options: &[&str]) -> larkspur_check::Report {
     succeed(dir, &[&["generate", "storm", "grid.json", "--out", "scenario.json"], options].concat());
-    run_safely(dir)
+    run_soundly(dir)
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn two_of_three_islands_come_back_on_a_backup_that_has_room_for_two() {
         let example = Path::new(TWO_FEEDERS).with_file_name(format!("three-islands.{kind}.json"));
         std::fs::copy(example, dir.path().join(format!("{kind}.json"))).unwrap();
     }
-    assert_eq!(run_safely(dir.path()).figures.on_time_kw, 4000.0);
+    assert_eq!(run_soundly(dir.path()).figures.on_time_kw, 4000.0);
     assert!(count(&dir.path().join("out"), json!({"ev": "refused", "reason": "no_capacity"})) > 0);
 }
 

@@ -97,29 +97,21 @@ impl Drop for Running {
     }
 }
 
-/// Runs `grid.json` and `scenario.json` into `out`, and fails if a promise that must always hold is broken.
-/// Missed deadlines are only printed. A run in which the harness fell behind is made again, twice at most.
-pub fn run_safely(dir: &Path) -> Report {
-    for attempt in 1..=3 {
-        let report = run_and_judge(dir);
-        let (missed, broken): (Vec<_>, Vec<_>) = report
-            .broken()
-            .filter(|promise| *promise != Promise::Harness)
-            .partition(|promise| promise.is_deadline());
-        assert_eq!(broken, [], "these promises must always hold");
-        if report.verdict(Promise::Harness).broken == 0 {
-            println!("Deadlines missed, which fail no test on real processes: {missed:?}");
-            return report;
-        }
-        println!("The harness fell behind in run {attempt} of at most 3, which proves nothing.");
-    }
-    panic!("the harness fell behind three times: this machine is too busy");
+/// Plays `grid.json` and `scenario.json` once in virtual time, where every promise must hold, and once on real processes
+/// into `out`. There the deadlines that a busy machine can cost are left to the first.
+pub fn run_soundly(dir: &Path) -> Report {
+    let simulated = play_and_judge(dir, "sim", "simulated");
+    assert_eq!(simulated.exit_status(), 0, "every promise must hold in virtual time");
+    let real = play_and_judge(dir, "run", "out");
+    let timed = [Promise::Agree, Promise::Restore, Promise::Refuse, Promise::Operator];
+    assert_eq!(real.broken().filter(|promise| !timed.contains(promise)).collect::<Vec<_>>(), []);
+    real
 }
 
-fn run_and_judge(dir: &Path) -> Report {
-    let output = larkspur(dir, &["run", "grid.json", "scenario.json", "--out", "out"]).output().unwrap();
+fn play_and_judge(dir: &Path, command: &str, out: &str) -> Report {
+    let output = larkspur(dir, &[command, "grid.json", "scenario.json", "--out", out]).output().unwrap();
     println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
     let grid = Grid::load(dir.join("grid.json")).unwrap();
     let scenario = Scenario::read(&dir.join("scenario.json"), &grid).unwrap();
-    larkspur_check::check_file(&grid, &scenario, &dir.join("out/trace.jsonl")).unwrap()
+    larkspur_check::check_file(&grid, &scenario, &dir.join(out).join("trace.jsonl")).unwrap()
 }
