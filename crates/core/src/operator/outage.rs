@@ -61,6 +61,8 @@ pub struct OutageWatch {
     counts: Option<[u32; 2]>,
     /// It has yet to find out what an earlier life knew of the cell on this side.
     recalling: [bool; 2],
+    /// It may have opened since, while it waited to hear from the members.
+    started_closed: bool,
     fault_current_since: Option<Time>,
 }
 
@@ -123,6 +125,7 @@ impl Healer {
         self.outlive_tellers(step);
         let counts = self.cells.each_ref().map(|cell| cell.changes);
         let last = self.outage_watch.counts.replace(counts);
+        self.outage_watch.started_closed |= last.is_none() && self.mechanism.stance != Stance::Open;
         for side in Side::BOTH {
             let cell = &self.cells[side];
             if cell.bus.is_some() {
@@ -215,7 +218,11 @@ impl Healer {
             return present;
         }
         let tagged = self.is_tagged_towards(side, step);
-        let may_have_fed = self.mechanism.stance != Stance::Open || self.normal_feed == Some(side) || tagged;
+        // An earlier life that guessed didn't know which way it fed.
+        let guessed =
+            supply.own_outage().is_some_and(|outage| !outage.certain && outage.above == Some(cell.changes));
+        let may_have_fed =
+            guessed || self.outage_watch.started_closed || self.normal_feed == Some(side) || tagged;
         if cell.live || cell.was_fed_by_another() || !may_have_fed {
             return reminders.first().copied();
         }
