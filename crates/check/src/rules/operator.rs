@@ -30,6 +30,8 @@ pub struct Asked {
     judged: bool,
     /// Its controller was starting, and may never have got it.
     may_be_lost: bool,
+    /// An earlier request had yet to move the switch.
+    is_behind_a_move: bool,
 }
 
 #[derive(Default)]
@@ -134,6 +136,7 @@ impl Operator {
             effect_seen: false,
             judged: down,
             may_be_lost: world.history.holds(State::Starting(controller)),
+            is_behind_a_move: self.waiting(controller).any(|earlier| earlier.is_met(world) == Some(false)),
         };
         let lost = world.history.holds(State::Dead(controller));
         if matches!(kind, Request::Close | Request::Release) {
@@ -258,10 +261,15 @@ impl Operator {
                 effect_seen: false,
                 judged: true,
                 may_be_lost: false,
+                is_behind_a_move: false,
             }
         });
-        // An answer waits for the disk, so the next request may have moved the switch back by then.
-        let was_met = matches!(kind, Request::Open | Request::Close) && world.circuit.moved_at[by] > asked.at;
+        // An answer waits for the disk, so the switch may have moved back by then, but not for an earlier request.
+        let moved_at = world.circuit.moved_at[by];
+        let is_undone = !asked.is_behind_a_move
+            || self.forced_at.get(&by) == Some(&moved_at)
+            || self.waiting(by).any(|next| next.number > asked.number && next.at <= moved_at);
+        let was_met = matches!(kind, Request::Open | Request::Close) && moved_at > asked.at && is_undone;
         if !asked.effect_seen && !was_met && asked.is_met(world) == Some(false) {
             if self.is_normal_but_for_news(world, &asked) {
                 return docket.excuse(Promise::Operator, Excuse::Superseded);

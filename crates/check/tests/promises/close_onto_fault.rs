@@ -50,3 +50,10 @@ fn a_section_that_is_repaired_while_live_is_located_no_longer() {
     let broken = |script: String| bench().judge(&script).verdict(NoCloseOntoFault).broken;
     assert_eq!(broken(format!("{live}; 1950 repair n1; {fed_again}")), broken(live.to_owned()));
 }
+
+#[test]
+fn a_section_that_is_repaired_while_dark_stays_located_until_it_is_cleared() {
+    let repaired = format!("{ISOLATED}; 2000 repair n1; 4000 closes BN");
+    bench().breaks(NoCloseOntoFault, &repaired, "located as faulted");
+    bench().keeps(NoCloseOntoFault, &format!("{repaired}; 2100 cleared BN n1"));
+}

@@ -107,3 +107,41 @@ fn a_handle_pulled_on_an_open_switch_stops_an_operators_close_once_word_can_have
     bench().breaks(Holds, &format!("{close}; 3000 hand_open N1"), "behind the hold");
     bench().breaks(Holds, &format!("{HELD}; 4900 hand_open N1; 5000 closes T"), "behind the hold");
 }
+
+#[test]
+fn trouble_hides_a_handle_pulled_on_an_open_switch_only_just_before_the_close() {
+    let close = format!("{HELD}; 2000 hand_open N1; 2500 close T; 6000 closes T");
+    bench().excuses(Holds, &format!("{close}; 1900 cut N1 N2"), Excuse::HoldNotLearnable);
+    bench().breaks(Holds, &format!("{close}; 1900 cut N1 N2 for_ms=1000"), "behind the hold");
+    bench().breaks(Holds, &format!("{close}; 1900 cut BS S1"), "behind the hold");
+}
+
+#[test]
+fn a_handle_that_darkened_its_section_has_no_time_to_be_heard() {
+    bench().breaks(Holds, &format!("{PULLED}; 1050 close T; 1500 closes T"), "behind the hold");
+}
+
+#[test]
+fn an_open_that_a_starting_controller_may_have_lost_binds_once_it_is_served() {
+    let asked = "100 kill N1 for_ms=100; 300 open N1; 400 ready N1; 1410 opens N1; 3000 closes N1";
+    bench().keeps(Holds, asked);
+    bench().breaks(Holds, &format!("{asked}; 1420 served N1 open"), "while it was held");
+}
+
+#[test]
+fn a_release_reaches_a_frozen_controller_but_not_a_dead_one() {
+    let opened = "1000 open N1; 1200 release N1; 1410 opens N1; 3000 closes N1";
+    bench().keeps(Holds, &format!("{opened}; 1100 pause N1 for_ms=500; 1620 served N1 open"));
+    let earlier = "100 pause N1 for_ms=500; 200 release N1";
+    bench().breaks(Holds, &format!("{earlier}; {HELD}; 3000 closes N1"), "while it was held");
+    let dead = "1500 kill N1 for_ms=200; 1600 release N1; 1800 ready N1";
+    bench().breaks(Holds, &format!("{HELD}; {dead}; 3000 closes N1"), "while it was held");
+}
+
+#[test]
+fn word_of_a_hold_is_hindered_from_when_its_switch_opens_and_no_sooner() {
+    let asked = "100 kill N1 for_ms=100; 300 open N1; 400 ready N1; 1410 opens N1; 2000 served N1 open";
+    let further = format!("{asked}; 2500 opens N2; 3500 closes T");
+    bench().excuses(Holds, &format!("{further}; 1200 pause N1 for_ms=700"), Excuse::HoldNotLearnable);
+    bench().breaks(Holds, &format!("{further}; 500 pause N1 for_ms=400"), "\"n3\"");
+}

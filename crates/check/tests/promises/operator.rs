@@ -94,3 +94,22 @@ fn a_slow_link_anywhere_on_the_feeder_is_on_the_way_of_a_return_to_normal() {
     bench().breaks(Operator, late, "neither done nor refused");
     bench().excuses(Operator, &format!("{late}; 0 slow N2 T delay_ms=3000"), Excuse::SlowLink);
 }
+
+#[test]
+fn a_slow_link_off_the_way_of_a_request_excuses_nothing() {
+    let late = "500 opens N2; 900 closes T; 2000 normalize BN; 0 slow BS S1 delay_ms=3000";
+    bench().breaks(Operator, late, "neither done nor refused");
+    bench().breaks(Operator, "2000 open BN; 0 slow N2 T delay_ms=3000", "neither done nor refused");
+}
+
+#[test]
+fn a_late_answer_stands_unless_the_last_move_was_for_an_earlier_request() {
+    let undone = "900 tag n2 switch=N1; 1000 open N1; 1100 close N1; 1410 opens N1; 1900 closes N1";
+    let answers = "2000 served N1 tag; 2001 served N1 open; 2002 served N1 close";
+    bench().keeps(Operator, &format!("{undone}; {answers}"));
+    let by_itself = "900 tag n2 switch=N1; 1000 close N1; 1500 opens N1";
+    bench().keeps(Operator, &format!("{by_itself}; 2000 served N1 tag; 2001 served N1 close"));
+    let never_opened = "500 opens N1; 1000 close N1; 1100 open N1; 1500 closes N1";
+    let answers = "1510 served N1 close; 1520 served N1 open";
+    bench().breaks(Operator, &format!("{never_opened}; {answers}"), "shows otherwise");
+}
