@@ -16,7 +16,7 @@ use crate::need::Bars;
 use crate::signal::{Room, Wave, WaveKind};
 use crate::step::{Step, ms};
 use crate::why::Why;
-use larkspur_grid::Side;
+use larkspur_grid::{Reason, Side};
 use larkspur_mesh::{Command, Effect, Order, OrderId, Refusal, Time};
 use std::time::Duration;
 
@@ -111,7 +111,14 @@ impl Healer {
                 Progress::Waiting(why) | Progress::Closing(_, why) | Progress::Blocked(why) if pressed => {
                     self.answer(pending, Err(why), step)
                 }
-                Progress::Blocked(why) if pending.blocked.is_some() => self.answer(pending, Err(why), step),
+                // A shortfall that changes may be only capacity that is booked for a moment, so it is tried until it stands still.
+                Progress::Blocked(why)
+                    if pending
+                        .blocked
+                        .is_some_and(|(_, last)| last == why || why.reason() != Reason::NoCapacity) =>
+                {
+                    self.answer(pending, Err(why), step)
+                }
                 Progress::Blocked(why) => {
                     self.orders.push_front(Pending { blocked: Some((step.now, why)), ..pending })
                 }
