@@ -1,23 +1,17 @@
-//! One of a controller's two cells: its members, what they last said, and whether they can be relied on.
+//! One of a controller's two cells: its members, and what they last said.
 
-use crate::allowance::Claim;
+use crate::absence::Absence;
+use crate::claims::Claim;
 use crate::fault::Condition;
 use crate::key::CellKey;
 use crate::need::{Bus, Need};
 use crate::operator::Outage;
 use crate::signal::{Note, PlanId, Word};
-use crate::step::{Step, ms};
+use crate::step::Step;
 use crate::why::Why;
 use larkspur_grid::{CellIx, Key, NeighbourIx, Side, Slice};
 use larkspur_mesh::{Life, Time};
 use std::time::Duration;
-
-/// Added to the links' own patience, this outlasts the latest datagram that the promises allow for.
-const MISSING_AFTER: Duration = ms(450);
-/// A restart splits the roster for a round trip. Longer than this, the split is not going to heal soon.
-const ESTRANGED_AFTER: Duration = ms(1200);
-/// A missing member is most likely rebooting. After this it is given up even where nothing is waiting for it.
-const GONE_AFTER: Duration = ms(2000);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Cell {
@@ -40,9 +34,9 @@ pub struct Cell {
 
     pub roster: Option<u64>,
     pub key_found: bool,
-    keyless_since: Option<Time>,
+    pub keyless_since: Option<Time>,
     /// Its census has stalled, as when two other members can't hear each other.
-    keyless: bool,
+    pub keyless: bool,
     pub key: Option<Box<CellKey>>,
     /// A key on its way to a member.
     pub handover: Option<(usize, Box<CellKey>)>,
@@ -72,9 +66,7 @@ pub struct Member {
     pub note: Note,
     /// Its count of voltage changes less ours.
     offset: Option<u32>,
-    silent_since: Option<Time>,
-    estranged_since: Option<Time>,
-    missing_since: Option<Time>,
+    pub absence: Absence,
     /// It is missing, and no longer waited for.
     pub gone: bool,
     /// The `moves` of the last key taken from it.
@@ -96,9 +88,7 @@ impl Member {
             word: Word::default(),
             note: Note::default(),
             offset: neighbour.is_none().then_some(0),
-            silent_since: None,
-            estranged_since: None,
-            missing_since: None,
+            absence: Absence::default(),
             gone: false,
             taken: 0,
             denied: Vec::new(),
@@ -108,7 +98,7 @@ impl Member {
     }
 
     pub fn is_silent(&self) -> bool {
-        self.silent_since.is_some()
+        self.absence.silent_since.is_some()
     }
 
     pub fn is_current(&self, own_changes: u32) -> bool {
@@ -212,26 +202,13 @@ impl Cell {
             (self.live, self.changes, self.changed_at) = (sensed.live, sensed.changes, step.now);
             (self.repaired, self.why, self.told) = (false, None, None);
         }
-    }
-
-    /// Lines the members' counts up with its own, and finds out who is no longer to be waited for.
-    pub fn watch_members(&mut self, silent: &[bool], urgent: bool, step: &Step) {
-        self.urgent = urgent;
-        let unheld = self.key.is_none() && self.holder().is_none();
-        self.keyless = step.lasted(unheld, &mut self.keyless_since, ESTRANGED_AFTER) && self.urgent;
-        for member in &mut self.members {
-            let Some(neighbour) = member.neighbour else { continue };
+        for member in self.members.iter_mut().filter(|member| member.neighbour.is_some()) {
             member.heard_at = member.heard_at.min(step.now);
             // Our count has not moved since the probe left, so the member read its own at this same count.
             // The voltages must agree too, in case its sensors lag ours.
             if member.note.echo == Some(self.changes) && member.word.live == self.live {
                 member.offset.get_or_insert(member.word.changes.wrapping_sub(self.changes));
             }
-            let estranged = self.roster.is_none() || member.word.roster != self.roster;
-            let missing = step.lasted(silent[neighbour], &mut member.silent_since, MISSING_AFTER)
-                | step.lasted(estranged, &mut member.estranged_since, ESTRANGED_AFTER);
-            member.gone = step.lasted(missing, &mut member.missing_since, GONE_AFTER)
-                || (self.urgent && (missing || silent[neighbour]));
         }
     }
 
@@ -259,24 +236,6 @@ impl Cell {
     /// The other member that holds the key, by its own last word.
     pub fn holder(&self) -> Option<&Member> {
         self.others().map(|(_, member)| member).filter(|member| member.word.holds_key).min_by_key(|m| m.gone)
-    }
-
-    /// Nobody that can be reached holds the key, and someone who can't be is why.
-    pub fn stranded_by(&self) -> Option<Key> {
-        self.out_of_reach(|member| member.gone).or(self.keyless.then_some(self.members[0].name))
-    }
-
-    /// The same, though whoever is missing may yet be back in time.
-    pub fn is_stalled(&self) -> bool {
-        self.out_of_reach(|member| member.missing_since.is_some()).is_some()
-    }
-
-    fn out_of_reach(&self, is_away: impl Fn(&Member) -> bool) -> Option<Key> {
-        if self.key.is_some() || self.others().any(|(_, member)| member.word.holds_key && !is_away(member)) {
-            return None;
-        }
-        let away = self.members.iter().filter(|member| is_away(member));
-        away.max_by_key(|member| (member.is_silent(), member.word.holds_key)).map(|member| member.name)
     }
 
     pub fn dark_for(&self, step: &Step, wait: Duration) -> bool {

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 /// How long an ask is kept up with no answer.
 const GRANT_PATIENCE: Duration = ms(8000);
+/// Time for a sender that has restarted to be given its own task again.
 const TASK_RETURNS_IN: Duration = ms(500);
 /// The longest that a key or a reply is waited for.
 const JOB_PATIENCE: Duration = ms(4500);
@@ -186,27 +187,6 @@ impl Healer {
             Role::Turn if side == job.near => self.mechanism.stance != Stance::Closed,
             _ => step.waited(job.since, ms(100) * job.yield_tenths.into()),
         }
-    }
-
-    /// What it tells the cell on this side: a cut or a trip, its own or one that it leads to, is about to lighten that cell.
-    pub(crate) fn sheds(&self, side: Side) -> bool {
-        let opening = self.wants_open && !self.mechanism.is_jammed();
-        let draws_less = self.feeds == Some(side.other()) && (opening || self.is_settling(side.other()));
-        let tripped = Intent { fed: side.other(), motive: Motive::Tripped };
-        draws_less || self.closer.is_some_and(|closer| closer.intent == tripped) || self.awaits_cuts(side)
-    }
-
-    /// The need of the cell on this side is about to fall.
-    pub(crate) fn is_settling(&self, side: Side) -> bool {
-        self.awaits_cuts(side) || self.cells[side].others().any(|(_, member)| member.is_shedding())
-    }
-
-    fn awaits_cuts(&self, side: Side) -> bool {
-        let Some(job) = &self.job else { return false };
-        job.tasks[side].iter().filter(|(_, task)| !task.role.takes_key()).any(|(to, _)| {
-            let member = &self.cells[side].members[usize::from(*to)];
-            member.is_shedding() || (!member.gone && !member.has_replied_to(job.plan))
-        })
     }
 
     pub(crate) fn planned_intent(&self, step: &Step) -> Option<Intent> {

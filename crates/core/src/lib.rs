@@ -8,14 +8,18 @@
 //! | `restore`, `plan` | the holder of a dark island's free key chooses ties and cuts from its view |
 //! | `job` | sends the plan down the island and walks the key to the tie |
 //! | `key` | one key for each cell keeps sources apart; a census replaces a lost one |
-//! | `need`, `allowance` | the tie's ask walks up the backup, and the grant walks back |
+//! | `need`, `allowance`, `claims` | the tie's ask walks up the backup, and the grant walks back |
 //! | `closer` | the close itself |
-//! | `patience`, `offer`, `unsure` | what happens when a controller is silent, an ask falls short, or a switch restarts |
+//! | `absence`, `patience`, `unsure` | what happens when a controller is silent, or restarts |
+//! | `offer`, `shedding` | what happens when an ask falls short |
+//! | `operator` | orders, and what a hold covers |
 //!
 //! `healer` runs them in turn, and `speak` turns the result into the messages that `signal` defines.
 
+mod absence;
 mod allowance;
 mod cell;
+mod claims;
 mod closer;
 mod contacts;
 mod detail;
@@ -31,6 +35,7 @@ mod patience;
 mod plan;
 mod refusal;
 mod restore;
+mod shedding;
 mod signal;
 mod speak;
 mod step;

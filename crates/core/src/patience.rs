@@ -16,6 +16,7 @@ const RESTORE_BY: Duration = ms(4600);
 const HOP: Duration = ms(25);
 /// Any longer would leave no time for a second failure.
 const LONGEST: Duration = ms(2600);
+/// A cell that is dark this soon after a start was dark before it.
 const FIRST_READING_WITHIN: Duration = ms(50);
 
 #[derive(Clone, Copy, Debug)]

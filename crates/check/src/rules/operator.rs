@@ -305,14 +305,10 @@ impl Operator {
         let Some(asked) = self.take(docket, refusal.by, is_it) else { return };
         holds.ban_answered(world, &asked, false);
         // An open that was carried out and could not be logged is refused, and its hold may stand.
-        let may_be_done = world.log_full(asked.controller, asked.at).is_some();
-        let may_stand = self.is_asked(asked.controller, Request::Open) || may_be_done;
+        let may_stand = self.is_asked(asked.controller, Request::Open)
+            || world.log_full(asked.controller, asked.at).is_some();
         if asked.kind == Request::Open && !may_stand {
             holds.withdraw(world, asked.controller);
-        }
-        // So may a release have ended one.
-        if asked.kind == Request::Release && may_be_done && !holds.is_handle_down(asked.controller) {
-            holds.may_end(asked.controller);
         }
         if asked.judged {
             return;
