@@ -134,7 +134,7 @@ impl Healer {
             closer
                 .room_at_denial
                 .is_none_or(|room| self.room_watts() > Some(room.saturating_add(denied.watts / 100)))
-                || wanted.is_some_and(|wanted| wanted.watts <= denied.watts.saturating_sub(too_much))
+                || wanted.is_some_and(|wanted| wanted.watts.saturating_add(too_much) <= denied.watts)
         });
         if let Some(wanted) = wanted.filter(|_| supplied && closer.failure.is_none()) {
             closer.room_at_denial = None;

@@ -56,9 +56,10 @@ impl Healer {
 
     pub(crate) fn offer(&self, step: &Step) -> Option<Room> {
         let supply = Side::BOTH.into_iter().find(|&side| self.cells[side].own_word().curious)?;
-        let room = self.room_for(supply.other(), step).filter(|_| self.mechanism.stance == Stance::Open);
-        match (room, self.setback_in_force()) {
+        match (self.room_for(supply.other(), step), self.setback_in_force()) {
+            _ if self.mechanism.stance != Stance::Open => None,
             (Some(Room::Watts(room)), Some(setback)) => Some(Room::Watts(room.min(setback.most_watts))),
+            (None, Some(setback)) if self.cells[supply].live => Some(Room::Watts(setback.most_watts)),
             (room, _) => room,
         }
     }
@@ -78,10 +79,15 @@ impl Healer {
         if let Some(Room::Watts(watts)) = room { Some(watts) } else { None }
     }
 
-    /// Differs whenever a switch of the domain has moved.
+    /// Differs whenever a switch of the domain has moved, or a neighbour has gone or come back.
     fn layout_stamp(&self, step: &Step) -> u64 {
         let mut hasher = DefaultHasher::new();
         self.layout(step).closed.hash(&mut hasher);
+        for cell in &self.cells {
+            // The count shows a switch that moved and moved back while this controller was not looking.
+            cell.changes.hash(&mut hasher);
+            cell.members.iter().for_each(|member| member.gone.hash(&mut hasher));
+        }
         hasher.finish()
     }
 
@@ -118,7 +124,7 @@ impl Healer {
         // If the island was larger than the view showed, the backup is not to blame, so the setback never lasts.
         let repeats = if asked.is_about(estimate) { repeats } else { repeats.min(1) };
         let (sags, room_then) =
-            (lack == Shortfall::Voltage, self.room_watts().max(closer.room_when_asked).unwrap_or(u32::MAX));
+            (lack == Shortfall::Voltage, self.room_watts().max(closer.room_when_asked).unwrap_or(most_watts));
         self.setback = Some(Setback {
             most_watts,
             sags,
