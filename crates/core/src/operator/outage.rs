@@ -137,6 +137,9 @@ impl Healer {
                 Some(self.witnessed(side, step))
             } else if last.is_none() || self.outage_watch.recalling[side] {
                 self.recalled(side, step)
+            } else if !cell.live && cell.own_outage().is_none() {
+                // A member that was given up for gone can come back, and remember.
+                self.reminder_of_present(side)
             } else {
                 None
             };
@@ -201,19 +204,23 @@ impl Healer {
         self.first_thoughts(side, outage, tripped, step)
     }
 
+    /// What the members of both cells hand back about the cell on this side.
+    fn reminders(&self, side: Side) -> impl Iterator<Item = Outage> {
+        [(side, false), (side.other(), true)].into_iter().flat_map(|(told_in, copy)| {
+            let reminders = self.cells[told_in].others().filter_map(|(_, member)| member.note.reminder);
+            reminders.filter(move |outage| outage.copy == copy).map(|outage| Outage { copy: false, ..outage })
+        })
+    }
+
+    fn reminder_of_present(&self, side: Side) -> Option<Outage> {
+        self.reminders(side).find(|outage| outage.began == self.cells[side].changes)
+    }
+
     /// The members remember for a switch that has restarted. Failing that, it owns an outage that nobody else does.
     fn recalled(&self, side: Side, step: &Step) -> Option<Outage> {
         let cell = &self.cells[side];
         let supply = &self.cells[side.other()];
-        let told = |cell: &'_ Cell, copy: bool| {
-            let reminders = cell.others().filter_map(|(_, member)| member.note.reminder);
-            reminders
-                .filter(|outage| outage.copy == copy)
-                .map(|outage| Outage { copy: false, ..outage })
-                .collect::<Vec<_>>()
-        };
-        let reminders = [told(cell, false), told(supply, true)].concat();
-        let present = reminders.iter().copied().find(|outage| outage.began == cell.changes);
+        let present = self.reminder_of_present(side);
         if present.is_some() || !self.has_heard_all() {
             return present;
         }
@@ -224,7 +231,7 @@ impl Healer {
         let may_have_fed =
             guessed || self.outage_watch.started_closed || self.normal_feed == Some(side) || tagged;
         if cell.live || cell.was_fed_by_another() || !may_have_fed {
-            return reminders.first().copied();
+            return self.reminders(side).next();
         }
         let outage = Outage {
             began: cell.changes,
