@@ -31,7 +31,11 @@ fn two_of_three_islands_come_back_on_a_backup_that_has_room_for_two() {
         let example = Path::new(TWO_FEEDERS).with_file_name(format!("three-islands.{kind}.json"));
         std::fs::copy(example, dir.path().join(format!("{kind}.json"))).unwrap();
     }
-    assert_eq!(run_soundly(dir.path()).figures.on_time_kw, 4000.0);
+    assert_eq!(play_and_judge(dir.path(), "sim", "timed").figures.on_time_kw, 4000.0);
+    let real = run_soundly(dir.path());
+    let back =
+        real.faults.iter().flat_map(|fault| &fault.sections).filter(|section| section.back_ms.is_some());
+    assert_eq!(back.map(|section| section.load_kw).sum::<f64>(), 4000.0);
     assert!(count(&dir.path().join("out"), json!({"ev": "refused", "reason": "no_capacity"})) > 0);
 }
 

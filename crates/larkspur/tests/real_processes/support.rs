@@ -1,4 +1,4 @@
-use larkspur_check::{Promise, Report};
+use larkspur_check::Report;
 use larkspur_grid::Grid;
 use larkspur_scenario::{Record, Scenario, TraceReader};
 use serde_json::Value;
@@ -98,17 +98,16 @@ impl Drop for Running {
 }
 
 /// Plays `grid.json` and `scenario.json` once in virtual time, where every promise must hold, and once on real processes
-/// into `out`. There the deadlines that a busy machine can cost are left to the first.
+/// into `out`. A busy machine can cost any deadline, so those are left to the first.
 pub fn run_soundly(dir: &Path) -> Report {
     let simulated = play_and_judge(dir, "sim", "simulated");
     assert_eq!(simulated.exit_status(), 0, "every promise must hold in virtual time");
     let real = play_and_judge(dir, "run", "out");
-    let timed = [Promise::Agree, Promise::Restore, Promise::Refuse, Promise::Operator];
-    assert_eq!(real.broken().filter(|promise| !timed.contains(promise)).collect::<Vec<_>>(), []);
+    assert_eq!(real.broken().filter(|promise| !promise.is_deadline()).collect::<Vec<_>>(), []);
     real
 }
 
-fn play_and_judge(dir: &Path, command: &str, out: &str) -> Report {
+pub fn play_and_judge(dir: &Path, command: &str, out: &str) -> Report {
     let output = larkspur(dir, &[command, "grid.json", "scenario.json", "--out", out]).output().unwrap();
     println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
     let grid = Grid::load(dir.join("grid.json")).unwrap();
