@@ -34,6 +34,13 @@ enum Ruling {
     Wait,
 }
 
+/// Enough for `more` watts at the far end of a line that carries `far` as `near`. Added load loses twice the mean share,
+/// and more with a worse power factor. Too much does no harm, as no grant passes the whole need.
+fn with_losses(more: u32, far: Need, near: Need) -> u32 {
+    let share = f64::from(near.watts.saturating_sub(far.watts)) / f64::from(far.watts.max(1));
+    (f64::from(more) * (1.0 + 4.0 * share)).ceil() as u32
+}
+
 impl Claim {
     /// The member's draw with this claim, on top of what `ledger` gives it.
     fn need(&self, ledger: &[Entry]) -> Need {
@@ -212,7 +219,10 @@ impl Healer {
             // An earlier claim may cover this one here, and yet fail further up.
             let asked =
                 Some(claim.ask.more_watts).filter(|&more| more < u32::MAX && need == claim.need(trial));
-            wanted.watts.saturating_sub(before.watts).max(asked.unwrap_or(0))
+            wanted
+                .watts
+                .saturating_sub(before.watts)
+                .max(asked.map_or(0, |more| with_losses(more, total(need), wanted)))
         };
         Ruling::Relay(need, Ask { id: self.last_ask + 1, need: wanted, more_watts, ..claim.ask })
     }
