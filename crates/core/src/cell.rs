@@ -241,4 +241,9 @@ impl Cell {
     pub fn dark_for(&self, step: &Step, wait: Duration) -> bool {
         !self.live && step.waited(self.changed_at, wait)
     }
+
+    /// A cell that is dark for no known cause is likely on its way back, and is worth a longer wait.
+    pub fn stays_dark(&self) -> bool {
+        self.bus.is_some() || self.why.is_some_and(|(why, _)| why != Why::Working)
+    }
 }

@@ -6,7 +6,6 @@ use crate::detail::State;
 use crate::mechanism::Stance;
 use crate::signal::{PlanId, Role, Task};
 use crate::step::{Step, ms};
-use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_mesh::Time;
 use std::sync::Arc;
@@ -172,10 +171,7 @@ impl Healer {
         match job.role {
             Role::Close { .. } if side == job.near => {
                 let supply = &self.cells[side.other()];
-                // A supply that is dark for no known cause is likely on its way back, and the ask is waiting for it.
-                let stays_dark =
-                    supply.bus.is_some() || supply.why.is_some_and(|(why, _)| why != Why::Working);
-                let wait = job.supply_wait() * if stays_dark { 1 } else { 2 };
+                let wait = job.supply_wait() * if supply.stays_dark() { 1 } else { 2 };
                 let no_supply = !supply.live && (supply.is_unusable() || step.waited(job.since, wait));
                 no_supply
                     || self.closer.is_some_and(|closer| closer.failure.is_some())

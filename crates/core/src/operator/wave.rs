@@ -214,10 +214,8 @@ impl Healer {
             return Err(why);
         }
         followed.under_way = true;
-        if !supply.live
-            && cell.dark_for(step, SUPPLY_PATIENCE)
-            && step.waited(followed.since, SUPPLY_PATIENCE)
-        {
+        let patience = if supply.stays_dark() { SUPPLY_PATIENCE } else { YIELD_FOR };
+        if !supply.live && cell.dark_for(step, patience) && step.waited(followed.since, patience) {
             return Ok(false);
         }
         // The ask goes up the feeder while the wave goes down to the tie and the key comes back.
@@ -226,8 +224,10 @@ impl Healer {
         *intent =
             Some(if asks_ahead { Intent { fed, motive: Motive::Planned { estimate } } } else { wanted });
         // A feeder that can't carry the load twice over has room once the tie is open, and word of that would be slow.
-        if !cell.live && !followed.asked_again {
-            followed.asked_again = self.closer.as_mut().and_then(|closer| closer.failure.take()).is_some();
+        if let Some(closer) = self.closer.as_mut().filter(|_| !cell.live && !followed.asked_again) {
+            // Behind a switch that is still open, asking afresh costs little, and a denial on its way would cost a round trip.
+            let is_stale = closer.ask.take_if(|_| !supply.live && cell.key.is_some()).is_some();
+            followed.asked_again = closer.failure.take().is_some() || is_stale;
         }
         Ok(false)
     }
