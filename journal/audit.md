@@ -27,11 +27,13 @@ Real processes miss deadlines when the machine is busy, so a check that asserts 
 | Play the same storm and orders in `sim` with all binding, and on real processes forgive only lateness | Chosen. Each broken case says whether a slower clock alone could explain it. A harness that falls behind fails the check, and nothing is rerun. |
 
 At 0519e69 with seed 1, `sim` kept every promise at 300, 600, 1,200, 2,400 and 4,800 controllers. At 12,000 it refused one
-close of 7,624 orders that fitted the real flows. That shrank to four events: the close is denied while room is granted to
+close, of 7,624 orders, that fitted the real flows. That shrank to four events: the close is denied while room is granted to
 another, more room comes free, and a dark island takes it before the close's one retry.
 
 Seeds 1 to 24 at 2,400 controllers, at 0ecb733, show how lucky the default is: 17 kept every promise. Six refused one or two closes for
 capacity, which the checker passes. Two missed Restore, and the checker excuses one of those as capacity promised to a silent controller.
+By c62b97b a close is tried again while its shortfall keeps changing, and only one of the 24 refuses such a close. The case at
+12,000 remains: there the room goes to three closes that operators asked for later.
 
 "Catches up before it answers" needed a meaning with no clock in it. "As new as the owner's record" is too much, since the
 owner may be out of reach. "As new as its own last life" is only Versions, and passes a stale record of a switch that
