@@ -89,8 +89,9 @@ impl Healer {
     pub(crate) fn obey_operators(&mut self, step: &mut Step) -> Option<Intent> {
         self.drop_stale_hold(step);
         if self.mechanism.stance == Stance::Closed && !self.wants_open {
-            let before_any_open = self.orders.iter_mut().take_while(|pending| pending.order != Order::Open);
-            before_any_open.for_each(|pending| pending.closing |= pending.order == Order::Close);
+            // A close that waits behind any other order is judged in its turn.
+            let next = self.orders.iter_mut().take_while(|pending| pending.order == Order::Close);
+            next.for_each(|pending| pending.closing = true);
         }
         let ordered = self.serve_orders(step);
         let restoring_normal = self.follow_waves(step);

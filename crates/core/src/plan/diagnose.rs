@@ -100,7 +100,17 @@ fn in_the_way(layout: &Layout, cell: usize) -> Option<Why> {
         layout.members(cell).find(|&edge| layout.has(edge, State::JAMMED)).map(|edge| layout.why_stuck(edge))
     };
     match layout.marks[cell] {
-        Mark::Held => Some(Why::Held(here)),
+        // A silent member's hold may have ended since its last record.
+        Mark::Held => match layout.silent_member(cell) {
+            Some(quiet)
+                if layout
+                    .members(cell)
+                    .all(|edge| edge == quiet || layout.mark_by(edge, cell) != Mark::Held) =>
+            {
+                silent()
+            }
+            _ => Some(Why::Held(here)),
+        },
         Mark::Faulted => Some(Why::NearFault(here)),
         Mark::None if layout.fixed_watts(cell) == 0 => silent(),
         _ => Some(jammed().or_else(silent).unwrap_or(Why::NoAnswerThrough(here))),

@@ -111,9 +111,13 @@ impl<'a> Layout<'a> {
         layout
     }
 
+    pub fn mark_by(&self, member: usize, cell: usize) -> Mark {
+        self.details[member].marks[side_at(&self.domain.edges[member], cell)]
+    }
+
     /// A member that is out of touch may have missed a repair, so its word counts for less.
     fn mark(&self, cell: usize) -> Mark {
-        let mark_of = |member: usize| self.details[member].marks[side_at(&self.domain.edges[member], cell)];
+        let mark_of = |member: usize| self.mark_by(member, cell);
         let mark = self.members(cell).map(mark_of).max().unwrap_or_default();
         if mark <= Mark::Held || self.silent_member(cell).is_none() {
             return mark;
