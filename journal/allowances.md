@@ -52,6 +52,10 @@ losses to 2,730.1 kW on a rating of 2,730.
 | Refuse any abnormal load beside such a branch (9070f85) | Safe, but it refused restorations that were owed (seed 246). |
 | Have the branch ask for the voltage at which its losses fit (c9dd9d7) | Kept. A refusal for that cause is told as capacity, not voltage. |
 
+A relayed ask said what it added at the far end of the line, without the losses on the way. Its grant could come back five
+watts short, which cost a second round trip. Each hop now adds four times the line's mean share of losses (27c94f1): added
+load loses twice that share, and more at a worse power factor. Too much does no harm, as no grant passes the whole need.
+
 ## Denials
 
 A tie that is denied remembers it, and offers less. At first it remembered for a fixed 3 s. But the commonest denial is
@@ -60,6 +64,13 @@ room grows ended those.
 
 A denial can also cross news of more room, and 3 s of that broke Restore. So a setback now lasts 0.3 s, then 3 s, and then until
 there is more room or a switch moves.
+
+The model's walks found [three holes in that](model-check.md#what-it-found), mended in 2ae0fe0. A setback now limits the offer even while the
+room is unknown. A lasting one also ends when a neighbour goes or comes back, or a voltage beside the switch changes.
+
+An operator's close that was denied was tried once more, after 1 s. In a storm that retry often met another passing booking,
+and a close that fitted the real flows was refused. It is now tried until its shortfall stands still or its time is up (1094a9f).
+Of 24 simulated audits on 2,400 controllers, those that failed went from 7 to 3. Later closes can still take the room between tries.
 
 On feeders 60 hops deep the tie gave up waiting for its cuts after a fixed 1.5 s and asked for more. That voided its first
 ask, and cost a second round trip. A wait that grew with the depth of the cuts was too long wherever the view had been stale. Now

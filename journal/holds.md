@@ -65,14 +65,16 @@ longer. The shortcut is wrong if a hold ends a current that two overlapping faul
 | Those flags always show that. | A switch beyond a second fault keeps an old flag while live. One Holds failure. | Only an open switch goes by them. |
 | "It was held before it opened" needs no name. | The switch's own hold let a later one above it through. That was over a third of all Restore failures in the dense swarm. | It must be the same hold. |
 | The model's looser rule was harmless. | Made strict, it found an `open` that was lost when its switch opened by itself and then restarted. | The tag is set first, with no side. |
+| A restarted switch need only listen for reminders until every member has spoken or been given up. | A tie restarted twice while its neighbour was paused, and forgot the hold that had darkened its far side. | It takes up a reminder whenever a dark cell has no outage of its own (8d440f3). |
 
 ## Orders
 
 | failure | cause | now |
 | --- | --- | --- |
-| A safe close was refused | The repair, or the freed capacity, was one datagram away. | A blocked close is tried once more after 1 s. Keeping its ask alive meanwhile kept the island's key from the planner, and a stale denial was never retried. |
+| A safe close was refused | The repair, or the freed capacity, was one datagram away. | A blocked close is tried once more after 1 s. Keeping its ask alive meanwhile kept the island's key from the planner, and a stale denial was never retried. A shortfall that keeps changing [gets more tries](allowances.md#denials). |
 | An order was late or refused | The one ahead of it used up its time. | The first in the queue gives way when any behind it is due. |
 | `normalize` was late | Wave, key and ask crossed the feeder one after another: 4.7 s on 29 switches. | The ask and the call for the key set out as the wave passes. Where a tie within the feeder still holds the capacity, the ask is denied, and is made again at once. |
+| `normalize` stalled behind a switch that was still open | The switch below gave its dark supply only 2 s, and a denial that was already on its way cost a round trip. | A supply that is dark for no known cause gets 3 s, and the switch asks afresh when it gets the key (c62b97b). |
 | `normalize` was never answered | A hold on another feeder kept the section dark, and the breaker's view showed nothing wrong. | The normal switch says so. |
 
 The checker was wrong by the letter in a few cases, each argued in its commit. One was the four closes "onto a fault": a section
@@ -86,5 +88,5 @@ The last 50,000 dense seeds, which no fix had seen, broke Holds 0 times and Oper
 - A switch keeps one outage for each side. If two or more sections in a row behind a hold are fed again and go dark again, word of the hold no longer
   crosses them. It showed once in about 500,000 dense seeds. A longer history would only move the limit.
 - If a switch and every member of both its cells restart together, it guesses, and errs towards dark.
-- `normalize` still needs about three crossings of the feeder. With 100 ms radios and 25 switches or more, that can pass 5 s.
+- `normalize` still needs about three crossings of the feeder. With 100 ms radios [that can pass 5 s](../docs/limits.md#orders).
   Letting the allowance ride down with the wave would make it one.

@@ -62,9 +62,14 @@ None broke One source, Capacity or Voltage. Most were in holds, where the switch
 | 14 | A section that was live only between two steps left its switch thinking that it had never fed it. | Holds |
 | 15 | An island whose only supply is outside its planner's domain stayed dark. Still open. | Restore |
 | 16 | A source that was off still granted, so switches closed towards it and opened over and over. | None: wear |
+| 17 | An ask for no load that was denied for its phases counted as small enough to try again, for ever. | None: no rest |
+| 18 | A denial while the backup's room was unknown didn't limit the offer, so the same ask was made again and again. | None: no rest |
+| 19 | A setback outlived the dead neighbour that had caused it, so the switch never asked again. | Restore |
 
 Defect 12 first showed as a rare race, and was put down to timing. It came back by other roads, and reading the ledger in
 a story's signals showed the cause.
+
+Defects 17 to 19 came from later walks, once [setbacks](allowances.md#denials) could last, and were mended in 2ae0fe0.
 
 ## Wrong turns in the model
 

@@ -43,7 +43,7 @@ this helps only where the holder is alive.
 | dead and reboots | stall | 85.29% | 2.91 s | never | 4 | 4.11 |
 | | admit | **86.84%** [+0.2, +3.0] | 2.85 s | never | 4 | 4.12 |
 
-**Admitting was adopted.** It is better where both troubles meet, and does nothing for dead controllers alone. It passed 13,500 seeds of the
+**Admitting was adopted (e190aa1), and then taken out again (2ed178f).** It is better where both troubles meet, and does nothing for dead controllers alone. It passed 13,500 seeds of the
 swarm, and the model checker's plots and 36,000 walks. On a later protocol, which waits for a rebooting controller (a9f7d66,
 and 2a301f7 with admission), the gain is within the noise: 87.29% to 88.12% [-0.3, +2.1] with dead and reboots, and 98.99%
 to 98.71% with reboots alone.
@@ -51,6 +51,10 @@ to 98.71% with reboots alone.
 Reasoning about the first draft found two holes, which the commit closes. A life that is named, then displaced by a late word of an older one,
 then heard, would enter one roster twice, and so could take one key twice. And first hearing the named life must not reset its
 ledger entry, or an old word would lower what was granted to it. The holder also names no member that may have a hot-line tag.
+
+There was a third hole. A very late word from the dead member's earlier life was taken for a newer one. That wiped its load
+from the ledger, and a breaker was overloaded: a break of Capacity, for a gain of under a point. So the cell stalls, and the run
+is kept as the regression `very-late-word-of-a-dead-life`.
 
 ### What dead controllers cost
 
