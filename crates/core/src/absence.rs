@@ -20,6 +20,12 @@ pub struct Absence {
     missing_since: Option<Time>,
 }
 
+impl Absence {
+    pub fn is_missing(&self) -> bool {
+        self.missing_since.is_some()
+    }
+}
+
 impl Cell {
     /// Finds out who is no longer to be waited for.
     pub fn watch_members(&mut self, silent: &[bool], urgent: bool, step: &Step) {
@@ -43,7 +49,7 @@ impl Cell {
 
     /// The same, though whoever is missing may yet be back in time.
     pub fn is_stalled(&self) -> bool {
-        self.out_of_reach(|member| member.absence.missing_since.is_some()).is_some()
+        self.out_of_reach(|member| member.absence.is_missing()).is_some()
     }
 
     fn out_of_reach(&self, is_away: impl Fn(&Member) -> bool) -> Option<Key> {

@@ -114,7 +114,7 @@ impl Member {
     }
 
     pub fn is_shedding(&self) -> bool {
-        self.word.shedding && !self.gone
+        self.word.shedding && !self.gone && !self.absence.is_missing()
     }
 
     pub fn is_lined_up(&self) -> bool {

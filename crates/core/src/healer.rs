@@ -306,7 +306,7 @@ impl Healer {
         };
         self.job.is_some()
             || !self.orders.is_empty()
-            || self.cells.iter().any(|cell| !cell.own_word().asks.is_empty())
+            || self.cells.iter().any(|cell| !cell.own_word().asks.is_empty() || !cell.claims.is_empty())
             || self.cells.iter().any(fresh_outage)
     }
 }

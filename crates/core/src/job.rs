@@ -15,6 +15,8 @@ use std::time::Duration;
 const GRANT_PATIENCE: Duration = ms(8000);
 /// Time for a sender that has restarted to be given its own task again.
 const TASK_RETURNS_IN: Duration = ms(500);
+/// From a start until the census, when every member is up.
+const CENSUS_TAKES: Duration = ms(400);
 /// The longest that a key or a reply is waited for.
 const JOB_PATIENCE: Duration = ms(4500);
 
@@ -87,7 +89,12 @@ impl Healer {
         else {
             return;
         };
-        if self.is_unsure() && task.role != Role::Cut && !self.is_long_unsure(step) {
+        // A census gives an open switch no key, so a cut that is to hand one on gives the census a moment.
+        let may_cut_unsure = || {
+            task.onward.iter().all(|(_, next)| !next.role.takes_key())
+                || step.waited(self.started_at, CENSUS_TAKES)
+        };
+        if self.is_unsure() && !(task.role == Role::Cut && may_cut_unsure()) && !self.is_long_unsure(step) {
             return;
         }
         let able = !cell.live

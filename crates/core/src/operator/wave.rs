@@ -10,7 +10,7 @@ use crate::plan::{Outcome, Request, Visit, normal_feeders, walk};
 use crate::signal::{Wave, WaveKind};
 use crate::step::{Step, ms};
 use crate::why::Why;
-use larkspur_grid::Side;
+use larkspur_grid::{Reason, Side};
 use larkspur_mesh::{Command, Order, Time};
 use std::time::Duration;
 
@@ -209,9 +209,12 @@ impl Healer {
         if let Some(why) = self.closing_barred(fed).or(cell.held_by().map(Why::Held)) {
             return followed.fails_after_news(why, step);
         }
-        // Until the ties have opened, the feeder may be carrying more than it will.
-        if let Some(why) = self.closing_failure(wanted).filter(|_| step.waited(followed.since, YIELD_FOR)) {
-            return Err(why);
+        if let Some(why) = self.closing_failure(wanted) {
+            // Until the ties have opened, the feeder may be carrying more than it will. They don't end a hold or a tag.
+            let patience = if why.reason() == Reason::HeldOpen { NEWS_PATIENCE } else { YIELD_FOR };
+            if step.waited(followed.since, patience) {
+                return Err(why);
+            }
         }
         followed.under_way = true;
         let patience = if supply.stays_dark() { SUPPLY_PATIENCE } else { YIELD_FOR };
