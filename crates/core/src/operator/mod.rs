@@ -89,9 +89,11 @@ impl Healer {
     pub(crate) fn obey_operators(&mut self, step: &mut Step) -> Option<Intent> {
         self.drop_stale_hold(step);
         if self.mechanism.stance == Stance::Closed && !self.wants_open {
-            // A close that waits behind any other order is judged in its turn.
-            let next = self.orders.iter_mut().take_while(|pending| pending.order == Order::Close);
-            next.for_each(|pending| pending.closing = true);
+            // A close that waits behind another order is judged in its turn, unless an open is to undo it anyway.
+            let overtaken = self.is_asked_to_open();
+            let is_settled = |order| order == Order::Close || (overtaken && order != Order::Open);
+            let settled = self.orders.iter_mut().take_while(|pending| is_settled(pending.order));
+            settled.for_each(|pending| pending.closing |= pending.order == Order::Close);
         }
         let ordered = self.serve_orders(step);
         let restoring_normal = self.follow_waves(step);
