@@ -1,6 +1,7 @@
 //! The findings so far, and the deadlines still to come.
 
 use crate::{Excuse, MAX_VIOLATIONS_SHOWN, Promise, Report, Violation};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 /// Far below a microsecond: what adding up times in floating point can be out by.
@@ -59,10 +60,15 @@ impl Docket {
     }
 
     pub fn broken(&mut self, promise: Promise, t_ms: f64, sentence: String) {
-        let verdict = &mut self.report.verdicts[promise as usize];
+        self.file(Violation { promise, t_ms, sentence, late: false });
+    }
+
+    fn file(&mut self, violation: Violation) {
+        let verdict = &mut self.report.verdicts[violation.promise as usize];
         verdict.broken += 1;
+        verdict.late += u64::from(violation.late);
         if verdict.broken <= MAX_VIOLATIONS_SHOWN as u64 {
-            self.report.violations.push(Violation { promise, t_ms, sentence });
+            self.report.violations.push(violation);
         }
     }
 
@@ -70,6 +76,7 @@ impl Docket {
         match finding {
             Finding::Held => self.held(promise),
             Finding::Excused(excuse) => self.excuse(promise, excuse),
+            Finding::Late(sentence) => self.file(Violation { promise, t_ms, sentence, late: true }),
             Finding::Broken(sentence) => self.broken(promise, t_ms, sentence),
         }
     }
@@ -80,6 +87,8 @@ impl Docket {
 pub enum Finding {
     Held,
     Excused(Excuse),
+    /// Broken, in a way that slowness alone can bring about.
+    Late(String),
     Broken(String),
 }
 
@@ -89,15 +98,34 @@ impl Finding {
         excuse.map_or_else(|| Finding::Broken(sentence()), Finding::Excused)
     }
 
+    /// A miss of a deadline.
+    pub fn overdue(excuse: Option<Excuse>, sentence: impl FnOnce() -> String) -> Finding {
+        Finding::miss(excuse, sentence).late_if(true)
+    }
+
+    pub fn late_if(self, is_late: bool) -> Finding {
+        match self {
+            Finding::Broken(sentence) if is_late => Finding::Late(sentence),
+            other => other,
+        }
+    }
+
+    pub fn is_broken(&self) -> bool {
+        matches!(self, Finding::Late(_) | Finding::Broken(_))
+    }
+
     pub fn broken_by(sentence: Option<String>) -> Finding {
         sentence.map_or(Finding::Held, Finding::Broken)
     }
 
     /// The gravest of them, and of equals the first.
     pub fn worst(findings: impl IntoIterator<Item = Finding>) -> Finding {
-        findings.into_iter().fold(Finding::Held, |worst, next| match (&worst, &next) {
-            (Finding::Held, _) | (Finding::Excused(_), Finding::Broken(_)) => next,
-            _ => worst,
-        })
+        let gravity = |finding: &Finding| match finding {
+            Finding::Held => 0,
+            Finding::Excused(_) => 1,
+            Finding::Late(_) => 2,
+            Finding::Broken(_) => 3,
+        };
+        findings.into_iter().min_by_key(|finding| Reverse(gravity(finding))).unwrap_or(Finding::Held)
     }
 }

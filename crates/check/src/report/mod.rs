@@ -63,6 +63,11 @@ impl Report {
         self.verdicts.iter().filter(|verdict| verdict.broken > 0).map(|verdict| verdict.promise)
     }
 
+    /// Those of them that were broken by more than lateness.
+    pub fn wrong(&self) -> impl Iterator<Item = Promise> {
+        self.verdicts.iter().filter(|verdict| verdict.broken > verdict.late).map(|verdict| verdict.promise)
+    }
+
     /// 0 if every promise held, 1 if one did not, 2 if the harness fell behind.
     pub fn exit_status(&self) -> u8 {
         match self.verdict(Promise::Harness).broken {

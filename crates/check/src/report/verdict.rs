@@ -158,12 +158,14 @@ pub struct Verdict {
     pub promise: Promise,
     pub held: u64,
     pub broken: u64,
+    /// How many of the broken cases are [`Violation::late`].
+    pub late: u64,
     pub excused: BTreeMap<Excuse, u64>,
 }
 
 impl Verdict {
     pub(super) fn new(promise: Promise) -> Verdict {
-        Verdict { promise, held: 0, broken: 0, excused: BTreeMap::new() }
+        Verdict { promise, held: 0, broken: 0, late: 0, excused: BTreeMap::new() }
     }
 
     pub fn excused_total(&self) -> u64 {
@@ -173,6 +175,7 @@ impl Verdict {
     pub(super) fn pool(&mut self, other: &Verdict) {
         self.held += other.held;
         self.broken += other.broken;
+        self.late += other.late;
         for (&excuse, count) in &other.excused {
             *self.excused.entry(excuse).or_default() += count;
         }
@@ -185,4 +188,6 @@ pub struct Violation {
     pub t_ms: f64,
     /// What happened, with the ids.
     pub sentence: String,
+    /// Slowness alone can explain it: a deadline was missed, or an answer went by old news or ran out of time.
+    pub late: bool,
 }

@@ -93,7 +93,7 @@ impl<'w> Reach<'w> {
         let excuse = (self.ends_down(by).or(world.harsh_network()))
             .or_else(|| WAYS.into_iter().find(|(way, _)| !self.reaches(by, *way)).map(|(_, excuse)| excuse))
             .or_else(|| world.history.obstacle([State::BadDisk(owner)]).after(since));
-        Finding::miss(excuse, || {
+        Finding::overdue(excuse, || {
             let shown = match views.shown(world, by, owner) {
                 Some(position) if position == world.position(owner) => "it was two moves ago",
                 shown => shown.map_or("unknown", word),
@@ -205,7 +205,7 @@ impl Agree {
     ) {
         if is_overdue(world, views, by, switch, since) && world.grid.in_domain(by, switch) {
             let finding = self.judge(&mut Reach::new(world, switch, since), views, by);
-            if matches!(finding, Finding::Broken(_)) {
+            if finding.is_broken() {
                 docket.record(Promise::Agree, world.now, finding);
             }
         }
@@ -251,7 +251,7 @@ impl Agree {
                 if is_overdue(world, views, by, switch, since) {
                     let finding = self.judge(&mut reach, views, by);
                     // The others have been counted as excused once already.
-                    if (has_restarted && by == controller) || matches!(finding, Finding::Broken(_)) {
+                    if (has_restarted && by == controller) || finding.is_broken() {
                         docket.record(Promise::Agree, world.now, finding);
                     }
                 }

@@ -1,7 +1,7 @@
 //! Restore and Refuse: what is owed to a healthy section that is dark.
 
 use super::faults::Faults;
-use super::reasons::reason_holds;
+use super::reasons::{may_be_late, reason_holds};
 use super::routes::{self, Route, step_obstacle};
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
 use crate::world::World;
@@ -101,7 +101,7 @@ impl Dark {
                 let sentence = format!(
                     "{id:?} is still dark, though since {from:.0} ms it could have been fed from {source:?} through {entry:?}."
                 );
-                return docket.broken(Promise::Restore, world.now, sentence);
+                return docket.record(Promise::Restore, world.now, Finding::Late(sentence));
             }
             Some((obstacle, _)) => {
                 docket.schedule(obstacle.until + RESTORE_MS, due);
@@ -183,8 +183,9 @@ impl Dark {
                 }
             },
         );
-        if !counted || matches!(finding, Finding::Broken(_)) {
-            docket.record(Promise::Refuse, world.now, finding);
+        if !counted || finding.is_broken() {
+            let is_late = reasons.iter().all(|&reason| may_be_late(world, faults, section, reason));
+            docket.record(Promise::Refuse, world.now, finding.late_if(is_late));
         }
     }
 

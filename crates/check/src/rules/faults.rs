@@ -200,7 +200,7 @@ impl Faults {
         }
         standing.unlocated.take_if(|_| apart.is_some());
         let excuse = apart.or(world.harsh_network()).or(world.delayed(end).after(since));
-        let finding = Finding::miss(excuse, || {
+        let finding = Finding::overdue(excuse, || {
             format!(
                 "The fault in {:?} drew current at {since:.0} ms and was not located in 1 s.",
                 world.section_id(section)
@@ -221,7 +221,7 @@ impl Faults {
         let excuse = (world.hindered(End::Section(section)).or(world.jam_on(section)).after(since))
             .or(world.harsh_network())
             .or(world.slow_switch(world.boundary(section)));
-        let finding = Finding::miss(excuse, || {
+        let finding = Finding::overdue(excuse, || {
             let closed = world.boundary(section).filter(|&switch| world.circuit.closed[switch]);
             let (id, closed) =
                 (world.section_id(section), closed.map(|switch| world.switch_id(switch)).collect::<Vec<_>>());

@@ -15,6 +15,8 @@ use rustc_hash::FxHashMap;
 const ANSWER_MS: f64 = 5_000.0;
 /// A close that won the capacity from a refused request has moved its contacts by this long afterwards.
 const RIVAL_MS: f64 = 1_200.0;
+/// After this a slow switch could hardly move in time, so a controller gives up with whatever cause it has.
+const OUT_OF_TIME_MS: f64 = 3_500.0;
 
 #[derive(Clone, Copy)]
 pub struct Asked {
@@ -34,12 +36,20 @@ pub struct Asked {
     is_behind_a_move: bool,
 }
 
+/// A refusal that looks wrong.
+struct Suspect {
+    asked: Asked,
+    way: Way,
+    detail: String,
+    is_late: bool,
+}
+
 #[derive(Default)]
 pub struct Operator {
     /// For each controller, the unanswered requests in order.
     waiting: FxHashMap<usize, Vec<Asked>>,
-    /// Refusals that look wrong, while it is seen whether a rival explains them.
-    suspect: FxHashMap<u64, (Asked, Way, String)>,
+    /// Kept while it is seen whether a rival explains them.
+    suspect: FxHashMap<u64, Suspect>,
     /// For each switch, its latest command that a request was waiting for. The move outlasts a kill.
     obeying: FxHashMap<usize, f64>,
     /// For each switch, when it last tripped or had its handle pulled.
@@ -226,9 +236,8 @@ impl Operator {
         Some(asked)
     }
 
-    /// Whether a return to normal is undone only by trips or handles that its breaker may not have heard of.
-    fn is_normal_but_for_news(&self, world: &World, asked: &Asked) -> bool {
-        let since = asked.at.max(world.now - HEARING_MS);
+    /// Whether a return to normal is undone only by trips or handles that came after `since`.
+    fn is_normal_but_for_news(&self, world: &World, asked: &Asked, since: f64) -> bool {
         let is_news = |switch: usize| self.forced_at.get(&switch).is_some_and(|&at| at > since);
         let is_normal = |switch: usize| world.circuit.closed[switch] == world.grid.is_normally_closed(switch);
         asked.kind == Request::Normalize
@@ -271,14 +280,15 @@ impl Operator {
             || self.waiting(by).any(|next| next.number > asked.number && next.at <= moved_at);
         let was_met = matches!(kind, Request::Open | Request::Close) && moved_at > asked.at && is_undone;
         if !asked.effect_seen && !was_met && asked.is_met(world) == Some(false) {
-            if self.is_normal_but_for_news(world, &asked) {
+            if self.is_normal_but_for_news(world, &asked, asked.at.max(world.now - HEARING_MS)) {
                 return docket.excuse(Promise::Operator, Excuse::Superseded);
             }
             let sentence = format!(
                 "{} was reported as done, but the switchgear shows otherwise.",
                 asked.describe(world)
             );
-            return docket.broken(Promise::Operator, world.now, sentence);
+            let is_late = self.is_normal_but_for_news(world, &asked, asked.at);
+            return docket.record(Promise::Operator, world.now, Finding::Broken(sentence).late_if(is_late));
         }
         if !asked.judged {
             docket.held(Promise::Operator);
@@ -316,14 +326,17 @@ impl Operator {
         match request_safety::way(world, holds, faults, &asked) {
             None => docket.held(Promise::Operator),
             Some(way) => {
-                self.suspect.insert(asked.number, (asked, way.judged(world, &asked), refusal.detail.clone()));
+                let is_late = world.now - asked.at >= OUT_OF_TIME_MS
+                    || way.may_be_old_news(world, refusal.reason, asked.at - ANSWER_MS);
+                let (way, detail) = (way.judged(world, &asked), refusal.detail.clone());
+                self.suspect.insert(asked.number, Suspect { asked, way, detail, is_late });
                 docket.schedule(world.now + RIVAL_MS, Due::RefusedRequest { number: asked.number });
             }
         }
     }
 
     pub fn refusal_due(&mut self, world: &World, docket: &mut Docket, number: u64) {
-        let Some((asked, way, detail)) = self.suspect.remove(&number) else { return };
+        let Some(Suspect { asked, way, detail, is_late }) = self.suspect.remove(&number) else { return };
         let excuse = way.excuse.or_else(|| way.moved_since(world, asked.at).then_some(Excuse::Superseded));
         let finding = Finding::miss(excuse, || {
             format!(
@@ -331,7 +344,7 @@ impl Operator {
                 asked.describe(world)
             )
         });
-        docket.record(Promise::Operator, world.now, finding);
+        docket.record(Promise::Operator, world.now, finding.late_if(is_late));
     }
 
     pub fn killed(&mut self, holds: &mut Holds, docket: &mut Docket, controller: usize) {
@@ -381,7 +394,7 @@ impl Operator {
         let delayed = Obstacle::latest(request_safety::reach(world, &asked).map(|end| world.delayed(end)));
         let excuse = (own.or(delayed).after(asked.at).or(world.harsh_network()))
             .or(world.slow_switch([controller].into_iter()));
-        let finding = Finding::miss(excuse, || {
+        let finding = Finding::overdue(excuse, || {
             format!("{} was neither done nor refused in 5 s.", asked.describe(world))
         });
         docket.record(Promise::Operator, world.now, finding);

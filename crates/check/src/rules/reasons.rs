@@ -11,11 +11,29 @@ use larkspur_grid::{End, Reason};
 
 /// Whether the reason is true of a dark section, or was so lately that word of the change may still be on its way.
 pub fn reason_holds(world: &World, faults: &Faults, section: usize, reason: Reason) -> bool {
+    has_held(world, faults, section, reason, world.now - HEARING_MS)
+}
+
+/// Whether slowness can explain a reason that doesn't hold: it did hold earlier in this outage, or it is the one
+/// that a controller gives when its neighbours' answers are overdue.
+pub fn may_be_late(world: &World, faults: &Faults, section: usize, reason: Reason) -> bool {
+    let went_dark = world.circuit.supply[section].since - ROUNDING_MS;
+    // No history is kept of `unsafe`, which holds of every fault until it is located and isolated.
+    let had_fault = || {
+        let area = routes::search_past(world, section, |section| world.is_faulted(section)).area;
+        area.into_iter().any(|section| world.history.until(State::Faulted(section)) > went_dark)
+    };
+    reason == Reason::Unreachable
+        || has_held(world, faults, section, reason, went_dark)
+        || (reason == Reason::Unsafe && had_fault())
+}
+
+fn has_held(world: &World, faults: &Faults, section: usize, reason: Reason, since: f64) -> bool {
     // Nobody can know of a fault that has never drawn current, so a path through one still counts.
     let has_shown =
         |section| world.circuit.faults.get(&section).is_some_and(|fault| fault.first_current.is_some());
     let search = routes::search_past(world, section, has_shown);
-    let since = world.circuit.supply[section].since.max(world.now - HEARING_MS) - ROUNDING_MS;
+    let since = world.circuit.supply[section].since.max(since) - ROUNDING_MS;
     let real =
         search.routes.iter().flat_map(|route| route.shortfalls(world, since)).filter_map(|(_, short)| short);
     let mut shortfalls = real.chain(search.routes.iter().map(|route| route.reserved(world, since).0));

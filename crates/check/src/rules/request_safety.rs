@@ -7,7 +7,7 @@ use super::reserve;
 use crate::Excuse;
 use crate::world::World;
 use crate::world::history::{Obstacle, State};
-use larkspur_grid::{End, Flow};
+use larkspur_grid::{End, Flow, Reason};
 use larkspur_scenario::Request;
 
 pub struct Way {
@@ -55,6 +55,30 @@ impl Way {
         !self.moves.is_empty()
             && (self.ends.iter().filter_map(|end| end.section()).any(changed)
                 || self.breakers.iter().any(|&breaker| world.circuit.flow_changes(breaker).any(is_news)))
+    }
+
+    /// Whether something that would give this reason has changed since then, which the controller may not have heard.
+    pub fn may_be_old_news(&self, world: &World, reason: Reason, since: f64) -> bool {
+        let has_lifted = |obstacle: Obstacle| obstacle.until > since && !obstacle.stands();
+        let has_ended = |state: State| has_lifted(world.history.obstacle([state]));
+        let mut sections = self.ends.iter().filter_map(|end| end.section());
+        match reason {
+            // A slow neighbour looks like a silent one.
+            Reason::Unreachable => true,
+            Reason::NoCapacity | Reason::LowVoltage => {
+                let reserved = |planned| reserve::shortfall(world, planned, since).1.until > since;
+                let mut changes =
+                    self.breakers.iter().flat_map(|&breaker| world.circuit.flow_changes(breaker));
+                changes.any(|at| at > since) || self.planned.as_ref().is_some_and(reserved)
+            }
+            Reason::NoPath => sections.any(|section| has_ended(State::Dark(section))),
+            Reason::Unsafe => sections.any(|section| has_ended(State::Faulted(section))),
+            Reason::SwitchFailed => self.moves.iter().any(|&switch| has_ended(State::Jammed(switch))),
+            Reason::HeldOpen => sections.any(|section| {
+                let mut bars = world.boundary(section).flat_map(|switch| world.bars_to_closing(switch));
+                has_ended(State::BehindHold(section)) || bars.any(has_ended)
+            }),
+        }
     }
 
     fn drawing_on(mut self, world: &World, breaker: usize, planned: Flow) -> Way {

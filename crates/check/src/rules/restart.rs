@@ -52,7 +52,7 @@ impl Restarts {
         let excuse = (own_trouble.after(since).or(world.harsh_network()))
             .or(world.slow_switch([controller].into_iter()))
             .or_else(|| is_disturbed(world, controller, since).then_some(Excuse::DomainDisturbed));
-        let finding = Finding::miss(excuse, || {
+        let finding = Finding::overdue(excuse, || {
             format!("{:?} restarted at {since:.0} ms and was not ready in 5 s.", world.switch_id(controller))
         });
         docket.record(Promise::Restart, world.now, finding);

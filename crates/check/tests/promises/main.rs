@@ -8,6 +8,7 @@ mod durable;
 mod figures;
 mod harness;
 mod holds;
+mod lateness;
 mod locate_and_isolate;
 mod nonsense;
 mod one_source;

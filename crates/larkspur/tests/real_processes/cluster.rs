@@ -74,10 +74,7 @@ fn a_clients_orders_are_in_the_trace_so_the_checker_knows_their_holds() {
     let grid = Grid::load(TWO_FEEDERS).unwrap();
     let scenario = Scenario::parse(r#"{"duration_ms": 1, "events": []}"#, &grid).unwrap();
     let report = larkspur_check::check(&grid, &scenario, &records(&cluster.out(), &grid));
-    assert_eq!(
-        report.broken().filter(|promise| !promise.is_deadline() && *promise != Promise::Harness).count(),
-        0
-    );
+    assert!(report.wrong().all(|promise| promise == Promise::Harness), "{report}");
     assert!(report.verdict(Promise::Holds).held > 0, "{report}");
 }
 

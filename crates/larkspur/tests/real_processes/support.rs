@@ -98,12 +98,12 @@ impl Drop for Running {
 }
 
 /// Plays `grid.json` and `scenario.json` once in virtual time, where every promise must hold, and once on real processes
-/// into `out`. A busy machine can cost any deadline, so those are left to the first.
+/// into `out`. A busy machine can cost any deadline, so there lateness is forgiven, and nothing else.
 pub fn run_soundly(dir: &Path) -> Report {
     let simulated = play_and_judge(dir, "sim", "simulated");
     assert_eq!(simulated.exit_status(), 0, "every promise must hold in virtual time");
     let real = play_and_judge(dir, "run", "out");
-    assert_eq!(real.broken().filter(|promise| !promise.is_deadline()).collect::<Vec<_>>(), []);
+    assert_eq!(real.wrong().collect::<Vec<_>>(), [], "broken by more than lateness");
     real
 }
 
