@@ -15,8 +15,7 @@ def judge_orders(record: Record) -> None:
         if order.outcome not in ("done", "refused") or order.ended > due:
             excuse = "controller not up" if fleet.down.touches(order.switch, order.asked, due) else None
             excuse = "run ended" if due > record.end else excuse
-            # A client stops waiting, so only the trace can show that an answer never came.
-            late = order.by_client or order.ended <= record.end
+            late = _ended_at_last(record, order)
             verdicts.case("Operator", False, due, f"{what} had no answer", excuse, late)
         elif order.outcome == "refused":
             sentence = f"{what} was safe and was refused: {order.detail}"
@@ -26,6 +25,23 @@ def judge_orders(record: Record) -> None:
             verdicts.hold("Operator")
         if order.outcome == "done":
             verdicts.case("True answers", _was_done(record, order), order.ended, f"{what} was falsely called done")
+
+
+def _ended_at_last(record: Record, order: Order) -> bool:
+    """Whether an overdue order was answered in the end, or its controller was killed first."""
+    if not order.by_client:
+        return order.ended <= record.end
+    if order.outcome == "interrupted":
+        return record.fleet.dead.touches(order.switch, order.first_asked, order.ended)
+    if order.outcome != "unanswered":
+        return True
+    # A client stops waiting, so the trace must show the answer. One that it shows in good time was never sent.
+    return any(
+        (traced.kind, traced.switch, traced.section) == (order.kind, order.switch, order.section)
+        and order.first_asked <= traced.asked <= order.hung_up
+        and order.asked + ORDER_MS < traced.ended <= record.end
+        for traced in record.traced_orders
+    )
 
 
 def _was_done(record: Record, order: Order) -> bool:

@@ -32,6 +32,8 @@ class Order:
     by_client: bool = False
     # A repeat may be told the outcome of an earlier attempt.
     first_asked: float = inf
+    # When its client stopped waiting.
+    hung_up: float = inf
 
     def may_follow(self, other: "Order") -> bool:
         """Separate clients' orders that overlap in time may arrive either way round."""
@@ -78,6 +80,7 @@ def attempts_by_id(calls: list[Json]) -> list[list[Order]]:
         call = exchange["call"]
         if call["ask"] in ORDERS:
             order = Order(call["ask"], call["switch"], call["section"], exchange["sent"], by_client=True)
+            order.hung_up = exchange["got"]
             if exchange["reply"]:
                 answer = exchange["reply"]["orders"][0]
                 order.ended, order.outcome = exchange["got"], answer["outcome"]

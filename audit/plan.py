@@ -156,3 +156,7 @@ class Plan:
                 self._call(random.uniform(*SWEEP), ask, name)
         for fault in self._faults:
             self._call(random.uniform(*SWEEP), "topology", grid.feeder_of[fault["section"]])
+        # Asked once more when all is quiet, so that an answer that was only late can be told from one that stays wrong.
+        for fault in self._faults:
+            for section in grid.sections_of[grid.feeder_of[fault["section"]]]:
+                self._call(random.uniform(*SWEEP), "why", grid.boundary[section][0], section)

@@ -170,6 +170,12 @@ def judge_traced_agreement(record: Record, views: Views) -> None:
                 verdicts.case("Own switch", kept, start, f"{name} traced a wrong position until {end:.0f} ms")
 
 
+def _caught_up(record: Record, views: Views, viewer: str, name: str, asked: float) -> bool:
+    """Whether the trace shows the news arriving after the question, so that the answer was only behind."""
+    shown, truth = views.get((viewer, name), Timeline[Entry | None](None)), record.plant.position[name]
+    return any((entry := shown.at(t)) and entry[0] == truth.at(t) for t in shown.changes(asked - TRACE_LAG_MS, inf))
+
+
 def judge_answers(record: Record, views: Views) -> None:
     grid, verdicts = record.grid, record.verdicts
     for exchange, rows in _rows(record):
@@ -190,7 +196,7 @@ def judge_answers(record: Record, views: Views) -> None:
             else:
                 excuse = None if _connected(record, views, viewer, name, sent - AGREE_MS, got) else "not connected"
                 sentence = f"{viewer} told a client that {name} is {position}"
-                verdicts.case("Agree", False, got, sentence, excuse, late=True)
+                verdicts.case("Agree", False, got, sentence, excuse, _caught_up(record, views, viewer, name, sent))
             if position and (viewer, name) in views:
                 traced = views[viewer, name].during(sent - TRACE_LAG_MS, got + TRACE_LAG_MS)
                 kept = (position, row["version"]) in traced or (position, AT_START) in traced
@@ -207,7 +213,8 @@ def judge_agreement_answers(record: Record, views: Views) -> None:
             excuse = (
                 "moving" if moving else None if _connected(record, views, viewer, name, since, got) else "not connected"
             )
-            record.verdicts.case("Agree", False, got, f"`agree` has {viewer} behind on {name}", excuse, late=True)
+            late = _caught_up(record, views, viewer, name, exchange["sent"])
+            record.verdicts.case("Agree", False, got, f"`agree` has {viewer} behind on {name}", excuse, late)
         record.verdicts.hold("Agree", exchange["reply"]["agrees"])
 
 
@@ -249,4 +256,16 @@ def judge_why(record: Record) -> None:
             kept = reason_holds(record, section, reply["reason"], went_dark, got)
             excuse = "restarted" if record.fleet.down.touches(reply["by"], sent - REFUSE_MS, got) else None
             sentence = f"`why {section}`, dark since {went_dark:.0f} ms, gave {reply['reason']}: {reply['detail']}"
-            record.verdicts.case("Refuse", kept, got, sentence, excuse, late=reply["reason"] in (None, TIMED_OUT))
+            late = not kept and reply["reason"] in (None, TIMED_OUT) and _explained_at_last(record, exchange, went_dark)
+            record.verdicts.case("Refuse", kept, got, sentence, excuse, late)
+
+
+def _explained_at_last(record: Record, exchange: Json, went_dark: float) -> bool:
+    """Whether the section came back, or a later `why` or refusal gave a true reason."""
+    section, sent = exchange["reply"]["section"], exchange["sent"]
+    told = [(one["got"], one["reply"]) for one in record.answers("why") if one["sent"] > sent]
+    reasons = [(t, reply.get("reason")) for t, reply in told if reply["section"] == section]
+    traced = (line for line in record.of_kind["refused"] if line["t"] > sent - TRACE_LAG_MS)
+    reasons += [(line["t"], line["reason"]) for line in traced if section in line.get("sections", ())]
+    came_back = bool(record.plant.live[section].changes(sent, inf))
+    return came_back or any(reason_holds(record, section, reason, went_dark, t) for t, reason in reasons)

@@ -56,6 +56,60 @@ class Untimed(unittest.TestCase):
         self.story.calls[-1]["reply"]["orders"][0]["reason"] = "unreachable"
         self.statuses(1, 0)
 
+    def test_a_clients_order_must_be_answered_in_the_end(self):
+        self.story.order(5000, "release", "S1", outcome=None, took=6000)
+        self.statuses(1, 1)
+        self.story.event(5002, "release", switch="S1")
+        self.statuses(1, 1)
+        self.story.add(12_000, "served", by="S1", do="release")
+        self.statuses(1, 0)
+
+    def test_an_answer_that_was_traced_in_time_must_reach_the_client(self):
+        self.story.order(5000, "release", "S1", outcome=None, took=6000)
+        self.story.event(5002, "release", switch="S1")
+        self.story.add(5010, "served", by="S1", do="release")
+        self.statuses(1, 1)
+
+    def test_the_answer_to_a_later_order_is_no_answer_to_an_earlier_one(self):
+        self.story.order(5000, "release", "S1", outcome=None, took=6000)
+        self.story.event(12_000, "release", switch="S1")
+        self.story.add(12_010, "served", by="S1", do="release")
+        self.statuses(1, 1)
+
+    def test_an_order_may_be_answered_late_but_not_interrupted_without_a_restart(self):
+        self.story.order(5000, "release", "S1", took=5500)
+        self.statuses(1, 0)
+        self.story.order(15_000, "release", "S1", outcome="interrupted")
+        self.statuses(1, 1)
+
+    def delay_news_of_the_tie(self):
+        self.story.drop(ev="view", by="U", switch="T")
+        self.story.add(9000, "view", by="U", switch="T", position="closed", version=1700)
+
+    def test_a_client_may_be_told_an_old_view_only_until_the_news_comes(self):
+        self.delay_news_of_the_tie()
+        self.story.view(4000, "U", T={"position": "open", "version": 1})
+        self.statuses(1, 0)
+        self.story.view(10_000, "U", T={"position": None, "version": None})
+        self.statuses(1, 1)
+
+    def test_agree_may_find_a_difference_only_until_the_news_comes(self):
+        self.delay_news_of_the_tie()
+        reply = {"agrees": False, "differences": [{"switch": "T", "by": "U"}]}
+        self.story.call(4000, "agree", "BS", reply)
+        self.statuses(1, 0)
+        self.story.call(10_000, "agree", "BS", reply)
+        self.statuses(1, 1)
+
+    def test_why_must_give_a_true_reason_in_the_end(self):
+        self.story.hold_the_spur()
+        reply = {"section": "s2", "state": "dark", "by": "S1", "detail": ""}
+        self.story.call(12_000, "why", "S1", reply | {"reason": None})
+        self.story.call(14_000, "why", "S1", reply | {"reason": "unreachable"})
+        self.statuses(1, 1)
+        self.story.call(25_000, "why", "S1", reply | {"reason": "held_open"})
+        self.statuses(1, 0)
+
     def test_a_loop_fails(self):
         self.story.move(5000, "U", "closed")
         self.statuses(1, 1)
