@@ -3,15 +3,14 @@
 use crate::codec::{checked, encode_onto, with_checksum};
 use crate::error::InFile;
 use crate::operator::Contact;
+use crate::private_file::{FORMAT, hex_secret, read_json, read_limited, replace_private, to_json};
 use crate::{Error, random};
 use larkspur_grid::{CellIx, CellKind, Key, Neighbour, Slice};
 use larkspur_mesh::Secret;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, DirBuilder, File};
-use std::io::{Read, Write};
+use std::fs::DirBuilder;
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -20,9 +19,7 @@ pub const DISK: &str = "disk";
 pub const SLICE_FILE: &str = "slice.bin";
 pub const LINKS_FILE: &str = "links.json";
 
-pub(crate) const FORMAT: u32 = 1;
 const SLICE_MAGIC: &[u8] = b"larkspur slice 1\n";
-const MAX_FILE_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Folder {
@@ -166,74 +163,4 @@ fn decode_slice(bytes: &[u8]) -> Result<Slice, &'static str> {
         .strip_prefix(SLICE_MAGIC)
         .and_then(|encoded| postcard::from_bytes(encoded).ok())
         .ok_or("it was written by another version of Larkspur; provision it again")
-}
-
-pub(crate) fn read_limited(path: &Path) -> Result<Vec<u8>, Error> {
-    let file = File::open(path).in_file(path)?;
-    let mut bytes = Vec::with_capacity(file.metadata().in_file(path)?.len().min(MAX_FILE_BYTES) as usize);
-    if file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes).in_file(path)? as u64 > MAX_FILE_BYTES {
-        return Err(Error::file(
-            path,
-            format!("it is larger than the limit of {} MiB", MAX_FILE_BYTES >> 20),
-        ));
-    }
-    Ok(bytes)
-}
-
-/// Reads a JSON object that has a `format`, which is checked before any other field.
-pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
-    #[derive(Deserialize)]
-    struct Versioned {
-        format: u32,
-    }
-    let bytes = read_limited(path)?;
-    let Versioned { format } = parse_json(&bytes).in_file(path)?;
-    if format != FORMAT {
-        return Err(Error::file(
-            path,
-            format!("it is in format {format}, and this program reads format {FORMAT}"),
-        ));
-    }
-    parse_json(&bytes).in_file(path)
-}
-
-/// The parser's own messages quote what they stumble on, which here may be a secret.
-fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    serde_json::from_slice(bytes).map_err(|cause| {
-        let message = cause.to_string();
-        let words = message.split_inclusive(|letter: char| !letter.is_ascii_hexdigit());
-        words.map(|word| if word.len() > 12 { "..." } else { word }).collect()
-    })
-}
-
-pub(crate) fn to_json(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = serde_json::to_vec_pretty(value).expect("plain data always encodes");
-    bytes.push(b'\n');
-    bytes
-}
-
-/// Readers see the old file or the new, and it is never open to other users.
-pub(crate) fn replace_private(path: &Path, bytes: &[u8]) -> Result<(), Error> {
-    let draft = path.with_extension("new");
-    // One left by a crash is removed, not reused: its mode may have been changed since.
-    let _ = fs::remove_file(&draft);
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft).in_file(&draft)?;
-    file.write_all(bytes).in_file(&draft)?;
-    fs::rename(&draft, path).in_file(path)
-}
-
-pub(crate) mod hex_secret {
-    use larkspur_mesh::Secret;
-    use serde::de::Error;
-    use serde::{Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(secret: &Secret, serializer: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(secret.0, serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Secret, D::Error> {
-        hex::deserialize(deserializer)
-            .map(Secret)
-            .map_err(|_| D::Error::custom("a secret is 64 hexadecimal digits"))
-    }
 }

@@ -10,6 +10,7 @@ mod launch;
 pub mod log;
 pub mod operator;
 pub mod port;
+mod private_file;
 pub mod provision;
 mod random;
 mod runtime;

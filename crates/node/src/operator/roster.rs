@@ -1,7 +1,8 @@
 //! Whom an operator can reach.
 
 use crate::Error;
-use crate::folder::{FORMAT, Folder, LINKS_FILE, hex_secret, read_json, replace_private, to_json};
+use crate::folder::{Folder, LINKS_FILE};
+use crate::private_file::{FORMAT, hex_secret, read_json, replace_private, to_json};
 use larkspur_grid::{Key, Side};
 use larkspur_mesh::Secret;
 use serde::{Deserialize, Serialize};
