@@ -94,7 +94,7 @@ impl fmt::Display for OrdersReport {
             return writeln!(f, "There was nothing to do.");
         }
         self.orders.iter().try_for_each(|OrderReport { by, outcome, reason, detail, .. }| {
-            let reason = reason.map(|reason| format!(" ({})", text::reason(reason))).unwrap_or_default();
+            let reason = reason.map(|reason| format!(" ({reason})")).unwrap_or_default();
             let detail = detail.as_deref().unwrap_or_default();
             writeln!(f, "{}", text::plain(format!("{by}: {outcome}{reason}. {detail}").trim_end()))
         })

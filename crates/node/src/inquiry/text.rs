@@ -1,6 +1,6 @@
 //! Pieces of the reports' text.
 
-use larkspur_grid::{Position, Reason};
+use larkspur_grid::Position;
 use larkspur_mesh::Entry;
 use std::fmt::{self, Formatter};
 
@@ -26,11 +26,6 @@ pub fn position(position: Option<Position>) -> &'static str {
 pub fn entry(entry: Option<Entry>) -> String {
     let name = position(entry.map(|entry| entry.position));
     entry.map_or(name.to_owned(), |entry| format!("{name}, version {}", entry.version))
-}
-
-/// Its name in the trace.
-pub fn reason(reason: Reason) -> String {
-    serde_json::json!(reason).as_str().unwrap_or_default().to_owned()
 }
 
 pub fn table<const N: usize>(
