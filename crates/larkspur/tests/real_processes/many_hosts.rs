@@ -72,13 +72,13 @@ fn on_four_hosts(test: impl FnOnce(&mut Rack)) -> (TempDir, Summary) {
     let key = AccessKey::read(&dir.path().join("key")).unwrap();
     let hosts = Hosts::new(machines.iter().map(|machine| machine.address).collect(), key).unwrap();
     let (stop, scenario) = (Stop::default(), Scenario::quiet(f64::INFINITY));
-    let settings = Settings { hosts: Some(hosts), program: None, stop: stop.clone() };
+    let settings = Settings { hosts: Some(hosts), stop: stop.clone() };
     let lab = Lab::open(&grid, &scenario, dir.path(), &settings).unwrap();
     let mut rack = Rack { dir: dir.path(), grid: &grid, machines, lab: lab.handle() };
     let summary = std::thread::scope(|scope| {
         let run = scope.spawn(|| lab.run(&|_| {}, |_| {}));
         // Dropping it stops the lab, even if the test panics.
-        let stopper = Settings { hosts: None, program: None, stop };
+        let stopper = Settings { hosts: None, stop };
         rack.await_records(4, json!({"ev": "ready"}));
         test(&mut rack);
         drop(stopper);

@@ -32,7 +32,7 @@ use larkspur_scenario::{Event, Record, Scenario, TraceWriter};
 use placement::Placement;
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use story::Story;
@@ -70,15 +70,13 @@ impl Hosts {
 pub struct Settings {
     /// With none, the controllers run on this machine.
     pub hosts: Option<Hosts>,
-    /// The field program, if it is not beside this one.
-    pub program: Option<PathBuf>,
     pub stop: Stop,
 }
 
 impl Settings {
     /// This machine. Until they are dropped, Ctrl-C ends a run in good order.
     pub fn local() -> Result<Settings> {
-        Ok(Settings { hosts: None, program: None, stop: Stop::on_signals()? })
+        Ok(Settings { hosts: None, stop: Stop::on_signals()? })
     }
 }
 
@@ -160,9 +158,8 @@ impl<'a> Lab<'a> {
         let (key, own_host) = match &settings.hosts {
             Some(hosts) => (hosts.key.clone(), None),
             None => {
-                let (key, program) =
-                    (AccessKey::random(), settings.program.clone().map_or_else(field_program, Ok)?);
-                (key.clone(), Some(Host::bind(LOOPBACK, key, out, program)?))
+                let key = AccessKey::random();
+                (key.clone(), Some(Host::bind(LOOPBACK, key, out, field_program()?)?))
             }
         };
         let (sender, inputs) = unbounded();
