@@ -1,4 +1,4 @@
-use super::run::{progress_bar, show};
+use super::run::play;
 use super::sim::trial::judge;
 use crate::output::{print, print_line, write_file};
 use larkspur_generate::{StormSpec, UtilitySpec, storm, utility};
@@ -42,11 +42,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     write_file(&dir.join("scenario.json"), &scenario.to_json(&grid))?;
 
     print(demo::introduction(&grid, &scenario))?;
-    let bar = progress_bar();
-    let outcome =
-        larkspur_rig::run(&grid, &scenario, &dir, &Settings::local()?, &|progress| show(&bar, progress));
-    bar.finish_and_clear();
-    outcome?;
+    play(&grid, &scenario, &dir, Settings::local()?)?;
 
     let report = judge(&grid, &scenario, &dir)?;
     print(demo::account(&grid, &report))?;

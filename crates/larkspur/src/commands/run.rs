@@ -1,12 +1,14 @@
 use super::sim::trial::{Trial, conclude};
 use indicatif::{ProgressBar, ProgressStyle};
-use larkspur_rig::{AccessKey, Hosts, Progress, Settings};
+use larkspur_grid::Grid;
+use larkspur_rig::{AccessKey, Hosts, Progress, Settings, Summary};
+use larkspur_scenario::Scenario;
 use miette::{IntoDiagnostic, miette};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-pub const SUMMARY_FILE: &str = "harness.json";
+const SUMMARY_FILE: &str = "harness.json";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,12 +27,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let (grid, scenario) = args.trial.load()?;
     let mut settings = Settings::local()?;
     settings.hosts = hosts;
-    let bar = progress_bar();
-    let outcome =
-        larkspur_rig::run(&grid, &scenario, &args.trial.out, &settings, &|progress| show(&bar, progress));
-    bar.finish_and_clear();
-    drop(settings);
-    let summary = outcome?;
+    let summary = play(&grid, &scenario, &args.trial.out, settings)?;
     let path = args.trial.out.join(SUMMARY_FILE);
     std::fs::write(&path, serde_json::to_string_pretty(&summary).into_diagnostic()? + "\n")
         .map_err(|cause| miette!("cannot write {}: {cause}", path.display()))?;
@@ -38,13 +35,16 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     conclude(&grid, &scenario, &args.trial.out)
 }
 
-/// It is drawn only on a terminal.
-pub fn progress_bar() -> ProgressBar {
+/// Runs it on real processes, with a progress bar if there is a terminal.
+pub fn play(grid: &Grid, scenario: &Scenario, out: &Path, settings: Settings) -> miette::Result<Summary> {
     let style = ProgressStyle::with_template("{bar:40} {msg}").expect("the template is valid");
-    ProgressBar::new(1).with_style(style)
+    let bar = ProgressBar::new(1).with_style(style);
+    let outcome = larkspur_rig::run(grid, scenario, out, &settings, &|progress| show(&bar, progress));
+    bar.finish_and_clear();
+    Ok(outcome?)
 }
 
-pub fn show(bar: &ProgressBar, progress: Progress) {
+fn show(bar: &ProgressBar, progress: Progress) {
     let (done, total, message) = match progress {
         Progress::Starting { ready, total } => {
             (ready as u64, total as u64, format!("{ready} of {total} controllers ready"))
