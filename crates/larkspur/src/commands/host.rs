@@ -1,5 +1,5 @@
+use crate::output::print_line;
 use larkspur_rig::{AccessKey, Host, Stop, field_program};
-use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -23,12 +23,12 @@ pub struct Args {
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     if let Some(path) = args.new_key {
         AccessKey::random().write(&path)?;
-        println!("Wrote {}. Give the lab and each host a copy.", path.display());
+        print_line(format_args!("Wrote {}. Give the lab and each host a copy.", path.display()))?;
     } else if let Some((dir, key)) = args.dir.zip(args.key) {
         let host = Host::bind(args.listen, AccessKey::read(&key)?, &dir, field_program()?)?;
         let stop = Stop::on_signals()?;
-        println!("Listening on {}", host.address());
-        host.serve(&stop, |line| drop(writeln!(std::io::stdout(), "{line}")))?;
+        print_line(format_args!("Listening on {}", host.address()))?;
+        host.serve(&stop, |line| drop(print_line(line)))?;
     }
     Ok(ExitCode::SUCCESS)
 }
