@@ -21,7 +21,7 @@ pub struct Args {
     /// Print the answer as JSON
     #[arg(long, global = true)]
     json: bool,
-    /// How long to wait for each answer [default: 3000 for a question, 8000 for an order]
+    /// How long to wait for each answer [default: 3000 for a question, 10000 for an order]
     #[arg(long, global = true, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=600_000))]
     wait_ms: Option<u64>,
 }
@@ -123,7 +123,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         |usual_ms| Console::open(&args.dir, Duration::from_millis(args.wait_ms.unwrap_or(usual_ms)));
     let answer = match args.what {
         What::Question(question) => console(3000).and_then(|console| ask(console, question, args.json)),
-        What::Order(instruction) => console(8000).and_then(|console| give(console, instruction, args.json)),
+        What::Order(instruction) => console(10_000).and_then(|console| give(console, instruction, args.json)),
     };
     let (text, went_well) = answer.into_diagnostic()?;
     print(text)?;
