@@ -93,21 +93,22 @@ to blame the program's path, so that folder is now optional (`3e47fd0`). No test
 - Every controller has its own address in 127/8 and all share one port, which the host holds. Ports can't run out or clash.
 - A delay counts from the kernel's stamp on the datagram, so waiting in the relay's socket is part of it and not added to it.
 
-## Deadlines are printed, not asserted
+## What the long checks assert
 
-The long checks first demanded exit status 0 from each storm, and failed: the protocol misses some deadlines in these
-storms, in `sim` too, and which ones varies with real timing. A check that always fails hides a new safety failure. So
-`rig.sh` and `audit.sh` now fail on the promises that must always hold and on wrong outcomes, and print the deadlines.
-No seed, workload or timing changed. **This is a weaker check, and the misses are not mended.** A change that makes real
-processes slower, but not the simulator, now fails only if it changes an outcome.
-
-The counts are in [the manual](../docs/running.md#the-long-checks), and come from `51df481` to `982b919`. What they were:
+They first demanded exit status 0 from each storm on real processes, and failed: the protocol missed deadlines in those
+storms, in `sim` too, and which ones varied with real timing. From `51df481` to `982b919` we saw:
 
 - On `case533mt_hi`, a few controllers showed many switches as unknown for over 2 s. Once, seven sections waited over 5 s for a tie.
 - On 600 controllers, one feeder's sections were refused as `no_path` when there was a path. That is a wrong reason, and not only a late one.
 - In the storm around the hard cases, sections were refused as `unreachable` when they weren't, and some laterals were restored late.
 
-The audit, on 2,400 controllers, missed no deadline in two runs. The harness fell behind in none of these runs.
+| what we tried | why it went or stayed |
+| --- | --- |
+| Print the deadlines, and fail only on safety and on wrong outcomes (0.1.0) | A mistake. It was a weaker check, and it left the misses unmended |
+| Mend the protocol, and play each storm in `sim` too, where every promise binds (`f2f076d`, `8c40cf7`) | Kept. No seed, workload or timing changed. But the real run still forgave wrong answers that are filed under Operator or Refuse |
+| Have the checker say which violations slowness alone explains, and forgive only those on real processes (`a57ed38`, `d808bf5`) | Kept. A deadline then fails in virtual time alone, and a wrong answer fails anywhere |
+
+A change that makes real processes slower, but not the simulator, shows only in `larkspur bench real`.
 
 ## Memory that crept up
 
