@@ -72,3 +72,16 @@ fn a_mistake_is_named_with_its_line() {
     assert_refused(edited("closed,4000", "closed,1000"), "b.CSV:2", "overload");
     assert_refused(resaved(|text| text.chars().map(|c| c as u8).collect()), "b.CSV:3", "CSV UTF-8");
 }
+
+#[test]
+fn notes_and_an_earlier_grid_in_the_folder_are_passed_over_in_any_letter_case() {
+    let folder = tempfile::tempdir().unwrap();
+    for name in ["sections.csv", "switches.csv"] {
+        std::fs::write(folder.path().join(name), text(&format!("tables/{name}"))).unwrap();
+    }
+    for name in ["notes.txt", "README.TXT", "GRID.JSON"] {
+        std::fs::write(folder.path().join(name), "not a table").unwrap();
+    }
+    let imported = common::import_with(&[folder.path().into()], &Options::default()).unwrap();
+    assert_eq!(imported.grid.switches(), import("tables").grid.switches());
+}

@@ -66,7 +66,10 @@ pub fn model(paths: &[PathBuf], report: &mut Report) -> Result<Network, Error> {
 /// A folder's model files. It may hold a grid from an earlier import, and notes.
 fn files_in(folder: &Path) -> Result<Vec<PathBuf>, Error> {
     let entries = std::fs::read_dir(folder).map_err(|error| Place::file(folder).error(error))?;
-    let is_aside = |path: &Path| path.extension().is_some_and(|ending| ending == "json" || ending == "txt");
+    let is_aside = |path: &Path| {
+        path.extension()
+            .is_some_and(|ending| ["json", "txt"].iter().any(|it| ending.eq_ignore_ascii_case(it)))
+    };
     let paths = entries.flatten().map(|entry| entry.path());
     let mut files: Vec<_> = paths.filter(|path| format_of(path).is_some() && !is_aside(path)).collect();
     files.sort();
