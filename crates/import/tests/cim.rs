@@ -53,3 +53,11 @@ fn profiles_in_kv_and_mw_give_the_same_grid() {
     );
     assert_refused(import_text("a.xml", &equipment), "a.xml:31", "has no `p`");
 }
+
+#[test]
+fn a_switch_that_is_normally_out_of_service_feeds_nothing() {
+    let name = "<cim:IdentifiedObject.name>middle</cim:IdentifiedObject.name>";
+    let out = format!("{name}<cim:Equipment.normallyInService>false</cim:Equipment.normallyInService>");
+    let feeder = import_text("a.xml", &text("feeder.xml").replace(name, &out)).unwrap();
+    feeder.noted("nothing feeds in the normal layout", "n3: 600.0 kW");
+}

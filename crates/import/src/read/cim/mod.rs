@@ -185,6 +185,7 @@ impl<'a> Reader<'a> {
         if open_now == Some(closed) {
             report.not_in_normal_state(&object.place, object.name(), closed);
         }
+        let closed = closed && branch.closed;
         self.network.branches.push(Branch { switch: Switch::of(duty), closed, ..branch });
         Ok(())
     }
