@@ -5,6 +5,8 @@ use larkspur_grid::{Comms, Phases};
 use num_complex::Complex64;
 
 pub const SQRT_3: f64 = 1.732_050_807_568_877_2;
+/// What OpenDSS, and so every CIM file exported from it, has where no one gave a rating.
+pub const OPENDSS_AMPS: f64 = 400.0;
 
 pub struct Network {
     pub name: String,
@@ -88,6 +90,11 @@ impl Impedance {
         let pairs = (0..phases).flat_map(|row| (0..phases).map(move |column| (row, column)));
         let sum: Complex64 = pairs.map(|(i, j)| entry(i, j) * if i == j { 1.0 } else { -0.5 }).sum();
         Impedance::Ohms(sum * 3.0 / (phases * phases).max(1) as f64)
+    }
+
+    /// From each phase's own impedance, in ohms, with none between phases.
+    pub fn uncoupled(phases: usize, own: Complex64) -> Impedance {
+        Impedance::of_line(phases, |i, j| if i == j { own } else { Complex64::ZERO })
     }
 }
 

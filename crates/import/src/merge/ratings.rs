@@ -2,13 +2,11 @@
 
 use super::circuit::Circuit;
 use super::draft::{Draft, Limit, round};
-use crate::network::{Network, Rating};
+use crate::network::{Network, OPENDSS_AMPS, Rating};
 use crate::options::select;
 use crate::{Error, Options, Place, Report};
 use larkspur_grid::{End, Grid, GridFile, InputError, Kind};
 
-/// What OpenDSS, and so every CIM file exported from it, has where no one gave a rating.
-const OPENDSS_AMPS: f64 = 400.0;
 /// No distribution line or switch carries this much.
 const ABSURD_AMPS: f64 = 9_000.0;
 /// Stands in for a breaker's rating while the normal flow is found.

@@ -151,8 +151,6 @@ impl<'a> Reader<'a> {
         let mut line = self.branch(object, "ACLineSegmentPhase", "phase")?;
         let phases = line.phases.0.count_ones() as usize;
         let length = object.number("length")?.unwrap_or(0.0);
-        let uncoupled =
-            |own: Complex64| Impedance::of_line(phases, |i, j| if i == j { own } else { Complex64::ZERO });
         match self.graph.follow(object, "PerLengthImpedance") {
             Some(code) if code.class == "PerLengthPhaseImpedance" => {
                 let mut matrix = HashMap::new();
@@ -166,9 +164,9 @@ impl<'a> Reader<'a> {
                 };
                 line.impedance = Impedance::of_line(phases, entry);
             }
-            Some(code) => line.impedance = uncoupled(ohms(code)? * length),
+            Some(code) => line.impedance = Impedance::uncoupled(phases, ohms(code)? * length),
             None if object.text("r").or(object.text("x")).is_some() => {
-                line.impedance = uncoupled(ohms(object)?)
+                line.impedance = Impedance::uncoupled(phases, ohms(object)?)
             }
             None => report
                 .assume("These have no impedance, since the model gives none in ohms:")

@@ -5,7 +5,8 @@ mod load;
 mod script;
 
 use crate::network::{
-    Branch, Bus, Duty, Impedance, Load, Network, Rating, Regulation, SQRT_3, Supply, Switch, Transformer,
+    Branch, Bus, Duty, Impedance, Load, Network, OPENDSS_AMPS, Rating, Regulation, SQRT_3, Supply, Switch,
+    Transformer,
 };
 use crate::{Error, Place, Report};
 use larkspur_grid::Phases;
@@ -15,9 +16,6 @@ use powerio_dist::{DistLine, DistLineCode, DistTransformer, DistWinding};
 use script::Script;
 use std::collections::HashMap;
 use std::path::Path;
-
-/// What OpenDSS gives a line that states no rating.
-const DEFAULT_AMPS: f64 = 400.0;
 
 struct Reader<'a> {
     script: &'a Script,
@@ -120,7 +118,7 @@ impl Reader<'_> {
         let amps = line.extras.get("normamps").and_then(|amps| amps.as_f64());
         Branch {
             impedance: Impedance::of_line(conductors, entry),
-            rating: amps.filter(|&amps| amps > 0.0 && (is_stated || amps != DEFAULT_AMPS)).map(Rating::Amps),
+            rating: amps.filter(|&amps| amps > 0.0 && (is_stated || amps != OPENDSS_AMPS)).map(Rating::Amps),
             ..self.branch(object, [&line.bus_from, &line.bus_to], phases)
         }
     }
@@ -138,8 +136,7 @@ impl Reader<'_> {
             (None, None) => report.assume("These have no impedance:").about(&branch.place, &branch.id),
             (r, x) => {
                 let own = Complex64::new(r.unwrap_or(0.0), x.unwrap_or(0.0));
-                branch.impedance =
-                    Impedance::of_line(count, |i, j| if i == j { own } else { Complex64::ZERO });
+                branch.impedance = Impedance::uncoupled(count, own);
             }
         }
         Some(branch)
