@@ -4,7 +4,7 @@ import { Camera } from "larkspur/camera.js";
 import { button, el, fill, percent, power } from "larkspur/dom.js";
 import { Legend } from "larkspur/legend.js";
 import { NONE } from "larkspur/network.js";
-import { Frame, ROOM_FOR_SWITCHES, sourceColours } from "larkspur/paint.js";
+import { Frame, isDetailed, sourceColours } from "larkspur/paint.js";
 import { feederScene, utilityScene } from "larkspur/scene.js";
 
 /** @typedef {import("larkspur/scene.js").Scene} Scene */
@@ -151,7 +151,7 @@ export class GridMap {
   #itemAt(event) {
     const { scene, camera, network } = this;
     const [offsetX, offsetY] = camera.pointedAt(event);
-    const detailed = scene.feeder !== NONE || camera.scale * scene.pitch >= ROOM_FOR_SWITCHES;
+    const detailed = isDetailed(camera, scene);
     /** @type {Item | null} */
     let nearest = null;
     let least = REACH;

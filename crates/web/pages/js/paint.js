@@ -12,10 +12,13 @@ const { INK, HUES, FONT } = symbols;
 /** @typedef {import("larkspur/camera.js").Camera} Camera */
 
 /** Pixels to a line at which switches, and then names, have room. */
-export const ROOM_FOR_SWITCHES = 16;
+const ROOM_FOR_SWITCHES = 16;
 const ROOM_FOR_NAMES = 80;
 /** Zoomed out, more badges of holds than this would bury the faults. */
 const MOST_HOLDS = 50;
+
+/** Whether every switch is drawn. @param {Camera} camera @param {Scene} scene */
+export const isDetailed = (camera, scene) => scene.feeder !== NONE || camera.scale * scene.pitch >= ROOM_FOR_SWITCHES;
 
 /** A colour for each source that differs from those of the sources tied to it, as far as the hues go round.
  * @param {Network} network */
@@ -54,7 +57,7 @@ export class Frame {
     this.colours = colours;
     this.room = camera.scale * scene.pitch;
     this.oneLine = scene.feeder !== NONE;
-    this.detailed = this.oneLine || this.room >= ROOM_FOR_SWITCHES;
+    this.detailed = isDetailed(camera, scene);
     /** A switch's radius. */
     this.size = Math.min(Math.max(this.room / 8, 2.6), 9);
     this.spots = scene.spots.filter((spot) => camera.shows(spot));
