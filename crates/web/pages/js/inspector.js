@@ -81,7 +81,7 @@ export class Inspector {
       fill(byId("answer"), heading, ...(dark ? [el("p.why", answer)] : this.#compare(at, answer)));
     } catch (error) {
       if (item !== this.map.selection) return;
-      this.map.disputed = new Set();
+      this.map.dispute(new Set());
       fill(byId("answer"), heading, el("p.why", describe(error)));
     }
   }
@@ -102,8 +102,7 @@ export class Inspector {
     const wrong = new Set(
       view.filter((belief) => belief.position && belief.position !== truth(belief)).map(({ at }) => at),
     );
-    if ([...wrong].join() !== [...map.disputed].join()) map.redraw();
-    map.disputed = wrong;
+    map.dispute(wrong);
 
     /** @param {Belief} belief */
     const interest = ({ at, position }) =>

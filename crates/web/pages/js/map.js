@@ -18,14 +18,14 @@ const TEXT_SIZE = 15.4;
 export class GridMap {
   /** @type {Item | null} */
   selection = null;
-  /** The switches that the selected controller has wrong. @type {Set<number>} */
-  disputed = new Set();
   onSelect = () => {};
   camera = new Camera();
   #canvas = document.createElement("canvas");
   #legend = new Legend();
   #trail = el("nav.trail");
   #tip = el("div.tip");
+  /** @type {Set<number>} */
+  #disputed = new Set();
   #colours;
   #utility;
   #framePending = false;
@@ -61,7 +61,7 @@ export class GridMap {
     const pen = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d"));
     const density = devicePixelRatio * this.camera.magnification;
     pen.setTransform(density, 0, 0, density, 0, 0);
-    new Frame(pen, this.camera, this.scene, this.network, this.#colours).paint(this.selection, this.disputed);
+    new Frame(pen, this.camera, this.scene, this.network, this.#colours).paint(this.selection, this.#disputed);
     this.#legend.refresh(this.network);
     this.#showTrail();
   }
@@ -69,9 +69,15 @@ export class GridMap {
   /** @param {Item | null} item */
   select(item) {
     this.selection = item;
-    this.disputed = new Set();
+    this.#disputed = new Set();
     this.onSelect();
     this.redraw();
+  }
+
+  /** Marks the switches that the selected controller has wrong. @param {Set<number>} switches */
+  dispute(switches) {
+    if ([...switches].join() !== [...this.#disputed].join()) this.redraw();
+    this.#disputed = switches;
   }
 
   /** Selects an item on its feeder's one-line diagram. @param {Item} item */

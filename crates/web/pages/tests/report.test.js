@@ -43,6 +43,21 @@ test("a click on a dark section says why, and a double click opens its feeder", 
   await shows(page, ".trail", "Feeder BN");
 });
 
+test("the map is drawn again when a disputed mark comes or goes", async () => {
+  const page = await openReport();
+  const [before, marked, after] = await page.evaluate(async () => {
+    const { map } = await import("larkspur/report.js");
+    const pictures = [];
+    for (const switches of [[], [0], []]) {
+      map.dispute(new Set(switches));
+      await new Promise((drawn) => requestAnimationFrame(() => requestAnimationFrame(drawn)));
+      pictures.push(document.querySelector(".stage canvas").toDataURL());
+    }
+    return pictures;
+  });
+  assert.ok(marked !== before && after !== marked);
+});
+
 test("an id that looks like markup stays text", async () => {
   const page = await openReport();
   await page.getByRole("searchbox").fill(HOSTILE);
