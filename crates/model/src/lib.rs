@@ -3,7 +3,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `grids`, `arena` | a small grid with its slices and links |
-//! | `moves`, `world`, `station` | the state, and all that can happen to it |
+//! | `moves`, `world`, `station`, `shared` | the state, and all that can happen to it |
 //! | `schedule` | the default next move, and the alternatives |
 //! | `judge` | the promises, tested on the plant's truth |
 //! | `search`, `plot`, `walk` | every run within a bound; every timing of one run; long random runs |
@@ -18,6 +18,7 @@ mod plot;
 mod schedule;
 mod script;
 mod search;
+mod shared;
 mod station;
 mod walk;
 mod world;

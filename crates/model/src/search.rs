@@ -6,7 +6,6 @@ use crate::script::{Line, Script};
 use crate::world::World;
 use crate::{Arena, Findings, Grids, fingerprint};
 use dashmap::DashSet;
-use larkspur_grid::Position;
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -138,11 +137,5 @@ impl<B: Branching> Search<'_, B> {
         }
         let mut findings = self.findings.lock().expect("no thread panics while it reports");
         *findings = std::mem::take(&mut *findings).merge(covered);
-    }
-}
-
-impl World {
-    pub(crate) fn closes(&self, next: Move) -> bool {
-        matches!(next, Move::Land(switch) if self.circuit.get().position(switch) == Position::Open)
     }
 }

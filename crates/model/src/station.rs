@@ -1,47 +1,11 @@
 //! One life of one controller: the real protocol, and the little that stands in for the layers beneath it.
 
-use crate::{Arena, fingerprint};
+use crate::Arena;
+use crate::shared::Shared;
 use larkspur_core::{Detail, Healer, Signal};
 use larkspur_grid::{EdgeIx, NeighbourIx};
 use larkspur_mesh::{Effect, Inputs, Known, Life, Order, OrderId, Protocol, Reading, Time, View};
-use std::hash::{Hash, Hasher};
-use std::sync::Arc;
 use std::time::Duration;
-
-/// A value that many states share, hashed once.
-#[derive(Debug)]
-pub struct Shared<T>(Arc<T>, u64);
-
-impl<T: Hash> Shared<T> {
-    pub fn new(value: T) -> Shared<T> {
-        let hash = fingerprint(&value);
-        Shared(Arc::new(value), hash)
-    }
-
-    pub fn get(&self) -> &T {
-        &self.0
-    }
-}
-
-impl<T: Hash + Clone> Shared<T> {
-    pub fn change<R>(&mut self, change: impl FnOnce(&mut T) -> R) -> R {
-        let result = change(Arc::make_mut(&mut self.0));
-        self.1 = fingerprint(&self.0);
-        result
-    }
-}
-
-impl<T> Clone for Shared<T> {
-    fn clone(&self) -> Shared<T> {
-        Shared(self.0.clone(), self.1)
-    }
-}
-
-impl<T> Hash for Shared<T> {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.1.hash(hasher);
-    }
-}
 
 pub type Record = Option<Known<Detail>>;
 

@@ -2,10 +2,11 @@
 
 use crate::judge::{Broken, Decision, Judge, Promise};
 use crate::moves::{Event, Move, Span, Trouble};
-use crate::station::{Record, Shared, Station};
+use crate::shared::Shared;
+use crate::station::{Record, Station};
 use crate::{Arena, fingerprint};
 use larkspur_core::Signal;
-use larkspur_grid::End;
+use larkspur_grid::{End, Position};
 use larkspur_lab::{Circuit, Reach};
 use larkspur_mesh::{Command, Contacts, Effect, Known, Life, Order, OrderId, Protocol, SILENT_AFTER};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -131,6 +132,10 @@ impl World {
 
     pub fn has(&self, trouble: Trouble) -> bool {
         self.troubles.iter().any(|spell| spell.trouble == trouble)
+    }
+
+    pub fn closes(&self, next: Move) -> bool {
+        matches!(next, Move::Land(switch) if self.circuit.get().position(switch) == Position::Open)
     }
 
     /// A bit for each neighbour that this controller takes for silent.
