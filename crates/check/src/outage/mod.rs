@@ -1,6 +1,7 @@
 //! Each fault's story, and the figures that are measured on it.
 
 mod area;
+mod darkness;
 mod layout;
 mod planner;
 mod scoring;
@@ -11,7 +12,8 @@ use crate::rules::faults::is_isolated;
 use crate::world::World;
 use crate::world::circuit::Change;
 use crate::world::history::State;
-use crate::{DarkPoint, Darkened, FaultStory, Figures, Loss, Move};
+use crate::{Darkened, FaultStory, Figures, Loss, Move};
+use darkness::Darkness;
 use larkspur_grid::{End, Position, Reason};
 use larkspur_scenario::{Cause, Refusal};
 use rustc_hash::FxHashMap;
@@ -66,7 +68,7 @@ pub struct Outages {
     groups: Vec<Vec<usize>>,
     /// The case whose trip is being worked out.
     tripping: Option<usize>,
-    dark_sections: usize,
+    darkness: Darkness,
     /// The planner's findings that belong to no one fault.
     score: Figures,
 }
@@ -225,24 +227,7 @@ impl Outages {
                 self.claims[claim].back = Some((world.now, through));
             }
         }
-        if !change.lit.is_empty() || !change.darkened.is_empty() {
-            self.plot(world, &mut docket.report.dark, change);
-        }
-    }
-
-    fn plot(&mut self, world: &World, series: &mut Vec<DarkPoint>, change: &Change) {
-        let all_live = DarkPoint { t_ms: world.now, kw: 0.0, customers: 0 };
-        let mut point = DarkPoint { t_ms: world.now, ..series.last().copied().unwrap_or(all_live) };
-        for section in change.darkened.iter().map(|&section| &world.grid.sections()[section]) {
-            (point.kw, point.customers) =
-                (point.kw + section.load_kw, point.customers + u64::from(section.customers));
-        }
-        for section in change.lit.iter().map(|&section| &world.grid.sections()[section]) {
-            (point.kw, point.customers) =
-                (point.kw - section.load_kw, point.customers - u64::from(section.customers));
-        }
-        self.dark_sections = self.dark_sections + change.darkened.len() - change.lit.len();
-        series.push(if self.dark_sections == 0 { all_live } else { point });
+        self.darkness.plot(world, &mut docket.report.dark, change);
     }
 
     /// At a fault's deadline, groups it with the faults that it competes with, to be planned at the last of theirs.
@@ -280,10 +265,7 @@ impl Outages {
             case.story.sections = claims.iter().map(|claim| claim.tell(world, case)).collect();
         }
         docket.report.faults = self.cases.into_iter().map(|case| case.story).collect();
-        let series = &mut docket.report.dark;
-        let start = DarkPoint { t_ms: 0.0, kw: 0.0, customers: 0 };
-        series.push(DarkPoint { t_ms: world.now, ..series.last().copied().unwrap_or(start) });
-        series.insert(0, start);
+        darkness::finish(world, &mut docket.report.dark);
     }
 }
 
