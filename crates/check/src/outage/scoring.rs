@@ -156,9 +156,7 @@ impl Outages {
             Some(world.grid.across(*feeds.get(&section).unwrap_or(&world.circuit.supply[section].feed), *end))
         };
         let path = std::iter::successors(Some(End::Section(claim.section)), above);
-        let path = path.filter(|end| {
-            end.source().is_none_or(|source| world.grid.sources()[source].capacity_kw.is_some())
-        });
+        let path = path.filter(|&end| world.team(end).is_some());
         path.chain([End::Section(case.section)]).find_map(|end| {
             let touched = |state| world.history.touched(state, case.window());
             let any_member = |state: fn(usize) -> State| {
