@@ -1,6 +1,7 @@
 //! Runs storms in the simulator, and pools what the checker finds.
 
 use super::Bench;
+use super::program::write_inputs;
 use crate::{Error, trial};
 use larkspur_check::{FaultStory, Promise, Report};
 use larkspur_core::Healer;
@@ -128,8 +129,7 @@ impl Bench {
     ) -> Result<String, Error> {
         let label: String = label.chars().map(|c| if c.is_ascii_alphanumeric() { c } else { '-' }).collect();
         let folder = self.out.join("replays").join(format!("{}-{label}-{}", contender.name(), scenario.seed));
-        crate::write(&folder.join("grid.json"), grid.file().to_json())?;
-        crate::write(&folder.join("scenario.json"), scenario.to_json(grid))?;
+        write_inputs(&folder, grid, scenario)?;
         let (folder, protocol) = (folder.display(), contender.name());
         Ok(format!(
             "larkspur sim {folder}/grid.json {folder}/scenario.json --out {folder} --protocol {protocol}"

@@ -1,6 +1,6 @@
 //! The whole storm on real processes, beside the same storm in the simulator.
 
-use super::program::measure;
+use super::program::{measure, write_inputs};
 use super::{Bench, Findings};
 use crate::table::{percent, seconds, table};
 use crate::{Error, progress, trial};
@@ -32,8 +32,7 @@ pub fn real(bench: &Bench, program: &Path, runs: usize) -> Result<Findings, Erro
         let (seed, grid) = (bench.seed_of(run), bench.grid(run)?);
         let scenario = storm(&grid, &StormSpec::for_grid(&grid, seed))?.scenario;
         let folder = bench.out.join(format!("real-{seed}"));
-        crate::write(&folder.join("grid.json"), grid.file().to_json())?;
-        crate::write(&folder.join("scenario.json"), scenario.to_json(&grid))?;
+        write_inputs(&folder, &grid, &scenario)?;
         let made = measure(program, &folder, "run grid.json scenario.json --out .");
         bar.inc(1);
         // A run in which the harness fell behind is told, and is not tried again.
