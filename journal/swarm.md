@@ -47,7 +47,7 @@ fall is not the protocol's alone. [The manual](../docs/testing.md#results) has t
 | 7322296, 7197003 | A holder waited for a dead recloser to give up its allowance, and was not even watching it | It watches while it has claims, and stops waiting once the member is missing |
 | 7173868 | A quick recloser restarted and opened before its census, so the key went to a member with no task | A cut that hands on a key gives the census 400 ms |
 
-These left the storms as they were: on 26 storms from seed 424200 the whole storm went from 96.99% to 97.02% on time.
+These left the storms as they were: on 27 storms from seed 424200 the whole storm went from 96.99% to 97.02% on time.
 
 We read about 35 more shrunk failures and mended none. Most fall into four kinds, all of which keep load dark and none of which
 makes it live: a release that no running controller can pass on, a hold whose side is guessed after restarts, capacity that a
