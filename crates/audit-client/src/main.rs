@@ -102,14 +102,20 @@ fn run() -> Result<()> {
     let calls = serde_json::Deserializer::from_reader(std::io::stdin().lock()).into_iter();
     let calls: Vec<Call> = calls.collect::<serde_json::Result<_>>()?;
     let (roster, clock) = (Arc::new(Roster::read(&cluster)?), TraceClock::read(&cluster)?);
+    let mut skipped = 0;
     std::thread::scope(|scope| {
         for call in &calls {
             std::thread::sleep(Duration::from_secs_f64((call.at_ms - clock.earliest()).max(0.0) / 1e3));
             if clock.earliest() < call.at_ms + LATEST_CALL_MS {
                 scope.spawn(|| record(&roster, &clock, call));
+            } else {
+                skipped += 1;
             }
         }
     });
+    if skipped > 0 {
+        return Err(format!("the clients fell behind, and {skipped} of their calls were not made").into());
+    }
     Ok(())
 }
 

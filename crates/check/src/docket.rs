@@ -67,7 +67,9 @@ impl Docket {
         let verdict = &mut self.report.verdicts[violation.promise as usize];
         verdict.broken += 1;
         verdict.late += u64::from(violation.late);
-        if verdict.broken <= MAX_VIOLATIONS_SHOWN as u64 {
+        // Lateness must not crowd a wrong answer out of the list.
+        let of_its_kind = if violation.late { verdict.late } else { verdict.broken - verdict.late };
+        if of_its_kind <= MAX_VIOLATIONS_SHOWN as u64 {
             self.report.violations.push(violation);
         }
     }

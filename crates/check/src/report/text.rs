@@ -31,7 +31,10 @@ impl Display for Report {
         }
         write!(f, "\nFigures\n{}", self.figures)?;
         if !self.violations.is_empty() {
-            writeln!(f, "\nBroken (at most {MAX_VIOLATIONS_SHOWN} of each promise in a run)")?;
+            writeln!(
+                f,
+                "\nBroken (of each promise in a run, at most {MAX_VIOLATIONS_SHOWN} late cases and as many others)"
+            )?;
         }
         for violation in &self.violations {
             writeln!(

@@ -116,7 +116,7 @@ pub fn limits(bench: &Bench, storms: usize) -> Result<Findings, Error> {
         markdown += &publish_sweep(bench, sweep, all_series, pools)?;
         for (value, pools) in sweep.values.iter().zip(pools) {
             for (series, pool) in all_series.iter().zip(pools) {
-                broken |= series.contender == Contender::Keys && pool.broken() != [0, 0];
+                broken |= series.contender == Contender::Keys && (pool.broken() != [0, 0] || pool.failed > 0);
                 named.push((format!("{} {value}, {}", sweep.name, series.name), pool));
             }
         }

@@ -57,7 +57,9 @@ pub fn real(bench: &Bench, program: &Path, runs: usize) -> Result<Findings, Erro
         bench.controllers,
         table(&HEADER, rows)
     );
-    bench.publish("real", markdown, pools.iter().any(|pool| pool.exit_status() != 0))
+    // A run that is left out may have broken a promise too.
+    let failed = !notes.is_empty() || pools.iter().any(|pool| pool.exit_status() != 0);
+    bench.publish("real", markdown, failed)
 }
 
 fn row(seed: &str, on: &str, report: &Report) -> [String; 11] {
