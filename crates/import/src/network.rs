@@ -54,6 +54,8 @@ pub struct Branch {
     pub switch: Option<Switch>,
     /// In the normal layout.
     pub closed: bool,
+    /// False if the model says that it can't be used. Formats that mark their ties that way only open it.
+    pub available: bool,
 }
 
 impl Branch {
@@ -69,6 +71,7 @@ impl Branch {
             transformer: None,
             switch: None,
             closed: true,
+            available: true,
         }
     }
 }

@@ -4,6 +4,12 @@ use common::{assert_near, assert_refused, import, import_files, import_text, tex
 use larkspur_grid::Position;
 use larkspur_import::Options;
 
+fn out_of_service(model: &str, name: &str) -> String {
+    let name = format!("<cim:IdentifiedObject.name>{name}</cim:IdentifiedObject.name>");
+    let flag = "<cim:Equipment.normallyInService>false</cim:Equipment.normallyInService>";
+    model.replace(&name, &format!("{name}{flag}"))
+}
+
 #[test]
 fn the_normal_state_is_kept_apart_from_the_present_one() {
     let feeder = import("feeder.xml");
@@ -56,8 +62,49 @@ fn profiles_in_kv_and_mw_give_the_same_grid() {
 
 #[test]
 fn a_switch_that_is_normally_out_of_service_feeds_nothing() {
-    let name = "<cim:IdentifiedObject.name>middle</cim:IdentifiedObject.name>";
-    let out = format!("{name}<cim:Equipment.normallyInService>false</cim:Equipment.normallyInService>");
-    let feeder = import_text("a.xml", &text("feeder.xml").replace(name, &out)).unwrap();
+    let feeder = import_text("a.xml", &out_of_service(&text("feeder.xml"), "middle")).unwrap();
     feeder.noted("nothing feeds in the normal layout", "n3: 600.0 kW");
+}
+
+#[test]
+fn a_load_that_is_normally_out_of_service_is_left_out_and_named() {
+    let model = out_of_service(&text("feeder.xml"), "b");
+    let feeder = import_text("a.xml", &model).unwrap();
+    assert_eq!(feeder.report.totals.sections_kw, 900.0);
+    feeder.noted("out of service", "b: 600.0 kW");
+    let unmetered = model.replace("<cim:EnergyConsumer.p>600000</cim:EnergyConsumer.p>", "");
+    import_text("a.xml", &unmetered).unwrap().noted("out of service", "b: 0.0 kW");
+}
+
+#[test]
+fn a_supply_that_is_normally_out_of_service_feeds_nothing() {
+    let model = text("feeder.xml");
+    assert_refused(import_text("a.xml", &out_of_service(&model, "supply")), "a.xml", "no source");
+
+    let supply: String = model.lines().filter(|line| line.contains("\"supply")).collect();
+    let standby = supply.replace("supply", "standby").replace("#grid", "#n3").replace("66000", "10000");
+    let model = model.replace("</rdf:RDF>", &(out_of_service(&standby, "standby") + "</rdf:RDF>"));
+    let feeder = import_files(&[("feeder.xml", model.as_bytes())], &Options::default()).unwrap();
+    assert_eq!(feeder.grid.file(), import("feeder.xml").grid.file());
+    feeder.noted("out of service", "standby");
+}
+
+#[test]
+fn a_switch_or_line_that_is_normally_out_of_service_is_a_tie_only_if_named_as_one() {
+    let as_switch = out_of_service(&text("feeder.xml"), "tie");
+    let to_line = |line: &str| match line.contains("rdf:ID=\"tie\"") {
+        true => line.replace("LoadBreakSwitch", "ACLineSegment"),
+        false => line.into(),
+    };
+    let as_line = as_switch.lines().map(to_line).collect();
+    for model in [as_switch, as_line] {
+        let with = |options| import_files(&[("a.xml", model.as_bytes())], &options).unwrap();
+        let controllers = ["head", "middle", "t*"].map(String::from).into();
+        for feeder in [with(Options::default()), with(Options { controllers, ..Options::default() })] {
+            assert_eq!(feeder.report.totals.ties, 0);
+            feeder.noted("out of service", "tie");
+        }
+        let feeder = with(Options { ties: vec!["tie".into()], ..Options::default() });
+        assert_eq!(feeder.switch("tie").normal, Position::Open);
+    }
 }

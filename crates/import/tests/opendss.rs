@@ -70,6 +70,41 @@ fn a_line_is_open_while_either_terminal_is_or_its_relay_has_tripped() {
 }
 
 #[test]
+fn a_disabled_control_gives_its_line_no_kind_and_no_normal_state() {
+    let plain = import("opendss/master.dss");
+    for more in [
+        "New Fuse.c MonitoredObj=Line.tap enabled=no",
+        "New Relay.c MonitoredObj=Line.l2\nDisable Relay.c",
+        "New Recloser.c MonitoredObj=Line.tap normal=open enabled=no",
+        "New SwtControl.c SwitchedObj=Line.tie normal=closed enabled=no",
+        "New SwtControl.c SwitchedObj=Line.tap action=open enabled=no",
+    ] {
+        let valley = import_text("a.dss", &script(more)).unwrap();
+        assert_eq!(valley.grid.file(), plain.grid.file(), "{more}");
+        assert!(valley.noted("Disabled", "").contains(".c ("), "{more}");
+    }
+}
+
+#[test]
+fn a_switch_control_gives_its_line_its_state() {
+    let more = "close line.tie\nNew SwtControl.c SwitchedObj=Line.tie state=open";
+    assert_eq!(
+        import_text("a.dss", &script(more)).unwrap().grid.file(),
+        import("opendss/master.dss").grid.file()
+    );
+}
+
+#[test]
+fn a_line_stays_open_when_the_control_that_opened_it_is_disabled() {
+    for control in
+        ["Relay.c MonitoredObj=Line.tie action=open", "SwtControl.c SwitchedObj=Line.tie state=open"]
+    {
+        let valley = import_text("a.dss", &script(&format!("close line.tie\nNew {control} enabled=no")));
+        assert_eq!(valley.unwrap().switch("tie").normal, Position::Open, "{control}");
+    }
+}
+
+#[test]
 fn a_disabled_load_is_left_out_and_named() {
     let extra = "New Load.extra bus1=n1 kv=11 kw=70 pf=1\n";
     let with = |more: &str| import_text("a.dss", &script(&format!("{extra}{more}"))).unwrap();

@@ -61,7 +61,7 @@ pub struct Link {
 
 impl Link {
     fn new(branch: Branch, kv: f64) -> Link {
-        let Branch { id, place, ends, phases, impedance, rating, transformer, switch, closed } = branch;
+        let Branch { id, place, ends, phases, impedance, rating, transformer, switch, closed, .. } = branch;
         let z = match impedance {
             Impedance::Ohms(ohms) => ohms / (kv * kv),
             Impedance::PerUnit(z) => z,

@@ -35,7 +35,12 @@ pub fn choose(network: &mut Network, options: &Options, report: &mut Report) -> 
     let (controlled, tied) = (named("--controllers", &options.controllers)?, named("--ties", &options.ties)?);
     for (index, branch) in network.branches.iter_mut().enumerate() {
         branch.closed &= !tied[index];
-        if controlled[index] || tied[index] {
+        branch.available |= tied[index];
+        if !branch.available {
+            report
+                .leave_out("Lines, switches and transformers that are out of service (see --ties):")
+                .about(&branch.place, &branch.id);
+        } else if controlled[index] || tied[index] {
             let switch = branch.switch.get_or_insert_default();
             if switch.duty == Duty::Manual {
                 switch.duty = Duty::LoadBreak;
@@ -53,6 +58,7 @@ pub fn choose(network: &mut Network, options: &Options, report: &mut Report) -> 
                 .about(&branch.place, &branch.id);
         }
     }
+    network.branches.retain(|branch| branch.available);
     if options.controllers.is_empty() {
         report.assume(
             "Every breaker, recloser and load-break switch on a feeder has a controller (see --controllers).",

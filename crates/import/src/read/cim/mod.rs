@@ -46,10 +46,10 @@ pub fn read(paths: &[PathBuf], report: &mut Report) -> Result<Network, Error> {
             }
             "Disconnector" | "Fuse" | "Jumper" => reader.read_switch(object, Duty::Manual, report)?,
             "EnergyConsumer" | "ConformLoad" | "NonConformLoad" | "StationSupply" | "AsynchronousMachine" => {
-                reader.read_load(object)?
+                reader.read_load(object, report)?
             }
             "EnergySource" | "ExternalNetworkInjection" | "EquivalentInjection" => {
-                reader.read_supply(object)?
+                reader.read_supply(object, report)?
             }
             "SynchronousMachine" | "PowerElectronicsConnection" => {
                 generated_kw.push(object.number("p")?.unwrap_or(0.0).abs() * reader.kw_per_unit());
@@ -76,6 +76,11 @@ pub fn read(paths: &[PathBuf], report: &mut Report) -> Result<Network, Error> {
 /// From a code such as `ABN`. The two halves of a secondary, `s12`, have no phase of their own.
 fn phases_named(code: &str) -> Phases {
     Phases("ABC".chars().zip(0..).filter(|&(letter, _)| code.contains(letter)).map(|(_, bit)| 1 << bit).sum())
+}
+
+/// CIM has equipment that is out of service treated as if it were not in the model.
+fn is_in_service(equipment: &Object) -> bool {
+    equipment.flag("normallyInService").unwrap_or(true)
 }
 
 fn ohms(object: &Object) -> Result<Complex64, Error> {
@@ -129,7 +134,7 @@ impl<'a> Reader<'a> {
         Ok(Branch {
             phases: if codes.is_empty() { Phases::ABC } else { phases_named(&codes) },
             rating: self.lowest_limit(object)?.map(Rating::Amps),
-            closed: object.flag("normallyInService").unwrap_or(true),
+            available: is_in_service(object),
             ..Branch::new(object.name(), object.place.clone(), self.ends(object)?)
         })
     }
@@ -183,12 +188,11 @@ impl<'a> Reader<'a> {
         if open_now == Some(closed) {
             report.not_in_normal_state(&object.place, object.name(), closed);
         }
-        let closed = closed && branch.closed;
         self.network.branches.push(Branch { switch: Switch::of(duty), closed, ..branch });
         Ok(())
     }
 
-    fn read_load(&mut self, object: &Object) -> Result<(), Error> {
+    fn read_load(&mut self, object: &Object, report: &mut Report) -> Result<(), Error> {
         let power_of = |it: &Object| -> Result<_, Error> {
             let q = it.number("q")?.or(it.number("qfixed")?).unwrap_or(0.0);
             Ok(it.number("p")?.or(it.number("pfixed")?).map(|p| Complex64::new(p, q)))
@@ -197,10 +201,15 @@ impl<'a> Reader<'a> {
         let by_phase =
             self.graph.parts(object, "EnergyConsumerPhase").filter_map(|phase| power_of(phase).transpose());
         let by_phase = by_phase.collect::<Result<Vec<_>, _>>()?.into_iter().reduce(|a, b| a + b);
+        let power = power_of(object)?.or(by_phase).map(|power| power * self.kw_per_unit());
+        if !is_in_service(object) {
+            report.out_of_service(&object.place, object.name(), power.unwrap_or_default().re);
+            return Ok(());
+        }
         let missing = || {
             object.place.error(format!("{} has no `p`: if that is in another file, name both", object.name()))
         };
-        let power = power_of(object)?.or(by_phase).ok_or_else(missing)? * self.kw_per_unit();
+        let power = power.ok_or_else(missing)?;
         let ([bus], customers) = (self.ends(object)?, object.number("customerCount")?.unwrap_or(0.0) as u32);
         let balanced = self.graph.parts(object, "EnergyConsumerPhase").next().is_none();
         let load = Load::new(object.name(), object.place.clone(), bus, power);
@@ -208,7 +217,11 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    fn read_supply(&mut self, object: &Object) -> Result<(), Error> {
+    fn read_supply(&mut self, object: &Object, report: &mut Report) -> Result<(), Error> {
+        if !is_in_service(object) {
+            report.leave_out("Supplies that are out of service:").about(&object.place, object.name());
+            return Ok(());
+        }
         let [bus] = self.ends(object)?;
         let holder =
             self.graph.follow(object, "EquipmentContainer").filter(|_| object.text("BaseVoltage").is_none());

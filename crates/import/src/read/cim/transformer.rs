@@ -1,7 +1,7 @@
 //! A CIM transformer, whether it is described by its ends or tank by tank.
 
 use super::rdf::Object;
-use super::{Reader, phases_named};
+use super::{Reader, is_in_service, phases_named};
 use crate::Error;
 use crate::network::{Branch, Impedance, Rating, Regulation, Transformer};
 use larkspur_grid::Phases;
@@ -47,6 +47,7 @@ impl<'a> Reader<'a> {
             .choice("orderedPhases")
             .or(first.end.choice("phases"))
             .map_or(Phases::ABC, phases_named);
+        let bank = self.graph.follow(unit, "PowerTransformer");
         let mut reached = vec![];
         for other in others {
             let ends = [self.bus_of_end(first.end)?, self.bus_of_end(other.end)?];
@@ -63,7 +64,7 @@ impl<'a> Reader<'a> {
                 impedance: Impedance::PerUnit(self.leakage_ohms(first, other, turns)? / (kv * kv)),
                 rating: other.data.number("ratedS")?.map(|power| Rating::Kva(power * self.kw_per_unit())),
                 transformer: Some(transformer),
-                closed: unit.flag("normallyInService").unwrap_or(true),
+                available: is_in_service(unit) && bank.is_none_or(is_in_service),
                 ..Branch::new(unit.name(), unit.place.clone(), ends)
             });
         }

@@ -13,7 +13,7 @@ use larkspur_grid::Phases;
 use num_complex::Complex64;
 use powerio_dist::dss::RawObject;
 use powerio_dist::{DistLine, DistLineCode, DistTransformer, DistWinding};
-use script::Script;
+use script::{Script, is_enabled};
 use std::collections::HashMap;
 use std::path::Path;
 
@@ -218,10 +218,19 @@ impl Reader<'_> {
                 let Some(line) = worked.and_then(|line| lines.get_mut(&line.text.to_lowercase())) else {
                     continue;
                 };
-                line.switch = Switch::of(duty);
                 // `Open` or `Trip`, which may be shortened.
                 let closed =
                     |name| control.get(name).map(|state| !state.text.starts_with(['o', 'O', 't', 'T']));
+                if !is_enabled(control) {
+                    // OpenDSS moves the line as it reads these, and a switch control's action only when it runs.
+                    let action = closed("action").filter(|_| class != "swtcontrol");
+                    line.closed = closed("state").or(action).unwrap_or(line.closed);
+                    report
+                        .leave_out("Disabled fuses, relays, reclosers and switch controls:")
+                        .about(&script.place(control), format_args!("{class}.{}", control.name));
+                    continue;
+                }
+                line.switch = Switch::of(duty);
                 let present = closed("state").or(closed("action")).unwrap_or(line.closed);
                 line.closed = closed("normal").unwrap_or(present);
                 if present != line.closed {

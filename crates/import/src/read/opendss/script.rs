@@ -73,6 +73,8 @@ impl Script {
             "INCLUDE_LOAD_FAILED" => message.contains("redirect ") || message.contains("compile "),
             // How the script solves the circuit doesn't matter here.
             _ if message.starts_with("solution mode") => false,
+            // The library doesn't apply a switch control's state, but `read_controls` does.
+            "LINE_UNRESOLVED" if message.starts_with("swtcontrol ") => false,
             "INCLUDE_DEPTH_LIMIT" | "LINECODE_UNKNOWN" => true,
             "LOADSHAPE_UNRESOLVED"
             | "FAULT_UNRESOLVED"
@@ -101,7 +103,7 @@ impl Script {
     }
 }
 
-fn is_enabled(object: &RawObject) -> bool {
+pub fn is_enabled(object: &RawObject) -> bool {
     object.get("enabled").is_none_or(|value| value.to_bool())
 }
 
