@@ -159,6 +159,7 @@ pub enum Control {
     Start {
         disk: Disk,
         clock_offset_ms: i64,
+        watermark: u64,
     },
     Kill,
     Pause,

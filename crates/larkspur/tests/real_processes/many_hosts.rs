@@ -123,6 +123,21 @@ fn a_host_that_comes_back_is_recorded_as_a_kill_with_the_disks_that_it_has() {
 }
 
 #[test]
+fn versions_rise_when_every_host_is_replaced_after_a_clock_has_stepped_back() {
+    let (dir, _) = on_four_hosts(|rack| {
+        rack.strike(json!({"do": "kill", "switch": "N1", "clock_back_ms": 3_600_000, "for_ms": 10}));
+        rack.await_records(2, json!({"ev": "ready", "by": "N1"}));
+        rack.machines.iter().for_each(|machine| machine.signal("KILL"));
+        (0..4).for_each(|machine| rack.restart(machine, &format!("new disks{machine}")));
+        rack.await_records(3, json!({"ev": "ready", "by": "N1"}));
+    });
+    let trace = lines(dir.path());
+    let own_views = trace.iter().filter(|line| has(line, &json!({"ev": "view", "by": "N1", "switch": "N1"})));
+    let versions: Vec<_> = own_views.filter_map(|view| view["version"].as_u64()).collect();
+    assert!(versions.first() < versions.last() && versions.is_sorted(), "{versions:?}");
+}
+
+#[test]
 fn a_frozen_host_is_recorded_as_a_pause_and_the_plant_goes_on_without_it() {
     let (dir, _) = on_four_hosts(|rack| {
         rack.machines[2].signal("STOP");

@@ -49,8 +49,9 @@ pub fn obey(site: &Site, summonses: Receiver<Summons>, launcher: Sender<Job>) ->
             }
         };
         match control {
-            Control::Start { disk, clock_offset_ms } => {
+            Control::Start { disk, clock_offset_ms, watermark } => {
                 berth.kill();
+                post.gear.lock().restore_watermark(watermark);
                 sign();
                 let _ = launcher.send(Job::Start { switch, turn: berth.turn, disk, clock_offset_ms });
             }

@@ -2,9 +2,10 @@
 
 use super::keeper::Line;
 use super::placement::Placement;
-use crate::messages::{Control, HostIx, PlantStep, ToHost, beat};
+use crate::messages::{Control, HostIx, PlantStep, Stamped, ToHost, beat};
 use larkspur_lab::{Cue, Delivery, DiskHealth, LinkChange, Plant};
 use larkspur_mesh::Time;
+use larkspur_node::events::Report;
 use larkspur_node::port::Progress;
 use larkspur_scenario::Disk;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -34,6 +35,8 @@ pub enum State {
 struct Member {
     state: State,
     clock_offset_ms: i64,
+    /// The switchgear's copy, since its page is lost with its host.
+    watermark: u64,
     disk: DiskHealth,
     /// How far through its commands the plant is.
     progress: Progress,
@@ -128,13 +131,13 @@ impl<'a> Fleet<'a> {
             if member.state == State::Paused {
                 member.state = State::PausedAndGone;
             }
-            let Member { state, disk: health, clock_offset_ms, .. } = *member;
+            let Member { state, disk: health, clock_offset_ms, watermark, .. } = *member;
             if health != DiskHealth::default() {
                 self.deliver(Delivery::Disk { switch, health });
             }
             if state == State::Running {
                 self.awaited += usize::from(!std::mem::replace(&mut self.members[switch].awaited, true));
-                let control = Control::Start { disk: Disk::Kept, clock_offset_ms };
+                let control = Control::Start { disk: Disk::Kept, clock_offset_ms, watermark };
                 self.tell(switch, ToHost::Control { switch, control, receipt: None });
             }
         }
@@ -153,6 +156,15 @@ impl<'a> Fleet<'a> {
         self.claims.remove(&(self.members[switch].wave, switch));
         self.members[switch].progress = progress;
         self.stale.push(switch);
+    }
+
+    /// A controller writes each version to its page before it syncs it.
+    pub fn save_watermark(&mut self, batch: &Stamped) {
+        for report in &batch.reports {
+            if let Report::Synced(entry) = report {
+                self.members[batch.by].watermark = entry.version;
+            }
+        }
     }
 
     pub fn readings_changed(&mut self, switches: &mut Vec<usize>) {
@@ -249,11 +261,8 @@ impl<'a> Fleet<'a> {
 
     fn restart(&mut self, switch: usize, disk: Disk, clock_back_ms: i64) -> Option<Control> {
         self.members[switch].clock_offset_ms -= clock_back_ms;
-        self.set(
-            switch,
-            State::Running,
-            Control::Start { disk, clock_offset_ms: self.members[switch].clock_offset_ms },
-        )
+        let Member { clock_offset_ms, watermark, .. } = self.members[switch];
+        self.set(switch, State::Running, Control::Start { disk, clock_offset_ms, watermark })
     }
 
     fn set(&mut self, switch: usize, state: State, control: Control) -> Option<Control> {

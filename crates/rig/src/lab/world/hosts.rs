@@ -58,7 +58,10 @@ impl World<'_> {
             }
             FromHost::Reports(batches) => {
                 self.attendance.active(host, batches.last().map_or(Time(0), |batch| batch.at));
-                batches.into_iter().for_each(|batch| self.story.hear(batch, self.plant.circuit()));
+                for batch in batches {
+                    self.fleet.save_watermark(&batch);
+                    self.story.hear(batch, self.plant.circuit());
+                }
             }
             FromHost::Lost { at, between, since } if self.story.has_begun() => {
                 self.story.record(at, Ev::Lost { between, since_ms: trace_ms(since, self.story.zero) });
