@@ -3,28 +3,34 @@
 f4ea420 is the first whole version. It passed 560 of 600 hard-case runs and failed 852 of 3,000 swarm seeds of the `faults`
 profile, so it did not yet meet its own acceptance runs.
 
-We timed it against a397402 with `larkspur bench --no-rival --faults 100 --seed 424200`: three storms in six variants, five
-runs of each commit in turn, on a 32-core machine running nothing else. The generators and the checker changed between the
-two commits too, so the difference is not the protocol's alone.
+We timed it against a0ffbec with `larkspur bench --no-rival --faults 100 --seed 515100`: three storms in six variants, three
+runs of each commit in turn, on a 32-core virtual machine running nothing else. The seed was not used for tuning. The generators
+and the checker changed between the two commits too, so the difference is not the protocol's alone.
 
 | commit | wall time of each run, s | median | worst |
 | --- | --- | --- | --- |
-| f4ea420 | 99.9, 100.2, 86.6, 94.3, 93.8 | 94.3 | 100.2 |
-| a397402 | 63.4, 66.5, 67.6, 62.7, 67.2 | 66.5 | 67.6 |
+| f4ea420 | 125.9, 155.5, 173.1 | 155.5 | 173.1 |
+| a0ffbec | 98.8, 138.3, 110.4 | 110.4 | 138.3 |
 
-Restoration on those seeds, which is the same in every run, as f4ea420 / 3217582. Our output filter missed the later commit's
-rows in the timed runs, so they come from one more run. Three storms are too few to show a small difference.
+The machine was noisy: the later commit's worst run is slower than the first version's best.
+
+Restoration on those seeds, which is the same in every run, as f4ea420 / a0ffbec. Our output filter missed the first version's
+rows in the timed runs, so they come from one more run. Three storms are too few to show a small difference, and these three are
+kinder than [the published 27](../docs/performance.md).
 
 | storm | on time | p50, s | p99, s | deadline cases broken |
 | --- | --- | --- | --- | --- |
-| faults only | 99.20% / 99.26% | 0.97 / 1.00 | 5.40 / 3.83 | 29 / 3 |
-| with reboots | 96.60% / 97.72% | 2.14 / 2.02 | 7.73 / 5.79 | 8 / 15 |
-| with switching | 92.55% / 98.19% | 1.61 / 1.39 | never / never | 84 / 27 |
-| whole storm | 90.43% / 93.10% | 3.17 / 2.98 | never / never | 42 / 11 |
-| 800 ms link | 94.95% / 96.28% | 2.17 / 2.10 | never / never | 42 / 24 |
-| 2% dead | 91.21% / 91.32% | 1.10 / 1.11 | never / never | 19 / 0 |
+| faults only | 99.20% / 99.27% | 1.06 / 1.03 | 3.92 / 2.63 | 0 / 0 |
+| with reboots | 96.98% / 99.69% | 2.80 / 2.31 | 6.33 / 4.45 | 0 / 0 |
+| with switching | 96.53% / 99.30% | 1.65 / 1.32 | never / never | 27 / 0 |
+| whole storm | 93.25% / 98.50% | 3.02 / 2.73 | never / 12.40 | 23 / 0 |
+| 800 ms link | 96.68% / 98.79% | 2.83 / 2.52 | 7.56 / 6.49 | 15 / 0 |
+| 2% dead | 86.76% / 87.31% | 1.15 / 1.08 | never / never | 0 / 0 |
 
 Neither broke a safety promise here.
+
+In between, on three storms from seed 424200, the protocol of 0.1.0 took the whole storm from the first version's 90.43% to
+93.10%, and the p99 with faults only from 5.40 to 3.83 s.
 
 Five earlier runs on real processes, at b952f4f, shared their machine. One counted (seed 113319000: 99.09% on time, one broken
 case). In four the harness fell behind: under half of the load came back on time, and starved controllers showed their own

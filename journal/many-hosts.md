@@ -35,6 +35,24 @@ at once and wait at the receiver, which hides it.
   the sum plainly: 0.19 s to the grant, and 4.89 s at most. A controller that was killed meanwhile made the rest wait the
   whole second, which is mended (`7254808`). We kept the second, since a flood of views on a slow host costs more.
 
+## A watermark left on the host
+
+We set a host's clock 2 hours on for one run and forgot to set it back. In the next run that host was destroyed and replaced,
+so its controllers lost their disks and 2 hours at once. Versions broke 26 times: three or more controllers came back below a
+version that they had shown, since it had not yet reached a neighbour on another host.
+
+The watermark exists for this case. It belongs to the switchgear, and `sim` kept it there, but the lab left it in the page
+on the host. No test had stepped a clock back and then lost a host. The lab now notes each `synced` version and puts it back
+at each start (`8907bda`). A test on four local hosts failed before that and passes after, and so did the same run on 16 machines.
+A version whose report dies with its host is still not saved. Waiting for the lab before each sync would close that gap, and
+would put the lab in the controller's path, so we did not build it.
+
+## The p99 at 120,000
+
+It is 60% above that of ten fleets of 12,000, on real processes and in `sim`. With the protocol of about `76928d2`, four simulated
+pools of ten 12,000 fleets gave 2.9 to 4.6 s, and 3.4 s together. Four storms on 120,000 gave 3.6 to 4.8 s, and 4.2 s
+together. So most of the gap is the luck of the fourth-worst fault. We have not shown that all of it is.
+
 ## The lab at 120,000
 
 With 67,500 moves in ten seconds the plant was 716 ms from its hosts. We suspected the plant's sums, or the six million view
@@ -52,7 +70,7 @@ One build on the same 60 hosts, with the beat set to nothing and to 6 ms:
 | Datagrams late | 14.8% | none of 28 million |
 | On-time share | 72.9% | 94.8%, and 95.1% in `sim` |
 
-So the plant is not sharded, and views still pass through it. There is room for about twice this load. Orders and signals wait
+So the plant is not sharded, and views still pass through it, at 160 Mbit/s. There is room for about twice this load. Orders and signals wait
 for the next step too, because an order must not overtake the reading of a raised handle.
 
 Five labs of 6 hosts each on one machine are 50,000 sendings a second again. Twice, all five on one machine stalled together
