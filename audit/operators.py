@@ -162,7 +162,7 @@ def judge_shown_tags(record: Record) -> None:
         for side in (side for side in exchange["reply"]["sides"] if side["section"] in tagged_here):
             section = side["section"]
             if side["hot_line_tag"]:
-                kept = restrictions.may_be_tagged.touches(section, sent, got)
+                kept = restrictions.may_hang.touches((name, section), sent, got)
             else:
-                kept = not any(start < sent and got < end for start, end in restrictions.binding["tag"].of(section))
+                kept = not any(start < sent and got < end for start, end in restrictions.hangs.of((name, section)))
             record.verdicts.case("Tags and automation", kept, got, f"{name} shows {section}'s tag wrongly")

@@ -117,6 +117,8 @@ class Restrictions:
         self.binding = {kind: Spells[str]() for kind in LIFTED_BY}
         self.may_be_held, self.may_be_barred, self.locked_out = Spells[str](), Spells[str](), Spells[str]()
         self.may_be_tagged = Spells[str]()
+        # A tag bars the whole section, but hangs at one switch, and only that one shows it.
+        self.hangs, self.may_hang = Spells[tuple[str, str]](), Spells[tuple[str, str]]()
         for order in orders:
             if order.kind in ("open", "hand_open") and order.outcome != "lost":
                 self._note_hold(order)
@@ -165,9 +167,12 @@ class Restrictions:
         if order.outcome == "done":
             lifted = min((other.asked for other in self._later(order, lifter)), default=inf)
             self.binding[order.kind].add(order.section or order.switch, order.ended, lifted)
+            if order.kind == "tag":
+                self.hangs.add((order.switch, order.section), order.ended, lifted)
         over = self._surely_over(order, lifter)
         if order.kind == "tag":
             self.may_be_tagged.add(order.section, order.asked, over)
+            self.may_hang.add((order.switch, order.section), order.asked, over)
             self.may_be_barred.add(order.section, order.asked, over)
         for name in grid.boundary[order.section] if order.kind == "tag" else grid.switches_of[order.switch]:
             for start, end, position in self._plant.position[name].pieces():

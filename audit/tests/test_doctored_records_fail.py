@@ -83,6 +83,15 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.refuse(3000, ["n2"], "held_open")
         self.breaks("Tags and automation")
 
+    def test_a_switch_shows_its_own_tag_and_not_one_that_hangs_across_the_section(self):
+        for t, shown, true in ((7000, True, True), (7000, False, False), (9000, False, True), (9000, True, False)):
+            story = Story()
+            story.order(5000, "tag", "S1", section="s2")
+            story.order(6000, "tag", "S2", section="s2")
+            story.order(8000, "untag", "S1", section="s2")
+            story.call(t, "switch", "S1", story.row(t, "S1") | {"sides": [{"section": "s2", "hot_line_tag": shown}]})
+            self.assertEqual(story.broken(), set() if true else {"Tags and automation"})
+
     def test_a_close_with_automation_off_is_caught(self):
         self.story.order(100, "automation_off", "BS")
         self.breaks("Tags and automation")
