@@ -33,7 +33,8 @@ another, more room comes free, and a dark island takes it before the close's one
 Seeds 1 to 24 at 2,400 controllers, at 0ecb733, show how lucky the default is: 17 kept every promise. Six refused one or two closes for
 capacity, which the checker passes. Two missed Restore, and the checker excuses one of those as capacity promised to a silent controller.
 By c62b97b a close is tried again while its shortfall keeps changing, and only one of the 24 refuses such a close. The case at
-12,000 remains: there the room goes to three closes that operators asked for later.
+12,000 remains: there the room goes to three closes that operators asked for later. At 8907bda three of the 24 refuse five such
+closes between them, so one in 24 was not a settled rate.
 
 "Catches up before it answers" needed a meaning with no clock in it. "As new as the owner's record" is too much, since the
 owner may be out of reach. "As new as its own last life" is only Versions, and passes a stale record of a switch that
@@ -52,6 +53,8 @@ moved while it was dead. The audit asks for as new as itself and every neighbour
 - Four "safe closes refused" were closes during which a crew pulled the handle. The switch was open already, so nothing
   moved, and the audit had looked only at moves.
 - One order "served out of turn" had passed two that were sent to a controller frozen before it could start, and so were lost.
+- Two "tag shown wrongly" alarms, in seed 83876 at full size: a section was tagged at two switches and untagged at one, which
+  then showed none. A tag bars the section, but `switch` shows only its own relay. The same record was judged again; the run was not repeated.
 - The audit was too lax once. On an overloaded run it found 73 late views where the checker found 148: it took a view
   that was right by chance, two moves behind, for agreement. It now asks for a version from after the move.
 - A fleet of 12,000 twice failed to start in 180 s when other jobs left it about 6.5 cores. The audit needs a quiet machine.
