@@ -81,3 +81,14 @@ each member says whether a cut beyond it is still to come (bca126f), and there i
 The source's first breaker keeps it. [Standing shares](trade-offs.md#2-a-sources-ledger) gain too little. A planner sees few of a source's feeders, so its first
 plan often ran into the source's capacity. Breakers now publish what the other feeders draw, at most once a second and only
 when the source could fill first.
+
+## Waiting longer before refusing a close
+
+The audit's run of seed 83876 refused a close of 58 kW while the real flows left 83 kW or more. Two later closes had been
+granted that room and were in travel, so closing would have overloaded the breaker. The flaw is fairness: a denied close
+keeps no place in the queue while it waits to try again.
+
+We tried it for 2.8 s before refusing (`4def85f`). On 24 simulated audits of 2,400 controllers, Operator cases went from 5
+to 3, and failing seeds from 5 to 4. We took it out: every close that really doesn't fit is refused over a second later, and
+where the rivals only land meanwhile, the audit is content and the operator gains nothing. Keeping the place would be the real mend.
+[Holding up later asks](trade-offs.md) was measured for plans, and not for operators' closes.

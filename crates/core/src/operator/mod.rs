@@ -116,10 +116,9 @@ impl Healer {
                 }
                 // A shortfall that changes may be only capacity that is booked for a moment, so it is tried until it stands still.
                 Progress::Blocked(why)
-                    if pending.blocked.is_some_and(|(_, last)| {
-                        (last == why && step.waited(pending.at, ms(2800)))
-                            || why.reason() != Reason::NoCapacity
-                    }) =>
+                    if pending
+                        .blocked
+                        .is_some_and(|(_, last)| last == why || why.reason() != Reason::NoCapacity) =>
                 {
                     self.answer(pending, Err(why), step)
                 }
