@@ -159,7 +159,8 @@ def judge_shown_tags(record: Record) -> None:
     for exchange in record.answers("switch"):
         name, sent, got = exchange["call"]["switch"], exchange["sent"], exchange["got"]
         tagged_here = {order.section for order in restrictions.orders_of[name] if order.kind == "tag"}
-        for side in (side for side in exchange["reply"]["sides"] if side["section"] in tagged_here):
+        sides = exchange["reply"]["sides"]
+        for side in (side for side in sides if side["hot_line_tag"] or side["section"] in tagged_here):
             section = side["section"]
             if side["hot_line_tag"]:
                 kept = restrictions.may_hang.touches((name, section), sent, got)

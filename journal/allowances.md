@@ -91,4 +91,4 @@ keeps no place in the queue while it waits to try again.
 We tried it for 2.8 s before refusing (`4def85f`). On 24 simulated audits of 2,400 controllers, Operator cases went from 5
 to 3, and failing seeds from 5 to 4. We took it out: every close that really doesn't fit is refused over a second later, and
 where the rivals only land meanwhile, the audit is content and the operator gains nothing. Keeping the place would be the real mend.
-[Holding up later asks](trade-offs.md) was measured for plans, and not for operators' closes.
+Holding up later asks was measured above for plans, and not for operators' closes.

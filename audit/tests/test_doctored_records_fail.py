@@ -92,6 +92,15 @@ class DoctoredRecordsFail(unittest.TestCase):
             story.call(t, "switch", "S1", story.row(t, "S1") | {"sides": [{"section": "s2", "hot_line_tag": shown}]})
             self.assertEqual(story.broken(), set() if true else {"Tags and automation"})
 
+    def test_a_tag_shown_by_a_switch_that_was_never_given_one_is_caught(self):
+        for tagged_at in ([], ["S2"]):
+            story = Story()
+            for switch in tagged_at:
+                story.order(6000, "tag", switch, section="s2")
+            sides = [{"section": "s2", "hot_line_tag": True}]
+            story.call(7000, "switch", "S1", story.row(7000, "S1") | {"sides": sides})
+            self.assertEqual(story.broken(), {"Tags and automation"})
+
     def test_a_close_with_automation_off_is_caught(self):
         self.story.order(100, "automation_off", "BS")
         self.breaks("Tags and automation")

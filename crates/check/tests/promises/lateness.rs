@@ -112,9 +112,10 @@ fn a_reason_given_for_want_of_time_is_late_but_hides_no_false_one() {
 
 #[test]
 fn a_wrong_answer_is_shown_after_many_late_ones_and_counts_in_a_pool() {
-    let unanswered = "1000 tag n1; ".repeat(MAX_VIOLATIONS_SHOWN);
+    let unanswered = "1000 tag n1; ".repeat(MAX_VIOLATIONS_SHOWN + 1);
     let report = bench().judge(&format!("{unanswered} 9000 open N2; 9100 served N2 open"));
     assert_eq!(report.violations.iter().position(|violation| !violation.late), Some(MAX_VIOLATIONS_SHOWN));
+    assert_eq!(report.verdict(Operator).broken, MAX_VIOLATIONS_SHOWN as u64 + 2);
     let mut pool = Report::default();
     pool.pool(&bench().judge(ISOLATED));
     pool.pool(&report);
