@@ -98,8 +98,12 @@ impl<'g> Plant<'g> {
     }
 
     /// The port's word for the controller's last version. The plant makes no use of it.
-    pub fn watermark(&mut self, switch: usize) -> &mut u64 {
-        &mut self.ports[switch].watermark
+    pub fn watermark(&self, switch: usize) -> u64 {
+        self.ports[switch].watermark
+    }
+
+    pub fn set_watermark(&mut self, switch: usize, version: u64) {
+        self.ports[switch].watermark = version;
     }
 
     pub fn command(&mut self, now: Time, switch: usize, command: Command, news: &mut News) {

@@ -233,7 +233,7 @@ impl<'a, P: Protocol> World<'a, P> {
         let controller =
             Controller::start(slice, &self.fleet.secrets(switch), boot, Time(self.now.0 + skew_us))
                 .with_radio_kbps(self.scenario.network.radio_kbps.ceil() as u32)
-                .with_watermark(*self.plant.watermark(switch));
+                .with_watermark(self.plant.watermark(switch));
         machine.process = Some(Process::new(controller, skew_us, watch));
         self.plant.attach(switch);
         self.stir(switch, None);
@@ -378,7 +378,7 @@ impl<'a, P: Protocol> World<'a, P> {
                 self.spread_news();
             }
             Action::Append(token) => {
-                *self.plant.watermark(switch) = token.entry().version;
+                self.plant.set_watermark(switch, token.entry().version);
                 let machine = &mut self.machines[switch];
                 machine.disk.append(now, token, &mut machine.rng);
                 self.book_sync(switch);

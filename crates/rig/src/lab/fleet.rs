@@ -2,10 +2,9 @@
 
 use super::keeper::Line;
 use super::placement::Placement;
-use crate::messages::{Control, HostIx, PlantStep, Stamped, ToHost, beat};
+use crate::messages::{Control, HostIx, PlantStep, ToHost, beat};
 use larkspur_lab::{Cue, Delivery, DiskHealth, LinkChange, Plant};
 use larkspur_mesh::Time;
-use larkspur_node::events::Report;
 use larkspur_node::port::Progress;
 use larkspur_scenario::Disk;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -35,8 +34,6 @@ pub enum State {
 struct Member {
     state: State,
     clock_offset_ms: i64,
-    /// The switchgear's copy, since its page is lost with its host.
-    watermark: u64,
     disk: DiskHealth,
     /// How far through its commands the plant is.
     progress: Progress,
@@ -98,7 +95,7 @@ impl<'a> Fleet<'a> {
 
     /// Starts the whole fleet, one region after another if the hosts are too small for it all at once. A machine
     /// that can't keep up makes neighbours seem silent, and their probes then keep it from ever catching up.
-    pub fn power_on_all(&mut self, now: Time) {
+    pub fn power_on_all(&mut self, plant: &Plant, now: Time) {
         let hosts = 0..self.lines.len();
         let needed = |host: HostIx| {
             let cores = self.lines[host].as_ref().map_or(1, |line| line.cores.max(1));
@@ -110,14 +107,14 @@ impl<'a> Fleet<'a> {
             for (place, &switch) in switches.iter().enumerate() {
                 self.members[switch].wave = place * waves / switches.len();
             }
-            self.power_on(host, now);
+            self.power_on(host, plant, now);
         }
         self.grant_by = now + LONGEST_START_SPREAD;
         self.first_wave = None;
     }
 
     /// Brings a host that has just joined up to date, and starts its controllers.
-    pub fn power_on(&mut self, host: HostIx, now: Time) {
+    pub fn power_on(&mut self, host: HostIx, plant: &Plant, now: Time) {
         self.grant_by = now + LONGEST_RESTART_SPREAD;
         let switches = self.placement.switches_on(host);
         switches.iter().for_each(|&switch| self.grant(switch, Progress::default()));
@@ -131,13 +128,13 @@ impl<'a> Fleet<'a> {
             if member.state == State::Paused {
                 member.state = State::PausedAndGone;
             }
-            let Member { state, disk: health, clock_offset_ms, watermark, .. } = *member;
+            let Member { state, disk: health, .. } = *member;
             if health != DiskHealth::default() {
                 self.deliver(Delivery::Disk { switch, health });
             }
             if state == State::Running {
                 self.awaited += usize::from(!std::mem::replace(&mut self.members[switch].awaited, true));
-                let control = Control::Start { disk: Disk::Kept, clock_offset_ms, watermark };
+                let control = self.start(switch, Disk::Kept, plant);
                 self.tell(switch, ToHost::Control { switch, control, receipt: None });
             }
         }
@@ -156,15 +153,6 @@ impl<'a> Fleet<'a> {
         self.claims.remove(&(self.members[switch].wave, switch));
         self.members[switch].progress = progress;
         self.stale.push(switch);
-    }
-
-    /// A controller writes each version to its page before it syncs it.
-    pub fn save_watermark(&mut self, batch: &Stamped) {
-        for report in &batch.reports {
-            if let Report::Synced(entry) = report {
-                self.members[batch.by].watermark = entry.version;
-            }
-        }
     }
 
     pub fn readings_changed(&mut self, switches: &mut Vec<usize>) {
@@ -214,16 +202,19 @@ impl<'a> Fleet<'a> {
     }
 
     /// Passes a cue on to its host. One that starts or stops a process is returned instead.
-    pub fn follow(&mut self, cue: Cue) -> Option<Control> {
+    pub fn follow(&mut self, cue: Cue, plant: &Plant) -> Option<Control> {
         match cue {
             Cue::Kill { switch } => return self.set(switch, State::Dead, Control::Kill),
             Cue::Pause { switch } => return self.set(switch, State::Paused, Control::Pause),
             Cue::Resume { switch } if self.state(switch) == State::Paused => {
                 return self.set(switch, State::Running, Control::Resume);
             }
-            Cue::Resume { switch } => return self.restart(switch, Disk::Kept, 0),
+            Cue::Resume { switch } => {
+                return self.set(switch, State::Running, self.start(switch, Disk::Kept, plant));
+            }
             Cue::Restart { switch, disk, clock_back } => {
-                return self.restart(switch, disk, clock_back.as_millis() as i64);
+                self.members[switch].clock_offset_ms -= clock_back.as_millis() as i64;
+                return self.set(switch, State::Running, self.start(switch, disk, plant));
             }
             Cue::Deliver(delivery) => self.deliver(delivery),
             Cue::Record(_) | Cue::Plant(_) => {}
@@ -259,10 +250,10 @@ impl<'a> Fleet<'a> {
         self.has_waiting = true;
     }
 
-    fn restart(&mut self, switch: usize, disk: Disk, clock_back_ms: i64) -> Option<Control> {
-        self.members[switch].clock_offset_ms -= clock_back_ms;
-        let Member { clock_offset_ms, watermark, .. } = self.members[switch];
-        self.set(switch, State::Running, Control::Start { disk, clock_offset_ms, watermark })
+    /// It bears the switchgear's watermark, since a page is lost with its host.
+    fn start(&self, switch: usize, disk: Disk, plant: &Plant) -> Control {
+        let clock_offset_ms = self.members[switch].clock_offset_ms;
+        Control::Start { disk, clock_offset_ms, watermark: plant.watermark(switch) }
     }
 
     fn set(&mut self, switch: usize, state: State, control: Control) -> Option<Control> {

@@ -6,10 +6,11 @@ use crate::host::FREEZE;
 use crate::lab::keeper::Line;
 use crate::lab::start_up::StartUp;
 use crate::lab::story::NEVER;
-use crate::messages::{FromHost, HostIx};
+use crate::messages::{FromHost, HostIx, Stamped};
 use crate::tally::Tally;
 use larkspur_lab::trace_ms;
 use larkspur_mesh::Time;
+use larkspur_node::events::Report;
 use larkspur_scenario::{Action, Disk, Ev, Event};
 
 /// A cluster starts a controller again this long after it ends by itself, as a service manager would.
@@ -25,11 +26,11 @@ impl World<'_> {
         self.fleet.lines[host] = Some(line);
         if self.story.has_begun() {
             self.attendance.rejoined(host, disks_kept, now);
-            self.fleet.power_on(host, now);
+            self.fleet.power_on(host, &self.plant, now);
             self.accounts[host].measured = now > self.story.end;
         } else if self.fleet.lines.iter().all(Option::is_some) {
             self.start_up = Some(StartUp::new(now, self.summary.controllers));
-            self.fleet.power_on_all(now);
+            self.fleet.power_on_all(&self.plant, now);
         }
         Ok(())
     }
@@ -59,7 +60,7 @@ impl World<'_> {
             FromHost::Reports(batches) => {
                 self.attendance.active(host, batches.last().map_or(Time(0), |batch| batch.at));
                 for batch in batches {
-                    self.fleet.save_watermark(&batch);
+                    self.save_watermark(&batch);
                     self.story.hear(batch, self.plant.circuit());
                 }
             }
@@ -98,6 +99,15 @@ impl World<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A controller writes each version to its page before it syncs it.
+    fn save_watermark(&mut self, batch: &Stamped) {
+        for report in &batch.reports {
+            if let Report::Synced(entry) = report {
+                self.plant.set_watermark(batch.by, entry.version);
+            }
+        }
     }
 
     fn froze(&mut self, host: HostIx, from: Time, until: Time) {

@@ -34,7 +34,7 @@ impl World<'_> {
                     self.plant.strike(now, strike, &mut self.news);
                     self.spread_news(now);
                 }
-                cue => control = self.fleet.follow(cue).unwrap_or(control),
+                cue => control = self.fleet.follow(cue, &self.plant).unwrap_or(control),
             }
         }
         if let Some((switch, ev)) = about_process {
