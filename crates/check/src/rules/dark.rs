@@ -184,7 +184,8 @@ impl Dark {
             },
         );
         if !counted || finding.is_broken() {
-            let is_late = reasons.iter().all(|&reason| may_be_late(world, faults, section, reason));
+            let is_late = finding.is_broken()
+                && reasons.iter().all(|&reason| may_be_late(world, faults, section, reason));
             docket.record(Promise::Refuse, world.now, finding.late_if(is_late));
         }
     }
