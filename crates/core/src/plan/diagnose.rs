@@ -101,16 +101,11 @@ fn in_the_way(layout: &Layout, cell: usize) -> Option<Why> {
     };
     match layout.marks[cell] {
         // A silent member's hold may have ended since its last record.
-        Mark::Held => match layout.silent_member(cell) {
-            Some(quiet)
-                if layout
-                    .members(cell)
-                    .all(|edge| edge == quiet || layout.mark_by(edge, cell) != Mark::Held) =>
-            {
-                silent()
-            }
-            _ => Some(Why::Held(here)),
-        },
+        Mark::Held => {
+            let tellers = || layout.members(cell).filter(|&edge| layout.mark_by(edge, cell) == Mark::Held);
+            let sole_teller = layout.silent_member(cell).filter(|&quiet| tellers().all(|edge| edge == quiet));
+            Some(sole_teller.map_or(Why::Held(here), |quiet| Why::Silent(name(quiet))))
+        }
         Mark::Faulted => Some(Why::NearFault(here)),
         Mark::None if layout.fixed_watts(cell) == 0 => silent(),
         _ => Some(jammed().or_else(silent).unwrap_or(Why::NoAnswerThrough(here))),
