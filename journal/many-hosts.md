@@ -49,7 +49,7 @@ would put the lab in the controller's path, so we did not build it.
 
 ## The p99 at 120,000
 
-It is 60% above that of ten fleets of 12,000, on real processes and in `sim`. With the protocol of about `76928d2`, four simulated
+It is 60% above that of ten fleets of 12,000, on real processes and in `sim`. As recorded at `66fc50f`, on an earlier protocol, four simulated
 pools of ten 12,000 fleets gave 2.9 to 4.6 s, and 3.4 s together. Four storms on 120,000 gave 3.6 to 4.8 s, and 4.2 s
 together. So most of the gap is the luck of the fourth-worst fault. We have not shown that all of it is.
 
