@@ -156,7 +156,9 @@ impl Healer {
         let key_to_come = job.role.takes_key() && near.key.is_none() && self.feeds != Some(job.near);
         let asking = self.closer.is_some_and(|closer| closer.ask.is_some()) && !key_to_come;
         let patience = if asking { GRANT_PATIENCE } else { JOB_PATIENCE };
-        let stranded = job.role == Role::Turn && self.cells.iter().any(|cell| cell.stranded_by().is_some());
+        let stranded = job.role.takes_key()
+            && self.mechanism.stance == Stance::Closed
+            && self.cells.iter().any(|cell| cell.stranded_by().is_some());
         let held = matches!(job.role, Role::Close { .. }) && step.reading.hold.is_some();
         // The key can't come free, and the plan's ties would keep capacity from others while they waited for it.
         let jammed = job.from.is_none() && self.feeds == Some(job.near) && self.mechanism.is_jammed();
