@@ -61,6 +61,7 @@ impl Healer {
         let own_hold = self.cells[side].own_word().stake.bars & Bars::HELD;
         let draw = self.carry(side, self.cells[side].need()?).unbarred(own_hold);
         let misfit = !self.cells[side].live && self.line.admits(draw).is_err();
+        let draw = if draw.guessed { self.line.cap(draw) } else { draw };
         Some(if misfit { draw.barred(Bars::MISFIT) } else { draw })
     }
 
@@ -71,7 +72,12 @@ impl Healer {
         Some(match self.cells[side.other()].room()? {
             Room::Watts(_) if self.is_settling(side) => return None,
             Room::Watts(limit) => {
-                Room::Watts(limit.min(self.line.rating_watts).saturating_sub(self.draw()?.watts))
+                let draw = self.draw()?;
+                match limit.min(self.line.rating_watts).saturating_sub(draw.watts) {
+                    // What fills it is a worst case for a controller that doesn't answer.
+                    0 if draw.guessed => Room::Unreachable,
+                    spare => Room::Watts(spare),
+                }
             }
             silent => silent,
         })
