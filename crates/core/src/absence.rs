@@ -8,7 +8,8 @@ use std::time::Duration;
 
 /// Added to the links' own patience, this outlasts the latest datagram that the promises allow for.
 const MISSING_AFTER: Duration = ms(450);
-/// A restart splits the roster for a round trip. Longer than this, the split is not going to heal soon.
+/// A restart splits the roster for a round trip, and word of an outage takes a hop. A member that is behind for longer
+/// than this is no use for now, even if its datagrams keep coming.
 const ESTRANGED_AFTER: Duration = ms(1200);
 /// A missing member is most likely rebooting. After this it is given up even where nothing is waiting for it.
 const GONE_AFTER: Duration = ms(2000);
@@ -34,7 +35,8 @@ impl Cell {
         self.keyless = step.lasted(unheld, &mut self.keyless_since, ESTRANGED_AFTER) && self.urgent;
         for member in &mut self.members {
             let Some(neighbour) = member.neighbour else { continue };
-            let estranged = self.roster.is_none() || member.word.roster != self.roster;
+            let lagging = member.is_lined_up() && !member.is_current(self.changes);
+            let estranged = lagging || self.roster.is_none() || member.word.roster != self.roster;
             let missing = step.lasted(silent[neighbour], &mut member.absence.silent_since, MISSING_AFTER)
                 | step.lasted(estranged, &mut member.absence.estranged_since, ESTRANGED_AFTER);
             member.gone = step.lasted(missing, &mut member.absence.missing_since, GONE_AFTER)
