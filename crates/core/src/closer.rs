@@ -1,6 +1,7 @@
 //! The one place where a switch is closed, whether a plan or an operator wants it.
 
 use crate::Healer;
+use crate::cell::Member;
 use crate::detail::State;
 use crate::mechanism::Stance;
 use crate::need::{Bars, Need, Shortfall, within};
@@ -201,7 +202,19 @@ impl Healer {
             && closer.ask.map(|ask| ask.need).or(closer.allowance).is_some_and(covers)
     }
 
+    fn taggers(&self) -> impl Iterator<Item = &Member> {
+        self.cells
+            .iter()
+            .flat_map(|cell| &cell.members)
+            .filter(|m| m.word.stake.bars.contains(Bars::HOT_LINE))
+    }
+
     pub(crate) fn touches_hot_line(&self) -> bool {
-        self.cells.iter().flat_map(|cell| &cell.members).any(|m| m.word.stake.bars.contains(Bars::HOT_LINE))
+        self.taggers().next().is_some()
+    }
+
+    /// It can't hear a tag lifted, though planners can, so it has to keep out of their plans.
+    pub(crate) fn keeps_tag_of_the_gone(&self) -> bool {
+        self.taggers().any(|member| member.gone)
     }
 }

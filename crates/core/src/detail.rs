@@ -181,7 +181,11 @@ impl Healer {
             fixed_watts: self.cells.each_ref().map(Cell::fixed_watts),
             carries: self.carries(step),
             other_feeders_watts: self.other_feeders.map_or(0, |(watts, _)| watts),
-            room: self.offer(step),
+            room: if open && self.keeps_tag_of_the_gone() {
+                Some(Room::Unreachable)
+            } else {
+                self.offer(step)
+            },
             reasons: self
                 .cells
                 .each_ref()
