@@ -205,7 +205,7 @@ impl Healer {
             }
             Err(lack) => return Ruling::Deny(Why::Short(self.name(), lack)),
         };
-        let wanted = self.carry(side, total(need));
+        let wanted = self.to_ask_for(side, total(need));
         // A worst case can be too large to grow, and the ledger above may hold a smaller figure than it.
         let is_covered = cell.live && !wanted.guessed && self.draw().is_some_and(|draw| draw.covers(wanted));
         if first && is_covered && cell.heeds(claim.member) {
@@ -227,10 +227,15 @@ impl Healer {
         Ruling::Relay(need, Ask { id: self.last_ask + 1, need: wanted, more_watts, ..claim.ask })
     }
 
+    /// A tag travels in the stakes. In an ask too, one hung on the way would spoil the grant afresh at every hop.
+    fn to_ask_for(&self, side: Side, total: Need) -> Need {
+        self.carry(side, total).unbarred(Bars::HOT_LINE)
+    }
+
     /// What the holder above has made of the claim. None if it is to be relayed, for the first time or afresh.
     fn follow_relayed(&self, side: Side, claim: Claim, trial: &[Entry], first: bool) -> Option<Ruling> {
         let (cell, relayed) = (&self.cells[side], claim.relayed?);
-        let carried = |need: Need| self.carry(side, cell.need_if(trial, claim.member, need));
+        let carried = |need: Need| self.to_ask_for(side, cell.need_if(trial, claim.member, need));
         let answer = self.cells[side.other()].answer_to_me();
         match (answer.denial_of(relayed), answer.grant_of(relayed)) {
             (Some(why @ Why::Short(_, Shortfall::Watts(_))), _) => Some(Ruling::Deny(why)),
