@@ -16,7 +16,7 @@ use crate::need::Bars;
 use crate::signal::{Room, Wave, WaveKind};
 use crate::step::{Step, ms};
 use crate::why::Why;
-use larkspur_grid::{Reason, Side};
+use larkspur_grid::Side;
 use larkspur_mesh::{Command, Effect, Order, OrderId, Refusal, Time};
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ use std::time::Duration;
 const ORDER_PATIENCE: Duration = ms(4700);
 /// A repair, a lifted tag or capacity that has come free may be a late datagram away, so a refusal waits this long.
 const NEWS_PATIENCE: Duration = ms(1000);
+/// How soon a close asks again for capacity that is booked and not in use.
+const CONTEST_GAP: Duration = ms(200);
 /// A crew that reports a repair is told afresh why the section is still dark, but no more often than this.
 const RETELL_GAP: Duration = ms(3000);
 
@@ -39,8 +41,9 @@ pub struct Pending {
     /// What takes back its latch if it is refused.
     undo: Option<Command>,
     wave: Option<Wave>,
-    /// When and why it was first blocked.
-    blocked: Option<(Time, Why)>,
+    /// When and why it was last turned back, and how long it waits from then.
+    turned_back: Option<(Time, Duration, Why)>,
+    was_blocked: bool,
     /// What was wrong as it began, which is the cause to give if it runs out of time.
     setback: Option<Why>,
 }
@@ -55,7 +58,8 @@ impl Pending {
             opening: false,
             undo: None,
             wave: None,
-            blocked: None,
+            turned_back: None,
+            was_blocked: false,
             setback: None,
         }
     }
@@ -68,6 +72,8 @@ enum Progress {
     Closing(Intent, Why),
     /// It is tried once more, when news has had time to remove the cause.
     Blocked(Why),
+    /// Its room is only booked, by closes that may yet fail, so it is tried for as long as there is time.
+    Contested(Why),
     /// The mechanism is at work, and the order can't be taken back.
     Committed,
 }
@@ -103,27 +109,28 @@ impl Healer {
     fn serve_orders(&mut self, step: &mut Step) -> Option<Intent> {
         while let Some(mut pending) = self.orders.pop_front() {
             let pressed = self.is_pressed(&pending, step);
-            let progress = match pending.blocked {
-                Some((since, why)) if !pressed && !step.waited(since, NEWS_PATIENCE) => {
-                    Progress::Waiting(why)
-                }
+            let progress = match pending.turned_back {
+                Some((since, wait, why)) if !pressed && !step.waited(since, wait) => Progress::Waiting(why),
                 _ => self.advance(&mut pending, step),
             };
             match progress {
                 Progress::Over(outcome) => self.answer(pending, outcome, step),
-                Progress::Waiting(why) | Progress::Closing(_, why) | Progress::Blocked(why) if pressed => {
-                    self.answer(pending, Err(why), step)
-                }
-                // A shortfall that changes may be only capacity that is booked for a moment, so it is tried until it stands still.
-                Progress::Blocked(why)
-                    if pending
-                        .blocked
-                        .is_some_and(|(_, last)| last == why || why.reason() != Reason::NoCapacity) =>
+                Progress::Waiting(why)
+                | Progress::Closing(_, why)
+                | Progress::Blocked(why)
+                | Progress::Contested(why)
+                    if pressed =>
                 {
                     self.answer(pending, Err(why), step)
                 }
+                Progress::Blocked(why) if pending.was_blocked => self.answer(pending, Err(why), step),
                 Progress::Blocked(why) => {
-                    self.orders.push_front(Pending { blocked: Some((step.now, why)), ..pending })
+                    let turned_back = Some((step.now, NEWS_PATIENCE, why));
+                    self.orders.push_front(Pending { turned_back, was_blocked: true, ..pending })
+                }
+                Progress::Contested(why) => {
+                    let turned_back = Some((step.now, CONTEST_GAP, why));
+                    self.orders.push_front(Pending { turned_back, ..pending })
                 }
                 _ => {
                     self.orders.push_front(pending);
@@ -204,12 +211,17 @@ impl Healer {
         };
         let (cell, intent) = (&self.cells[fed], Intent { fed, motive: Motive::Operator });
         if let Some(why) = self.closing_barred(fed).or(self.closing_failure(intent)) {
-            return Progress::Blocked(why);
+            let fits = |need| self.layout(step).has_room(fed, need);
+            let contested = matches!(why, Why::Short(..)) && cell.need().is_some_and(fits);
+            return if contested { Progress::Contested(why) } else { Progress::Blocked(why) };
         }
         let cause = match (self.cells.iter().find_map(Cell::stranded_by), cell.need()) {
             (Some(silent), _) => Why::Silent(silent),
             (None, Some(need)) if need.bars.contains(Bars::FAULT) => Why::NearFault(cell.name),
-            (None, Some(_)) => Why::NoAnswerThrough(self.name()),
+            (None, Some(_)) => match pending.turned_back {
+                Some((.., why @ Why::Short(..))) => why,
+                _ => Why::NoAnswerThrough(self.name()),
+            },
             (None, None) => cell.why.map_or(Why::Working, |(why, _)| why),
         };
         // While the backup is out of reach, the key is left to whoever can restore the island.

@@ -92,9 +92,10 @@ impl<'a> Loading<'a> {
         self.path_up(cell).count()
     }
 
-    pub fn spare_watts(&self, cell: usize) -> u32 {
-        let spare = |fed: Fed| self.lines[fed.edge].rating_watts.saturating_sub(fed.draw.watts);
-        self.path_up(cell).map(spare).min().unwrap_or(u32::MAX)
+    /// None if the view has a switch above the cell overloaded, which shows that it is out of date.
+    pub fn spare_watts(&self, cell: usize) -> Option<u32> {
+        let spare = |fed: Fed| self.lines[fed.edge].rating_watts.checked_sub(fed.draw.watts);
+        self.path_up(cell).map(spare).min().unwrap_or(Some(u32::MAX))
     }
 
     /// Feeds a dark cell if every limit above it allows, or else names the limit and changes nothing.

@@ -185,7 +185,7 @@ impl<'a> Region<'a> {
         let (from, room) = match layout.details[edge].room {
             _ if layout.reads_dark(edge, from) && !coming => return None,
             // The backup's own word beats the view.
-            Some(Room::Watts(room)) if traced && room / 102 * 100 <= self.base.spare_watts(from) => {
+            Some(Room::Watts(room)) if traced && Some(room / 102 * 100) <= self.base.spare_watts(from) => {
                 (Some(from), room)
             }
             Some(Room::Watts(room)) => (None, room),
@@ -223,6 +223,18 @@ impl<'a> Region<'a> {
         } else {
             (!layout.closed[edge] && layout.has(edge, State::HELD)).then(|| Why::Held(name(edge)))
         }
+    }
+}
+
+impl Layout<'_> {
+    /// Whether this open switch could feed `need` on one side, beside the load that is connected now.
+    pub fn has_room(&self, fed: Side, need: Need) -> bool {
+        let cell = usize::from(self.domain.edges[self.own].ends[fed]);
+        let (mut live, supplies) = trace_supplies(self, cell, None);
+        live.retain(|visit| supplies[visit.cell].is_some_and(|supply| !supply.coming));
+        let load = |cell: usize| Need::of(&self.domain.cells[cell].kind).plus(exported(self, cell));
+        let visit = Visit { cell, edge: self.own, from: Some(self.across(self.own, cell)) };
+        Loading::new(self, &live, load).feed(visit, u32::MAX, need).is_ok()
     }
 }
 
