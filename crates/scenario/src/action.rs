@@ -1,7 +1,8 @@
 //! What a scenario can make happen.
 
-use crate::field::{Fields, Value, Visit, Word};
+use crate::field::Word;
 use crate::object::{Item, Object};
+use crate::record_field::{Field, RecordFields, VisitField};
 use larkspur_grid::{End, Grid, InputError, Kind};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -293,14 +294,12 @@ impl Action {
     }
 }
 
-impl Fields for Action {
-    fn fields(&self, visit: &mut Visit<'_>) {
-        visit("do", Value::word(self.name()));
+impl RecordFields for Action {
+    fn record_fields(&self, visit: &mut VisitField<'_>) {
+        visit(Field::Do(self.name()));
         match *self {
-            Action::Fault { section } | Action::Repair { section } => {
-                visit("section", Value::Section(section))
-            }
-            Action::SourceOff { source } => visit("source", Value::Source(source)),
+            Action::Fault { section } | Action::Repair { section } => visit(Field::Section(section)),
+            Action::SourceOff { source } => visit(Field::Source(source)),
             Action::Open { switch }
             | Action::Close { switch }
             | Action::Release { switch }
@@ -309,38 +308,38 @@ impl Fields for Action {
             | Action::AutomationOff { switch }
             | Action::AutomationOn { switch }
             | Action::Jam { switch }
-            | Action::Pause { switch } => visit("switch", Value::Switch(switch)),
+            | Action::Pause { switch } => visit(Field::Switch(switch)),
             Action::Tag { section, switch } | Action::Untag { section, switch } => {
-                visit("section", Value::Section(section));
+                visit(Field::Section(section));
                 if let Some(switch) = switch {
-                    visit("switch", Value::Switch(switch));
+                    visit(Field::Switch(switch));
                 }
             }
             Action::Kill { switch, disk, clock_back_ms } => {
-                visit("switch", Value::Switch(switch));
-                visit("disk", disk.value());
+                visit(Field::Switch(switch));
+                visit(Field::Disk(disk));
                 if clock_back_ms > 0.0 {
-                    visit("clock_back_ms", Value::Number(clock_back_ms));
+                    visit(Field::ClockBackMs(clock_back_ms));
                 }
             }
             Action::Cut { between, one_way } => {
-                visit("between", Value::Link(between));
-                visit("one_way", Value::Flag(one_way));
+                visit(Field::Between(between));
+                visit(Field::OneWay(one_way));
             }
             Action::Slow { between, delay_ms } => {
-                visit("between", Value::Link(between));
-                visit("delay_ms", Value::Number(delay_ms));
+                visit(Field::Between(between));
+                visit(Field::DelayMs(delay_ms));
             }
             Action::Lossy { between, loss, burst_ms } => {
-                visit("between", Value::Link(between));
-                visit("loss", Value::Number(loss));
-                visit("burst_ms", Value::Number(burst_ms));
+                visit(Field::Between(between));
+                visit(Field::Loss(loss));
+                visit(Field::BurstMs(burst_ms));
             }
             Action::Disk { switch, state, delay_ms } => {
-                visit("switch", Value::Switch(switch));
-                visit("state", state.value());
+                visit(Field::Switch(switch));
+                visit(Field::State(state));
                 if state == DiskState::Slow || delay_ms > 0.0 {
-                    visit("delay_ms", Value::Number(delay_ms));
+                    visit(Field::DelayMs(delay_ms));
                 }
             }
         }

@@ -1,8 +1,8 @@
 //! An action, with when it happens and how long it lasts.
 
 use crate::action::ACTIONS;
-use crate::field::{Fields, Value, Visit};
-use crate::object::{Item, Object, unknown};
+use crate::object::{Item, Object};
+use crate::record_field::{Field, RecordFields, VisitField};
 use crate::{Action, Trigger};
 use larkspur_grid::{Grid, InputError};
 use std::borrow::Cow;
@@ -18,18 +18,18 @@ pub struct Event {
     pub for_ms: Option<f64>,
 }
 
-impl Fields for Event {
-    fn fields(&self, visit: &mut Visit<'_>) {
-        visit("at_ms", Value::Number(self.at_ms));
+impl RecordFields for Event {
+    fn record_fields(&self, visit: &mut VisitField<'_>) {
+        visit(Field::AtMs(self.at_ms));
         if let Some(trigger) = &self.on {
-            visit("on", Value::Trigger(Cow::Borrowed(trigger)));
+            visit(Field::On(Cow::Borrowed(trigger)));
         }
         if self.after_ms > 0.0 {
-            visit("after_ms", Value::Number(self.after_ms));
+            visit(Field::AfterMs(self.after_ms));
         }
-        self.action.fields(visit);
+        self.action.record_fields(visit);
         if let Some(for_ms) = self.for_ms {
-            visit("for_ms", Value::Number(for_ms));
+            visit(Field::ForMs(for_ms));
         }
     }
 }
@@ -58,11 +58,7 @@ impl Event {
     }
 
     pub(crate) fn read(object: &mut Object<'_>, default_at_ms: Option<f64>) -> Result<Event, InputError> {
-        let name = object.need("do")?;
-        let text = name.text()?;
-        let Some((_, read)) = ACTIONS.iter().find(|(known, _)| *known == text) else {
-            return Err(name.error(unknown("event", &text, ACTIONS.iter().map(|(known, _)| *known))));
-        };
+        let (_, read) = object.need("do")?.row("event", ACTIONS)?;
         let at_ms = match default_at_ms {
             Some(default) => object.optional("at_ms", Item::ms)?.unwrap_or(default),
             None => object.need("at_ms")?.ms()?,

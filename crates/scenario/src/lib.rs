@@ -8,6 +8,7 @@ mod event;
 mod field;
 mod object;
 mod record;
+mod record_field;
 mod scenario;
 mod trace;
 mod trigger;

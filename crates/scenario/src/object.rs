@@ -235,6 +235,22 @@ impl<'a> Item<'a> {
         found.ok_or_else(|| self.error(unknown("value", &text, W::WORDS.iter().map(|(_, word)| *word))))
     }
 
+    /// The row of the table that it names.
+    pub fn row<'t, T>(
+        &self,
+        what: &str,
+        table: &'t [(&'static str, T)],
+    ) -> Result<&'t (&'static str, T), InputError> {
+        let text = self.text()?;
+        let found = table.iter().find(|(name, _)| *name == text);
+        found.ok_or_else(|| self.error(unknown(what, &text, table.iter().map(|(name, _)| *name))))
+    }
+
+    /// How many fields of its own name it is in, counting itself.
+    pub fn nesting(&self) -> usize {
+        self.path().split('.').filter(|name| *name == self.name).count()
+    }
+
     pub fn grid(&self) -> &'a Grid {
         self.document.grid
     }

@@ -1,8 +1,9 @@
 //! One line of a trace.
 
 use crate::action::ACTIONS;
-use crate::field::{Fields, Value, Visit, Word};
+use crate::field::Word;
 use crate::object::{Document, Item, MAX_MS, Object};
+use crate::record_field::{Field, RecordFields, VisitField};
 use crate::{Event, Request};
 use larkspur_grid::{Grid, InputError, Position, Reason};
 use std::borrow::Cow;
@@ -131,18 +132,20 @@ pub struct Stats {
     pub fell_behind: Option<String>,
 }
 
+type CountField = fn(u64) -> Field<'static>;
+
 impl Stats {
-    fn counts(&mut self) -> [(&'static str, &mut u64); 9] {
+    fn counts(&mut self) -> [(CountField, &mut u64); 9] {
         [
-            ("datagrams", &mut self.datagrams),
-            ("radio_bytes", &mut self.radio_bytes),
-            ("radio_bytes_max", &mut self.radio_bytes_max),
-            ("dropped_by_accident", &mut self.dropped_by_accident),
-            ("delayed_by_accident", &mut self.delayed_by_accident),
-            ("memory_kib", &mut self.memory_kib),
-            ("memory_kib_max", &mut self.memory_kib_max),
-            ("cpu_ms", &mut self.cpu_ms),
-            ("cpu_ms_max", &mut self.cpu_ms_max),
+            (Field::Datagrams, &mut self.datagrams),
+            (Field::RadioBytes, &mut self.radio_bytes),
+            (Field::RadioBytesMax, &mut self.radio_bytes_max),
+            (Field::DroppedByAccident, &mut self.dropped_by_accident),
+            (Field::DelayedByAccident, &mut self.delayed_by_accident),
+            (Field::MemoryKib, &mut self.memory_kib),
+            (Field::MemoryKibMax, &mut self.memory_kib_max),
+            (Field::CpuMs, &mut self.cpu_ms),
+            (Field::CpuMsMax, &mut self.cpu_ms_max),
         ]
     }
 }
@@ -223,8 +226,8 @@ fn refusal(object: &mut Object<'_>) -> Result<Refusal, InputError> {
 
 fn stats(object: &mut Object<'_>) -> Result<Stats, InputError> {
     let mut stats = Stats::default();
-    for (name, count) in stats.counts() {
-        *count = object.get(name).and_then(|item| item.count().ok()).unwrap_or(0);
+    for (field, count) in stats.counts() {
+        *count = object.get(field(0).name()).and_then(|item| item.count().ok()).unwrap_or(0);
     }
     stats.fell_behind = object.get("fell_behind").and_then(|item| item.text().ok()).map(Cow::into_owned);
     Ok(stats)
@@ -273,68 +276,64 @@ impl Ev {
     }
 }
 
-impl Fields for Record {
-    fn fields(&self, visit: &mut Visit<'_>) {
-        visit("t", Value::Number(self.t));
-        visit("ev", Value::word(self.ev.name()));
+impl RecordFields for Record {
+    fn record_fields(&self, visit: &mut VisitField<'_>) {
+        visit(Field::T(self.t));
+        visit(Field::Ev(self.ev.name()));
         if let Some(by) = self.ev.by() {
-            visit("by", Value::Switch(by));
+            visit(Field::By(by));
         }
         match self.ev {
-            Ev::Event(ref event) | Ev::End(ref event) => event.fields(visit),
+            Ev::Event(ref event) | Ev::End(ref event) => event.record_fields(visit),
             Ev::Command { switch, to } => {
-                visit("switch", Value::Switch(switch));
-                visit("to", to.value());
+                visit(Field::Switch(switch));
+                visit(Field::To(to));
             }
             Ev::Position { switch, to, cause } => {
-                visit("switch", Value::Switch(switch));
-                visit("to", to.value());
-                visit("cause", cause.value());
+                visit(Field::Switch(switch));
+                visit(Field::To(to));
+                visit(Field::Cause(cause));
             }
             Ev::View { switch, position, version, .. } => {
-                visit("switch", Value::Switch(switch));
-                visit("position", position.value());
-                visit("version", Value::Count(version));
+                visit(Field::Switch(switch));
+                visit(Field::Position(position));
+                visit(Field::Version(version));
             }
-            Ev::Unsure { switch, .. } => visit("switch", Value::Switch(switch)),
-            Ev::Synced { version, .. } | Ev::Recovered { version, .. } => {
-                visit("version", Value::Count(version))
-            }
+            Ev::Unsure { switch, .. } => visit(Field::Switch(switch)),
+            Ev::Synced { version, .. } | Ev::Recovered { version, .. } => visit(Field::Version(version)),
             Ev::Ack { position, version, .. } => {
-                visit("position", position.value());
-                visit("version", Value::Count(version));
+                visit(Field::Position(position));
+                visit(Field::Version(version));
             }
-            Ev::Located { section, .. } | Ev::Cleared { section, .. } => {
-                visit("section", Value::Section(section))
-            }
+            Ev::Located { section, .. } | Ev::Cleared { section, .. } => visit(Field::Section(section)),
             Ev::Refused(ref refusal) => {
-                visit("sections", Value::Sections(Cow::Borrowed(&refusal.sections)));
-                visit("reason", refusal.reason.value());
-                visit("detail", Value::Text(Cow::Borrowed(&refusal.detail)));
+                visit(Field::Sections(Cow::Borrowed(&refusal.sections)));
+                visit(Field::Reason(refusal.reason));
+                visit(Field::Detail(Cow::Borrowed(&refusal.detail)));
                 if let Some(request) = refusal.request {
-                    visit("do", request.value());
+                    visit(Field::Do(request.name()));
                 }
             }
             Ev::Served { request, section, .. } => {
-                visit("do", request.value());
+                visit(Field::Do(request.name()));
                 if let Some(section) = section {
-                    visit("section", Value::Section(section));
+                    visit(Field::Section(section));
                 }
             }
             Ev::Lost { between, since_ms } => {
-                visit("between", Value::Link(between));
-                visit("since_ms", Value::Number(since_ms));
+                visit(Field::Between(between));
+                visit(Field::SinceMs(since_ms));
             }
             Ev::Provisioned { section, differs } => {
-                visit("section", Value::Section(section));
-                visit("differs", Value::Flag(differs));
+                visit(Field::Section(section));
+                visit(Field::Differs(differs));
             }
             Ev::Stats(ref stats) => {
-                for (name, count) in stats.clone().counts() {
-                    visit(name, Value::Count(*count));
+                for (field, count) in stats.clone().counts() {
+                    visit(field(*count));
                 }
                 if let Some(sentence) = &stats.fell_behind {
-                    visit("fell_behind", Value::Text(Cow::Borrowed(sentence)));
+                    visit(Field::FellBehind(Cow::Borrowed(sentence)));
                 }
             }
             Ev::Ready { .. } | Ev::Done => {}

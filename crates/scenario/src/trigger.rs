@@ -1,58 +1,19 @@
 //! An event's `on`: the field values that it waits for.
 
-use crate::action::ACTIONS;
-use crate::field::{Fields, Value, Visit, Word};
+use crate::Record;
+use crate::field::{Fields, Value, Visit};
 use crate::object::Item;
-use crate::object::unknown;
-use crate::record::RECORDS;
-use crate::{Cause, Disk, DiskState, Record};
-use larkspur_grid::{InputError, Position, Reason};
-use std::borrow::Cow;
+use crate::record_field::{FIELDS, Field};
+use larkspur_grid::InputError;
+
+/// An `on` may name the `on` of an event's record, which is read by recursion.
+const MAX_NESTING: usize = 8;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Trigger {
     /// Kept apart so that most records are turned away by one comparison.
     ev: Option<&'static str>,
     fields: Vec<(&'static str, Value<'static>)>,
-}
-
-type ReadValue = fn(&Item<'_>) -> Result<Value<'static>, InputError>;
-
-const SWITCH: ReadValue = |item| item.switch().map(Value::Switch);
-const NUMBER: ReadValue = |item| item.number().map(Value::Number);
-
-const FIELDS: &[(&str, ReadValue)] = &[
-    ("do", |item| one_of(item, "event", ACTIONS).map(Value::word)),
-    ("by", SWITCH),
-    ("switch", SWITCH),
-    ("section", |item| item.section().map(Value::Section)),
-    ("sections", |item| item.sections().map(|all| Value::Sections(Cow::Owned(all)))),
-    ("source", |item| item.source().map(Value::Source)),
-    ("between", |item| item.pair(Item::switch).map(Value::Link)),
-    ("to", word::<Position>),
-    ("position", word::<Position>),
-    ("cause", word::<Cause>),
-    ("reason", word::<Reason>),
-    ("disk", word::<Disk>),
-    ("state", word::<DiskState>),
-    ("version", |item| item.count().map(Value::Count)),
-    ("detail", |item| item.text().map(|text| Value::Text(Cow::Owned(text.into_owned())))),
-    ("one_way", |item| item.flag().map(Value::Flag)),
-    ("t", NUMBER),
-    ("at_ms", NUMBER),
-    ("after_ms", NUMBER),
-    ("for_ms", NUMBER),
-    ("delay_ms", NUMBER),
-    ("clock_back_ms", NUMBER),
-];
-
-fn word<W: Word>(item: &Item<'_>) -> Result<Value<'static>, InputError> {
-    item.word().map(W::value)
-}
-
-fn one_of<T>(item: &Item<'_>, what: &str, table: &[(&'static str, T)]) -> Result<&'static str, InputError> {
-    let (text, names) = (item.text()?, table.iter().map(|(name, _)| *name));
-    names.clone().find(|name| *name == text).ok_or_else(|| item.error(unknown(what, &text, names)))
 }
 
 impl Trigger {
@@ -90,11 +51,15 @@ impl Trigger {
     }
 
     pub(crate) fn read(item: &Item<'_>) -> Result<Trigger, InputError> {
-        let mut object = item.object()?;
-        let ev = object.optional("ev", |item| one_of(item, "record", RECORDS))?;
-        let mut fields = Vec::new();
+        if item.nesting() > MAX_NESTING {
+            return Err(item.error(format!("\"on\" is nested more than {MAX_NESTING} deep")));
+        }
+        let (mut object, mut ev, mut fields) = (item.object()?, None, Vec::new());
         for (name, read) in FIELDS {
-            fields.extend(object.optional(name, read)?.map(|value| (*name, value)));
+            match object.optional(name, read)? {
+                Some(Field::Ev(kind)) => ev = Some(kind),
+                field => fields.extend(field.map(|field| (*name, field.value()))),
+            }
         }
         object.finish()?;
         Ok(Trigger { ev, fields })

@@ -2,6 +2,7 @@
 
 mod scenario;
 mod trace;
+mod trigger;
 
 use larkspur_grid::Grid;
 

@@ -1,7 +1,7 @@
 use crate::grid;
 use larkspur_scenario::{Action, Disk, Network, Record, Request, Scenario};
 
-const EVERY_EVENT: &str = r#"{"format": 1, "seed": 18446744073709551615, "duration_ms": 12000.5,
+pub const EVERY_EVENT: &str = r#"{"format": 1, "seed": 18446744073709551615, "duration_ms": 12000.5,
   "network": {"loss": 0.05, "radio_ms": [5, 50]},
   "events": [
     {"at_ms": 1, "on": {"ev": "command", "switch": "T"}, "after_ms": 3, "do": "kill", "switch": "T", "for_ms": 15},
@@ -23,6 +23,7 @@ const EVERY_EVENT: &str = r#"{"format": 1, "seed": 18446744073709551615, "durati
     {"at_ms": 1, "do": "pause", "switch": "T"},
     {"at_ms": 1, "do": "cut", "between": ["T", "N1"], "one_way": true},
     {"at_ms": 1, "do": "slow", "between": ["T", "BS"], "delay_ms": 800},
+    {"at_ms": 1, "do": "lossy", "between": ["T", "BS"], "loss": 0.3, "burst_ms": 50},
     {"at_ms": 1, "do": "disk", "switch": "T", "state": "slow", "delay_ms": 20},
     {"at_ms": 1, "do": "disk", "switch": "T", "state": "full"}
   ]}"#;

@@ -2,7 +2,7 @@ use crate::grid;
 use larkspur_scenario::{Ev, Record, TraceReader, TraceWriter};
 use std::path::Path;
 
-const EVERY_RECORD: &str = r#"{"t":-3.25,"ev":"ready","by":"T"}
+pub const EVERY_RECORD: &str = r#"{"t":-3.25,"ev":"ready","by":"T"}
 {"t":0,"ev":"event","at_ms":0,"do":"jam","switch":"T","for_ms":1}
 {"t":1,"ev":"end","at_ms":0,"do":"jam","switch":"T","for_ms":1}
 {"t":1,"ev":"command","switch":"T","to":"closed"}
