@@ -1,6 +1,6 @@
 //! The findings so far, and the deadlines still to come.
 
-use crate::{Excuse, MAX_VIOLATIONS_SHOWN, Promise, Report, Violation};
+use crate::{Excuse, Promise, Report, Violation};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -67,11 +67,7 @@ impl Docket {
         let verdict = &mut self.report.verdicts[violation.promise as usize];
         verdict.broken += 1;
         verdict.late += u64::from(violation.late);
-        // Lateness must not crowd a wrong answer out of the list.
-        let of_its_kind = if violation.late { verdict.late } else { verdict.broken - verdict.late };
-        if of_its_kind <= MAX_VIOLATIONS_SHOWN as u64 {
-            self.report.violations.push(violation);
-        }
+        self.report.list(&violation);
     }
 
     pub fn record(&mut self, promise: Promise, t_ms: f64, finding: Finding) {

@@ -11,7 +11,7 @@ pub use verdict::{Excuse, Promise, Verdict, Violation};
 
 use serde::Serialize;
 
-/// A report spells out this many violations of each promise, and counts the rest.
+/// A report spells out this many late violations of each promise and as many others, and counts the rest.
 pub const MAX_VIOLATIONS_SHOWN: usize = 50;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -22,7 +22,7 @@ pub struct Report {
     pub ignored_records: u64,
     /// One for each of [`Promise::ALL`], in that order.
     pub verdicts: Vec<Verdict>,
-    /// In order of time.
+    /// In order of time; in a pool, run by run.
     pub violations: Vec<Violation>,
     /// In order of time. Left out when pooling.
     pub faults: Vec<FaultStory>,
@@ -100,8 +100,16 @@ impl Report {
         for (verdict, more) in self.verdicts.iter_mut().zip(&other.verdicts) {
             verdict.pool(more);
         }
-        let room = (MAX_VIOLATIONS_SHOWN * Promise::ALL.len()).saturating_sub(self.violations.len());
-        self.violations.extend(other.violations.iter().take(room).cloned());
+        other.violations.iter().for_each(|violation| self.list(violation));
         self.figures.pool(&other.figures);
+    }
+
+    /// Late ones have room of their own, so that they can't crowd a wrong answer out of the list.
+    pub(crate) fn list(&mut self, violation: &Violation) {
+        let is_alike =
+            |listed: &&Violation| (listed.promise, listed.late) == (violation.promise, violation.late);
+        if self.violations.iter().filter(is_alike).nth(MAX_VIOLATIONS_SHOWN - 1).is_none() {
+            self.violations.push(violation.clone());
+        }
     }
 }

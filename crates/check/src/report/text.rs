@@ -33,7 +33,7 @@ impl Display for Report {
         if !self.violations.is_empty() {
             writeln!(
                 f,
-                "\nBroken (of each promise in a run, at most {MAX_VIOLATIONS_SHOWN} late cases and as many others)"
+                "\nBroken (of each promise, at most {MAX_VIOLATIONS_SHOWN} late cases and as many others)"
             )?;
         }
         for violation in &self.violations {

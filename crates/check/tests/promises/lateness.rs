@@ -121,3 +121,19 @@ fn a_wrong_answer_is_shown_after_many_late_ones_and_counts_in_a_pool() {
     pool.pool(&report);
     assert_eq!(pool.wrong().collect::<Vec<_>>(), [Operator]);
 }
+
+#[test]
+fn a_pool_lists_as_many_of_each_kind_as_one_run_does() {
+    let unanswered = bench().judge(&"1000 tag n1; ".repeat(MAX_VIOLATIONS_SHOWN - 1));
+    let false_answer = bench().judge("1000 open N2; 1100 served N2 open");
+    let unlocated = bench().judge("1000 fault n1; 1080 trips BN");
+    let mut pool = Report::default();
+    for report in [&unanswered, &false_answer, &unlocated] {
+        (0..=MAX_VIOLATIONS_SHOWN).for_each(|_| pool.pool(report));
+    }
+    for kind in [(Operator, true), (Operator, false), (Locate, true)] {
+        let listed = pool.violations.iter().filter(|violation| (violation.promise, violation.late) == kind);
+        assert_eq!(listed.count(), MAX_VIOLATIONS_SHOWN, "{kind:?}");
+    }
+    assert_eq!(pool.verdict(Locate).late, MAX_VIOLATIONS_SHOWN as u64 + 1);
+}
