@@ -1,3 +1,4 @@
+use crate::answers::unanswered;
 use larkspur_check::Report;
 use larkspur_grid::Grid;
 use larkspur_scenario::{Record, Scenario, TraceReader};
@@ -99,11 +100,16 @@ impl Drop for Running {
 
 /// Plays `grid.json` and `scenario.json` once in virtual time, where every promise must hold, and once on real processes
 /// into `out`. A busy machine can cost any deadline, so there lateness is forgiven, and nothing else.
+/// An answer that never comes is more than late.
 pub fn run_soundly(dir: &Path) -> Report {
     let simulated = play_and_judge(dir, "sim", "simulated");
     assert_eq!(simulated.exit_status(), 0, "every promise must hold in virtual time");
     let real = play_and_judge(dir, "run", "out");
     assert_eq!(real.wrong().collect::<Vec<_>>(), [], "broken by more than lateness");
+    let grid = Grid::load(dir.join("grid.json")).unwrap();
+    for out in ["simulated", "out"] {
+        assert_eq!(unanswered(&grid, &records(&dir.join(out), &grid)), [""; 0], "never answered in {out}");
+    }
     real
 }
 
