@@ -2,6 +2,7 @@
 
 mod account;
 mod attendance;
+mod downlink;
 mod fleet;
 mod keeper;
 mod placement;
@@ -11,6 +12,7 @@ mod start_up;
 mod status;
 mod story;
 mod summary;
+mod waves;
 mod world;
 
 pub use status::Status;

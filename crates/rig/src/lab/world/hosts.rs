@@ -23,12 +23,12 @@ impl World<'_> {
             return Err(self.failure(host, "it restarted before time 0"));
         }
         self.drop_line(host);
-        self.fleet.lines[host] = Some(line);
+        self.fleet.downlink.lines[host] = Some(line);
         if self.story.has_begun() {
             self.attendance.rejoined(host, disks_kept, now);
             self.fleet.power_on(host, &self.plant, now);
             self.accounts[host].measured = now > self.story.end;
-        } else if self.fleet.lines.iter().all(Option::is_some) {
+        } else if self.fleet.downlink.lines.iter().all(Option::is_some) {
             self.start_up = Some(StartUp::new(now, self.summary.controllers));
             self.fleet.power_on_all(&self.plant, now);
         }
@@ -36,7 +36,7 @@ impl World<'_> {
     }
 
     pub(super) fn drop_line(&mut self, host: HostIx) {
-        self.fleet.lines[host] = None;
+        self.fleet.downlink.lines[host] = None;
         self.sign_for(host, NEVER);
     }
 

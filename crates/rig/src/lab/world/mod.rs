@@ -74,7 +74,7 @@ impl<'a> World<'a> {
         let (mut chores, mut measuring) = (Time(0), false);
         loop {
             let director = self.story.director.as_ref().and_then(Director::next_wake).filter(|_| !measuring);
-            let wake = [director, self.plant.next_wake(), self.fleet.next_wake()]
+            let wake = [director, self.plant.next_wake(), self.fleet.downlink.next_wake()]
                 .into_iter()
                 .flatten()
                 .fold(chores, Time::min);
@@ -89,7 +89,7 @@ impl<'a> World<'a> {
             self.fleet.show(&self.plant, now);
 
             if now > self.story.end && !std::mem::replace(&mut measuring, true) {
-                self.fleet.tell_all(|_| ToHost::Measure);
+                self.fleet.downlink.tell_all(|_| ToHost::Measure);
             }
             if now >= chores {
                 chores = now + CHORES_EVERY;
@@ -110,12 +110,12 @@ impl<'a> World<'a> {
         match input {
             Input::Joined(host, line) => self.join(host, line)?,
             Input::Unusable(host, error) => return Err(self.failure(host, error)),
-            Input::Heard { host, line, at, messages } if self.fleet.is_current(host, line) => {
+            Input::Heard { host, line, at, messages } if self.fleet.downlink.is_current(host, line) => {
                 let worst_plant_queue = self.clock.now() - at;
                 self.accounts[host].tally.add(&Tally { worst_plant_queue, ..Tally::default() });
                 messages.into_iter().try_for_each(|message| self.hear(host, message))?;
             }
-            Input::Left { host, line } if self.fleet.is_current(host, line) => {
+            Input::Left { host, line } if self.fleet.downlink.is_current(host, line) => {
                 if !self.story.has_begun() || self.lab.settings.hosts.is_none() {
                     return Err(self.failure(host, "the connection was lost"));
                 }
@@ -132,7 +132,7 @@ impl<'a> World<'a> {
     }
 
     fn do_chores(&mut self, now: Time) -> Result<()> {
-        self.fleet.step(&self.plant, now);
+        self.fleet.downlink.step(&self.plant, now);
         if self.story.has_begun() && self.lab.settings.hosts.is_some() {
             let patience = if now > self.story.end { LAST_PATIENCE } else { GIVE_UP_AFTER };
             self.attendance.give_up(now, patience).into_iter().for_each(|host| self.drop_line(host));

@@ -27,8 +27,13 @@ impl World<'_> {
 
     fn begin(&mut self) -> Result<()> {
         if self.lab.settings.hosts.is_none() {
-            let contacts =
-                self.fleet.lines.iter_mut().flatten().flat_map(|line| std::mem::take(&mut line.contacts));
+            let contacts = self
+                .fleet
+                .downlink
+                .lines
+                .iter_mut()
+                .flatten()
+                .flat_map(|line| std::mem::take(&mut line.contacts));
             Roster::new(contacts.collect()).write(self.lab.out)?;
         }
         let old_disk = |event: &Event| match event.action {
@@ -42,7 +47,7 @@ impl World<'_> {
         };
         let on_host =
             |host| wanted.iter().copied().filter(|&switch| self.placement.host_of(switch) == host).collect();
-        self.fleet.tell_all(|host| ToHost::TimeZero { copy_disks: on_host(host) });
+        self.fleet.downlink.tell_all(|host| ToHost::TimeZero { copy_disks: on_host(host) });
         let zero = self.clock.now();
 
         self.attendance = Attendance::new(self.summary.hosts, zero);
@@ -71,21 +76,21 @@ impl World<'_> {
 
     /// Closes the trace, and returns once the hosts have stopped their controllers.
     pub(super) fn finish(&mut self, is_whole: bool) {
-        self.fleet.tell_all(|_| ToHost::Finish);
-        self.fleet.step(&self.plant, self.clock.now());
+        self.fleet.downlink.tell_all(|_| ToHost::Finish);
+        self.fleet.downlink.step(&self.plant, self.clock.now());
         let stats = is_whole.then(|| self.summary.stats());
         self.story.close(self.clock.now(), stats);
         let deadline = std::time::Instant::now() + LONGEST_CLEAR_UP;
         let now = self.clock.now();
-        for (host, line) in self.fleet.lines.iter_mut().enumerate() {
+        for (host, line) in self.fleet.downlink.lines.iter_mut().enumerate() {
             let silent =
                 self.lab.settings.hosts.is_some() && now - self.attendance.last_active(host) > LAST_PATIENCE;
             line.take_if(|_| silent && self.start_up.is_some());
         }
-        while self.fleet.lines.iter().any(Option::is_some) {
+        while self.fleet.downlink.lines.iter().any(Option::is_some) {
             match self.lab.inputs.recv_deadline(deadline) {
-                Ok(Input::Left { host, line }) if self.fleet.is_current(host, line) => {
-                    self.fleet.lines[host] = None
+                Ok(Input::Left { host, line }) if self.fleet.downlink.is_current(host, line) => {
+                    self.fleet.downlink.lines[host] = None
                 }
                 Ok(_) => {}
                 Err(_) => break,

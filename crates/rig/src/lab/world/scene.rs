@@ -39,9 +39,9 @@ impl World<'_> {
         }
         if let Some((switch, ev)) = about_process {
             let host = self.placement.host_of(switch);
-            if self.fleet.lines[host].is_some() {
+            if self.fleet.downlink.lines[host].is_some() {
                 let receipt = Some(self.receipts.issue(host, switch, now, ev));
-                self.fleet.tell(switch, ToHost::Control { switch, control, receipt });
+                self.fleet.downlink.tell(switch, ToHost::Control { switch, control, receipt });
             } else {
                 self.story.record(now, ev);
             }
@@ -50,7 +50,7 @@ impl World<'_> {
 
     pub(super) fn spread_news(&mut self, now: Time) {
         self.news.records.drain(..).for_each(|ev| self.story.record(now, ev));
-        self.fleet.readings_changed(&mut self.news.readings);
+        self.fleet.downlink.readings_changed(&mut self.news.readings);
     }
 }
 
