@@ -1,4 +1,5 @@
 use larkspur_core::Healer;
+use larkspur_grid::Grid;
 use larkspur_lab::engine;
 use larkspur_scenario::{Action, Ev, Event};
 use larkspur_verify::cases;
@@ -26,4 +27,16 @@ fn a_case_notices_one_section_too_many_left_dark() {
     case.trial.scenario.events.push(Event::at(0.0, Action::Jam { switch }));
     let records = case.trial.rehearse(engine::<Healer>()).records;
     assert_eq!(case.judge(&records), Err(r#"at 5500 ms the dark sections are {"a1", "a2"}"#.into()));
+}
+
+#[test]
+fn the_priority_cases_end_otherwise_when_the_priorities_are_turned_round() {
+    for name in ["priority-near-the-fault", "priority-at-the-far-end", "priority-of-the-larger-part"] {
+        let mut case = cases::named(name).unwrap();
+        let mut file = case.trial.grid.file().clone();
+        file.sections.iter_mut().for_each(|section| section.priority *= -1);
+        case.trial.grid = Grid::new(file).unwrap().into();
+        let failure = case.run(engine::<Healer>(), 0).1.failure.expect(name);
+        assert!(failure.sentence.contains("the dark sections are"), "{failure}");
+    }
 }
