@@ -7,8 +7,8 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::fmt;
 
-/// How many examples of each kind of failure are kept.
-const EXAMPLES: usize = 8;
+/// How many examples of each kind of failure are kept, unless the caller says.
+pub(crate) const EXAMPLES: usize = 8;
 /// How many words of a sentence tell one kind of failure from another.
 const TELLING_WORDS: usize = 12;
 
@@ -29,6 +29,13 @@ pub struct Kind {
     pub count: u64,
     /// The smallest first.
     pub examples: Vec<Example>,
+}
+
+impl Kind {
+    fn trim(&mut self, keep: usize) {
+        self.examples.sort_by(|a, b| (a.trial.size(), &a.name).cmp(&(b.trial.size(), &b.name)));
+        self.examples.truncate(keep);
+    }
 }
 
 pub struct Example {
@@ -58,7 +65,23 @@ impl Findings {
         Findings { trials: 1, report, marks, failures: failures.collect() }
     }
 
-    pub fn merge(mut self, other: Findings) -> Findings {
+    /// Adds up trials, and keeps the smallest `keep` examples of each kind of failure, or one if that is 0.
+    pub(crate) fn gather(trials: impl ParallelIterator<Item = Findings>, keep: usize) -> Findings {
+        let keep = keep.max(1);
+        trials.reduce(Findings::default, |sum, more| sum.add(more, keep)).trimmed(keep)
+    }
+
+    pub fn merge(self, other: Findings) -> Findings {
+        self.add(other, EXAMPLES).trimmed(EXAMPLES)
+    }
+
+    fn trimmed(mut self, keep: usize) -> Findings {
+        self.failures.values_mut().for_each(|kind| kind.trim(keep));
+        self
+    }
+
+    /// Leaves the examples in no order: to sort them at every failure would take quadratic time.
+    fn add(mut self, other: Findings, keep: usize) -> Findings {
         self.trials += other.trials;
         self.report.pool(&other.report);
         for (name, count) in other.marks {
@@ -68,8 +91,9 @@ impl Findings {
             let kind = self.failures.entry(key).or_default();
             kind.count += more.count;
             kind.examples.extend(more.examples);
-            kind.examples.sort_by(|a, b| (a.trial.size(), &a.name).cmp(&(b.trial.size(), &b.name)));
-            kind.examples.truncate(EXAMPLES);
+            if kind.examples.len() / 2 > keep {
+                kind.trim(keep);
+            }
         }
         self
     }

@@ -89,3 +89,16 @@ fn the_findings_do_not_depend_on_the_number_of_threads() {
         |threads| with_threads(Some(threads), || Swarm::new(engine::<Reckless>()).run(0..40, || ()));
     assert_eq!(findings(1).unwrap().to_string(), findings(4).unwrap().to_string());
 }
+
+#[test]
+fn the_examples_that_are_kept_are_the_smallest_of_them_all() {
+    let [all, few] =
+        [usize::MAX, 2].map(|keep| Swarm::new(engine::<Reckless>()).run_keeping(keep, 0..100, || ()));
+    assert!(all.failures.values().any(|kind| kind.count > 8));
+    for (all, few) in all.failures.values().zip(few.failures.values()) {
+        assert_eq!(all.examples.len() as u64, all.count);
+        assert!(all.examples.is_sorted_by_key(|example| example.trial.size()));
+        let smallest = all.examples.iter().take(2).map(|example| &example.name);
+        assert!(smallest.eq(few.examples.iter().map(|example| &example.name)));
+    }
+}

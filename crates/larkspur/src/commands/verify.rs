@@ -77,9 +77,10 @@ struct Options {
     /// The folder for the failures' grids and scenarios
     #[arg(long, default_value = "failures", value_name = "DIR")]
     out: PathBuf,
-    /// How many failures of each kind to shrink and write
-    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u8).range(..=8))]
-    keep: u8,
+    /// How many failures of each kind to shrink and write, up to 1000000
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(0..=1_000_000))]
+    keep: usize,
     /// The protocol that the controllers run
     #[arg(long, value_enum, default_value_t)]
     protocol: Protocol,
@@ -103,7 +104,9 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         Search::Swarm { seeds, from, profile, grid, options } => {
             let grid = grid.map(Grid::load).transpose().into_diagnostic()?.map(Arc::new);
             let range = u64::from(from)..u64::from(from) + seeds;
-            options.search(seeds, |engine, bar| Swarm { engine, profile, grid }.run(range, || bar.inc(1)))
+            options.search(seeds, |engine, bar| {
+                Swarm { engine, profile, grid }.run_keeping(options.keep, range, || bar.inc(1))
+            })
         }
         Search::Sweep { grid, scenario, stride, options } => {
             let trial = match grid.zip(scenario) {
@@ -122,7 +125,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             print_line(format_args!(
                 "{points} points, with a pause and a kill with each kind of disk at each\n"
             ))?;
-            options.search(points, |_, bar| sweep.run(stride, || bar.inc(1)))
+            options.search(points, |_, bar| sweep.run_keeping(options.keep, stride, || bar.inc(1)))
         }
         Search::Shrink { grid, scenario, options } => {
             let trial = Trial::read(&grid, &scenario).into_diagnostic()?;
@@ -134,7 +137,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             let titles = chosen.iter().map(|case| format!("{:<36}{}\n", case.name, case.about()));
             print_line(titles.collect::<String>())?;
             options.search(seeds * chosen.len() as u64, |engine, bar| {
-                cases::run(engine, &chosen, seeds, || bar.inc(1))
+                cases::run_keeping(options.keep, engine, &chosen, seeds, || bar.inc(1))
             })
         }
     }
@@ -157,10 +160,16 @@ impl Options {
         let (failed, examples) = with_threads(self.threads, || {
             let findings = find(engine, &bar);
             bar.finish_and_clear();
-            print(&findings).map(|()| (findings.failed(), findings.shrunk(engine, self.keep.into())))
+            print(&findings).map(|()| (findings.failed(), findings.shrunk(engine, self.keep)))
         })
         .into_diagnostic()??;
         examples.iter().try_for_each(|example| self.keep_example(example))?;
+        let written = examples.len() as u64;
+        if written < failed {
+            print_line(format_args!(
+                "\nWrote {written} of the {failed} failures. A higher --keep writes more."
+            ))?;
+        }
         Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 

@@ -2,6 +2,7 @@
 
 mod outcome;
 
+use crate::findings::EXAMPLES;
 use crate::{Failure, Findings, Flaw, Trial};
 use include_dir::{Dir, include_dir};
 use larkspur_grid::Grid;
@@ -67,6 +68,17 @@ impl Case {
 
 /// Runs each case with its own seed and the `seeds - 1` after it.
 pub fn run(engine: Engine, cases: &[Case], seeds: u64, progress: impl Fn() + Sync) -> Findings {
+    run_keeping(EXAMPLES, engine, cases, seeds, progress)
+}
+
+/// The same, with up to `keep` examples of each kind of failure.
+pub fn run_keeping(
+    keep: usize,
+    engine: Engine,
+    cases: &[Case],
+    seeds: u64,
+    progress: impl Fn() + Sync,
+) -> Findings {
     let runs = cases.par_iter().flat_map(|case| (0..seeds).into_par_iter().map(move |nth| (case, nth)));
     let run = |(case, nth): (&Case, u64)| {
         let seed = case.trial.scenario.seed.wrapping_add(nth);
@@ -74,5 +86,5 @@ pub fn run(engine: Engine, cases: &[Case], seeds: u64, progress: impl Fn() + Syn
         progress();
         Findings::of(format!("{}-{seed}", case.name), trial, outcome)
     };
-    runs.map(run).reduce(Findings::default, Findings::merge)
+    Findings::gather(runs.map(run), keep)
 }

@@ -4,6 +4,7 @@
 mod aim;
 mod script;
 
+use crate::findings::EXAMPLES;
 use crate::{Findings, Trial};
 use larkspur_generate::small_grid;
 use larkspur_grid::Grid;
@@ -65,12 +66,17 @@ impl Swarm {
 
     /// Runs on every thread of the current rayon pool, and calls `progress` after each seed.
     pub fn run(&self, seeds: Range<u64>, progress: impl Fn() + Sync) -> Findings {
+        self.run_keeping(EXAMPLES, seeds, progress)
+    }
+
+    /// The same, with up to `keep` examples of each kind of failure.
+    pub fn run_keeping(&self, keep: usize, seeds: Range<u64>, progress: impl Fn() + Sync) -> Findings {
         let try_seed = |seed| {
             let trial = self.draw(seed);
             let outcome = trial.run(self.engine);
             progress();
             Findings::of(format!("seed-{seed}"), trial, outcome)
         };
-        seeds.par_bridge().map(try_seed).reduce(Findings::default, Findings::merge)
+        Findings::gather(seeds.par_bridge().map(try_seed), keep)
     }
 }
