@@ -1,78 +1,50 @@
 use serde::Serialize;
 use std::collections::BTreeMap;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Promise {
-    OneSource,
-    NoCloseOntoFault,
-    RightVerdicts,
-    Capacity,
-    VoltageAndPhases,
-    Switchgear,
-    Holds,
-    Durable,
-    OwnSwitch,
-    Versions,
-    Locate,
-    Isolate,
-    Agree,
-    Restore,
-    Refuse,
-    Operator,
-    Restart,
+/// A report finds a verdict by its promise's number, so the enum and `ALL` must be in one order.
+macro_rules! promises {
+    ($($(#[$doc:meta])* $promise:ident $title:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum Promise {
+            $($(#[$doc])* $promise),*
+        }
+
+        impl Promise {
+            pub const ALL: [Promise; [$($title),*].len()] = [$(Promise::$promise),*];
+
+            pub fn title(self) -> &'static str {
+                match self {
+                    $(Promise::$promise => $title),*
+                }
+            }
+        }
+    };
+}
+
+promises! {
+    OneSource "One source",
+    NoCloseOntoFault "No close onto a fault",
+    RightVerdicts "Right verdicts",
+    Capacity "Capacity",
+    VoltageAndPhases "Voltage and phases",
+    Switchgear "Switchgear",
+    Holds "Holds",
+    Durable "Durable",
+    OwnSwitch "Own switch",
+    Versions "Versions",
+    Locate "Locate",
+    Isolate "Isolate",
+    Agree "Agree",
+    Restore "Restore",
+    Refuse "Refuse",
+    Operator "Operator",
+    Restart "Restart",
     /// The harness's own rules.
-    Harness,
+    Harness "Harness",
 }
 
 impl Promise {
-    pub const ALL: [Promise; 18] = {
-        use Promise::*;
-        [
-            OneSource,
-            NoCloseOntoFault,
-            RightVerdicts,
-            Capacity,
-            VoltageAndPhases,
-            Switchgear,
-            Holds,
-            Durable,
-            OwnSwitch,
-            Versions,
-            Locate,
-            Isolate,
-            Agree,
-            Restore,
-            Refuse,
-            Operator,
-            Restart,
-            Harness,
-        ]
-    };
-
-    pub fn title(self) -> &'static str {
-        match self {
-            Promise::OneSource => "One source",
-            Promise::NoCloseOntoFault => "No close onto a fault",
-            Promise::RightVerdicts => "Right verdicts",
-            Promise::Capacity => "Capacity",
-            Promise::VoltageAndPhases => "Voltage and phases",
-            Promise::Switchgear => "Switchgear",
-            Promise::Holds => "Holds",
-            Promise::Durable => "Durable",
-            Promise::OwnSwitch => "Own switch",
-            Promise::Versions => "Versions",
-            Promise::Locate => "Locate",
-            Promise::Isolate => "Isolate",
-            Promise::Agree => "Agree",
-            Promise::Restore => "Restore",
-            Promise::Refuse => "Refuse",
-            Promise::Operator => "Operator",
-            Promise::Restart => "Restart",
-            Promise::Harness => "Harness",
-        }
-    }
-
     /// A deadline, as against a promise that holds whatever fails.
     pub fn is_deadline(self) -> bool {
         (Promise::Locate..=Promise::Restart).contains(&self)
