@@ -1,9 +1,12 @@
 //! The fault-by-fault planning study and the benchmark. Every figure in both is the checker's.
 
 pub mod bench;
+mod contender;
 pub mod planning;
 mod table;
 mod trial;
+
+pub use contender::Contender;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use std::path::{Path, PathBuf};

@@ -1,9 +1,9 @@
 //! One simulated run, judged as it goes.
 
+use crate::Contender;
 use larkspur_check::{Checker, Report};
 use larkspur_grid::Grid;
 use larkspur_lab::{Fleet, Observer, SimError};
-use larkspur_mesh::Protocol;
 use larkspur_scenario::{Record, Scenario};
 
 struct Judge<'a, W> {
@@ -19,12 +19,13 @@ impl<W: FnMut(&Record)> Observer for Judge<'_, W> {
 }
 
 /// Keeps no trace, but shows each record to `watch`.
-pub fn judge<P: Protocol>(
+pub fn judge(
+    contender: Contender,
     fleet: &Fleet,
     scenario: &Scenario,
     watch: impl FnMut(&Record),
 ) -> Result<Report, SimError> {
-    judge_with(fleet.grid(), scenario, watch, |observer| fleet.run::<P>(scenario, observer))
+    judge_with(fleet.grid(), scenario, watch, |observer| contender.engine()(fleet, scenario, observer))
 }
 
 /// The same, for any way to run the scenario.

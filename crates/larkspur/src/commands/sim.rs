@@ -1,9 +1,8 @@
 pub mod trial;
 
-use larkspur_core::Healer;
-use larkspur_lab::{Engine, Fleet, Recorder, engine};
+use larkspur_lab::{Fleet, Recorder};
 use larkspur_rig::TRACE_FILE;
-use larkspur_textbook::{OnePass, Textbook};
+use larkspur_study::Contender;
 use miette::{IntoDiagnostic, WrapErr, miette};
 use std::fs::File;
 use std::process::ExitCode;
@@ -15,31 +14,10 @@ pub struct Args {
     trial: Trial,
     /// The protocol that the controllers run
     #[arg(long, value_enum, default_value_t)]
-    protocol: Protocol,
+    protocol: Contender,
     /// Print each change in this controller's reading and signals; repeat it for more, or give '*' for all
     #[arg(long, value_name = "SWITCH")]
     watch: Vec<String>,
-}
-
-#[derive(Clone, Copy, Default, clap::ValueEnum)]
-pub enum Protocol {
-    /// Keys and allowances, as in the field program
-    #[default]
-    Keys,
-    /// Poll, lock and close: the rival that it is measured against
-    Textbook,
-    /// A stronger rival, which trusts its view and only locks
-    OnePass,
-}
-
-impl Protocol {
-    pub fn engine(self) -> Engine {
-        match self {
-            Protocol::Keys => engine::<Healer>(),
-            Protocol::Textbook => engine::<Textbook>(),
-            Protocol::OnePass => engine::<OnePass>(),
-        }
-    }
 }
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {

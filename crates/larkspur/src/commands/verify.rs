@@ -1,10 +1,9 @@
-use super::sim::Protocol;
 use crate::output::{print, print_line};
-use clap::ValueEnum;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use indicatif::ProgressBar;
 use larkspur_grid::Grid;
 use larkspur_lab::Engine;
+use larkspur_study::Contender;
 use larkspur_verify::swarm::{Profile, Swarm};
 use larkspur_verify::sweep::Sweep;
 use larkspur_verify::{Example, Findings, Trial, cases, with_threads};
@@ -83,7 +82,7 @@ struct Options {
     keep: usize,
     /// The protocol that the controllers run
     #[arg(long, value_enum, default_value_t)]
-    protocol: Protocol,
+    protocol: Contender,
     /// [default: one for each core]
     #[arg(long, value_name = "N", value_parser = up_to::<usize>(1024))]
     threads: Option<usize>,
@@ -178,12 +177,11 @@ impl Options {
         trial.write(&dir).into_diagnostic().wrap_err_with(|| format!("cannot write in {}", dir.display()))?;
         let [grid, scenario, out] =
             [Trial::GRID_FILE, Trial::SCENARIO_FILE, "out"].map(|file| quoted(dir.join(file)));
-        let protocol = self.protocol.to_possible_value().expect("no protocol is hidden");
         let (switches, events) = (trial.grid.switches().len(), trial.scenario.events.len());
         print_line(format_args!(
             "\n{failure}\n  With {switches} switches and {events} events. Replay it with:\n  \
              larkspur sim {grid} {scenario} --out {out} --protocol {}",
-            protocol.get_name()
+            self.protocol.name()
         ))
     }
 }

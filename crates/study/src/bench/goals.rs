@@ -1,10 +1,9 @@
 //! Each goal beside its measured figure.
 
 use super::Bench;
-use super::pool::Contender;
 use super::storms::{Case, Results};
 use crate::table::{percent, seconds, table};
-use crate::{Error, trial};
+use crate::{Contender, Error, trial};
 use larkspur_check::{Figures, Samples};
 use larkspur_core::Healer;
 use larkspur_generate::{StormSpec, storm};
@@ -109,7 +108,7 @@ pub(super) fn goals(bench: &Bench, results: &Results) -> Result<String, Error> {
 
 fn idle_kbps(fleet: &Fleet, spec: &StormSpec) -> Option<f64> {
     let quiet = Scenario { seed: spec.seed, network: spec.network, ..Scenario::quiet(IDLE_MS) };
-    trial::judge::<Healer>(fleet, &quiet, |_| {}).ok()?.figures.radio_kbps()
+    trial::judge(Contender::Keys, fleet, &quiet, |_| {}).ok()?.figures.radio_kbps()
 }
 
 /// From time 0 on, with no checker and no trace file.

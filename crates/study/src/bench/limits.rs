@@ -1,9 +1,9 @@
 //! Pushes the storm past its conditions, one at a time, to find where restoration gives way.
 
-use super::pool::{Contender, Pool, troubles};
+use super::pool::{Pool, troubles};
 use super::{Bench, Findings, plot};
 use crate::table::{percent, seconds, table};
-use crate::{Error, progress};
+use crate::{Contender, Error, progress};
 use larkspur_generate::StormSpec;
 use larkspur_grid::{Grid, Kind};
 use rayon::prelude::*;

@@ -2,33 +2,13 @@
 
 use super::Bench;
 use super::program::write_inputs;
-use crate::{Error, trial};
+use crate::{Contender, Error, trial};
 use larkspur_check::{FaultStory, Promise, Report};
-use larkspur_core::Healer;
 use larkspur_generate::{StormSpec, storm};
 use larkspur_grid::Grid;
 use larkspur_lab::Fleet;
 use larkspur_scenario::{Action, Ev, Record, Scenario};
-use larkspur_textbook::{OnePass, Textbook};
 use std::collections::BTreeSet;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Contender {
-    Keys,
-    Textbook,
-    OnePass,
-}
-
-impl Contender {
-    /// As `larkspur sim --protocol` spells it.
-    pub fn name(self) -> &'static str {
-        match self {
-            Contender::Keys => "keys",
-            Contender::Textbook => "textbook",
-            Contender::OnePass => "one-pass",
-        }
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Pool {
@@ -85,12 +65,7 @@ impl Bench {
                 moved.extend(grid.feeders_of(*switch).iter().copied());
             }
         };
-        let fleet = Fleet::new(grid);
-        let outcome = match contender {
-            Contender::Keys => trial::judge::<Healer>(&fleet, scenario, watch),
-            Contender::Textbook => trial::judge::<Textbook>(&fleet, scenario, watch),
-            Contender::OnePass => trial::judge::<OnePass>(&fleet, scenario, watch),
-        };
+        let outcome = trial::judge(contender, &Fleet::new(grid), scenario, watch);
         let mut pool = Pool::default();
         let trouble = match outcome {
             Ok(report) => {

@@ -3,9 +3,8 @@
 use super::program::{measure, write_inputs};
 use super::{Bench, Findings};
 use crate::table::{percent, seconds, table};
-use crate::{Error, progress, trial};
+use crate::{Contender, Error, progress, trial};
 use larkspur_check::{Promise, Report};
-use larkspur_core::Healer;
 use larkspur_generate::{StormSpec, storm};
 use larkspur_lab::Fleet;
 use std::path::Path;
@@ -41,7 +40,7 @@ pub fn real(bench: &Bench, program: &Path, runs: usize) -> Result<Findings, Erro
             continue;
         }
         let real = larkspur_check::check_file(&grid, &scenario, &folder.join("trace.jsonl"))?;
-        let simulated = trial::judge::<Healer>(&Fleet::new(&grid), &scenario, |_| {});
+        let simulated = trial::judge(Contender::Keys, &Fleet::new(&grid), &scenario, |_| {});
         let simulated = simulated.map_err(|cause| Error::Sim { run: format!("seed {seed}"), cause })?;
         for ((pool, report), on) in pools.iter_mut().zip([real, simulated]).zip(["run", "sim"]) {
             rows.push(row(&seed.to_string(), on, &report));

@@ -1,10 +1,10 @@
 //! The storm and its variants, pooled over many grids.
 
 use super::goals::goals;
-use super::pool::{Contender, Pool, troubles};
+use super::pool::{Pool, troubles};
 use super::{Bench, Findings};
 use crate::table::{percent, seconds, table};
-use crate::{Error, progress};
+use crate::{Contender, Error, progress};
 use larkspur_check::{Excuse, FaultStory, Figures, Samples};
 use larkspur_generate::StormSpec;
 use rayon::prelude::*;
