@@ -10,6 +10,8 @@ const TICK_US: u64 = 100;
 const DRIFT_PARTS: u64 = 1024;
 /// It takes this many long round trips in a row to tell a queue from late datagrams.
 const QUEUE_SAMPLES: usize = 3;
+/// Answers that are read this close together waited for us, as after a freeze, and count as one round trip.
+const TOGETHER: Duration = Duration::from_millis(10);
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Debug)]
@@ -25,6 +27,8 @@ pub struct Clocks {
     round_trip: Duration,
     /// The latest round trips, as they were measured.
     latest: [Duration; QUEUE_SAMPLES],
+    /// When the newest of them ended.
+    measured_at: Time,
 }
 
 pub fn span(ticks: u64) -> Duration {
@@ -47,6 +51,7 @@ impl Clocks {
             heard_sent: None,
             round_trip,
             latest,
+            measured_at: born,
         }
     }
 
@@ -72,7 +77,10 @@ impl Clocks {
         (self.heard, self.heard_at) = (body.stamp, now);
         let asked = by_echo.filter(|_| body.heard > self.answered)?;
         let is_first = std::mem::replace(&mut self.answered, body.heard) == 0;
-        self.latest.rotate_right(1);
+        if now >= self.measured_at + TOGETHER {
+            self.latest.rotate_right(1);
+            self.measured_at = now;
+        }
         self.latest[0] = now - asked;
         // One late datagram says little about the next, so it counts for no more than a slow one.
         let sample = (now - asked).min(self.round_trip * 2 + Duration::from_millis(5));
