@@ -76,8 +76,9 @@ impl<S: PartialEq + Serialize> Link<S> {
         self.signal.repeat_at(self.least_gap(), self.watch.queueing(), has_twin)
     }
 
+    /// A record that comes without an echoed stamp can't be dated, and would prove nothing to anyone further on.
     fn takes_records(&self) -> bool {
-        self.peer().is_some() && self.watch.silence() < ABSENT_AFTER
+        self.clocks.heard_at().is_some() && self.watch.silence() < ABSENT_AFTER
     }
 
     fn records_at(&self, strained: bool) -> Time {
