@@ -17,12 +17,15 @@ use std::time::Duration;
 /// Covers the rounding of the stamps that a record's age is worked out from.
 const AGE_MARGIN: Duration = Duration::from_millis(1);
 const UNIT_US: u64 = UNIT.as_micros() as u64;
+/// No record can carry this age.
+const TOO_OLD: Duration = UNIT.saturating_mul(u16::MAX as u32);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Slot<D> {
     record: Record<D>,
-    /// At this time, or later, the owner had nothing newer. It is not kept if it lies before this life.
-    current_at: Time,
+    /// [`TOO_OLD`] after the latest time at which the owner is known to have had nothing newer. That time may lie
+    /// before our clock's zero, and still prove the record to an older life further on.
+    too_old_at: Time,
     hurry_at: Time,
     proved: bool,
     /// The trace has yet to be told of this version.
@@ -118,10 +121,9 @@ impl<D: Copy> Table<D> {
     /// The owner had nothing newer than the record held, `age` before `sent_after`.
     pub fn date(&mut self, edge: EdgeIx, age: u16, sent_after: Time) {
         let Some(age) = age.checked_sub(1) else { return };
-        let current_at = sent_after.before(UNIT * u32::from(age));
-        if current_at >= self.born + AGE_MARGIN {
-            let slot = &mut self.slots[usize::from(edge)];
-            slot.current_at = slot.current_at.max(current_at);
+        let slot = &mut self.slots[usize::from(edge)];
+        slot.too_old_at = slot.too_old_at.max(sent_after + (TOO_OLD - UNIT * u32::from(age)));
+        if slot.too_old_at >= self.born + AGE_MARGIN + TOO_OLD {
             self.prove(edge);
         }
     }
@@ -150,11 +152,13 @@ impl<D: Copy> Table<D> {
 
     pub fn carry(&self, now: Time, edge: EdgeIx, name: Name, is_vouched_beyond: bool) -> Carried<D> {
         let slot = self.slot(edge);
-        let current_at = if edge == self.own && slot.proved { now } else { slot.current_at };
-        let age = now.0.saturating_sub(current_at.0);
+        let age = if edge == self.own && slot.proved {
+            0
+        } else {
+            (now + TOO_OLD).0.saturating_sub(slot.too_old_at.0)
+        };
         // Our clock may run slow, by up to a thousandth.
-        let age =
-            u16::try_from((age + age / 1000).div_ceil(UNIT_US) + 1).ok().filter(|_| current_at > self.born);
+        let age = u16::try_from((age + age / 1000).div_ceil(UNIT_US) + 1);
         let spare = (slot.hurry_at.0.saturating_sub(now.0) + UNIT_US / 2) / UNIT_US;
         let spare = u16::try_from(spare).unwrap_or(u16::MAX);
         let vouch = match (slot.proved, is_vouched_beyond) {
