@@ -88,6 +88,11 @@ impl Own {
         self.stay_above(version);
     }
 
+    /// This life takes no version so low.
+    pub fn predates_life(&self, version: u64) -> bool {
+        (1..self.born_tick).contains(&(version / 2))
+    }
+
     pub fn read_watermark(&mut self, version: u64) {
         self.has_watermark = version > 0;
         self.stay_above(version);

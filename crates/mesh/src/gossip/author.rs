@@ -16,7 +16,7 @@ impl<D: Copy + Default + PartialEq> Gossip<D> {
     /// A record of the own switch, from a neighbour.
     pub(super) fn hear_own(&mut self, record: Record<D>, own: &mut Own) {
         let held = self.table.record(self.table.own);
-        if record.rank() >= held.rank() && record != *held {
+        if record.rank() >= held.rank() && record != *held || own.predates_life(record.version) {
             own.hear_earlier_life(record.version);
             self.inherited = self.inherited.max(record.rank());
         }
