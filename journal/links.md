@@ -201,6 +201,14 @@ The machine was busy, and each is one run.
 
 With the real-time relay, 1,500 recovered within 40 s both before and at `e358765`.
 
+## A freeze looked like a queue
+
+About twice in a million swarm seeds a view was late after a pause. The controller woke, read three answers that had
+waited in its socket, and measured three round trips as long as the pause. It then kept its repeats 2.3 s apart, so one
+lost datagram broke Agree. Answers that are read within 10 ms now count as one.
+
+Counting only round trips that don't overlap would do too, but a 5 s queue would then take 15 s to see. It was not built.
+
 ## All together
 
 Before, and at `28a0a92`, with the same protocol and seeds:

@@ -95,3 +95,25 @@ start looks exactly like a first one, so something else has to outlast it. I had
 Only the last was built. It is written before the log is, so it is never behind anything that was shown. A driver has to
 save it for it to outlast the page, and what the saved copy lags by is covered by the same margin as a neighbour's word.
 With the watermark ignored, 5 of the swarm's first 2,500 seeds break Versions. With it none does.
+
+## Ages that were lost on the way
+
+Four swarm seeds left a switch unknown for over 2 s after its owner restarted. The watcher had asked while the owner was
+down, and counted on the owner's first record. That record came with no fresh age, and the next ask was 2.5 s away.
+
+Scenarios of 3 to 14 overlapping restarts and pauses, from a script that was not committed, made this common. They
+showed two more causes.
+
+| cause | mend | Agree broken afterwards |
+| --- | --- | --- |
+| Before | | 4 of 6,000 |
+| The owner's record left in the last hello of a handshake, which echoes no stamp | No records until there is a stamp to echo | 1 of 40,000 |
+| A relay that had just started dropped any date from before its own start | It keeps them | 1 of 50,000 harsher ones, with cuts and old disks |
+| A controller ignored its old record once it had written a new one, and went on asking as in a mass start | Any version from before its start counts as being remembered | That scenario: 19 of 600 seeds, from 338 |
+
+Of the 19 I traced three. In two the ask was urgent, and 9 hops each way of up to 100 ms, with 10% late, took too long.
+In the third the controller had not been shown its old record when it asked.
+
+A shorter gap between asks would have hidden the first two causes, for a flood each time. It was not tried.
+`bench --no-rival --faults 300 --seed 424200` shows no cost. In the whole storm, agree p99 is 1.11 s and the radio
+8.0 kbit/s both before and after, and an idle radio sends 0.60 kbit/s.
