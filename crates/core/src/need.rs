@@ -91,9 +91,9 @@ impl Need {
         }
     }
 
-    /// A load of any size and phases, on lines with no impedance.
+    /// A load of any size, phases and power factor. It fills any line that has an impedance.
     pub fn unbounded() -> Need {
-        Need { phases: u8::MAX, ..Need::of_watts(u32::MAX) }
+        Need { phases: u8::MAX, lagging_vars: u32::MAX, ..Need::of_watts(u32::MAX) }
     }
 
     /// As a worst case for sections that can't be asked. Any of them may have a hot-line tag.

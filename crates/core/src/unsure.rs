@@ -65,15 +65,16 @@ impl Healer {
                 Draw::UpTo(draw) => Some(draw),
                 Draw::Unsure { at_most, .. } => at_most,
             };
-            let draw = stated
-                .or_else(|| self.all_beyond(fed, self.slice.neighbours[member.neighbour?].edge?.into()))?;
+            let draw = stated.or_else(|| {
+                Some(self.all_beyond(fed, self.slice.neighbours[member.neighbour?].edge?.into()))
+            })?;
             need = need.plus(member.word.asks.iter().fold(draw, |draw, ask| draw.or(ask.need)));
         }
         Some(self.line.cap(self.line.carry(need.unbarred(Bars::all()), false)).guessed())
     }
 
-    /// All that a member could feed in any layout, as if through every line on the way. None if the slice can't say.
-    fn all_beyond(&self, fed: Side, edge: usize) -> Option<Need> {
+    /// All that a member could feed in any layout, as if through every line on the way.
+    fn all_beyond(&self, fed: Side, edge: usize) -> Need {
         let domain = &self.slice.domain;
         let member = Line::of(&domain.edges[edge]);
         let cell = across(&domain.edges[edge], self.cells[fed].index.into());
@@ -91,13 +92,9 @@ impl Healer {
             }
         }
         if outside {
-            let lossless = domain.edges.iter().all(|edge| edge.r_ohm == 0.0 && edge.x_ohm == 0.0);
-            return lossless.then(|| member.cap(Need::unbounded()));
+            return member.cap(Need::unbounded());
         }
-        Some(
-            member.cap(
-                lines.into_iter().fold(load, |need, line| Line::of(&domain.edges[line]).carry(need, false)),
-            ),
-        )
+        member
+            .cap(lines.into_iter().fold(load, |need, line| Line::of(&domain.edges[line]).carry(need, false)))
     }
 }
