@@ -178,7 +178,10 @@ impl Healer {
         if self.cells.iter().any(|cell| cell.live) {
             return false;
         }
-        let unsure = self.feeds.is_none() && self.cells[0].dark_for(step, UNSURE_PATIENCE);
+        // With no key, nobody will give up a cell whose report is not coming.
+        let unjudged = |cell: &Cell| cell.condition == Condition::Suspect && cell.stranded_by().is_some();
+        let unsure = self.feeds.is_none()
+            && (self.cells[0].dark_for(step, UNSURE_PATIENCE) || self.cells.iter().any(unjudged));
         let held = self.cells.iter().any(|cell| cell.held_by().is_some());
         let source_off = self.cells.iter().any(|cell| cell.bus.is_some());
         self.cells.iter().any(Cell::is_unusable)
