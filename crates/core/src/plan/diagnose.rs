@@ -6,39 +6,61 @@ use crate::detail::{Mark, State};
 use crate::need::Shortfall;
 use crate::signal::Room;
 use crate::why::Why;
+use larkspur_grid::{Cell, CellKind, Phases};
 use std::collections::VecDeque;
+
+/// A dark cell that the search has reached.
+#[derive(Clone, Copy)]
+struct Trail {
+    cell: usize,
+    /// The step from it back towards the root, and the trail that goes on from there.
+    back: Option<(Visit, usize)>,
+    /// The phases of the cells that it would feed, as far as the island.
+    phases: Phases,
+    blocked: Option<Why>,
+}
 
 pub fn why_not(region: &Region) -> Why {
     let layout = region.layout;
-    // For each dark cell reached, the step from it back towards the root.
-    let mut towards_root: Vec<Option<Option<Visit>>> = vec![None; layout.domain.cells.len()];
-    let mut queue = VecDeque::from([(region.root, None, None::<Why>)]);
-    let (mut causes, mut hearsay) = (Vec::new(), None);
-    while let Some((cell, step, blocked)) = queue.pop_front() {
-        if layout.marks[cell] == Mark::Faulted || towards_root[cell].is_some() {
+    // The planner has found its own cell sound, so the view is behind.
+    if layout.marks[region.root] == Mark::Faulted {
+        return Why::Working;
+    }
+    let mut trails: Vec<Trail> = Vec::new();
+    let mut phases_tried = vec![Vec::new(); layout.domain.cells.len()];
+    let start = Trail { cell: region.root, back: None, phases: Phases::NONE, blocked: None };
+    let mut queue = VecDeque::from([start]);
+    let (mut causes, mut hearsay) = (Vec::new(), Vec::new());
+    while let Some(trail @ Trail { cell, .. }) = queue.pop_front() {
+        let onward_phases = if region.holder[cell].is_some() { Phases::NONE } else { trail.phases };
+        let phases = onward_phases.union(phases_of(&layout.domain.cells[cell]));
+        if phases_tried[cell].iter().any(|&tried| phases.contains(tried)) {
             continue;
         }
-        towards_root[cell] = Some(step);
-        let blocked = either(blocked, in_the_way(layout, cell));
+        phases_tried[cell].push(phases);
+        trails.push(trail);
+        let blocked = either(trail.blocked, in_the_way(layout, cell));
         for edge in layout.members(cell) {
             let (far, blocked) = (layout.across(edge, cell), either(blocked, region.obstacle(edge, cell)));
-            if layout.marks[far] == Mark::Faulted {
-                // Word of a repair would have to come the same way.
-                causes.extend(blocked.filter(|why| matches!(why, Why::Silent(_))));
+            let (data, in_island) = (&layout.domain.edges[edge], region.holder[far].is_some());
+            let inlet = region.inlet(edge, cell).filter(|_| !in_island && !layout.closed[edge]);
+            if !data.phases.contains(phases) && !in_island && inlet.is_none() {
                 continue;
             }
-            let data = &layout.domain.edges[edge];
+            causes.extend(layout.unheard[edge].then_some(Why::Working));
             let beyond = layout.details[edge].reasons[side_at(data, far)]
                 .map(|(reason, islands)| Why::Beyond(data.key, reason, islands));
-            hearsay = hearsay.or(beyond.filter(|_| blocked.is_none() && region.holder[far].is_none()));
-            match region.inlet(edge, cell).filter(|_| region.holder[far].is_none() && !layout.closed[edge]) {
-                Some(inlet) => causes.push(
-                    blocked
-                        .or_else(|| in_the_way(layout, far))
-                        .unwrap_or_else(|| shortfall(region, inlet, &towards_root)),
-                ),
+            if layout.marks[far] == Mark::Faulted {
+                // Word of a repair would have to come the same way.
+                causes.extend(blocked.filter(|why| matches!(why, Why::Silent(_))).or(beyond));
+                continue;
+            }
+            hearsay.extend(beyond.filter(|_| blocked.is_none() && !in_island));
+            match inlet {
+                Some(inlet) => causes.push(blocked.unwrap_or_else(|| why_not_by(region, inlet, &trails))),
                 None if is_section(&layout.domain.cells[far]) && region.base.feeder_of(far).is_none() => {
-                    let next = (far, Some(Visit { cell, edge, from: Some(far) }), blocked);
+                    let back = Some((Visit { cell, edge, from: Some(far) }, trails.len() - 1));
+                    let next = Trail { cell: far, back, phases, blocked };
                     if blocked.is_some() { queue.push_back(next) } else { queue.push_front(next) }
                 }
                 // The view has the far side live and its switch reads it dark, so news is still on its way.
@@ -47,11 +69,16 @@ pub fn why_not(region: &Region) -> Why {
             }
         }
     }
-    match causes.into_iter().min_by_key(|&why| rank(why)) {
+    let best = |causes: Vec<Why>| causes.into_iter().min_by_key(|&why| rank(why));
+    match best(causes) {
         // The way looks clear, but it leads through another island, whose own planner knows better.
-        Some(Why::Working) => hearsay.unwrap_or(Why::Working),
+        Some(Why::Working) => best(hearsay).unwrap_or(Why::Working),
         cause => cause.unwrap_or(Why::NoPath),
     }
+}
+
+fn phases_of(cell: &Cell) -> Phases {
+    if let CellKind::Section { phases, .. } = cell.kind { phases } else { Phases::NONE }
 }
 
 /// The nearer of two obstacles, unless the other is a silence, past which the view may be out of date.
@@ -67,6 +94,8 @@ fn rank(why: Why) -> (u8, u32) {
         Why::BackupShort { lack: Shortfall::Voltage, .. } => (1, 0),
         Why::BackupShort { lack: Shortfall::Phases, .. } => (4, 0),
         Why::Working => (3, 0),
+        // Hearsay may be an echo of this planner's own verdict, so it never displaces what is nearer to first hand.
+        Why::Beyond(.., islands) => (2, islands.into()),
         _ => (2, 0),
     }
 }
@@ -95,7 +124,7 @@ impl Layout<'_> {
 fn in_the_way(layout: &Layout, cell: usize) -> Option<Why> {
     let name = |edge: usize| layout.domain.edges[edge].key;
     let here = layout.domain.cells[cell].key;
-    let silent = || layout.silent_member(cell).map(|edge| Why::Silent(name(edge)));
+    let silent = || silence_in(layout, cell);
     let jammed = || {
         layout.members(cell).find(|&edge| layout.has(edge, State::JAMMED)).map(|edge| layout.why_stuck(edge))
     };
@@ -112,31 +141,46 @@ fn in_the_way(layout: &Layout, cell: usize) -> Option<Why> {
     }
 }
 
-fn shortfall(region: &Region, inlet: Way, towards_root: &[Option<Option<Visit>>]) -> Why {
-    let mut loading = region.base.clone();
-    let onward = std::iter::successors(towards_root[inlet.visit.cell].flatten(), |step| {
-        towards_root[step.cell].flatten()
-    });
-    let Visit { cell, edge: tie, .. } = inlet.visit;
-    let via =
-        region.layout.domain.edges[region.base.head(region.layout.across(tie, cell)).unwrap_or(tie)].key;
-    let foreseen = region.base.counts_on_a_close();
-    // The view's own limits name the place that is short; the backup's word only says how much there is.
-    let rooms = [u32::MAX, inlet.room];
-    for room in rooms {
-        loading.clone_from(&region.base);
-        for (visit, room) in
-            std::iter::once((inlet.visit, room)).chain(onward.clone().map(|step| (step, u32::MAX)))
-        {
-            match loading.feed(visit, room, region.loads[visit.cell]) {
-                Err((at, _)) if region.layout.has(inlet.visit.edge, State::SAGS) => {
-                    return Why::BackupShort { via, at, lack: Shortfall::Voltage, foreseen };
-                }
-                Err((at, lack)) => return Why::BackupShort { via, at, lack, foreseen },
-                Ok(()) if region.holder[visit.cell].is_some() => break,
-                Ok(()) => {}
-            }
+fn silence_in(layout: &Layout, cell: usize) -> Option<Why> {
+    layout.silent_member(cell).map(|edge| Why::Silent(layout.domain.edges[edge].key))
+}
+
+/// What is wrong with the backup behind an inlet to the last of `trails`.
+fn why_not_by(region: &Region, inlet: Way, trails: &[Trail]) -> Why {
+    let layout = region.layout;
+    let supply = layout.across(inlet.visit.edge, inlet.visit.cell);
+    let above = |&cell: &usize| Some(layout.across(region.base.feeder_of(cell)?, cell));
+    let mut way_up = std::iter::successors(Some(supply), above).take(region.base.depth(supply).max(1));
+    let unusable = (layout.marks[supply] != Mark::None).then(|| in_the_way(layout, supply)).flatten();
+    unusable
+        .or_else(|| silence_in(layout, supply))
+        // The view's own limits name the place that is short; the backup's word only says how much there is.
+        .or_else(|| shortfall(region, inlet.visit, u32::MAX, trails))
+        // What a silent member last drew stays booked, and the view can't show that.
+        .or_else(|| way_up.find_map(|cell| silence_in(layout, cell)))
+        .or_else(|| shortfall(region, inlet.visit, inlet.room, trails))
+        .unwrap_or(Why::Working)
+}
+
+fn shortfall(region: &Region, inlet: Visit, room: u32, trails: &[Trail]) -> Option<Why> {
+    let (layout, mut loading) = (region.layout, region.base.clone());
+    let onward = std::iter::successors(trails.last()?.back, |&(_, trail)| trails[trail].back);
+    for (visit, room) in std::iter::once((inlet, room)).chain(onward.map(|(visit, _)| (visit, u32::MAX))) {
+        if let Err((at, lack)) = loading.feed(visit, room, region.loads[visit.cell]) {
+            let head = region.base.head(layout.across(inlet.edge, inlet.cell)).unwrap_or(inlet.edge);
+            // A switch that was denied for voltage offers fewer watts, though watts are not what it lacks.
+            let sags = layout.domain.edges.iter().position(|edge| edge.key == at);
+            let sags = sags.is_some_and(|edge| layout.has(edge, State::SAGS));
+            return Some(Why::BackupShort {
+                via: layout.domain.edges[head].key,
+                at,
+                lack: if sags && lack != Shortfall::Phases { Shortfall::Voltage } else { lack },
+                foreseen: region.base.counts_on_a_close(),
+            });
+        }
+        if region.holder[visit.cell].is_some() {
+            break;
         }
     }
-    Why::Working
+    None
 }

@@ -11,6 +11,8 @@ pub struct Layout<'a> {
     pub own: usize,
     pub closed: Vec<bool>,
     pub details: Vec<Detail>,
+    /// The view has no record of it, as when it has restarted and can't write its log.
+    pub unheard: Vec<bool>,
     pub marks: Vec<Mark>,
     pub normal_feeders: Vec<Option<EdgeIx>>,
 }
@@ -104,6 +106,9 @@ impl<'a> Layout<'a> {
             own,
             closed,
             details,
+            unheard: (0..domain.edges.len())
+                .map(|ix| ix != own && view.get(ix as EdgeIx).is_none())
+                .collect(),
             marks: Vec::new(),
             normal_feeders: normal_feeders(domain),
         };
