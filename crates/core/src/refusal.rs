@@ -1,6 +1,7 @@
 //! Working out why a cell is dark, and telling the operators whenever that changes.
 
 use crate::Healer;
+use crate::cell::{Cell, Member};
 use crate::fault::Condition;
 use crate::mechanism::Stance;
 use crate::need::Bars;
@@ -18,6 +19,8 @@ const TELL_EVEN_IF_UNKNOWN_AFTER: Duration = ms(5600);
 
 /// A cause that passes sooner than this was only news on its way.
 const STEADY_FOR: Duration = ms(300);
+/// A cause that has passed is mostly followed by a close, or by another cause. If neither comes, it is taken back.
+const TAKE_BACK_AFTER: Duration = ms(1500);
 
 impl Healer {
     pub(crate) fn explain(&mut self, side: Side, step: &mut Step) {
@@ -26,8 +29,9 @@ impl Healer {
         }
         let why = self.cause(side).unwrap_or(Why::Working);
         let cell = &mut self.cells[side];
-        let same_kind = |(last, _): &(Why, _)| std::mem::discriminant(last) == std::mem::discriminant(&why);
-        let since = cell.why.filter(same_kind).map_or(step.now, |(_, since)| since);
+        let kind = |why: Why| (why.reason(), why == Why::Working);
+        let since =
+            cell.why.filter(|&(last, _)| kind(last) == kind(why)).map_or(step.now, |(_, since)| since);
         if cell.why.replace((why, since)).is_some_and(|(last, _)| last == Why::Faulted) {
             cell.cleared_at = step.now;
         }
@@ -36,22 +40,22 @@ impl Healer {
         };
         let speaks_first = cell.key.is_some() || cell.stranded_by().is_some();
         // A shortfall that was only foreseen is told again once it is a fact.
-        let is_stale =
-            |told: Why| told.reason() != why.reason() || (told.is_foreseen() && !why.is_foreseen());
+        let is_stale = |told: Why| kind(told) != kind(why) || (told.is_foreseen() && !why.is_foreseen());
         let is_news = cell.told.is_none_or(is_stale)
             && (cell.key.is_some() || told_by_others().all(|told| told != why.reason()));
+        let is_overdue = || step.waited(cell.changed_at.max(cell.cleared_at), TELL_EVEN_IF_UNKNOWN_AFTER);
         let due = match why {
             Why::Faulted => {
                 cell.told = None;
                 false
             }
-            _ if cell.told.is_none()
-                && told_by_others().next().is_none()
-                && step.waited(cell.changed_at.max(cell.cleared_at), TELL_EVEN_IF_UNKNOWN_AFTER) =>
-            {
-                true
+            _ if cell.told.is_none() && told_by_others().next().is_none() && is_overdue() => true,
+            Why::Working => {
+                is_news
+                    && cell.told.is_some_and(|told| told.reason() != why.reason())
+                    && is_overdue()
+                    && step.waited(since, TAKE_BACK_AFTER)
             }
-            Why::Working => false,
             _ => {
                 is_news
                     && cell.dark_for(step, if speaks_first { HOLDER_TELLS_AFTER } else { MEMBERS_TELL_AFTER })
@@ -67,24 +71,14 @@ impl Healer {
     /// The island's planner knows the cause, and each holder passes it down to the next cell.
     fn cause(&self, side: Side) -> Option<Why> {
         let cell = &self.cells[side];
-        let silent = cell.members.iter().find(|member| member.gone).map(|member| Why::Silent(member.name));
         if cell.condition.is_faulted() {
-            let jammed =
-                cell.members.iter().find(|member| member.word.stuck).map(|member| Why::Jammed(member.name));
-            // Only the member that is flagged into the cell would tell of a repair.
-            let may_be_repaired = cell.repaired
-                || cell
-                    .members
-                    .iter()
-                    .any(|member| member.gone && member.word.stake.flag == Some(Flag::Into));
-            return Some(silent.or(jammed).filter(|_| may_be_repaired).unwrap_or(Why::Faulted));
+            return Some(cell.why_not_cleared().unwrap_or(Why::Faulted));
         }
         if let Some(by) = cell.held_by() {
             return Some(Why::Held(by));
         }
         let Some(need) = cell.need() else {
-            let holder = cell.holder().filter(|holder| cell.is_current(holder));
-            return cell.stranded_by().map(Why::Silent).or(holder.and_then(|holder| holder.word.why));
+            return cell.stranded_by().map(Why::Silent).or(cell.holders_cause());
         };
         if let Condition::Lost { why, .. } = cell.condition {
             Some(why)
@@ -96,6 +90,28 @@ impl Healer {
                 .why
                 .map(|(why, _)| why)
                 .filter(|&why| why != Why::Faulted && self.mechanism.stance == Stance::Closed)
+        }
+    }
+}
+
+impl Cell {
+    fn holders_cause(&self) -> Option<Why> {
+        self.holder().filter(|holder| self.is_current(holder))?.word.why
+    }
+
+    /// Why it still counts as faulted, if it has been repaired or may have been.
+    fn why_not_cleared(&self) -> Option<Why> {
+        let find = |test: fn(&Member) -> bool| self.members.iter().find(|m| test(m)).map(|m| m.name);
+        if self.repaired || self.current_words().any(|word| word.repaired) {
+            let silent = find(|member| member.gone || member.absence.is_missing()).map(Why::Silent);
+            let jammed = find(|member| member.word.stuck).map(Why::Jammed);
+            silent
+                .or(jammed)
+                .or(self.holders_cause().filter(|&why| why != Why::Faulted))
+                .or(Some(Why::Working))
+        } else {
+            // Only the member that is flagged into the cell would tell of a repair.
+            find(|member| member.gone && member.word.stake.flag == Some(Flag::Into)).map(Why::Silent)
         }
     }
 }
