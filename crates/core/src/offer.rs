@@ -27,6 +27,8 @@ pub struct Setback {
     room_then: u32,
     at: Time,
     layout_then: u64,
+    /// The island was larger than the view showed, so the backup is not to blame, and the setback never lasts.
+    misjudged: bool,
     repeats: usize,
     lapsed: bool,
 }
@@ -79,10 +81,12 @@ impl Healer {
         if let Some(Room::Watts(watts)) = room { Some(watts) } else { None }
     }
 
-    /// Differs whenever a switch of the domain has moved, or a neighbour has gone or come back.
+    /// Differs whenever a switch of the domain has moved or can no longer be moved, or a neighbour has gone or come back.
     fn layout_stamp(&self, step: &Step) -> u64 {
         let mut hasher = DefaultHasher::new();
-        self.layout(step).closed.hash(&mut hasher);
+        let layout = self.layout(step);
+        layout.closed.hash(&mut hasher);
+        layout.details.iter().for_each(|detail| detail.fixed_watts.hash(&mut hasher));
         for cell in &self.cells {
             // The count shows a switch that moved and moved back while this controller was not looking.
             cell.changes.hash(&mut hasher);
@@ -97,9 +101,10 @@ impl Healer {
             !is_needed || room > Some(setback.room_then.saturating_add(setback.most_watts / 100))
         });
         let Some(setback) = self.setback else { return };
+        let has_news = || self.layout_stamp(step) != setback.layout_then;
         let lapsed = match SETBACK_LASTS.get(setback.repeats) {
-            Some(&lasts) => step.waited(setback.at, lasts),
-            None => self.layout_stamp(step) != setback.layout_then,
+            Some(&lasts) => step.waited(setback.at, lasts) || (setback.misjudged && has_news()),
+            None => has_news(),
         };
         self.setback = Some(Setback { lapsed, ..setback });
     }
@@ -121,8 +126,8 @@ impl Healer {
         let repeats = self
             .setback
             .map_or(usize::from(!may_have_crossed), |last| last.repeats + usize::from(last.lapsed));
-        // If the island was larger than the view showed, the backup is not to blame, so the setback never lasts.
-        let repeats = if asked.is_about(estimate) { repeats } else { repeats.min(1) };
+        let misjudged = !asked.is_about(estimate);
+        let repeats = if misjudged { repeats.min(1) } else { repeats };
         let (sags, room_then) =
             (lack == Shortfall::Voltage, self.room_watts().max(closer.room_when_asked).unwrap_or(most_watts));
         self.setback = Some(Setback {
@@ -131,6 +136,7 @@ impl Healer {
             room_then,
             at: step.now,
             layout_then: self.layout_stamp(step),
+            misjudged,
             repeats,
             lapsed: false,
         });

@@ -71,6 +71,13 @@ impl Why {
                 "The section is faulted, and stays isolated until a crew reports the repair.".into()
             }
             Why::NoPath => "No healthy path with the right phases leads to a live source.".into(),
+            // A denial that gives no figure, or an offer just under a denied ask, comes to a watt or so.
+            Why::Short(at, Shortfall::Watts(..1000)) => {
+                format!(
+                    "The best supply has too little room to be sure of carrying the load, at {}.",
+                    name(at)
+                )
+            }
             Why::Short(at, Shortfall::Watts(watts)) => {
                 format!("The best supply is {} kW short, at {}.", watts.div_ceil(1000), name(at))
             }
