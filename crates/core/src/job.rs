@@ -150,7 +150,11 @@ impl Healer {
             let dropped = sender.note.plan != Some(job.plan);
             // A sender that has restarted is about to be given the same task again.
             let catching_up = sender.plan.is_none() && !step.waited(sender.heard_at, TASK_RETURNS_IN);
-            job.role != Role::Cut && (sender.gone || (dropped && !catching_up))
+            // A census has made the key afresh at a member that is not on the plan's way.
+            let keyless = !sender.word.holds_key
+                && near.others().any(|(_, other)| other.word.holds_key && near.in_roster(other));
+            job.role != Role::Cut
+                && (sender.gone || (dropped && !catching_up) || (keyless && job.role.takes_key()))
         });
         let stalled = Side::BOTH.into_iter().any(|side| self.leads(side) && self.is_stalled(job, side, step));
         let key_to_come = job.role.takes_key() && near.key.is_none() && self.feeds != Some(job.near);
