@@ -238,8 +238,8 @@ impl Healer {
         let carried = |need: Need| self.to_ask_for(side, cell.need_if(trial, claim.member, need));
         let answer = self.cells[side.other()].answer_to_me();
         match (answer.denial_of(relayed), answer.grant_of(relayed)) {
-            (Some(why @ Why::Short(_, Shortfall::Watts(_))), _) => Some(Ruling::Deny(why)),
-            // The voltage may have been wanted for an earlier claim that has failed since.
+            (Some(why @ Why::Short(_, Shortfall::Watts(2..))), _) => Some(Ruling::Deny(why)),
+            // The voltage may have been wanted for an earlier claim that has failed since. A squeezed one lacks 1 W.
             (Some(why), _) if first => {
                 carried(claim.ask.need).covers(relayed.need).then_some(Ruling::Deny(why))
             }
