@@ -107,7 +107,7 @@ impl<P: Protocol> Controller<P> {
     }
 
     pub fn handle_order(&mut self, now: Time, id: OrderId, order: Order) {
-        if self.desk.admit(id) {
+        if self.desk.admit(id, order) {
             self.protocol.order(now, id, order);
             self.stepped_on = None;
         }

@@ -1,7 +1,7 @@
 //! The orders that have been taken, so that a repeat acts once and none is acknowledged before it is durable.
 
 use crate::own::Own;
-use crate::{Action, Event, OrderId, Refusal};
+use crate::{Action, Event, Order, OrderId, Refusal};
 use larkspur_grid::Reason;
 use std::collections::VecDeque;
 
@@ -12,7 +12,7 @@ type Outcome = Result<(), Refusal>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Desk {
-    under_way: Vec<OrderId>,
+    under_way: Vec<(OrderId, Order)>,
     /// Ended by the protocol, in order, and waiting for the log.
     unlogged: VecDeque<(OrderId, Outcome)>,
     ended: VecDeque<(OrderId, Outcome)>,
@@ -21,8 +21,10 @@ pub struct Desk {
 
 impl Desk {
     /// Says whether the protocol is to be given the order.
-    pub fn admit(&mut self, id: OrderId) -> bool {
-        if self.under_way.contains(&id) || self.to_tell.iter().any(|(told, _)| *told == id) {
+    pub fn admit(&mut self, id: OrderId, order: Order) -> bool {
+        if self.under_way.iter().any(|(taken, _)| *taken == id)
+            || self.to_tell.iter().any(|(told, _)| *told == id)
+        {
             return false;
         }
         if let Some(ended) = self.ended.iter().find(|(ended, _)| *ended == id) {
@@ -34,7 +36,7 @@ impl Desk {
             self.to_tell.push((id, Err(Refusal { reason: Reason::Unsafe, detail })));
             return false;
         }
-        self.under_way.push(id);
+        self.under_way.push((id, order));
         true
     }
 
@@ -43,11 +45,14 @@ impl Desk {
     }
 
     pub fn poll(&mut self, own: &Own, actions: &mut Vec<Action>) {
-        let decided = own.is_logged() || own.log_failed();
+        let decided = own.is_durable() || own.log_failed();
         while let Some((id, outcome)) = self.unlogged.pop_front_if(|(_, outcome)| decided || outcome.is_err())
         {
-            let outcome = outcome.and_then(|()| if own.is_logged() { Ok(()) } else { Err(not_durable()) });
-            self.under_way.retain(|&under_way| under_way != id);
+            // Any other order only sets a latch, which the switchgear keeps.
+            let mut taken = self.under_way.extract_if(.., |(taken, _)| *taken == id);
+            let moves =
+                taken.any(|(_, order)| matches!(order, Order::Open | Order::Close | Order::Normalize));
+            let outcome = outcome.and(if moves && !own.is_durable() { Err(not_durable()) } else { Ok(()) });
             if self.ended.len() == MAX_ORDERS {
                 self.ended.pop_front();
             }

@@ -167,6 +167,11 @@ impl Own {
         self.logged.is_some_and(|entry| Some(entry.position) == self.contacts)
     }
 
+    /// It is logged, and so is any position that the contacts took and left again.
+    pub fn is_durable(&self) -> bool {
+        self.is_logged() && self.log == Log::Idle
+    }
+
     pub fn logged(&self) -> Option<Entry> {
         self.logged
     }

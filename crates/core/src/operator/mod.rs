@@ -171,9 +171,6 @@ impl Healer {
                 pending.closing |= pending.order == Order::Close && self.mechanism.stance == Stance::Closing;
                 Progress::Committed
             }
-            Order::HotLine(_, true) | Order::Automation(false) if step.log_failed => {
-                Progress::Over(Err(Why::LogFailed))
-            }
             Order::Open => self.open_and_hold(pending, step),
             Order::Close => self.close_and_release(pending, step),
             Order::Release => self.release(step),

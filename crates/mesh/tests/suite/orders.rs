@@ -19,6 +19,16 @@ fn an_order_is_acknowledged_only_once_it_is_durable() {
 }
 
 #[test]
+fn an_order_that_is_undone_during_its_sync_still_waits_for_it() {
+    let mut rig = Rig::settled(&grids::line(2), 1);
+    rig.poles[0].disk_ms = 1_000;
+    rig.order(0, Order::Open);
+    rig.run(100);
+    rig.flip(0);
+    assert!(rig.within(2_100, |rig| outcomes(rig) == [true]) >= 900);
+}
+
+#[test]
 fn an_order_that_cannot_be_logged_is_refused() {
     let mut rig = Rig::settled(&grids::line(2), 1);
     rig.poles[0].disk_full = true;
