@@ -2,6 +2,7 @@
 
 mod hold;
 mod hot_line;
+mod normal;
 mod outage;
 mod wave;
 
