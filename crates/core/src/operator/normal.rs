@@ -7,21 +7,24 @@ use crate::closer::{Intent, Motive};
 use crate::mechanism::Stance;
 use crate::need::{Line, Need};
 use crate::plan::{Outcome, Request, Visit, normal_feeders, walk};
+use crate::signal::Draw;
 use crate::step::{Step, ms};
 use crate::why::Why;
-use larkspur_grid::{Reason, Side};
+use larkspur_grid::{Position, Side};
+use larkspur_mesh::Time;
 use std::time::Duration;
 
 /// How long a tie that has opened leaves its island to the normal switches.
 pub(super) const YIELD_FOR: Duration = ms(3000);
-/// How long a dark island waits for a normal supply that is dark too, before it may be restored some other way.
-const SUPPLY_PATIENCE: Duration = ms(2000);
+/// A denial can come at once, and the ask is not made again any sooner than this.
+const ASK_GAP: Duration = ms(200);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Closing {
     /// What this switch will draw in the normal layout.
-    estimate: Option<Need>,
-    asked_again: bool,
+    normal_draw: Option<Need>,
+    /// When the feeder's ties were seen to be open, or had had time to open.
+    ties_open_at: Option<Time>,
 }
 
 impl Followed {
@@ -48,15 +51,17 @@ impl Healer {
         let (cell, supply) = (&self.cells[fed], &self.cells[fed.other()]);
         let wanted = Intent { fed, motive: Motive::Normalize };
         let stance = self.mechanism.stance;
+        followed.closing.normal_draw.get_or_insert_with(|| self.normal_draw(fed));
+        if supply.bus.is_some() && !supply.live {
+            return Err(Why::NoSupply);
+        }
         if stance == Stance::Closed && !step.reading.automation_off && !cell.is_unusable() {
             followed.under_way = true;
-            return Ok(!self.wants_open);
+            // A plan may yet cut a dark island here.
+            return Ok(cell.live && !self.wants_open);
         }
         if step.reading.hold.is_some() || step.reading.automation_off {
             return Err(Why::Held(self.name()));
-        }
-        if supply.bus.is_some() && !supply.live {
-            return Err(Why::NoSupply);
         }
         if self.mechanism.failed_since(followed.since) {
             return Err(Why::Jammed(self.name()));
@@ -64,30 +69,58 @@ impl Healer {
         if let Some(why) = self.closing_barred(fed).or(cell.held_by().map(Why::Held)) {
             return followed.fails_after_news(why, step);
         }
-        if let Some(why) = self.closing_failure(wanted) {
-            // Until the ties have opened, the feeder may be carrying more than it will. They don't end a hold or a tag.
-            let patience = if why.reason() == Reason::HeldOpen { NEWS_PATIENCE } else { YIELD_FOR };
-            if step.waited(followed.since, patience) {
-                return Err(why);
-            }
-        }
         followed.under_way = true;
-        let patience = if supply.stays_dark() { SUPPLY_PATIENCE } else { YIELD_FOR };
-        if !supply.live && cell.dark_for(step, patience) && step.waited(followed.since, patience) {
+        // Its supply has not come back, so the island may be restored some other way.
+        if !supply.live && cell.dark_for(step, YIELD_FOR) && step.waited(followed.since, YIELD_FOR) {
             return Ok(false);
         }
-        // The ask goes up the feeder while the wave goes down to the tie and the key comes back.
-        let estimate = *followed.closing.estimate.get_or_insert_with(|| self.normal_draw(fed));
-        let asks_ahead = cell.key.is_none() && supply.is_fed_as_normal();
-        *intent =
-            Some(if asks_ahead { Intent { fed, motive: Motive::Planned { estimate } } } else { wanted });
-        // A feeder that can't carry the load twice over has room once the tie is open, and word of that would be slow.
-        if let Some(closer) = self.closer.as_mut().filter(|_| !cell.live && !followed.closing.asked_again) {
-            // Behind a switch that is still open, asking afresh costs little, and a denial on its way would cost a round trip.
-            let is_stale = closer.ask.take_if(|_| !supply.live && cell.key.is_some()).is_some();
-            followed.closing.asked_again = closer.failure.take().is_some() || is_stale;
+        *intent = Some(wanted);
+        self.keep_asking(followed, wanted, step).map(|()| false)
+    }
+
+    /// Until the ties have opened, the feeder may carry more than it will, and their islands are barred until word
+    /// spreads of why they went dark. So a failure is final only on a later try, or if the order has failed anyway.
+    fn keep_asking(&mut self, followed: &mut Followed, wanted: Intent, step: &Step) -> Result<(), Why> {
+        let has_failed_below = self.replies_below(*followed, step).is_some_and(|below| below.is_err());
+        let Closing { normal_draw, ties_open_at, .. } = &mut followed.closing;
+        if ties_open_at.is_none()
+            && (step.waited(followed.since, YIELD_FOR - NEWS_PATIENCE) || !self.sees_closed_tie(step))
+        {
+            *ties_open_at = Some(step.now);
         }
-        Ok(false)
+        let Some(mut closer) = self.closer.filter(|closer| closer.intent == wanted && closer.ask.is_none())
+        else {
+            return Ok(());
+        };
+        if let Some((_, why)) = closer.failure {
+            let tried_at = closer.asked_at.min(step.now);
+            if has_failed_below || ties_open_at.is_some_and(|at| tried_at >= at + NEWS_PATIENCE) {
+                return Err(why);
+            }
+            // An obstacle at this switch stops a try before it asks, so each is dated here.
+            closer.asked_at = tried_at;
+            if step.waited(tried_at, ASK_GAP) {
+                (closer.failure, closer.asked_at) = (None, step.now);
+            }
+        }
+        // The ask goes up the feeder while the wave goes down to the tie and the key comes back.
+        let asks_ahead =
+            self.cells[wanted.fed].key.is_none() && self.cells[wanted.fed.other()].is_fed_as_normal();
+        if asks_ahead && closer.failure.is_none() && closer.allowance.is_none() {
+            (closer.ask, closer.asked_at) = (normal_draw.map(|need| self.new_ask(need, None)), step.now);
+        }
+        self.closer = Some(closer);
+        Ok(())
+    }
+
+    /// Whether the view shows a closed tie on a feeder that this switch touches.
+    fn sees_closed_tie(&self, step: &Step) -> bool {
+        let feeders = &self.slice.edge().feeders;
+        self.slice.domain.edges.iter().zip(0..).any(|(edge, ix)| {
+            edge.normal == Position::Open
+                && edge.feeders.iter().any(|feeder| feeders.contains(feeder))
+                && step.view.get(ix).is_some_and(|known| known.position == Position::Closed)
+        })
     }
 
     fn normal_draw(&self, fed: Side) -> Need {
@@ -112,8 +145,13 @@ impl Healer {
         step: &mut Step,
     ) -> Result<bool, Why> {
         let fed = match (self.mechanism.stance, self.feeds) {
-            (Stance::Open, _) => return Ok(true),
+            // Its ask goes up the feeder with the reply taken back, so the breaker can't both grant it and say done.
+            (Stance::Open, _) => return Ok(self.closer.is_none()),
             _ if self.mechanism.failed_since(followed.since) => return Err(Why::Jammed(self.name())),
+            // A restoration has had to close it again.
+            (Stance::Closed, _) if followed.under_way && step.waited(followed.since, YIELD_FOR) => {
+                return Err(Why::Working);
+            }
             (Stance::Closed, Some(fed)) => fed,
             _ => return Ok(false),
         };
@@ -135,9 +173,30 @@ impl Healer {
         Ok(false)
     }
 
+    /// Once the wave is over, the tie stays out of plans only to let another feeder take back its own sections.
     pub(super) fn end_yield(&mut self, step: &Step) {
         let called_off = self.waves.iter().all(Option::is_none);
-        self.yielded.take_if(|(at, waits)| (*waits && called_off) || step.waited(*at, YIELD_FOR));
+        let no_other_way = self.planning.iter().any(|planning| planning.verdict.is_some());
+        self.yielded
+            .take_if(|(at, waits)| (called_off && (*waits || no_other_way)) || step.waited(*at, YIELD_FOR));
+    }
+
+    pub(crate) fn is_normalizing(&self) -> bool {
+        self.waves.iter().flatten().any(Followed::is_normalizing)
+    }
+
+    /// While the feeder returns to normal, a switch keeps as much of its booking as it will need again. The load that a
+    /// tie below it lets go of is then granted from here, with no trip to the source.
+    pub(crate) fn kept_draw(&self, fed: Side) -> Option<Need> {
+        let supply = fed.other();
+        let normal = self.waves[supply].filter(Followed::is_normalizing)?.closing.normal_draw?;
+        let Draw::UpTo(booked) = self.cells[supply].own_word().stake.draw else { return None };
+        (self.cells[fed].live && !booked.guessed && booked.covers(normal)).then_some(normal)
+    }
+
+    /// It is a tie on its way open for a return to normal.
+    pub(crate) fn is_giving_way(&self) -> bool {
+        self.yielded.is_some() && self.mechanism.stance == Stance::Opening
     }
 
     pub(crate) fn awaits_normal_switch(&self) -> bool {

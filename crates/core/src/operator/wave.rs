@@ -145,12 +145,13 @@ impl Healer {
     }
 
     /// A failure ends the wave everywhere, so it is held back a while to let the other branches finish.
-    fn replies_below(&self, followed: Followed, step: &Step) -> Option<Result<(), Why>> {
+    pub(super) fn replies_below(&self, followed: Followed, step: &Step) -> Option<Result<(), Why>> {
         let (mut outcome, mut complete) = (Ok(()), true);
         for (_, member) in self.normal_feed.into_iter().flat_map(|fed| self.cells[fed].others()) {
+            let patience = if member.gone { NEWS_PATIENCE } else { YIELD_FOR };
             outcome = outcome.and(match member.word.wave_reply {
                 Some((id, reply)) if id == followed.wave.id => reply,
-                _ if member.gone && step.waited(followed.since, NEWS_PATIENCE) => {
+                _ if member.absence.is_missing() && step.waited(followed.since, patience) => {
                     Err(Why::Silent(member.name))
                 }
                 _ => {
