@@ -18,6 +18,8 @@ use std::time::Duration;
 pub(super) const YIELD_FOR: Duration = ms(3000);
 /// A denial can come at once, and the ask is not made again any sooner than this.
 const ASK_GAP: Duration = ms(200);
+/// There and back over a link this slow leaves no time to restore an island.
+const SLOWEST_HOP: Duration = ms(2000);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Closing {
@@ -111,6 +113,12 @@ impl Healer {
         }
         self.closer = Some(closer);
         Ok(())
+    }
+
+    /// The ask or the key would have to cross the same link, while a tie's island waited in the dark.
+    pub(super) fn came_too_slowly(&self, side: Side, step: &Step) -> Option<Why> {
+        let sender = &self.cells[side].members[self.cells[side].normal_feeder?];
+        (sender.delay > SLOWEST_HOP && self.sees_closed_tie(step)).then_some(Why::Silent(sender.name))
     }
 
     /// Whether the view shows a closed tie on a feeder that this switch touches.

@@ -92,16 +92,16 @@ impl Healer {
                 Some(feeder) => cell.members[feeder].word.wave.filter(|_| !cell.members[feeder].gone),
                 None => self.orders.front().and_then(|pending| pending.wave),
             };
-            let fresh = |wave| Followed {
+            let fresh = |wave: Wave| Followed {
                 wave,
                 since: step.now,
                 under_way: false,
-                failure: None,
+                failure: self.came_too_slowly(side, step).filter(|_| wave.kind == WaveKind::Normalize),
                 reply: None,
                 closing: Closing::default(),
             };
-            self.waves[side] =
-                incoming.map(|wave| self.waves[side].filter(|last| last.wave == wave).unwrap_or(fresh(wave)));
+            self.waves[side] = incoming
+                .map(|wave| self.waves[side].filter(|last| last.wave == wave).unwrap_or_else(|| fresh(wave)));
             let Some(mut followed) =
                 self.waves[side].filter(|followed| !step.waited(followed.since, WAVE_PATIENCE))
             else {
