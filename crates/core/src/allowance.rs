@@ -17,7 +17,9 @@ impl Cell {
         if self.key.is_some() {
             return self.answer_to(self.me, None);
         }
-        let holder = self.others().find(|(_, member)| member.word.holds_key && self.in_roster(member));
+        let holders = self.others().filter(|(_, member)| member.word.holds_key && self.in_roster(member));
+        // One that is out of touch may have handed the key on since its last word.
+        let holder = holders.min_by_key(|(_, member)| member.gone);
         holder.map(|(_, holder)| holder.note.answer.clone()).unwrap_or_default()
     }
 
@@ -60,6 +62,7 @@ impl Healer {
         // Its own hold bars nothing above it, because it is opening.
         let own_hold = self.cells[side].own_word().stake.bars & Bars::HELD;
         let draw = self.carry(side, self.cells[side].need()?).unbarred(own_hold);
+        let draw = self.kept_draw(side).map_or(draw, |kept| draw.or(kept));
         let misfit = !self.cells[side].live && self.line.admits(draw).is_err();
         let draw = if draw.guessed { self.line.cap(draw) } else { draw };
         Some(if misfit { draw.barred(Bars::MISFIT) } else { draw })

@@ -64,6 +64,8 @@ pub struct Member {
     pub heard_at: Time,
     pub word: Word,
     pub note: Note,
+    /// The longest that those can have been on their way.
+    pub delay: Duration,
     /// Its count of voltage changes less ours.
     offset: Option<u32>,
     pub absence: Absence,
@@ -87,6 +89,7 @@ impl Member {
             heard_at: Time::NEVER,
             word: Word::default(),
             note: Note::default(),
+            delay: Duration::ZERO,
             offset: neighbour.is_none().then_some(0),
             absence: Absence::default(),
             gone: false,

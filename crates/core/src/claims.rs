@@ -238,6 +238,10 @@ impl Healer {
         let carried = |need: Need| self.to_ask_for(side, cell.need_if(trial, claim.member, need));
         let answer = self.cells[side.other()].answer_to_me();
         match (answer.denial_of(relayed), answer.grant_of(relayed)) {
+            // It was asked for on top of load that a tie has since let go of.
+            (_, None) if self.is_normalizing() && carried(claim.need(trial)).watts < relayed.need.watts => {
+                None
+            }
             (Some(why @ Why::Short(_, Shortfall::Watts(2..))), _) => Some(Ruling::Deny(why)),
             // The voltage may have been wanted for an earlier claim that has failed since. A squeezed one lacks 1 W.
             (Some(why), _) if first => {

@@ -156,6 +156,11 @@ impl Protocol for Healer {
         }
     }
 
+    fn hear_delay(&mut self, from: NeighbourIx, at_most: Duration) {
+        let members = self.cells.iter_mut().flat_map(|cell| &mut cell.members);
+        members.filter(|member| member.neighbour == Some(from)).for_each(|member| member.delay = at_most);
+    }
+
     fn order(&mut self, now: Time, id: OrderId, order: Order) {
         match order {
             Order::Repaired(side) => self.repairs.push((id, side)),
@@ -306,6 +311,7 @@ impl Healer {
         };
         self.job.is_some()
             || !self.orders.is_empty()
+            || self.is_normalizing()
             || self.cells.iter().any(|cell| !cell.own_word().asks.is_empty() || !cell.claims.is_empty())
             || self.cells.iter().any(fresh_outage)
     }

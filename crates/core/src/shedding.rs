@@ -7,7 +7,7 @@ use larkspur_grid::Side;
 impl Healer {
     /// What it tells the cell on this side: a cut or a trip, its own or one that it leads to, is about to lighten that cell.
     pub(crate) fn sheds(&self, side: Side) -> bool {
-        let opening = self.wants_open && !self.mechanism.is_jammed();
+        let opening = (self.wants_open || self.is_giving_way()) && !self.mechanism.is_jammed();
         let draws_less = self.feeds == Some(side.other()) && (opening || self.is_settling(side.other()));
         let tripped = Intent { fed: side.other(), motive: Motive::Tripped };
         draws_less || self.closer.is_some_and(|closer| closer.intent == tripped) || self.awaits_cuts(side)

@@ -101,6 +101,8 @@ impl<P: Protocol> Controller<P> {
                 Some(signal) => self.protocol.hear(from, life, signal),
                 None => self.warnings.push(Warning::UnreadableSignal(self.slice.neighbours[from].id.clone())),
             }
+            self.protocol
+                .hear_delay(from, link.newest_sent_after().map_or(Duration::ZERO, |sent| now - sent));
             self.stepped_on = None;
         }
         news.batch.map_or(Ok(()), |batch| self.gossip.hear(now, from, batch, &mut self.links, &mut self.own))

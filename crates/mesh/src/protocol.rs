@@ -21,6 +21,8 @@ pub trait Protocol {
     fn start(slice: Arc<Slice>, life: Life, now: Time) -> Self;
     /// `signal` was sent after this life of ours began, by the life of the neighbour that is named.
     fn hear(&mut self, from: NeighbourIx, life: Life, signal: Self::Signal);
+    /// The longest that the signal which it has just heard can have been on its way.
+    fn hear_delay(&mut self, _from: NeighbourIx, _at_most: Duration) {}
     fn order(&mut self, now: Time, id: OrderId, order: Order);
     /// The median round trip of its radio links, or of its fibers if it has no radio. It is told before each step.
     fn hear_round_trip(&mut self, _round_trip: Duration) {}

@@ -257,9 +257,8 @@ impl Healer {
 
     /// A plan brings the key to its tie. An operator's close has no plan, and calls for the key.
     pub(crate) fn wants_key(&self, side: Side) -> bool {
-        let normalizing = self.waves.iter().flatten().any(Followed::is_normalizing);
         self.closer.is_some_and(|closer| {
-            closer.intent.fed == side && (closer.intent.motive == Motive::Operator || normalizing)
+            closer.intent.fed == side && (closer.intent.motive == Motive::Operator || self.is_normalizing())
         })
     }
 

@@ -23,7 +23,7 @@ pub struct Clocks {
     heard: u64,
     heard_at: Time,
     /// The datagram stamped `heard` was sent no earlier than this, on our clock.
-    heard_sent: Option<Time>,
+    pub heard_sent: Option<Time>,
     round_trip: Duration,
     /// The latest round trips, as they were measured.
     latest: [Duration; QUEUE_SAMPLES],

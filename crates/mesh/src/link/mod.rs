@@ -106,6 +106,11 @@ impl<S: PartialEq + Serialize> Link<S> {
         self.revision != self.peer_revision
     }
 
+    /// A time that is no later than the sending of the newest datagram heard.
+    pub fn newest_sent_after(&self) -> Option<Time> {
+        self.clocks.heard_sent
+    }
+
     /// When the protocol is to count the neighbour as silent.
     pub fn silent_at(&self) -> Time {
         if self.shares_cells() { self.watch.silent_at() } else { Time(0) }
