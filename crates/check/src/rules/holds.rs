@@ -29,6 +29,10 @@ struct Hold {
     darkened_at: f64,
     /// When the handle was pulled, if the switch was open already.
     pulled_open_at: Option<f64>,
+    /// A kill took the answer to its release.
+    may_have_ended: bool,
+    /// When it next bound, with the switch still open. That may be a new hold, which darkened nothing.
+    renewed_at: Option<f64>,
 }
 
 /// One controller's hot-line tag or automation off. Each crew lifts its own.
@@ -75,7 +79,15 @@ impl Holds {
 
     pub fn bind(&mut self, world: &mut World, switch: usize) {
         self.may_begin(world, switch);
-        self.holds.entry(switch).or_default().binding_since.get_or_insert(world.now);
+        let hold = self.holds.entry(switch).or_default();
+        hold.binding_since.get_or_insert(world.now);
+        if std::mem::take(&mut hold.may_have_ended) {
+            hold.renewed_at = Some(world.now);
+        }
+    }
+
+    pub fn lose_release(&mut self, switch: usize) {
+        self.holds.entry(switch).and_modify(|hold| hold.may_have_ended = hold.binding_since.is_none());
     }
 
     pub fn pull_handle(&mut self, world: &mut World, switch: usize) {
@@ -120,6 +132,7 @@ impl Holds {
                 self.place_behind(world, switch, fed);
                 let hold = self.holds.entry(switch).or_default();
                 (hold.darkened_them, hold.darkened_at) = (on_purpose, world.now);
+                (hold.may_have_ended, hold.renewed_at) = (false, None);
             }
             None => self.may_begin(world, switch),
         }
@@ -260,8 +273,9 @@ impl Holds {
                         section,
                         since.min(hold.darkened_at).max(commanded_at - DECISION_MS),
                     );
-                    let excuse =
-                        excuse.or(hold.unseen_handle(world, section, commanded_at).filter(|_| asked));
+                    let mut news = hold.pulled_open_at.filter(|_| asked).into_iter().chain(hold.renewed_at);
+                    let unheard = news.find_map(|at| unheard(world, section, at, commanded_at));
+                    let excuse = excuse.or(unheard);
                     findings.push(Finding::miss(excuse, || {
                         let (name, held) = (world.section_id(section), world.switch_id(held));
                         format!(
@@ -281,20 +295,6 @@ impl Hold {
         self.handle_down && self.behind.first().is_some_and(|&(fed, _)| fed == section)
     }
 
-    /// An operator may feed what an `open` left dark. A handle that is pulled afterwards changes no voltage, so it
-    /// can stop that close only if word of it arrives before the command.
-    fn unseen_handle(&self, world: &World, section: usize, commanded_at: f64) -> Option<Excuse> {
-        let pulled_at = self.pulled_open_at?;
-        if commanded_at <= pulled_at {
-            return Some(Excuse::CommandedBefore);
-        }
-        let end = End::Section(section);
-        let hindered =
-            world.apart(end).or(world.delayed(end)).after(pulled_at.max(commanded_at - ONE_HOP_MS));
-        (commanded_at <= pulled_at + ONE_HOP_MS || hindered.or(world.harsh_network()).is_some())
-            .then_some(Excuse::HoldNotLearnable)
-    }
-
     /// The section that the switch fed has no excuse. One further on has, if the way to it was broken.
     fn unlearnable(&self, world: &World, section: usize, since: f64) -> Option<Excuse> {
         let above = |section: &usize| self.behind.iter().find(|(behind, _)| behind == section)?.1;
@@ -303,4 +303,16 @@ impl Hold {
         let broken = Obstacle::latest(way.map(|end| world.apart(end).or(world.delayed(end)))).after(since);
         broken.or(world.harsh_network()).map(|_| Excuse::HoldNotLearnable)
     }
+}
+
+/// A hold on a switch that is open already changes no voltage, so it can stop a close only if word of it arrives before
+/// the command. So it is with a handle that is pulled after an `open`, which had let an operator feed the section.
+fn unheard(world: &World, section: usize, held_at: f64, commanded_at: f64) -> Option<Excuse> {
+    if commanded_at <= held_at {
+        return Some(Excuse::CommandedBefore);
+    }
+    let end = End::Section(section);
+    let hindered = world.apart(end).or(world.delayed(end)).after(held_at.max(commanded_at - ONE_HOP_MS));
+    (commanded_at <= held_at + ONE_HOP_MS || hindered.or(world.harsh_network()).is_some())
+        .then_some(Excuse::HoldNotLearnable)
 }

@@ -352,6 +352,9 @@ impl Operator {
             if asked.kind == Request::Close && !holds.is_handle_down(controller) {
                 holds.may_end(controller);
             }
+            if asked.kind == Request::Release {
+                holds.lose_release(controller);
+            }
             self.cut_short(docket, &asked, Excuse::ControllerDown);
         }
     }

@@ -145,3 +145,12 @@ fn word_of_a_hold_is_hindered_from_when_its_switch_opens_and_no_sooner() {
     bench().excuses(Holds, &format!("{further}; 1200 pause N1 for_ms=700"), Excuse::HoldNotLearnable);
     bench().breaks(Holds, &format!("{further}; 500 pause N1 for_ms=400"), "\"n3\"");
 }
+
+#[test]
+fn a_hold_that_may_be_a_new_one_stops_a_close_once_word_can_have_arrived() {
+    let renewed = "1500 kill N1 for_ms=100; 1700 ready N1; 4000 open N1; 4001 served N1 open";
+    let in_doubt = format!("{HELD}; 1490 release N1; {renewed}");
+    bench().excuses(Holds, &format!("{in_doubt}; 4500 closes T"), Excuse::HoldNotLearnable);
+    bench().breaks(Holds, &format!("{in_doubt}; 5500 closes T"), "behind the hold");
+    bench().breaks(Holds, &format!("{HELD}; {renewed}; 4500 closes T"), "behind the hold");
+}
