@@ -14,18 +14,10 @@ impl Healer {
     pub(super) fn open_and_hold(&mut self, pending: &mut Pending, step: &mut Step) -> Progress {
         let stance = self.mechanism.stance;
         let fed = match (stance, self.feeds.or(self.presumed)) {
-            // Only now is it sure which side it fed.
-            (Stance::Open, _)
-                if pending.opening
-                    && step.reading.hold != Some(Hold { fed: self.last_fed() })
-                    && !step.reading.handle_down =>
-            {
-                self.last_fed()
-            }
             (Stance::Open, _) if step.reading.hold.is_some() => return Progress::Over(Ok(())),
             (Stance::Open, _) if step.log_failed => return Progress::Over(Err(Why::LogFailed)),
             // It may have opened of its own accord just as the order was given.
-            (Stance::Open, _) => self.last_fed(),
+            (Stance::Open, _) => self.side_to_name(step),
             (Stance::Closed, _) if self.mechanism.failed_since(pending.at) => return self.jammed(),
             (Stance::Closed, _) if step.log_failed => return Progress::Over(Err(Why::LogFailed)),
             // Even a side that it has yet to feed may come live while it travels.
@@ -39,7 +31,6 @@ impl Healer {
                 );
             }
         };
-        pending.opening |= stance != Stance::Open;
         let hold = Some(Hold { fed });
         if step.reading.hold != hold {
             self.mechanism.send(step, Command::SetHold(hold));
@@ -71,14 +62,40 @@ impl Healer {
         }
     }
 
-    /// A handle that is pulled in the dark names no side. Returns true while this switch is naming the one that it fed.
+    /// A hold that finds its switch dark covers the side that it last fed, which is sure only once it is open.
+    /// Returns true while this open switch is putting its tag right.
     pub(crate) fn is_naming_held_side(&mut self, step: &mut Step) -> bool {
-        let unnamed = step.reading.handle_down && step.reading.hold.is_none_or(|hold| hold.fed.is_none());
-        let fed = self.last_fed().filter(|_| unnamed);
-        if fed.is_some() {
+        let Some(hold) = step.reading.hold else { return false };
+        let in_doubt = match hold.fed {
+            None => step.reading.handle_down || self.is_ordered_open(),
+            Some(side) => !step.reading.handle_down && self.found_dark(side),
+        };
+        let fed = self.side_to_name(step);
+        let naming = in_doubt && fed != hold.fed;
+        if naming {
             self.mechanism.latch(step, Command::SetHold(Some(Hold { fed })));
         }
-        fed.is_some()
+        naming
+    }
+
+    /// A restarted switch must take a named side for one that the hold darkened, which binds much more of the island.
+    /// So the normal side goes without saying, if it was dark already.
+    fn side_to_name(&self, step: &Step) -> Option<Side> {
+        self.last_fed(step).filter(|&side| self.normal_feed != Some(side) || !self.found_dark(side))
+    }
+
+    /// Its own hold covers the cell on this side.
+    pub(super) fn holds_dark(&self, side: Side, step: &Step) -> bool {
+        match step.reading.hold.map(|hold| hold.fed) {
+            None => false,
+            // The tag is set ahead of the move, so it may name a side that the switch never came to feed.
+            Some(Some(fed)) => fed == side && !self.cells[side].was_fed_by_another(),
+            Some(None) => {
+                self.mechanism.stance == Stance::Open
+                    && self.normal_feed == Some(side)
+                    && self.may_have_fed_last(side, step)
+            }
+        }
     }
 
     pub(super) fn is_tagged_towards(&self, side: Side, step: &Step) -> bool {
@@ -86,11 +103,10 @@ impl Healer {
     }
 
     pub(crate) fn hold_bars(&self, side: Side, step: &Step) -> Bars {
-        // The tag is set ahead of the move, so it may name a side that the switch never came to feed.
-        let tagged = self.is_tagged_towards(side, step) && !self.cells[side].was_fed_by_another();
-        if tagged && step.reading.handle_down {
+        let held = self.holds_dark(side, step);
+        if held && step.reading.handle_down {
             Bars::LOCKED
-        } else if tagged || self.guards(side) {
+        } else if held || self.guards(side) {
             Bars::HELD
         } else {
             Bars::empty()

@@ -10,7 +10,7 @@ use crate::cell::{Cell, Member};
 use crate::detail::State;
 use crate::mechanism::Stance;
 use crate::step::{Step, ms};
-use larkspur_grid::{EdgeIx, Key, Position, Side};
+use larkspur_grid::{EdgeIx, Key, Position, Side, Slice};
 use larkspur_mesh::{Flag, Time};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -63,6 +63,8 @@ pub struct OutageWatch {
     recalling: [bool; 2],
     /// It may have opened since, while it waited to hear from the members.
     started_closed: bool,
+    /// The members remembered only an earlier outage on this side. An open switch has most likely been open since then.
+    outdated: [bool; 2],
     fault_current_since: Option<Time>,
 }
 
@@ -92,7 +94,9 @@ impl Cell {
 
     /// The present outage is known to have come through another member.
     pub(super) fn was_fed_by_another(&self) -> bool {
-        self.others().any(|(_, other)| other.outage_at(self.changes).is_some_and(|outage| outage.certain))
+        let is_certain =
+            |member: &Member| member.outage_at(self.changes).is_some_and(|outage| outage.certain);
+        !is_certain(&self.members[self.me]) && self.members.iter().any(is_certain)
     }
 
     fn has_heard_all(&self) -> bool {
@@ -119,6 +123,16 @@ impl Member {
     }
 }
 
+/// Whether the switch's record in the view shows no hold.
+fn is_shown_released(slice: &Slice, switch: Key, gone: bool, step: &Step) -> bool {
+    step.waited(step.now, VIEW_GAP);
+    let edge = slice.domain.edges.iter().position(|edge| edge.key == switch);
+    // A held switch that died as it opened may have left a record from before the hold.
+    let record = edge.and_then(|ix| step.view.get(ix as EdgeIx));
+    let record = record.filter(|record| !gone || record.position == Position::Open);
+    record.is_some_and(|record| !record.detail.state.contains(State::HELD))
+}
+
 impl Healer {
     /// `was` is the stance before this reading. Call it while the switch still traps the key that it had then.
     pub(crate) fn follow_outages(&mut self, was: Stance, step: &Step) {
@@ -126,14 +140,14 @@ impl Healer {
         let counts = self.cells.each_ref().map(|cell| cell.changes);
         let last = self.outage_watch.counts.replace(counts);
         self.outage_watch.started_closed |= last.is_none() && self.mechanism.stance != Stance::Open;
-        for side in Side::BOTH {
+        // Both sides are looked at first, so that a guess about one is no evidence for the other.
+        let news = Side::BOTH.map(|side| {
             let cell = &self.cells[side];
-            if cell.bus.is_some() {
-                continue;
-            }
             let changed = last.is_some_and(|last| last[side] != counts[side]);
             let may_feed = self.feeds.map_or(was != Stance::Open, |fed| fed == side);
-            let news = if changed && !cell.live && may_feed {
+            if cell.bus.is_some() {
+                None
+            } else if changed && !cell.live && may_feed {
                 Some(self.witnessed(side, step))
             } else if last.is_none() || self.outage_watch.recalling[side] {
                 self.recalled(side, step)
@@ -142,14 +156,24 @@ impl Healer {
                 self.reminder_of_present(side)
             } else {
                 None
-            };
-            let settled = news.is_some() || self.has_heard_all();
+            }
+        });
+        for (side, news) in Side::BOTH.into_iter().zip(news) {
+            let settled = self.cells[side].bus.is_some() || news.is_some() || self.has_heard_all();
             self.outage_watch.recalling[side] =
                 (self.outage_watch.recalling[side] || last.is_none()) && !settled;
+            if let Some(news) = news {
+                let outdated = self.reminders(side).any(|outage| outage.began != news.began);
+                self.outage_watch.outdated[side] = outdated;
+                let cell = &mut self.cells[side];
+                cell.members[cell.me].outage = Some(news);
+            }
+        }
+        for side in Side::BOTH {
             let me = self.cells[side].me;
-            let outage = news.or(self.cells[side].members[me].outage);
-            self.cells[side].members[me].outage =
-                outage.map(|outage| if outage.copy { outage } else { self.reconsidered(side, outage, step) });
+            if let Some(outage) = self.cells[side].members[me].outage.filter(|outage| !outage.copy) {
+                self.cells[side].members[me].outage = Some(self.reconsidered(side, outage, step));
+            }
         }
         self.copy_outage();
         let under_fault = step.reading.sides.iter().any(|side| side.live && side.flag == Some(Flag::Into));
@@ -171,20 +195,12 @@ impl Healer {
 
     /// A member that is gone can't take back its word of a hold, but the held switch's record comes by any road.
     fn outlive_tellers(&mut self, step: &Step) {
-        let edges = &self.slice.domain.edges;
-        let is_released = |by: Key, teller: Key| {
-            let record =
-                edges.iter().position(|edge| edge.key == by).and_then(|ix| step.view.get(ix as EdgeIx));
-            step.waited(step.now, VIEW_GAP);
-            // A held switch that died as it opened may have left a record from before the hold.
-            let record = record.filter(|record| by != teller || record.position == Position::Open);
-            record.is_some_and(|record| !record.detail.state.contains(State::HELD))
-        };
         let members = self.cells.iter_mut().flat_map(|cell| &mut cell.members);
         for member in members.filter(|member| member.neighbour.is_some()) {
             member.outage = member.word.outage.or(member.outage).map(|outage| {
                 let held_by = outage.cause.held_by().filter(|_| member.gone && !outage.copy);
-                let lapsed = held_by.is_some_and(|by| is_released(by, member.name));
+                let lapsed =
+                    held_by.is_some_and(|by| is_shown_released(&self.slice, by, by == member.name, step));
                 Outage { cause: if lapsed { Cause::NoHold } else { outage.cause }, ..outage }
             });
         }
@@ -199,9 +215,14 @@ impl Healer {
         let certain = self.feeds.is_some() || above.is_none();
         let tripped =
             self.outage_watch.fault_current_since.is_some_and(|since| since + TRIPS_AFTER <= step.now);
-        let outage =
-            Outage { began: self.cells[side].changes, above, certain, cause: Cause::Unknown, copy: false };
-        self.first_thoughts(side, outage, tripped, step)
+        let cause = if self.mechanism.stance == Stance::Open && self.is_tagged_towards(side, step) {
+            self.own_hold(true)
+        } else if tripped || !certain {
+            Cause::NoHold
+        } else {
+            Cause::Unknown
+        };
+        Outage { began: self.cells[side].changes, above, certain, cause, copy: false }
     }
 
     /// What the members of both cells hand back about the cell on this side.
@@ -226,43 +247,42 @@ impl Healer {
         }
         let tagged = self.is_tagged_towards(side, step);
         // An earlier life that guessed didn't know which way it fed.
+        let supply_outage = supply.own_outage().or(self.reminder_of_present(side.other()));
         let guessed =
-            supply.own_outage().is_some_and(|outage| !outage.certain && outage.above == Some(cell.changes));
-        let may_have_fed =
-            guessed || self.outage_watch.started_closed || self.normal_feed == Some(side) || tagged;
-        if cell.live || cell.was_fed_by_another() || !may_have_fed {
+            supply_outage.is_some_and(|outage| !outage.certain && outage.above == Some(cell.changes));
+        let may_have_fed = guessed
+            || tagged
+            || self.outage_watch.started_closed
+            || self.is_shown_to_have_fed(side, step)
+            || self.normal_feed == Some(side);
+        let fed_other_way = (self.reminders(side.other()).chain(supply_outage))
+            .any(|outage| outage.certain && outage.above == Some(cell.changes));
+        if cell.live || cell.was_fed_by_another() || !may_have_fed || fed_other_way {
             return self.reminders(side).next();
         }
-        let outage = Outage {
+        // This life would have witnessed its own opening darken the cell.
+        let darkened = tagged && !self.outage_watch.started_closed;
+        Some(Outage {
             began: cell.changes,
             above: self.supply_outage(side, step),
             certain: false,
-            cause: Cause::Unknown,
+            cause: if darkened { self.own_hold(true) } else { Cause::NoHold },
             copy: false,
-        };
-        Some(self.first_thoughts(side, outage, false, step))
+        })
     }
 
     /// The count of the other cell, unless that is known to have been live since this one went dark.
     fn supply_outage(&self, side: Side, step: &Step) -> Option<u32> {
         let supply = &self.cells[side.other()];
-        // Fault current flags both sides, and a side's flag lasts until it is live. A handle names the side that it darkens.
+        // Fault current flags both sides, and a side's flag lasts until it is live. A handle names the
+        // normal side only if it darkened it.
         let flags = [side, side.other()].map(|side| step.reading.sides[side].flag);
         let opened_first = flags == [Some(Flag::Into), None]
-            || (step.reading.handle_down && self.is_tagged_towards(side, step));
+            || (step.reading.handle_down
+                && self.is_tagged_towards(side, step)
+                && self.normal_feed == Some(side));
         let live_since = supply.live || (self.mechanism.stance == Stance::Open && opened_first);
         (!live_since && supply.bus.is_none()).then_some(supply.changes)
-    }
-
-    fn first_thoughts(&self, side: Side, outage: Outage, tripped: bool, step: &Step) -> Outage {
-        let cause = if self.mechanism.stance == Stance::Open && self.is_tagged_towards(side, step) {
-            self.own_hold(true)
-        } else if tripped || !outage.certain {
-            Cause::NoHold
-        } else {
-            Cause::Unknown
-        };
-        Outage { cause, ..outage }
     }
 
     fn own_hold(&self, darkened: bool) -> Cause {
@@ -271,13 +291,19 @@ impl Healer {
 
     fn reconsidered(&self, side: Side, outage: Outage, step: &Step) -> Outage {
         let stance = self.mechanism.stance;
+        let present = outage.began == self.cells[side].changes;
+        if present && !outage.certain && self.is_ruled_out(side, step) {
+            return Outage { cause: Cause::NoHold, ..outage };
+        }
+        let certain = outage.certain || (present && self.is_shown_to_have_fed(side, step));
         // A switch that closes again joins two islands afresh.
         let above = outage.above.filter(|_| stance != Stance::Closing || outage.cause != Cause::NoHold);
         let inherited = match above.map(|began| self.cells[side.other()].cause_of(began)) {
             Some(Cause::Unknown) => outage.cause,
+            Some(Cause::NoHold) if self.is_teller_away(side.other(), outage, step) => outage.cause,
             Some(Cause::Hold { darkened, hops: Reverse(hops), by })
-                if (darkened || outage.cause.held_by() == Some(by) || stance != Stance::Open)
-                    && hops < u8::MAX =>
+                if (darkened || outage.cause.held_by() == Some(by) || stance == Stance::Closed)
+                    && !self.is_echo(by, hops, step) =>
             {
                 Cause::Hold { darkened, hops: Reverse(hops + 1), by }
             }
@@ -285,14 +311,41 @@ impl Healer {
             _ => Cause::NoHold,
         };
         let darkened = outage.cause == self.own_hold(true) || (above, outage.cause) == (None, Cause::Unknown);
-        let own = outage.began == self.cells[side].changes
-            && self.is_tagged_towards(side, step)
-            && (darkened || inherited != Cause::Unknown);
+        let own = present && self.holds_dark(side, step) && (darkened || inherited != Cause::Unknown);
         Outage {
             above,
+            certain,
             cause: if own { self.own_hold(darkened).max(inherited) } else { inherited },
             ..outage
         }
+    }
+
+    /// An earlier life learned of the hold from above, where this life has yet to hear a member who could end it.
+    fn is_teller_away(&self, above: Side, outage: Outage, step: &Step) -> bool {
+        let (Some(by), Some(began)) = (outage.cause.held_by(), outage.above) else { return false };
+        let others = || self.cells[above].others().map(|(_, member)| member);
+        by != self.name()
+            && others().any(|member| !member.is_lined_up())
+            && !others().any(|member| member.outage_at(began).is_some_and(|outage| outage.certain))
+            && !is_shown_released(&self.slice, by, others().any(|member| member.name == by), step)
+    }
+
+    /// Guesses can form a ring, round which word of a hold would run on after its release.
+    fn is_echo(&self, by: Key, hops: u8, step: &Step) -> bool {
+        let too_far = usize::from(hops) > self.slice.domain.cells.len();
+        hops == u8::MAX || (too_far && is_shown_released(&self.slice, by, false, step))
+    }
+
+    /// A flag lasts until its side is live, and so does the side that a handle names.
+    fn is_shown_to_have_fed(&self, side: Side, step: &Step) -> bool {
+        step.reading.sides[side].flag == Some(Flag::Into)
+            || (step.reading.handle_down && self.is_tagged_towards(side, step))
+    }
+
+    /// Another member fed the cell, by its own word or by this switch's flag.
+    fn is_ruled_out(&self, side: Side, step: &Step) -> bool {
+        self.cells[side].was_fed_by_another()
+            || (step.reading.sides[side].flag == Some(Flag::OutOf) && !self.is_tagged_towards(side, step))
     }
 
     /// It no longer joins this cell to the one above, and a hold is or may be what darkened it.
@@ -302,18 +355,38 @@ impl Healer {
     }
 
     /// The dark side that it was the last to feed.
-    pub(crate) fn last_fed(&self) -> Option<Side> {
-        Side::BOTH.into_iter().find(|&side| {
-            self.cells[side]
-                .own_outage()
-                .is_some_and(|outage| outage.certain || self.normal_feed == Some(side))
-        })
+    pub(super) fn last_fed(&self, step: &Step) -> Option<Side> {
+        let is_certain = |&side: &Side| self.cells[side].own_outage().is_some_and(|outage| outage.certain);
+        let is_likely = |&side: &Side| {
+            let watch = &self.outage_watch;
+            self.cells[side].own_outage().is_some()
+                && !self.is_ruled_out(side, step)
+                && (watch.started_closed || !watch.outdated[side] || self.is_tagged_towards(side, step))
+        };
+        Side::BOTH.into_iter().find(is_certain).or(self.normal_feed.filter(is_likely))
+    }
+
+    /// It last fed the cell on this side, or has restarted and can't yet tell.
+    pub(super) fn may_have_fed_last(&self, side: Side, step: &Step) -> bool {
+        self.last_fed(step) == Some(side) || (self.outage_watch.recalling[side] && !self.cells[side].live)
+    }
+
+    /// The cell on this side was dark already when the switch opened under its hold.
+    pub(super) fn found_dark(&self, side: Side) -> bool {
+        let cell = &self.cells[side];
+        self.outage_watch.recalling == [false; 2]
+            && cell.own_outage().map_or(!cell.live, |outage| outage.cause != self.own_hold(true))
     }
 
     /// It has closed since its two cells went dark, so they are not parts of one outage.
     pub(crate) fn joins_two_outages(&self) -> bool {
         Side::BOTH.into_iter().all(|side| {
-            let above = self.cells[side].own_outage().and_then(|outage| outage.above);
+            let cell = &self.cells[side];
+            // A guess gives way to a member that knows, or that can account for the cell's hold.
+            let stands = |outage: &Outage| {
+                outage.certain || (!cell.was_fed_by_another() && outage.cause.held_by() == cell.held_by())
+            };
+            let above = cell.own_outage().filter(stands).and_then(|outage| outage.above);
             !self.outage_watch.recalling[side] && above != Some(self.cells[side.other()].changes)
         })
     }
