@@ -8,7 +8,7 @@ use crate::mechanism::Stance;
 use crate::step::Step;
 use crate::why::Why;
 use larkspur_grid::Side;
-use larkspur_mesh::Command;
+use larkspur_mesh::{Command, Order};
 
 impl Healer {
     pub(super) fn set_hot_line(
@@ -26,11 +26,26 @@ impl Healer {
         if !hang {
             return Progress::Over(Ok(()));
         }
+        if self.hang_next_tag(side.other(), step) {
+            return Progress::Committed;
+        }
         match self.cells[side].others().find(|(_, member)| !self.has_seen_tag(side, member)) {
             Some((_, member)) if member.gone => Progress::Waiting(Why::Silent(member.name)),
             None if self.tag_is_booked(side) => Progress::Over(Ok(())),
             _ => Progress::Waiting(Why::NoAnswerThrough(self.name())),
         }
+    }
+
+    /// A tag for the other side that waits next in line is hung now, or one that stalls would use up the time of both.
+    fn hang_next_tag(&mut self, side: Side, step: &mut Step) -> bool {
+        let hangs = !step.reading.sides[side].hot_line && self.cells[side].bus.is_none();
+        let mut tags =
+            self.orders.iter_mut().take_while(|next| matches!(next.order, Order::HotLine(_, true)));
+        let next = tags.find(|next| hangs && next.order == Order::HotLine(side, true));
+        let Some(next) = next else { return false };
+        next.undo = Some(Command::SetHotLine(side, false));
+        self.mechanism.send(step, Command::SetHotLine(side, true));
+        true
     }
 
     fn has_seen_tag(&self, side: Side, member: &Member) -> bool {
