@@ -250,7 +250,12 @@ impl Healer {
         let supply_outage = supply.own_outage().or(self.reminder_of_present(side.other()));
         let guessed =
             supply_outage.is_some_and(|outage| !outage.certain && outage.above == Some(cell.changes));
+        // A crew may have opened it in the dark while its controller was down.
+        let pulled = step.reading.handle_down
+            && supply.was_fed_by_another()
+            && cell.members.iter().all(|member| member.outage_at(cell.changes).is_none());
         let may_have_fed = guessed
+            || pulled
             || tagged
             || self.outage_watch.started_closed
             || self.is_shown_to_have_fed(side, step)
@@ -277,7 +282,7 @@ impl Healer {
         // Fault current flags both sides, and a side's flag lasts until it is live. A handle names the
         // normal side only if it darkened it.
         let flags = [side, side.other()].map(|side| step.reading.sides[side].flag);
-        let opened_first = flags == [Some(Flag::Into), None]
+        let opened_first = (flags == [Some(Flag::Into), None] && !self.outage_watch.started_closed)
             || (step.reading.handle_down
                 && self.is_tagged_towards(side, step)
                 && self.normal_feed == Some(side));
@@ -300,7 +305,7 @@ impl Healer {
         let above = outage.above.filter(|_| stance != Stance::Closing || outage.cause != Cause::NoHold);
         let inherited = match above.map(|began| self.cells[side.other()].cause_of(began)) {
             Some(Cause::Unknown) => outage.cause,
-            Some(Cause::NoHold) if self.is_teller_away(side.other(), outage, step) => outage.cause,
+            Some(Cause::NoHold) if self.is_word_lost(side.other(), outage, step) => outage.cause,
             Some(Cause::Hold { darkened, hops: Reverse(hops), by })
                 if (darkened || outage.cause.held_by() == Some(by) || stance == Stance::Closed)
                     && !self.is_echo(by, hops, step) =>
@@ -320,14 +325,23 @@ impl Healer {
         }
     }
 
-    /// An earlier life learned of the hold from above, where this life has yet to hear a member who could end it.
-    fn is_teller_away(&self, above: Side, outage: Outage, step: &Step) -> bool {
-        let (Some(by), Some(began)) = (outage.cause.held_by(), outage.above) else { return false };
+    /// Restarts can lose the word of a hold that was heard from above. That doesn't end it: only a member that is
+    /// certain does, or the held switch's record.
+    fn is_word_lost(&self, above: Side, outage: Outage, step: &Step) -> bool {
+        let (Cause::Hold { darkened: true, by, .. }, Some(began)) = (outage.cause, outage.above) else {
+            return false;
+        };
         let others = || self.cells[above].others().map(|(_, member)| member);
+        let would_see_release = || self.slice.domain.edges.iter().any(|edge| edge.key == by);
         by != self.name()
-            && others().any(|member| !member.is_lined_up())
             && !others().any(|member| member.outage_at(began).is_some_and(|outage| outage.certain))
-            && !is_shown_released(&self.slice, by, others().any(|member| member.name == by), step)
+            && (others().any(|member| !member.is_lined_up()) || (outage.certain && would_see_release()))
+            && !is_shown_released(
+                &self.slice,
+                by,
+                others().any(|member| member.name == by && member.gone),
+                step,
+            )
     }
 
     /// Guesses can form a ring, round which word of a hold would run on after its release.
