@@ -140,14 +140,17 @@ impl Healer {
         let counts = self.cells.each_ref().map(|cell| cell.changes);
         let last = self.outage_watch.counts.replace(counts);
         self.outage_watch.started_closed |= last.is_none() && self.mechanism.stance != Stance::Open;
+        let went_dark = Side::BOTH
+            .map(|side| last.is_some_and(|last| last[side] != counts[side]) && !self.cells[side].live);
+        // An earlier life knew nothing of an outage that began in this one.
+        Side::BOTH.into_iter().for_each(|side| self.outage_watch.recalling[side] &= !went_dark[side]);
         // Both sides are looked at first, so that a guess about one is no evidence for the other.
         let news = Side::BOTH.map(|side| {
             let cell = &self.cells[side];
-            let changed = last.is_some_and(|last| last[side] != counts[side]);
             let may_feed = self.feeds.map_or(was != Stance::Open, |fed| fed == side);
             if cell.bus.is_some() {
                 None
-            } else if changed && !cell.live && may_feed {
+            } else if went_dark[side] && may_feed {
                 Some(self.witnessed(side, step))
             } else if last.is_none() || self.outage_watch.recalling[side] {
                 self.recalled(side, step)
@@ -250,8 +253,9 @@ impl Healer {
         let supply_outage = supply.own_outage().or(self.reminder_of_present(side.other()));
         let guessed =
             supply_outage.is_some_and(|outage| !outage.certain && outage.above == Some(cell.changes));
-        // A crew may have opened it in the dark while its controller was down.
+        // Its normal side was fed by another, so a crew may have opened it turned round, while its controller was down.
         let pulled = step.reading.handle_down
+            && self.normal_feed == Some(side.other())
             && supply.was_fed_by_another()
             && cell.members.iter().all(|member| member.outage_at(cell.changes).is_none());
         let may_have_fed = guessed
