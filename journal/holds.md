@@ -81,12 +81,50 @@ The checker was wrong by the letter in a few cases, each argued in its commit. O
 that was repaired while live stayed located, though one that came live a millisecond after its repair did not. That diagnosis is from
 the earlier trace and a hand-written one; the dense swarm never drew the case.
 
+## Guesses after restarts
+
+Most of the Restore failures behind holds came from a restarted switch's guess at which side it had fed. We drew a second dense
+swarm: opens, handles and mass kills in every seed, at three to six times their weight, with releases often left out.
+
+| 40,000 dense seeds from 11400000 | failed | first broken: Holds | Restore | other |
+| --- | --- | --- | --- | --- |
+| Release 0.2.0 | 37 | 3 | 31 | 3 |
+| With the rules below | 22 | 3 | 17 | 2 |
+
+Many of those left have nothing to do with holds. The dense swarm showed that the release breaks Holds about once in 15,000 such seeds.
+
+| cause | now |
+| --- | --- |
+| A guess was never taken back. | It gives way to a member that is certain, and to the switch's own fault flags. Flags and a handle's side make it certain. |
+| A guess about one side was read as an earlier life's, and led to a guess about the other. | Both sides are judged before either is stored. |
+| A hold placed in the dark named its side, and after restarts that read as a hold that had darkened it. It bound too much, and it cut the link to a hold above, whose sections were fed once the lower one was released. | The normal side goes unnamed if it was dark already. A turned switch still names its side. |
+| A tag set ahead of the move was put right by the order, which a restart loses. | The open switch puts it right, order or no order. |
+| A teller that had restarted said "no hold", and was believed. | Only a certain member, or the held switch's record, ends a hold that darkened the cell. |
+| Guesses formed a ring, and word of a released hold ran round it for 255 hops. | It stops once it has made more hops than the domain has cells and the view shows the release. |
+| A hold placed in the dark passed a switch that was already opening. | It passes closed switches only. |
+| A tag waited behind a stalled tag until its own time was gone. | It is hung while the first one waits. |
+
+| option | why not |
+| --- | --- |
+| A hold placed in the dark covers no section. | The checker would allow it, but a crew expects that section to stay dark. |
+| Never name a side in the dark. | A turned switch would hold the wrong side after it and its neighbours restart. |
+| A closed switch whose one side is ruled out is certain of the other. | A tie that closed in the dark fed neither, and would overrule the true feeder's word of a hold. |
+| Let a hold lapse when its teller is dead. | That is a close on a timeout. With no other road, a release can't be told from no release. |
+
+| wrong guess | what showed it |
+| --- | --- |
+| A guess that is ruled out can forget its other cell. | `tie-restarts-twice-behind-a-hold` broke Holds: that link is how the next life knows to guess both sides. |
+| Any switch with its handle down may own an outage that nobody else does. | Ties then passed a hold to the next feeder: 24 Restore failures in place of 17. Only a turned switch does. |
+| A tag with no side is free of doubt. | It also stands for a side that has been live since. After restarts all round, an `open` can now hold that side, as a handle already could (seed 11253318). |
+
 ## What is left
 
 The last 50,000 dense seeds, which no fix had seen, broke Holds 0 times and Operator 5 times; the first 180,000 would predict 7 and 10.
 
 - A switch keeps one outage for each side. If two or more sections in a row behind a hold are fed again and go dark again, word of the hold no longer
   crosses them. It showed once in about 500,000 dense seeds. A longer history would only move the limit.
-- If a switch and every member of both its cells restart together, it guesses, and errs towards dark.
+- If a switch and every member of both its cells restart together, it guesses, and errs towards dark. An open switch below
+  a hold can't tell whether it opened before the hold or after. Only a stored outage would mend that.
+- Sections whose word of a hold was lost, or never came, can be fed later when all are together again. The checker counts that as broken.
 - `normalize` still needs about three crossings of the feeder. With 100 ms radios [that can pass 5 s](../docs/limits.md#orders).
   Letting the allowance ride down with the wave would make it one.
