@@ -149,7 +149,9 @@ impl Healer {
             && (self.closer.is_none() || self.planning[side].keeps_claim)
             && !self.awaits_normal_switch()
             && cell.held_by().is_none()
-            && cell.need().is_some_and(|need| !need.bars.intersects(Bars::FAULT | Bars::HELD | Bars::LOCKED))
+            && cell.need().is_some_and(|need| !need.bars.contains(Bars::FAULT))
+            // A hold further on bars only a part of the island, which a plan can cut off.
+            && cell.key.iter().flat_map(|key| &key.ledger).all(|entry| !entry.bars.intersects(Bars::HELD | Bars::LOCKED))
             && !cell.is_unusable()
             && (cell.summoner().is_none() || !self.leads(side))
     }

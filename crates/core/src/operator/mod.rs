@@ -37,8 +37,6 @@ pub struct Pending {
     at: Time,
     /// The switch has been closed or closing since it was given.
     closing: bool,
-    /// It has named the side whose key it traps, ahead of opening.
-    opening: bool,
     /// What takes back its latch if it is refused.
     undo: Option<Command>,
     wave: Option<Wave>,
@@ -56,7 +54,6 @@ impl Pending {
             order,
             at,
             closing: false,
-            opening: false,
             undo: None,
             wave: None,
             turned_back: None,
