@@ -28,15 +28,18 @@ pub enum Profile {
     Operators,
     /// Loss up to 30%, bursts, long delays and slow radios.
     All,
+    /// The same, with opens, handles and mass kills in every seed, and holds often left standing.
+    Holds,
 }
 
 impl Profile {
-    pub const NAMES: [(&str, Profile); 5] = [
+    pub const NAMES: [(&str, Profile); 6] = [
         ("faults", Profile::Faults),
         ("reboots", Profile::Reboots),
         ("failures", Profile::Failures),
         ("operators", Profile::Operators),
         ("all", Profile::All),
+        ("holds", Profile::Holds),
     ];
 }
 

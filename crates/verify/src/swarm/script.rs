@@ -59,6 +59,10 @@ const TROUBLES: [(Trouble, Profile, u32); 19] = [
     (Trouble::Automation, Profile::Operators, 1),
 ];
 
+/// What [`Profile::Holds`] adds to every seed, with its weight.
+const AGAINST_HOLDS: [(Trouble, u32); 4] =
+    [(Trouble::Open, 12), (Trouble::HandOpen, 12), (Trouble::Kill, 8), (Trouble::MassKill, 7)];
+
 pub struct Script<'a> {
     pub rng: &'a mut ChaCha8Rng,
     grid: &'a Grid,
@@ -78,7 +82,10 @@ impl<'a> Script<'a> {
     pub fn new(grid: &'a Grid, profile: Profile, rng: &'a mut ChaCha8Rng) -> Script<'a> {
         let allowed = TROUBLES.iter().filter(|(_, first, _)| *first <= profile);
         let chosen = allowed.filter(|(kind, ..)| *kind == Trouble::Fault || rng.random_bool(0.6));
-        let troubles = chosen.map(|&(kind, _, weight)| (kind, weight)).collect();
+        let mut troubles: Vec<_> = chosen.map(|&(kind, _, weight)| (kind, weight)).collect();
+        if profile == Profile::Holds {
+            troubles.extend(AGAINST_HOLDS);
+        }
         let lasting = if rng.random_bool(0.3) { 0.25 } else { 0.0 };
         let bad_clocks = rng.random_range(0..4);
         Script {
@@ -96,7 +103,8 @@ impl<'a> Script<'a> {
     /// The spell of trouble, and the three seconds after it.
     pub fn trouble(&mut self, seed: u64) -> Scenario {
         let spell_ms = self.pick(&[300, 1500, 4000, 10_000]);
-        let most = self.pick(&[1, 3, 6, 12, 24]);
+        let most =
+            self.pick(if self.profile == Profile::Holds { &[6, 8, 12, 16] } else { &[1, 3, 6, 12, 24] });
         let mut times: Vec<u32> =
             (0..self.rng.random_range(1..=most)).map(|_| self.rng.random_range(0..spell_ms)).collect();
         times.sort_unstable();
@@ -135,6 +143,9 @@ impl<'a> Script<'a> {
         let mut acts = vec![Vec::new(); 3];
         if self.rng.random_bool(0.6) {
             acts[0] = std::mem::take(&mut self.undoing);
+            if self.profile == Profile::Holds && self.rng.random() {
+                acts[0].retain(|action| !matches!(action, Action::Release { .. }));
+            }
             if self.profile >= Profile::Operators && self.rng.random_bool(0.5) {
                 acts[1].push(Action::Normalize { switch: self.breaker() });
             }
