@@ -191,7 +191,11 @@ impl Healer {
                 (self.cells[side].own_outage(), self.cells[side.other()].own_outage())
             {
                 let supply = &mut self.cells[side.other()];
-                supply.members[supply.me].outage = Some(Outage { copy: true, ..outage });
+                let told = &mut supply.members[supply.me].outage;
+                // That cell is live again, but word of a hold may still have to cross it.
+                if told.is_none_or(|told| told.copy || told.above != Some(outage.began)) {
+                    *told = Some(Outage { copy: true, ..outage });
+                }
             }
         }
     }
