@@ -173,6 +173,11 @@ impl Need {
         self.watts <= estimate.watts.saturating_add(estimate.watts / 100)
     }
 
+    /// None if the load alone is over the limit. Its bound on losses may be, in a layout that fits.
+    pub fn spare_within(self, limit_watts: u32) -> Option<u32> {
+        (self.load_watts <= limit_watts).then(|| limit_watts.saturating_sub(self.watts))
+    }
+
     pub fn has_losses(self) -> bool {
         self.watts > self.load_watts
     }

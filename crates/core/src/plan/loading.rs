@@ -94,10 +94,10 @@ impl<'a> Loading<'a> {
 
     /// None if the view has a switch or the source above the cell overloaded, which shows that it is out of date.
     pub fn spare_watts(&self, cell: usize) -> Option<u32> {
-        let spare = |fed: Fed| self.lines[fed.edge].rating_watts.checked_sub(fed.draw.watts);
+        let spare = |fed: Fed| fed.draw.spare_within(self.lines[fed.edge].rating_watts);
         let at_source = self.path_up(cell).last().map_or(Some(cell), |head| head.from).and_then(|source| {
             let bus = Bus::of(&self.layout.domain.cells[source].kind)?;
-            (bus.capacity_watts < u32::MAX).then(|| bus.capacity_watts.checked_sub(self.totals[source].watts))
+            (bus.capacity_watts < u32::MAX).then(|| self.totals[source].spare_within(bus.capacity_watts))
         });
         self.path_up(cell).map(spare).chain(at_source).min().unwrap_or(Some(u32::MAX))
     }
