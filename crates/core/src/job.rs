@@ -1,7 +1,7 @@
 //! Carrying out a plan: tasks run ahead down the island, and the free key follows them to the switch that will close.
 
 use crate::Healer;
-use crate::closer::{Intent, Motive};
+use crate::closer::{Closer, Intent, Motive};
 use crate::detail::State;
 use crate::mechanism::Stance;
 use crate::signal::{PlanId, Role, Task};
@@ -187,7 +187,7 @@ impl Healer {
                 let wait = job.supply_wait() * if supply.stays_dark() { 1 } else { 2 };
                 let no_supply = !supply.live && (supply.is_unusable() || step.waited(job.since, wait));
                 no_supply
-                    || self.closer.is_some_and(|closer| closer.failure.is_some())
+                    || self.plans_closer().is_some_and(|closer| closer.failure.is_some())
                     || self.is_asking_in_vain(side, step)
                     || self.mechanism.failed_since(job.since)
                     || self.detail.state.contains(State::HELD)
@@ -196,6 +196,11 @@ impl Healer {
             Role::Turn if side == job.near => self.mechanism.stance != Stance::Closed,
             _ => step.waited(job.since, ms(100) * job.yield_tenths.into()),
         }
+    }
+
+    /// An operator's close of the same switch asks for the whole island, so its failure says nothing of the plan.
+    pub(crate) fn plans_closer(&self) -> Option<Closer> {
+        self.closer.filter(|closer| closer.intent.motive != Motive::Operator)
     }
 
     pub(crate) fn planned_intent(&self, step: &Step) -> Option<Intent> {

@@ -59,7 +59,7 @@ impl Healer {
     pub(crate) fn end_job(&mut self, step: &mut Step) {
         let Some(job) = self.job.take() else { return };
         self.planning.iter_mut().for_each(|planning| planning.basis = None);
-        let (Role::Close { estimate, .. }, Some(closer)) = (job.role, self.closer) else { return };
+        let (Role::Close { estimate, .. }, Some(closer)) = (job.role, self.plans_closer()) else { return };
         self.planning[job.near].keeps_claim = (closer.failure.is_some() && closer.allowance.is_some())
             || self.is_asking_in_vain(job.near, step);
         self.note_setback(closer, estimate, step);
