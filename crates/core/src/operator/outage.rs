@@ -333,7 +333,7 @@ impl Healer {
         }
     }
 
-    /// Restarts can lose the word of a hold that was heard from above. That doesn't end it: only a member that is
+    /// Restarts and later outages can lose the word of a hold that was heard from above. That doesn't end it: only a member that is
     /// certain does, or the held switch's record.
     fn is_word_lost(&self, above: Side, outage: Outage, step: &Step) -> bool {
         let (Cause::Hold { darkened: true, by, .. }, Some(began)) = (outage.cause, outage.above) else {
@@ -341,9 +341,11 @@ impl Healer {
         };
         let others = || self.cells[above].others().map(|(_, member)| member);
         let would_see_release = || self.slice.domain.edges.iter().any(|edge| edge.key == by);
+        // A guess can be checked only until that cell's next outage, which its members tell of in place of this one.
+        let stands_alone = outage.certain || began != self.cells[above].changes;
         by != self.name()
             && !others().any(|member| member.outage_at(began).is_some_and(|outage| outage.certain))
-            && (others().any(|member| !member.is_lined_up()) || (outage.certain && would_see_release()))
+            && (others().any(|member| !member.is_lined_up()) || (stands_alone && would_see_release()))
             && !is_shown_released(
                 &self.slice,
                 by,
