@@ -290,7 +290,8 @@ impl Healer {
         // Fault current flags both sides, and a side's flag lasts until it is live. A handle names the
         // normal side only if it darkened it.
         let flags = [side, side.other()].map(|side| step.reading.sides[side].flag);
-        let opened_first = (flags == [Some(Flag::Into), None] && !self.outage_watch.started_closed)
+        let opened_since = self.outage_watch.started_closed && self.outage_watch.recalling[side];
+        let opened_first = (flags == [Some(Flag::Into), None] && !opened_since)
             || (step.reading.handle_down
                 && self.is_tagged_towards(side, step)
                 && self.normal_feed == Some(side));
