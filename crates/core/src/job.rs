@@ -166,7 +166,10 @@ impl Healer {
         let held = matches!(job.role, Role::Close { .. }) && step.reading.hold.is_some();
         // The key can't come free, and the plan's ties would keep capacity from others while they waited for it.
         let jammed = job.from.is_none() && self.feeds == Some(job.near) && self.mechanism.is_jammed();
+        // No key leaves a cell that has been given up, and the tie's grant would be kept from others meanwhile.
+        let given_up = key_to_come && near.is_unusable();
         stranded
+            || given_up
             || jammed
             || held
             || (withdrawn && (key_to_come || job.role == Role::Pass))
