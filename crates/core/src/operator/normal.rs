@@ -96,7 +96,10 @@ impl Healer {
         };
         if let Some((_, why)) = closer.failure {
             let tried_at = closer.asked_at.min(step.now);
-            if has_failed_below || ties_open_at.is_some_and(|at| tried_at >= at + NEWS_PATIENCE) {
+            // No tie's opening lifts a tag, and the switch can't plan round it while it keeps trying.
+            let is_tagged = why == Why::HotLine && step.waited(followed.since, NEWS_PATIENCE);
+            if is_tagged || has_failed_below || ties_open_at.is_some_and(|at| tried_at >= at + NEWS_PATIENCE)
+            {
                 return Err(why);
             }
             // An obstacle at this switch stops a try before it asks, so each is dated here.
