@@ -62,7 +62,7 @@ impl Healer {
         // Its own hold bars nothing above it, because it is opening.
         let own_hold = self.cells[side].own_word().stake.bars & Bars::HELD;
         let draw = self.carry(side, self.cells[side].need()?).unbarred(own_hold);
-        let draw = self.kept_draw(side).map_or(draw, |kept| draw.or(kept));
+        let draw = self.kept_draw(side, draw).unwrap_or(draw);
         let misfit = !self.cells[side].live && self.line.admits(draw).is_err();
         let draw = if draw.guessed { self.line.cap(draw) } else { draw };
         Some(if misfit { draw.barred(Bars::MISFIT) } else { draw })

@@ -1,4 +1,4 @@
-//! The orders that have been taken, so that a repeat acts once and none is acknowledged before it is durable.
+//! The orders that have been taken, so that a repeat acts once and no move is acknowledged before it is durable.
 
 use crate::own::Own;
 use crate::{Action, Event, Order, OrderId, Refusal};

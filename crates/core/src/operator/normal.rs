@@ -198,11 +198,14 @@ impl Healer {
 
     /// While the feeder returns to normal, a switch keeps as much of its booking as it will need again. The load that a
     /// tie below it lets go of is then granted from here, with no trip to the source.
-    pub(crate) fn kept_draw(&self, fed: Side) -> Option<Need> {
+    pub(crate) fn kept_draw(&self, fed: Side, draw: Need) -> Option<Need> {
         let supply = fed.other();
         let normal = self.waves[supply].filter(Followed::is_normalizing)?.closing.normal_draw?;
         let Draw::UpTo(booked) = self.cells[supply].own_word().stake.draw else { return None };
-        (self.cells[fed].live && !booked.guessed && booked.covers(normal)).then_some(normal)
+        // It claims nothing that it didn't before, and nothing whose voltage rests on a capacitor that is off.
+        let kept = draw.or(normal);
+        (self.cells[fed].live && self.normal_parts_fit && !booked.guessed && booked.covers(kept))
+            .then_some(kept)
     }
 
     /// It is a tie on its way open for a return to normal.
