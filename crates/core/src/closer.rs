@@ -43,8 +43,6 @@ pub struct Closer {
     /// The supply's count of voltage changes. An allowance from before an outage says nothing of faults found in it.
     supply_changes: u32,
     pub allowance: Option<Need>,
-    /// The allowance is what it drew before a trip, and no source need ever have checked its voltage.
-    inherited: bool,
     pub ask: Option<Ask>,
     pub asked_at: Time,
     pub room_when_asked: Option<u32>,
@@ -64,7 +62,6 @@ impl Closer {
             intent,
             supply_changes,
             allowance,
-            inherited: allowance.is_some(),
             ask: None,
             asked_at: Time::NEVER,
             room_when_asked: None,
@@ -111,11 +108,6 @@ impl Healer {
         }
         let overruled = if motive == Motive::Operator { Bars::HELD } else { Bars::empty() };
         let need = self.cells[fed].need().map(|need| self.carry(fed, need).unbarred(overruled));
-        if closer.inherited
-            && need.zip(closer.allowance).is_some_and(|(need, has)| need.lacks_capacitor_of(has))
-        {
-            (closer.allowance, closer.inherited) = (None, false);
-        }
         let covered =
             |need: Need| need.bars.is_empty() && closer.allowance.is_some_and(|has| has.covers(need));
         if need.is_some_and(|need| covered(need) && self.line.admits(need).is_ok())

@@ -26,6 +26,8 @@ impl Healer {
         // With no roster, a member that this life has never heard may have a hot-line tag.
         if let Draw::UpTo(draw) = supply.own_word().stake.draw
             && tripped
+            // A capacitor that has been cut off may have been holding the voltage up, and only an ask checks that.
+            && self.normal_parts_fit
             && supply.live
             && supply.roster.is_some()
             && supply.own_word().changes == supply.changes

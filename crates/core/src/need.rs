@@ -178,11 +178,6 @@ impl Need {
         (self.load_watts <= limit_watts).then(|| limit_watts.saturating_sub(self.watts))
     }
 
-    /// Less load is no safer than more if a capacitor has gone with it.
-    pub fn lacks_capacitor_of(self, whole: Need) -> bool {
-        self.leading_vars < whole.leading_vars
-    }
-
     pub fn has_losses(self) -> bool {
         self.watts > self.load_watts
     }
