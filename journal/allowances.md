@@ -69,8 +69,8 @@ The model's walks found [three holes in that](model-check.md#what-it-found), men
 room is unknown. A lasting one also ends when a neighbour goes or comes back, or a voltage beside the switch changes.
 
 An operator's close that was denied was tried once more, after 1 s. In a storm that retry often met another passing booking,
-and a close that fitted the real flows was refused. It is now tried until its shortfall stands still or its time is up (1094a9f).
-Of 24 simulated audits on 2,400 controllers, those that failed went from 7 to 3. Later closes can still take the room between tries.
+and a close that fitted the real flows was refused. We then tried it until its shortfall stood still or its time was up (1094a9f).
+Of 24 simulated audits on 2,400 controllers, those that failed went from 7 to 3. [That too was replaced](#waiting-longer-before-refusing-a-close).
 
 On feeders 60 hops deep the tie gave up waiting for its cuts after a fixed 1.5 s and asked for more. That voided its first
 ask, and cost a second round trip. A wait that grew with the depth of the cuts was too long wherever the view had been stale. Now
@@ -88,7 +88,35 @@ The audit's run of seed 83876 refused a close of 58 kW while the real flows left
 granted that room and were in travel, so closing would have overloaded the breaker. The flaw is fairness: a denied close
 keeps no place in the queue while it waits to try again.
 
-We tried it for 2.8 s before refusing (`4def85f`). On 24 simulated audits of 2,400 controllers, Operator cases went from 5
-to 3, and failing seeds from 5 to 4. We took it out: every close that really doesn't fit is refused over a second later, and
-where the rivals only land meanwhile, the audit is content and the operator gains nothing. Keeping the place would be the real mend.
-Holding up later asks was measured above for plans, and not for operators' closes.
+We first tried it for a fixed 2.8 s before refusing (`4def85f`). On 24 simulated audits of 2,400 controllers, Operator cases went from 5
+to 3. We took it out, since every close that really doesn't fit was refused over a second later.
+
+The view can tell the two apart, because it shows what is connected and not what is booked. A close is now refused once the view
+bears its shortfall out, and is otherwise tried until its time is up. "Until the shortfall stands still" had been the wrong test: a
+rival's grant can stand for 1.7 s before its switch lands.
+
+| 72 simulated audits, seeds 1 to 72 | closes that fitted and were refused | seeds that failed |
+| --- | --- | --- |
+| Tried again each second | 3 | 8 |
+| Tried again each 200 ms (52316e8) | 1 | 6 |
+
+We kept 200 ms. The slower form was that commit with `CONTEST_GAP` at 1 s. A denied close still keeps no place in the queue.
+
+One audit showed a close with no answer for 4.3 s, and three more behind it. We took that for fairness too, but a tag had been hung
+while its grant walked back. The tag changed the need, so each of eight holders in turn found the grant too narrow and asked the source again.
+Tags now stay out of relayed asks (e1f12fe).
+
+## Capacitors
+
+A tripped switch keeps its allowance, on the ground that less load is safer than more. A review found that false where the fault
+cuts off a capacitor. The swarm's grids have none, so a million seeds had never shown it. We ran 200 seeds on each of 96 random
+two-feeder grids with a capacitor on three sections in ten, and `study` on each.
+
+| a tripped switch keeps its allowance | runs that first broke Voltage | Restore | share of the best possible kW in `study` |
+| --- | --- | --- | --- |
+| Always (0.2.0) | 336 | 1,704 | 91.9%, unsafe closes included |
+| Unless its need has lost leading vars (098907f) | 3 | 1,752 | 90.0% |
+| Never, on a feeder with a capacitor (89608ec) | 0 | 1,811 | 87.4% |
+
+The three left by the second were capacitors that an earlier fault had cut off. We chose the third. The Restore failures are the
+bound's: it gives a capacitor no credit. Credit for one that is in the same island as the load would win most of that back, and is not built.

@@ -117,14 +117,24 @@ Many of those left have nothing to do with holds. The dense swarm showed that th
 | Any switch with its handle down may own an outage that nobody else does. | Ties then passed a hold to the next feeder: 24 Restore failures in place of 17. Only a turned switch does. |
 | A tag with no side is free of doubt. | It also stands for a side that has been live since. After restarts all round, an `open` can now hold that side, as a handle already could (seed 11253318). |
 
+That dense swarm became `--profile holds`, and it found three more causes.
+
+| failure | cause | now |
+| --- | --- | --- |
+| Holds, in all four shrunk cases that the rules above left | A switch that had guessed both sides wrote a copy over its record of the side that was live again. That record was the only link to the sections beyond. | It keeps the record (a0b6601). |
+| Holds | A guess had learned of the hold, and dropped it when the cell above had another outage and told of that one. | It stands until the view shows the release (abfc893). |
+| Restore, five of 33 in 200,000 seeds | Our own rule above distrusted the flags of any switch that had started closed, which is nearly all of them. A recloser that read its trip and a hold above together took the hold for the cause. | Only a switch that is still recalling distrusts them (6775656). |
+
+A review found what the unnamed side costs. An operator opens a switch and feeds its far side through a tie; that side goes dark
+again while the switch and its neighbours restart; and the tag, whose side the switchgear has forgotten, now holds it. 0.2.0 restored
+it. We kept the rule, because naming the side is what broke Holds, and this errs towards dark until a `release`.
+
 ## What is left
 
-The last 50,000 dense seeds, which no fix had seen, broke Holds 0 times and Operator 5 times; the first 180,000 would predict 7 and 10.
+[The manual](../docs/testing.md#results) has the rates.
 
-- A switch keeps one outage for each side. If two or more sections in a row behind a hold are fed again and go dark again, word of the hold no longer
-  crosses them. It showed once in about 500,000 dense seeds. A longer history would only move the limit.
-- If a switch and every member of both its cells restart together, it guesses, and errs towards dark. An open switch below
-  a hold can't tell whether it opened before the hold or after. Only a stored outage would mend that.
-- Sections whose word of a hold was lost, or never came, can be fed later when all are together again. The checker counts that as broken.
-- `normalize` still needs about three crossings of the feeder. With 100 ms radios [that can pass 5 s](../docs/limits.md#orders).
-  Letting the allowance ride down with the wave would make it one.
+- A switch keeps one outage for each side. If two or more sections in a row behind a hold are fed again and go dark again, as under a close
+  onto a hidden fault, word of the hold no longer crosses them. A second outage for each side would need a new field on the wire, and only moves the limit.
+- If a switch and every member of both its cells restart together, it guesses, and errs towards dark. This is the commonest failure
+  of the `holds` profile. An outage is named by the switchgear's counts, so one read from any old disk would be safe to believe. We have not
+  built that: it needs a new record in the log, and does nothing where the disks are lost.

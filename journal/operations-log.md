@@ -48,6 +48,10 @@ since disks may be old or empty.
 
 ## What the tests found
 
+The audit saw a close answered before its sync. A crew had pulled the handle 0.8 ms after the contacts landed, so they again matched
+the last entry, and the order took that for being logged. It now also waits for any write in flight (c708802). The checker had
+passed that run, since it ties only `ack` to a sync.
+
 Under a flood of replayed calls the controller's heap sometimes jumped from 24 to 132 KiB and stayed there. Nothing was
 kept. Each reply was grown by several reallocations, and the likely cause is the allocator setting the small pieces aside
 until it had walked through its whole first segment. With each reply allocated once, the heap stayed within 20 KiB in six
