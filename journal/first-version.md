@@ -3,31 +3,28 @@
 f4ea420 is the first whole version. It passed 560 of 600 hard-case runs and failed 852 of 3,000 swarm seeds of the `faults`
 profile, so it did not yet meet its own acceptance runs.
 
-We timed it against a0ffbec with `larkspur bench --no-rival --faults 100 --seed 515100`: three storms in six variants, three
+We timed it against e927dcf with `larkspur bench --no-rival --faults 100 --seed 616100`: three storms in six variants, three
 runs of each commit in turn, on a 32-core virtual machine running nothing else. The seed was not used for tuning. The generators
 and the checker changed between the two commits too, so the difference is not the protocol's alone.
 
 | commit | wall time of each run, s | median | worst |
 | --- | --- | --- | --- |
-| f4ea420 | 125.9, 155.5, 173.1 | 155.5 | 173.1 |
-| a0ffbec | 98.8, 138.3, 110.4 | 110.4 | 138.3 |
+| f4ea420 | 90.8, 89.9, 93.8 | 90.8 | 93.8 |
+| e927dcf | 67.6, 75.6, 69.7 | 69.7 | 75.6 |
 
-The machine was noisy: the later commit's worst run is slower than the first version's best.
-
-Restoration on those seeds, which is the same in every run, as f4ea420 / a0ffbec. Our output filter missed the first version's
-rows in the timed runs, so they come from one more run. Three storms are too few to show a small difference, and these three are
-kinder than [the published 27](../docs/performance.md).
+Restoration on those seeds, which is the same in every run, as f4ea420 / e927dcf. Three storms are too few to show a small
+difference, and these three are harder than [the published ones](../docs/performance.md).
 
 | storm | on time | p50, s | p99, s | deadline cases broken |
 | --- | --- | --- | --- | --- |
-| faults only | 99.20% / 99.27% | 1.06 / 1.03 | 3.92 / 2.63 | 0 / 0 |
-| with reboots | 96.98% / 99.69% | 2.80 / 2.31 | 6.33 / 4.45 | 0 / 0 |
-| with switching | 96.53% / 99.30% | 1.65 / 1.32 | never / never | 27 / 0 |
-| whole storm | 93.25% / 98.50% | 3.02 / 2.73 | never / 12.40 | 23 / 0 |
-| 800 ms link | 96.68% / 98.79% | 2.83 / 2.52 | 7.56 / 6.49 | 15 / 0 |
-| 2% dead | 86.76% / 87.31% | 1.15 / 1.08 | never / never | 0 / 0 |
+| faults only | 98.21% / 98.58% | 1.01 / 0.95 | 7.27 / 6.34 | 11 / 0 |
+| with reboots | 92.95% / 97.72% | 2.67 / 2.25 | never / 6.74 | 11 / 0 |
+| with switching | 96.52% / 97.74% | 1.82 / 1.48 | never / never | 84 / 15 |
+| whole storm | 92.66% / 96.65% | 3.11 / 2.84 | never / 12.36 | 37 / 4 |
+| 800 ms link | 92.95% / 96.16% | 2.29 / 2.23 | never / never | 41 / 23 |
+| 2% dead | 93.40% / 93.44% | 1.07 / 1.03 | never / never | 10 / 0 |
 
-Neither broke a safety promise here.
+Neither broke a safety promise here. On three kinder storms, from seed 515100, a0ffbec had taken the whole storm from 93.25% to 98.50%.
 
 In between, on three storms from seed 424200, the protocol of 0.1.0 took the whole storm from the first version's 90.43% to
 93.10%, and the p99 with faults only from 5.40 to 3.83 s.
