@@ -59,9 +59,7 @@ impl Healer {
     /// What this switch draws from the other side, as long as it traps a key.
     pub(crate) fn draw(&self) -> Option<Need> {
         let side = self.feeds?;
-        // Its own hold bars nothing above it, because it is opening.
-        let own_hold = self.cells[side].own_word().stake.bars & Bars::HELD;
-        let draw = self.carry(side, self.cells[side].need()?).unbarred(own_hold);
+        let draw = self.carry(side, self.cells[side].need_seen_from_above()?);
         let draw = self.kept_draw(side, draw).unwrap_or(draw);
         let misfit = !self.cells[side].live && self.line.admits(draw).is_err();
         let draw = if draw.guessed { self.line.cap(draw) } else { draw };

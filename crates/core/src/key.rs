@@ -13,6 +13,7 @@ use crate::signal::{Draw, Grant, Word};
 use crate::step::Step;
 use larkspur_mesh::Flag;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CellKey {
@@ -155,6 +156,15 @@ impl Cell {
         } else {
             need
         }
+    }
+
+    /// The holder's own hold bars nothing above it, because it is opening. Any other does, until it has opened.
+    pub fn need_seen_from_above(&self) -> Option<Need> {
+        let mut ledger = Cow::from(&self.key.as_ref()?.ledger);
+        if ledger[self.me].bars.contains(Bars::HELD) {
+            ledger.to_mut()[self.me].bars -= Bars::HELD;
+        }
+        Some(self.need_with(&ledger))
     }
 
     /// Known only to the holder of the key.
