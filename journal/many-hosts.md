@@ -76,6 +76,26 @@ for the next step too, because an order must not overtake the reading of a raise
 Five labs of 6 hosts each on one machine are 50,000 sendings a second again. Twice, all five on one machine stalled together
 while five on another did not: once for a second, which failed those runs, and once for 220 ms. We did not find the cause.
 
+## Four labs that fell behind
+
+At `e927dcf` ten whole storms ran at once, with four labs on one machine and three on each of two others. All four on the one
+fell behind, and none of the other six. About 8% of their datagrams were late, and the plant was 0.9 to 1.5 s from its hosts but at most
+14 ms behind with its work, which points to the network. Hosts also stopped hearing each other, so the lab's machine may not be the
+whole cause. We did not find it.
+
+Those runs exit 2 and show nothing, though the checker lists Own switch as broken in all four, Operator in one, and Locate, Agree and Restore
+in another. On other hosts, with two labs to a machine, the same four storms kept time and every promise.
+
+## The same storms at two commits
+
+From `c710a7e` to `e927dcf` the whole storm's on-time share barely moved, but its broken cases rose from 1 to 15 in the ten
+smaller fleets and from 4 to 33 in the larger. A case is a section, so one island can count 21 times. An earlier protocol had 4 and 4.
+These are single runs, and we have not shown whether the protocol, the checker or chance made the difference. `sim` breaks the same promise as often
+in three of the four smaller storms, so those don't come from the machines.
+
+The larger fleet also took twice as long to be ready, and used 102 cores in the storm where it had used 72. The harness's own use rose
+nearly as much, from 36 to 49, which suggests slower machines. The two commits were not run on the same ones.
+
 ## Clients' orders in the trace
 
 The lab never sees an order from `ask` or the gateway, so the controller reports each one that it takes. The director turns
