@@ -35,8 +35,10 @@ tried the combination since `76928d2`.
 | --- | --- | --- | --- |
 | `3217582` | 291 | Holds 27, No close onto a fault 4 | [Word of a hold](holds.md), and [partial grants](allowances.md). The four closes were onto repaired sections, and only the checker's reading changed |
 | `c62b97b` | 102 | None | The five below |
+| `c710a7e` | 99 | None | [The second pass](#the-second-pass) |
+| `e927dcf` | 41 | Holds 1 | A switch that was opening under its own hold dropped every hold beyond it from its draw, and a 60 ms tie fed a held section through it (1586950). 0.2.0 had the same fault |
 
-The checker also grew [kinder in seven ways](../docs/checker.md#beyond-the-letter-of-the-promises) between those two, so the
+The checker also grew [kinder in seven ways](../docs/checker.md#beyond-the-letter-of-the-promises) between the first two, so the
 fall is not the protocol's alone. [The manual](../docs/testing.md#results) has the latest million.
 
 | seed | what went wrong | mend |
@@ -49,7 +51,38 @@ fall is not the protocol's alone. [The manual](../docs/testing.md#results) has t
 
 These left the storms as they were: on 27 storms from seed 424200 the whole storm went from 96.99% to 97.02% on time.
 
-We read about 35 more shrunk failures and mended none. Most fall into four kinds, all of which keep load dark and none of which
-makes it live: a release that no running controller can pass on, a hold whose side is guessed after restarts, capacity that a
-dead controller keeps, and a `normalize` on a long feeder. For the first and third we see no mend, since what the promise
-asks for is not known to any controller that is up. A wrong reason usually comes with one of these.
+## The second pass
+
+We shrank and read about 170 failures of 0.2.0, split by kind: [holds](holds.md#guesses-after-restarts), [the return to normal](return-to-normal.md),
+[refusals](refusals.md), [views](view-freshness.md), and these.
+
+| seed | what went wrong | mend |
+| --- | --- | --- |
+| 7676241, 8410837 | The worst case for a dead controller filled a source that its breaker never could. On lossy lines there was no worst case, and the source's census stalled | Each rating on the way caps it |
+| 10081145 | A section with no load asked a backup that a worst case had filled, ten times a second for ever | Such a backup is out of reach |
+| 8347113, 21151956 | A job outlived its use by 4.5 s, and kept a switch from breaking away or a grant from others | It ends when its cell is stranded or given up |
+| 7202851 | Behind a 3 s link a member never fell silent | One whose word lags an outage by 1.2 s is missing |
+| 8067299 | A tie that couldn't hear an untag was chosen again and again | It shows itself as out of reach |
+| 8352222 | An operator's failed close was taken for the plan's, and lowered the tie's offer for 3 s | The two are kept apart |
+
+We had written that capacity kept for a dead controller had no mend. Half of those cases were only a needlessly large guess.
+
+| wrong guess | what showed it |
+| --- | --- |
+| A replay that passes is a mend. | Any change of timing made about 15 unrelated cases pass. Only fresh seeds count, and a regression is replayed with five seeds. |
+| A member that woke late was not watching its dead neighbour, so we kept the links alert for longer (seed 8019861). | It was alert. It had taken its own freeze for a queue, and spaced its probes by seconds. |
+| A view that shows an overload is stale. | The bound on losses can show one in a layout that fits. Four seeds in 100,000 then looped. Only the load counts now. |
+| A million seeds with no safety failure means that there is none. | A denser profile broke Holds once in 15,000 seeds, and a reviewer broke Voltage with [one capacitor](allowances.md#capacitors), which no swarm grid has. |
+
+Two fresh millions then failed 41 and 53 times, where 0.2.0 had failed 99. The checker had one more excuse, which one seed had needed. Of the 41, shrunk:
+
+| kind | runs |
+| --- | --- |
+| A hold: a guess after restarts, or a release that can't get through | 17 |
+| Other restorations that were late or never came: a 3 s link, a dead controller, a second plan, or a `normalize` in the way | 15 |
+| A wrong reason | 3 |
+| The checker matches answers to an order that a starting controller never got, when the order is repeated twice. We left it, so as to loosen it no further | 3 |
+| A `normalize` late or refused | 2 |
+| Holds | 1 |
+
+Nine of those 41 pass on 0.2.0, by chance of timing or because of a new rule. We did not tell which.
