@@ -78,8 +78,8 @@ Two fresh millions then failed 41 and 53 times, where 0.2.0 had failed 99. The c
 
 | kind | runs |
 | --- | --- |
-| A hold: a guess after restarts, or a release that can't get through | 17 |
-| Other restorations that were late or never came: a 3 s link, a dead controller, a second plan, or a `normalize` in the way | 15 |
+| Restore, with a hold in the scenario: mostly a guess after restarts, or a release that can't get through | 19 |
+| Other restorations that were late or never came: a 3 s link, a dead controller, a second plan, or a `normalize` in the way | 13 |
 | A wrong reason | 3 |
 | The checker matches answers to an order that a starting controller never got, when the order is repeated twice. We left it, so as to loosen it no further | 3 |
 | A `normalize` late or refused | 2 |
