@@ -85,3 +85,28 @@ machine that had other jobs. The harness fell behind in both, so neither shows t
 
 The second kept the judge searching routes for minutes. The clients now give up a call that is 5 s late, and a run that
 dropped over 5% of its datagrams is judged on what is untimed alone.
+
+## From 0.2.0 to 0.3.0
+
+| | 8907bda (0.2.0) | f19f863 (0.3.0) |
+| --- | --- | --- |
+| Real, 12,000, seed 1 | Passed. On-time share 94.2% | Passed. 87.2% |
+| Real, 12,000, seed 83876 | A safe close was refused. 91.1% | Passed, and that close was done in 0.8 s. 84.1% |
+| Real, 12,000, seed 81697 | Not run | The harness fell behind, with nothing else broken. Not made again |
+| `--sim`, 2,400 | 19 of seeds 1 to 24 passed. Three refused five safe closes, two missed Restore and one Refuse | 22 of seeds 101 to 124 passed. None refused a safe close, one missed Restore and one is a false alarm |
+| `--sim`, 12,000, seed 1 | Two safe closes refused | Not run |
+
+The refused close in seed 83876, at S33F10-W19, needed 58 kW, and the breaker had at least 83 kW to spare while it waited. Two
+closes that were asked for later had been granted that room and were in travel. 0.3.0 tries such a close until they land. Real
+runs don't repeat exactly, so one pass doesn't show that the same race was met.
+
+The fall in on-time share is one run against one run on each seed, and was not traced. The checker puts most of the loss down to
+controllers that were down and to holds.
+
+Two faults of the audit showed, and it was not changed after the runs:
+
+- Seed 124 is a false alarm. T85 was paused from 4556 to 6868 ms and killed from 4842 to 5944 ms, so it restarted only at 6868 ms.
+  The audit counts an order as lost only until the kill's end, so the `open` at 6800 ms waited in its books and took the answer
+  to the `open` at 11671 ms, which was served at once.
+- It is laxer than the checker on Refuse. In seeds 113 and 122 `unreachable` was true for the first 2.6 s and 3.3 s of the outage, and
+  was given at 5.6 s. The sections came back at 7.0 s and 6.3 s. The checker wants it true within 2 s of being given.
