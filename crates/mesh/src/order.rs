@@ -26,6 +26,13 @@ pub enum Order {
     Approve,
 }
 
+impl Order {
+    /// It puts a protection in place. Any other order lifts one.
+    pub fn is_guard(self) -> bool {
+        matches!(self, Order::Open | Order::HotLine(_, true) | Order::Automation(false) | Order::AdviseOnly)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Refusal {
     pub reason: Reason,

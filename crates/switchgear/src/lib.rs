@@ -88,6 +88,8 @@ pub enum Automation {
     Off,
     /// It makes no move that an operator has not approved.
     AdviseOnly,
+    /// The latches are new, and have yet to be given the feeder's setting. It acts as `Off`.
+    Unset,
 }
 
 /// The moment at which a closed, live switch stopped feeding.

@@ -22,6 +22,8 @@ pub struct Log<R> {
     synced_records: u64,
     append: Append<R>,
     failing: bool,
+    /// What the file held, if it could not be opened at the start.
+    pub read_late: Option<Vec<R>>,
 }
 
 enum Append<R> {
@@ -49,6 +51,7 @@ impl<R: Record> Log<R> {
             synced_records: 0,
             append: Append::None,
             failing: false,
+            read_late: None,
         };
         match log.recover(newest, warnings) {
             Ok(records) => Ok((log, records)),
@@ -166,7 +169,7 @@ impl<R: Record> Log<R> {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if self.file.is_none() {
-            self.recover(0, warnings).map_err(io::Error::other)?;
+            self.read_late = Some(self.recover(usize::MAX, warnings).map_err(io::Error::other)?);
         }
         let file = self.file.as_ref().expect("it has just been opened");
         ring::write(file, self.owner, self.synced_records, record)?;

@@ -59,9 +59,16 @@ impl Desk {
         let (orders, heard, unlogged, questions, replies) = Default::default();
         let mut desk =
             Self { key, secret, life, orders, calls_taken: 0, heard, unlogged, questions, replies };
+        desk.recall(logged);
+        desk
+    }
+
+    /// Learns the orders of earlier lives. If their log was read late, what this life has taken stays as it is.
+    pub fn recall(&mut self, logged: Vec<OrderRecord>) {
+        let of_this_life = std::mem::take(&mut self.orders);
         for record in logged {
             match record {
-                OrderRecord::Taken(id, order) => desk.remember(Taken {
+                OrderRecord::Taken(id, order) => self.remember(Taken {
                     id,
                     order,
                     name: OperatorName::default(),
@@ -69,11 +76,14 @@ impl Desk {
                 }),
                 OrderRecord::Served(id, result) => {
                     let detail = "The order was refused before the controller restarted.".to_owned();
-                    desk.conclude(id, outcome(result.map_err(|reason| Refusal { reason, detail })));
+                    self.conclude(id, outcome(result.map_err(|reason| Refusal { reason, detail })));
                 }
             }
         }
-        desk
+        for taken in of_this_life {
+            self.orders.retain(|earlier| earlier.id != taken.id);
+            self.remember(taken);
+        }
     }
 
     /// Whether the datagram was a genuine call, and not a copy of a recent one.

@@ -3,8 +3,8 @@
 use crate::log::{Directory, Log, Moves, Operation, OrderRecord, Syncer};
 use crate::port::DiskFault;
 use crate::{Error, clock};
-use larkspur_grid::Key;
-use larkspur_mesh::{Order, OrderId, SyncToken, Time};
+use larkspur_grid::{Key, Reason};
+use larkspur_mesh::{Order, OrderId, Refusal, SyncToken, Time};
 use std::collections::VecDeque;
 use std::os::fd::RawFd;
 use std::path::Path;
@@ -13,8 +13,12 @@ pub enum Logged {
     /// It is on the disk.
     Operation(SyncToken),
     NoOperation(SyncToken),
-    /// The order may be acted on. With a broken disk it still is, since an operator may need to open the switch.
+    /// The order may be acted on. With a broken disk a guard still is, since an operator may need to open the switch.
     Order(OrderId, Order),
+    /// It would lift a protection, and a restart could forget that it had.
+    NoOrder(OrderId, Order, Refusal),
+    /// The orders of earlier lives, whose log could not be read at the start.
+    Earlier(Vec<OrderRecord>),
 }
 
 pub struct Disk {
@@ -87,7 +91,15 @@ impl Disk {
             let token = self.token.take().expect("each append has its token");
             return Some(if synced { Logged::Operation(token) } else { Logged::NoOperation(token) });
         }
+        if let Some(earlier) = self.orders.read_late.take() {
+            return Some(Logged::Earlier(earlier));
+        }
         match self.orders.advance(now, fault, syncer, &mut self.warnings)? {
+            (OrderRecord::Taken(id, order), false) if !order.is_guard() => {
+                let detail =
+                    "The log of orders can't be written, so the order was not carried out.".to_owned();
+                Some(Logged::NoOrder(id, order, Refusal { reason: Reason::SwitchFailed, detail }))
+            }
             (OrderRecord::Taken(id, order), _) => Some(Logged::Order(id, order)),
             (OrderRecord::Served(..), _) => None,
         }

@@ -145,6 +145,11 @@ impl<P: Protocol> Node<P> {
                     self.reporter.add(Report::Taken(id, order));
                     self.controller.handle_order(now, id, order);
                 }
+                Logged::NoOrder(id, order, refusal) => {
+                    self.reporter.add(Report::Taken(id, order));
+                    self.note(now, &Event::Served(id, Err(refusal)));
+                }
+                Logged::Earlier(orders) => self.desk.recall(orders),
             }
         }
         self.disk.take_warnings().for_each(|warning| self.reporter.warn(warning));
