@@ -10,6 +10,7 @@ pub mod inquiry;
 mod launch;
 pub mod log;
 pub mod memory;
+mod notice;
 pub mod operator;
 mod operator_name;
 pub mod port;
@@ -18,6 +19,7 @@ pub mod provision;
 mod random;
 mod runtime;
 pub mod seal;
+pub mod table;
 
 pub use error::Error;
 pub use launch::Launch;

@@ -18,6 +18,7 @@ use jiff::tz::TimeZone;
 /// As many of the largest untimed objects as fit in one frame.
 const OBJECTS_PER_ASDU: usize = 30;
 const HEADER_BYTES: usize = 6;
+const SEQUENCE_BIT: u8 = 0x80;
 const TEST_BIT: u8 = 0x80;
 const NEGATIVE_BIT: u8 = 0x40;
 
@@ -48,6 +49,14 @@ impl Unit {
 
     pub fn set_station(&mut self, station: u16) {
         self.0[4..HEADER_BYTES].copy_from_slice(&station.to_le_bytes());
+    }
+
+    /// None unless it holds exactly one object, as every request does.
+    pub fn parse_request(&self) -> Option<Asdu> {
+        // A sequence of one has the bytes of a single object. The codec panics on a sequence of reads.
+        let mut bytes = self.0.clone();
+        bytes[1] &= !SEQUENCE_BIT;
+        Asdu::parse(&bytes).ok().filter(|asdu| asdu.information_objects.len() == 1)
     }
 
     /// A request sent back with another cause, which is how the standard confirms or rejects one.

@@ -11,6 +11,7 @@ use iec104::types::time::Cp56Time2a;
 use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::{Key, Position};
 use larkspur_mesh::{Order, Time};
+use larkspur_node::notice;
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -92,7 +93,7 @@ fn is_timely(from: Master, tag: &Cp56Time2a) -> bool {
     let timely = sent.is_some_and(|sent| now.duration_since(sent).abs() <= TAG_WITHIN);
     if !timely {
         let sent = sent.map_or("invalid".into(), |sent| format!("{sent:.0}"));
-        eprintln!("Refused a command from {}: its time tag is {sent}, and it is now {now:.0}.", from.address);
+        notice!("Refused a command from {}: its time tag is {sent}, and it is now {now:.0}.", from.address);
     }
     timely
 }

@@ -8,6 +8,7 @@ use crate::station::{Master, Station};
 use crate::{Error, Kind, PointList};
 use larkspur_grid::json::nearest;
 use larkspur_node::clock::monotonic;
+use larkspur_node::notice;
 use larkspur_node::operator::{Contact, Roster};
 use std::convert::Infallible;
 use std::io;
@@ -113,7 +114,7 @@ impl Gateway {
 impl Hub {
     fn admit(&mut self, stream: TcpStream, address: IpAddr, terms: &Terms) {
         if self.connected >= MAX_MASTERS {
-            return eprintln!("Turned away {address}: {MAX_MASTERS} masters are connected already.");
+            return notice!("Turned away {address}: {MAX_MASTERS} masters are connected already.");
         }
         self.connected += 1;
         self.connections_ever += 1;
@@ -137,8 +138,8 @@ impl Hub {
                     self.field.order(now, switch, order);
                 }
             }
-            Notice::Ended(end) => {
-                self.outbox.end(now, master, end);
+            Notice::Ended => {
+                self.outbox.end(now, master);
                 self.station.commands().forget(master);
             }
             Notice::Gone => self.connected -= 1,

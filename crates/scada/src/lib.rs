@@ -8,6 +8,7 @@ mod field;
 mod gateway;
 mod link;
 mod outbox;
+mod point_file;
 mod points;
 mod sockets;
 mod station;

@@ -1,27 +1,28 @@
 //! One master's connection: the standard's start and stop, numbering, window and timers.
 
 use crate::asdu::Unit;
-use crate::outbox::{End, EventNumber, Outgoing};
+use crate::outbox::{EventNumber, Outgoing};
 use crate::station::Master;
 use iec104::apdu::{Apdu, Frame, SFrame, UFrame};
-use larkspur_mesh::Time;
-use larkspur_node::clock::monotonic;
+use larkspur_node::notice;
 use std::collections::VecDeque;
 use std::io::{Error, Result};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, Receiver, Sender};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// The c104 master misses a confirmation that comes at once. The pause also limits a master's rate of requests.
 const PAUSE_BEFORE_ANSWER: Duration = Duration::from_millis(10);
+/// Ten seconds' worth. A master that keeps to its window has a dozen at most.
+const MAX_WAITING: usize = 1000;
 const SEQUENCE_MASK: u16 = 0x7FFF;
 const START_BYTE: u8 = 0x68;
 const CONTROL_BYTES: usize = 4;
 const MAX_LENGTH: u8 = 253;
 
-/// The standard's parameters. Each frame received is acknowledged at once, so t2 and w are not needed.
+/// The standard's parameters. Each request is acknowledged as it is served, so t2 and w are not needed.
 #[derive(Clone, Copy)]
 pub struct Timers {
     /// The most frames that may await the master's acknowledgement.
@@ -35,7 +36,7 @@ pub struct Timers {
 pub enum Notice {
     /// What is put in this queue is sent, until the transfer ends.
     Started(Sender<Outgoing>),
-    Ended(End),
+    Ended,
     Request(Unit),
     Acknowledged(EventNumber),
     Gone,
@@ -55,10 +56,12 @@ pub struct Link {
     terms: Terms,
     transfer: Transfer,
     sent: u16,
+    /// How many requests have been served, and so acknowledged.
     received: u16,
+    /// The requests that follow those, and when each is due.
+    waiting: VecDeque<(Instant, Unit)>,
     /// When each unacknowledged frame was sent, and the event in it.
     in_flight: VecDeque<(Instant, Option<EventNumber>)>,
-    last_heard: Time,
     testing: bool,
 }
 
@@ -66,10 +69,8 @@ enum Transfer {
     Stopped,
     /// The queue ends with the transfer, so that nothing stale is sent after the next start.
     Started(Receiver<Outgoing>),
-    /// The stop is confirmed once every frame has been acknowledged.
-    Stopping {
-        asked_at: Time,
-    },
+    /// The stop is confirmed once every request has been served, and every frame acknowledged.
+    Stopping,
 }
 
 enum Inbound {
@@ -87,15 +88,15 @@ impl Link {
             transfer: Transfer::Stopped,
             sent: 0,
             received: 0,
+            waiting: VecDeque::new(),
             in_flight: VecDeque::new(),
-            last_heard: monotonic(),
             testing: false,
         };
         let peer = link.stream.peer_addr().map(|peer| peer.to_string()).unwrap_or_default();
         if let Err(cause) = link.exchange().await {
-            eprintln!("Dropped the master at {peer}: {cause}");
+            notice!("Dropped the master at {peer}: {cause}");
         }
-        link.notify(Notice::Ended(End::Broken { last_heard: link.last_heard })).await;
+        link.notify(Notice::Ended).await;
         link.notify(Notice::Gone).await;
     }
 
@@ -105,6 +106,7 @@ impl Link {
         let (mut inbound, mut idle) = (Vec::with_capacity(512), Instant::now() + t3);
         loop {
             let unacknowledged = self.in_flight.front().map(|&(sent, _)| sent + t1);
+            let request_due = self.waiting.front().map(|&(due, _)| due);
             tokio::select! {
                 read = self.stream.read_buf(&mut inbound) => {
                     if read? == 0 {
@@ -115,6 +117,7 @@ impl Link {
                         self.handle(frame).await?;
                     }
                 }
+                () = sleep_until(request_due.unwrap_or(idle)), if request_due.is_some() => self.serve_request().await?,
                 outgoing = self.transfer.next(), if self.in_flight.len() < k.into() => match outgoing {
                     Some(outgoing) => self.send_information(outgoing).await?,
                     None => return Err(Error::other("it fell too far behind")),
@@ -133,16 +136,29 @@ impl Link {
         }
     }
 
+    /// Acknowledging only now lets the master's window slow it to the rate at which it is served.
+    async fn serve_request(&mut self) -> Result<()> {
+        let Some((_, request)) = self.waiting.pop_front() else { return Ok(()) };
+        self.received = (self.received + 1) & SEQUENCE_MASK;
+        self.send(Frame::S(SFrame { receive_sequence_number: self.received })).await?;
+        self.notify(Notice::Request(request)).await;
+        self.confirm_stop().await
+    }
+
     async fn handle(&mut self, frame: Inbound) -> Result<()> {
-        (self.last_heard, self.testing) = (monotonic(), false);
+        self.testing = false;
+        let expected = (self.received + self.waiting.len() as u16) & SEQUENCE_MASK;
         let started = matches!(self.transfer, Transfer::Started(_));
         match frame {
-            Inbound::Information { sent, received, unit } if started && sent == self.received => {
+            Inbound::Information { .. } if self.waiting.len() == MAX_WAITING => {
+                return Err(Error::other(format!(
+                    "it sent over {MAX_WAITING} requests ahead of the answers"
+                )));
+            }
+            Inbound::Information { sent, received, unit } if started && sent == expected => {
                 self.acknowledged(received).await?;
-                self.received = (self.received + 1) & SEQUENCE_MASK;
-                self.send(Frame::S(SFrame { receive_sequence_number: self.received })).await?;
-                sleep(PAUSE_BEFORE_ANSWER).await;
-                self.notify(Notice::Request(unit)).await;
+                let turn = self.waiting.back().map_or(Instant::now(), |&(due, _)| due.max(Instant::now()));
+                self.waiting.push_back((turn + PAUSE_BEFORE_ANSWER, unit));
             }
             Inbound::Information { .. } => {
                 return Err(Error::other("it sent a frame out of sequence, or before STARTDT"));
@@ -157,18 +173,21 @@ impl Link {
                 self.send(Frame::U(UFrame { start_dt_confirmation: true, ..UFrame::default() })).await?;
             }
             Inbound::Control(Frame::U(frame)) if frame.stop_dt_activation => {
-                self.transfer = Transfer::Stopping { asked_at: self.last_heard };
+                self.transfer = Transfer::Stopping;
             }
             Inbound::Control(Frame::U(frame)) if frame.test_fr_activation => {
                 self.send(Frame::U(UFrame { test_fr_confirmation: true, ..UFrame::default() })).await?;
             }
             Inbound::Control(_) => {}
         }
-        if let Transfer::Stopping { asked_at } = self.transfer
-            && self.in_flight.is_empty()
+        self.confirm_stop().await
+    }
+
+    async fn confirm_stop(&mut self) -> Result<()> {
+        if matches!(self.transfer, Transfer::Stopping) && self.waiting.is_empty() && self.in_flight.is_empty()
         {
             self.transfer = Transfer::Stopped;
-            self.notify(Notice::Ended(End::Stopped { asked_at })).await;
+            self.notify(Notice::Ended).await;
             self.send(Frame::U(UFrame { stop_dt_confirmation: true, ..UFrame::default() })).await?;
         }
         Ok(())
@@ -228,7 +247,8 @@ fn take_frame(inbound: &mut Vec<u8>) -> Result<Option<Inbound>> {
             let [sent, received] = [[s0, s1], [r0, r1]].map(|bytes| u16::from_le_bytes(bytes) >> 1);
             Unit::new(unit).map(|unit| Inbound::Information { sent, received, unit })
         }
-        _ => Apdu::from_bytes(bytes).ok().map(|apdu| Inbound::Control(apdu.frame)),
+        [_, _, _, _, _, _] => Apdu::from_bytes(bytes).ok().map(|apdu| Inbound::Control(apdu.frame)),
+        _ => None,
     };
     inbound.drain(..end);
     frame.map(Some).ok_or_else(|| Error::other("it sent a bad frame"))

@@ -1,7 +1,7 @@
 //! What each connection is sent. An event is owed until it has been acknowledged.
 //!
-//! The protocol doesn't say which connections are one master's. So a connection that starts is given whatever any
-//! other still owes an acknowledgement for: an event may come twice, but always in order, and none is lost.
+//! The protocol doesn't say which connections are one master's. So a connection that starts is given whatever any other
+//! has not acknowledged, running or lately ended: an event may come again, but always in order, and none is lost.
 
 use crate::asdu::Unit;
 use crate::station::Master;
@@ -28,31 +28,23 @@ pub struct Outbox {
     next: EventNumber,
     /// The first event that nobody has acknowledged.
     undelivered: EventNumber,
-    /// The first event that an ended connection didn't acknowledge, and until when that is on offer.
-    left_over: Option<(EventNumber, Time)>,
+    /// The first event that each ended connection didn't acknowledge, and until when that is on offer. Both rise.
+    left_over: Vec<(EventNumber, Time)>,
     started: HashMap<Master, Transfer>,
 }
 
 struct Transfer {
     /// None once it has fallen too far behind. Its link then ends, so that it never misses an event unawares.
     queue: Option<Sender<Outgoing>>,
-    since: Time,
     unacknowledged: EventNumber,
-}
-
-/// How a connection's data transfer ended.
-#[derive(Clone, Copy)]
-pub enum End {
-    Stopped { asked_at: Time },
-    Broken { last_heard: Time },
 }
 
 impl Outbox {
     pub fn start(&mut self, now: Time, master: Master, queue: Sender<Outgoing>) {
-        let left_over = self.take_left_over(now);
+        let left_over = self.left_over.iter().filter(|&&(_, until)| now < until).map(|&(first, _)| first);
         let owed = self.started.values().map(|other| other.unacknowledged).chain(left_over);
         let first = owed.fold(self.undelivered, EventNumber::min);
-        let mut transfer = Transfer { queue: Some(queue), since: now, unacknowledged: first };
+        let mut transfer = Transfer { queue: Some(queue), unacknowledged: first };
         let numbered = (self.next - self.kept.len() as u64..).zip(&self.kept);
         for (number, unit) in numbered.skip_while(|&(number, _)| number < first) {
             transfer.send(unit.clone(), Some(number));
@@ -60,20 +52,10 @@ impl Outbox {
         self.started.insert(master, transfer);
     }
 
-    pub fn end(&mut self, now: Time, master: Master, end: End) {
+    pub fn end(&mut self, now: Time, master: Master) {
         let Some(Transfer { unacknowledged, .. }) = self.started.remove(&master) else { return };
-        let carried_on = self.started.iter().any(|(other, transfer)| match end {
-            End::Stopped { asked_at } => transfer.since >= asked_at || other.address == master.address,
-            End::Broken { last_heard } => transfer.since >= last_heard,
-        });
-        if !carried_on {
-            let first = self.take_left_over(now).map_or(unacknowledged, |older| older.min(unacknowledged));
-            self.left_over = Some((first, now + TAKE_OVER_WITHIN));
-        }
-    }
-
-    fn take_left_over(&mut self, now: Time) -> Option<EventNumber> {
-        self.left_over.take().filter(|&(_, until)| now < until).map(|(first, _)| first)
+        self.left_over.retain(|&(first, until)| now < until && first < unacknowledged);
+        self.left_over.push((unacknowledged, now + TAKE_OVER_WITHIN));
     }
 
     pub fn acknowledged(&mut self, master: Master, event: EventNumber) {

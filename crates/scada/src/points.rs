@@ -1,17 +1,14 @@
 //! The point list. An address keeps its meaning for good, since a master's database is built on it.
 
 use crate::Error;
+use crate::point_file::PointFile;
 use iec104::types_id::TypeId;
-use larkspur_grid::{InputError, Key, Side, json, spreadsheet_text};
+use larkspur_grid::{InputError, Key, Side};
 use larkspur_node::operator::Contact;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs::{File, TryLockError};
 use std::path::Path;
-
-/// An information object address has three bytes.
-const MAX_ADDRESS: u32 = 0xFF_FFFF;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -69,7 +66,7 @@ impl Kind {
         }
     }
 
-    fn type_names(self) -> [String; 2] {
+    pub(crate) fn type_names(self) -> [String; 2] {
         let names = self.form().map(|form| form.types().map(|id| format!("{id:?}")));
         names.unwrap_or(["C_DC_NA_1".into(), String::new()])
     }
@@ -94,50 +91,39 @@ pub struct Point {
     pub kind: Kind,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Row {
-    address: u32,
-    r#type: String,
-    event_type: String,
-    point: Kind,
-    /// For people. A spreadsheet may rewrite an id, so `key` is what counts.
-    id: String,
-    key: String,
-    /// `yes`, or `no` for a point that has left the grid. Its address is not used again.
-    served: String,
-}
-
 pub struct PointList {
     points: BTreeMap<u32, Point>,
     addresses: BTreeMap<Point, u32>,
+    /// While this is open, no other gateway changes the list.
+    _in_use: File,
 }
 
 impl PointList {
     /// Brings the list in this file up to date with the substation's controllers, or starts one.
     pub fn update(path: &Path, source: &str, controllers: &[Contact]) -> Result<Self, Error> {
-        let mut rows =
-            if path.exists() { read(path).map_err(|error| error.in_file(path))? } else { BTreeMap::new() };
-        let mut last = rows.values().map(|row| row.address).max().unwrap_or(0);
-        rows.values_mut().for_each(|row| row.served = "no".into());
-        let mut addresses = BTreeMap::new();
-        for (id, kind) in wanted(source, controllers) {
-            let point = Point { of: Key::of(id), kind };
-            let address = rows.get(&point).map_or(last + 1, |row| row.address);
-            if address > MAX_ADDRESS {
-                return Err(InputError::new("", "has no address left for a new point").in_file(path).into());
+        let wanted = wanted(source, controllers);
+        let lock_path = path.with_added_extension("lock");
+        let locking = || Error::while_doing(format!("lock {}", lock_path.display()));
+        let lock = File::create(&lock_path).map_err(locking())?;
+        match lock.try_lock() {
+            Ok(()) => {
+                let mut file = PointFile::read(path)?;
+                file.list(&wanted).map_err(|error| error.in_file(path))?;
+                file.save(path).map_err(Error::while_doing(format!("write {}", path.display())))?;
             }
-            last = last.max(address);
-            let [r#type, event_type] = kind.type_names();
-            let (id, key) = (spreadsheet_text(id), format!("k{}", hex::encode(point.of.0)));
-            rows.insert(
-                point,
-                Row { address, r#type, event_type, point: kind, id, key, served: "yes".into() },
-            );
-            addresses.insert(point, address);
+            Err(TryLockError::WouldBlock) => {}
+            Err(TryLockError::Error(cause)) => return Err(locking()(cause)),
         }
-        write(path, rows.into_values().collect())
-            .map_err(Error::while_doing(format!("write {}", path.display())))?;
-        Ok(Self { points: addresses.iter().map(|(&point, &address)| (address, point)).collect(), addresses })
+        lock.lock_shared().map_err(locking())?;
+        // Another gateway may have written it meanwhile, so only what stands in it now is served.
+        let mut file = PointFile::read(path)?;
+        let addresses = file.list(&wanted).map_err(|error| error.in_file(path))?;
+        if file.has_changed() {
+            let cause = "is in use by a gateway that serves other points; stop that one, or give this one its own list";
+            return Err(InputError::new("", cause).in_file(path).into());
+        }
+        let points = addresses.iter().map(|(&point, &address)| (address, point)).collect();
+        Ok(Self { points, addresses, _in_use: lock })
     }
 
     pub fn at(&self, address: u32) -> Option<Point> {
@@ -169,42 +155,4 @@ fn wanted<'a>(source: &str, controllers: &'a [Contact]) -> Vec<(&'a str, Kind)> 
     // The basic points come first, so a master that maps only those has one unbroken range.
     wanted.sort_by_key(|&(_, kind)| kind > Kind::Refusal);
     wanted
-}
-
-fn read(path: &Path) -> Result<BTreeMap<Point, Row>, InputError> {
-    let text = json::read_text(path)?;
-    let mut reader = csv::Reader::from_reader(text.as_bytes());
-    let columns = ["address", "type", "event_type", "point", "id", "key", "served"];
-    if !reader.headers().is_ok_and(|header| header.iter().eq(columns)) {
-        return Err(InputError::new("line 1", format!("a point list begins with `{}`", columns.join(","))));
-    }
-    let (mut rows, mut taken) = (BTreeMap::new(), BTreeSet::new());
-    for (number, row) in (2..).zip(reader.deserialize::<Row>()) {
-        let fail = |cause: String| InputError::new(format!("row {number}"), cause);
-        let row = row.map_err(|cause| fail(cause.to_string()))?;
-        let mut key = Key([0; 6]);
-        hex::decode_to_slice(row.key.trim_start_matches('k'), &mut key.0)
-            .map_err(|_| fail(format!("{:?} is not a key", row.key)))?;
-        if !(1..=MAX_ADDRESS).contains(&row.address) || !taken.insert(row.address) {
-            return Err(fail(format!(
-                "address {} is used twice, or is not from 1 to {MAX_ADDRESS}",
-                row.address
-            )));
-        }
-        if rows.insert(Point { of: key, kind: row.point }, row).is_some() {
-            return Err(fail("this point is listed twice".into()));
-        }
-    }
-    Ok(rows)
-}
-
-fn write(path: &Path, mut rows: Vec<Row>) -> std::io::Result<()> {
-    rows.sort_by_key(|row| row.address);
-    let draft = path.with_added_extension("new");
-    let file = File::create(&draft)?;
-    let mut writer = csv::Writer::from_writer(&file);
-    rows.iter().try_for_each(|row| writer.serialize(row))?;
-    writer.into_inner().map_err(|error| error.into_error())?.flush()?;
-    file.sync_all()?;
-    fs::rename(draft, path)
 }

@@ -3,7 +3,6 @@
 use crate::asdu::{self, Heading, Moment, Sample, Unit, Value};
 use crate::commands::{Command, Commands};
 use crate::{Kind, Point, PointList};
-use iec104::asdu::Asdu;
 use iec104::cot::Cot;
 use iec104::types::InformationObjects as Objects;
 use iec104::types::commands::Qoi;
@@ -98,8 +97,7 @@ impl Station {
             _ => return Err(Cot::UnknownType),
         };
         request.cause().filter(|cause| causes.contains(cause)).ok_or(Cot::UnknownCause)?;
-        let asdu = Asdu::parse(request.bytes()).ok().filter(|asdu| asdu.information_objects.len() == 1);
-        let asdu = asdu.ok_or(Cot::UnknownObjectAddress)?;
+        let asdu = request.parse_request().ok_or(Cot::UnknownObjectAddress)?;
         let (station, originator, test) = (self.address, asdu.originator_address, asdu.test);
         let heading = |cause| Heading { station, cause, originator, test };
         let (address, qualifier, tag) = match &asdu.information_objects {

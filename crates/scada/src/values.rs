@@ -19,7 +19,10 @@ pub fn of_switch(kind: Kind, status: &Status) -> Option<u32> {
         Kind::Local => reading.local,
         Kind::AutomationOff => reading.automation == Automation::Off,
         Kind::AdviseOnly => reading.automation == Automation::AdviseOnly,
-        Kind::SensorFailed => reading.flags_failed || reading.sides.iter().any(|side| side.voltage_failed),
+        Kind::SensorFailed => {
+            let reported = reading.flags_failed || reading.sides.iter().any(|side| side.voltage_failed);
+            reported || !status.wrong_sensors.is_empty()
+        }
         Kind::Command | Kind::Live | Kind::Faulted | Kind::Refusal | Kind::Tagged => return None,
     };
     Some(on.into())

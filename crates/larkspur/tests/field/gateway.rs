@@ -3,7 +3,7 @@
 use crate::rack::{Rack, eventually};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 const START: [u8; 4] = [0x07, 0, 0, 0];
@@ -14,20 +14,35 @@ const TEST: [u8; 4] = [0x43, 0, 0, 0];
 const TESTED: [u8; 4] = [0x83, 0, 0, 0];
 const INTERROGATE: [u8; 10] = [100, 1, 6, 0, 1, 0, 0, 0, 0, 20];
 
-fn start_gateway(rack: &mut Rack, options: &[&str]) -> String {
+fn gateway_command(rack: &Rack, options: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
     command.args("gateway fleet North --points points.csv --listen 127.0.0.1:0".split(' ')).args(options);
-    rack.start_as("gateway", command.current_dir(rack.directory.path()).stdout(Stdio::piped()));
-    let output = BufReader::new(rack.running.get_mut("gateway").unwrap().stdout.take().unwrap());
+    command.current_dir(rack.directory.path()).stdout(Stdio::piped());
+    command
+}
+
+fn address_of(gateway: &mut Child) -> String {
+    let output = BufReader::new(gateway.stdout.take().unwrap());
     output.lines().next().unwrap().unwrap().rsplit(' ').next().unwrap().to_owned()
+}
+
+fn start_gateway(rack: &mut Rack, options: &[&str]) -> String {
+    rack.start_as("gateway", &mut gateway_command(rack, options));
+    address_of(rack.running.get_mut("gateway").unwrap())
 }
 
 struct Master(TcpStream);
 
 impl Master {
+    fn open(address: &str) -> Self {
+        let stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        stream.set_nodelay(true).unwrap();
+        Self(stream)
+    }
+
     fn connect(address: &str) -> Self {
-        let mut master = Self(TcpStream::connect(address).unwrap());
-        master.0.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let mut master = Self::open(address);
         master.send(&START);
         assert_eq!(master.receive().unwrap(), STARTED);
         master
@@ -41,13 +56,18 @@ impl Master {
         self.send(&[&[number << 1, 0, 0, 0][..], &INTERROGATE].concat());
     }
 
-    /// The next frame that is not a bare acknowledgement. None once the gateway has hung up.
-    fn receive(&mut self) -> Option<Vec<u8>> {
+    /// None once the gateway has hung up.
+    fn next_frame(&mut self) -> Option<Vec<u8>> {
         let mut header = [0; 2];
         self.0.read_exact(&mut header).ok()?;
         let mut frame = vec![0; header[1].into()];
         self.0.read_exact(&mut frame).unwrap();
-        if frame[0] == 0x01 { self.receive() } else { Some(frame) }
+        Some(frame)
+    }
+
+    /// The next frame that is not a bare acknowledgement.
+    fn receive(&mut self) -> Option<Vec<u8>> {
+        std::iter::from_fn(|| self.next_frame()).find(|frame| frame[0] != 0x01)
     }
 
     /// Acknowledges and returns each ASDU up to the first that `is_last`.
@@ -103,12 +123,13 @@ fn a_master_that_breaks_the_protocol_is_dropped_and_the_gateway_goes_on() {
         &[0x68, 4, 1, 0, 8, 0],
         &[0x68, 5, 0, 0, 0, 0, 1],
         &out_of_sequence,
+        &[0x68, 13, 0, 0, 1, 0, 102, 0x81, 5, 0, 1, 0, 1, 0, 0],
     ] {
         let mut master = Master::connect(&address);
         master.0.write_all(bytes).unwrap();
         assert_eq!(master.receive(), None);
     }
-    assert_eq!(rack.stderr("gateway").matches("Dropped the master").count(), 5);
+    assert_eq!(rack.stderr("gateway").matches("Dropped the master").count(), 6);
 }
 
 /// Waits until every point is known. The fleet's positions have addresses 1 (BN), 4 (N1) and 7 (T).
@@ -162,4 +183,63 @@ fn the_window_and_the_timers_can_be_set() {
     let frames = std::iter::from_fn(|| master.receive());
     assert_eq!(frames.filter(|frame| frame[0] & 1 == 0).count(), 2);
     eventually(|| rack.stderr("gateway").contains("acknowledged nothing for 2s"));
+}
+
+#[test]
+fn a_master_that_keeps_its_window_full_of_reads_has_each_answered_before_many_more_are_taken() {
+    let mut rack = Rack::provisioned();
+    let mut master = Master::connect(&start_gateway(&mut rack, &[]));
+    let (mut asked, mut taken, mut heard, mut answered) = (0u16, 0, 0u16, 0);
+    while taken < 200 {
+        while asked - taken < 12 {
+            let numbers = [asked << 1, heard << 1].map(u16::to_le_bytes).concat();
+            master.send(&[&numbers[..], &[102, 1, 5, 0, 1, 0, 1, 0, 0]].concat());
+            asked += 1;
+        }
+        let frame = master.next_frame().unwrap();
+        taken = u16::from_le_bytes([frame[2], frame[3]]) >> 1;
+        if frame[0] & 1 == 0 {
+            heard += 1;
+            answered += u16::from(frame[6] == 5);
+            master.send(&[[0x01, 0], (heard << 1).to_le_bytes()].concat());
+        }
+    }
+    assert!(answered >= 100, "{taken} reads were taken, and {answered} answered");
+}
+
+#[test]
+fn the_gateway_serves_on_when_its_messages_cannot_be_written() {
+    let rack = Rack::provisioned();
+    let mut gateway = gateway_command(&rack, &[]).stderr(Stdio::piped()).spawn().unwrap();
+    drop(gateway.stderr.take());
+    let address = address_of(&mut gateway);
+    let served = std::panic::catch_unwind(|| {
+        for _ in 0..20 {
+            eventually(|| {
+                let mut master = Master::open(&address);
+                master.0.write_all(b"\x68\x04\x07\0\0\0nonsense").is_ok() && master.receive().is_some()
+            });
+        }
+    });
+    let survived = gateway.try_wait().unwrap().is_none();
+    gateway.kill().unwrap();
+    gateway.wait().unwrap();
+    assert!(survived && served.is_ok());
+}
+
+#[test]
+fn a_point_list_in_use_is_shared_as_it_is_and_never_changed() {
+    let mut rack = Rack::provisioned();
+    start_gateway(&mut rack, &[]);
+    let list = || std::fs::read_to_string(rack.directory.path().join("points.csv")).unwrap();
+    let before = list();
+    for (source, serves) in [("South", false), ("North", true)] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        command.args(["gateway", "fleet", source, "--points", "points.csv", "--listen", "127.0.0.1:0"]);
+        let mut other = command.current_dir(rack.directory.path()).stdout(Stdio::piped()).spawn().unwrap();
+        let served = BufReader::new(other.stdout.take().unwrap()).lines().next().is_some();
+        other.kill().unwrap();
+        other.wait().unwrap();
+        assert_eq!((served, list()), (serves, before.clone()), "{source}");
+    }
 }

@@ -1,14 +1,11 @@
 //! The address list: a table with the columns `switch` and `address`.
 
 use crate::Error;
-use csv::{ReaderBuilder, StringRecord};
+use crate::table::Table;
 use larkspur_grid::{Grid, InputError, json};
 use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
-
-/// How many rows of titles may stand above the header.
-const MAX_TITLE_ROWS: usize = 20;
 
 /// Each controller's address, in the order of the grid's switches.
 pub fn read_addresses(path: &Path, grid: &Grid) -> Result<Vec<SocketAddr>, Error> {
@@ -18,14 +15,10 @@ pub fn read_addresses(path: &Path, grid: &Grid) -> Result<Vec<SocketAddr>, Error
 pub fn parse_addresses(text: &str, grid: &Grid) -> Result<Vec<SocketAddr>, InputError> {
     let mut addresses: Vec<Option<(SocketAddr, u64)>> = vec![None; grid.switches().len()];
     let mut lines = HashMap::new();
-    let (rows, [switch_column, address_column]) = table(text)?;
-    for row in rows {
-        let row = row.map_err(|cause| InputError::new("", cause.to_string()))?;
-        let line = row.position().map_or(0, csv::Position::line);
+    let Table { rows, columns: [switch_column, address_column], .. } =
+        Table::parse(text, ["switch", "address"])?;
+    for (line, row) in rows {
         let fail = |cause: String| InputError::new(format!("line {line}"), cause);
-        if row.iter().all(|cell| cell.trim().is_empty()) {
-            continue;
-        }
         let switch = find_switch(grid, row.get(switch_column).unwrap_or_default()).map_err(fail)?;
         let address = parse_address(row.get(address_column).unwrap_or_default().trim()).map_err(fail)?;
         if let Some((_, earlier)) = addresses[switch].replace((address, line)) {
@@ -46,23 +39,6 @@ pub fn parse_addresses(text: &str, grid: &Grid) -> Result<Vec<SocketAddr>, Input
     listed.map(|(row, switch)| row.map(|(address, _)| address).ok_or_else(|| missing(&switch.id))).collect()
 }
 
-/// The rows below the header, and the places of the two columns. The header shows which separator is in use.
-fn table(text: &str) -> Result<(impl Iterator<Item = csv::Result<StringRecord>>, [usize; 2]), InputError> {
-    let with_separator = |separator| {
-        let mut builder = ReaderBuilder::new();
-        builder.delimiter(separator).has_headers(false).flexible(true);
-        let mut rows = builder.from_reader(text.as_bytes()).into_records();
-        let columns = rows.by_ref().take(MAX_TITLE_ROWS + 1).flatten().find_map(|row| {
-            let column = |name: &str| row.iter().position(|cell| cell.trim().eq_ignore_ascii_case(name));
-            Some([column("switch")?, column("address")?])
-        })?;
-        Some((rows, columns))
-    };
-    let cause =
-        "has no header with the columns `switch` and `address`, separated by commas, semicolons or tabs";
-    b",;\t".iter().copied().find_map(with_separator).ok_or_else(|| InputError::new("", cause))
-}
-
 fn find_switch(grid: &Grid, id: &str) -> Result<usize, String> {
     grid.switch_index(id).or_else(|| grid.switch_index(id.trim())).ok_or_else(|| {
         let nearest = json::nearest(id, grid.switches().iter().map(|switch| switch.id.as_str()));
@@ -72,9 +48,7 @@ fn find_switch(grid: &Grid, id: &str) -> Result<usize, String> {
 
 fn parse_address(text: &str) -> Result<SocketAddr, String> {
     match text.parse::<SocketAddr>() {
-        Ok(address)
-            if address.port() == 0 || address.ip().is_unspecified() || address.ip().is_multicast() =>
-        {
+        Ok(address) if address.port() == 0 || !is_one_host(address.ip()) => {
             Err(format!("neighbours can't send to {address}"))
         }
         Ok(address) => Ok(address),
@@ -82,4 +56,9 @@ fn parse_address(text: &str) -> Result<SocketAddr, String> {
             Err(format!("{text:?} is not an IP address and port, such as 10.0.0.7:7400 or [fd00::7]:7400"))
         }
     }
+}
+
+fn is_one_host(ip: IpAddr) -> bool {
+    let ip = ip.to_canonical();
+    !ip.is_unspecified() && !ip.is_multicast() && ip != Ipv4Addr::BROADCAST
 }

@@ -24,10 +24,22 @@ fn a_bad_list_is_refused_with_its_place_and_cause() {
         ("B0,10.0.0.1:1\nS0,10.0.0.1:1", "line 3: the address 10.0.0.1:1 is on line 2 too"),
         ("B0,10.0.0.1", "line 2: \"10.0.0.1\" is not an IP address and port"),
         ("B0,0.0.0.0:1", "line 2: neighbours can't send to 0.0.0.0:1"),
+        ("B0,255.255.255.255:1", "line 2: neighbours can't send to 255.255.255.255:1"),
         ("B0,10.0.0.1:1\nS0,[fd00::1]:1", "mixes IPv4 and IPv6"),
     ] {
         let error = parse_addresses(&format!("switch,address\n{rows}"), &grid(1)).unwrap_err().to_string();
         assert!(error.starts_with(message), "{error}");
+    }
+}
+
+#[test]
+fn a_bad_row_is_named_by_its_line_whatever_the_line_ends_and_the_empty_lines_above_it() {
+    for end in ["\n", "\r\n", "\r"] {
+        for (gap, line) in [("", "line 3:"), (end, "line 4:")] {
+            let text = format!("switch,address{end}B0,10.0.0.1:1{end}{gap}S0,10.0.0.2{end}");
+            let error = parse_addresses(&text, &grid(1)).unwrap_err().to_string();
+            assert!(error.starts_with(line), "{text:?}: {error}");
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 use super::{master, second};
 use crate::asdu::Unit;
-use crate::outbox::{EVENTS_KEPT, End, Outbox, Outgoing};
+use crate::outbox::{EVENTS_KEPT, Outbox, Outgoing};
 use crate::station::Master;
 use tokio::sync::mpsc::{self, Receiver};
 
@@ -37,40 +37,43 @@ fn a_standby_gets_what_a_dead_connection_did_not_acknowledge_before_or_after_it_
     for dropped in [false, true] {
         let (mut outbox, _queues) = with_a_dead_connection();
         if dropped {
-            outbox.end(second(16), ACTIVE, End::Broken { last_heard: second(1) });
+            outbox.end(second(16), ACTIVE);
         }
         assert_eq!(sent(start(&mut outbox, 17, STANDBY)), [1, 2]);
     }
 }
 
 #[test]
-fn what_a_standby_has_taken_over_is_not_sent_a_third_time() {
+fn a_dead_connections_events_are_on_offer_for_a_minute_and_no_longer() {
     let (mut outbox, _queues) = with_a_dead_connection();
-    let _standby = start(&mut outbox, 4, STANDBY);
-    outbox.acknowledged(STANDBY, 2);
-    outbox.end(second(16), ACTIVE, End::Broken { last_heard: second(1) });
-    assert_eq!(sent(start(&mut outbox, 17, master(4))), [0; 0]);
+    outbox.end(second(16), ACTIVE);
+    for (at, later) in [(17, STANDBY), (75, master(4))] {
+        assert_eq!(sent(start(&mut outbox, at, later)), [1, 2]);
+        outbox.acknowledged(later, 2);
+        outbox.end(second(at), later);
+    }
+    assert_eq!(sent(start(&mut outbox, 76, master(5))), [0; 0]);
 }
 
 #[test]
 fn what_another_master_has_acknowledged_waits_for_a_minute_and_the_rest_for_good() {
     let (mut outbox, _queues) = with_a_dead_connection();
     for master in [ACTIVE, OTHER] {
-        outbox.end(second(16), master, End::Broken { last_heard: second(1) });
+        outbox.end(second(16), master);
     }
     events(&mut outbox, 1);
     assert_eq!(sent(start(&mut outbox, 86_400, STANDBY)), [3]);
 }
 
 #[test]
-fn a_stop_leaves_its_events_to_the_same_masters_next_start_unless_that_master_carries_on() {
-    for (carrying_on, expected) in [(Master { id: 9, ..ACTIVE }, &[][..]), (OTHER, &[0, 1])] {
+fn a_stop_leaves_its_events_to_the_next_start_though_another_master_on_that_host_carries_on() {
+    for carrying_on in [Master { id: 9, ..ACTIVE }, OTHER] {
         let mut outbox = Outbox::default();
         let _queues = [ACTIVE, carrying_on].map(|master| start(&mut outbox, 0, master));
         events(&mut outbox, 2);
-        outbox.end(second(1), ACTIVE, End::Stopped { asked_at: second(1) });
+        outbox.end(second(1), ACTIVE);
         outbox.acknowledged(carrying_on, 1);
-        assert_eq!(sent(start(&mut outbox, 2, ACTIVE)), expected);
+        assert_eq!(sent(start(&mut outbox, 2, ACTIVE)), [0, 1]);
     }
 }
 
@@ -80,4 +83,18 @@ fn the_newest_events_are_kept_and_measurements_push_none_out() {
     events(&mut outbox, EVENTS_KEPT + 5);
     outbox.measurement(Unit::new(&[0; 6]).unwrap());
     assert_eq!(sent(start(&mut outbox, 0, ACTIVE)), Vec::from_iter(5..EVENTS_KEPT as u64 + 5));
+}
+
+#[test]
+fn an_ended_connections_events_wait_for_it_whoever_else_connects_before_or_after() {
+    for other_starts_at in [5, 17] {
+        let mut outbox = Outbox::default();
+        let _active = start(&mut outbox, 0, ACTIVE);
+        let early = (other_starts_at < 16).then(|| start(&mut outbox, other_starts_at, OTHER));
+        outbox.end(second(16), ACTIVE);
+        let _other = early.unwrap_or_else(|| start(&mut outbox, other_starts_at, OTHER));
+        events(&mut outbox, 3);
+        outbox.acknowledged(OTHER, 2);
+        assert_eq!(sent(start(&mut outbox, 19, ACTIVE)), [0, 1, 2], "{other_starts_at}");
+    }
 }

@@ -9,6 +9,7 @@ use larkspur_grid::Key;
 use larkspur_mesh::{Order, Secret, Time};
 use larkspur_node::operator::Contact;
 use proptest::prelude::*;
+use std::collections::BTreeMap;
 
 const MASTER: Master = master(1);
 const OTHER: Master = master(2);
@@ -96,6 +97,12 @@ fn a_master_that_asked_before_the_first_poll_gets_the_value_as_a_background_scan
 }
 
 #[test]
+fn a_read_of_a_sequence_of_one_point_is_answered_like_any_read() {
+    let read = station(0).handle(Time(0), MASTER, unit(&[102, 0x81, 5, 0, 1, 0, 2, 0, 0])).replies;
+    assert_eq!(read, [unit(&[1, 1, 5, 0, 1, 0, 2, 0, 0, 0])]);
+}
+
+#[test]
 fn a_current_is_told_once_it_has_drifted_by_a_twentieth_or_has_stopped() {
     let mut station = station(0);
     let told = [200, 204, 208, 210, 212, 3, 2, 1, 0]
@@ -157,13 +164,10 @@ fn an_address_never_comes_to_mean_another_point() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("points.csv");
     let list = |ids: [&str; 2]| PointList::update(&path, "North", &ids.map(contact)).unwrap();
-    let (before, after) = (list(["B", "C"]), list(["=1+1", "C"]));
-    assert!(after.iter().all(|(address, point)| before.at(address).is_none_or(|old| old == point)));
-    assert_eq!(
-        [before.address(point("C", Kind::Command)), after.address(point("C", Kind::Command))],
-        [Some(6); 2]
-    );
-    assert_eq!(after.at(3), None);
+    let [before, after] = [["B", "C"], ["=1+1", "C"]].map(|ids| BTreeMap::from_iter(list(ids).iter()));
+    assert!(after.iter().all(|(address, point)| before.get(address).is_none_or(|old| old == point)));
+    assert_eq!([before[&6], after[&6]], [point("C", Kind::Command); 2]);
+    assert_eq!(after.get(&3), None);
     let text = std::fs::read_to_string(&path).unwrap();
     assert!(text.contains("31,M_DP_NA_1,M_DP_TB_1,position,'=1+1,") && !text.contains(",=1"), "{text}");
     std::fs::write(&path, text.replace("\n2,", "\n1,")).unwrap();
@@ -172,19 +176,42 @@ fn an_address_never_comes_to_mean_another_point() {
             .err()
             .unwrap()
             .to_string()
-            .contains("row 3: address 1 is used twice")
+            .contains("line 3: address 1 is used twice")
+    );
+}
+
+#[test]
+fn a_point_list_that_a_spreadsheet_has_saved_keeps_its_addresses_and_its_notes() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("points.csv");
+    let before: Vec<_> = PointList::update(&path, "North", &[contact("C")]).unwrap().iter().collect();
+    let clean = std::fs::read_to_string(&path).unwrap();
+    let notes = ["Note"].into_iter().chain(std::iter::repeat("pole 7, Süd"));
+    let rows = clean.lines().zip(notes).map(|(row, note)| format!("{note};{}\r\n", row.replace(',', ";")));
+    std::fs::write(&path, format!("\u{feff}North's points\r\n{};;;\r\n", rows.collect::<String>())).unwrap();
+    for _ in 0..2 {
+        let after = PointList::update(&path, "North", &["B", "C"].map(contact)).unwrap();
+        assert_eq!(after.iter().take(before.len()).collect::<Vec<_>>(), before);
+    }
+    let text = std::fs::read_to_string(&path).unwrap();
+    assert_eq!(text.matches("pole 7, Süd;").count(), before.len());
+    assert!(
+        text.contains("North's points") && text.contains("\n;16;M_DP_NA_1;M_DP_TB_1;position;B;"),
+        "{text}"
     );
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
-    fn no_single_request_of_any_type_gives_an_order_or_a_panic(cause in 0..12u8, count in 0..3u8, noise: [u8; 24]) {
+    fn no_single_request_of_any_type_gives_an_order_or_a_panic(cause in 0..12u8, noise: [u8; 24]) {
         let mut station = station(0);
         for (kind, length) in (0..=255).flat_map(|kind| (0..noise.len()).map(move |length| (kind, length))) {
-            let request = unit(&[&[kind, count, cause, 0, 1, 0], &noise[..length]].concat());
-            let response = station.handle(Time(0), MASTER, request);
-            prop_assert!(response.order.is_none() && !response.replies.is_empty());
+            for count in [0, 1, 2, 0x7F, 0x80, 0x81, 0x82, 0xFF] {
+                let request = unit(&[&[kind, count, cause, 0, 1, 0], &noise[..length]].concat());
+                let response = station.handle(Time(0), MASTER, request);
+                prop_assert!(response.order.is_none() && !response.replies.is_empty());
+            }
         }
     }
 }
