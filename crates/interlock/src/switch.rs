@@ -92,6 +92,7 @@ impl Switch {
         // A close that changed the fed side's voltage did land, and has been tripped since.
         let landed = self.feeds().is_some_and(|fed| reading.sides[fed].changes != self.counts_at_move[fed]);
         match (std::mem::replace(&mut self.stance, stance), stance) {
+            _ if reading.move_lapsed => {}
             (Stance::Opening, Stance::Closed) => out.push(Output::MoveFailed),
             (Stance::Closing, Stance::Open) if !landed && !reading.handle_down => {
                 out.push(Output::MoveFailed)

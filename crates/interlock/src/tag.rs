@@ -9,7 +9,7 @@ use larkspur_grid::Side;
 use larkspur_switchgear::SideReading;
 
 pub fn is_own(sensed: SideReading) -> bool {
-    sensed.hot_line && !Memo::decode(sensed.memo).tag_is_copy
+    sensed.panel_tag || (sensed.hot_line && !Memo::decode(sensed.memo).tag_is_copy)
 }
 
 /// Whether a copy of the other members' tags is to be hung or lifted. One that has not been heard may have a tag.

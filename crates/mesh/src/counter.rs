@@ -8,6 +8,8 @@ const RESERVE: u64 = 64;
 /// A start skips this many ticks. That covers a saved watermark that lags, and as a rule it also passes the watermarks
 /// of those that start at the same time, so that the first record proves itself to them.
 const START_SKIP: u64 = 4 * RESERVE;
+/// How far the saved watermark may lag the one in use.
+pub const WATERMARK_MAY_LAG: u64 = 2 * START_SKIP;
 /// These leave room to count upward from the wildest watermark or disk, and from the wildest neighbour.
 const HIGHEST_AT_START: u64 = 1 << 60;
 pub const HIGHEST_HEARD: u64 = 1 << 62;

@@ -116,6 +116,7 @@ impl Wiring {
         loop {
             session.latches.watermark = gear.watermark();
             session.tend_relay()?;
+            gear.confirm_watermark(session.latches.watermark);
             let (reading, lease) = (self.to_port(session.reading()), session.lease());
             let news = Some((reading, gear.progress()));
             gear.publish(reading);
@@ -129,7 +130,7 @@ impl Wiring {
             if boottime() > lease {
                 return Err(Failure::Lost("it or the driver was so slow that the reading lapsed".into()));
             }
-            while let Some(command) = gear.take() {
+            while let Some(command) = gear.take(boottime()) {
                 session.obey(self.to_relay(command))?;
             }
         }

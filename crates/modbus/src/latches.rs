@@ -173,7 +173,8 @@ impl Latches {
             changes: self.counts[side],
             voltage_failed: sample.voltage_failed[side],
             flag: self.flags[side],
-            hot_line: self.hot_line[side] || sample.hot_line,
+            hot_line: self.hot_line[side],
+            panel_tag: sample.hot_line,
             memo: self.memos[side],
         };
         Reading {
@@ -191,6 +192,7 @@ impl Latches {
             sides: Side::BOTH.map(side),
             commands_taken: 0,
             move_refused: self.move_refused,
+            ..Reading::resting(Contacts::Travelling, false)
         }
     }
 }

@@ -9,9 +9,10 @@ pub fn of_switch(kind: Kind, status: &Status) -> Option<u32> {
     let reading = &status.reading;
     let held_by = |cause| reading.hold.is_some_and(|hold| hold.cause == cause);
     let on = match kind {
+        Kind::Position if reading.overdue.is_some() => return Some(3),
         Kind::Position if reading.contacts == Contacts::Travelling => return Some(0),
         Kind::Position => return status.own.map(|own| position_code(own.position)),
-        Kind::Current => return Some(reading.load_amps),
+        Kind::Current => return (!reading.amps_unknown).then_some(reading.load_amps),
         Kind::Held => reading.hold.is_some(),
         Kind::HandleDown => reading.handle_down,
         Kind::OpenedElsewhere => held_by(HoldCause::Other),
@@ -53,7 +54,7 @@ pub fn of_section(kind: Kind, witnesses: &[Witness], silent: bool) -> Option<u32
                 steady.map(|witness| &witness.status.sides[witness.side]).max_by_key(|side| side.insight());
             Some(best.and_then(|side| side.why_dark.as_ref()).map_or(0, |why| reason_code(why.reason)))
         }
-        Kind::Tagged if sensed.any(|side| side.hot_line) => Some(1),
+        Kind::Tagged if sensed.any(|side| side.is_tagged()) => Some(1),
         // The silent one may hold a tag.
         Kind::Tagged => (!silent).then_some(0),
         _ => None,

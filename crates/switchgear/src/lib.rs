@@ -2,6 +2,15 @@
 
 use larkspur_grid::{Position, Side};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// How much older than the driver's newest reading the one that a move was decided on may be.
+pub const MOVE_LAPSES_IN: Duration = Duration::from_millis(250);
+
+/// How long after its command a move is overdue.
+pub fn move_due_in(operate_time: Duration) -> Duration {
+    2 * operate_time + Duration::from_millis(500)
+}
 
 /// Every sensor and latch, read at one instant. The latches outlast the controller and its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,11 +30,29 @@ pub struct Reading {
     pub load_amps: u32,
     /// Real power through the switch, either way, rounded down.
     pub load_kw: u32,
+    /// The switchgear has no such measurement, or marks it as bad. It then reads 0.
+    pub amps_unknown: bool,
+    pub kw_unknown: bool,
     pub sides: [SideReading; 2],
     /// How many of this incarnation's commands the port has dealt with, whether or not the mechanism obeyed.
     pub commands_taken: u32,
     /// The switchgear turned down the last move that was commanded.
     pub move_refused: bool,
+    /// The last move was dropped unsent, because the reading that it was decided on was out of date.
+    pub move_lapsed: bool,
+    /// The contacts are still travelling, past their time, and may yet come to rest there.
+    pub overdue: Option<Position>,
+    /// Protection should be blocked from reclosing, and has not confirmed that it is. No tag here is in force.
+    pub reclose_unblocked: bool,
+}
+
+/// What a move rests on. It is made only while this is as it was in the reading that it was decided on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Basis {
+    contacts: Contacts,
+    hold: Option<Hold>,
+    counts: [u32; 2],
+    flags: [Option<Flag>; 2],
 }
 
 impl Reading {
@@ -42,16 +69,31 @@ impl Reading {
             flags_failed: false,
             load_amps: 0,
             load_kw: 0,
+            amps_unknown: false,
+            kw_unknown: false,
             sides: [SideReading {
                 live,
                 changes: 0,
                 voltage_failed: false,
                 flag: None,
                 hot_line: false,
+                panel_tag: false,
                 memo: 0,
             }; 2],
             commands_taken: 0,
             move_refused: false,
+            move_lapsed: false,
+            overdue: None,
+            reclose_unblocked: false,
+        }
+    }
+
+    pub fn basis(&self) -> Basis {
+        Basis {
+            contacts: self.contacts,
+            hold: self.hold,
+            counts: self.sides.map(|side| side.changes),
+            flags: self.sides.map(|side| side.flag),
         }
     }
 }
@@ -59,6 +101,7 @@ impl Reading {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Contacts {
     At(Position),
+    /// From the command on. No timeout ends it, since a mechanism can be slower than any figure.
     Travelling,
 }
 
@@ -125,10 +168,19 @@ pub struct SideReading {
     /// The voltage sensor is known to have failed, so `live` and `changes` mean nothing.
     pub voltage_failed: bool,
     pub flag: Option<Flag>,
-    /// A hot-line tag hangs on this side's section.
+    /// What [`Command::SetHotLine`] last stored.
     pub hot_line: bool,
+    /// A hot-line tag that was set at the switchgear itself, and that no command lifts.
+    pub panel_tag: bool,
     /// What [`Command::Remember`] last stored, or 0. It means nothing to the switchgear.
     pub memo: u64,
+}
+
+impl SideReading {
+    /// A hot-line tag of either kind hangs on this side's section.
+    pub fn is_tagged(&self) -> bool {
+        self.hot_line || self.panel_tag
+    }
 }
 
 /// Which way the latest fault current through this switch went, as seen from one side's section.

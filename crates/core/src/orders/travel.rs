@@ -42,6 +42,10 @@ impl Stroke {
             _ => Stroke::None,
         };
         match (before, at.stance()) {
+            // It never set off, so the order is judged afresh, unless a newer hold has overtaken it.
+            (Stroke::Closing { hold, .. }, Stance::Open) if at.reading.move_lapsed => {
+                (latched.1.is_some() && latched.1 != hold).then_some(Err(Why::Held(at.name())))
+            }
             (Stroke::Closing { .. } | Stroke::Inherited, Stance::Closed) => Some(Ok(())),
             (Stroke::Closing { since, interrupted_at, hold }, Stance::Open) => {
                 let opened_by = latched.1.filter(|_| latched.1 != hold).map(|hold| hold.cause);

@@ -66,6 +66,7 @@ impl Gear {
             voltage_failed: false,
             flag: None,
             hot_line: false,
+            panel_tag: false,
             memo: 0,
         };
         Gear {
@@ -110,11 +111,10 @@ impl Gear {
             automation: self.automation,
             interruption: self.interruption,
             flags_failed: self.flag_sensor == REPORTED || self.flags_failed_at_interruption,
-            load_amps: 0,
-            load_kw: 0,
             sides: self.sides,
             commands_taken: self.commands_taken,
             move_refused: self.move_refused,
+            ..Reading::resting(Contacts::Travelling, false)
         }
     }
 

@@ -78,7 +78,7 @@ fn drive(
         plant.advance(monotonic(), &mut news);
         for (switch, gear) in gears.iter_mut().enumerate().filter(|&(switch, _)| frozen != Some(switch)) {
             let before = gear.progress();
-            while let Some(command) = gear.take() {
+            while let Some(command) = gear.take(larkspur_node::clock::boottime()) {
                 plant.command(monotonic(), switch, command, &mut news);
             }
             news.readings.extend((gear.progress() != before).then_some(switch));

@@ -50,7 +50,7 @@ impl Witness {
     }
 
     pub fn holds_tag(&self) -> bool {
-        self.status.reading.sides[self.side].hot_line
+        self.status.reading.sides[self.side].is_tagged()
     }
 }
 

@@ -124,7 +124,7 @@ impl SideReport {
             voltage_sensor_failed: reading.voltage_failed,
             faulted: status.faulted,
             fault_flag: reading.flag.map(|flag| if flag == Flag::Into { "into" } else { "out_of" }),
-            hot_line_tag: reading.hot_line,
+            hot_line_tag: reading.is_tagged(),
             why_dark: status.why_dark.clone(),
         }
     }

@@ -47,7 +47,9 @@ impl Moves {
             let moved = |motive| Why::Moved(motive, OperatorName::default());
             let why = by_itself(&before, &reading).map(moved).or(commanded.map(|commanded| commanded.why));
             self.unlogged = Some(why.unwrap_or(moved(Motive::Other)));
-        } else if reading.move_refused && reading.commands_taken == self.commands_given {
+        } else if (reading.move_refused || reading.move_lapsed)
+            && reading.commands_taken == self.commands_given
+        {
             self.commanded = None;
         }
     }

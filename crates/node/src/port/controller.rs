@@ -1,17 +1,17 @@
 //! The controller's end of the port.
 
-use super::page::{COMMAND_SLOTS, MAGIC, MAGIC_OF_VERSION_1, Page, command_slot, key_word, word};
+use super::page::{COMMAND_SLOTS, MAGIC, OLD_MAGICS, Page, command_slot, key_word, word};
 use super::registers::{DiskFault, READING_WORDS, decode_reading, encode_command};
 use crate::error::InFile;
 use crate::{Error, clock};
 use larkspur_grid::{Key, Side};
-use larkspur_mesh::{Command, Incarnation, Reading};
+use larkspur_mesh::{Command, Incarnation, Reading, Time, WATERMARK_MAY_LAG};
 use std::fs::{File, TryLockError};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-/// How long the gear may stay in the middle of writing a reading.
+/// How long the gear may stay in the middle of writing a reading, or of saving the watermark.
 const WRITE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Port {
@@ -25,6 +25,8 @@ pub struct Port {
     taken: u32,
     /// How many of those issued only asked for a fresh reading.
     probes: u32,
+    /// Just before the last reading was taken.
+    read_at: Time,
 }
 
 impl Port {
@@ -38,14 +40,15 @@ impl Port {
             TryLockError::Error(cause) => Error::file(path, cause),
         })?;
         let page = Page::map(&file, path)?;
-        match page.load(word::MAGIC) {
-            MAGIC => {}
-            MAGIC_OF_VERSION_1 => {
-                let cause = "its driver writes version 1 of the switchgear port, and this controller needs \
-                             version 2; docs/switchgear-port.md says how to upgrade a driver";
-                return Err(Error::file(path, cause));
-            }
-            _ => return Err(Error::file(path, "it is not a switchgear page of version 2")),
+        let magic = page.load(word::MAGIC);
+        if let Some((version, _)) = (1..).zip(OLD_MAGICS).find(|&(_, old)| old == magic) {
+            let cause = format!(
+                "its driver writes version {version} of the switchgear port, and this controller needs \
+                 version 3; docs/switchgear-port.md says how to upgrade a driver"
+            );
+            return Err(Error::file(path, cause));
+        } else if magic != MAGIC {
+            return Err(Error::file(path, "it is not a switchgear page of version 3"));
         }
         if page.load(word::SWITCH) != key_word(switch) {
             return Err(Error::file(path, "it is the page of another switch"));
@@ -53,7 +56,17 @@ impl Port {
         page.store_address(word::CONTROLLER_BELL, bell);
         page.store(word::CLAIM, life.0);
         let path = path.to_owned();
-        Ok(Self { page, path, _locked: file, life, granted: false, issued: 0, taken: 0, probes: 0 })
+        Ok(Self {
+            page,
+            path,
+            _locked: file,
+            life,
+            granted: false,
+            issued: 0,
+            taken: 0,
+            probes: 0,
+            read_at: Time(0),
+        })
     }
 
     pub fn gear(&self) -> SocketAddr {
@@ -62,14 +75,9 @@ impl Port {
 
     /// Every sensor, now. None until the gear has granted the claim.
     pub fn read(&mut self) -> Result<Option<Reading>, Error> {
+        self.read_at = clock::boottime();
         let [granted, reading @ ..] = self.snapshot()?;
-        if self.page.load(word::CLAIM) != self.life.0 {
-            return Err(self.failure("the switchgear's driver has restarted"));
-        }
-        let lease = self.page.load(word::LEASE);
-        if lease != 0 && lease < clock::boottime().0 {
-            return Err(self.failure("the switchgear's driver has stopped vouching for its readings"));
-        }
+        self.check_driver()?;
         if granted != self.life.0 {
             return Ok(None);
         }
@@ -92,7 +100,7 @@ impl Port {
         }
         // The life goes last, so that it never vouches for the slot's earlier command.
         let slot = command_slot(self.issued);
-        self.page.store_all(slot + 1, encode_command(self.issued, command));
+        self.page.store_all(slot + 1, encode_command(self.issued, command, self.read_at));
         self.page.store(slot, self.life.0);
         self.issued = self.issued.wrapping_add(1);
         Ok(())
@@ -108,8 +116,31 @@ impl Port {
         self.page.load(word::WATERMARK)
     }
 
-    pub fn set_watermark(&self, version: u64) {
+    /// Returns once the next start is sure to begin above it, whatever is lost. Only a leap has to wait for the driver.
+    pub fn set_watermark(&self, version: u64) -> Result<(), Error> {
         self.page.store(word::WATERMARK, version);
+        let give_up_at = clock::boottime() + WRITE_PATIENCE;
+        // A start that finds no watermark skips nothing.
+        let is_covered = |saved: u64| saved > 0 && version <= saved.saturating_add(WATERMARK_MAY_LAG);
+        while !is_covered(self.page.load(word::SAVED_WATERMARK)) {
+            self.check_driver()?;
+            if clock::boottime() > give_up_at {
+                return Err(self.failure("the switchgear's driver doesn't save the watermark"));
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
+    }
+
+    fn check_driver(&self) -> Result<(), Error> {
+        if self.page.load(word::CLAIM) != self.life.0 {
+            return Err(self.failure("the switchgear's driver has restarted"));
+        }
+        let lease = self.page.load(word::LEASE);
+        if lease != 0 && lease < clock::boottime().0 {
+            return Err(self.failure("the switchgear's driver has stopped vouching for its readings"));
+        }
+        Ok(())
     }
 
     pub fn disk_fault(&self) -> DiskFault {

@@ -2,10 +2,10 @@
 
 use super::page::{MAGIC, PAGE_BYTES, Page, command_slot, key_word, word};
 use super::registers::{DiskFault, decode_command, encode_reading};
-use crate::Error;
 use crate::error::InFile;
+use crate::{Error, clock};
 use larkspur_grid::Key;
-use larkspur_mesh::{Command, Reading, Time};
+use larkspur_mesh::{Basis, Command, MOVE_LAPSES_IN, Reading, Time};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::net::SocketAddr;
@@ -17,6 +17,8 @@ use std::path::Path;
 pub struct Progress {
     pub life: u64,
     pub taken: u32,
+    /// See [`Reading::move_lapsed`].
+    pub move_lapsed: bool,
 }
 
 /// When the doorbell rings: carry out what [`Gear::take`] gives until it gives nothing, [`Gear::publish`], and ring
@@ -25,6 +27,9 @@ pub struct Gear {
     page: Page,
     life: u64,
     taken: u32,
+    move_lapsed: bool,
+    /// That of the reading in the page, and a time by which the page showed it.
+    basis: Option<(Basis, Time)>,
 }
 
 impl Gear {
@@ -45,35 +50,65 @@ impl Gear {
         page.store_address(word::GEAR_BELL, bell);
         // What the earlier run did with the commands in the page is unknown, so their life is never granted again.
         page.store(word::CLAIM, 0);
-        let mut gear = Self { page, life: 0, taken: 0 };
+        page.store(word::SAVED_WATERMARK, u64::MAX);
+        let mut gear = Self { page, life: 0, taken: 0, move_lapsed: false, basis: None };
         gear.publish(reading);
         gear.page.store(word::MAGIC, MAGIC);
         Ok(gear)
     }
 
     /// The next command of the controller's present life. A new life's claim shuts out all earlier ones.
-    pub fn take(&mut self) -> Option<Command> {
+    ///
+    /// Publish the newest reading first. It was sensed at `sensed_at`, on [`clock::boottime`]. A move that was decided
+    /// on a much older one, or before the reading last changed, is dropped here.
+    pub fn take(&mut self, sensed_at: Time) -> Option<Command> {
+        loop {
+            let (command, operand) = self.take_slot()?;
+            if !matches!(command, Command::Move(_)) {
+                return Some(command);
+            }
+            let read_at = Time(operand);
+            let has_changed = self.basis.is_some_and(|(_, shown_at)| read_at < shown_at);
+            self.move_lapsed = has_changed || sensed_at - read_at > MOVE_LAPSES_IN;
+            if !self.move_lapsed {
+                return Some(command);
+            }
+        }
+    }
+
+    /// The driver has found the last move out of date after taking it, and has not sent it.
+    pub fn let_move_lapse(&mut self) {
+        self.move_lapsed = true;
+    }
+
+    /// The next [`Gear::take`] will grant the page to a controller that has just started.
+    pub fn has_new_claim(&self) -> bool {
+        self.page.load(word::CLAIM) != self.life
+    }
+
+    fn take_slot(&mut self) -> Option<(Command, u64)> {
         let claim = self.page.load(word::CLAIM);
         if claim != self.life {
-            (self.life, self.taken) = (claim, 0);
+            (self.life, self.taken, self.move_lapsed) = (claim, 0, false);
         }
-        let [life, command @ ..] = self.page.load_all::<3>(command_slot(self.taken));
-        let (number, command) = decode_command(command)?;
+        let [life, code, operand] = self.page.load_all::<3>(command_slot(self.taken));
+        let (number, command) = decode_command([code, operand])?;
         // The claim is read again since a newer life may have begun to overwrite this slot.
         if life == 0 || life != self.life || number != self.taken || self.page.load(word::CLAIM) != life {
             return None;
         }
         self.taken = self.taken.wrapping_add(1);
-        Some(command)
+        Some((command, operand))
     }
 
-    /// `reading` must show the effect of every command taken so far. Its `commands_taken` is filled in here.
+    /// `reading` must show the effect of every command taken so far. Its `commands_taken` and `move_lapsed` are filled
+    /// in here.
     pub fn publish(&mut self, reading: Reading) {
         self.publish_at(reading, self.progress());
     }
 
     pub fn progress(&self) -> Progress {
-        Progress { life: self.life, taken: self.taken }
+        Progress { life: self.life, taken: self.taken, move_lapsed: self.move_lapsed }
     }
 
     /// For a mechanism that lags behind [`Gear::take`]: `reading` shows the effect of the commands up to `progress`.
@@ -81,8 +116,13 @@ impl Gear {
         let writing = self.page.load(word::SEQUENCE) | 1;
         self.page.store(word::SEQUENCE, writing);
         self.page.store(word::GRANTED, progress.life);
-        self.page
-            .store_all(word::READING, encode_reading(&Reading { commands_taken: progress.taken, ..reading }));
+        let reading =
+            Reading { commands_taken: progress.taken, move_lapsed: progress.move_lapsed, ..reading };
+        self.page.store_all(word::READING, encode_reading(&reading));
+        // Nobody can read the page meanwhile, so whoever began to read after this time sees the new reading.
+        if self.basis.is_none_or(|(basis, _)| basis != reading.basis()) {
+            self.basis = Some((reading.basis(), clock::boottime()));
+        }
         self.page.store(word::SEQUENCE, writing.wrapping_add(1));
     }
 
@@ -91,7 +131,7 @@ impl Gear {
         (self.life != 0).then(|| self.page.load_address(word::CONTROLLER_BELL))
     }
 
-    /// Vouches for the reading only until then, on [`crate::clock::boottime`]. A controller stops when the lease runs out.
+    /// Vouches for the reading only until then, on [`clock::boottime`]. A controller stops when the lease runs out.
     pub fn lease_until(&self, time: Time) {
         self.page.store(word::LEASE, time.0);
     }
@@ -104,6 +144,12 @@ impl Gear {
     /// Puts a saved [`Gear::watermark`] back. Call it before the first [`Gear::take`].
     pub fn restore_watermark(&self, saved: u64) {
         self.page.store(word::WATERMARK, saved.max(self.watermark()));
+        self.confirm_watermark(saved);
+    }
+
+    /// After [`Gear::restore_watermark`], call it with each [`Gear::watermark`] once that is saved.
+    pub fn confirm_watermark(&self, saved: u64) {
+        self.page.store(word::SAVED_WATERMARK, saved);
     }
 
     pub fn set_disk_fault(&self, fault: DiskFault) {

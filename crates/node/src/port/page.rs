@@ -10,8 +10,9 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 pub const PAGE_BYTES: usize = 4096;
-pub const MAGIC: u64 = u64::from_le_bytes(*b"LKGEAR02");
-pub const MAGIC_OF_VERSION_1: u64 = u64::from_le_bytes(*b"LKGEAR01");
+pub const MAGIC: u64 = u64::from_le_bytes(*b"LKGEAR03");
+/// Those of versions 1 and 2.
+pub const OLD_MAGICS: [u64; 2] = [u64::from_le_bytes(*b"LKGEAR01"), u64::from_le_bytes(*b"LKGEAR02")];
 pub const COMMAND_SLOTS: u32 = 128;
 
 /// Word numbers. The gear writes those below `WATERMARK`, and the controller the rest.
@@ -21,6 +22,7 @@ pub mod word {
     pub const GEAR_BELL: usize = 2;
     pub const LEASE: usize = 5;
     pub const BENCH: usize = 6;
+    pub const SAVED_WATERMARK: usize = 7;
     pub const SEQUENCE: usize = 8;
     pub const GRANTED: usize = 9;
     pub const READING: usize = 10;

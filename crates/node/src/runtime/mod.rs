@@ -171,7 +171,7 @@ impl<P: Protocol> Node<P> {
         for action in &actions {
             match action {
                 &Action::Watermark(watermark) => {
-                    self.port.set_watermark(watermark);
+                    self.port.set_watermark(watermark)?;
                     self.reporter.add(Report::Watermark(watermark));
                 }
                 Action::Event(event) => self.note(now, event),

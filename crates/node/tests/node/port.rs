@@ -4,8 +4,10 @@ use larkspur_mesh::{
     Automation, Cause, Command, Contacts, Flag, Hold, HoldCause, Incarnation, Interruption, Reading,
     SideReading, Time,
 };
+use larkspur_node::clock::boottime;
 use larkspur_node::port::{Gear, Port};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 use tempfile::NamedTempFile;
 
 const SWITCH: Key = Key([1, 2, 3, 4, 5, 6]);
@@ -23,6 +25,7 @@ fn reading(n: u32) -> Reading {
         voltage_failed: changes % 7 == 1,
         memo: u64::from(changes) << 31,
         hot_line: changes % 5 == 1,
+        panel_tag: changes % 11 == 1,
     };
     Reading {
         contacts: [Contacts::At(Position::Open), Contacts::At(Position::Closed), Contacts::Travelling]
@@ -44,6 +47,11 @@ fn reading(n: u32) -> Reading {
             }),
         flags_failed: n % 11 == 1,
         move_refused: n % 19 == 1,
+        move_lapsed: false,
+        overdue: [None, Some(Position::Open), Some(Position::Closed)][pick(3)],
+        reclose_unblocked: n % 23 == 1,
+        amps_unknown: n % 29 == 1,
+        kw_unknown: n % 31 == 1,
         load_kw: !n,
         load_amps: n,
         sides: [side(n), side(!n)],
@@ -59,7 +67,7 @@ fn gear() -> (Gear, NamedTempFile) {
 fn start(gear: &mut Gear, page: &NamedTempFile, life: u64) -> Port {
     let mut port = Port::claim(page.path(), SWITCH, Incarnation(life), address(1)).unwrap();
     assert_eq!(port.read().unwrap(), None);
-    assert_eq!(gear.take(), None);
+    assert_eq!(gear.take(Time(0)), None);
     gear.publish(reading(0));
     assert_eq!(port.read().unwrap(), Some(reading(0)));
     port
@@ -98,11 +106,50 @@ fn commands_arrive_once_and_in_order_round_the_ring() {
     for round in 1..=30 {
         all.iter().for_each(|&command| port.command(command).unwrap());
         assert!(port.awaits_gear());
-        assert_eq!(Vec::from_iter(std::iter::from_fn(|| gear.take())), all);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| gear.take(Time(0)))), all);
         gear.publish(reading(0));
         assert_eq!(port.read().unwrap().unwrap().commands_taken, round * 16);
         assert!(!port.awaits_gear());
     }
+}
+
+#[test]
+fn a_move_lapses_if_its_reading_has_changed_or_is_old() {
+    let (mut gear, page) = gear();
+    let mut port = start(&mut gear, &page, 1);
+    let mut try_close = |newest: Reading, delay_ms: u64| {
+        let before = boottime();
+        port.read().unwrap();
+        let read_at = if delay_ms > 250 { boottime() } else { before };
+        port.command(CLOSE).unwrap();
+        port.command(Command::Hold).unwrap();
+        std::thread::sleep(Duration::from_millis(1));
+        gear.publish(newest);
+        let taken =
+            Vec::from_iter(std::iter::from_fn(|| gear.take(read_at + Duration::from_millis(delay_ms))));
+        gear.publish(newest);
+        (taken, port.read().unwrap().unwrap().move_lapsed)
+    };
+    assert_eq!(try_close(reading(0), 251), (vec![Command::Hold], true));
+    assert_eq!(try_close(Reading { load_kw: 7, ..reading(0) }, 250), (vec![CLOSE, Command::Hold], false));
+    assert_eq!(try_close(reading(1), 0), (vec![Command::Hold], true));
+}
+
+#[test]
+fn a_leap_of_the_watermark_waits_until_the_driver_has_saved_it() {
+    let (mut gear, page) = gear();
+    gear.restore_watermark(1000);
+    let (port, is_saved) = (start(&mut gear, &page, 1), AtomicBool::new(false));
+    port.set_watermark(1256).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_millis(50));
+            is_saved.store(true, Relaxed);
+            gear.confirm_watermark(1768);
+        });
+        port.set_watermark(1768).unwrap();
+        assert!(is_saved.load(Relaxed));
+    });
 }
 
 #[test]
@@ -112,7 +159,7 @@ fn a_new_life_shuts_out_the_commands_of_the_last() {
     (0..2).for_each(|_| port.command(CLOSE).unwrap());
     drop(port);
     start(&mut gear, &page, 2).command(OPEN).unwrap();
-    assert_eq!([gear.take(), gear.take()], [Some(OPEN), None]);
+    assert_eq!([gear.take(Time(0)), gear.take(Time(0))], [Some(OPEN), None]);
 }
 
 #[test]
@@ -121,7 +168,7 @@ fn a_full_ring_is_an_error_and_overwrites_nothing() {
     let mut port = start(&mut gear, &page, 1);
     (0..128).for_each(|_| port.command(OPEN).unwrap());
     assert!(port.command(CLOSE).is_err());
-    assert_eq!(Vec::from_iter(std::iter::from_fn(|| gear.take())), [OPEN; 128]);
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| gear.take(Time(0)))), [OPEN; 128]);
 }
 
 #[test]
@@ -139,15 +186,15 @@ fn a_restarted_driver_repeats_no_command_and_stops_the_controller() {
     let (mut gear, page) = gear();
     let mut port = start(&mut gear, &page, 1);
     port.command(CLOSE).unwrap();
-    assert_eq!(gear.take(), Some(CLOSE));
-    assert_eq!(Gear::create(page.path(), SWITCH, address(0), reading(0)).unwrap().take(), None);
+    assert_eq!(gear.take(Time(0)), Some(CLOSE));
+    assert_eq!(Gear::create(page.path(), SWITCH, address(0), reading(0)).unwrap().take(Time(0)), None);
     assert!(port.read().unwrap_err().to_string().contains("restarted"));
 }
 
 #[test]
 fn the_watermark_outlasts_a_driver_and_can_be_carried_to_a_new_page() {
     let (mut first, page) = gear();
-    start(&mut first, &page, 1).set_watermark(77);
+    start(&mut first, &page, 1).set_watermark(77).unwrap();
     let mut restarted = Gear::create(page.path(), SWITCH, address(0), reading(0)).unwrap();
     restarted.restore_watermark(70);
     assert_eq!(start(&mut restarted, &page, 2).watermark(), 77);
@@ -173,11 +220,11 @@ fn a_fresh_reading_is_awaited_like_a_command_and_not_counted_as_one() {
     let mut port = start(&mut gear, &page, 1);
     port.command(OPEN).unwrap();
     port.ask_for_fresh_reading(&reading(0)).unwrap();
-    assert_eq!(gear.take(), Some(OPEN));
+    assert_eq!(gear.take(Time(0)), Some(OPEN));
     gear.publish(reading(1));
     port.read().unwrap();
     assert!(port.awaits_gear());
-    assert_eq!(gear.take(), Some(Command::ResetFlag(Side::A, 1 << 31)));
+    assert_eq!(gear.take(Time(0)), Some(Command::ResetFlag(Side::A, 1 << 31)));
     gear.publish(reading(2));
     assert_eq!(port.read().unwrap(), Some(Reading { commands_taken: 1, ..reading(2) }));
     assert!(!port.awaits_gear());
@@ -185,22 +232,24 @@ fn a_fresh_reading_is_awaited_like_a_command_and_not_counted_as_one() {
 
 #[test]
 fn the_page_is_laid_out_as_documented() {
+    let began = boottime();
     let (mut gear, page) = gear();
     let mut port = start(&mut gear, &page, 77);
     port.command(OPEN).unwrap();
     port.command(Command::Remember(Side::B, 9)).unwrap();
-    gear.take();
+    gear.take(Time(0));
     gear.publish(reading(1));
     let bytes = std::fs::read(page.path()).unwrap();
     let words: Vec<u64> = bytes.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect();
-    assert_eq!(words[..5], [0x3230_5241_4547_4B4C, 0x0102_0304_0506, 0, 0xFFFF_7F00_0001, 1000]);
-    assert_eq!(words[8..14], [6, 77, 0x1_0101_0101, 0x1_0101_0101, 0xFFFF_FFFE_0000_0200, 0x1_0000_0001]);
+    assert_eq!(words[..5], [0x3330_5241_4547_4B4C, 0x0102_0304_0506, 0, 0xFFFF_7F00_0001, 1000]);
+    assert_eq!(words[8..14], [6, 77, 0x1_0101_0101, 0x1_0103_0101, 0xFFFF_FFFE_0000_0200, 0x1_0101_0001]);
     assert_eq!(
         words[14..20],
-        [0xFFFF_FFFE_0101_0101, 0x0101_0202, 0xFFFF_FFFE, 0, 1 << 31, 0x7FFF_FFFF << 32]
+        [0xFFFF_FFFE_0101_0101, 0x3_0101_0202, 0xFFFF_FFFE, 0, 1 << 31, 0x7FFF_FFFF << 32]
     );
     assert_eq!(words[32..36], [77, 0, 0xFFFF_7F00_0001, 1001]);
-    assert_eq!(words[128..134], [77, 0, 0, 77, 0x1_0000_0105, 9]);
+    assert_eq!(words[128..134], [77, 0, words[130], 77, 0x1_0000_0105, 9]);
+    assert!((began.0..=boottime().0).contains(&words[130]), "a move carries the time of its reading");
 }
 
 #[test]
