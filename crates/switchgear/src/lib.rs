@@ -1,5 +1,9 @@
 //! All that a controller can sense of its own switch, and do to it.
 
+mod recorder;
+
+pub use recorder::{Age, FaultRecord, Poll, Recorder};
+
 use larkspur_grid::{Position, Side};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;

@@ -1,0 +1,259 @@
+//! The fault record that a driver keeps for each side, from its polls of the relay.
+//!
+//! A faulted section that is live draws current, unless a nearer fault takes it all, and then protection soon trips. So a
+//! record ends only when its side has stayed live with no current, or at a reset. No timer, restart or failed sensor erases one.
+
+use crate::Flag;
+use larkspur_grid::Side;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Longer than protection takes to trip, and two polls.
+const PROVED_AFTER: Duration = Duration::from_millis(200);
+/// The record that current left a section must outlast another relay's record that it entered.
+const OUT_OF_OUTLASTS_BY: Duration = Duration::from_millis(250);
+
+/// When a fault current ended. All the members of a section see the same voltage, so their ages compare with no common clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Age {
+    /// How many times the side has come live since.
+    pub spells: u8,
+    /// How long the side stayed live after it, at least and at most. Both are 0 until that live spell is over.
+    pub least_ms: u16,
+    pub most_ms: u16,
+}
+
+/// What is known of fault current through the switch, as seen from one side's section.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FaultRecord {
+    /// The last that was seen.
+    pub seen: Option<(Flag, Age)>,
+    /// The last that may have passed each way while nothing watched. These show only in the dark.
+    pub missed_into: Option<Age>,
+    pub missed_out_of: Option<Age>,
+    /// The relay is picked up now.
+    pub flowing: bool,
+    /// It has been reset, so having none doesn't show that there was no current.
+    pub is_reset: bool,
+}
+
+/// One poll of the relay. Its points may lag each other by the recorder's skew.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Poll {
+    /// What each voltage sensor reads. One that has failed reads dead.
+    pub live: [bool; 2],
+    /// How far each side's counter of voltage changes has risen since the last poll.
+    pub changed: [u32; 2],
+    pub closed: bool,
+    pub pickup: bool,
+    /// The side of an indicator that has lit since the last poll, or of the only one that is lit during a pickup. Or the
+    /// side that protection has just cut off.
+    pub towards: Option<Side>,
+    /// The fault sensor is known to have failed.
+    pub blind: bool,
+    /// The side that it feeds, if the relay can tell.
+    pub feeds: Option<Side>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Recorder {
+    skew: Duration,
+    sides: [Tracks; 2],
+    last: Poll,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Tracks {
+    seen: Option<(Flag, Track)>,
+    /// A pickup whose indicator has not lit yet.
+    undirected: Option<Track>,
+    missed_into: Option<Track>,
+    missed_out_of: Option<Track>,
+    is_reset: bool,
+    /// The first poll of the present live spell.
+    live_since: Option<Duration>,
+    /// The last poll that showed voltage or current.
+    active_at: Option<Duration>,
+}
+
+/// One current, and the polls that date its end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Track {
+    age: Age,
+    /// The last poll that showed it. None if `age` is from before a gap.
+    on_at: Option<Duration>,
+    /// The first poll that didn't.
+    off_at: Option<Duration>,
+}
+
+impl Recorder {
+    /// `skew` is the most that one of the relay's points lags another. `stored` is what [`Recorder::records`] last gave.
+    pub fn new(skew: Duration, stored: [FaultRecord; 2]) -> Recorder {
+        let track = |age: Age| Track { age, on_at: None, off_at: None };
+        let tracks = |record: FaultRecord| Tracks {
+            seen: record.seen.map(|(flag, age)| (flag, track(age))),
+            missed_into: record.missed_into.map(track),
+            missed_out_of: record.missed_out_of.map(track),
+            is_reset: record.is_reset,
+            ..Tracks::default()
+        };
+        Recorder { skew, sides: stored.map(tracks), last: Poll::default() }
+    }
+
+    /// Takes in every poll, whether or not its points agree yet. `now` is on any steady clock.
+    pub fn observe(&mut self, now: Duration, poll: Poll) {
+        let last = std::mem::replace(&mut self.last, poll);
+        for side in Side::BOTH {
+            let tracks = &mut self.sides[side];
+            let stayed_closed = poll.closed && last.closed;
+            let changed =
+                if stayed_closed { poll.changed[0].max(poll.changed[1]) } else { poll.changed[side] };
+            tracks.follow_voltage(now, self.skew, poll.is_live(side), changed);
+            tracks.follow_current(now, &poll, side);
+            tracks.end_disproved(now, self.skew);
+        }
+    }
+
+    /// Call it before the first poll after a gap. `lit` is for each side's indicator. With `stayed_dark`, the counters
+    /// prove that side to have been dark all along. Any other record can no longer be dated, so it is only a doubt.
+    pub fn resume(&mut self, lit: [bool; 2], stayed_dark: [bool; 2]) {
+        *self = Recorder::new(self.skew, self.sides.map(|tracks| tracks.record()));
+        for side in Side::BOTH.into_iter().filter(|&side| !stayed_dark[side]) {
+            let tracks = &mut self.sides[side];
+            let seen = tracks.seen.take().map(|(flag, _)| flag);
+            let into = lit[side] || seen == Some(Flag::Into) || tracks.missed_into.is_some();
+            let out_of = lit[side.other()] || seen == Some(Flag::OutOf) || tracks.missed_out_of.is_some();
+            tracks.missed_into = into.then(Track::default);
+            tracks.missed_out_of = out_of.then(Track::default);
+        }
+    }
+
+    pub fn reset(&mut self, side: Side) {
+        let Tracks { live_since, active_at, .. } = self.sides[side];
+        self.sides[side] = Tracks { is_reset: true, live_since, active_at, ..Tracks::default() };
+    }
+
+    pub fn records(&self) -> [FaultRecord; 2] {
+        self.sides.map(|tracks| {
+            let record = FaultRecord { flowing: self.last.pickup, ..tracks.record() };
+            match tracks.live_since {
+                Some(_) => FaultRecord { missed_into: None, missed_out_of: None, ..record },
+                None => record,
+            }
+        })
+    }
+
+    /// A current is flowing or has just ended, and the closer the polls are, the better it is dated.
+    pub fn is_timing(&self) -> bool {
+        let is_timing = |tracks: &Tracks| {
+            let current = tracks.undirected.or(tracks.seen.map(|(_, track)| track));
+            tracks.live_since.is_some() && current.is_some_and(|track| track.age.spells == 0)
+        };
+        self.last.pickup || self.sides.iter().any(is_timing)
+    }
+
+    /// When a poll like the last would next end a record.
+    pub fn next_end(&self) -> Option<Duration> {
+        let ends = |tracks: &Tracks| {
+            let mut tracks = *tracks;
+            let (live_since, is_reset) = (tracks.live_since?, tracks.is_reset);
+            let ends = tracks.each().filter_map(|(flag, track)| track.ends_at(flag, live_since, self.skew));
+            ends.chain(is_reset.then_some(live_since + PROVED_AFTER)).min()
+        };
+        self.sides.iter().filter_map(ends).min()
+    }
+}
+
+impl Poll {
+    /// A closed switch has one voltage, so either sensor serves for both sides.
+    fn is_live(&self, side: Side) -> bool {
+        self.live[side] || (self.closed && self.live[side.other()])
+    }
+}
+
+impl Tracks {
+    fn each(&mut self) -> impl Iterator<Item = (Flag, &mut Track)> {
+        let seen = self.seen.as_mut().map(|(flag, track)| (*flag, track));
+        let into = self.undirected.iter_mut().chain(&mut self.missed_into).map(|track| (Flag::Into, track));
+        seen.into_iter().chain(into).chain(self.missed_out_of.iter_mut().map(|track| (Flag::OutOf, track)))
+    }
+
+    fn follow_voltage(&mut self, now: Duration, skew: Duration, is_live: bool, changed: u32) {
+        let was_live = self.live_since.is_some();
+        if let Some(live_at) = self.active_at.filter(|_| was_live && (!is_live || changed >= 2)) {
+            self.each().for_each(|(_, track)| track.date(live_at, now, skew));
+            self.live_since = None;
+        }
+        // Voltage that shows just after its own current, or after the other sensor's, is no new spell.
+        let is_late_point = self.active_at.is_some_and(|at| now.saturating_sub(at) <= skew);
+        let spells = changed / 2 + u32::from(is_live && !was_live && !is_late_point);
+        for (_, track) in self.each() {
+            track.age.spells = track.age.spells.saturating_add(spells.try_into().unwrap_or(u8::MAX));
+        }
+        if is_live {
+            self.live_since.get_or_insert(now);
+            self.active_at = Some(now);
+        }
+    }
+
+    fn follow_current(&mut self, now: Duration, poll: &Poll, side: Side) {
+        self.each().for_each(|(_, track)| track.off_at = track.off_at.or(Some(now)));
+        let flowing = Track { age: Age::default(), on_at: Some(now), off_at: None };
+        if poll.pickup {
+            (self.undirected, self.active_at) = (Some(flowing), Some(now));
+        }
+        if let Some(towards) = poll.towards {
+            let flag = if towards == side { Flag::Into } else { Flag::OutOf };
+            let between_polls = Track { off_at: Some(now), ..flowing };
+            self.seen = Some((flag, self.undirected.take().unwrap_or(between_polls)));
+        }
+        if poll.blind && poll.closed && self.live_since.is_some() {
+            if poll.feeds != Some(side.other()) {
+                self.missed_into = Some(flowing);
+            }
+            if poll.feeds != Some(side) {
+                self.missed_out_of = Some(flowing);
+            }
+        }
+    }
+
+    fn end_disproved(&mut self, now: Duration, skew: Duration) {
+        let Some(live_since) = self.live_since else { return };
+        let is_over = |flag, track: &Track| track.ends_at(flag, live_since, skew).is_some_and(|at| at <= now);
+        self.seen.take_if(|(flag, track)| is_over(*flag, track));
+        self.undirected.take_if(|track| is_over(Flag::Into, track));
+        self.missed_into.take_if(|track| is_over(Flag::Into, track));
+        self.missed_out_of.take_if(|track| is_over(Flag::OutOf, track));
+        self.is_reset &= now < live_since + PROVED_AFTER;
+    }
+
+    fn record(&self) -> FaultRecord {
+        let newest = |missed: Option<Track>| {
+            let ages = missed.into_iter().chain(self.undirected).map(|track| track.age);
+            ages.min_by_key(|age| (age.spells, age.least_ms))
+        };
+        FaultRecord {
+            seen: self.seen.map(|(flag, track)| (flag, track.age)),
+            missed_into: newest(self.missed_into),
+            missed_out_of: newest(self.missed_out_of),
+            flowing: false,
+            is_reset: self.is_reset,
+        }
+    }
+}
+
+impl Track {
+    /// The live spell ended between these two polls.
+    fn date(&mut self, live_at: Duration, dark_at: Duration, skew: Duration) {
+        let Some(on_at) = self.on_at.filter(|_| self.age.spells == 0) else { return };
+        let millis = |time: Duration| u16::try_from(time.as_millis()).unwrap_or(u16::MAX - 1) + 1;
+        let least = self.off_at.and_then(|off_at| live_at.checked_sub(off_at + skew));
+        self.age.least_ms = least.map_or(0, millis);
+        self.age.most_ms = millis(dark_at.saturating_sub(on_at) + skew);
+    }
+
+    fn ends_at(&self, flag: Flag, live_since: Duration, skew: Duration) -> Option<Duration> {
+        let longer = if flag == Flag::OutOf { OUT_OF_OUTLASTS_BY } else { Duration::ZERO };
+        Some(self.off_at?.max(live_since) + PROVED_AFTER + skew + longer)
+    }
+}

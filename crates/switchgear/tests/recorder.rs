@@ -1,0 +1,130 @@
+use larkspur_grid::Side::{A, B};
+use larkspur_switchgear::{Age, FaultRecord, Flag, Poll, Recorder};
+use std::ops::Range;
+use std::time::Duration;
+
+const POLL_MS: u64 = 5;
+const SKEW: Duration = Duration::from_millis(100);
+
+/// When each point of a closed switch's relay shows, in ms. Its fault current goes towards side B.
+#[derive(Default)]
+struct Points {
+    dark: Vec<Range<u64>>,
+    pickup: Vec<Range<u64>>,
+    indicator_from: Option<u64>,
+    blind: Range<u64>,
+}
+
+fn play(skew: Duration, points: &Points, until_ms: u64) -> Recorder {
+    let mut recorder = Recorder::new(skew, Default::default());
+    for ms in (0..=until_ms).step_by(POLL_MS as usize) {
+        let within = |spans: &[Range<u64>]| spans.iter().any(|span| span.contains(&ms));
+        let is_shown = |from| ms == from || (ms > from && within(&points.pickup));
+        let poll = Poll {
+            live: [!within(&points.dark); 2],
+            closed: true,
+            pickup: within(&points.pickup),
+            towards: points.indicator_from.is_some_and(is_shown).then_some(B),
+            blind: points.blind.contains(&ms),
+            ..Poll::default()
+        };
+        recorder.observe(Duration::from_millis(ms), poll);
+    }
+    recorder
+}
+
+/// One current, and then these outages.
+fn faulted(pickup: Range<u64>, dark: &[(u64, u64)]) -> Points {
+    let dark = dark.iter().map(|&(from, to)| from..to).collect();
+    Points { indicator_from: Some(pickup.start), pickup: vec![pickup], dark, ..Points::default() }
+}
+
+fn age_into(recorder: &Recorder) -> Age {
+    let [a, b] = recorder.records().map(|record| record.seen.expect("there is a record"));
+    assert_eq!((a.0, b.0, a.1), (Flag::OutOf, Flag::Into, b.1));
+    b.1
+}
+
+#[test]
+fn a_current_lasts_to_its_trip_whichever_points_are_late() {
+    let lags = [0, 50, 100];
+    for (voltage, pickup, indicator) in
+        lags.iter().flat_map(|v| lags.iter().flat_map(move |p| lags.map(|i| (v, p, i))))
+    {
+        // A trip, a reclose and a second trip.
+        let points = Points {
+            dark: vec![1080 + voltage..1500 + voltage, 1580 + voltage..9000],
+            pickup: vec![1000 + pickup..1080 + pickup, 1500 + pickup..1580 + pickup],
+            indicator_from: Some(1000 + indicator),
+            ..Points::default()
+        };
+        for until_ms in [1400, 3000] {
+            let recorder = play(SKEW, &points, until_ms);
+            let age = age_into(&recorder);
+            assert_eq!((age.spells, age.least_ms), (0, 0), "{voltage} {pickup} {indicator}");
+            assert_eq!(recorder.records()[B].missed_into, None, "{voltage} {pickup} {indicator}");
+        }
+    }
+}
+
+#[test]
+fn a_current_that_a_nearer_fault_took_over_is_older_than_the_outage() {
+    let age = age_into(&play(Duration::ZERO, &faulted(1000..1040, &[(1080, 9000)]), 2000));
+    assert!((30..=40).contains(&age.least_ms) && (40..=50).contains(&age.most_ms), "{age:?}");
+}
+
+#[test]
+fn a_shot_onto_a_nearer_fault_ages_a_record_and_does_not_end_it() {
+    let recorder = play(SKEW, &faulted(1000..1080, &[(1080, 1500), (1580, 9000)]), 3000);
+    assert_eq!(age_into(&recorder).spells, 1);
+}
+
+#[test]
+fn voltage_that_stands_ends_the_record_of_current_in_before_that_of_current_out() {
+    let points = faulted(1000..1080, &[(1080, 1500)]);
+    let are_kept = |until_ms| play(SKEW, &points, until_ms).records().map(|record| record.seen.is_some());
+    assert_eq!([1795, 1800, 2050].map(are_kept), [[true, true], [true, false], [false, false]]);
+    assert_eq!(play(SKEW, &points, 1600).next_end(), Some(Duration::from_millis(1800)));
+}
+
+#[test]
+fn a_sensor_that_had_failed_leaves_a_doubt_that_outlasts_its_recovery() {
+    let points = Points {
+        blind: 500..2000,
+        indicator_from: None,
+        pickup: Vec::new(),
+        ..faulted(0..0, &[(1080, 9000)])
+    };
+    assert_eq!(play(SKEW, &points, 1000).records(), [FaultRecord::default(); 2]);
+    for record in play(SKEW, &points, 3000).records() {
+        assert!(record.missed_into.is_some() && record.missed_out_of.is_some());
+    }
+}
+
+#[test]
+fn a_pickup_with_no_direction_may_have_gone_either_way() {
+    let points = Points { indicator_from: None, ..faulted(1000..1080, &[(1080, 9000)]) };
+    let record = play(SKEW, &points, 2000).records()[A];
+    assert!(record.seen.is_none() && record.missed_into.is_some() && record.missed_out_of.is_some());
+}
+
+#[test]
+fn a_gap_leaves_a_record_only_on_a_side_that_stayed_dark() {
+    let mut recorder = play(SKEW, &faulted(1000..1080, &[(1080, 9000)]), 2000);
+    recorder.resume([false; 2], [false, true]);
+    let [a, b] = recorder.records();
+    assert!(a.seen.is_none() && a.missed_out_of.is_some() && a.missed_into.is_none());
+    assert!(b.seen.is_some() && b.missed_into.is_none());
+}
+
+#[test]
+fn either_voltage_sensor_of_a_closed_switch_ends_both_records() {
+    let mut recorder = play(SKEW, &faulted(1000..1080, &[(1080, 9000)]), 2000);
+    for ms in [3000, 4000] {
+        recorder.observe(
+            Duration::from_millis(ms),
+            Poll { live: [false, true], closed: true, ..Poll::default() },
+        );
+    }
+    assert_eq!(recorder.records(), [FaultRecord::default(); 2]);
+}
