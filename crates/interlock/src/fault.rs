@@ -54,8 +54,10 @@ pub fn judge(members: &Members, papers: Option<&Papers>) -> Verdict {
         }
     };
     let has_reported = |m: &Member| members.is_current(m) && m.status.stake.report != Report::Pending;
-    let is_awaited =
-        |&(ix, member): &(usize, &Member)| !has_reported(member) && (may_draw(ix, member) || flagged(member));
+    // One that has seen the voltage return no longer says what it carried, and this outage is over.
+    let is_awaited = |&(ix, member): &(usize, &Member)| {
+        !has_reported(member) && (may_draw(ix, member) || flagged(member) || members.is_ahead(member))
+    };
     // Its own report may be waiting for another's.
     let mut all = members.others().chain([(members.me(), &members[members.me()])]);
     if let Some((awaited, _)) = all.find(is_awaited) {

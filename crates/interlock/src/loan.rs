@@ -78,6 +78,8 @@ impl Borrower {
             && self.pending.is_none()
             && self.debt.is_none_or(|(earlier, ..)| earlier == silent)
             && own.live
+            // Its own ledger may lack what was lent round it.
+            && audit_due(members).is_none()
             && members.epoch().is_some()
             // The silent switch is known to have booked its draw only if none of that is on loan.
             && !drawn.blocks.contains(Blocks::ON_LOAN)

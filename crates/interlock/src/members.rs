@@ -189,6 +189,11 @@ impl Members {
         self.lag(member) == Some(0)
     }
 
+    /// Whether the member has seen a change of voltage that this switch has yet to.
+    pub(crate) fn is_ahead(&self, member: &Member) -> bool {
+        self.lag(member).is_some_and(|lag| (1..LEAP).contains(&lag.wrapping_neg()))
+    }
+
     pub fn current(&self) -> impl Iterator<Item = &Status> {
         self.all.iter().filter(|member| self.is_current(member)).map(|member| &member.status)
     }

@@ -6,6 +6,8 @@ use larkspur_grid::MAX_MEMBERS;
 use larkspur_switchgear::Flag;
 
 const FLAGS: [Option<Flag>; 3] = [None, Some(Flag::Into), Some(Flag::OutOf)];
+/// The outages whose permits are kept.
+pub(crate) const PERMITS: u16 = 0x7FFF;
 /// `lent_round` and `unproved` share the top byte.
 const LENT_CODES: u64 = MAX_MEMBERS as u64 + 1;
 const _: () = assert!(LENT_CODES * FLAGS.len() as u64 <= 256);
@@ -27,6 +29,9 @@ pub struct Memo {
     pub absolved: bool,
     /// The voltage sensor has failed, so this count may stand for any number of outages.
     pub sensor_failed: bool,
+    /// The switch fed this side when that was last live, and a failed voltage sensor may keep the switchgear from
+    /// showing it. This outlasts any count.
+    pub was_fed: bool,
     /// The member that this switch has lent round. This outlasts any count.
     pub lent_round: Option<u8>,
     /// It may draw more than the holder on this side has heard of. This outlasts any count.
@@ -40,7 +45,8 @@ impl Memo {
         let flag = |code: u64| FLAGS.get(code as usize).copied().flatten();
         Memo {
             changes: word as u32,
-            permits: (word >> 32) as u16,
+            permits: (word >> 32) as u16 & PERMITS,
+            was_fed: word >> 47 & 1 == 1,
             flag: flag(word >> 48 & 3),
             unproved: flag((word >> 56) / LENT_CODES),
             was_blind: word >> 52 & 1 == 1,
@@ -57,6 +63,7 @@ impl Memo {
         let code = |flag: Option<Flag>| FLAGS.iter().position(|&it| it == flag).unwrap_or(0) as u64;
         let lent_round = self.lent_round.map_or(0, |member| u64::from(member) + 1);
         let facts = u64::from(self.permits)
+            | u64::from(self.was_fed) << 15
             | code(self.flag) << 16
             | u64::from(self.absolved) << 18
             | u64::from(self.sensor_failed) << 19
@@ -74,7 +81,8 @@ impl Memo {
             0 => self,
             age => Memo {
                 changes,
-                permits: self.permits.checked_shl(age).unwrap_or(0),
+                permits: self.permits.checked_shl(age).unwrap_or(0) & PERMITS,
+                was_fed: self.was_fed,
                 unproved: self.unproved,
                 located: self.located,
                 lent_round: self.lent_round,
@@ -86,7 +94,7 @@ impl Memo {
     }
 
     fn bit(self, began: u32) -> u16 {
-        1u16.checked_shl(self.changes.wrapping_sub(began)).unwrap_or(0)
+        1u16.checked_shl(self.changes.wrapping_sub(began)).unwrap_or(0) & PERMITS
     }
 
     pub fn has_permit(self, began: u32) -> bool {

@@ -20,6 +20,13 @@ pub fn fed_last(reading: &Reading, side: Side) -> Option<Interruption> {
     cause_of_outage(reading, side).filter(|it| it.fed != Some(side.other()))
 }
 
+/// Its last interruption may have darkened that side, whose count has leapt since, so nothing shows that outage to be over.
+pub fn may_have_fed_undated(reading: &Reading, side: Side) -> bool {
+    reading.interruption.is_some_and(|it| {
+        it.fed != Some(side.other()) && reading.sides[side].changes.wrapping_sub(it.counts[side]) >= LEAP
+    })
+}
+
 /// Both sides went dark in one instant and have been dark since, so a permit for either is one for both.
 pub fn fell_together(reading: &Reading) -> bool {
     Side::BOTH.into_iter().all(|side| cause_of_outage(reading, side).is_some())

@@ -5,7 +5,7 @@ use crate::key::Custody;
 use crate::ledger::{Answer, Denial, Entry, Report};
 use crate::loan::{Borrower, Lender};
 use crate::members::{Member, Members};
-use crate::memo::Memo;
+use crate::memo::{Memo, PERMITS};
 use crate::message::Message;
 use crate::need::{Blocks, Bus, Need};
 use larkspur_grid::{CellIx, Key, Side, Slice};
@@ -100,7 +100,7 @@ impl Section {
         self.members.line_up(sensed.live, sensed.changes);
         for (_, member) in self.members.others() {
             let permits = self.members.lag(member).and_then(|lag| member.status.permits.checked_shl(lag));
-            self.memo.permits |= permits.unwrap_or(0);
+            self.memo.permits |= permits.unwrap_or(0) & PERMITS;
         }
         self.since_change.tripped |= self.members.current().any(|status| status.tripped);
         self.custody.exchange(&self.members);

@@ -19,6 +19,8 @@ pub struct Voltages {
     interruption: Option<Interruption>,
     /// The counts in the switchgear's own record of that, as of when a sensor was last failed. They date nothing.
     undated: Option<Option<[u32; 2]>>,
+    /// The fault sensor had failed at an interruption that the switchgear didn't latch.
+    was_blind: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -78,6 +80,14 @@ impl Voltages {
                     follow_members(stand_in, section);
                 }
             }
+        }
+        if let [Some(a), Some(b)] = self.sides.each_mut().map(|sensor| sensor.stand_in.as_mut())
+            && was_closed
+            && self.closed
+        {
+            share_voltage([a, b], sections);
+        }
+        for side in Side::BOTH {
             reading.sides[side] = self.sides[side].show(raw.sides[side]);
         }
 
@@ -106,13 +116,20 @@ impl Voltages {
                 opening.filter(|it| it.fed.is_some_and(has_fallen)).map(|it| Interruption { counts, ..it });
             self.interruption = opening.or(fell.then_some(supply)).or(self.interruption);
             self.undated = Some(raw_counts);
+            if fell || opening.is_some() {
+                self.was_blind = raw.flags_failed;
+            }
         } else if self.undated != Some(raw_counts) {
             let shift =
                 |counts: [u32; 2]| Side::BOTH.map(|side| counts[side].wrapping_add(self.sides[side].skew));
             self.interruption = raw.interruption.map(|it| Interruption { counts: shift(it.counts), ..it });
-            self.undated = None;
+            (self.undated, self.was_blind) = (None, false);
         }
-        Reading { interruption: self.interruption, ..reading }
+        Reading {
+            interruption: self.interruption,
+            flags_failed: raw.flags_failed || self.was_blind,
+            ..reading
+        }
     }
 
     /// A sensor that has failed is trusted again only once it reads live.
@@ -187,5 +204,18 @@ fn follow_members(stand_in: &mut StandIn, section: &Section) {
             (stand_in.changes, stand_in.live) = (stand_in.changes.wrapping_add(2 * LEAP), live);
         }
         _ => {}
+    }
+}
+
+/// A closed switch has one voltage, so what the members on one side have just seen holds for the other side too.
+fn share_voltage(mut stand_ins: [&mut StandIn; 2], sections: &[Section; 2]) {
+    let moved = Side::BOTH.map(|side| stand_ins[side].changes.wrapping_sub(sections[side].changes()));
+    let Some(told) = Side::BOTH.into_iter().find(|&side| moved[side] != 0 && moved[side.other()] == 0) else {
+        return;
+    };
+    let (live, untold) = (stand_ins[told].live, told.other());
+    stand_ins[untold].turn(live);
+    if moved[told] < LEAP {
+        stand_ins[untold].changes = stand_ins[untold].changes.wrapping_add(moved[told] & !1);
     }
 }

@@ -29,8 +29,12 @@ impl Interlock {
         }
         let is_tripped = |section: &Section| section.since_change.tripped;
         let is_shared = fell_together(reading) && self.sections.iter().any(is_tripped);
+        let has_stand_in = reading.sides.iter().any(|side| side.voltage_failed);
         for side in Side::BOTH {
             let section = &mut self.sections[side];
+            if section.live && !self.switch.is_unsure() {
+                section.memo.was_fed = has_stand_in && self.switch.feeds() == Some(side);
+            }
             section.since_change.tripped |=
                 is_shared || (self.carried_fault && fed_last(reading, side).is_some());
             section.memo.lent_round = section.lender.audit.map(|(silent, _)| silent);

@@ -106,8 +106,9 @@ impl Interlock {
                 (report.is_out_of() || report == Report::MaybeOutOf || may_recall).then(Need::default);
             with_loans(self.stated_draw(other, reading)).or(witness).map_or(Draw::Nothing, Draw::UpTo)
         };
-        let may_have_fed =
-            fed_last(reading, side).is_some() || (reading.handle_down && reading.sides[side].voltage_failed);
+        let may_have_fed = fed_last(reading, side).is_some()
+            || (!section.live && (section.memo.was_fed || permit::may_have_fed_undated(reading, side)))
+            || (reading.handle_down && reading.sides[side].voltage_failed);
         let is_held = reading.hold.is_some() && self.stance() != Stance::Closed && may_have_fed;
         let mut blocks = Blocks::empty();
         blocks.set(if reading.handle_down { Blocks::LOCKED } else { Blocks::HELD }, is_held);
@@ -140,8 +141,9 @@ impl Interlock {
     pub(super) fn own_blocks(&self, fed: Side, reading: &Reading) -> Blocks {
         let section = &self.sections[fed];
         // Its fault stays booked through each shot, since the supply could be opened before word of the trip arrived.
-        // So does a located one, until the voltage has stood.
-        if section.live && (section.memo.located || (self.recloses() && section.report() == Report::Into)) {
+        // So does a located one, until the voltage has stood, and one whose trip a stand-in may not have heard of.
+        let may_be_cut_off = self.recloses() || section.memo.sensor_failed;
+        if section.live && (section.memo.located || (may_be_cut_off && section.report() == Report::Into)) {
             return Blocks::FAULT;
         }
         let is_covered = section.live || section.has_permit() || permit::vouches_for(reading, fed);

@@ -37,6 +37,8 @@ pub struct Bench {
     pub frozen: Vec<usize>,
     /// Senders and receivers between which nothing passes.
     pub cut: Vec<[usize; 2]>,
+    /// Those whose drivers have not polled again, each with the reading that it still has.
+    pub late: Vec<(usize, Reading)>,
     /// All but the commands, with who gave each.
     pub outputs: Vec<(usize, Output)>,
     commands: Vec<(usize, Command)>,
@@ -54,6 +56,7 @@ impl Bench {
             locks: slices.iter().map(|slice| Interlock::new(slice.clone(), 0)).collect(),
             frozen: Vec::new(),
             cut: Vec::new(),
+            late: Vec::new(),
             outputs: Vec::new(),
             commands: Vec::new(),
             incarnations: vec![0; slices.len()],
@@ -66,6 +69,9 @@ impl Bench {
     }
 
     pub fn reading(&self, by: usize) -> Reading {
+        if let Some(&(_, reading)) = self.late.iter().find(|(late, _)| *late == by) {
+            return reading;
+        }
         let mut reading = self.circuit.reading(by);
         reading.sides.iter_mut().for_each(|side| side.changes += self.jumps[by]);
         reading

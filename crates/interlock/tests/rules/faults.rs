@@ -131,3 +131,61 @@ fn no_switch_closes_from_a_supply_that_it_cannot_sense() {
     bench.settle();
     assert!(!bench.books_and_closes(T, A, Operator));
 }
+
+#[test]
+fn a_member_that_sees_the_voltage_return_first_makes_no_section_faulted() {
+    let mut bench = Bench::new(line());
+    bench.fault("a3");
+    bench.settle();
+    bench.ask(A2, Request::Open);
+    bench.step(A1, &[Request::Announce(B)]);
+    assert!(bench.books_and_closes(BA, B, Automatic));
+    bench.settle();
+    bench.late.push((A1, bench.reading(A1)));
+    bench.plant(|circuit, grid, reach| circuit.land(grid, BA, reach));
+    bench.settle();
+    assert!(!bench.has_located(A1, B));
+    assert!(!matches!(bench.locks[A1].sections()[B].verdict, Verdict::Faulted { .. }));
+}
+
+/// Both of A1's voltage sensors fail, and then a2 faults. A2 says nothing of it.
+fn faulted_beyond_two_failed_sensors(known: bool) -> Bench {
+    let mut bench = Bench::new(line());
+    for side in [A, B] {
+        bench
+            .plant(|circuit, _, reach| circuit.set_voltage_sensor(A1, side, Sensor::Failed { known }, reach));
+    }
+    bench.settle();
+    bench.frozen.push(A2);
+    bench.fault("a2");
+    bench.settle();
+    bench
+}
+
+#[test]
+fn no_breaker_closes_onto_a_fault_beyond_a_switch_that_senses_no_voltage() {
+    for known in [true, false] {
+        let mut bench = faulted_beyond_two_failed_sensors(known);
+        assert!(!bench.books_and_closes(BA, B, Automatic));
+    }
+}
+
+#[test]
+fn a_closed_switch_that_senses_no_voltage_takes_one_sides_word_for_both() {
+    let bench = faulted_beyond_two_failed_sensors(true);
+    assert!(bench.locks[A1].sections().iter().all(|section| !section.live));
+}
+
+#[test]
+fn a_doubt_outlasts_the_recovery_of_a_fault_sensor_beside_a_failed_voltage_sensor() {
+    let (mut bench, failed) = (Bench::new(line()), Sensor::Failed { known: true });
+    bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(A2, B, failed, reach));
+    bench.plant(|circuit, _, reach| circuit.set_flag_sensor(A2, failed, reach));
+    bench.settle();
+    bench.fault("a3");
+    bench.settle();
+    bench.plant(|circuit, _, reach| circuit.set_flag_sensor(A2, Sensor::Sound, reach));
+    bench.settle();
+    assert!(!bench.has_located(A1, B));
+    assert!(matches!(bench.locks[A2].sections()[B].verdict, Verdict::Doubtful(_)));
+}

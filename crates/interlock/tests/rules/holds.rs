@@ -143,3 +143,38 @@ fn what_a_dip_leaves_dark_has_its_permit_only_after_the_ride_through() {
     bench.ask(A1, Request::RiddenThrough(B));
     assert!(bench.locks[T].sections()[A].has_permit());
 }
+
+#[test]
+fn a_hold_binds_through_a_restart_whichever_voltage_sensors_had_failed() {
+    for (failed, is_handle) in [(&[A][..], true), (&[A], false), (&[B], false), (&[A, B], false)] {
+        let mut bench = Bench::new(line());
+        let set_sensors = |bench: &mut Bench, health| {
+            for &side in failed {
+                bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(A2, side, health, reach));
+            }
+            bench.settle();
+        };
+        set_sensors(&mut bench, Sensor::Failed { known: true });
+        bench.ask(A1, Request::Open);
+        bench.plant(|circuit, grid, reach| match is_handle {
+            true => circuit.pull_handle(grid, A2, reach),
+            false => circuit.open_otherwise(grid, A2, reach),
+        });
+        bench.settle();
+        bench.ask(A1, Request::Close(B, Automatic));
+        set_sensors(&mut bench, Sensor::Sound);
+        bench.restart(A2);
+        bench.settle();
+        assert!(bench.locks[T].sections()[A].is_held(), "{failed:?} {is_handle}");
+    }
+}
+
+#[test]
+fn a_hold_binds_though_its_voltage_sensor_failed_while_the_controller_was_down() {
+    let mut bench = Bench::new(line());
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, A2, reach));
+    bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(A2, B, Sensor::Failed { known: true }, reach));
+    bench.restart(A2);
+    bench.settle();
+    assert!(bench.locks[T].sections()[A].is_held());
+}

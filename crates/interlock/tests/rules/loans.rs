@@ -254,3 +254,13 @@ fn a_repair_at_a_switch_that_wakes_does_not_free_a_fault_beyond_the_borrower() {
     bench.ask(A2, Request::Repaired(B));
     assert!(!bench.books_and_closes(BA, B, Automatic));
 }
+
+#[test]
+fn a_switch_under_audit_borrows_nothing() {
+    let mut bench = closed_on_loan();
+    (bench.frozen, bench.cut) = (vec![], vec![[T, A2]]);
+    bench.settle();
+    bench.ask(A2, Request::Book(B, Need::of_watts(300_000), Terms::Whole));
+    bench.ask(A2, Request::Borrow(A));
+    assert_eq!(bench.locks[A2].borrowing(A), None);
+}
