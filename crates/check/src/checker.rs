@@ -195,7 +195,7 @@ impl<'a> Checker<'a> {
                     world.causes.disk_lost(world.grid, &world.history, switch);
                 }
             }
-            action => operator.asked(world, docket, action),
+            action => operator.asked(world, docket, action, event.age_ms),
         }
         let Plant { world, faults, operator, .. } = &mut self.plant;
         match event.action {

@@ -3,7 +3,7 @@ mod common;
 use larkspur_grid::{NeighbourIx, Position, Side, Slice};
 use larkspur_lab::{Fleet, SimError, simulate};
 use larkspur_mesh::{
-    Command, Contacts, Effect, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Refusal, Time,
+    Asked, Command, Contacts, Effect, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Refusal, Time,
 };
 use larkspur_scenario::{Action, Ev, Event, Record, Scenario};
 use std::sync::Arc;
@@ -21,7 +21,7 @@ impl Protocol for OpensWhenDark {
         OpensWhenDark { commanded: false }
     }
     fn hear(&mut self, _: NeighbourIx, _: Incarnation, _: bool) {}
-    fn order(&mut self, _: Time, _: OrderId, _: Order) {}
+    fn order(&mut self, _: Time, _: OrderId, _: Order, _: Asked) {}
     fn step(&mut self, inputs: &Inputs<'_, ()>, effects: &mut Vec<Effect>) -> Pace {
         let closed = inputs.reading.contacts == Contacts::At(Position::Closed);
         if closed && !self.commanded && inputs.reading.sides.iter().all(|side| !side.live) {

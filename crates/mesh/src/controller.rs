@@ -9,7 +9,7 @@ use crate::own::{Own, Witnesses};
 use crate::pacing::{LOAD_STEP_GAP, START_UP};
 use crate::radio::Radio;
 use crate::{
-    Action, Boot, Contacts, Dropped, Effect, Entry, Event, Inputs, LinkHealth, Order, OrderId, Pace,
+    Action, Asked, Boot, Contacts, Dropped, Effect, Entry, Event, Inputs, LinkHealth, Order, OrderId, Pace,
     Protocol, Reading, Refusal, Secret, SyncToken, Time, View, Warning, packing, wire,
 };
 use larkspur_grid::{EdgeIx, NeighbourIx, Side, Slice};
@@ -120,10 +120,10 @@ impl<P: Protocol> Controller<P> {
         news.batch.map_or(Ok(()), |batch| self.gossip.hear(now, from, batch, &mut self.links, &mut self.own))
     }
 
-    pub fn handle_order(&mut self, now: Time, id: OrderId, order: Order) {
+    pub fn handle_order(&mut self, now: Time, id: OrderId, order: Order, asked: Asked) {
         if self.desk.admit(id, order) {
             self.alarm.take_order(now, order);
-            self.protocol.order(now, id, order);
+            self.protocol.order(now, id, order, asked);
             self.stepped_on = None;
         }
     }

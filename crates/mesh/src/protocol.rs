@@ -1,6 +1,6 @@
 //! The seam between a healing protocol and the links, view and log beneath it.
 
-use crate::{Command, Motive, Order, OrderId, Reading, Refusal, SensorFault, Time, View};
+use crate::{Asked, Command, Motive, Order, OrderId, Reading, Refusal, SensorFault, Time, View};
 use larkspur_grid::{CellIx, NeighbourIx, Side, Slice};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fmt::Debug;
@@ -23,7 +23,7 @@ pub trait Protocol {
     fn hear(&mut self, from: NeighbourIx, incarnation: Incarnation, signal: Self::Signal);
     /// The longest that the signal which it has just heard can have been on its way.
     fn hear_delay(&mut self, _from: NeighbourIx, _at_most: Duration) {}
-    fn order(&mut self, now: Time, id: OrderId, order: Order);
+    fn order(&mut self, now: Time, id: OrderId, order: Order, asked: Asked);
     /// The median round trip of its radio links, or of its fibers if it has no radio. It is told before each step.
     fn hear_round_trip(&mut self, _round_trip: Duration) {}
     /// Acts on everything heard so far. It runs whenever a signal, an order, the reading or the view has changed,

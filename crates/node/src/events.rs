@@ -15,6 +15,7 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
@@ -38,8 +39,8 @@ pub enum Report {
     Mark(String),
     Sensor(String),
     Warning(String),
-    /// The controller is about to act on an order, whoever gave it.
-    Taken(OrderId, Order),
+    /// The controller is about to act on an order, whoever gave it, which was first asked at most this long ago.
+    Taken(OrderId, Order, Duration),
     /// What it has stored in the switchgear's page.
     Watermark(u64),
 }

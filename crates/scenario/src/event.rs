@@ -16,6 +16,8 @@ pub struct Event {
     pub action: Action,
     /// How long a condition lasts; to the end if none.
     pub for_ms: Option<f64>,
+    /// How long before it comes an order was first asked.
+    pub age_ms: f64,
 }
 
 impl RecordFields for Event {
@@ -31,12 +33,15 @@ impl RecordFields for Event {
         if let Some(for_ms) = self.for_ms {
             visit(Field::ForMs(for_ms));
         }
+        if self.age_ms > 0.0 {
+            visit(Field::AgeMs(self.age_ms));
+        }
     }
 }
 
 impl Event {
     pub fn at(at_ms: f64, action: Action) -> Event {
-        Event { at_ms, on: None, after_ms: 0.0, action, for_ms: None }
+        Event { at_ms, on: None, after_ms: 0.0, action, for_ms: None, age_ms: 0.0 }
     }
 
     pub fn lasting(self, for_ms: f64) -> Event {
@@ -58,7 +63,8 @@ impl Event {
     }
 
     pub(crate) fn read(object: &mut Object<'_>, default_at_ms: Option<f64>) -> Result<Event, InputError> {
-        let (_, read) = object.need("do")?.row("event", ACTIONS)?;
+        let verb = object.need("do")?;
+        let (_, read) = verb.row("event", ACTIONS)?;
         let at_ms = match default_at_ms {
             Some(default) => object.optional("at_ms", Item::ms)?.unwrap_or(default),
             None => object.need("at_ms")?.ms()?,
@@ -71,7 +77,9 @@ impl Event {
         }
         let action = read(object)?;
         let for_ms = if action.lasts() { object.optional("for_ms", Item::ms)? } else { None };
+        let is_order = action.request(verb.grid()).is_some();
+        let age_ms = if is_order { object.optional("age_ms", Item::ms)? } else { None };
         object.finish()?;
-        Ok(Event { at_ms, on, after_ms, action, for_ms })
+        Ok(Event { at_ms, on, after_ms, action, for_ms, age_ms: age_ms.unwrap_or(0.0) })
     }
 }

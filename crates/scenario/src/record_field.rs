@@ -76,6 +76,7 @@ fields! {
     "at_ms" AtMs(f64), Item::number, Value::Number;
     "on" On(Cow<'a, Trigger>), trigger, Value::Trigger;
     "after_ms" AfterMs(f64), Item::number, Value::Number;
+    "age_ms" AgeMs(f64), Item::number, Value::Number;
     "for_ms" ForMs(f64), Item::number, Value::Number;
     "delay_ms" DelayMs(f64), Item::number, Value::Number;
     "clock_back_ms" ClockBackMs(f64), Item::number, Value::Number;

@@ -12,8 +12,8 @@ use crate::refusal;
 use crate::words::{Detail, Draw, Hold, Reply, Standing, Word};
 use larkspur_grid::{NeighbourIx, Position, Reason, Side, Slice};
 use larkspur_mesh::{
-    Command, Effect, Flag, HoldCause, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Reading, Refusal,
-    Time,
+    Asked, Command, Effect, Flag, HoldCause, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Reading,
+    Refusal, Time,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -81,7 +81,7 @@ impl<const POLLS_FIRST: bool> Protocol for Poller<POLLS_FIRST> {
         self.cells.hear(from, words);
     }
 
-    fn order(&mut self, now: Time, id: OrderId, order: Order) {
+    fn order(&mut self, now: Time, id: OrderId, order: Order, _: Asked) {
         if let (Order::Repaired(side), Some(reading)) = (order, self.reading) {
             self.repaired[side] = Some(reading.sides[side].changes).filter(|_| !reading.sides[side].live);
         }

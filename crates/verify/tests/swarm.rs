@@ -3,7 +3,7 @@ use larkspur_core::Healer;
 use larkspur_grid::{NeighbourIx, Position, Side, Slice};
 use larkspur_lab::engine;
 use larkspur_mesh::{
-    Command, Contacts, Effect, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Refusal, Time,
+    Asked, Command, Contacts, Effect, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Refusal, Time,
 };
 use larkspur_scenario::Scenario;
 use larkspur_verify::swarm::{Profile, Swarm};
@@ -24,7 +24,7 @@ impl Protocol for Reckless {
         Reckless { closed: false }
     }
     fn hear(&mut self, _: NeighbourIx, _: Incarnation, (): ()) {}
-    fn order(&mut self, _: Time, _: OrderId, order: Order) {
+    fn order(&mut self, _: Time, _: OrderId, order: Order, _: Asked) {
         assert_ne!(order, Order::Normalize, "not reckless enough");
     }
     fn step(&mut self, inputs: &Inputs<'_, ()>, effects: &mut Vec<Effect>) -> Pace {

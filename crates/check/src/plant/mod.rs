@@ -212,11 +212,12 @@ impl<'a> Plant<'a> {
         electrical::judge_voltage_and_phases(world, docket, switch, &change);
         Overloads::judge_close(world, docket, switch, &change);
         self.faults.judge_close(world, docket, switch, commanded_at, &change);
+        let age = operator.judge_age(world, switch, commanded_at).filter(|_| asked);
         let findings = [
             operator.holds.judge_close(world, switch, asked, commanded_at, &change.lit),
             operator.bans.judge_close(world, switch, asked, &change.lit),
         ];
-        docket.record(Promise::Holds, world.now, Finding::worst(findings));
+        docket.record(Promise::Holds, world.now, Finding::worst(findings.into_iter().chain(age)));
         if asked && world.history.holds(State::Dead(switch)) {
             // A restart has interrupted the order, so the hold may have ended or not.
             operator.holds.doubt(switch);

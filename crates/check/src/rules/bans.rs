@@ -18,8 +18,17 @@ struct Ban {
     /// The numbers of the latest requests to set it and to lift it.
     set_asked: u64,
     lift_asked: u64,
+    /// When the latest request to set it was first asked.
+    set_at: Option<f64>,
     /// How many requests to set it may have taken effect.
     claims: u32,
+}
+
+impl Ban {
+    /// A lift ends only what was asked for before it, whichever came first.
+    fn is_newer_than(&self, lift: &Asked) -> bool {
+        self.set_at.is_some_and(|at| lift.is_older_than(at))
+    }
 }
 
 #[derive(Default)]
@@ -58,8 +67,9 @@ impl Bans {
             let state = self.bans.entry(ban).or_default().entry(asked.controller).or_default();
             if set {
                 (state.set_asked, state.claims) = (asked.number, state.claims + 1);
+                state.set_at = Some(state.set_at.map_or(asked.first_at, |at| at.max(asked.first_at)));
                 world.history.set(ban, true, world.now);
-            } else {
+            } else if !state.is_newer_than(asked) {
                 (state.lift_asked, state.binding) = (asked.number, false);
             }
         }
@@ -77,7 +87,9 @@ impl Bans {
                     state.claims = state.claims.max(1);
                 }
                 (true, false) => state.claims = state.claims.saturating_sub(1),
-                (false, true) if number > state.set_asked => (state.claims, state.binding) = (0, false),
+                (false, true) if number > state.set_asked && !state.is_newer_than(asked) => {
+                    (state.claims, state.binding) = (0, false)
+                }
                 (false, _) => {}
             }
             world.history.set(ban, states.values().any(|state| state.binding || state.claims > 0), world.now);

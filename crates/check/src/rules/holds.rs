@@ -4,6 +4,7 @@
 //! controllers may rightly keep to it or not, so it excuses deadlines without binding anyone.
 
 use super::HEARING_MS;
+use super::request::Asked;
 use crate::docket::{Finding, ROUNDING_MS};
 use crate::report::Excuse;
 use crate::world::World;
@@ -27,6 +28,8 @@ struct Hold {
     pulled_at: Option<f64>,
     /// When the handle or a `trip` last set it.
     forced_at: Option<f64>,
+    /// When the latest `open` that was served was first asked.
+    ordered_at: Option<f64>,
     /// The section that the switch fed, until that is live.
     first: Option<usize>,
     /// The sections behind it that have stayed dark.
@@ -91,6 +94,40 @@ impl Holds {
     pub fn bind(&mut self, world: &mut World, switch: usize) {
         self.may_begin(world, switch);
         self.holds.entry(switch).or_default().since.get_or_insert(world.now);
+    }
+
+    /// An `open` has been served.
+    pub fn order(&mut self, world: &mut World, asked: &Asked) {
+        self.bind(world, asked.controller);
+        let hold = self.holds.entry(asked.controller).or_default();
+        hold.ordered_at = Some(hold.ordered_at.map_or(asked.first_at, |at| at.max(asked.first_at)));
+    }
+
+    /// Whether an `open`, the handle or a `trip` has set it since the request was first asked.
+    pub fn is_newer_than(&self, switch: usize, asked: &Asked) -> bool {
+        let ordered_at = self.holds.get(&switch).and_then(|hold| hold.ordered_at);
+        self.is_forced_since(switch, asked.first_at) || ordered_at.is_some_and(|at| asked.is_older_than(at))
+    }
+
+    /// A `release` has been served that may have ended an earlier hold, and not this newer one.
+    pub fn outlast(&mut self, asked: &Asked) {
+        if let Some(hold) = self.holds.get_mut(&asked.controller).filter(|hold| hold.pulled_at.is_none()) {
+            hold.opening.take_if(|opening| opening.at < asked.first_at);
+            hold.since = hold.since.map(|since| since.max(hold.forced_at.unwrap_or(since)));
+        }
+    }
+
+    /// Judges the close that was commanded for this order.
+    pub fn judge_age(&self, world: &World, asked: &Asked, commanded_at: f64) -> Finding {
+        let switch = asked.controller;
+        let stood = self.binds(switch) && !self.is_forced_since(switch, commanded_at);
+        Finding::broken_by((stood && self.is_newer_than(switch, asked)).then(|| {
+            format!(
+                "{:?} closed on an order that was first asked at {:.0} ms, and ended a newer hold.",
+                world.switch_id(switch),
+                asked.first_at
+            )
+        }))
     }
 
     /// A `trip` or the handle has opened it, or the handle was pulled while it was open.

@@ -10,6 +10,7 @@ use super::true_answers::{TrueAnswers, is_outcome_unknown};
 use crate::docket::{Docket, Due, Finding};
 use crate::report::{Excuse, Promise};
 use crate::world::World;
+use crate::world::causes::SENSING_MS;
 use crate::world::history::State;
 use larkspur_grid::Reason;
 use larkspur_scenario::{Action, Refusal, Request};
@@ -33,7 +34,14 @@ impl Operator {
     fn order(&mut self, world: &World, kind: Request, controller: usize, section: Option<usize>) -> Order {
         self.numbered += 1;
         Order {
-            asked: Asked { kind, controller, section, at: world.now, number: self.numbered },
+            asked: Asked {
+                kind,
+                controller,
+                section,
+                at: world.now,
+                first_at: world.now,
+                number: self.numbered,
+            },
             way: Way::default(),
             turn_at: None,
             met: false,
@@ -43,15 +51,16 @@ impl Operator {
         }
     }
 
-    pub fn asked(&mut self, world: &mut World, docket: &mut Docket, action: Action) {
+    pub fn asked(&mut self, world: &mut World, docket: &mut Docket, action: Action, age_ms: f64) {
         let Some((kind, controller)) = action.request(world.grid) else { return };
         let section = match action {
             Action::Tag { section, .. } | Action::Untag { section, .. } => Some(section),
             _ => None,
         };
-        let order = self.order(world, kind, controller, section);
+        let mut order = self.order(world, kind, controller, section);
+        order.asked.first_at -= age_ms;
         let asked = order.asked;
-        if matches!(kind, Request::Close | Request::Release) {
+        if matches!(kind, Request::Close | Request::Release) && age_ms == 0.0 {
             // The crew raises the handle whether or not the controller hears.
             self.holds.raise_handle(controller);
         }
@@ -75,6 +84,16 @@ impl Operator {
             self.holds.may_begin(world, switch);
         }
         self.holds.set_releasing(switch, self.orders.has(switch, Request::Release));
+    }
+
+    /// A close is right if any of the orders that it may be for is no older than the hold.
+    pub fn judge_age(&self, world: &World, switch: usize, commanded_at: f64) -> Option<Finding> {
+        let obeyed = self.orders.obeyed(switch, Some(commanded_at)).map(|obeyed| obeyed.asked);
+        let waiting = self.orders.of(switch).iter().map(|order| order.asked);
+        let closes =
+            waiting.chain(obeyed).filter(|asked| asked.kind == Request::Close && asked.at <= commanded_at);
+        let newest = closes.max_by(|one, other| one.first_at.total_cmp(&other.first_at))?;
+        Some(self.holds.judge_age(world, &newest, commanded_at))
     }
 
     /// Notes what stands in the way of the waiting orders that a change concerns.
@@ -105,10 +124,10 @@ impl Operator {
         if self.answers.served(world, &self.orders, docket, &order) {
             self.bans.answered(world, &order.asked, true);
             // The answer waits for the disk, so a newer hold may have begun since the order took effect.
-            let is_overtaken = self.holds.is_forced_since(by, order.asked.at);
+            let is_overtaken = self.holds.is_newer_than(by, &order.asked);
             match kind {
-                Request::Open if !world.circuit.closed[by] => self.holds.bind(world, by),
-                Request::Release if is_overtaken => self.holds.doubt(by),
+                Request::Open if !world.circuit.closed[by] => self.holds.order(world, &order.asked),
+                Request::Release if is_overtaken => self.holds.outlast(&order.asked),
                 Request::Release => self.holds.end(world, by),
                 Request::Close if world.circuit.closed[by] => self.holds.end(world, by),
                 _ => {}
@@ -171,6 +190,7 @@ impl Operator {
         self.follow_queue(world, by);
         self.answers.refused(world, docket, &order, refusal);
         let mut grounds = order.way.grounds(world, asked.at);
+        grounds.add_bars(world, self.may_be_newer(world, &asked), asked.first_at);
         // The answer may be to a repeat of a request that was lost, and that has waited longer.
         grounds.add_if(number.is_some() || order.may_be_lost, Reason::Busy);
         let finding = grounds.flaw(world, refusal.reason, &refusal.detail).map_or(Finding::Held, |flaw| {
@@ -189,6 +209,35 @@ impl Operator {
         if !order.judged || finding.is_broken() {
             docket.record(Promise::Operator, world.now, finding);
         }
+    }
+
+    /// The protection that the order would end, if its controller could not know that to be the older of the two.
+    fn may_be_newer(&self, world: &World, asked: &Asked) -> Option<State> {
+        let by = asked.controller;
+        let (bar, guards): (State, &[Request]) = match (asked.kind, asked.section) {
+            (Request::Close | Request::Release, _) => (State::Held(by), &[Request::Open]),
+            (Request::Untag, Some(section)) => (State::Tagged(section), &[Request::Tag]),
+            (Request::AutomationOn | Request::Approve, _) => (
+                State::AutomationOff(world.circuit.feeder(by)),
+                &[Request::AutomationOff, Request::AdviseOnly],
+            ),
+            _ => return None,
+        };
+        let since = asked.first_at - SENSING_MS;
+        let is_later_guard = |other: &Asked| {
+            other.controller == by
+                && guards.contains(&other.kind)
+                && other.number < asked.number
+                && other.at > asked.first_at
+        };
+        // A frozen controller sees what came meanwhile only when it wakes.
+        let froze_at = world.history.within(State::Paused(by), [since, asked.at]).map(|span| span[0]);
+        let is_forced = self.holds.is_forced_since(by, froze_at.fold(asked.first_at, f64::min) - SENSING_MS);
+        let has_restarted = world.history.until(State::Starting(by)) > since;
+        let is_in_doubt = has_restarted
+            || (bar == State::Held(by) && is_forced)
+            || self.orders.finished.iter().any(|(_, other)| is_later_guard(other));
+        is_in_doubt.then_some(bar)
     }
 
     /// Whether earlier orders to its switch have used up its time, or are bound to.

@@ -10,11 +10,21 @@ pub struct Asked {
     pub controller: usize,
     pub section: Option<usize>,
     pub at: f64,
+    /// When it was first asked, or a round trip earlier for a client's order.
+    pub first_at: f64,
     /// Counts the requests from 1.
     pub number: u64,
 }
 
+/// A client's order is dated by the harness, which keeps time no better than this.
+const DATING_MS: f64 = 250.0;
+
 impl Asked {
+    /// Whether it was surely asked before an order that was first asked at `t`.
+    pub fn is_older_than(&self, t: f64) -> bool {
+        self.first_at + if self.first_at < self.at { DATING_MS } else { 0.0 } < t
+    }
+
     pub fn deadline_ms(&self, world: &World) -> f64 {
         let flag_ms =
             world.sections_at(self.controller).map(|section| world.flag_ms(section)).fold(0.0, f64::max);

@@ -253,3 +253,25 @@ fn a_poor_network_does_not_free_a_section_from_a_hold_that_darkened_nothing() {
     bench().network(serde_json::json!({"loss": 0.2})).breaks(Holds, fed, "behind the hold");
     bench().breaks(Holds, &format!("{fed}; 0 slow N1 N2 delay_ms=500"), "behind the hold");
 }
+
+#[test]
+fn a_close_ends_no_hold_that_came_after_it_was_first_asked() {
+    let (tripped, opened) =
+        ("2000 trip N1; 2000 yields N1", "2000 open N1; 2400 opens N1; 2410 served N1 open");
+    for hold in [tripped, opened] {
+        let closed = |age_ms: u32| {
+            format!("{hold}; 4000 close N1 age_ms={age_ms}; 4500 closes N1; 4510 served N1 close")
+        };
+        bench().breaks(Promise::Holds, &closed(3000), "ended a newer hold");
+        bench().keeps(Promise::Holds, &closed(1000));
+        let released = format!("{hold}; 4000 release N1 age_ms=3000; 4010 served N1 release; 4500 closes N1");
+        bench().breaks(Promise::Holds, &released, "while it was held open");
+    }
+}
+
+#[test]
+fn an_untag_lifts_no_tag_that_came_after_it_was_first_asked() {
+    let script = "500 open N1; 900 opens N1; 910 served N1 open; 2000 tag n2; 2100 served N1 tag; \
+                  4000 untag n2 age_ms=3000; 4010 served N1 untag; 5000 close N1; 5500 closes N1";
+    bench().breaks(Promise::Holds, script, "has a hot-line tag");
+}

@@ -25,7 +25,7 @@ pub fn close_and_release(
         (Travel::Landed | Travel::Needless, _) if at.reading.handle_down => Turn::Over(Ok(())),
         (Travel::Landed | Travel::Needless, _) => release(pending, at, wishes),
         (Travel::Failed(why), _) => Turn::Over(Err(why)),
-        _ if at.reading.handle_down => Turn::Over(Err(Why::Held(at.name()))),
+        _ if at.reading.handle_down || pending.newer.is_some() => Turn::Over(Err(Why::Held(at.name()))),
         (Travel::NotBegun, Stance::Open) => match Side::BOTH.map(|side| at.is_live(side)) {
             _ if at.log_failed => pending.await_log(at),
             [true, true] => Turn::Over(Err(Why::BothSidesLive)),

@@ -7,7 +7,7 @@ use crate::situation::{Situation, Wishes};
 use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_interlock::{Request, Stance};
-use larkspur_mesh::{Automation, Hold, HoldCause, Motive};
+use larkspur_mesh::{Automation, Motive, Order};
 
 pub fn open_and_hold(pending: &Pending, at: &Situation, wishes: &mut Wishes) -> Turn {
     match at.stance() {
@@ -33,19 +33,19 @@ pub fn open_and_hold(pending: &Pending, at: &Situation, wishes: &mut Wishes) -> 
     }
 }
 
-/// A hold that no order set, and that began after this order was given, is not this order's to end.
-pub fn release(pending: &Pending, at: &Situation, wishes: &mut Wishes) -> Turn {
-    let is_newer =
-        |hold: Hold| hold.cause != HoldCause::Order && pending.hold_when_given != Some(Some(hold.number));
-    if at.reading.handle_down {
-        Turn::Over(Err(Why::Held(at.name())))
-    } else if at.reading.hold.is_none_or(is_newer) {
+/// A hold that may be newer than this order is not this order's to end.
+pub fn release(pending: &mut Pending, at: &Situation, wishes: &mut Wishes) -> Turn {
+    let has_taken_effect = pending.has_latched || pending.order == Order::Close;
+    if at.reading.hold.is_none() || (has_taken_effect && pending.newer.is_some()) {
         Turn::Over(Ok(()))
+    } else if at.reading.handle_down || pending.newer.is_some() {
+        Turn::Over(Err(Why::Held(at.name())))
     } else if at.stance() == Stance::Moving {
         // The `open` before it has outlasted a restart, and is not over until the contacts rest.
         Turn::Waiting(Why::Jammed(at.name()))
     } else {
         wishes.request(Request::Release);
+        pending.has_latched = true;
         Turn::Committed
     }
 }

@@ -9,12 +9,15 @@ mod close;
 mod latches;
 mod normal;
 mod pending;
+mod protections;
+mod repair;
 mod stall;
 mod travel;
 mod wave;
 
 pub use advice::Advisor;
 pub use approval::Approvals;
+pub use repair::judge_repair;
 pub use stall::Stall;
 pub use wave::Waves;
 
@@ -25,8 +28,9 @@ use crate::waits::ms;
 use crate::why::Why;
 use larkspur_grid::{Reason, Side};
 use larkspur_interlock::{Request, Stance};
-use larkspur_mesh::{Automation, Effect, Motive, Order, OrderId, Time};
+use larkspur_mesh::{Asked, Automation, Effect, Motive, Order, OrderId, Time};
 use pending::{Pending, Turn};
+use protections::Protections;
 use std::collections::VecDeque;
 use travel::{Stroke, Travel};
 
@@ -35,6 +39,7 @@ pub struct Orders {
     queue: VecDeque<Pending>,
     normalizing: VecDeque<Pending>,
     stroke: Stroke,
+    protections: Protections,
     /// When an order was last found to be done. Only the next step shows whether its answer waits for the log.
     done_at: Option<Time>,
     refused_at: Option<Time>,
@@ -50,8 +55,8 @@ pub struct Around<'a> {
 }
 
 impl Orders {
-    pub fn push(&mut self, id: OrderId, order: Order, now: Time) {
-        self.queue.push_back(Pending::new(id, order, now));
+    pub fn push(&mut self, id: OrderId, order: Order, asked: Asked, now: Time) {
+        self.queue.push_back(Pending::new(id, order, asked, now));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -72,11 +77,8 @@ impl Orders {
     pub fn step(&mut self, at: &Situation, around: Around, wishes: &mut Wishes) -> Option<Intent> {
         let ended = self.stroke.follow(at, wishes);
         self.follow_travel(at, ended);
-        for pending in &mut self.queue {
-            if pending.hold_when_given.is_none() {
-                pending.hold_when_given = Some(at.reading.hold.map(|hold| hold.number));
-            }
-        }
+        self.queue.iter_mut().for_each(|pending| pending.is_new = false);
+        self.protections.watch(at);
         let intent = self.serve_queue(at, around, wishes);
         let is_displaced = self.queue.front().is_some_and(|pending| pending.wave.is_some());
         if let Some(pending) = self.normalizing.front_mut() {
@@ -139,6 +141,8 @@ impl Orders {
             if pending.travel == Travel::Needless && is_alone && at.position_unlogged && !at.log_failed {
                 return None;
             }
+            self.protections.note(pending.order, pending.asked);
+            pending.newer = self.protections.newer_than(pending.order, pending.asked, at);
             let turn = advance(pending, at, around, wishes);
             let Some(outcome) = pending.outcome(at, turn, is_in_the_way) else {
                 return if let Turn::Closing(intent, _) = turn { Some(intent) } else { None };
@@ -162,7 +166,7 @@ impl Orders {
         let is_beside_fault = || Side::BOTH.into_iter().any(|side| at.is_unusable(side));
         let before_open = self.queue.iter_mut().take_while(|pending| pending.order != Order::Open);
         for (place, pending) in before_open.enumerate().filter(|(_, pending)| pending.order == Order::Close) {
-            let is_new = pending.hold_when_given.is_none();
+            let is_new = pending.is_new;
             pending.travel = match (pending.travel, ended, stance) {
                 // It waited in a frozen controller, and may be older than that close or newer.
                 (_, Some(Ok(())), Stance::Open) if is_new => Travel::Failed(Why::CloseUnlogged),
@@ -204,6 +208,10 @@ impl Orders {
 }
 
 fn advance(pending: &mut Pending, at: &Situation, around: Around, wishes: &mut Wishes) -> Turn {
+    // A close and a release may have taken effect before the newer hold began, so they judge for themselves.
+    if let Some(why) = pending.newer.filter(|_| !matches!(pending.order, Order::Close | Order::Release)) {
+        return Turn::Over(Err(why));
+    }
     match pending.order {
         Order::Open => latches::open_and_hold(pending, at, wishes),
         Order::Close => close::close_and_release(pending, at, around.executor, wishes),
@@ -244,6 +252,9 @@ fn answer_first(lane: &mut VecDeque<Pending>, outcome: Result<(), Why>, at: &Sit
             Order::Approve if pending.wave.is_some() => " Nothing has been approved.",
             Order::Normalize if refusal.reason == Reason::Unreachable => {
                 " Outcome unknown: look at the feeder's switches."
+            }
+            _ if pending.newer == Some(why) => {
+                " That may be newer than this order, so find out who set it before you order again."
             }
             _ => "",
         };

@@ -10,13 +10,15 @@ use crate::waits::{
 };
 use crate::why::Why;
 use larkspur_interlock::Request;
-use larkspur_mesh::{Order, OrderId, Time};
+use larkspur_mesh::{Asked, Order, OrderId, Time};
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Pending {
     pub id: OrderId,
     pub order: Order,
+    pub asked: Asked,
+    /// When it reached this controller, from which its deadline runs.
     pub given_at: Time,
     /// When the orders before it were over.
     pub begun_at: Time,
@@ -32,8 +34,12 @@ pub struct Pending {
     pub view_seen: Option<u64>,
     /// Until then a close asks for nothing, and leaves the key to others.
     pub rests_until: Option<Time>,
-    /// The number of the hold, if any, in the first reading after it was given.
-    pub hold_when_given: Option<Option<u8>>,
+    /// No step has seen it yet.
+    pub is_new: bool,
+    /// The protection that it would end, if that may be newer than its first asking.
+    pub newer: Option<Why>,
+    /// It has commanded its latch.
+    pub has_latched: bool,
 }
 
 /// The last obstacle that a close met.
@@ -58,10 +64,11 @@ pub enum Turn {
 }
 
 impl Pending {
-    pub fn new(id: OrderId, order: Order, now: Time) -> Pending {
+    pub fn new(id: OrderId, order: Order, asked: Asked, now: Time) -> Pending {
         Pending {
             id,
             order,
+            asked,
             given_at: now,
             begun_at: now,
             travel: Travel::NotBegun,
@@ -72,7 +79,9 @@ impl Pending {
             lack_of_room: None,
             view_seen: None,
             rests_until: None,
-            hold_when_given: None,
+            is_new: true,
+            newer: None,
+            has_latched: false,
         }
     }
 

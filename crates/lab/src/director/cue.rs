@@ -32,6 +32,8 @@ pub enum Delivery {
         switch: usize,
         id: OrderId,
         order: Order,
+        /// How long ago it was first asked.
+        age: Duration,
     },
 }
 

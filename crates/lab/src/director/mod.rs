@@ -95,7 +95,7 @@ impl<'g> Director<'g> {
             Due::Arm(event) => self.waiting.push(*event),
             Due::Happen(event) => {
                 cues.push(Cue::Record(Ev::Event(event.clone())));
-                self.happen(now, event.action, cues);
+                self.happen(now, &event, cues);
                 if let Some(for_ms) = event.for_ms {
                     self.agenda.push(now + millis(for_ms), Due::End(event));
                 }
@@ -127,20 +127,12 @@ impl<'g> Director<'g> {
     }
 
     /// A controller has taken an order. If it came from a client, this is the event that asks the same.
-    pub fn overhear(
-        &mut self,
-        switch: usize,
-        id: OrderId,
-        order: Order,
-        circuit: &Circuit,
-    ) -> Option<Action> {
+    pub fn overhear(&mut self, switch: usize, id: OrderId, order: Order) -> Option<Action> {
         if (FIRST_ORDER_ID..=self.last_order_id).contains(&id.0) {
             return None;
         }
         self.requests.remove(&(switch, id));
         let action = match order {
-            // The events would raise the handle first. A client can't, so its order changes nothing.
-            Order::Close | Order::Release if circuit.reading(switch).handle_down => return None,
             Order::Open => Action::Open { switch },
             Order::Close => Action::Close { switch },
             Order::Release => Action::Release { switch },
@@ -165,7 +157,8 @@ impl<'g> Director<'g> {
         self.conditions.is_running(switch)
     }
 
-    fn happen(&mut self, now: Time, action: Action, cues: &mut Vec<Cue>) {
+    fn happen(&mut self, now: Time, event: &Event, cues: &mut Vec<Cue>) {
+        let action = event.action;
         match action {
             Action::Fault { section, trips } => {
                 self.crews.remove(&section);
@@ -182,7 +175,8 @@ impl<'g> Director<'g> {
             Action::FlagReset { switch } => cues.push(Cue::Plant(Strike::FlagReset { switch })),
             Action::Load { section, kw } => cues.push(Cue::Plant(Strike::Load { section, kw })),
             Action::HandOpen { switch } => cues.push(Cue::Plant(Strike::Handle { switch, down: true })),
-            Action::Close { switch } | Action::Release { switch } => {
+            // An order that has been on its way comes from afar, so nobody is there to raise the handle.
+            Action::Close { switch } | Action::Release { switch } if event.age_ms == 0.0 => {
                 cues.push(Cue::Plant(Strike::Handle { switch, down: false }));
             }
             _ => self.conditions.set(self.grid, action, true, cues),
@@ -201,16 +195,16 @@ impl<'g> Director<'g> {
                 _ => Order::Automation(request == Request::AutomationOn),
             };
             if !self.conditions.is_dead(switch) {
-                let id = self.give(switch, order, cues);
+                let id = self.give(switch, order, millis(event.age_ms), cues);
                 self.requests.insert((switch, id), action);
             }
         }
     }
 
-    fn give(&mut self, switch: usize, order: Order, cues: &mut Vec<Cue>) -> OrderId {
+    fn give(&mut self, switch: usize, order: Order, age: Duration, cues: &mut Vec<Cue>) -> OrderId {
         self.last_order_id += 1;
         let id = OrderId(self.last_order_id);
-        cues.push(Cue::Deliver(Delivery::Order { switch, id, order }));
+        cues.push(Cue::Deliver(Delivery::Order { switch, id, order, age }));
         id
     }
 
@@ -226,7 +220,7 @@ impl<'g> Director<'g> {
             self.grid.members(end).iter().copied().filter(|&switch| self.is_running(switch)).collect();
         if !running.is_empty() {
             let switch = running[self.rng.random_range(0..running.len())];
-            self.give(switch, Order::Repaired(self.grid.side_at(switch, end)), cues);
+            self.give(switch, Order::Repaired(self.grid.side_at(switch, end)), Duration::ZERO, cues);
         }
         self.send_crew(now + CREW_PATIENCE, section);
     }

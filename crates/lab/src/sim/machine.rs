@@ -36,7 +36,8 @@ pub struct Process<P: Protocol> {
 
 pub enum Input {
     Datagram(Vec<u8>),
-    Order(OrderId, Order),
+    /// With when it was first asked, on the lab's clock.
+    Order(OrderId, Order, Time),
     Synced(SyncToken),
     LogFailed(SyncToken),
 }

@@ -9,7 +9,7 @@ use crate::agenda::Agenda;
 use crate::prefetch::prefetch;
 use crate::time::millis;
 use crate::{Cue, Delivery, Director, Network, News, Plant};
-use larkspur_mesh::{Action, Boot, Controller, Event, Incarnation, Protocol, Time};
+use larkspur_mesh::{Action, Asked, Boot, Controller, Event, Incarnation, Protocol, Time};
 use larkspur_scenario::{Disk, Ev, Scenario};
 use rand::Rng;
 use std::collections::VecDeque;
@@ -196,8 +196,8 @@ impl<'a, P: Protocol> World<'a, P> {
                     self.machines[switch].disk.health = health;
                     self.book_sync(switch);
                 }
-                Cue::Deliver(Delivery::Order { switch, id, order }) => {
-                    self.stir(switch, Some(Input::Order(id, order)))
+                Cue::Deliver(Delivery::Order { switch, id, order, age }) => {
+                    self.stir(switch, Some(Input::Order(id, order, self.now.before(age))))
                 }
             }
         }
@@ -318,7 +318,9 @@ impl<'a, P: Protocol> World<'a, P> {
                 match input {
                     // Duplicates and the datagrams of dead lives are dropped as a matter of course.
                     Input::Datagram(bytes) => _ = controller.handle_datagram(now, &bytes),
-                    Input::Order(id, order) => controller.handle_order(now, id, order),
+                    Input::Order(id, order, asked) => {
+                        controller.handle_order(now, id, order, Asked::at(Time(asked.0 + process.skew_us)))
+                    }
                     Input::LogFailed(token) => controller.handle_log_failure(now, token),
                     Input::Synced(token) => {
                         self.stage

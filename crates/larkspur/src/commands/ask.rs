@@ -6,7 +6,7 @@ use larkspur_grid::Side;
 use larkspur_mesh::{Order, OrderId};
 use larkspur_node::Error;
 use larkspur_node::inquiry::{Console, OrdersReport};
-use larkspur_node::operator::{Client, Contact, OperatorName};
+use larkspur_node::operator::{Client, Contact, FirstAsked, OperatorName};
 use miette::IntoDiagnostic;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -153,11 +153,13 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         What::Order(instruction) => {
             // A whole feeder's switching may take 30 s.
             let is_long = matches!(instruction, Instruction::Normalize(_) | Instruction::Approve(_));
+            let mut asked = FirstAsked::now();
             let console = console(if is_long { 35_000 } else { 10_000 })?;
             if let Instruction::Repaired { of, yes } = &instruction {
-                repair::warn(&of.section, *yes || args.json)?;
+                repair::warn(&of.section, *yes)?;
+                asked = FirstAsked::now();
             }
-            give(console.signed(operator(args.name)), instruction, args.json)
+            give(console.signed(operator(args.name)).dated(asked), instruction, args.json)
         }
     };
     let (text, went_well) = answer.into_diagnostic()?;

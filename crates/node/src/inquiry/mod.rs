@@ -18,7 +18,7 @@ pub use topology::{Fed, Feeder, Island, Supply, Tie, Topology};
 pub use view::{Owner, ViewReport, ViewRow};
 
 use crate::Error;
-use crate::operator::{Client, Contact, OperatorName, Roster};
+use crate::operator::{Client, Contact, FirstAsked, OperatorName, Roster};
 use larkspur_grid::json::nearest;
 use std::path::Path;
 use std::sync::Arc;
@@ -43,6 +43,12 @@ impl Console {
     /// Names whoever gives its orders, for the operations log.
     pub fn signed(mut self, name: OperatorName) -> Self {
         self.client.sign(name);
+        self
+    }
+
+    /// Says when its orders were first asked, such as the moment of select. Otherwise each is asked when it is given.
+    pub fn dated(mut self, asked: FirstAsked) -> Self {
+        self.client.date(Some(asked));
         self
     }
 

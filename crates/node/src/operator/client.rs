@@ -1,6 +1,6 @@
 //! A blocking client for commands, gateways and pages.
 
-use super::{Answer, Contact, Outcome, Request, Status, Switchboard, ViewAnswer};
+use super::{Answer, Contact, FirstAsked, Outcome, Request, Status, Switchboard, ViewAnswer};
 use crate::error::Doing;
 use crate::log::Operation;
 use crate::operator_name::OperatorName;
@@ -19,18 +19,24 @@ pub struct Client {
     socket: UdpSocket,
     switchboard: Switchboard,
     patience: Duration,
+    asked: Option<FirstAsked>,
 }
 
 impl Client {
     /// A client for the controllers of `roster`, which waits up to `patience` for each answer.
     pub fn new(roster: &[Contact], patience: Duration) -> Result<Self, Error> {
         let socket = UdpSocket::bind(caller_address(roster)).doing("open a socket")?;
-        Ok(Self { socket, switchboard: Switchboard::default(), patience })
+        Ok(Self { socket, switchboard: Switchboard::default(), patience, asked: None })
     }
 
     /// Names whoever gives its orders, for the operations log.
     pub fn sign(&mut self, name: OperatorName) {
         self.switchboard.sign(name);
+    }
+
+    /// Says when the orders that follow were first asked. With None, each is asked when it is given.
+    pub fn date(&mut self, asked: Option<FirstAsked>) {
+        self.asked = asked;
     }
 
     /// Puts one request to each controller. Those that don't answer in time give None.
@@ -52,6 +58,7 @@ impl Client {
         request: Request,
         patience: Duration,
     ) -> Vec<Option<Answer>> {
+        let first_asked = self.asked.unwrap_or_else(FirstAsked::now);
         let mut answers = vec![None; contacts.len()];
         let mut unasked = contacts.iter().enumerate();
         let mut waiting = HashMap::new();
@@ -66,7 +73,7 @@ impl Client {
             let fresh =
                 waiting.values().filter(|(_, asked)| now - *asked < Duration::from_millis(50)).count();
             for (place, contact) in unasked.by_ref().take(CALLS_AT_ONCE.saturating_sub(fresh)) {
-                waiting.insert(self.switchboard.call(contact, request), (place, now));
+                waiting.insert(self.switchboard.call_dated(contact, request, first_asked), (place, now));
             }
             if waiting.is_empty() {
                 return answers;

@@ -5,15 +5,15 @@ use super::{Answer, Outcome, Request};
 use crate::codec::{digest, encode_onto};
 use crate::log::OrderRecord;
 use crate::operator_name::OperatorName;
-use larkspur_grid::{Key, Reason};
-use larkspur_mesh::{Incarnation, Order, OrderId, Refusal, Secret, Time};
+use larkspur_grid::{Key, Reason, Side};
+use larkspur_mesh::{Asked, Incarnation, Order, OrderId, Refusal, Secret, Time};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 const TICKET_LIFETIME: Duration = Duration::from_secs(10);
 const REMEMBERED_ORDERS: usize = 256;
-/// More orders than this go unanswered until some are served.
+/// More orders than this are refused until some are served.
 const MAX_OPEN_ORDERS: usize = 64;
 /// A ticket lapses before any call or order that was made with it can be forgotten.
 const CALLS_PER_TICKET: usize = REMEMBERED_ORDERS - MAX_OPEN_ORDERS;
@@ -34,15 +34,19 @@ struct Taken {
 }
 
 enum Progress {
-    Open(Caller),
+    Open(Caller, Asked),
     Over(Outcome),
 }
 
 pub struct Desk {
     key: Key,
+    /// What lies on each side.
+    sections: [Key; 2],
     secret: Secret,
     life: Incarnation,
     orders: VecDeque<Taken>,
+    /// The latest orders that found no room. A late copy of one must not act.
+    turned_away: VecDeque<OrderId>,
     calls_taken: u64,
     /// The nonces of the latest calls.
     heard: VecDeque<u64>,
@@ -55,10 +59,27 @@ pub struct Desk {
 }
 
 impl Desk {
-    pub fn new(key: Key, secret: Secret, life: Incarnation, logged: Vec<OrderRecord>) -> Self {
-        let (orders, heard, unlogged, questions, replies) = Default::default();
-        let mut desk =
-            Self { key, secret, life, orders, calls_taken: 0, heard, unlogged, questions, replies };
+    pub fn new(
+        key: Key,
+        sections: [Key; 2],
+        secret: Secret,
+        life: Incarnation,
+        logged: Vec<OrderRecord>,
+    ) -> Self {
+        let (orders, turned_away, heard, unlogged, questions, replies) = Default::default();
+        let mut desk = Self {
+            key,
+            sections,
+            secret,
+            life,
+            orders,
+            turned_away,
+            calls_taken: 0,
+            heard,
+            unlogged,
+            questions,
+            replies,
+        };
         desk.recall(logged);
         desk
     }
@@ -75,8 +96,7 @@ impl Desk {
                     progress: Progress::Over(Outcome::Interrupted),
                 }),
                 OrderRecord::Served(id, result) => {
-                    let detail = "The order was refused before the controller restarted.".to_owned();
-                    self.conclude(id, outcome(result.map_err(|reason| Refusal { reason, detail })));
+                    self.conclude(id, outcome(result.map_err(recalled_refusal)));
                 }
             }
         }
@@ -93,20 +113,41 @@ impl Desk {
         if self.heard.contains(&call.nonce) {
             return false;
         }
-        if !call.ticket.is_some_and(|ticket| self.honours(now, ticket)) {
+        let Some(ticket) = call.ticket.filter(|&ticket| self.honours(now, ticket)) else {
             self.reply(now, caller, Body::StaleTicket);
             return true;
-        }
+        };
         if self.heard.len() == CALLS_PER_TICKET {
             self.heard.pop_front();
         }
         self.heard.push_back(call.nonce);
         self.calls_taken += 1;
-        match call.request {
-            Request::Order(id, order) => self.take(now, caller, id, order, call.name),
-            question => self.questions.push((caller, question)),
+        match (call.request, call.dates) {
+            (Request::Order(id, order), Some(dates)) => match self.locate(order, call.section) {
+                Ok(order) => {
+                    let asked = dates.on_own_clock(Time(ticket.issued_us), now);
+                    self.take(now, caller, id, order, call.name, asked);
+                }
+                Err(refusal) => self.answer(now, caller, &Answer::Order(Outcome::Refused(refusal))),
+            },
+            (Request::Order(..), None) => return false,
+            (question, _) => self.questions.push((caller, question)),
         }
         true
+    }
+
+    /// Puts an order about a section on the side where this controller has that section.
+    fn locate(&self, order: Order, section: Option<Key>) -> Result<Order, Refusal> {
+        let side = Side::BOTH.into_iter().find(|&side| Some(self.sections[side]) == section).ok_or_else(|| {
+            let detail = "This controller is not on that section's boundary. It and the operator's roster come from \
+                          different revisions of the grid.";
+            Refusal { reason: Reason::Unsafe, detail: detail.to_owned() }
+        });
+        Ok(match order {
+            Order::HotLine(_, hung) => Order::HotLine(side?, hung),
+            Order::Repaired(_) => Order::Repaired(side?),
+            order => order,
+        })
     }
 
     fn honours(&self, now: Time, ticket: Ticket) -> bool {
@@ -115,21 +156,29 @@ impl Desk {
             && self.calls_taken.wrapping_sub(ticket.calls_taken) < CALLS_PER_TICKET as u64
     }
 
-    fn take(&mut self, now: Time, caller: Caller, id: OrderId, order: Order, name: OperatorName) {
-        let open = self.orders.iter().filter(|taken| matches!(taken.progress, Progress::Open(_))).count();
+    fn take(
+        &mut self,
+        now: Time,
+        caller: Caller,
+        id: OrderId,
+        order: Order,
+        name: OperatorName,
+        asked: Asked,
+    ) {
+        let open = self.orders.iter().filter(|taken| matches!(taken.progress, Progress::Open(..))).count();
         let over = match self.orders.iter_mut().find(|taken| taken.id == id) {
             Some(taken) if taken.order != order => {
                 let detail = format!("Id {} was already used for another order.", id.0);
                 Some(Outcome::Refused(Refusal { reason: Reason::Unsafe, detail }))
             }
             Some(Taken { progress: Progress::Over(outcome), .. }) => Some(outcome.clone()),
-            Some(taken) => {
-                taken.progress = Progress::Open(caller);
+            Some(Taken { progress: Progress::Open(waiting, _), .. }) => {
+                *waiting = caller;
                 None
             }
-            None if open >= MAX_OPEN_ORDERS => return,
+            None if open >= MAX_OPEN_ORDERS || self.turned_away.contains(&id) => Some(self.turn_away(id)),
             None => {
-                self.remember(Taken { id, order, name, progress: Progress::Open(caller) });
+                self.remember(Taken { id, order, name, progress: Progress::Open(caller, asked) });
                 self.unlogged.push_back(OrderRecord::Taken(id, order));
                 None
             }
@@ -140,9 +189,39 @@ impl Desk {
         }
     }
 
-    /// Whoever first gave this order here, or nobody.
+    fn turn_away(&mut self, id: OrderId) -> Outcome {
+        self.turned_away.retain(|&other| other != id);
+        if self.turned_away.len() == REMEMBERED_ORDERS {
+            self.turned_away.pop_front();
+        }
+        self.turned_away.push_back(id);
+        let detail = format!("{MAX_OPEN_ORDERS} orders were waiting at this switch already.");
+        Outcome::Refused(Refusal { reason: Reason::Busy, detail })
+    }
+
+    fn find(&self, id: OrderId) -> Option<&Taken> {
+        self.orders.iter().find(|taken| taken.id == id)
+    }
+
+    /// When an order that is under way was first asked. Any other is older than everything.
+    pub fn asked(&self, id: OrderId) -> Asked {
+        match self.find(id) {
+            Some(&Taken { progress: Progress::Open(_, asked), .. }) => asked,
+            _ => Asked::at(Time(0)),
+        }
+    }
+
+    /// Whoever gave the order that is moving the switch now, or nobody. An order that another controller took can move
+    /// it too, and may have the id of an earlier one here.
     pub fn giver(&self, id: OrderId) -> OperatorName {
-        self.orders.iter().find(|taken| taken.id == id).map(|taken| taken.name).unwrap_or_default()
+        let may_move = |taken: &&Taken| {
+            matches!(
+                (taken.order, &taken.progress),
+                (Order::Open | Order::Close | Order::Approve, Progress::Open(..))
+                    | (Order::Approve, Progress::Over(Outcome::Done))
+            )
+        };
+        self.find(id).filter(may_move).map(|taken| taken.name).unwrap_or_default()
     }
 
     fn remember(&mut self, taken: Taken) {
@@ -159,7 +238,7 @@ impl Desk {
     fn conclude(&mut self, id: OrderId, outcome: Outcome) -> Option<Caller> {
         let taken = self.orders.iter_mut().find(|taken| taken.id == id)?;
         match std::mem::replace(&mut taken.progress, Progress::Over(outcome)) {
-            Progress::Open(caller) => Some(caller),
+            Progress::Open(caller, _) => Some(caller),
             Progress::Over(_) => None,
         }
     }
@@ -193,4 +272,15 @@ impl Desk {
 
 fn outcome(result: Result<(), Refusal>) -> Outcome {
     result.map_or_else(Outcome::Refused, |()| Outcome::Done)
+}
+
+/// The log keeps only the reason, and an unknown outcome is told as `unreachable`.
+fn recalled_refusal(reason: Reason) -> Refusal {
+    let detail = match reason {
+        Reason::Unreachable => {
+            "Outcome unknown: the order was not confirmed, and the controller has restarted since. Look at the switch."
+        }
+        _ => "The order was refused before the controller restarted.",
+    };
+    Refusal { reason, detail: detail.to_owned() }
 }

@@ -4,6 +4,7 @@
 //! before the order is acted on. So a recorded datagram is of no use, and a repeated order acts once.
 
 mod client;
+mod dating;
 mod desk;
 mod forwarder;
 mod messages;
@@ -16,6 +17,7 @@ mod wire;
 pub use crate::contact::Contact;
 pub use crate::operator_name::OperatorName;
 pub use client::{Client, caller_address};
+pub use dating::FirstAsked;
 pub(crate) use desk::{Caller, Desk};
 pub use forwarder::Forwarder;
 pub use messages::{Answer, NeighbourStatus, Outcome, Request, SideStatus, Status, ViewAnswer};

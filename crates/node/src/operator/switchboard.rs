@@ -1,12 +1,13 @@
-//! The operator's end of any number of calls at once, with no socket or clock of its own.
+//! The operator's end of any number of calls at once, with no socket of its own.
 
+use super::dating::{Dates, FirstAsked};
 use super::wire::{self, Body, CALL, Call, PARTS_AT_ONCE, Part, REPLY, Reply, Ticket};
 use super::{Answer, Contact, Request};
 use crate::codec::CHECKSUM_BYTES;
 use crate::operator_name::OperatorName;
-use crate::random;
+use crate::{clock, random};
 use larkspur_grid::Key;
-use larkspur_mesh::{Secret, Time};
+use larkspur_mesh::{Order, Secret, Time};
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -20,11 +21,20 @@ pub struct CallId(u64);
 /// Repeats each call until it is answered or cancelled. Orders reach a controller in the order of their calls.
 ///
 /// Call [`Switchboard::transmit`] after each `call` or `receive`, and at the time that it returns.
-#[derive(Default)]
 pub struct Switchboard {
     lines: HashMap<Key, Line>,
-    tickets: HashMap<Key, Ticket>,
+    /// Each with when it came.
+    tickets: HashMap<Key, (Ticket, Time)>,
     name: OperatorName,
+    /// It dates orders. A time that the caller had read before a freeze would make them seem newer than they are.
+    pub(super) clock: fn() -> Time,
+}
+
+impl Default for Switchboard {
+    fn default() -> Self {
+        let (lines, tickets, name) = Default::default();
+        Self { lines, tickets, name, clock: clock::steady }
+    }
 }
 
 /// A controller with calls under way.
@@ -37,9 +47,13 @@ struct Line {
 struct Pending {
     id: CallId,
     request: Request,
+    asked: FirstAsked,
+    section: Option<Key>,
     due: Time,
     /// The controller has queued this order, so the next may follow.
     queued: bool,
+    /// It has said so since [`Switchboard::take_working`] last asked.
+    is_working: bool,
     first_part: u32,
     digest: [u8; CHECKSUM_BYTES],
     parts: BTreeMap<u32, Vec<u8>>,
@@ -51,11 +65,33 @@ impl Switchboard {
         self.name = name;
     }
 
+    /// An order counts as first asked now.
     pub fn call(&mut self, to: &Contact, request: Request) -> CallId {
+        self.call_dated(to, request, FirstAsked((self.clock)()))
+    }
+
+    pub fn call_dated(&mut self, to: &Contact, request: Request, asked: FirstAsked) -> CallId {
+        let section = match request {
+            Request::Order(_, Order::HotLine(side, _) | Order::Repaired(side)) => {
+                Some(Key::of(&to.sections[side]))
+            }
+            _ => None,
+        };
         let id = CallId(random::number());
         let mut calls = self.lines.remove(&to.key).map(|line| line.calls).unwrap_or_default();
         let (digest, parts) = Default::default();
-        calls.push(Pending { id, request, due: Time(0), queued: false, first_part: 0, digest, parts });
+        calls.push(Pending {
+            id,
+            request,
+            asked,
+            section,
+            due: Time(0),
+            queued: false,
+            is_working: false,
+            first_part: 0,
+            digest,
+            parts,
+        });
         self.lines.insert(to.key, Line { address: to.address, secret: to.secret, calls });
         id
     }
@@ -75,6 +111,14 @@ impl Switchboard {
         }
     }
 
+    /// Whether the controller has said that it is working on this order, since this was last asked.
+    pub fn take_working(&mut self, controller: Key, call: CallId) -> bool {
+        let mut calls = self.lines.get_mut(&controller).into_iter().flat_map(|line| &mut line.calls);
+        calls
+            .find(|pending| pending.id == call)
+            .is_some_and(|pending| std::mem::take(&mut pending.is_working))
+    }
+
     /// Sends what is due, and returns when more will be.
     pub fn transmit(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &[u8])) -> Option<Time> {
         let mut next = None;
@@ -88,7 +132,7 @@ impl Switchboard {
                     order_ahead = !pending.queued;
                 }
                 if pending.due <= now {
-                    let call = pending.call(self.tickets.get(&key).copied(), self.name);
+                    let call = pending.call(self.tickets.get(&key).copied(), self.name, (self.clock)());
                     send(line.address, &wire::seal(CALL, key, &line.secret, &call));
                     pending.due = now + REPEAT_AFTER;
                 }
@@ -104,10 +148,10 @@ impl Switchboard {
         let line = self.lines.get_mut(&key)?;
         let reply: Reply = wire::open(REPLY, key, &line.secret, datagram)?;
         let pending = line.calls.iter_mut().find(|pending| pending.id.0 == reply.id)?;
-        self.tickets.insert(key, reply.ticket);
+        self.tickets.insert(key, (reply.ticket, (self.clock)()));
         match reply.body {
             Body::StaleTicket => pending.due = Time(0),
-            Body::Working => pending.queued = true,
+            Body::Working => (pending.queued, pending.is_working) = (true, true),
             Body::Part(part) => {
                 let answer = pending.add(part)?;
                 self.hang_up(key, CallId(reply.id));
@@ -119,15 +163,18 @@ impl Switchboard {
 }
 
 impl Pending {
-    fn call(&mut self, ticket: Option<Ticket>, name: OperatorName) -> Call {
+    fn call(&mut self, ticket: Option<(Ticket, Time)>, name: OperatorName, now: Time) -> Call {
+        let is_order = matches!(self.request, Request::Order(..));
         self.first_part = (0..).find(|index| !self.parts.contains_key(index)).unwrap_or(0);
         Call {
             id: self.id.0,
             nonce: random::number(),
-            ticket,
+            ticket: ticket.map(|(ticket, _)| ticket),
             first_part: self.first_part,
             request: self.request,
-            name: if matches!(self.request, Request::Order(..)) { name } else { OperatorName::default() },
+            name: if is_order { name } else { OperatorName::default() },
+            dates: ticket.filter(|_| is_order).map(|(_, came)| Dates::new(self.asked, came, now)),
+            section: self.section,
         }
     }
 

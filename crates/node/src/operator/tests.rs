@@ -1,12 +1,21 @@
 use super::wire::{self, CALL, REPLY};
 use super::{Answer, Contact, Desk, Outcome, Request, Switchboard};
 use crate::log::OrderRecord;
-use larkspur_grid::Key;
-use larkspur_mesh::{Incarnation, MAX_DATAGRAM, Order, OrderId, Secret, Time};
+use larkspur_grid::{Key, Reason, Side};
+use larkspur_mesh::{Incarnation, MAX_DATAGRAM, Order, OrderId, Refusal, Secret, Time};
 use proptest::prelude::*;
+use std::cell::Cell;
 use std::time::Duration;
 
 const OPEN: Request = Request::Order(OrderId(1), Order::Open);
+
+const SECTIONS: [&str; 2] = ["n2", "s1"];
+/// How far the operator's clock is ahead of the controller's.
+const AHEAD: Duration = Duration::from_secs(1000);
+
+thread_local! {
+    static OPERATORS_CLOCK: Cell<Time> = const { Cell::new(Time(0)) };
+}
 
 /// An operator and a controller, with the wire and the disk between them in the test's hands.
 struct Pair {
@@ -23,15 +32,24 @@ struct Pair {
 impl Pair {
     fn new() -> Self {
         let (key, secret, address) = (Key::of("T"), Secret([7; 32]), ([127, 0, 0, 1], 1).into());
-        let (sections, sources, switchboard, disk) = Default::default();
+        let (sections, (sources, disk)) = (SECTIONS.map(String::from), Default::default());
+        let mut switchboard = Switchboard::default();
+        switchboard.clock = || OPERATORS_CLOCK.get();
+        OPERATORS_CLOCK.set(Time(1) + AHEAD);
         let (recorded_calls, recorded_replies, answers) = Default::default();
         let contact = Contact { id: "T".into(), key, address, secret, sections, sources };
-        let desk = Desk::new(key, secret, Incarnation(1), Vec::new());
+        let desk = Desk::new(key, SECTIONS.map(Key::of), secret, Incarnation(1), Vec::new());
         Self { now: Time(1), contact, switchboard, desk, disk, recorded_calls, recorded_replies, answers }
     }
 
     fn restart(&mut self, logged: Vec<OrderRecord>) {
-        self.desk = Desk::new(self.contact.key, self.contact.secret, Incarnation(self.now.0), logged);
+        self.desk = Desk::new(
+            self.contact.key,
+            SECTIONS.map(Key::of),
+            self.contact.secret,
+            Incarnation(self.now.0),
+            logged,
+        );
     }
 
     fn deliver(&mut self, datagram: &[u8]) -> bool {
@@ -42,6 +60,7 @@ impl Pair {
 
     fn exchange(&mut self, mut arrives: impl FnMut() -> bool, answer: &Answer) {
         self.now = self.now + Duration::from_millis(200);
+        OPERATORS_CLOCK.set(self.now + AHEAD);
         let mut calls = Vec::new();
         self.switchboard.transmit(self.now, |_, bytes| calls.push(bytes.to_vec()));
         for call in calls.into_iter().filter(|_| arrives()) {
@@ -194,10 +213,68 @@ fn every_flipped_bit_and_every_truncation_of_a_call_is_ignored() {
 }
 
 #[test]
-fn open_orders_are_bounded() {
+fn an_order_past_the_queue_is_busy_at_once_and_a_late_copy_of_it_does_not_act() {
     let mut pair = Pair::new();
     (0..100).for_each(|id| pair.call(Request::Order(OrderId(id), Order::Open)));
+    let is_busy = |answer: &&Answer| {
+        matches!(answer, Answer::Order(Outcome::Refused(Refusal { reason: Reason::Busy, .. })))
+    };
+    assert_eq!(pair.answers.iter().filter(is_busy).count(), 36);
+    pair.serve(0);
+    pair.call(Request::Order(OrderId(70), Order::Open));
     assert_eq!(pair.acted_on().len(), 64);
+}
+
+#[test]
+fn an_order_keeps_its_date_through_a_restart_and_a_delay_on_the_way() {
+    let mut pair = Pair::new();
+    pair.now = Time(5_000_000);
+    pair.call(Request::Ping);
+    let asked_at = pair.now;
+    pair.switchboard.call(&pair.contact, Request::Order(OrderId(1), Order::Close));
+    (0..10).for_each(|_| pair.exchange(|| false, &Answer::Ping));
+    pair.restart(Vec::new());
+    pair.exchange(|| true, &Answer::Ping);
+    let mut held = Vec::new();
+    pair.switchboard.transmit(pair.now, |_, bytes| held.push(bytes.to_vec()));
+    pair.now = pair.now + Duration::from_secs(3);
+    pair.replay(&held);
+    let asked = pair.desk.asked(OrderId(1));
+    assert!(asked.earliest <= asked_at && asked_at - asked.earliest < Duration::from_millis(5), "{asked:?}");
+    assert!(asked.latest >= asked_at, "{asked:?}");
+}
+
+#[test]
+fn an_order_about_a_section_goes_by_the_controllers_own_sides() {
+    let mut pair = Pair::new();
+    pair.contact.sections = ["s1", "elsewhere"].map(String::from);
+    pair.call(Request::Order(OrderId(1), Order::HotLine(Side::A, true)));
+    pair.call(Request::Order(OrderId(2), Order::Repaired(Side::B)));
+    assert!(matches!(pair.disk[..], [OrderRecord::Taken(_, Order::HotLine(Side::B, true), ..)]));
+    assert!(matches!(pair.answers[..], [Answer::Order(Outcome::Refused(_))]));
+}
+
+#[test]
+fn an_unknown_outcome_is_still_unknown_after_a_restart() {
+    let mut pair = Pair::new();
+    pair.call(OPEN);
+    let unknown = Refusal { reason: Reason::Unreachable, detail: "Outcome unknown: no log.".into() };
+    pair.desk.handle_served(pair.now, OrderId(1), &Err(unknown));
+    pair.disk.extend(pair.desk.unlogged.drain(..));
+    pair.restart(pair.disk.clone());
+    pair.settle();
+    let [Answer::Order(Outcome::Refused(refusal))] = &pair.answers[..] else { panic!("{:?}", pair.answers) };
+    assert!(refusal.detail.starts_with("Outcome unknown"), "{refusal:?}");
+}
+
+#[test]
+fn the_giver_of_an_earlier_order_is_not_named_for_a_move_with_the_same_id() {
+    let (mut pair, ana) = (Pair::new(), "ana".parse().unwrap());
+    pair.switchboard.sign(ana);
+    pair.call(OPEN);
+    assert_eq!(pair.desk.giver(OrderId(1)), ana);
+    pair.serve(1);
+    assert_eq!(pair.desk.giver(OrderId(1)), Default::default());
 }
 
 proptest! {

@@ -1,6 +1,7 @@
 //! The operator's datagrams: a kind, the controller's key, the encoded message, and a seal over all three.
 
 use super::Request;
+use super::dating::Dates;
 use crate::codec::{CHECKSUM_BYTES, encode_onto};
 use crate::operator_name::OperatorName;
 use larkspur_grid::Key;
@@ -38,6 +39,10 @@ pub struct Call {
     pub request: Request,
     /// Empty unless the request is an order.
     pub name: OperatorName,
+    /// None unless the request is an order.
+    pub dates: Option<Dates>,
+    /// The section that an order is about. The caller's idea of its side may be out of date.
+    pub section: Option<Key>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -98,6 +98,7 @@ impl<P: Protocol> Node<P> {
         let secrets: Vec<Secret> = links.neighbours.iter().map(|link| link.secret).collect();
         let logged = disk.recovered().map(|operation| operation.entry);
         reporter.add(Report::Recovered(logged));
+        let sections = slice.edge().ends.map(|cell| slice.domain.cells[usize::from(cell)].key);
         let boot = Boot { incarnation, watermark: port.watermark(), logged };
         Ok(Self {
             controller: Controller::start(slice, &secrets, boot, clock::steady())
@@ -111,7 +112,7 @@ impl<P: Protocol> Node<P> {
             step_by: Time::NEVER,
             withdrawn: None,
             disk,
-            desk: Desk::new(key, links.operator_secret, incarnation, orders),
+            desk: Desk::new(key, sections, links.operator_secret, incarnation, orders),
             reporter,
             faulted: BTreeSet::new(),
             wrong_sensors: Vec::new(),
@@ -142,11 +143,12 @@ impl<P: Protocol> Node<P> {
                 }
                 Logged::NoOperation(token) => self.controller.handle_log_failure(now, token),
                 Logged::Order(id, order) => {
-                    self.reporter.add(Report::Taken(id, order));
-                    self.controller.handle_order(now, id, order);
+                    let asked = self.desk.asked(id);
+                    self.reporter.add(Report::Taken(id, order, now - asked.earliest));
+                    self.controller.handle_order(now, id, order, asked);
                 }
                 Logged::NoOrder(id, order, refusal) => {
-                    self.reporter.add(Report::Taken(id, order));
+                    self.reporter.add(Report::Taken(id, order, now - self.desk.asked(id).earliest));
                     self.note(now, &Event::Served(id, Err(refusal)));
                 }
                 Logged::Earlier(orders) => self.desk.recall(orders),

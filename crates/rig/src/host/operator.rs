@@ -5,10 +5,10 @@ use super::socket::{LOOPBACK, Socket, TICK};
 use crate::error::{Context, Result};
 use crossbeam_channel::Receiver;
 use larkspur_mesh::{MAX_DATAGRAM, Order, OrderId};
-use larkspur_node::operator::{Request, Switchboard};
+use larkspur_node::operator::{FirstAsked, Request, Switchboard};
 
 pub enum Call {
-    Order(usize, OrderId, Order),
+    Order(usize, OrderId, Order, FirstAsked),
     /// The controller was killed, and its orders are lost with it.
     HangUp(usize),
 }
@@ -22,8 +22,8 @@ pub fn give_orders(site: &Site, calls: Receiver<Call>) -> Result<()> {
         let first = calls.recv_timeout(if waiting { 2 * TICK } else { 50 * TICK }).ok();
         for call in first.into_iter().chain(calls.try_iter()) {
             match call {
-                Call::Order(switch, id, order) => {
-                    switchboard.call(&site.post(switch)?.contact, Request::Order(id, order));
+                Call::Order(switch, id, order, asked) => {
+                    switchboard.call_dated(&site.post(switch)?.contact, Request::Order(id, order), asked);
                 }
                 Call::HangUp(switch) => switchboard.cancel(site.post(switch)?.contact.key),
             }

@@ -21,6 +21,7 @@ use crate::tally::Usage;
 use crate::threads::RaiseOnDrop;
 use crossbeam_channel::{Sender, unbounded};
 use larkspur_lab::{Delivery, DiskHealth};
+use larkspur_node::operator::FirstAsked;
 use larkspur_node::port::DiskFault;
 use rayon::prelude::*;
 use std::net::UdpSocket;
@@ -206,8 +207,8 @@ impl<'a> Crew<'a> {
             ToHost::Deliver(Delivery::Disk { switch, health: DiskHealth { full, delay } }) => {
                 site.post(switch)?.gear.lock().set_disk_fault(DiskFault { full, delay })
             }
-            ToHost::Deliver(Delivery::Order { switch, id, order }) => {
-                drop(self.operator.send(Call::Order(switch, id, order)))
+            ToHost::Deliver(Delivery::Order { switch, id, order, age }) => {
+                drop(self.operator.send(Call::Order(switch, id, order, FirstAsked::ago(age))))
             }
             ToHost::TimeZero { copy_disks } => {
                 self.own_cpu_at_zero_us = own_cpu_us();

@@ -7,7 +7,7 @@ use crate::host::SLOW_SYNC;
 use crate::messages::Stamped;
 use crossbeam_channel::Sender;
 use larkspur_grid::{Grid, Key};
-use larkspur_lab::{Circuit, Director, Muster, refused, trace_ms};
+use larkspur_lab::{Director, Muster, refused, trace_ms};
 use larkspur_mesh::{Entry, Time};
 use larkspur_node::events::Report;
 use larkspur_scenario::{Action, DiskState, Ev, Event, Record, Scenario, SensorReport, Stats};
@@ -85,9 +85,9 @@ impl<'a> Story<'a> {
         }
     }
 
-    pub fn hear(&mut self, Stamped { at, by, reports }: Stamped, circuit: &Circuit) {
+    pub fn hear(&mut self, Stamped { at, by, reports }: Stamped) {
         for report in reports {
-            if let Some(ev) = self.narrate(at, by, report, circuit) {
+            if let Some(ev) = self.narrate(at, by, report) {
                 self.record(at, ev);
             }
         }
@@ -140,7 +140,7 @@ impl<'a> Story<'a> {
             .send(Sheaf { records: std::mem::take(&mut self.records), settled: Some((zero, NEVER)) });
     }
 
-    fn narrate(&mut self, at: Time, by: usize, report: Report, circuit: &Circuit) -> Option<Ev> {
+    fn narrate(&mut self, at: Time, by: usize, report: Report) -> Option<Ev> {
         let switch = |key| self.switch_of.get(&key).copied();
         let section = |key| self.section_of.get(&key).copied();
         Some(match report {
@@ -158,9 +158,10 @@ impl<'a> Story<'a> {
             Report::Refused(keys, refusal) => {
                 refused(by, keys.into_iter().filter_map(section).collect(), refusal, None)
             }
-            Report::Taken(id, order) => {
-                let action = self.director.as_mut()?.overhear(by, id, order, circuit)?;
-                Ev::Event(Box::new(Event::at(trace_ms(at, self.zero), action)))
+            Report::Taken(id, order, age) => {
+                let action = self.director.as_mut()?.overhear(by, id, order)?;
+                let age_ms = age.as_micros().max(1) as f64 / 1e3;
+                Ev::Event(Box::new(Event { age_ms, ..Event::at(trace_ms(at, self.zero), action) }))
             }
             Report::Served(id, outcome) => self.director.as_ref()?.served(by, id, outcome)?,
             Report::Started { .. } | Report::Mark(_) | Report::Watermark(_) | Report::Warning(_) => {

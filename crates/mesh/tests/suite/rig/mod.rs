@@ -161,7 +161,9 @@ impl Rig {
 
     pub fn order_as(&mut self, pole: usize, id: OrderId, order: Order) {
         let (now, pole) = (self.clock(pole), &mut self.poles[pole]);
-        pole.controller.iter_mut().for_each(|controller| controller.handle_order(now, id, order));
+        pole.controller
+            .iter_mut()
+            .for_each(|controller| controller.handle_order(now, id, order, Asked::at(now)));
         pole.stirred = true;
     }
 

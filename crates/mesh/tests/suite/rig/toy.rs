@@ -44,7 +44,7 @@ impl<const CHECKS: bool> Protocol for Toy<CHECKS> {
         self.heard[from] = Some((incarnation, count));
     }
 
-    fn order(&mut self, _: Time, id: OrderId, order: Order) {
+    fn order(&mut self, _: Time, id: OrderId, order: Order, _: Asked) {
         match order {
             Order::Open => self.moves.push((id, Position::Open)),
             ALERT => self.alert = true,

@@ -61,7 +61,7 @@ impl World<'_> {
                 self.attendance.active(host, batches.last().map_or(Time(0), |batch| batch.at));
                 for batch in batches {
                     self.save_watermark(&batch);
-                    self.story.hear(batch, self.plant.circuit());
+                    self.story.hear(batch);
                 }
             }
             FromHost::Lost { at, between, since } if self.story.has_begun() => {

@@ -1,5 +1,7 @@
 //! What operators' orders do, and what they are told. Every run also keeps every promise.
 
+mod dates;
+
 use larkspur_core::Healer;
 use larkspur_grid::{Grid, Position};
 use larkspur_lab::engine;

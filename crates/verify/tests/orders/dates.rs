@@ -1,0 +1,47 @@
+//! An order ends only the protections that are older than its first asking.
+
+use super::{NONE, line, run};
+
+#[test]
+fn an_order_that_waited_in_a_frozen_controller_does_not_end_a_later_trip() {
+    for order in ["close", "release"] {
+        let story =
+            run(&line(3), &format!(r#"100 pause A2 {{"for_ms":2000}}; 500 {order} A2; 1000 trip A2"#));
+        assert_eq!(story.answers, [format!("A2 {order}: held_open")]);
+        assert_eq!(story.moves_from(0.0), NONE);
+    }
+}
+
+#[test]
+fn a_delayed_order_does_not_end_a_second_crews_hold_on_a_switch_that_was_held_already() {
+    for order in ["close", "release"] {
+        let story = run(&line(3), &format!(r#"0 open A2; 3000 open A2; 4000 {order} A2 {{"age_ms":2000}}"#));
+        assert_eq!(story.answers[2], format!("A2 {order}: held_open"));
+        assert!(story.has_said("may be newer than this order"));
+        assert_eq!(story.moves_from(1000.0), NONE);
+    }
+}
+
+#[test]
+fn a_delayed_order_ends_an_older_hold() {
+    for order in ["close", "release"] {
+        let story = run(&line(3), &format!(r#"0 open A2; 4000 {order} A2 {{"age_ms":2000}}"#));
+        assert_eq!(story.moves_from(1000.0), ["A2 closed"]);
+    }
+}
+
+#[test]
+fn an_order_that_spans_a_restart_ends_no_hold_that_stood_at_the_start() {
+    let story = run(&line(3), r#"1500 open A2; 3000 kill A2 {"for_ms":500}; 6000 close A2 {"age_ms":5000}"#);
+    assert_eq!(story.answers[1], "A2 close: held_open");
+}
+
+#[test]
+fn a_delayed_order_ends_no_later_tag_or_setting() {
+    let story = run(&line(3), r#"2000 tag a2; 4000 untag a2 {"age_ms":3000}; 5000 fault a1"#);
+    assert_eq!(story.answers[1], "A2 untag: held_open");
+    let story =
+        run(&line(3), r#"2000 automation_off A1; 4000 automation_on A1 {"age_ms":3000}; 5000 fault a1"#);
+    assert_eq!(story.answers[1], "A1 automation_on: held_open");
+    assert_eq!(story.moves_from(0.0), ["A2 open"]);
+}
