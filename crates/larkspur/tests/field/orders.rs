@@ -1,5 +1,12 @@
 use crate::rack::{Rack, eventually};
 use larkspur_grid::Position::{Closed, Open};
+use larkspur_mesh::{Order, OrderId};
+use larkspur_node::inquiry::Console;
+use larkspur_node::operator::FirstAsked;
+use rustix::pty::{ptsname, unlockpt};
+use std::fs::File;
+use std::io::Write;
+use std::time::Duration;
 
 #[test]
 fn an_order_repeated_after_a_restart_acts_once() {
@@ -53,6 +60,32 @@ fn a_fault_is_healed_once_automation_is_on_then_repaired_and_put_back_to_normal(
 fn a_repair_report_says_first_what_it_will_do() {
     let (_, text) = Rack::provisioned().larkspur("ask fleet repaired n1 --wait-ms 1");
     assert!(text.starts_with("This report puts \"n1\" back in service within a second."), "{text}");
+}
+
+#[test]
+fn at_a_terminal_a_repair_report_asks_first_wherever_its_output_goes() {
+    let rack = Rack::provisioned();
+    let mut keyboard = File::options().read(true).write(true).open("/dev/ptmx").unwrap();
+    unlockpt(&keyboard).unwrap();
+    let terminal = ptsname(&keyboard, Vec::new()).unwrap().into_string().unwrap();
+    let terminal = File::options().read(true).write(true).open(terminal).unwrap();
+    keyboard.write_all(b"n\n").unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"));
+    command.arg("ask").arg(rack.fleet()).args(["repaired", "n1", "--json", "--wait-ms", "1"]);
+    let error = String::from_utf8(command.stdin(terminal).output().unwrap().stderr).unwrap();
+    assert!(error.contains("nothing was sent"), "{error}");
+}
+
+#[test]
+fn a_repair_report_that_was_held_up_does_not_clear_a_later_fault() {
+    let rack = Rack::up();
+    let console = Console::open(&rack.fleet(), Duration::from_secs(30)).unwrap();
+    let mut console = console.dated(FirstAsked::now());
+    rack.fault("n1", true);
+    eventually(|| rack.ask("why n1")["state"] == "faulted");
+    let report = console.order_for_section("n1", None, OrderId(1), Order::Repaired).unwrap();
+    assert!(!report.done, "{report}");
+    assert_eq!(rack.ask("why n1")["state"], "faulted");
 }
 
 #[test]
