@@ -1,9 +1,10 @@
 //! The gateway's side towards the controllers: it polls each one, and passes on the masters' orders.
 
 use crate::asdu::Moment;
+use crate::clock::Offset;
 use crate::values::{self, Witness, position_code, reason_code};
 use crate::{Kind, Point};
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::{Key, Side};
 use larkspur_mesh::{Entry, Incarnation, Order, Time};
 use larkspur_node::log::Operation;
@@ -55,6 +56,8 @@ struct Watch {
     outcome: Option<bool>,
     /// The newest operation that has been told, and the life that showed it.
     told: Option<(Entry, Incarnation)>,
+    /// At a restart its clock may step.
+    clock: Option<(Incarnation, Offset)>,
 }
 
 enum Poll {
@@ -71,7 +74,7 @@ struct Waiting {
 enum Purpose {
     Status,
     /// The status showed a new version, and the log says what happened and when.
-    Log(Box<Status>, Moment),
+    Log(Box<Status>, Offset),
     Order,
 }
 
@@ -94,6 +97,7 @@ impl Field {
             outcome: None,
             status: None,
             told: None,
+            clock: None,
         };
         let watches = controllers.into_iter().zip(0u32..).map(watch).collect();
         let (mut switchboard, calls, news) = <(Switchboard, _, _)>::default();
@@ -140,8 +144,8 @@ impl Field {
         }
     }
 
-    fn conclude(&mut self, now: Time, Waiting { watch, purpose, .. }: Waiting, answer: Option<Answer>) {
-        let Watch { contact, told, poll, outcome, .. } = &mut self.watches[watch];
+    fn conclude(&mut self, now: Time, Waiting { watch, purpose, until }: Waiting, answer: Option<Answer>) {
+        let Watch { contact, told, poll, outcome, clock, .. } = &mut self.watches[watch];
         let status = match (purpose, answer) {
             (Purpose::Order, answer) => {
                 *outcome = Some(answer == Some(Answer::Order(Outcome::Done)));
@@ -153,14 +157,19 @@ impl Field {
                 return;
             }
             (Purpose::Status, Some(Answer::Status(status))) => {
+                let round_trip = SignedDuration::try_from((now + POLL_PATIENCE) - until).unwrap_or_default();
+                let polled = Offset::of_poll(round_trip, Timestamp::now(), status.wall_clock_us);
+                let earlier = clock.filter(|&(life, _)| life == status.life);
+                let offset = earlier.map_or(polled, |(_, earlier)| polled.narrowed_by(earlier));
+                *clock = Some((status.life, offset));
                 if told.zip(status.own).is_some_and(|((told, _), own)| own.version > told.version) {
-                    let purpose = Purpose::Log(status, Moment::now());
+                    let purpose = Purpose::Log(status, offset);
                     return self.call(watch, Request::Log(OPERATIONS_PER_POLL), now + POLL_PATIENCE, purpose);
                 }
                 Some(*status)
             }
-            (Purpose::Log(status, heard), Some(Answer::Log(operations))) => {
-                self.tell_operations(watch, &status, heard, operations.unwrap_or_default());
+            (Purpose::Log(status, offset), Some(Answer::Log(operations))) => {
+                self.tell_operations(watch, &status, offset, operations.unwrap_or_default());
                 Some(*status)
             }
             _ => None,
@@ -169,15 +178,13 @@ impl Field {
         self.tell_status(watch);
     }
 
-    fn tell_operations(&mut self, watch: usize, status: &Status, heard: Moment, operations: Vec<Operation>) {
+    fn tell_operations(&mut self, watch: usize, status: &Status, offset: Offset, operations: Vec<Operation>) {
         let Watch { contact, told, .. } = &self.watches[watch];
         let Some(((told, life), own)) = told.zip(status.own) else { return };
         for Operation { entry, at_us, .. } in operations {
             if entry.version > told.version && entry.version <= own.version {
-                // A controller's clock may be wrong by any amount, so only its ages count; and at a restart it may step.
-                let age = SignedDuration::from_micros(status.wall_clock_us.wrapping_sub(at_us) as i64);
-                let at = heard.at.checked_sub(age).ok().filter(|_| life == status.life);
-                let moment = Moment { at: at.unwrap_or(heard.at), valid: at.is_some() };
+                let dated = offset.date(at_us).filter(|_| life == status.life);
+                let moment = dated.unwrap_or(Moment { valid: false, ..Moment::now() });
                 let point = Point { of: contact.key, kind: Kind::Position };
                 self.news.push(News::Value(point, Some(position_code(entry.position)), moment));
             }

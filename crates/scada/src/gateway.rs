@@ -66,7 +66,7 @@ impl Gateway {
         let listener =
             std::net::TcpListener::bind(listen).map_err(Error::while_doing(format!("listen on {listen}")))?;
         let points = PointList::update(&point_list, &source, &controllers)?;
-        let queue_length = 2 * EVENTS_KEPT + points.iter().count();
+        let queue_length = 3 * EVENTS_KEPT + points.iter().count();
         let hub = Hub {
             station: Station::new(common_address, points),
             field: Field::new(controllers.clone(), poll_period, monotonic()),

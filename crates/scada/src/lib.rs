@@ -3,6 +3,7 @@
 //! It is an operator's client like any other: the fleet heals the same without it.
 
 mod asdu;
+mod clock;
 mod commands;
 mod field;
 mod gateway;

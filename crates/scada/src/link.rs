@@ -229,6 +229,7 @@ impl Link {
 impl Transfer {
     async fn next(&mut self) -> Option<Outgoing> {
         match self {
+            Transfer::Started(queue) if queue.is_closed() => None,
             Transfer::Started(queue) => queue.recv().await,
             _ => std::future::pending().await,
         }

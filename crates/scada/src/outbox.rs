@@ -10,6 +10,7 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 use tokio::sync::mpsc::Sender;
 
+/// The newest events that are always kept. The older ones go when there are as many again.
 pub const EVENTS_KEPT: usize = 10_000;
 /// How long a standby has to take up a connection's events, if another master has acknowledged them meanwhile.
 const TAKE_OVER_WITHIN: Duration = Duration::from_secs(60);
@@ -45,7 +46,7 @@ impl Outbox {
         let owed = self.started.values().map(|other| other.unacknowledged).chain(left_over);
         let first = owed.fold(self.undelivered, EventNumber::min);
         let mut transfer = Transfer { queue: Some(queue), unacknowledged: first };
-        let numbered = (self.next - self.kept.len() as u64..).zip(&self.kept);
+        let numbered = (self.oldest_kept()..).zip(&self.kept);
         for (number, unit) in numbered.skip_while(|&(number, _)| number < first) {
             transfer.send(unit.clone(), Some(number));
         }
@@ -73,11 +74,19 @@ impl Outbox {
 
     pub fn event(&mut self, unit: Unit) {
         self.started.values_mut().for_each(|transfer| transfer.send(unit.clone(), Some(self.next)));
-        if self.kept.len() == EVENTS_KEPT {
-            self.kept.pop_front();
-        }
         self.kept.push_back(unit);
         self.next += 1;
+        // In one step, so that a master which is dropped for them has room to catch up when it returns.
+        if self.kept.len() == 2 * EVENTS_KEPT {
+            self.kept.drain(..EVENTS_KEPT);
+            let oldest = self.oldest_kept();
+            let behind = self.started.values_mut().filter(|transfer| transfer.unacknowledged < oldest);
+            behind.for_each(|transfer| transfer.queue = None);
+        }
+    }
+
+    fn oldest_kept(&self) -> EventNumber {
+        self.next - self.kept.len() as u64
     }
 
     /// Measurements are not kept, or a quiet day's would crowd out a trip.

@@ -7,6 +7,7 @@ use iec104::cot::Cot;
 use iec104::types::InformationObjects as Objects;
 use iec104::types::commands::Qoi;
 use iec104::types_id::TypeId;
+use jiff::Timestamp;
 use larkspur_grid::Key;
 use larkspur_mesh::{Order, Time};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -39,7 +40,9 @@ pub struct Station {
 #[derive(Clone, Copy)]
 struct Known {
     present: Value,
-    told: Value,
+    /// None if the newest time tag that was sent may have another value: a move is dated only once it is logged.
+    told: Option<Value>,
+    newest_tag: Timestamp,
 }
 
 #[derive(Default)]
@@ -65,8 +68,15 @@ impl Station {
         let (address, old) = (self.points.address(point)?, self.values.get(&point).copied());
         let code_kept = old.map_or(0, |old| old.present.code);
         let present = Value { code: code.unwrap_or(code_kept), valid: code.is_some() };
-        let told = old.map(|old| old.told).filter(|&told| !is_change(point.kind, told, present));
-        self.values.insert(point, Known { present, told: told.unwrap_or(present) });
+        let told = old.and_then(|old| old.told).filter(|&told| !is_change(point.kind, told, present));
+        let known = match old {
+            Some(old) if told.is_some() => Known { present, ..old },
+            Some(old) if old.told.is_some() && moment.at < old.newest_tag => {
+                Known { present, told: None, ..old }
+            }
+            _ => Known { present, told: Some(present), newest_tag: moment.at },
+        };
+        self.values.insert(point, known);
         let (cause, moment) = match old {
             // Nothing has happened, so it is no event.
             None if self.asked_early.remove(&point) && present.valid => (Cot::Background, None),

@@ -1,3 +1,4 @@
+mod clock;
 mod outbox;
 mod station;
 

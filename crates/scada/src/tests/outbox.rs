@@ -9,7 +9,7 @@ const STANDBY: Master = master(2);
 const OTHER: Master = master(3);
 
 fn start(outbox: &mut Outbox, at: u64, master: Master) -> Receiver<Outgoing> {
-    let (sender, queue) = mpsc::channel(2 * EVENTS_KEPT);
+    let (sender, queue) = mpsc::channel(3 * EVENTS_KEPT);
     outbox.start(second(at), master, sender);
     queue
 }
@@ -80,9 +80,12 @@ fn a_stop_leaves_its_events_to_the_next_start_though_another_master_on_that_host
 #[test]
 fn the_newest_events_are_kept_and_measurements_push_none_out() {
     let mut outbox = Outbox::default();
-    events(&mut outbox, EVENTS_KEPT + 5);
+    events(&mut outbox, 2 * EVENTS_KEPT);
     outbox.measurement(Unit::new(&[0; 6]).unwrap());
-    assert_eq!(sent(start(&mut outbox, 0, ACTIVE)), Vec::from_iter(5..EVENTS_KEPT as u64 + 5));
+    assert_eq!(
+        sent(start(&mut outbox, 0, ACTIVE)),
+        Vec::from_iter(EVENTS_KEPT as u64..2 * EVENTS_KEPT as u64)
+    );
 }
 
 #[test]
@@ -96,5 +99,15 @@ fn an_ended_connections_events_wait_for_it_whoever_else_connects_before_or_after
         events(&mut outbox, 3);
         outbox.acknowledged(OTHER, 2);
         assert_eq!(sent(start(&mut outbox, 19, ACTIVE)), [0, 1, 2], "{other_starts_at}");
+    }
+}
+
+#[test]
+fn a_master_that_is_still_connected_loses_nothing_in_a_failover_however_far_behind() {
+    for behind in [EVENTS_KEPT + 1, 2 * EVENTS_KEPT - 1, 2 * EVENTS_KEPT] {
+        let mut outbox = Outbox::default();
+        let slow = start(&mut outbox, 0, ACTIVE);
+        events(&mut outbox, behind);
+        assert!(slow.is_closed() || sent(start(&mut outbox, 1, STANDBY)).len() == behind, "{behind}");
     }
 }

@@ -88,6 +88,22 @@ fn an_event_has_the_standards_bytes_and_an_unknown_point_keeps_its_value() {
 }
 
 #[test]
+fn the_event_with_the_newest_time_tag_has_the_present_value() {
+    let (mut station, position) = (station(0), point("B", Kind::Position));
+    let at =
+        |second: i64| Moment { at: Timestamp::from_second(1_800_000_000 + second).unwrap(), valid: true };
+    // A poll finds the trip not yet in the log. The next one dates it, and those after it find no change.
+    let steps = [(Some(2), 0), (None, 2), (Some(1), 1), (Some(1), 3), (Some(1), 4)];
+    let told = steps
+        .into_iter()
+        .filter_map(|(code, second)| Some((second, station.set(position, code, at(second))?)));
+    assert_eq!(
+        told.map(|(second, unit)| (second, unit.bytes()[9])).collect::<Vec<_>>(),
+        [(2, 0x82), (1, 1), (3, 1)]
+    );
+}
+
+#[test]
 fn a_master_that_asked_before_the_first_poll_gets_the_value_as_a_background_scan() {
     let mut station = station(0);
     let read = station.handle(Time(0), MASTER, unit(&[102, 1, 5, 0, 1, 0, 1, 0, 0])).replies;

@@ -1,0 +1,65 @@
+#!/usr/bin/env python3
+"""Runs the test of each open bug. Each is expected to fail, and the README's known issues must name it.
+
+A case is a folder with `about.txt`, and either a script `run` or a `grid.json` and a `scenario.json` for `sim`.
+Exit status: 0, or 1 if a case is not in the README, or one in virtual time no longer shows its bug.
+"""
+
+import argparse
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+LIMIT_S = 300
+
+
+@dataclass(frozen=True)
+class Result:
+    verdict: str
+    last_words: str
+    fails_the_check: bool
+
+
+def run(*words: object) -> tuple[int, str]:
+    command = ["timeout", str(LIMIT_S), *map(str, words)]
+    ran = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL, check=False)
+    has_crashed = "Traceback (most recent call last)" in ran.stderr
+    lines = (ran.stdout.strip() or ran.stderr.strip()).splitlines() or [""]
+    return 2 if has_crashed else ran.returncode, lines[-1][:200]
+
+
+def play(case: Path, binaries: Path) -> Result:
+    is_scripted = (case / "run").exists()
+    with tempfile.TemporaryDirectory() as out:
+        simulation = (binaries / "larkspur", "sim", case / "grid.json", case / "scenario.json", "--out", out)
+        status, last_words = run(case / "run", binaries) if is_scripted else run(*simulation)
+    verdict = {0: "PASSED", 1: "failed as expected"}.get(status, "NOT RUN")
+    # A script runs in real time, so it may miss its moment. Some also need root, `strace` or a loop device.
+    return Result(verdict, last_words, fails_the_check=status != 1 and not is_scripted)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binaries", type=Path, help="the folder with larkspur and larkspur-node")
+    parser.add_argument("names", nargs="*", help="run only the cases whose path holds one of these")
+    parser.add_argument("--jobs", type=int, default=1, help="allow two idle cores for each")
+    options = parser.parse_args()
+    cases = [about.parent for about in sorted(HERE.glob("*/*/about.txt"))]
+    readme = (HERE.parent / "README.md").read_text(encoding="utf-8")
+    unlisted = [case.name for case in cases if case.name not in readme]
+    chosen = [case for case in cases if any(name in str(case.relative_to(HERE)) for name in options.names or [""])]
+    with ThreadPoolExecutor(options.jobs) as pool:
+        results = list(pool.map(lambda case: play(case, options.binaries.resolve()), chosen))
+    for case, result in zip(chosen, results, strict=True):
+        print(f"{result.verdict:19}{case.relative_to(HERE)}: {result.last_words}")
+    for name in unlisted:
+        print(f"The README's known issues don't name {name}.")
+    return 1 if unlisted or any(result.fails_the_check for result in results) else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
