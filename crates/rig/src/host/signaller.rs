@@ -30,6 +30,8 @@ pub fn obey(site: &Site, summonses: Receiver<Summons>, launcher: Sender<Job>) ->
             Control::Start { disk, clock_offset_ms, watermark } => {
                 berth.kill();
                 post.gear.lock().restore_watermark(watermark);
+                // The host passes each watermark on to the lab with the controller's reports, and confirms none.
+                post.gear.lock().confirm_watermark(u64::MAX);
                 sign();
                 let _ = launcher.send(Job::Start { switch, turn: berth.turn, disk, clock_offset_ms });
             }
