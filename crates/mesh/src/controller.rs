@@ -18,9 +18,7 @@ use std::time::Duration;
 
 /// A controller is ready by now whatever it still lacks, which it then tells clients is unknown. The rest of the
 /// 5 s is for a busy computer to start the program and wake it.
-const READY_AT_LATEST: Duration = Duration::from_millis(4_200);
-/// A computer that is starting many programs has used this much more of that time before one begins to run.
-const LAUNCH_TAKES: Duration = Duration::from_millis(600);
+const READY_AT_LATEST: Duration = Duration::from_millis(3_600);
 
 /// The driver calls `handle_*` as things happen, and [`Controller::poll`] after the start, after each batch of
 /// those calls, whenever the switch's reading changes, and at [`Controller::next_wake`].
@@ -82,7 +80,7 @@ impl<P: Protocol> Controller<P> {
     /// The program began at `began`, before its disk and switchgear were ready, and its time to be ready runs from
     /// then.
     pub fn with_program_start(mut self, began: Time) -> Self {
-        self.ready_by = Some((began + (READY_AT_LATEST - LAUNCH_TAKES)).max(self.next_wake + START_UP));
+        self.ready_by = Some((began + READY_AT_LATEST).max(self.next_wake + START_UP));
         self
     }
 
