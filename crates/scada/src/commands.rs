@@ -12,6 +12,7 @@ use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::{Key, Position};
 use larkspur_mesh::{Order, Time};
 use larkspur_node::notice;
+use larkspur_node::operator::FirstAsked;
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -29,21 +30,31 @@ pub struct Command<'a> {
     pub allowed: bool,
 }
 
+/// A command that is to be carried out.
+#[derive(Clone, Copy)]
+pub struct Errand {
+    pub switch: Key,
+    pub order: Order,
+    pub asked: FirstAsked,
+}
+
 #[derive(Default)]
 pub struct Commands(HashMap<Key, Stage>);
 
 enum Stage {
-    Selected { by: Master, to: Position, until: Time },
+    Selected { by: Master, to: Position, at: FirstAsked, until: Time },
     Executing { by: Master, to: Position, request: Unit },
 }
 
 impl Commands {
-    pub fn handle(&mut self, now: Time, command: Command) -> (Unit, Option<Order>) {
+    pub fn handle(&mut self, now: Time, command: Command) -> (Unit, Option<Errand>) {
         let Command { from, switch, request, qualifier, tag, allowed } = command;
         self.0.retain(|_, stage| !matches!(stage, Stage::Selected { until, .. } if *until <= now));
         // Whatever a master sends next uses up its selection.
         let selected = match self.0.get(&switch) {
-            Some(&Stage::Selected { by, to, .. }) if by == from => self.0.remove(&switch).and(Some(to)),
+            Some(&Stage::Selected { by, to, at, .. }) if by == from => {
+                self.0.remove(&switch).and(Some((to, at)))
+            }
             _ => None,
         };
         if request.cause() == Some(Cot::Deactivation) {
@@ -58,16 +69,19 @@ impl Commands {
         if !allowed || self.0.contains_key(&switch) || !tag.is_none_or(|tag| is_timely(from, tag)) {
             return (confirm(false), None);
         }
-        match qualifier.se {
-            SelectExecute::Select => {
-                self.0.insert(switch, Stage::Selected { by: from, to, until: now + SELECTION_LASTS });
+        match (qualifier.se, selected) {
+            (SelectExecute::Select, _) => {
+                let (at, until) = (FirstAsked::now(), now + SELECTION_LASTS);
+                self.0.insert(switch, Stage::Selected { by: from, to, at, until });
                 (confirm(true), None)
             }
-            SelectExecute::Execute if selected == Some(to) => {
+            (SelectExecute::Execute, Some((selected, at))) if selected == to => {
                 self.0.insert(switch, Stage::Executing { by: from, to, request: request.clone() });
-                (confirm(true), Some(order))
+                // A close may end only the holds that stood at its select. An open outranks every close until now.
+                let asked = if order == Order::Close { at } else { FirstAsked::now() };
+                (confirm(true), Some(Errand { switch, order, asked }))
             }
-            SelectExecute::Execute => (confirm(false), None),
+            (SelectExecute::Execute, _) => (confirm(false), None),
         }
     }
 

@@ -2,20 +2,25 @@
 
 use crate::asdu::Moment;
 use crate::clock::Offset;
+use crate::commands::Errand;
+use crate::ending::Ending;
 use crate::values::{self, Witness, position_code, reason_code};
 use crate::{Kind, Point};
 use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::{Key, Side};
 use larkspur_mesh::{Entry, Incarnation, Order, Time};
 use larkspur_node::log::Operation;
-use larkspur_node::operator::{Answer, CallId, Client, Contact, Outcome, Request, Status, Switchboard};
+use larkspur_node::operator::{Answer, CallId, Client, Contact, Request, Status, Switchboard};
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 /// A controller that leaves a poll unanswered for this long is unreachable.
 const POLL_PATIENCE: Duration = Duration::from_secs(2);
+/// From the controller's last word that it is working on the order.
 const ORDER_PATIENCE: Duration = Duration::from_secs(10);
+/// How often a switch is polled while a command's termination waits for it to come to rest.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// How many operations between two polls are still told one by one.
 const OPERATIONS_PER_POLL: u16 = 16;
 /// While they restore a section, controllers pass through reasons why they can't. One that stands this long is real.
@@ -52,8 +57,8 @@ struct Watch {
     status: Option<Status>,
     /// For each side that is left dark: the count of voltage changes that names the outage, and since when.
     refusing: [Option<(u32, Time)>; 2],
-    /// Whether an order was done. That is told after the next poll, which brings the new position.
-    outcome: Option<bool>,
+    /// How an order ended. That is told after the next poll, which brings the new position.
+    ending: Option<Ending>,
     /// The newest operation that has been told, and the life that showed it.
     told: Option<(Entry, Incarnation)>,
     /// At a restart its clock may step.
@@ -75,7 +80,7 @@ enum Purpose {
     Status,
     /// The status showed a new version, and the log says what happened and when.
     Log(Box<Status>, Offset),
-    Order,
+    Order(Order),
 }
 
 impl Field {
@@ -94,7 +99,7 @@ impl Field {
             stagger: gap * place,
             polled: None,
             refusing: [None; 2],
-            outcome: None,
+            ending: None,
             status: None,
             told: None,
             clock: None,
@@ -106,20 +111,25 @@ impl Field {
     }
 
     /// Its end comes as [`News::OrderOver`].
-    pub fn order(&mut self, now: Time, switch: Key, order: Order) {
-        let request = Request::Order(Client::fresh_order_id(), order);
-        self.call(self.by_key[&switch], request, now + ORDER_PATIENCE, Purpose::Order);
+    pub fn order(&mut self, now: Time, Errand { switch, order, asked }: Errand) {
+        let (watch, request) = (self.by_key[&switch], Request::Order(Client::fresh_order_id(), order));
+        let call = self.switchboard.call_dated(&self.watches[watch].contact, request, asked);
+        self.calls
+            .insert(call, Waiting { watch, until: now + ORDER_PATIENCE, purpose: Purpose::Order(order) });
     }
 
-    fn call(&mut self, watch: usize, request: Request, until: Time, purpose: Purpose) {
+    fn poll(&mut self, now: Time, watch: usize, request: Request, purpose: Purpose) {
         let call = self.switchboard.call(&self.watches[watch].contact, request);
-        if !matches!(purpose, Purpose::Order) {
-            self.watches[watch].poll = Poll::UnderWay(call);
-        }
-        self.calls.insert(call, Waiting { watch, until, purpose });
+        self.watches[watch].poll = Poll::UnderWay(call);
+        self.calls.insert(call, Waiting { watch, until: now + POLL_PATIENCE, purpose });
     }
 
     pub fn tick(&mut self, now: Time) {
+        for (&call, waiting) in &mut self.calls {
+            if self.switchboard.take_working(self.watches[waiting.watch].contact.key, call) {
+                waiting.until = now + ORDER_PATIENCE;
+            }
+        }
         while let Some((call, waiting)) = { self.calls.extract_if(|_, waiting| waiting.until <= now).next() }
         {
             self.switchboard.hang_up(self.watches[waiting.watch].contact.key, call);
@@ -127,7 +137,7 @@ impl Field {
         }
         for watch in 0..self.watches.len() {
             if matches!(self.watches[watch].poll, Poll::Due(due) if due <= now) {
-                self.call(watch, Request::Status, now + POLL_PATIENCE, Purpose::Status);
+                self.poll(now, watch, Request::Status, Purpose::Status);
             }
         }
     }
@@ -145,10 +155,10 @@ impl Field {
     }
 
     fn conclude(&mut self, now: Time, Waiting { watch, purpose, until }: Waiting, answer: Option<Answer>) {
-        let Watch { contact, told, poll, outcome, clock, .. } = &mut self.watches[watch];
+        let Watch { contact, told, poll, ending, clock, .. } = &mut self.watches[watch];
         let status = match (purpose, answer) {
-            (Purpose::Order, answer) => {
-                *outcome = Some(answer == Some(Answer::Order(Outcome::Done)));
+            (Purpose::Order(order), answer) => {
+                *ending = Some(Ending::of(order, answer, now + ORDER_PATIENCE));
                 // A poll under way may have been answered before the move.
                 if let Poll::UnderWay(call) = std::mem::replace(poll, Poll::Due(now)) {
                     self.switchboard.hang_up(contact.key, call);
@@ -164,7 +174,7 @@ impl Field {
                 *clock = Some((status.life, offset));
                 if told.zip(status.own).is_some_and(|((told, _), own)| own.version > told.version) {
                     let purpose = Purpose::Log(status, offset);
-                    return self.call(watch, Request::Log(OPERATIONS_PER_POLL), now + POLL_PATIENCE, purpose);
+                    return self.poll(now, watch, Request::Log(OPERATIONS_PER_POLL), purpose);
                 }
                 Some(*status)
             }
@@ -175,7 +185,7 @@ impl Field {
             _ => None,
         };
         self.watches[watch].note(now, status, self.period);
-        self.tell_status(watch);
+        self.tell_status(now, watch);
     }
 
     fn tell_operations(&mut self, watch: usize, status: &Status, offset: Offset, operations: Vec<Operation>) {
@@ -191,7 +201,7 @@ impl Field {
         }
     }
 
-    fn tell_status(&mut self, watch: usize) {
+    fn tell_status(&mut self, now: Time, watch: usize) {
         let Watch { contact, status, .. } = &self.watches[watch];
         let value = |kind| status.as_ref().and_then(|status| values::of_switch(kind, status));
         let mut values = Kind::OF_SWITCH.map(|kind| (Point { of: contact.key, kind }, value(kind))).to_vec();
@@ -200,7 +210,7 @@ impl Field {
         }
         let (switch, moment) = (contact.key, Moment::now());
         self.news.extend(values.into_iter().map(|(point, code)| News::Value(point, code, moment)));
-        self.news.extend(self.watches[watch].outcome.take().map(|done| News::OrderOver { switch, done }));
+        self.news.extend(self.watches[watch].settle(now).map(|done| News::OrderOver { switch, done }));
     }
 
     /// Nothing, until all on its boundary have been polled: each answer would look like a change.
@@ -235,6 +245,16 @@ impl Watch {
         let next = now + if first { period - self.stagger } else { period };
         let steady_at = self.refusing.iter().flatten().map(|&(_, since)| since + REFUSAL_STEADY_FOR);
         self.poll = Poll::Due(steady_at.filter(|&at| at > now).fold(next, Time::min));
+    }
+
+    /// Whether the order that has ended was done, once that is known.
+    fn settle(&mut self, now: Time) -> Option<bool> {
+        let done = self.ending?.was_done(now, self.status.as_ref());
+        match done {
+            Some(_) => self.ending = None,
+            None => self.poll = Poll::Due(now + LOOK_EVERY),
+        }
+        done
     }
 
     fn witness(&self, side: Side) -> Option<Witness<'_>> {

@@ -134,8 +134,8 @@ impl Hub {
             Notice::Request(request) => {
                 let response = self.station.handle(now, master, request);
                 response.replies.into_iter().for_each(|reply| self.outbox.reply(master, reply));
-                if let Some((switch, order)) = response.order {
-                    self.field.order(now, switch, order);
+                if let Some(errand) = response.order {
+                    self.field.order(now, errand);
                 }
             }
             Notice::Ended => {

@@ -5,6 +5,7 @@
 mod asdu;
 mod clock;
 mod commands;
+mod ending;
 mod field;
 mod gateway;
 mod link;

@@ -1,15 +1,14 @@
 //! The application layer, free of I/O: the points' values, and the answer to each request.
 
 use crate::asdu::{self, Heading, Moment, Sample, Unit, Value};
-use crate::commands::{Command, Commands};
+use crate::commands::{Command, Commands, Errand};
 use crate::{Kind, Point, PointList};
 use iec104::cot::Cot;
 use iec104::types::InformationObjects as Objects;
 use iec104::types::commands::Qoi;
 use iec104::types_id::TypeId;
 use jiff::Timestamp;
-use larkspur_grid::Key;
-use larkspur_mesh::{Order, Time};
+use larkspur_mesh::Time;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::IpAddr;
 
@@ -48,7 +47,7 @@ struct Known {
 #[derive(Default)]
 pub struct Response {
     pub replies: Vec<Unit>,
-    pub order: Option<(Key, Order)>,
+    pub order: Option<Errand>,
 }
 
 impl From<Unit> for Response {
@@ -139,7 +138,7 @@ impl Station {
             from.may_command && !test && !asdu.negative && held.is_some_and(|held| held.present.valid);
         let (reply, order) =
             self.commands.handle(now, Command { from, switch, request, qualifier, tag, allowed });
-        Ok(Response { replies: vec![reply], order: order.map(|order| (switch, order)) })
+        Ok(Response { replies: vec![reply], order })
     }
 
     /// The standard gives these no time tags.

@@ -1,6 +1,7 @@
 //! The gateway's link layer, byte by byte. .ci/checks/scada.sh tests the rest with a real master.
 
-use crate::rack::{Rack, eventually};
+use crate::rack::{Rack, eventually, two_feeders};
+use larkspur_grid::Position;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
@@ -31,14 +32,15 @@ fn start_gateway(rack: &mut Rack, options: &[&str]) -> String {
     address_of(rack.running.get_mut("gateway").unwrap())
 }
 
-struct Master(TcpStream);
+/// With the number that it last acknowledged, as it is on the wire.
+struct Master(TcpStream, [u8; 2]);
 
 impl Master {
     fn open(address: &str) -> Self {
         let stream = TcpStream::connect(address).unwrap();
         stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         stream.set_nodelay(true).unwrap();
-        Self(stream)
+        Self(stream, [0; 2])
     }
 
     fn connect(address: &str) -> Self {
@@ -75,8 +77,8 @@ impl Master {
         let mut units: Vec<Vec<u8>> = Vec::new();
         while !units.last().is_some_and(|unit| is_last(unit)) {
             let frame = self.receive().unwrap();
-            let [low, high] = (u16::from_le_bytes([frame[0], frame[1]]) + 2).to_le_bytes();
-            self.send(&[0x01, 0, low, high]);
+            self.1 = (u16::from_le_bytes([frame[0], frame[1]]) + 2).to_le_bytes();
+            self.send(&[[0x01, 0], self.1].concat());
             units.push(frame[4..].into());
         }
         units
@@ -242,4 +244,60 @@ fn a_point_list_in_use_is_shared_as_it_is_and_never_changed() {
         other.wait().unwrap();
         assert_eq!((served, list()), (serves, before.clone()), "{source}");
     }
+}
+
+const OPEN: u8 = 0x01;
+const CLOSE: u8 = 0x02;
+
+/// A fleet whose N1 takes this long to move, and a master that has selected it.
+fn selected(operate_ms: f64, state: u8) -> (Rack, Master) {
+    let mut file = two_feeders();
+    file.switches[1].operate_ms = Some(operate_ms);
+    let mut rack = Rack::install(file.clone());
+    rack.provision(&file);
+    rack.start_all();
+    let address = start_gateway(&mut rack, &["--commands-from", "127.0.0.1", "--t1", "255"]);
+    await_first_polls(&address);
+    let mut master = Master::connect(&address);
+    master.send(&[0, 0, 0, 0, 46, 1, 6, 0, 1, 0, 6, 0, 0, 0x80 | state]);
+    assert_eq!(master.read_until(|unit| unit[0] == 46).last().unwrap()[2], 7);
+    (rack, master)
+}
+
+impl Master {
+    fn execute(&mut self, state: u8) {
+        self.send(&[2, 0, self.1[0], self.1[1], 46, 1, 6, 0, 1, 0, 6, 0, 0, state]);
+    }
+
+    fn is_terminated_as_done(&mut self) -> bool {
+        self.read_until(|unit| unit[0] == 46 && unit[2] & 0x3F == 10).last().unwrap()[2] == 10
+    }
+}
+
+#[test]
+fn a_close_does_not_end_a_hold_that_came_after_its_select() {
+    let (rack, mut master) = selected(400.0, CLOSE);
+    rack.ask("open N1");
+    master.execute(CLOSE);
+    assert!(!master.is_terminated_as_done());
+    assert_eq!(rack.commands(), [("N1", Position::Open)]);
+}
+
+#[test]
+fn a_command_that_a_restart_interrupts_ends_as_its_switch_does() {
+    let (mut rack, mut master) = selected(2000.0, OPEN);
+    master.execute(OPEN);
+    eventually(|| !rack.commands().is_empty());
+    rack.restart("N1");
+    assert!(master.is_terminated_as_done());
+}
+
+#[test]
+fn a_command_is_not_given_up_while_its_controller_works_on_it() {
+    let (rack, mut master) = selected(4000.0, OPEN);
+    rack.signal("N1", "STOP");
+    master.execute(OPEN);
+    std::thread::sleep(Duration::from_millis(6500));
+    rack.signal("N1", "CONT");
+    assert!(master.is_terminated_as_done());
 }

@@ -52,7 +52,7 @@ fn orders(steps: &[(u64, Master, u8, u8)]) -> Vec<Order> {
     let step = |&(at, master, cause, qualifier): &(u64, Master, u8, u8)| {
         let Response { replies, order } = station.handle(second(at), master, command(cause, qualifier));
         assert_eq!(replies.len(), 1);
-        order.map(|(_, order)| order)
+        order.map(|errand| errand.order)
     };
     steps.iter().filter_map(step).collect()
 }
