@@ -29,6 +29,9 @@ pub struct Entry {
 pub struct SyncToken(pub(crate) Entry);
 
 impl SyncToken {
+    /// How many positions may wait for the log. It would keep no more than these anyway.
+    pub const MAX_BEHIND: usize = 4096;
+
     pub fn entry(&self) -> Entry {
         self.0
     }

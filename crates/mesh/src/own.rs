@@ -3,6 +3,7 @@
 use crate::counter::{Counter, HIGHEST_HEARD};
 use crate::{Action, Boot, Entry, Event, SyncToken, Time, Warning};
 use larkspur_grid::{EdgeIx, Position, Slice};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How long an incarnation with no watermark waits to hear of its forerunner's version, when some neighbour has yet to
@@ -36,8 +37,8 @@ pub struct Own {
     logged: Option<Entry>,
     /// The log, or a neighbour's record from an earlier incarnation, has a version above `logged`.
     outranked: bool,
-    /// The contacts closed and opened again between two readings, and the log has yet to be told.
-    owes_close: bool,
+    /// Each position that the contacts have taken and the log has yet to be given, oldest first.
+    unlogged: VecDeque<Position>,
     log: Log,
     log_failed: bool,
     warned: bool,
@@ -65,7 +66,7 @@ impl Own {
             contacts: None,
             logged: None,
             outranked: false,
-            owes_close: false,
+            unlogged: VecDeque::new(),
             log: Log::Settling,
             log_failed: false,
             warned: false,
@@ -105,12 +106,22 @@ impl Own {
         (self.log, self.log_failed, self.warned) = (Log::Synced(token.0), false, false);
     }
 
-    pub fn failed(&mut self, now: Time, _token: SyncToken) {
+    pub fn failed(&mut self, now: Time, token: SyncToken) {
+        self.unlogged.push_front(token.0.position);
         (self.log, self.log_failed) = (Log::RetryAt(now + RETRY_GAP), true);
     }
 
+    /// The contacts closed and opened again between two readings.
     pub fn owe_close(&mut self) {
-        self.owes_close = true;
+        self.owe(Position::Closed);
+        self.owe(Position::Open);
+    }
+
+    fn owe(&mut self, position: Position) {
+        if self.unlogged.len() >= SyncToken::MAX_BEHIND {
+            self.unlogged.pop_front();
+        }
+        self.unlogged.push_back(position);
     }
 
     /// `at_rest` is None while the contacts travel.
@@ -121,7 +132,10 @@ impl Own {
         witnesses: Witnesses,
         actions: &mut Vec<Action>,
     ) {
-        self.contacts = at_rest.or(self.contacts);
+        if let Some(position) = at_rest.filter(|_| at_rest != self.contacts) {
+            self.contacts = at_rest;
+            self.owe(position);
+        }
         if self.log_failed && !std::mem::replace(&mut self.warned, true) {
             actions.push(Action::Event(Event::Warning(Warning::LogFailed)));
         }
@@ -131,8 +145,6 @@ impl Own {
             if self.contacts == Some(entry.position) {
                 self.logged = Some(entry);
                 actions.push(Action::Event(Event::Ack(entry)));
-            } else {
-                self.outranked = true;
             }
         }
         self.had_company |=
@@ -140,9 +152,10 @@ impl Own {
         if self.next_wake(witnesses) <= now {
             self.log = Log::Idle;
         }
-        let wants_entry = !self.is_logged() || self.outranked || self.log_failed || self.owes_close;
-        if let Some(position) = at_rest.filter(|_| wants_entry && self.log == Log::Idle) {
-            let position = if std::mem::take(&mut self.owes_close) { Position::Closed } else { position };
+        let again = at_rest.filter(|_| self.outranked || !self.is_logged());
+        if self.log == Log::Idle
+            && let Some(position) = self.unlogged.pop_front().or(again)
+        {
             let tick = self.counter.tick();
             self.ticks = Some([self.ticks.map_or(tick, |[first, _]| first), tick]);
             let version = 2 * tick + u64::from(position == Position::Closed);
@@ -165,7 +178,7 @@ impl Own {
 
     /// It is logged, and so is any position that the contacts took and left again.
     pub fn is_durable(&self) -> bool {
-        self.is_logged() && self.log == Log::Idle && !self.owes_close
+        self.is_logged() && self.log == Log::Idle && self.unlogged.is_empty()
     }
 
     pub fn logged(&self) -> Option<Entry> {
@@ -198,7 +211,7 @@ impl Own {
         let has_watermark = self.counter.has_watermark();
         match (self.log, witnesses) {
             (Log::RetryAt(at), _) => at,
-            (Log::Idle, _) if self.owes_close => self.born,
+            (Log::Idle, _) if !self.unlogged.is_empty() => self.born,
             (Log::Settling, Witnesses::AllVouched) => self.born,
             (Log::Settling, _) if self.remembered && has_watermark => self.born,
             (Log::Settling, _) if self.remembered || has_watermark => self.born + WAIT_WHEN_REMEMBERED,

@@ -8,15 +8,18 @@ const LOG_OF_0_3_0: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../node/src/log/fixtures/operations-0.3.0.bin");
 
 struct Call {
+    thread: String,
     text: String,
     /// The buffer that it wrote or sent.
     bytes: Vec<u8>,
 }
 
+/// A line begins with its thread's id.
 fn parse(line: &str) -> Call {
+    let (thread, line) = line.split_once(' ').unwrap();
     let escaped = line.split('"').nth(1).unwrap_or_default();
     let bytes = escaped.split("\\x").filter_map(|byte| u8::from_str_radix(byte, 16).ok()).collect();
-    Call { text: line.into(), bytes }
+    Call { thread: thread.into(), text: line.trim_start().into(), bytes }
 }
 
 impl Call {
@@ -34,25 +37,20 @@ impl Call {
     }
 
     fn file(&self) -> u32 {
-        self.text.split(['(', ',']).nth(1).unwrap().parse().unwrap()
+        self.text.split(['(', ',', ')', ' ']).nth(1).unwrap().parse().unwrap()
     }
 
     fn begins_sync_of(&self, file: u32) -> bool {
-        self.text.contains(&format!("aio_data={file:#x}, aio_lio_opcode=IOCB_CMD_FDSYNC, aio_fildes={file}"))
-            || self.is_whole_sync_of(file)
+        self.is("fdatasync") && self.file() == file
     }
 
-    fn ends_sync_of(&self, file: u32) -> bool {
-        let finished = self.is("io_getevents") && self.text.contains(&format!("data={file:#x},"));
-        (finished && self.text.contains("res=0,")) || self.is_whole_sync_of(file)
-    }
-
-    fn is_whole_sync_of(&self, file: u32) -> bool {
-        self.text.starts_with(&format!("fdatasync({file})")) && self.text.ends_with("= 0")
+    /// A call that another thread's interrupts in the trace ends on a later line.
+    fn ends_sync(&self) -> bool {
+        self.text.contains("fdatasync") && self.text.ends_with("= 0")
     }
 }
 
-fn every_operation_is_synced_before_it_is_sent(strace_options: &[&str], sync_call: &str) {
+fn every_operation_is_synced_before_it_is_sent(strace_options: &[&str], is_in_background: bool) {
     let mut rack = Rack::provisioned();
     // Versions go on from those in this log, which are too long to turn up in a datagram by chance.
     let disk = rack.folder("N1").join("disk");
@@ -62,7 +60,7 @@ fn every_operation_is_synced_before_it_is_sent(strace_options: &[&str], sync_cal
     let trace = rack.directory.path().join("strace");
     let mut strace = Command::new("strace");
     // With -D the controller, and not strace, is the rack's child.
-    strace.args(["-D", "-xx", "-s", "4096", "-o"]).arg(&trace).args(strace_options);
+    strace.args(["-D", "-f", "-xx", "-s", "4096", "-o"]).arg(&trace).args(strace_options);
     rack.start_as("N1", strace.arg(NODE).args(rack.launch("N1").to_arguments()));
     rack.start_all();
     for order in ["open N1", "close N1"].repeat(3) {
@@ -81,7 +79,7 @@ fn every_operation_is_synced_before_it_is_sent(strace_options: &[&str], sync_cal
     for version in operations.iter().map(|operation| operation.entry.version) {
         let written = find(0, &|call| call.is("pwrite64") && call.carries(version));
         let begun = find(written, &|call| call.begins_sync_of(calls[written].file()));
-        let synced = find(begun, &|call| call.ends_sync_of(calls[written].file()));
+        let synced = find(begun, &|call| call.thread == calls[begun].thread && call.ends_sync());
         let to_neighbour =
             find(0, &|call| call.is("sendto") && call.carries(version) && call.bytes[0] < 0x80);
         let to_operator =
@@ -90,20 +88,21 @@ fn every_operation_is_synced_before_it_is_sent(strace_options: &[&str], sync_cal
         println!(
             "version {version}: written in call {written}, synced in {synced}, first sent in {to_neighbour}"
         );
-        assert!(calls[synced].is(sync_call) && synced < to_neighbour.min(to_operator).min(to_bench));
+        assert_eq!(calls[synced].thread != calls[0].thread, is_in_background);
+        assert!(synced < to_neighbour.min(to_operator).min(to_bench));
     }
 }
 
 #[test]
 #[ignore = "needs strace: .ci/checks/field.sh"]
 fn a_background_sync_ends_before_the_operation_is_told_to_anyone() {
-    every_operation_is_synced_before_it_is_sent(&[], "io_getevents");
+    every_operation_is_synced_before_it_is_sent(&[], true);
 }
 
 #[test]
 #[ignore = "needs strace: .ci/checks/field.sh"]
-fn so_does_fdatasync_on_a_kernel_without_asynchronous_io() {
-    every_operation_is_synced_before_it_is_sent(&["-e", "inject=io_setup:error=ENOSYS"], "fdatasync");
+fn so_does_a_sync_on_a_machine_with_no_thread_to_spare() {
+    every_operation_is_synced_before_it_is_sent(&["-e", "inject=clone,clone3:error=EAGAIN"], false);
 }
 
 /// Restarts N1 with each `call` on one path in its folder failing, and gives it an order.
@@ -111,7 +110,7 @@ fn open_while_failing(path: &str, call: &str, error: &str) -> Rack {
     let mut rack = Rack::up();
     rack.kill("N1");
     let mut strace = Command::new("strace");
-    strace.args(["-D", "-o", "/dev/null", "-e", &format!("inject={call}:error={error}"), "-P"]);
+    strace.args(["-D", "-f", "-o", "/dev/null", "-e", &format!("inject={call}:error={error}"), "-P"]);
     rack.start_as(
         "N1",
         strace.arg(rack.folder("N1").join(path)).arg(NODE).args(rack.launch("N1").to_arguments()),

@@ -49,3 +49,21 @@ fn a_restart_believes_the_contacts_over_the_log() {
     rig.within(1_000, |rig| rig.at(0).is_ready());
     assert_eq!(rig.at(0).own_switch().unwrap().position, Position::Open);
 }
+
+#[test]
+fn every_move_is_logged_though_the_disk_is_slow_or_full_while_it_is_made() {
+    for (disk_ms, disk_full) in [(1_000, false), (1, true)] {
+        let mut rig = Rig::settled(&grids::line(2), 1);
+        let before = rig.poles[0].disk.len();
+        (rig.poles[0].disk_ms, rig.poles[0].disk_full) = (disk_ms, disk_full);
+        for _ in 0..3 {
+            rig.flip(0);
+            rig.run(100);
+        }
+        rig.poles[0].disk_full = false;
+        rig.run(4_000);
+        let logged: Vec<_> = rig.poles[0].disk[before..].iter().map(|entry| entry.position).collect();
+        assert_eq!(logged, [Position::Open, Position::Closed, Position::Open]);
+        assert!(rig.agrees());
+    }
+}

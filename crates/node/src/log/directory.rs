@@ -1,22 +1,42 @@
 //! The folder that holds the logs, which one program at a time may write.
 
-use super::ring::Damage;
-use std::cell::OnceCell;
+use super::ring::Trouble;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+
+/// Every write and sync of the logs goes through this, so that a test can fail each in turn and cut the power.
+pub trait Device: Send + Sync {
+    fn write(&self, file: &File, bytes: &[u8], at: u64) -> io::Result<()> {
+        file.write_all_at(bytes, at)
+    }
+
+    fn sync_data(&self, file: &File) -> io::Result<()> {
+        file.sync_data()
+    }
+
+    fn sync_names(&self, folder: &Path) -> io::Result<()> {
+        File::open(folder)?.sync_all()
+    }
+}
+
+struct Kernel;
+
+impl Device for Kernel {}
 
 /// Its clones share one lock.
 #[derive(Clone)]
 pub struct Directory {
     path: PathBuf,
-    locked: Rc<OnceCell<File>>,
+    locked: Arc<Mutex<Option<File>>>,
+    pub device: Arc<dyn Device>,
 }
 
 impl Directory {
     pub fn new(path: &Path) -> Self {
-        Self { path: path.to_owned(), locked: Rc::default() }
+        Self { path: path.to_owned(), locked: Arc::default(), device: Arc::new(Kernel) }
     }
 
     pub fn path(&self) -> &Path {
@@ -24,25 +44,27 @@ impl Directory {
     }
 
     /// Makes it if need be, and keeps every other program out until the last clone is dropped.
-    pub fn claim(&self) -> Result<(), Damage> {
-        if self.locked.get().is_none() {
+    pub fn claim(&self) -> Result<(), Trouble> {
+        let mut locked = self.locked.lock().expect("nothing panics while it claims the folder");
+        if locked.is_none() {
             fs::create_dir_all(&self.path)?;
             let folder = File::open(&self.path)?;
             folder.try_lock().map_err(|cause| match cause {
-                TryLockError::WouldBlock => Damage::InUse,
+                TryLockError::WouldBlock => Trouble::InUse,
                 TryLockError::Error(cause) => cause.into(),
             })?;
-            self.locked.get_or_init(|| folder);
+            *locked = Some(folder);
         }
         Ok(())
     }
 
     /// Makes its files' names last, and its own.
     pub fn sync(&self) -> io::Result<()> {
-        File::open(&self.path)?.sync_all()?;
-        match File::open(self.path.join("..")).and_then(|parent| parent.sync_all()) {
-            // A read-only image can't be synced, and has no new name to lose.
-            Err(cause) if matches!(cause.kind(), ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem) => {
+        use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        self.device.sync_names(&self.path)?;
+        match self.device.sync_names(&self.path.join("..")) {
+            // A read-only image or another user's folder can't be synced, and this program made no name in it.
+            Err(cause) if matches!(cause.kind(), InvalidInput | ReadOnlyFilesystem | PermissionDenied) => {
                 Ok(())
             }
             outcome => outcome,

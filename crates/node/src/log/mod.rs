@@ -1,10 +1,12 @@
 //! What a controller keeps on its disk: its switch's operations, and the orders that it has taken.
 
 mod directory;
+mod file;
+mod former;
 mod moves;
 mod operation;
+mod orders;
 mod ring;
-mod syncer;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -12,15 +14,15 @@ mod writer;
 pub(crate) use directory::Directory;
 pub(crate) use moves::Moves;
 pub use operation::{Operation, Why};
-pub(crate) use syncer::Syncer;
-pub(crate) use writer::Log;
+pub(crate) use orders::{OrderLog, Turn};
+pub(crate) use writer::{Bell, Log};
 
 use crate::Error;
 use crate::error::InFile;
 use crate::folder::DISK;
 use larkspur_grid::{Key, Reason};
 use larkspur_mesh::{Order, OrderId};
-use ring::Record;
+use ring::{Contents, Record};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::path::Path;
@@ -37,13 +39,19 @@ pub(crate) enum OrderRecord {
 
 impl Record for OrderRecord {
     const FILE: &str = "orders.log";
-    const FORMAT: u8 = 1;
-    const SLOTS: u64 = 512;
-    const SLOT_BYTES: usize = 64;
+    const FORMAT: u8 = 2;
+    /// The 256 orders that are remembered take two each. Those still under way around them take the rest.
+    const SLOTS: u64 = 1024;
+    const SLOT_BYTES: usize = 128;
+
+    fn scan_former(file: &File, owner: Key) -> Option<Contents<Self>> {
+        former::orders(file, owner)
+    }
 }
 
 /// The operations in a controller's folder, oldest first. The log keeps the newest 4,096.
 pub fn operations(folder: &Path, switch: Key) -> Result<Vec<Operation>, Error> {
     let path = folder.join(DISK).join(Operation::FILE);
-    Ok(ring::scan(&File::open(&path).in_file(&path)?, switch, usize::MAX).in_file(&path)?.records)
+    let contents = ring::scan(&File::open(&path).in_file(&path)?, switch, usize::MAX).in_file(&path)?;
+    contents.damage.map_or(Ok(contents.records), |damage| Err(Error::file(&path, damage)))
 }

@@ -1,9 +1,11 @@
 //! Works out why the switch moved, from what the protocol stated and what the switchgear shows.
 
-use super::operation::Why;
+use super::operation::{Operation, Why};
+use crate::clock;
 use crate::operator_name::OperatorName;
 use larkspur_grid::Position;
-use larkspur_mesh::{Cause, Command, Contacts, HoldCause, Motive, OrderId, Reading};
+use larkspur_mesh::{Cause, Command, Contacts, Entry, HoldCause, Motive, OrderId, Reading, SyncToken};
+use std::collections::VecDeque;
 
 #[derive(Default)]
 pub struct Moves {
@@ -12,10 +14,16 @@ pub struct Moves {
     stated: Option<Why>,
     commanded: Option<Commanded>,
     commands_given: u32,
-    /// Of the latest move, until it is logged.
-    unlogged: Option<Why>,
-    /// Of a close that no reading showed, which is logged before that.
-    unseen: Option<Why>,
+    /// The same positions that the controller has yet to log, in turn.
+    unlogged: VecDeque<Move>,
+    clock_offset_ms: i64,
+}
+
+#[derive(Clone, Copy)]
+struct Move {
+    to: Position,
+    at_us: u64,
+    why: Why,
 }
 
 struct Commanded {
@@ -25,6 +33,10 @@ struct Commanded {
 }
 
 impl Moves {
+    pub fn new(clock_offset_ms: i64) -> Self {
+        Self { clock_offset_ms, ..Self::default() }
+    }
+
     /// `giver` names whoever gave an order.
     pub fn state(&mut self, motive: Motive, giver: impl FnOnce(OrderId) -> OperatorName) {
         let name = if let Motive::Order(id) = motive { giver(id) } else { OperatorName::default() };
@@ -41,35 +53,47 @@ impl Moves {
 
     pub fn observe(&mut self, reading: Reading) {
         let Contacts::At(position) = reading.contacts else { return };
-        if let Some(before) = self.rest.replace(reading).filter(|before| before.contacts != reading.contacts)
-        {
+        let Some(before) = self.rest.replace(reading) else { return self.push(position, Why::Found) };
+        if before.contacts != reading.contacts {
             let commanded = self.commanded.take().filter(|commanded| commanded.to == position);
             let moved = |motive| Why::Moved(motive, OperatorName::default());
             let why = by_itself(&before, &reading).map(moved).or(commanded.map(|commanded| commanded.why));
-            self.unlogged = Some(why.unwrap_or(moved(Motive::Other)));
-        } else if (reading.move_refused || reading.move_lapsed)
-            && reading.commands_taken == self.commands_given
-        {
+            self.push(position, why.unwrap_or(moved(Motive::Other)));
+        } else if reading.move_refused && reading.commands_taken == self.commands_given {
             self.commanded = None;
         }
     }
 
     /// The commanded close landed, and was undone before the next reading.
     pub fn infer_close(&mut self) {
-        let Some(Commanded { why, from, .. }) = self.commanded.take() else { return };
+        let (why, from) = self.commanded.take().map_or((Why::Unrecorded, None), |it| (it.why, it.from));
         let opener = from.zip(self.rest).and_then(|(before, after)| by_itself(&before, &after));
-        self.unseen = Some(why);
-        self.unlogged = Some(Why::Moved(opener.unwrap_or(Motive::Other), OperatorName::default()));
+        self.push(Position::Closed, why);
+        self.push(Position::Open, Why::Moved(opener.unwrap_or(Motive::Other), OperatorName::default()));
     }
 
-    /// For the entry that is logged now.
-    pub fn take_why(&mut self) -> Why {
-        self.unseen.take().or_else(|| self.unlogged.take()).unwrap_or(Why::Found)
+    fn push(&mut self, to: Position, why: Why) {
+        if self.unlogged.len() >= SyncToken::MAX_BEHIND {
+            self.unlogged.pop_front();
+        }
+        self.unlogged.push_back(Move { to, at_us: self.wall_clock_us(), why });
     }
 
-    /// Its entry could not be written, and will be tried again.
-    pub fn put_back(&mut self, why: Why) {
-        self.unlogged.get_or_insert(why);
+    /// The line for the entry that is logged now.
+    pub fn take(&mut self, entry: Entry) -> Operation {
+        match self.unlogged.pop_front_if(|next| next.to == entry.position) {
+            Some(Move { at_us, why, .. }) => Operation { entry, at_us, why },
+            None => Operation { entry, at_us: self.wall_clock_us(), why: Why::Found },
+        }
+    }
+
+    /// It could not be written, and will be tried again.
+    pub fn put_back(&mut self, Operation { entry, at_us, why }: Operation) {
+        self.unlogged.push_front(Move { to: entry.position, at_us, why });
+    }
+
+    pub fn wall_clock_us(&self) -> u64 {
+        clock::wall_us(self.clock_offset_ms)
     }
 }
 
@@ -103,6 +127,13 @@ mod tests {
         Why::Moved(motive, OperatorName::default())
     }
 
+    impl Moves {
+        fn take_why(&mut self) -> Why {
+            let position = self.unlogged.front().unwrap().to;
+            self.take(Entry { position, version: 1 }).why
+        }
+    }
+
     fn opened_by(cause: Cause) -> Reading {
         let interruption =
             Some(Interruption { cause, fed: None, counts: [0, 1], after_fault: false, repeated: false });
@@ -121,7 +152,7 @@ mod tests {
 
     fn why_after(mut moves: Moves, readings: &[Reading]) -> Why {
         readings.iter().for_each(|&reading| moves.observe(reading));
-        moves.take_why()
+        moves.unlogged.back().unwrap().why
     }
 
     #[test]
@@ -152,6 +183,21 @@ mod tests {
         moves.infer_close();
         assert_eq!(moves.take_why(), Why::Moved(Motive::Order(OrderId(7)), "Ana".parse().unwrap()));
         assert_eq!(moves.take_why(), moved(Motive::Protection));
+    }
+
+    #[test]
+    fn moves_that_wait_for_the_log_keep_their_own_reasons() {
+        let mut moves = ordered(CLOSED, Position::Open);
+        [opened_by(Cause::Command), CLOSED, opened_by(Cause::Protection)]
+            .into_iter()
+            .for_each(|it| moves.observe(it));
+        let failed = moves.take(Entry { position: Position::Open, version: 2 });
+        moves.put_back(failed);
+        let by_ana = Why::Moved(Motive::Order(OrderId(7)), "Ana".parse().unwrap());
+        assert_eq!(
+            [(); 3].map(|()| moves.take_why()),
+            [by_ana, moved(Motive::Other), moved(Motive::Protection)]
+        );
     }
 
     #[test]

@@ -1,11 +1,15 @@
-use super::ring::{self, Record};
-use super::{Directory, Log, Operation, OrderRecord, Syncer, Why};
+mod failures;
+mod orders;
+
+use super::ring::{self, Damage, Record};
+use super::{Directory, Log, Operation, OrderRecord, Why};
 use crate::port::DiskFault;
-use larkspur_grid::{Key, Position, Side};
+use larkspur_grid::{Key, Position, Reason, Side};
 use larkspur_mesh::{Entry, Motive, Order, OrderId, Time};
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use tempfile::tempdir;
 
@@ -23,28 +27,42 @@ impl Record for Short {
     const SLOT_BYTES: usize = 64;
 }
 
+/// Opens and settles it.
+fn open_as<R: Record>(directory: &Directory, owner: Key) -> (Log<R>, Vec<R>, Vec<String>) {
+    let ((mut log, records), mut warnings) =
+        (Log::open(directory, owner, usize::MAX, None).unwrap(), Vec::new());
+    log.begin(None, Time(0));
+    log.advance(Time(0), DiskFault::default(), &mut warnings).unwrap();
+    (log, records, warnings)
+}
+
 fn open(disk: &Path) -> (Log<Short>, Vec<u64>, Vec<String>) {
-    let mut warnings = Vec::new();
-    let (log, records) = Log::<Short>::open(&Directory::new(disk), OWNER, usize::MAX, &mut warnings).unwrap();
+    let (log, records, warnings) = open_as::<Short>(&Directory::new(disk), OWNER);
     (log, records.into_iter().map(|record| record.0).collect(), warnings)
 }
 
 fn append(log: &mut Log<Short>, value: u64, fault: DiskFault) -> bool {
-    log.append(Short(value), Time(0));
-    log.advance(Time(0), fault, None, &mut Vec::new()).unwrap().1
+    log.begin(Some(Short(value)), Time(0));
+    log.advance(Time(0), fault, &mut Vec::new()).unwrap().is_synced
+}
+
+fn write<R: Record>(file: &fs::File, owner: Key, number: u64, record: &R) {
+    let (bytes, at) = ring::place(owner, number, record);
+    file.write_all_at(&bytes, at).unwrap();
 }
 
 /// The file after `count` appends of 0, 1, 2 and so on.
 fn image(count: u64) -> Vec<u8> {
     let file = tempfile::NamedTempFile::new().unwrap();
-    (0..count).for_each(|number| ring::write(file.as_file(), OWNER, number, &Short(number)).unwrap());
+    (0..count).for_each(|number| write(file.as_file(), OWNER, number, &Short(number)));
     fs::read(file.path()).unwrap()
 }
 
-fn scan(bytes: &[u8]) -> Result<Vec<u64>, ring::Damage> {
+fn scan(bytes: &[u8]) -> Result<Vec<u64>, Damage> {
     let mut file = tempfile::tempfile().unwrap();
     std::io::Write::write_all(&mut file, bytes).unwrap();
-    Ok(ring::scan::<Short>(&file, OWNER, usize::MAX)?.records.into_iter().map(|record| record.0).collect())
+    let contents = ring::scan::<Short>(&file, OWNER, usize::MAX).unwrap();
+    contents.damage.map_or(Ok(contents.records.into_iter().map(|record| record.0).collect()), Err)
 }
 
 #[test]
@@ -97,29 +115,60 @@ fn any_flipped_bit_before_the_newest_record_is_found() {
     for bit in 0..3 * SLOT_BYTES * 8 {
         let mut bytes = clean.clone();
         bytes[bit / 8] ^= 1 << (bit % 8);
-        assert!(matches!(scan(&bytes), Err(ring::Damage::Corrupt(_))), "bit {bit}");
+        assert!(matches!(scan(&bytes), Err(Damage::Corrupt(_))), "bit {bit}");
     }
 }
 
 #[test]
-fn a_corrupt_log_is_reported_set_aside_and_treated_as_empty() {
+fn a_corrupt_log_is_reported_and_set_aside_and_its_sound_records_are_kept() {
     let disk = tempdir().unwrap();
     let mut bytes = image(5);
     bytes[70] ^= 1;
     fs::write(disk.path().join(Short::FILE), &bytes).unwrap();
     let (mut log, records, warnings) = open(disk.path());
-    assert!(records.is_empty() && warnings[0].contains("short.log: it is corrupt"), "{warnings:?}");
+    assert!(records == [0, 2, 3, 4] && warnings[0].contains("short.log: it is corrupt"), "{warnings:?}");
     assert_eq!(fs::read(disk.path().join("short.corrupt")).unwrap(), bytes);
     assert!(append(&mut log, 7, DiskFault::default()));
     drop(log);
-    assert_eq!(open(disk.path()).1, [7]);
+    assert_eq!(open(disk.path()).1, [0, 2, 3, 4, 7]);
+}
+
+#[test]
+fn a_torn_write_of_a_new_block_loses_no_earlier_record() {
+    for (count, first_spoilt) in [(0, 0), (64, 4096), (65, 4096 + 512)] {
+        let disk = tempdir().unwrap();
+        let mut bytes = image(if count == 0 { 1 } else { 65 });
+        bytes[first_spoilt..].fill(0xFF);
+        fs::write(disk.path().join(Short::FILE), bytes).unwrap();
+        let (mut log, records, warnings) = open(disk.path());
+        assert_eq!(records, Vec::from_iter(0..count));
+        assert!(warnings.len() == 1 && warnings[0].contains("unfinished"), "{warnings:?}");
+        assert!((count..count + 2).all(|value| append(&mut log, value, DiskFault::default())));
+        drop(log);
+        let (_, records, warnings) = open(disk.path());
+        assert_eq!((records, warnings), (Vec::from_iter(0..count + 2), vec![]));
+    }
+}
+
+#[test]
+fn rot_in_the_newest_record_does_not_lose_it() {
+    let disk = tempdir().unwrap();
+    let (mut log, ..) = open(disk.path());
+    assert!((0..3).all(|value| append(&mut log, value, DiskFault::default())));
+    drop(log);
+    let mut bytes = image(3);
+    bytes[2 * SLOT_BYTES + 9] ^= 1;
+    fs::write(disk.path().join(Short::FILE), bytes).unwrap();
+    assert_eq!(open(disk.path()).1, [0, 1, 2]);
+    assert_eq!(fs::read(disk.path().join(Short::FILE)).unwrap(), image(3));
 }
 
 #[test]
 fn another_switchs_log_is_not_believed() {
     let file = tempfile::tempfile().unwrap();
-    ring::write(&file, Key(*b"other!"), 0, &Short(1)).unwrap();
-    assert!(matches!(ring::scan::<Short>(&file, OWNER, 1), Err(ring::Damage::Corrupt(_))));
+    write(&file, Key(*b"other!"), 0, &Short(1));
+    let contents = ring::scan::<Short>(&file, OWNER, 1).unwrap();
+    assert!(contents.records.is_empty() && matches!(contents.damage, Some(Damage::Corrupt(_))));
 }
 
 #[test]
@@ -127,7 +176,7 @@ fn a_log_in_a_newer_format_stops_the_start_and_is_left_alone() {
     let disk = tempdir().unwrap();
     let newer = crate::codec::with_checksum([&[2][..], &[0; 55]].concat());
     fs::write(disk.path().join(Short::FILE), &newer).unwrap();
-    let error = Log::<Short>::open(&Directory::new(disk.path()), OWNER, 1, &mut Vec::new()).err().unwrap();
+    let error = Log::<Short>::open(&Directory::new(disk.path()), OWNER, 1, None).err().unwrap();
     assert!(error.to_string().contains("format 2"));
     assert_eq!(fs::read(disk.path().join(Short::FILE)).unwrap(), newer);
 }
@@ -154,26 +203,10 @@ fn a_disk_that_cannot_be_opened_fails_appends_until_it_can() {
 }
 
 #[test]
-fn a_record_is_shown_to_nobody_until_its_background_sync_is_over() {
-    // A kernel without asynchronous I/O syncs in the foreground, which the other tests cover.
-    let Some(syncer) = Syncer::new() else { return };
-    let disk = tempdir().unwrap();
-    let (mut log, ..) = open(disk.path());
-    let advance =
-        |log: &mut Log<Short>| log.advance(Time(0), DiskFault::default(), Some(&syncer), &mut Vec::new());
-    log.append(Short(5), Time(0));
-    assert_eq!((advance(&mut log), log.read(9)), (None, Ok(vec![])));
-    let (file, outcome) = std::iter::repeat_with(|| syncer.finished()).flatten().next().unwrap();
-    assert!(log.owns(file));
-    log.handle_sync(outcome);
-    assert_eq!((advance(&mut log), log.read(9)), (Some((Short(5), true)), Ok(vec![Short(5)])));
-}
-
-#[test]
 fn a_second_writer_is_turned_away_until_the_first_has_gone() {
     let disk = tempdir().unwrap();
     let (mut first, ..) = open(disk.path());
-    let second = Log::<Short>::open(&Directory::new(disk.path()), OWNER, 1, &mut Vec::new());
+    let second = Log::<Short>::open(&Directory::new(disk.path()), OWNER, 1, None);
     assert!(second.err().unwrap().to_string().contains("another controller is running from this folder"));
     assert!(append(&mut first, 1, DiskFault::default()));
     drop(first);
@@ -203,8 +236,8 @@ fn disk_of_0_3_0() -> tempfile::TempDir {
 }
 
 fn read_n1<R: Record>(disk: &Path) -> (Vec<R>, Vec<String>) {
-    let mut warnings = Vec::new();
-    (Log::open(&Directory::new(disk), Key::of("N1"), usize::MAX, &mut warnings).unwrap().1, warnings)
+    let (_, records, warnings) = open_as(&Directory::new(disk), Key::of("N1"));
+    (records, warnings)
 }
 
 #[test]
@@ -227,14 +260,42 @@ fn the_logs_of_0_3_0_open_whole() {
     let orders = [(1, Order::Open), (2, Order::Release), (5, tag), (6, untag), (7, Order::Close)].map(
         |(id, order)| [OrderRecord::Taken(OrderId(id), order), OrderRecord::Served(OrderId(id), Ok(()))],
     );
-    assert_eq!(read_n1::<OrderRecord>(disk.path()), (orders.concat(), vec![]));
+    for _before_and_after_the_upgrade in 0..2 {
+        assert_eq!(read_n1::<OrderRecord>(disk.path()), (orders.concat(), vec![]));
+    }
 }
 
 #[test]
-fn an_upgrade_that_fails_leaves_the_old_log_for_the_next_try() {
+fn the_logs_of_0_4_0_open_whole() {
+    let disk = tempdir().unwrap();
+    fs::write(disk.path().join(Operation::FILE), include_bytes!("fixtures/operations-0.4.0.bin")).unwrap();
+    fs::write(disk.path().join(OrderRecord::FILE), include_bytes!("fixtures/orders-0.4.0.bin")).unwrap();
+    let by_ana = |id| Why::Moved(Motive::Order(OrderId(id)), "Ana".parse().unwrap());
+    let orders = [
+        (1, Order::Open, Ok(())),
+        (2, Order::HotLine(Side::B, true), Ok(())),
+        (3, Order::Close, Err(Reason::HeldOpen)),
+        (4, Order::HotLine(Side::B, false), Ok(())),
+        (5, Order::Repaired(Side::B), Ok(())),
+        (6, Order::Close, Ok(())),
+    ]
+    .map(|(id, order, result)| {
+        [OrderRecord::Taken(OrderId(id), order), OrderRecord::Served(OrderId(id), result)]
+    });
+    for _before_and_after_the_upgrade in 0..2 {
+        let (operations, warnings) = read_n1::<Operation>(disk.path());
+        let lines = Vec::from_iter(operations.iter().map(|it| (it.entry.version, it.why)));
+        assert_eq!((lines, warnings), (vec![(3, Why::Found), (6, by_ana(1)), (15, by_ana(6))], vec![]));
+        assert_eq!(read_n1::<OrderRecord>(disk.path()), (orders.concat(), vec![]));
+    }
+}
+
+#[test]
+fn a_log_whose_upgrade_fails_is_read_all_the_same_and_left_for_the_next_try() {
     let disk = disk_of_0_3_0();
     fs::create_dir(disk.path().join("operations.new")).unwrap();
-    assert_eq!(read_n1::<Operation>(disk.path()).1.len(), 1);
+    let (records, warnings) = read_n1::<Operation>(disk.path());
+    assert_eq!((records.len(), warnings.len()), (3, 1));
     fs::remove_dir(disk.path().join("operations.new")).unwrap();
     assert_eq!(read_n1::<Operation>(disk.path()).0.len(), 3);
 }
@@ -244,7 +305,7 @@ fn the_record_format_is_fixed() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let why = Why::Moved(Motive::Order(OrderId(7)), "Al".parse().unwrap());
     let operation = Operation { entry: Entry { position: Position::Closed, version: 300 }, at_us: 5, why };
-    ring::write(file.as_file(), OWNER, 0, &operation).unwrap();
+    write(file.as_file(), OWNER, 0, &operation);
     let bytes = fs::read(file.path()).unwrap();
     assert_eq!(bytes[..19], *b"\x02switch\x00\x01\xac\x02\x05\x02\x05\x07\x02Al\x00");
     assert_eq!(bytes[120..128], blake3::hash(&bytes[..120]).as_bytes()[..8]);
@@ -255,7 +316,7 @@ fn the_largest_operation_fits_in_its_slot() {
     let why = Why::Moved(Motive::Order(OrderId(u64::MAX)), "é".repeat(32).parse().unwrap());
     let operation =
         Operation { entry: Entry { position: Position::Closed, version: u64::MAX }, at_us: u64::MAX, why };
-    ring::write(&tempfile::tempfile().unwrap(), OWNER, u64::MAX, &operation).unwrap();
+    ring::encode(OWNER, u64::MAX, &operation);
 }
 
 proptest! {

@@ -1,186 +1,185 @@
-//! Appending to one log: a record is written, then synced, and only then counted.
+//! Appending to one log without waiting for the disk. A record is written, then synced, and only then counted.
+//!
+//! Each job has a thread of its own, for as long as it lasts: thousands of controllers may share a machine's thread ids.
 
-use super::directory::{Directory, set_aside};
-use super::ring::{self, Damage, Record};
-use super::syncer::Syncer;
+use super::directory::Directory;
+use super::file::{self, LogFile};
+use super::ring::{Record, Trouble};
 use crate::Error;
 use crate::port::DiskFault;
 use larkspur_grid::Key;
 use larkspur_mesh::Time;
-use std::fs::File;
+use rustix::event::{EventfdFlags, eventfd};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 
-pub struct Log<R> {
-    directory: Directory,
-    path: PathBuf,
-    owner: Key,
-    /// None while it can't be opened. Each append tries again.
-    file: Option<File>,
-    synced_records: u64,
-    append: Append<R>,
-    failing: bool,
-    /// What the file held, if it could not be opened at the start.
-    pub read_late: Option<Vec<R>>,
+const STACK_BYTES: usize = 128 * 1024;
+
+/// Its descriptor signals an edge each time a job ends.
+#[derive(Clone)]
+pub struct Bell(Arc<OwnedFd>);
+
+impl Bell {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(Arc::new(eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?)))
+    }
+
+    pub fn descriptor(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
 }
 
-enum Append<R> {
+pub struct Log<R> {
+    path: PathBuf,
+    owner: Key,
+    /// A job's thread holds this while it waits for the disk.
+    work: Arc<Mutex<Work<R>>>,
+    /// Without one, each job is done at once.
+    bell: Option<Bell>,
+    job: Job<R>,
+    /// None until the file has settled.
+    synced: Option<u64>,
+    is_read: bool,
+    read_late: Option<Vec<R>>,
+    failing: bool,
+}
+
+struct Work<R> {
+    file: LogFile<R>,
+    outcome: Option<Result<(), Trouble>>,
+    read_late: Option<Vec<R>>,
+}
+
+/// One with no record only settles the file.
+enum Job<R> {
     None,
-    Due(R, Time),
-    Syncing(R),
-    Over(R, io::Result<()>),
+    Due(Option<R>, Time),
+    Running(Option<R>),
+}
+
+pub struct Ended<R> {
+    pub record: Option<R>,
+    pub is_synced: bool,
 }
 
 impl<R: Record> Log<R> {
-    /// Returns the `newest` records too. A corrupt or unreadable file is set aside, with a warning, and the log starts
-    /// empty.
+    /// Returns at least the `newest` records too. If they can't be read for now, each job tries again.
     pub fn open(
         directory: &Directory,
         owner: Key,
         newest: usize,
-        warnings: &mut Vec<String>,
+        bell: Option<Bell>,
     ) -> Result<(Self, Vec<R>), Error> {
-        let (path, directory) = (directory.path().join(R::FILE), directory.clone());
-        let mut log = Self {
-            directory,
+        let (file, path) = (LogFile::new(directory, owner), directory.path().join(R::FILE));
+        let records = match file.recover(newest) {
+            Ok(contents) => Some(contents.records),
+            // It is another program's, so it is neither overwritten nor ignored.
+            Err(trouble @ (Trouble::OtherFormat(_) | Trouble::InUse)) => {
+                return Err(Error::file(&path, trouble));
+            }
+            Err(Trouble::Disk(_)) => None,
+        };
+        let log = Self {
             path,
             owner,
-            file: None,
-            synced_records: 0,
-            append: Append::None,
-            failing: false,
+            work: Arc::new(Mutex::new(Work { file, outcome: None, read_late: None })),
+            bell,
+            job: Job::None,
+            synced: None,
+            is_read: records.is_some(),
             read_late: None,
+            failing: false,
         };
-        match log.recover(newest, warnings) {
-            Ok(records) => Ok((log, records)),
-            // It is another program's, so it is neither overwritten nor ignored.
-            Err(damage @ (Damage::OtherFormat(_) | Damage::InUse)) => Err(Error::file(&log.path, damage)),
-            Err(damage) => {
-                warnings.push(log.about(damage));
-                Ok((log, Vec::new()))
-            }
-        }
-    }
-
-    fn scan(&self, newest: usize) -> Result<(File, ring::Contents<R>), Damage> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&self.path);
-        let file = file.map_err(|cause| {
-            // Want of room or of descriptors is no fault of the file's.
-            let is_the_file = matches!(cause.kind(), ErrorKind::PermissionDenied | ErrorKind::IsADirectory)
-                || cause.raw_os_error() == Some(libc::EIO);
-            if is_the_file && self.path.exists() { Damage::Unreadable(cause) } else { cause.into() }
-        })?;
-        let contents = ring::scan(&file, self.owner, newest)?;
-        Ok((file, contents))
-    }
-
-    fn recover(&mut self, newest: usize, warnings: &mut Vec<String>) -> Result<Vec<R>, Damage> {
-        self.directory.claim()?;
-        R::upgrade(&self.path, self.owner)?;
-        let (file, contents) = match self.scan(newest) {
-            Err(damage @ (Damage::Corrupt(_) | Damage::Unreadable(_))) => {
-                let aside = set_aside(&self.path)?;
-                warnings.push(
-                    self.about(format!("{damage}; starting empty, and keeping it as {}", aside.display())),
-                );
-                self.scan(newest)?
-            }
-            scanned => scanned?,
-        };
-        if contents.torn {
-            warnings.push(self.about("its last write is unfinished or corrupt, and is ignored"));
-        }
-        // The last life may have died before a sync, and a new file's name must last as long as its records.
-        file.sync_data()?;
-        self.directory.sync()?;
-        (self.file, self.synced_records) = (Some(file), contents.next_number);
-        Ok(contents.records)
+        Ok((log, records.unwrap_or_default()))
     }
 
     pub fn is_idle(&self) -> bool {
-        matches!(self.append, Append::None)
+        matches!(self.job, Job::None)
     }
 
-    pub fn is_syncing(&self) -> bool {
-        matches!(self.append, Append::Syncing(_))
+    /// The records of earlier lives have been handed over.
+    pub fn is_read(&self) -> bool {
+        self.is_read && self.read_late.is_none()
     }
 
-    /// The last append failed.
+    pub fn is_settled(&self) -> bool {
+        self.synced.is_some()
+    }
+
+    /// The last job failed.
     pub fn is_failing(&self) -> bool {
         self.failing
     }
 
-    /// The record is written by the first [`Log::advance`] at or after `due`.
-    pub fn append(&mut self, record: R, due: Time) {
-        assert!(self.is_idle(), "one append at a time");
-        self.append = Append::Due(record, due);
+    /// The records of earlier lives, if they could not be read at the start and now have been.
+    pub fn take_read_late(&mut self) -> Option<Vec<R>> {
+        self.read_late.take()
+    }
+
+    /// The job begins at the first [`Log::advance`] at or after `due`.
+    pub fn begin(&mut self, record: Option<R>, due: Time) {
+        assert!(self.is_idle(), "one job at a time");
+        self.job = Job::Due(record, due);
     }
 
     pub fn next_wake(&self) -> Option<Time> {
-        match self.append {
-            Append::Due(_, due) => Some(due),
-            Append::Over(..) => Some(Time(0)),
-            Append::None | Append::Syncing(_) => None,
-        }
+        if let Job::Due(_, due) = self.job { Some(due) } else { None }
     }
 
-    pub fn owns(&self, file: RawFd) -> bool {
-        self.file.as_ref().is_some_and(|own| own.as_raw_fd() == file)
-    }
-
-    pub fn handle_sync(&mut self, outcome: io::Result<()>) {
-        if let Append::Syncing(record) = self.append {
-            self.append = Append::Over(record, outcome);
-        }
-    }
-
-    /// Returns a record whose append is over, and whether it is on the disk.
-    pub fn advance(
-        &mut self,
-        now: Time,
-        fault: DiskFault,
-        syncer: Option<&Syncer>,
-        warnings: &mut Vec<String>,
-    ) -> Option<(R, bool)> {
-        if let Append::Due(record, due) = self.append
+    /// Returns the job if it is over.
+    pub fn advance(&mut self, now: Time, fault: DiskFault, warnings: &mut Vec<String>) -> Option<Ended<R>> {
+        if let Job::Due(record, due) = self.job
             && due <= now
         {
-            self.append = match self.write(&record, fault, warnings) {
-                Ok(file) if syncer.is_some_and(|syncer| syncer.start(file)) => Append::Syncing(record),
-                written => Append::Over(record, written.and_then(File::sync_data)),
-            };
+            self.job = Job::Running(record);
+            self.run(record, fault);
         }
-        let Append::Over(record, outcome) = &self.append else { return None };
-        let (record, synced) = (*record, outcome.is_ok());
-        match outcome {
-            Ok(()) => self.synced_records += 1,
-            Err(cause) if !self.failing => warnings.push(self.about(cause)),
-            Err(_) => {}
+        let Job::Running(record) = self.job else { return None };
+        let mut work = self.work.try_lock().ok()?;
+        let outcome = work.outcome.take()?;
+        warnings.extend(work.file.warnings.drain(..).map(|warning| self.about(warning)));
+        if let Err(cause) = &outcome
+            && !self.failing
+        {
+            warnings.push(self.about(cause));
         }
-        (self.append, self.failing) = (Append::None, !synced);
-        Some((record, synced))
+        if let Some(records) = work.read_late.take() {
+            (self.is_read, self.read_late) = (true, Some(records));
+        }
+        (self.job, self.failing, self.synced) = (Job::None, outcome.is_err(), work.file.synced());
+        Some(Ended { record, is_synced: outcome.is_ok() })
     }
 
-    fn write(&mut self, record: &R, fault: DiskFault, warnings: &mut Vec<String>) -> io::Result<&File> {
-        if fault.full {
-            return Err(io::ErrorKind::StorageFull.into());
+    fn run(&self, record: Option<R>, fault: DiskFault) {
+        let (work, bell, is_read) = (self.work.clone(), self.bell.clone(), self.is_read);
+        let job = move || {
+            work.lock().expect("no job panics").carry_out(record, is_read, fault);
+            if let Some(Bell(bell)) = &bell {
+                let _ = rustix::io::write(bell, &1u64.to_ne_bytes());
+            }
+        };
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+        if self.bell.is_none() || thread.spawn(job.clone()).is_err() {
+            job();
         }
-        if self.file.is_none() {
-            self.read_late = Some(self.recover(usize::MAX, warnings).map_err(io::Error::other)?);
-        }
-        let file = self.file.as_ref().expect("it has just been opened");
-        ring::write(file, self.owner, self.synced_records, record)?;
-        Ok(file)
     }
 
-    /// At most the `newest` records that have been synced, oldest first.
+    /// At most the `newest` sound records, oldest first, without one that this life has yet to sync.
     pub fn read(&self, newest: usize) -> Result<Vec<R>, String> {
-        let file = self.file.as_ref().ok_or_else(|| self.about("it can't be opened"))?;
-        let mut contents = ring::scan(file, self.owner, newest + 1).map_err(|damage| self.about(damage))?;
-        if contents.next_number > self.synced_records {
+        let mut contents =
+            file::read(&self.path, self.owner, newest + 1).map_err(|cause| self.about(cause))?;
+        if let Some(damage) = contents.damage {
+            return Err(self.about(damage));
+        }
+        let is_unsynced = match (self.synced, &self.job) {
+            (Some(synced), _) => contents.next_number > synced,
+            // The job that settles the file may have gone on to write its record.
+            (None, Job::Running(record)) => contents.records.last() == record.as_ref(),
+            (None, _) => false,
+        };
+        if is_unsynced {
             contents.records.pop();
         }
         Ok(contents.records.split_off(contents.records.len().saturating_sub(newest)))
@@ -188,5 +187,21 @@ impl<R: Record> Log<R> {
 
     fn about(&self, cause: impl std::fmt::Display) -> String {
         Error::file(&self.path, cause).to_string()
+    }
+}
+
+impl<R: Record> Work<R> {
+    fn carry_out(&mut self, record: Option<R>, is_read: bool, fault: DiskFault) {
+        let mut attempt = || {
+            if !is_read {
+                self.read_late = Some(self.file.recover(usize::MAX)?.records);
+            }
+            match record {
+                Some(_) if fault.full => Err(Trouble::Disk(ErrorKind::StorageFull.into())),
+                Some(record) => self.file.append(&record),
+                None => self.file.settle().map(drop),
+            }
+        };
+        self.outcome = Some(attempt());
     }
 }

@@ -1,9 +1,10 @@
 //! The controller's two logs, written without holding up the protocol.
 
-use crate::log::{Directory, Log, Moves, Operation, OrderRecord, Syncer};
+use crate::error::Doing;
+use crate::log::{Bell, Directory, Log, Moves, Operation, OrderLog, OrderRecord, Turn};
 use crate::port::DiskFault;
-use crate::{Error, clock};
-use larkspur_grid::{Key, Reason};
+use crate::{Error, clock, memory};
+use larkspur_grid::Key;
 use larkspur_mesh::{Order, OrderId, Refusal, SyncToken, Time};
 use std::collections::VecDeque;
 use std::os::fd::RawFd;
@@ -26,87 +27,61 @@ pub struct Disk {
     operations: Log<Operation>,
     token: Option<SyncToken>,
     recovered: Option<Operation>,
-    orders: Log<OrderRecord>,
-    /// Without one, a sync holds up the controller.
-    syncer: Option<Syncer>,
-    clock_offset_ms: i64,
+    orders: OrderLog,
+    bell: Bell,
     warnings: Vec<String>,
 }
 
 impl Disk {
     /// Returns the orders of earlier lives too.
     pub fn open(folder: &Path, owner: Key, clock_offset_ms: i64) -> Result<(Self, Vec<OrderRecord>), Error> {
-        let (directory, mut warnings) = (Directory::new(folder), Vec::new());
-        let (operations, mut last) = Log::open(&directory, owner, 1, &mut warnings)?;
-        let (orders, taken) = Log::open(&directory, owner, usize::MAX, &mut warnings)?;
-        let (recovered, syncer) = (last.pop(), Syncer::new());
-        let moves = Moves::default();
-        Ok((
-            Self { moves, operations, token: None, recovered, orders, syncer, clock_offset_ms, warnings },
-            taken,
-        ))
+        memory::keep_one_arena();
+        let (directory, bell) = (Directory::new(folder), Bell::new().doing("watch the disk")?);
+        let (operations, mut last) = Log::open(&directory, owner, 1, Some(bell.clone()))?;
+        let (orders, taken) = OrderLog::open(&directory, owner, Some(bell.clone()))?;
+        let (moves, recovered) = (Moves::new(clock_offset_ms), last.pop());
+        Ok((Self { moves, operations, token: None, recovered, orders, bell, warnings: Vec::new() }, taken))
     }
 
     /// It becomes readable when [`Disk::advance`] has something to say.
     pub fn descriptor(&self) -> Option<RawFd> {
-        self.syncer.as_ref().map(Syncer::descriptor)
+        Some(self.bell.descriptor())
     }
 
     pub fn log_operation(&mut self, token: SyncToken, due: Time) {
-        self.operations.append(
-            Operation { entry: token.entry(), at_us: self.wall_clock_us(), why: self.moves.take_why() },
-            due,
-        );
+        self.operations.begin(Some(self.moves.take(token.entry())), due);
         self.token = Some(token);
     }
 
-    pub fn log_next_order(&mut self, queue: &mut VecDeque<OrderRecord>, due: Time) {
-        if self.orders.is_idle()
-            && let Some(record) = queue.pop_front()
-        {
-            self.orders.append(record, due);
-        }
+    pub fn log_next_order(&mut self, queue: &mut VecDeque<OrderRecord>, _due: Time) {
+        queue.drain(..).for_each(|record| self.orders.push(record, clock::steady()));
     }
 
     pub fn next_wake(&self) -> Option<Time> {
         self.operations.next_wake().into_iter().chain(self.orders.next_wake()).min()
     }
 
-    /// Starts the writes that are due, and returns one that is over.
+    /// Starts the writes that are due, and returns one thing that has come of them.
     pub fn advance(&mut self, now: Time, fault: DiskFault) -> Option<Logged> {
-        let syncer = self.syncer.as_ref();
-        while (self.operations.is_syncing() || self.orders.is_syncing())
-            && let Some((file, outcome)) = syncer.and_then(Syncer::finished)
-        {
-            if self.operations.owns(file) {
-                self.operations.handle_sync(outcome);
-            } else {
-                self.orders.handle_sync(outcome);
-            }
-        }
-        if let Some((operation, synced)) = self.operations.advance(now, fault, syncer, &mut self.warnings) {
-            if !synced {
-                self.moves.put_back(operation.why);
-            }
+        if let Some(ended) = self.operations.advance(now, fault, &mut self.warnings) {
+            // The watermark stands in for a log that is read late.
+            self.operations.take_read_late();
             let token = self.token.take().expect("each append has its token");
-            return Some(if synced { Logged::Operation(token) } else { Logged::NoOperation(token) });
-        }
-        if let Some(earlier) = self.orders.read_late.take() {
-            return Some(Logged::Earlier(earlier));
-        }
-        match self.orders.advance(now, fault, syncer, &mut self.warnings)? {
-            (OrderRecord::Taken(id, order), false) if !order.is_guard() => {
-                let detail =
-                    "The log of orders can't be written, so the order was not carried out.".to_owned();
-                Some(Logged::NoOrder(id, order, Refusal { reason: Reason::SwitchFailed, detail }))
+            if ended.is_synced {
+                return Some(Logged::Operation(token));
             }
-            (OrderRecord::Taken(id, order), _) => Some(Logged::Order(id, order)),
-            (OrderRecord::Served(..), _) => None,
+            ended.record.into_iter().for_each(|operation| self.moves.put_back(operation));
+            return Some(Logged::NoOperation(token));
         }
+        Some(match self.orders.advance(now, fault, &mut self.warnings)? {
+            Turn::Act(id, order) => Logged::Order(id, order),
+            Turn::Refuse(id, order, refusal) => Logged::NoOrder(id, order, refusal),
+            Turn::Recall(orders) => Logged::Earlier(orders),
+        })
     }
 
     pub fn wall_clock_us(&self) -> u64 {
-        clock::wall_us(self.clock_offset_ms)
+        self.moves.wall_clock_us()
     }
 
     /// The newest operation of the earlier lives.

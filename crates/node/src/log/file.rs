@@ -1,0 +1,159 @@
+//! One log's file. Every call here waits for the disk.
+
+use super::directory::{Directory, set_aside};
+use super::ring::{self, Contents, Damage, Record, Slot, Trouble};
+use larkspur_grid::Key;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::marker::PhantomData;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+/// Beside a log: the one that will replace it.
+const DRAFT: &str = "new";
+/// Beside a log: a copy of its newest synced record. Without it, rot in that record would pass for a torn write.
+const COPY: &str = "last";
+
+pub struct LogFile<R> {
+    directory: Directory,
+    path: PathBuf,
+    owner: Key,
+    /// With the number of the next record. None until all that the file holds is known to be on the disk.
+    open: Option<(File, u64)>,
+    pub warnings: Vec<String>,
+    records: PhantomData<R>,
+}
+
+impl<R: Record> LogFile<R> {
+    pub fn new(directory: &Directory, owner: Key) -> Self {
+        let (path, directory) = (directory.path().join(R::FILE), directory.clone());
+        Self { directory, path, owner, open: None, warnings: Vec::new(), records: PhantomData }
+    }
+
+    /// What earlier lives left. It needs no writable disk, and makes no sync.
+    pub fn recover(&self, newest: usize) -> Result<Contents<R>, Trouble> {
+        self.directory.claim()?;
+        // The last life died between setting a corrupt log aside and putting its sound records in its place.
+        let draft = self.path.with_extension(DRAFT);
+        if !self.path.try_exists()? && draft.is_file() {
+            fs::rename(draft, &self.path)?;
+        }
+        read(&self.path, self.owner, newest)
+    }
+
+    /// Makes it ready for appends, if it isn't. Returns the number of the next record.
+    pub fn settle(&mut self) -> Result<u64, Trouble> {
+        if let Some((_, next_number)) = self.open {
+            return Ok(next_number);
+        }
+        let mut contents = self.recover(1)?;
+        let is_former = File::open(&self.path).is_ok_and(|file| R::scan_former(&file, self.owner).is_some());
+        let is_forbidden =
+            || open_to_write(&self.path).is_err_and(|cause| cause.kind() == ErrorKind::PermissionDenied);
+        if contents.damage.is_some() || is_former || is_forbidden() {
+            self.rewrite()?;
+            contents = self.recover(1)?;
+        }
+        let file = open_to_write(&self.path)?;
+        // The last life's sync may have failed. Linux then calls the page clean, and only a new write sends it again.
+        if let Some(newest) = contents.records.last() {
+            self.write(&file, contents.next_number - 1, newest)?;
+        }
+        self.directory.device.sync_data(&file)?;
+        self.directory.sync()?;
+        if contents.torn {
+            self.warnings.push("its last write is unfinished or corrupt; all that was synced is kept".into());
+        }
+        self.open = Some((file, contents.next_number));
+        Ok(contents.next_number)
+    }
+
+    /// Copies the sound records to a new file. The old one stays until that is whole on the disk.
+    fn rewrite(&mut self) -> Result<(), Trouble> {
+        let Contents { records, damage, .. } = self.recover(usize::MAX)?;
+        let draft = self.path.with_extension(DRAFT);
+        if let Err(cause) = self.write_whole(&draft, &records) {
+            // It would take what room the disk has left.
+            let _ = fs::remove_file(draft);
+            return Err(cause.into());
+        }
+        // Its number is about to mean another record.
+        let _ = fs::remove_file(self.path.with_extension(COPY));
+        if let Some(damage) = damage {
+            self.directory.sync()?;
+            let (aside, kept) = (set_aside(&self.path)?, records.len());
+            self.warnings.push(format!(
+                "{damage}; going on with its {kept} sound records, and keeping it as {}",
+                aside.display()
+            ));
+        }
+        Ok(fs::rename(draft, &self.path)?)
+    }
+
+    fn write_whole(&self, path: &Path, records: &[R]) -> io::Result<()> {
+        let file = open_to_write(path)?;
+        file.set_len(0)?;
+        for (number, record) in (0..).zip(records) {
+            self.write(&file, number, record)?;
+        }
+        self.directory.device.sync_data(&file)
+    }
+
+    /// After a failure, the next append takes the same slot.
+    pub fn append(&mut self, record: &R) -> Result<(), Trouble> {
+        let number = self.settle()?;
+        let (file, _) = self.open.as_ref().expect("it has just settled");
+        self.write(file, number, record)?;
+        self.directory.device.sync_data(file)?;
+        self.open.iter_mut().for_each(|(_, next_number)| *next_number += 1);
+        // The record is safe without its copy, which the kernel writes out in its own time.
+        let _ = open_to_write(&self.path.with_extension(COPY)).and_then(|copy| {
+            self.directory.device.write(&copy, &ring::encode(self.owner, number, record), 0)
+        });
+        Ok(())
+    }
+
+    /// How many records it has ever synced, once it has settled.
+    pub fn synced(&self) -> Option<u64> {
+        self.open.as_ref().map(|&(_, next_number)| next_number)
+    }
+
+    fn write(&self, file: &File, number: u64, record: &R) -> io::Result<()> {
+        let (bytes, at) = ring::place(self.owner, number, record);
+        self.directory.device.write(file, &bytes, at)
+    }
+}
+
+/// At least the `newest` records, in whichever format. A missing file has none.
+pub fn read<R: Record>(path: &Path, owner: Key, newest: usize) -> Result<Contents<R>, Trouble> {
+    let file = match File::open(path) {
+        Ok(file) => file,
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Contents::none(None)),
+        Err(cause) => {
+            // Want of memory or of descriptors is no fault of the file's.
+            let is_the_file =
+                cause.kind() == ErrorKind::PermissionDenied || cause.raw_os_error() == Some(libc::EIO);
+            return match is_the_file && path.exists() {
+                true => Ok(Contents::none(Some(Damage::Unreadable(cause)))),
+                false => Err(cause.into()),
+            };
+        }
+    };
+    if let Some(former) = R::scan_former(&file, owner) {
+        return Ok(former);
+    }
+    let mut contents = ring::scan(&file, owner, newest)?;
+    let mut copy = vec![0; R::SLOT_BYTES];
+    if File::open(path.with_extension(COPY)).and_then(|mut file| file.read_exact(&mut copy)).is_ok()
+        && let Slot::Record(number, record) = ring::decode(&copy, owner)
+        && number == contents.next_number
+    {
+        contents.records.push(record);
+        contents.next_number += 1;
+    }
+    Ok(contents)
+}
+
+fn open_to_write(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
+}

@@ -1,0 +1,125 @@
+//! The log of orders, and when an order may be acted on. No record is dropped: one that fails is tried again.
+//!
+//! An order that lifts a protection waits for its own record, so that no restart can make its repeat act again. A guard
+//! waits only briefly, since an operator must be able to open a switch whatever the disk does.
+
+use super::ring::Record;
+use super::{Bell, Directory, Log, OrderRecord};
+use crate::Error;
+use crate::port::DiskFault;
+use larkspur_grid::{Key, Reason};
+use larkspur_mesh::{Order, OrderId, Refusal, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const GUARD_PATIENCE: Duration = Duration::from_millis(500);
+const RETRY_GAP: Duration = Duration::from_millis(250);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Turn {
+    Act(OrderId, Order),
+    Refuse(OrderId, Order, Refusal),
+    /// The orders of earlier lives, whose log could not be read at the start.
+    Recall(Vec<OrderRecord>),
+}
+
+pub struct OrderLog {
+    log: Log<OrderRecord>,
+    unwritten: VecDeque<OrderRecord>,
+    /// Orders whose `Taken` has yet to be synced, and since when.
+    waiting: VecDeque<(OrderId, Order, Time)>,
+    turns: VecDeque<Turn>,
+    retry_at: Time,
+}
+
+impl OrderLog {
+    /// Returns the orders of earlier lives too.
+    pub fn open(
+        directory: &Directory,
+        owner: Key,
+        bell: Option<Bell>,
+    ) -> Result<(Self, Vec<OrderRecord>), Error> {
+        let (log, earlier) = Log::open(directory, owner, usize::MAX, bell)?;
+        let (unwritten, waiting, turns) = Default::default();
+        Ok((Self { log, unwritten, waiting, turns, retry_at: Time(0) }, earlier))
+    }
+
+    pub fn push(&mut self, record: OrderRecord, now: Time) {
+        // The circle would lose the oldest too.
+        if self.unwritten.len() >= OrderRecord::SLOTS as usize {
+            self.unwritten.pop_front();
+        }
+        self.unwritten.push_back(record);
+        let OrderRecord::Taken(id, order) = record else { return };
+        self.retry_at = now;
+        if self.log.is_read() || order.is_guard() {
+            self.waiting.push_back((id, order, now));
+        } else {
+            let detail = "Outcome unknown: the log of orders can't be read, so this may repeat an order that was carried \
+                          out. Nothing has moved now.";
+            self.turns.push_back(Turn::Refuse(
+                id,
+                order,
+                Refusal { reason: Reason::Unreachable, detail: detail.into() },
+            ));
+        }
+    }
+
+    /// Call it until it returns None.
+    pub fn advance(&mut self, now: Time, fault: DiskFault, warnings: &mut Vec<String>) -> Option<Turn> {
+        loop {
+            if self.has_job() && self.retry_at <= now {
+                self.log.begin(self.unwritten.pop_front(), now + fault.delay);
+            }
+            let Some(ended) = self.log.advance(now, fault, warnings) else { break };
+            self.turns.extend(self.log.take_read_late().map(Turn::Recall));
+            match (ended.is_synced, ended.record) {
+                (true, Some(OrderRecord::Taken(id, order))) => {
+                    if self.waiting.pop_front_if(|(first, ..)| *first == id).is_some() {
+                        self.turns.push_back(Turn::Act(id, order));
+                    }
+                }
+                (true, _) => {}
+                (false, record) => {
+                    record.into_iter().for_each(|record| self.unwritten.push_front(record));
+                    self.retry_at = now + RETRY_GAP;
+                    self.turns.extend(self.waiting.drain(..).map(|(id, order, _)| without_log(id, order)));
+                }
+            }
+        }
+        // A lift that is overtaken here keeps its date, so it can't undo the guard.
+        self.waiting.retain(|&(id, order, since)| {
+            let is_overdue = order.is_guard() && since + GUARD_PATIENCE <= now;
+            self.turns.extend(is_overdue.then_some(Turn::Act(id, order)));
+            !is_overdue
+        });
+        self.turns.pop_front()
+    }
+
+    fn has_job(&self) -> bool {
+        self.log.is_idle() && !(self.unwritten.is_empty() && self.log.is_settled())
+    }
+
+    pub fn next_wake(&self) -> Option<Time> {
+        let guard = self.waiting.iter().find(|(_, order, _)| order.is_guard());
+        let wakes = [
+            self.turns.front().map(|_| Time(0)),
+            self.has_job().then_some(self.retry_at),
+            guard.map(|&(.., since)| since + GUARD_PATIENCE),
+            self.log.next_wake(),
+        ];
+        wakes.into_iter().flatten().min()
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.log.is_failing()
+    }
+}
+
+fn without_log(id: OrderId, order: Order) -> Turn {
+    if order.is_guard() {
+        return Turn::Act(id, order);
+    }
+    let detail = "The log of orders can't be written, so the order was not carried out.".to_owned();
+    Turn::Refuse(id, order, Refusal { reason: Reason::SwitchFailed, detail })
+}

@@ -1,0 +1,91 @@
+//! When an order may be acted on, and what a restart remembers of it.
+
+use super::OWNER;
+use crate::log::{Directory, OrderLog, OrderRecord, Turn};
+use crate::port::DiskFault;
+use larkspur_mesh::{Order, OrderId, Time};
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+use tempfile::tempdir;
+
+const SOUND: DiskFault = DiskFault { full: false, delay: Duration::ZERO };
+const FULL: DiskFault = DiskFault { full: true, ..SOUND };
+
+fn open(disk: &Path) -> (OrderLog, Vec<OrderRecord>) {
+    OrderLog::open(&Directory::new(disk), OWNER, None).unwrap()
+}
+
+fn taken(id: u64, order: Order) -> OrderRecord {
+    OrderRecord::Taken(OrderId(id), order)
+}
+
+fn served(id: u64) -> OrderRecord {
+    OrderRecord::Served(OrderId(id), Ok(()))
+}
+
+fn turns(log: &mut OrderLog, ms: u64, fault: DiskFault) -> Vec<String> {
+    let word = |turn| match turn {
+        Turn::Act(id, _) => format!("act {}", id.0),
+        Turn::Refuse(id, _, refusal) => format!("{} {}", refusal.reason, id.0),
+        Turn::Recall(records) => format!("recall {}", records.len()),
+    };
+    std::iter::from_fn(|| log.advance(Time(ms * 1000), fault, &mut Vec::new())).map(word).collect()
+}
+
+#[test]
+fn on_a_full_disk_a_guard_acts_and_a_lift_is_refused_and_both_are_logged_once_there_is_room() {
+    let disk = tempdir().unwrap();
+    let (mut log, _) = open(disk.path());
+    let records = [taken(1, Order::Open), taken(2, Order::Close), served(1)];
+    records.into_iter().for_each(|record| log.push(record, Time(0)));
+    assert_eq!(turns(&mut log, 0, FULL), ["act 1", "switch_failed 2"]);
+    assert!(log.is_failing() && log.next_wake() == Some(Time(250_000)));
+    assert!(turns(&mut log, 250, SOUND).is_empty());
+    assert!(!log.is_failing() && log.next_wake().is_none());
+    drop(log);
+    assert_eq!(open(disk.path()).1, records);
+}
+
+#[test]
+fn on_a_slow_disk_a_guard_waits_half_a_second_and_a_lift_for_its_record() {
+    let disk = tempdir().unwrap();
+    let ((mut log, _), slow) = (open(disk.path()), DiskFault { delay: Duration::from_secs(2), ..SOUND });
+    log.push(taken(1, Order::Release), Time(0));
+    log.push(taken(2, Order::Automation(false)), Time(0));
+    assert!(turns(&mut log, 0, slow).is_empty());
+    assert_eq!(log.next_wake(), Some(Time(500_000)));
+    assert_eq!(turns(&mut log, 500, slow), ["act 2"]);
+    assert_eq!(turns(&mut log, 2_000, slow), ["act 1"]);
+    assert!(turns(&mut log, 4_000, slow).is_empty());
+}
+
+#[test]
+fn no_lift_acts_until_the_orders_of_earlier_lives_have_been_read() {
+    let folder = tempdir().unwrap();
+    let (disk, away) = (folder.path().join("disk"), folder.path().join("away"));
+    let (mut log, _) = open(&disk);
+    log.push(taken(77, Order::Close), Time(0));
+    assert_eq!(turns(&mut log, 0, SOUND), ["act 77"]);
+    drop(log);
+
+    fs::rename(&disk, &away).and_then(|()| fs::write(&disk, "in the way")).unwrap();
+    let (mut log, earlier) = open(&disk);
+    assert!(earlier.is_empty() && turns(&mut log, 0, SOUND).is_empty());
+    fs::remove_file(&disk).and_then(|()| fs::rename(&away, &disk)).unwrap();
+    log.push(taken(77, Order::Close), Time(1));
+    assert_eq!(turns(&mut log, 1, SOUND), ["unreachable 77", "recall 1"]);
+}
+
+#[test]
+fn the_last_256_orders_are_kept_though_63_were_under_way_before_the_first() {
+    let disk = tempdir().unwrap();
+    let (mut log, _) = open(disk.path());
+    let waiting = (0..64).map(|id| taken(id, Order::Open)).chain((0..64).map(served));
+    for record in waiting.chain((64..64 + 255).flat_map(|id| [taken(id, Order::Open), served(id)])) {
+        log.push(record, Time(0));
+        turns(&mut log, 0, SOUND);
+    }
+    drop(log);
+    assert!(open(disk.path()).1.contains(&taken(63, Order::Open)));
+}
