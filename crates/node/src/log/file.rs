@@ -146,10 +146,13 @@ pub fn read<R: Record>(path: &Path, owner: Key, newest: usize) -> Result<Content
     let mut copy = vec![0; R::SLOT_BYTES];
     if File::open(path.with_extension(COPY)).and_then(|mut file| file.read_exact(&mut copy)).is_ok()
         && let Slot::Record(number, record) = ring::decode(&copy, owner)
-        && number == contents.next_number
+        && number >= contents.next_number
     {
+        if number > contents.next_number {
+            contents.damage.get_or_insert(Damage::Corrupt("its newest records are missing"));
+        }
         contents.records.push(record);
-        contents.next_number += 1;
+        contents.next_number = number.saturating_add(1);
     }
     Ok(contents)
 }

@@ -122,6 +122,9 @@ pub fn scan<R: Record>(file: &File, owner: Key, newest: usize) -> Result<Content
     if !spoilt.iter().all(|slot| last_writes.iter().any(|write| write.contains(slot))) {
         damage.get_or_insert(Damage::Corrupt("there is data beyond the newest record"));
     }
+    if next_number == 0 && spoilt.len() > 1 {
+        damage.get_or_insert(Damage::Corrupt("no record passes its checksum"));
+    }
     Ok(Contents { records, next_number, torn: !spoilt.is_empty(), damage })
 }
 

@@ -135,9 +135,9 @@ fn a_corrupt_log_is_reported_and_set_aside_and_its_sound_records_are_kept() {
 
 #[test]
 fn a_torn_write_of_a_new_block_loses_no_earlier_record() {
-    for (count, first_spoilt) in [(0, 0), (64, 4096), (65, 4096 + 512)] {
+    for (count, first_spoilt) in [(64, 4096), (65, 4096 + 512)] {
         let disk = tempdir().unwrap();
-        let mut bytes = image(if count == 0 { 1 } else { 65 });
+        let mut bytes = image(65);
         bytes[first_spoilt..].fill(0xFF);
         fs::write(disk.path().join(Short::FILE), bytes).unwrap();
         let (mut log, records, warnings) = open(disk.path());
@@ -148,6 +148,16 @@ fn a_torn_write_of_a_new_block_loses_no_earlier_record() {
         let (_, records, warnings) = open(disk.path());
         assert_eq!((records, warnings), (Vec::from_iter(0..count + 2), vec![]));
     }
+}
+
+#[test]
+fn the_loss_of_a_whole_newest_block_does_not_pass_for_a_torn_write() {
+    let disk = tempdir().unwrap();
+    let (mut log, ..) = open(disk.path());
+    assert!((0..70).all(|value| append(&mut log, value, DiskFault::default())));
+    drop(log);
+    fs::write(disk.path().join(Short::FILE), [image(64), vec![0xFF; 4096]].concat()).unwrap();
+    assert!(open(disk.path()).2[0].contains("its newest records are missing"));
 }
 
 #[test]
