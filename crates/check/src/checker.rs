@@ -172,6 +172,7 @@ impl<'a> Checker<'a> {
     fn event(&mut self, event: &Event) {
         let Checker { plant: Plant { world, docket, operator, .. }, .. } = self;
         self.plant.harness.event(world, docket, event);
+        self.plant.hunting.event(world, event.action);
         self.conditions.begin(world, event);
         match event.action {
             Action::Fault { section, trips } => self.plant.strike(section, trips),
@@ -214,7 +215,7 @@ impl<'a> Checker<'a> {
 
     fn end(&mut self, event: &Event) {
         let Checker { plant: Plant { world, docket, .. }, .. } = self;
-
+        self.plant.hunting.event(world, event.action);
         if let Some(due) = self.conditions.end(world, event) {
             Harness::ended(world, docket, event, due);
         }

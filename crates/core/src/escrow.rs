@@ -1,7 +1,7 @@
 //! Escrow: the switch above the fork of a feeder's ties holds the feeder's spare capacity, and grants from it.
 //!
-//! Nothing competes for the trunk above that fork, so nothing ever has to be recalled. An ask then stops at the fork,
-//! and no controller on the trunk has to be up for it.
+//! While load keeps to its plan, nothing competes for the trunk above that fork. An ask then stops at the fork, and no
+//! controller on the trunk has to be up for it. With load above the plan the escrow could deny a spur, and is given back.
 
 use crate::record::Room;
 use crate::situation::{Situation, Wishes};
@@ -15,6 +15,8 @@ use larkspur_mesh::Time;
 pub struct Escrow {
     fed: Side,
     ceiling: Need,
+    /// Some line of the feeder has an impedance, so the escrow books voltage as well as watts.
+    books_voltage: bool,
     asked_at: Option<Time>,
 }
 
@@ -26,10 +28,12 @@ impl Escrow {
         let own = feeder
             .fork()
             .filter(|&fork| fork > 0 && feeder.tree[fork].edge == usize::from(site.slice.own))?;
-        Some(Escrow { fed, ceiling: feeder.ceiling(own)?, asked_at: None })
+        let mut lines = feeder.tree.iter().map(|visit| &site.slice.domain.edges[visit.edge]);
+        let books_voltage = lines.any(|line| line.r_ohm != 0.0 || line.x_ohm != 0.0);
+        Some(Escrow { fed, ceiling: feeder.ceiling(own)?, books_voltage, asked_at: None })
     }
 
-    pub fn step(&mut self, at: &Situation, wishes: &mut Wishes) {
+    pub fn step(&mut self, at: &Situation, is_above_plan: bool, wishes: &mut Wishes) {
         let (fed, supply) = (self.fed, self.fed.other());
         if at.lock.feeds() != Some(fed) || at.stance() != Stance::Closed || !at.is_live(fed) {
             return;
@@ -39,8 +43,9 @@ impl Escrow {
         let relays = at.section(supply).members.own().asks.len()
             > usize::from(at.lock.booking().is_some_and(|own| own.ask.is_some()));
         match at.lock.booking() {
+            Some(_) if is_above_plan => wishes.request(Request::Unbook),
             // Counted beside the whole escrow, an ask for more voltage would be denied though it fits.
-            Some(_) if relays && self.ceiling.has_losses() => wishes.request(Request::Unbook),
+            Some(_) if relays && self.books_voltage => wishes.request(Request::Unbook),
             // Booking again keeps the escrow, and relays every ask afresh.
             Some(booking) if booking.ask.is_none() && self.relays_stale_total(at) => {
                 wishes.request(Request::Book(fed, self.ceiling, Terms::Whole))
@@ -58,7 +63,7 @@ impl Escrow {
                             || at.clock.waited(changed_at, ESCROW_SETTLES)
                     }
                 };
-                if is_due && !at.lock.has_asks_queued() {
+                if is_due && !is_above_plan && !at.lock.has_asks_queued() {
                     self.asked_at = Some(at.clock.now);
                     wishes.request(Request::Book(fed, self.ceiling, Terms::Whole));
                 }
@@ -81,7 +86,7 @@ impl Escrow {
 pub fn limit(escrow: Option<Escrow>, at: &Situation, fed: Side) -> Option<u32> {
     let room = || if let Room::Watts(room) = at.room(fed.other())? { Some(room) } else { None };
     match escrow.zip(at.escrow(fed)) {
-        Some((escrow, held)) => (!escrow.ceiling.has_losses()).then(|| room().unwrap_or(0).max(held)),
+        Some((escrow, held)) => (!escrow.books_voltage).then(|| room().unwrap_or(0).max(held)),
         None if at.lock.feeds() == Some(fed) && at.is_live(fed) && at.draw(fed)?.has_losses() => room(),
         None => None,
     }

@@ -1,6 +1,6 @@
 //! What an open switch tells planners that it could give its dark side: its backup's room, less what denials have shown.
 
-use crate::execute::{Abandoned, Closer, room_to_feed};
+use crate::execute::{Abandoned, Closer, room_beside, room_to_feed};
 use crate::record::Room;
 use crate::situation::{Situation, Wishes};
 use crate::waits::SETBACK_LASTS;
@@ -59,7 +59,7 @@ impl Offer {
         let supply =
             Side::BOTH.into_iter().find(|&side| at.is_live(side) && subscribes(at, side, is_reclosing))?;
         let room = room_to_feed(at, supply.other(), closer).map(|room| match room {
-            Room::Watts(room) => Room::Watts(room.saturating_sub(self.kept_back_watts)),
+            Room::Watts(room) => Room::Watts(room_beside(at, supply.other(), room, self.kept_back_watts)),
             silent => silent,
         });
         match (room, self.in_force()) {

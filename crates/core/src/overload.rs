@@ -1,13 +1,14 @@
 //! Load that exceeds its plan. A switch keeps back from its rating whatever it measures beyond what its ledger shows to
-//! be flowing. If it is overloaded all the same, load that was picked up from another feeder is given up: first
-//! what it carries itself, and then all that its feeder has picked up.
+//! be flowing. If it is overloaded all the same, or by planned load, what was picked up from another feeder and flows
+//! through it is given up.
 
 use crate::situation::{Situation, Wishes};
 use crate::unplanned::Unplanned;
 use crate::waits::{
-    CUT_RELIEVES_IN, GIVEN_UP_FOR, LOAD_FALLS_IN, LOAD_IS_PLACED_IN, LOAD_STANDS_IN, LONGEST_MOVE, ms,
+    ALLOWANCE_LAPSES_IN, ALLOWANCE_WATCH, GIVEN_UP_FOR, LOAD_FALLS_IN, LOAD_IS_PLACED_IN, LOAD_STANDS_IN,
+    PICKED_UP_FOR, ms,
 };
-use larkspur_grid::{Key, Position, Side};
+use larkspur_grid::{Key, Side};
 use larkspur_interlock::{Blocks, Draw, Line, Request, Stance};
 use larkspur_mesh::{Automation, Motive, Time};
 use serde::{Deserialize, Serialize};
@@ -28,14 +29,14 @@ pub struct LoadNotice {
     unexplained_watts: u32,
     flow_watts: u32,
     is_stalled: bool,
-    /// To the section that it feeds: what has been booked there no longer fits some limit above.
+    /// To the section that it feeds: a switch at or above it measures load beyond the plan.
+    above_plan: bool,
+    /// What has been booked there no longer fits some limit above.
     overbooked: bool,
     /// The same, for what is flowing, by this much.
     excess_watts: u32,
     /// The switch at or beyond that section which is to open.
     give_up: Option<Key>,
-    /// To both sides: this switch, or one that it is joined to, is still overloaded after the time for a cut.
-    strained: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -61,19 +62,12 @@ pub struct Overload {
     cut: Option<(Key, Time)>,
     /// The load on this side may have been given up, and drew this much beyond its plan.
     given_up: Option<(Side, u32, Time)>,
+    /// Its last step, if it then stood open with a booking.
+    watched_at: Option<Time>,
 }
 
 fn sum(watts: impl Iterator<Item = u32>) -> u32 {
     watts.fold(0, u32::saturating_add)
-}
-
-/// Whether this switch is a tie, and the feeder on this side is to carry no load through one.
-pub fn bars_tie(at: &Situation, side: Side) -> bool {
-    at.slice().edge().normal == Position::Open && hears_strain(at, side)
-}
-
-fn hears_strain(at: &Situation, side: Side) -> bool {
-    at.is_live(side) && at.notices(side).any(|notice| notice.load.strained)
 }
 
 fn has_losses(at: &Situation) -> bool {
@@ -98,6 +92,12 @@ fn told(at: &Situation, fed: Side, watts: fn(&LoadNotice) -> u32) -> u32 {
     let members = &at.section(fed).members;
     let heard = at.others(fed).filter(|(_, member, peer)| members.is_current(member) && !peer.is_missing());
     sum(heard.map(|(.., peer)| watts(&peer.notice.load)))
+}
+
+/// The last word of each of a source's other breakers. An excess stands until newer word, and a breaker that has just
+/// restarted is believed before its count of voltage changes is lined up.
+fn breakers<'a>(at: &Situation<'a>, source: Side) -> impl Iterator<Item = LoadNotice> + use<'a> {
+    at.others(source).map(|(.., peer)| peer.notice.load)
 }
 
 fn stated_watts(draw: Draw) -> u32 {
@@ -125,14 +125,17 @@ impl Overload {
         let unexplained_watts = if self.has_measured { 0 } else { watts - self.own.watts.min(watts) };
         (self.notices, self.unplanned_watts) = Default::default();
         self.given_up.take_if(|&mut (side, _, since)| {
-            (at.is_live(side) && at.peers[side].changed_at > since) || at.clock.waited(since, GIVEN_UP_FOR)
+            let changed_at = at.peers[side].changed_at;
+            let is_back =
+                at.is_live(side) && changed_at > since && at.clock.waited(changed_at, PICKED_UP_FOR);
+            is_back || at.clock.waited(since, GIVEN_UP_FOR)
         });
 
         // What the source or the switch above says of each side.
         let above = Side::BOTH.map(|side| match at.section(side).bus {
             _ if !at.is_live(side) || carrying == Some(side) => LoadNotice::default(),
             Some(bus) => self.share_source(at, side, bus.capacity_watts, flow_watts),
-            None => heard(side).find(|notice| notice.overbooked).unwrap_or_default(),
+            None => heard(side).find(|notice| notice.overbooked || notice.above_plan).unwrap_or_default(),
         });
         self.unexplained_watts = [unexplained_watts; 2];
         for side in Side::BOTH.into_iter().filter(|&side| at.section(side).bus.is_some()) {
@@ -140,11 +143,13 @@ impl Overload {
             let own = if at.is_long_unsure() { 0 } else { unexplained_watts };
             self.notices[side].unexplained_watts = own;
             self.unexplained_watts[side] =
-                sum(heard(side).map(|notice| notice.unexplained_watts).chain([own]));
+                sum(breakers(at, side).map(|notice| notice.unexplained_watts).chain([own]));
         }
         // Whoever still wants the room asks again, and is judged by what is measured.
+        let was_frozen = self.was_frozen(at);
         if at.lock.booking().is_some_and(|own| {
-            own.allowed().is_some_and(|has| has.watts > 0) && above[own.fed.other()].overbooked
+            was_frozen
+                || (own.allowed().is_some_and(|has| has.watts > 0) && above[own.fed.other()].overbooked)
         }) {
             wishes.request(Request::Unbook);
         }
@@ -173,20 +178,21 @@ impl Overload {
         self.unplanned_watts[fed] = with_margin(at, self.beyond_watts, rating_watts);
 
         let own_excess = excess(at, flow_watts, rating_watts).max(self.silent_excess(at, fed));
-        let has_stood =
-            at.clock.lasted(own_excess > 0, &mut self.excess_since, LOAD_STANDS_IN) && self.beyond_watts > 0;
+        // Planned load that reads just at the rating is not over it, whatever the reading's fraction.
+        let is_real = self.beyond_watts > 0 || flow_watts > rating_watts;
+        let has_stood = at.clock.lasted(own_excess > 0, &mut self.excess_since, LOAD_STANDS_IN) && is_real;
         let excess_watts = above[supply].excess_watts.max(if has_stood { own_excess } else { 0 });
-        let is_strained = has_stood && self.outlasts_a_cut(at);
-        let is_barred = flow_watts > 0 && Side::BOTH.into_iter().any(|side| bars_tie(at, side));
         let further =
             heard(fed).filter_map(|notice| notice.heaviest).find(|&(_, watts)| watts > self.own.watts / 2);
         let heaviest = further.or(Some((at.name(), self.own.watts))).filter(|_| self.own.watts > 0);
         self.notices[supply].heaviest = heaviest;
-        let cut = above[supply].give_up.or(self.choose_cut(at, fed, excess_watts, heaviest));
-        let give_up = if is_barred { Some(at.name()) } else { cut };
+        // A cut that relieves nothing would be closed again at once.
+        let cut = self.choose_cut(at, fed, if flow_watts > 0 { excess_watts } else { 0 }, heaviest);
+        let give_up = above[supply].give_up.or(cut);
         let is_overbooked =
             self.beyond_watts > 0 && draw_watts.saturating_add(self.unplanned_watts[fed]) > rating_watts;
         self.notices[fed] = LoadNotice {
+            above_plan: self.beyond_watts > 0 || above[supply].above_plan,
             overbooked: is_overbooked || above[supply].overbooked || excess_watts > 0,
             excess_watts: if give_up.is_some() { 0 } else { excess_watts },
             give_up,
@@ -194,7 +200,6 @@ impl Overload {
         };
         for side in Side::BOTH.into_iter().filter(|&side| at.section(side).bus.is_none()) {
             self.notices[side].unplanned_watts = self.beyond_watts;
-            self.notices[side].strained = is_strained || hears_strain(at, side.other());
         }
         self.given_up = give_up.map(|_| (fed, self.own.watts, at.clock.now)).or(self.given_up);
         // Automation off stops only closes.
@@ -203,6 +208,16 @@ impl Overload {
         {
             wishes.open(at, Motive::Overload);
         }
+    }
+
+    /// Whether it has slept on a booking, and so may have missed word that the room has gone.
+    fn was_frozen(&mut self, at: &Situation) -> bool {
+        let is_watching = at.stance() == Stance::Open && at.lock.booking().is_some();
+        let last = std::mem::replace(&mut self.watched_at, is_watching.then_some(at.clock.now));
+        if is_watching {
+            at.clock.waited(at.clock.now, ALLOWANCE_WATCH);
+        }
+        is_watching && last.is_some_and(|last| at.clock.now - last > ALLOWANCE_LAPSES_IN)
     }
 
     /// The worst case for a member that doesn't answer: it carries all the unplanned load that no other accounts for.
@@ -218,12 +233,6 @@ impl Overload {
         excesses.max().unwrap_or(0)
     }
 
-    fn outlasts_a_cut(&self, at: &Situation) -> bool {
-        let slowest = at.slice().domain.edges.iter().map(|edge| ms(edge.operate_ms as u64)).max();
-        let wait = LOAD_STANDS_IN + slowest.unwrap_or_default().max(LONGEST_MOVE) + CUT_RELIEVES_IN;
-        self.excess_since.is_some_and(|since| at.clock.waited(since, wait))
-    }
-
     /// Each breaker adds up the source's load for itself.
     fn share_source(
         &mut self,
@@ -232,7 +241,7 @@ impl Overload {
         capacity_watts: u32,
         flow_watts: u32,
     ) -> LoadNotice {
-        let heard = || at.notices(side).map(|notice| notice.load);
+        let heard = || breakers(at, side);
         if capacity_watts == u32::MAX {
             return LoadNotice::default();
         }
@@ -250,7 +259,8 @@ impl Overload {
             .map(|notice| notice.unplanned_watts)
             .chain(beyond_entries)
             .chain([self.beyond_watts]));
-        if unplanned == 0 {
+        let booked = sum(section.members.iter().map(|member| stated_watts(member.status.stake.draw)));
+        if unplanned == 0 && booked <= capacity_watts {
             self.source_excess_since = None;
             return LoadNotice::default();
         }
@@ -261,14 +271,13 @@ impl Overload {
             is_stalled,
             ..LoadNotice::default()
         };
-        let booked =
-            sum(at.section(side).members.iter().map(|member| stated_watts(member.status.stake.draw)));
         let flowing = sum(heard().map(|notice| notice.flow_watts)).saturating_add(flow_watts);
         let excess_watts = excess(at, flowing, capacity_watts);
         // By then the excess is booked too, so what is given up for it is not picked up again.
-        let has_stood = at.clock.lasted(excess_watts > 0, &mut self.source_excess_since, LOAD_STANDS_IN);
+        let has_stood = at.clock.lasted(excess_watts > 0, &mut self.source_excess_since, LOAD_STANDS_IN)
+            && (unplanned > 0 || flowing > capacity_watts);
         LoadNotice {
-            overbooked: booked.saturating_add(self.unplanned_watts[side]) > capacity_watts,
+            overbooked: unplanned > 0 && booked.saturating_add(self.unplanned_watts[side]) > capacity_watts,
             excess_watts: if has_stood { excess_watts } else { 0 },
             ..LoadNotice::default()
         }
@@ -293,16 +302,17 @@ impl Overload {
         self.cut.map(|(cut, until)| if at.clock.waited(until, ms(0)) { at.name() } else { cut })
     }
 
+    /// Some switch from here to the source measures load beyond the plan.
+    pub fn is_above_plan(&self) -> bool {
+        self.notices.iter().any(|notice| notice.above_plan)
+    }
+
     pub fn has_fallen(&self) -> bool {
         self.own.has_fallen
     }
 
     /// What to keep back from the room that it offers, so that load which was given up is not picked up again.
-    /// A tie offers none of a feeder that is overloaded anywhere.
     pub fn kept_back_watts(&self, at: &Situation) -> u32 {
-        if at.stance() == Stance::Open && Side::BOTH.into_iter().any(|side| bars_tie(at, side)) {
-            return u32::MAX;
-        }
         self.given_up.filter(|&(fed, ..)| !at.is_live(fed)).map_or(0, |(_, watts, _)| watts)
     }
 }

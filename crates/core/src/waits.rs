@@ -108,14 +108,18 @@ pub const CESSION_GAP: Duration = ms(100);
 /// A flow counts once it has stood for this long, which lets inrush and news of a close pass.
 pub const LOAD_STANDS_IN: Duration = ms(1000);
 pub const LOAD_FALLS_IN: Duration = ms(2000);
-/// The time for word of an overload to reach a cut, besides its move. Any more would leave the ties too little of the 5 s.
-pub const CUT_RELIEVES_IN: Duration = ms(500);
 /// The switches beyond measure the same excess at the same time, and their word of where it lies takes a few hops.
 pub const LOAD_IS_PLACED_IN: Duration = ms(200);
 /// Longer than a booking waits for its close.
 pub const LOAD_UNEXPLAINED_FOR: Duration = ms(15_000);
 /// How long load that was given up is taken to draw what it did then.
 pub const GIVEN_UP_FOR: Duration = ms(900_000);
+/// Load that another switch has picked up, and has not given up in this time, fits there.
+pub const PICKED_UP_FOR: Duration = ms(10_000);
+/// A switch that stands open with an allowance looks this often for word that the room has gone.
+pub const ALLOWANCE_WATCH: Duration = ms(1000);
+/// One that has not looked for this long was frozen.
+pub const ALLOWANCE_LAPSES_IN: Duration = ms(2000);
 
 // Orders
 

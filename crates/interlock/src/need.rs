@@ -39,7 +39,8 @@ pub struct Need {
     leading_vars: u32,
     voltage_squared: u32,
     phases: u8,
-    /// False for a part of the normal layout, which is known to fit even where the bound says that it doesn't.
+    /// False for a part of the normal layout. Its losses and voltage are known to fit even where the bound says that they
+    /// don't. Its load is still checked, since each switch judges what is normal by its own revision of the grid.
     abnormal: bool,
     /// The voltage is asked for to keep losses within a rating, and not for a section's sake.
     squeezed: bool,
@@ -266,7 +267,7 @@ impl Line {
     /// `carried` is the result of [`Line::carry`].
     pub fn admits(&self, carried: Need) -> Result<(), Shortfall> {
         if !carried.abnormal {
-            Ok(())
+            within(carried.load_watts, self.rating_watts)
         } else if self.backwards {
             Err(Shortfall::Backwards)
         } else if carried.phases & !self.phases != 0 {
@@ -300,9 +301,7 @@ impl Bus {
 
     /// `total` is the sum of all its feeders, `feeder` among them.
     pub fn admits(&self, feeder: Need, total: Need) -> Result<(), Shortfall> {
-        if total.abnormal {
-            within(total.watts, self.capacity_watts)?;
-        }
+        within(if total.abnormal { total.watts } else { total.load_watts }, self.capacity_watts)?;
         if feeder.abnormal && feeder.voltage_squared > self.voltage_squared {
             Err(if feeder.squeezed { Shortfall::Losses } else { Shortfall::Voltage })
         } else {

@@ -335,7 +335,7 @@ impl Case<'_, '_> {
             Ok(need) => need,
             // It would fit if the claims before it failed, as they yet may.
             Err(_)
-                if claim.ask.terms == Terms::Whole
+                if matches!(claim.ask.terms, Terms::Whole | Terms::Part(_))
                     && section.ledger().is_some_and(|now| fit(now).is_ok()) =>
             {
                 return Ruling::Wait;

@@ -8,6 +8,7 @@ use crate::report::Promise;
 use crate::rules::agree::Agree;
 use crate::rules::faults::Faults;
 use crate::rules::harness::Harness;
+use crate::rules::hunting::Hunting;
 use crate::rules::operator::Operator;
 use crate::rules::overload::Overloads;
 use crate::rules::refuse::Refuse;
@@ -31,6 +32,7 @@ pub struct Plant<'a> {
     pub restore: Restore,
     pub refuse: Refuse,
     pub overloads: Overloads,
+    pub hunting: Hunting,
     pub operator: Operator,
     pub outages: Outages,
     /// Sections whose temporary faults have gone, and that have not been live since.
@@ -49,6 +51,7 @@ impl<'a> Plant<'a> {
             restore: Restore::default(),
             refuse: Refuse::default(),
             overloads: Overloads::default(),
+            hunting: Hunting::default(),
             operator: Operator::default(),
             outages: Outages::default(),
             unproven: Vec::new(),
@@ -163,6 +166,11 @@ impl<'a> Plant<'a> {
         self.outages.will_move(world, switch, to, cause, unprompted);
         self.agree.will_move(world, &self.views, docket, switch);
         Views::allow_time_to_notice(world, docket, switch);
+        if !by_command {
+            self.hunting.disturbed(world, switch);
+        } else if to == Position::Closed && !asked {
+            self.hunting.closed(world, docket, switch);
+        }
 
         let change = match (cause, to) {
             (Cause::Trip, Position::Open) => self.trip(switch),

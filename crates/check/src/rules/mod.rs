@@ -10,6 +10,7 @@ pub mod flags;
 pub mod grounds;
 pub mod harness;
 pub mod holds;
+pub mod hunting;
 pub mod operator;
 pub mod orders;
 pub mod overload;

@@ -1,4 +1,4 @@
-//! Capacity: the flows against their limits, and what is owed where a `load` event exceeds the plan.
+//! Capacity and Relieve: the flows against their limits, and what is owed where a `load` event exceeds the plan.
 
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
 use crate::report::Promise;
@@ -33,7 +33,7 @@ pub fn overload(
         .then(|| format!("the source {id:?} supplies {kw:.1} kW, above its capacity of {capacity:.1} kW"))
 }
 
-/// For each breaker that is overloaded while it carries load through a tie, since when. None once that is counted.
+/// For each breaker whose picked-up load flows through an overloaded switch or source, since when. None once that is counted.
 #[derive(Default)]
 pub struct Overloads(FxHashMap<usize, Option<f64>>);
 
@@ -62,9 +62,9 @@ impl Overloads {
     /// Call it when the flow of a section's source has changed.
     pub fn update(&mut self, world: &World, docket: &mut Docket, source: usize) {
         for &breaker in world.grid.members(End::Source(source)) {
-            if picked_up_overload(world, breaker).is_none() {
+            if strains(world, breaker).is_empty() {
                 if self.0.remove(&breaker).flatten().is_some() {
-                    docket.held(Promise::Capacity);
+                    docket.held(Promise::Relieve);
                 }
             } else {
                 self.0.entry(breaker).or_insert_with(|| {
@@ -79,30 +79,57 @@ impl Overloads {
         if self.0.get_mut(&breaker).and_then(|began| began.take_if(|at| *at == since)).is_none() {
             return;
         }
-        let Some(wrong) = picked_up_overload(world, breaker) else { return };
-        // Nothing can be given up where word can't reach the tie, or the tie may not move.
-        let flow = world.circuit.flow(breaker);
-        let ties = flow.branches.iter().enumerate();
-        let ties = ties.filter(|(_, tie)| !world.grid.is_normally_closed(tie.switch) && tie.kw > 0.0);
-        let in_the_way = ties.map(|(index, tie)| {
-            let above = flow.path_up(index).skip(1).map(|branch| End::Section(branch.section));
-            let silent =
-                Obstacle::latest(above.chain([End::Source(flow.source)]).map(|end| world.cut_off(end)));
-            silent.or(world.down(tie.switch)).or(world.open_barred(tie.switch))
+        let findings = strains(world, breaker).into_iter().map(|Strain { wrong, in_the_way }| {
+            Finding::miss(in_the_way.after(since).or(world.harsh_network()), || {
+                let id = world.switch_id(breaker);
+                format!("Since {since:.0} ms {wrong}, and {id:?} still feeds load through a tie.")
+            })
         });
-        let freest = in_the_way.min_by(|a, b| a.until.total_cmp(&b.until)).unwrap_or(Obstacle::NONE);
-        let excuse = freest.after(since).or(world.harsh_network());
-        let finding = Finding::miss(excuse, || {
-            let id = world.switch_id(breaker);
-            format!("Since {since:.0} ms {wrong}, and {id:?} still feeds load through a tie.")
-        });
-        docket.record(Promise::Capacity, world.now, finding);
+        docket.record(Promise::Relieve, world.now, Finding::worst(findings));
     }
 }
 
-fn picked_up_overload(world: &World, breaker: usize) -> Option<String> {
+/// An overloaded switch or source, and one tie whose load flows through it.
+struct Strain {
+    wrong: String,
+    /// What last kept word of it from the tie, or the tie from moving.
+    in_the_way: Obstacle,
+}
+
+fn strains(world: &World, breaker: usize) -> Vec<Strain> {
     let real_kw = |section| world.circuit.loads.real_kw(section);
     let flow: Flow = world.circuit.drawing(breaker, real_kw);
-    let mut ties = flow.branches.iter().filter(|branch| !world.grid.is_normally_closed(branch.switch));
-    ties.any(|tie| tie.kw > 0.0).then(|| overload(world, breaker, real_kw, |_| true))?
+    let branches = || flow.branches.iter().enumerate();
+    // The sections from one switch up to another, if that is on its way to the source.
+    let between = |lower: usize, upper: usize| {
+        let mut sections = Vec::new();
+        for branch in flow.path_up(lower) {
+            if branch.switch != flow.branches[lower].switch {
+                sections.push(End::Section(branch.section));
+            }
+            if branch.switch == upper {
+                return Some(sections);
+            }
+        }
+        None
+    };
+    let mut strains = Vec::new();
+    for (tie_index, tie) in
+        branches().filter(|(_, it)| !world.grid.is_normally_closed(it.switch) && it.kw > 0.0)
+    {
+        let mut note = |wrong: Option<String>, way: Vec<End>| {
+            let silent = Obstacle::latest(way.into_iter().map(|end| world.cut_off(end)));
+            let in_the_way = silent.or(world.down(tie.switch)).or(world.open_barred(tie.switch));
+            strains.extend(wrong.map(|wrong| Strain { wrong, in_the_way }));
+        };
+        for (index, branch) in branches().filter(|(_, it)| it.kw > world.limits.rating_kw(it.switch)) {
+            if let Some(way) = between(tie_index, branch.switch).or_else(|| between(index, tie.switch)) {
+                note(overload(world, breaker, real_kw, |switch| switch == branch.switch), way);
+            }
+        }
+        let mut way = between(tie_index, breaker).unwrap_or_default();
+        way.push(End::Source(flow.source));
+        note(overload(world, breaker, real_kw, |_| false), way);
+    }
+    strains
 }

@@ -1,5 +1,5 @@
 use crate::script::{Bench, bench};
-use larkspur_check::Promise::Capacity;
+use larkspur_check::Promise::{Capacity, NoHunting, Relieve};
 
 const TRANSFER: &str = "1000 opens N1; 2000 closes T";
 
@@ -42,10 +42,10 @@ fn a_close_must_fit_the_loads_that_have_stood_for_five_seconds() {
 #[test]
 fn an_overload_may_last_five_seconds_while_the_feeder_carries_load_through_a_tie() {
     let overloaded = "500 opens N1; 1000 closes T; 2000 load s1 kw=1001";
-    bench().keeps(Capacity, &format!("{overloaded}; 7000 opens N2"));
-    bench().breaks(Capacity, &format!("{overloaded}; 7001 opens N2"), "still feeds load through a tie");
-    bench().excuses(Capacity, &format!("{overloaded}; 1500 kill S1"), larkspur_check::Excuse::ControllerDown);
-    bench().breaks(Capacity, &format!("{overloaded}; 1500 kill N2"), "still feeds load");
+    bench().keeps(Relieve, &format!("{overloaded}; 7000 opens N2"));
+    bench().breaks(Relieve, &format!("{overloaded}; 7001 opens N2"), "still feeds load through a tie");
+    bench().excuses(Relieve, &format!("{overloaded}; 1500 kill S1"), larkspur_check::Excuse::ControllerDown);
+    bench().breaks(Relieve, &format!("{overloaded}; 1500 kill N2"), "still feeds load");
     assert_eq!(bench().judge("2000 load s1 kw=9000").exit_status(), 0);
 }
 
@@ -60,6 +60,31 @@ fn a_tie_that_is_stuck_does_not_excuse_one_that_could_have_opened() {
     let bench = bench().with("TB n2 s1");
     let overloaded =
         "400 opens N2; 500 opens N1; 1000 closes T; 1000 closes TB; 1500 jam T; 2000 load s1 kw=3000";
-    bench.breaks(Capacity, overloaded, "still feeds load through a tie");
-    bench.excuses(Capacity, &format!("{overloaded}; 3000 opens TB"), larkspur_check::Excuse::Jammed);
+    bench.breaks(Relieve, overloaded, "still feeds load through a tie");
+    bench.excuses(Relieve, &format!("{overloaded}; 3000 opens TB"), larkspur_check::Excuse::Jammed);
+}
+
+#[test]
+fn only_load_that_flows_through_the_overloaded_switch_is_owed() {
+    let bench =
+        || Bench::of("X Y", "a b c d", "BA X a; A1 a b; BC Y c; C1 c d; T a d").set("A1", "rating_kw", 1000);
+    let picked_up = "500 opens C1; 1000 closes T";
+    assert_eq!(bench().judge(&format!("{picked_up}; 2000 load b kw=1001")).verdict(Relieve).broken, 0);
+    bench().breaks(Relieve, &format!("{picked_up}; 2000 load b kw=2001"), "\"BA\" carries");
+}
+
+#[test]
+fn an_overloaded_switch_beyond_the_tie_is_owed_relief() {
+    let overloaded = "500 opens N1; 1000 closes T; 2000 load n2 kw=2001";
+    let bench = bench().set("N2", "rating_kw", 2000).set("BS", "rating_kw", 9000);
+    bench.breaks(Relieve, overloaded, "\"N2\" carries");
+}
+
+#[test]
+fn a_third_close_within_a_minute_is_hunting_unless_something_else_has_happened() {
+    let twice = "500 opens N1; 1000 closes T; 2000 opens T; 3000 closes T; 4000 opens T";
+    bench().keeps(NoHunting, twice);
+    bench().breaks(NoHunting, &format!("{twice}; 5000 closes T"), "closed 3 times");
+    bench().keeps(NoHunting, &format!("{twice}; 4200 load s1 kw=10; 5000 closes T"));
+    bench().until(70_000.0).keeps(NoHunting, &format!("{twice}; 61001 closes T"));
 }

@@ -1,6 +1,5 @@
 //! The last step of every switching order: book the supply, and close once the key has come.
 
-use crate::overload::bars_tie;
 use crate::patience::answer_takes;
 use crate::record::Room;
 use crate::situation::{Condition, Situation, Wishes};
@@ -130,13 +129,19 @@ impl Closer {
                 .is_some_and(|draw| self.covers(at, draw) && (!is_settling || is_cut_to_size(draw)))
     }
 
-    /// `is_settling` while cuts are about to lighten the island.
-    pub fn step(&mut self, at: &Situation, is_settling: bool, wishes: &mut Wishes) {
+    /// `is_settling` while cuts are about to lighten the island, which is known to draw `kept_back_watts` beyond its plan.
+    pub fn step(&mut self, at: &Situation, is_settling: bool, kept_back_watts: u32, wishes: &mut Wishes) {
         let Intent { fed, motive, ask } = self.intent;
         let draw = at.draw(fed);
         let authority = if self.intent.is_ordered() { Some(Authority::Operator) } else { at.authority() };
         if let Some(authority) = authority.filter(|_| self.is_ready(at, is_settling)) {
-            wishes.request_move(at, Request::Close(fed, authority), motive);
+            match draw.and_then(|draw| Some((draw, self.measured_lack(at, draw, kept_back_watts)?))) {
+                None => wishes.request_move(at, Request::Close(fed, authority), motive),
+                Some((draw, why)) => {
+                    (self.failure, self.room_at_denial) = (Some((draw, why)), None);
+                    return;
+                }
+            }
         }
         let wanted = match (ask, draw) {
             (Asking::Never, _) => None,
@@ -186,6 +191,16 @@ impl Closer {
         }
     }
 
+    /// An allowance counts planned load. Load that this switch gave up must fit as it was measured, or it would be given
+    /// up again, and picked up again.
+    fn measured_lack(&self, at: &Situation, draw: Need, kept_back_watts: u32) -> Option<Why> {
+        if kept_back_watts == 0 || self.intent.is_ordered() {
+            return None;
+        }
+        let room = room_beside(at, self.intent.fed, at.room_watts().unwrap_or(0), kept_back_watts);
+        within(draw.watts, room).err().map(|lack| Why::Short(at.name(), lack))
+    }
+
     /// With the key in hand it can plan again at once, and have the cuts open while its ask is still on its way.
     fn foreseen_denial(&self, at: &Situation, wanted: Need) -> Option<Why> {
         let is_planned = matches!(self.terms(at), Terms::Part(_)) && self.booking(at).is_some();
@@ -230,8 +245,6 @@ impl Closer {
             Some(at.layout().why_blocked(fed, blocks.contains(Blocks::HOT_LINE)))
         } else if let Some(lack) = too_weak {
             Some(Why::Short(at.name(), lack))
-        } else if wanted.watts > 0 && bars_tie(at, fed.other()) {
-            Some(Why::short_through(at.name(), Shortfall::Losses))
         } else {
             blocks.contains(Blocks::MISFIT).then_some(Why::WeakLine(at.section(fed).name))
         }
@@ -241,6 +254,15 @@ impl Closer {
 fn would_have_fitted(wanted: Need, denied: Need, why: Why) -> bool {
     let too_much = if let Why::Short(_, Shortfall::Watts(short)) = why { short } else { 1 };
     wanted.watts.saturating_add(too_much) <= denied.watts
+}
+
+/// What is left of `room_watts` for planned load, beside what the island is known to draw beyond its plan. That has to
+/// fit this switch's own rating too.
+pub fn room_beside(at: &Situation, fed: Side, room_watts: u32, kept_back_watts: u32) -> u32 {
+    if kept_back_watts == 0 {
+        return room_watts;
+    }
+    room_watts.min(at.lock.site().lines[fed].rating_watts).saturating_sub(kept_back_watts)
 }
 
 /// The room that there is for the section on this side. A backup that has stalled is waited for while there is time.

@@ -10,7 +10,7 @@ mod closer;
 mod job;
 mod review;
 
-pub use closer::{Asking, Closer, Intent, room_to_feed};
+pub use closer::{Asking, Closer, Intent, room_beside, room_to_feed};
 
 use crate::plan::SwitchingOrder;
 use crate::signal::{Booking, Brief, Heading, PlanId, Progress, Purpose, Role, Tasks};
@@ -38,6 +38,8 @@ pub struct Executor {
     has_spare: bool,
     /// How its last move of live load came to nothing.
     pub failure: Option<Why>,
+    /// What its dark side is known to draw beyond its plan.
+    pub kept_back_watts: u32,
     last_plan: PlanId,
 }
 
@@ -58,6 +60,7 @@ impl Executor {
             bound_to_open: false,
             has_spare: false,
             failure: None,
+            kept_back_watts: 0,
             last_plan: seed,
         }
     }
@@ -274,6 +277,7 @@ impl Executor {
         let may_linger = |closer: &Closer| {
             let fed = closer.intent.fed;
             at.leads(fed)
+                && !at.is_left_out_of_plans()
                 && !at.must_stay_dark(fed)
                 && !at.is_unusable(fed)
                 && !closer.has_asked_for(at, GRANT_PATIENCE)
@@ -305,7 +309,7 @@ impl Executor {
             wishes.request(Request::Unbook);
         }
         let is_settling = self.closer.is_some_and(|closer| self.expects_relief(at, closer.intent.fed));
-        self.closer.iter_mut().for_each(|closer| closer.step(at, is_settling, wishes));
+        self.closer.iter_mut().for_each(|closer| closer.step(at, is_settling, self.kept_back_watts, wishes));
     }
 
     /// Turns round and hands free keys on, towards an operator's close or else along the plan.

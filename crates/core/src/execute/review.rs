@@ -224,6 +224,7 @@ impl Review<'_, '_> {
             && !at.is_unusable(fed)
             && !at.is_jammed()
             && at.why_held().or(at.why_tagged()).is_none()
+            && closer.failure.is_none()
             && at.draw(fed).is_some_and(fits)
     }
 }

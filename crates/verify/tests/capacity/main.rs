@@ -1,0 +1,5 @@
+//! Ratings, relief and the return to normal, each on the smallest grid that shows it.
+
+mod overloads;
+mod play;
+mod room;

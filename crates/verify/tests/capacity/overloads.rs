@@ -1,0 +1,85 @@
+//! No load skips a rating, an overload is relieved, and what was given up is not picked up again.
+
+use crate::play::{grid, play};
+use larkspur_grid::Reason;
+
+#[test]
+fn load_behind_a_switch_that_plans_may_not_move_counts_against_a_normal_feeder_s_rating() {
+    let grid = grid(
+        "North; South",
+        "a1 100; a2 100; a3 1000; b1 500",
+        "BA North a1 4000; A1 a1 a2; A2 a2 a3; T1 a1 b1; T2 a3 b1; BB South b1 600",
+    );
+    let events =
+        "500 source_off source=South for_ms=3000; 5000 fault section=a2; 9000 automation_off switch=BA;
+                  11000 normalize switch=BB";
+    for run in play(&grid, events, 43_000) {
+        assert_eq!((run.moves_since(11_000).len(), run.refusals().len()), (0, 1));
+    }
+}
+
+#[test]
+fn a_breaker_s_excess_stands_against_its_source_through_its_restart() {
+    let grid = grid("S capacity_kw=1200", "a1 100; b1 100; b2 500", "BA S a1 4000; BB S b1 4000; B1 b1 b2");
+    let events = "500 open switch=BA; 3000 load section=b2 kw=1050; 9000 release switch=BA;
+                  16000 kill switch=BB for_ms=800; 26000 load section=b2 kw=500";
+    for run in play(&grid, events, 34_000) {
+        assert_eq!((run.dark_at(26_000), run.dark_at(34_000)), (vec!["a1"], vec![]));
+    }
+}
+
+#[test]
+fn a_switch_that_gave_load_up_for_its_own_rating_stays_open() {
+    let grid = grid(
+        "North; South",
+        "a1 200; a2 100; a3 200; b1 200",
+        "BA North a1 4000; A1 a1 a2; A2 a2 a3 rating_kw=500; T a2 b1; BB South b1 4000",
+    );
+    for run in play(&grid, "1000 fault section=a1; 5000 load section=a3 kw=600", 25_000) {
+        assert_eq!(run.moves_since(5000), ["opens A2"]);
+    }
+}
+
+#[test]
+fn each_of_two_ties_tries_load_that_neither_can_carry_once() {
+    let grid = grid(
+        "North; South; West",
+        "a1 200; a2 500; b1 200; c1 200",
+        "BA North a1 4000; A1 a1 a2; BB South b1 1000; BC West c1 1000; TB a2 b1; TC a2 c1",
+    );
+    for run in play(&grid, "500 load section=a2 kw=1000; 2000 fault section=a1", 40_000) {
+        let closes = run.moves_since(0).into_iter().filter(|it| it.starts_with("closes"));
+        assert_eq!((closes.count(), run.dark_at(40_000)), (2, vec!["a1", "a2"]));
+    }
+}
+
+#[test]
+fn a_tie_that_carries_nothing_stays_closed_on_an_overloaded_feeder() {
+    let grid =
+        grid("North; South", "a1 500; b1 100; b2 0", "BA North a1 1000; BB South b1 1000; B1 b1 b2; T a1 b2");
+    for run in play(&grid, "500 fault section=b1; 3000 load section=a1 kw=1200", 30_000) {
+        assert!(run.moves_since(3000).is_empty());
+    }
+}
+
+#[test]
+fn an_overload_on_another_branch_costs_no_picked_up_load() {
+    let grid = grid(
+        "North; South",
+        "a1 100; a2 100; b1 100; b2 100",
+        "BA North a1 4000; A1 a1 a2 rating_kw=200; BB South b1 1000; B1 b1 b2; T a1 b2",
+    );
+    for run in play(&grid, "500 fault section=b1; 3000 load section=a2 kw=300", 20_000) {
+        assert!(run.moves_since(3000).is_empty());
+    }
+}
+
+#[test]
+fn an_allowance_lapses_while_its_controller_is_frozen() {
+    let grid = grid("S capacity_kw=1000", "a1 100; a2 400; b1 400", "BA S a1 4000; A1 a1 a2; BB S b1 4000");
+    let events = "1000 open switch=A1; 1600 pause switch=A1 for_ms=7000; 1700 load section=b1 kw=800; 1800 close switch=A1";
+    for run in play(&grid, events, 20_000) {
+        assert_eq!(run.dark_at(20_000), ["a2"]);
+        assert_eq!(run.refusals()[0].reason, Reason::NoCapacity);
+    }
+}
