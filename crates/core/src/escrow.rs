@@ -38,6 +38,10 @@ impl Escrow {
         if at.lock.feeds() != Some(fed) || at.stance() != Stance::Closed || !at.is_live(fed) {
             return;
         }
+        // Its booking is the handover's for now.
+        if at.lock.has_reserved(fed) {
+            return;
+        }
         let changed_at = at.peers[fed].changed_at;
         let asked_at = self.asked_at.filter(|&asked| asked >= changed_at);
         let relays = at.section(supply).members.own().asks.len()

@@ -5,8 +5,8 @@
 use crate::situation::{Situation, Wishes};
 use crate::unplanned::Unplanned;
 use crate::waits::{
-    ALLOWANCE_LAPSES_IN, ALLOWANCE_WATCH, GIVEN_UP_FOR, LOAD_FALLS_IN, LOAD_IS_PLACED_IN, LOAD_STANDS_IN,
-    PICKED_UP_FOR, ms,
+    ALLOWANCE_LAPSES_IN, ALLOWANCE_WATCH, GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN, LOAD_IS_PLACED_IN,
+    LOAD_STANDS_IN, PICKED_UP_FOR, ms,
 };
 use larkspur_grid::{Key, Side};
 use larkspur_interlock::{Blocks, Draw, Line, Request, Stance};
@@ -60,10 +60,20 @@ pub struct Overload {
     asked_since: Option<Time>,
     /// The cut that it has chosen, and when.
     cut: Option<(Key, Time)>,
-    /// The load on this side may have been given up, and drew this much beyond its plan.
-    given_up: Option<(Side, u32, Time)>,
+    given_up: Option<GivenUp>,
     /// Its last step, if it then stood open with a booking.
     watched_at: Option<Time>,
+}
+
+/// Load beyond this switch that may have been given up.
+#[derive(Clone, Copy, Debug, Hash)]
+struct GivenUp {
+    fed: Side,
+    /// What it drew beyond its plan.
+    watts: u32,
+    at: Time,
+    /// It had only just been picked up again, so that figure is not all that keeps it from fitting.
+    is_repeat: bool,
 }
 
 fn sum(watts: impl Iterator<Item = u32>) -> u32 {
@@ -124,7 +134,7 @@ impl Overload {
         self.has_measured |= !at.lock.is_unsure() && (carrying.is_none() || watts <= self.own.watts);
         let unexplained_watts = if self.has_measured { 0 } else { watts - self.own.watts.min(watts) };
         (self.notices, self.unplanned_watts) = Default::default();
-        self.given_up.take_if(|&mut (side, _, since)| {
+        self.given_up.take_if(|&mut GivenUp { fed: side, at: since, .. }| {
             let changed_at = at.peers[side].changed_at;
             let is_back =
                 at.is_live(side) && changed_at > since && at.clock.waited(changed_at, PICKED_UP_FOR);
@@ -201,13 +211,25 @@ impl Overload {
         for side in Side::BOTH.into_iter().filter(|&side| at.section(side).bus.is_none()) {
             self.notices[side].unplanned_watts = self.beyond_watts;
         }
-        self.given_up = give_up.map(|_| (fed, self.own.watts, at.clock.now)).or(self.given_up);
+        if give_up.is_some() {
+            self.note_given_up(at, fed);
+        }
         // Automation off stops only closes.
         if give_up == Some(at.name())
             && (at.authority().is_some() || at.reading.automation == Automation::Off)
         {
             wishes.open(at, Motive::Overload);
         }
+    }
+
+    fn note_given_up(&mut self, at: &Situation, fed: Side) {
+        let is_repeat =
+            self.given_up.is_some_and(|last| last.is_repeat || last.at < at.peers[fed].changed_at);
+        // The reading leaves out a fraction of a kW, and that load adds to the losses above.
+        let hidden_watts =
+            if has_losses(at) && self.own.watts > 0 { 999 + self.own.watts / MARGIN_IS_ONE_IN } else { 0 };
+        let watts = self.own.watts.saturating_add(hidden_watts);
+        self.given_up = Some(GivenUp { fed, watts, at: at.clock.now, is_repeat });
     }
 
     /// Whether it has slept on a booking, and so may have missed word that the room has gone.
@@ -313,6 +335,12 @@ impl Overload {
 
     /// What to keep back from the room that it offers, so that load which was given up is not picked up again.
     pub fn kept_back_watts(&self, at: &Situation) -> u32 {
-        self.given_up.filter(|&(fed, ..)| !at.is_live(fed)).map_or(0, |(_, watts, _)| watts)
+        match self.given_up.filter(|given_up| !at.is_live(given_up.fed)) {
+            Some(given_up) if given_up.is_repeat && !at.clock.waited(given_up.at, GIVEN_UP_TWICE_FOR) => {
+                u32::MAX
+            }
+            Some(given_up) => given_up.watts,
+            None => 0,
+        }
     }
 }

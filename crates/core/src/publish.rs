@@ -59,6 +59,7 @@ impl Publisher {
         state.set(State::OPENING, stance == Stance::Opening && is_opening && !at.is_jammed());
         state.set(State::TRIPPED, executor.is_reclosing());
         state.set(State::JAMMED, at.is_jammed());
+        state.set(State::UNSENSED, !open && at.reading.sides.iter().all(|side| side.voltage_failed));
         state.set(State::UNSURE, at.is_long_unsure());
         state.set(State::HELD, at.reading.hold.is_some());
         state.set(State::AUTOMATION_OFF, at.is_left_out_of_plans());

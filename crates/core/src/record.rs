@@ -38,6 +38,8 @@ bitflags::bitflags! {
         const TAGS_B = 1 << 17;
         /// An operator's close is about to join what it `carries` to a dark section.
         const JOINS = 1 << 11;
+        /// It is closed and both its voltage sensors have failed, so no permit would get past it after a blink.
+        const UNSENSED = 1 << 18;
     }
 }
 

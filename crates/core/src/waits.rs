@@ -114,6 +114,8 @@ pub const LOAD_IS_PLACED_IN: Duration = ms(200);
 pub const LOAD_UNEXPLAINED_FOR: Duration = ms(15_000);
 /// How long load that was given up is taken to draw what it did then.
 pub const GIVEN_UP_FOR: Duration = ms(900_000);
+/// How long load that was given up twice running is left alone, whatever the room.
+pub const GIVEN_UP_TWICE_FOR: Duration = ms(60_000);
 /// Load that another switch has picked up, and has not given up in this time, fits there.
 pub const PICKED_UP_FOR: Duration = ms(10_000);
 /// A switch that stands open with an allowance looks this often for word that the room has gone.
@@ -149,6 +151,8 @@ pub const ALLOWANCE_KEPT_FOR: Duration = ms(1000);
 pub const APPROVAL_LASTS: Duration = ms(60_000);
 /// From a tie's opening until the room that it frees has been granted, with one late datagram.
 pub const HANDOVER_TAKES: Duration = ms(1500);
+/// How long its ask keeps its place for that room, which outlasts load above the plan leaving the books.
+pub const HANDOVER_WAITS_FOR: Duration = ms(4000);
 /// How soon a transfer that was turned back is tried again.
 pub const RETRY_GAP: Duration = ms(200);
 /// A failure ends a wave everywhere, so it is held back this long to let the other branches finish.

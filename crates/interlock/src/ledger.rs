@@ -92,12 +92,19 @@ pub enum Terms {
     InTurn,
     /// A join in the dark that a closed switch passes on. The switch that will close is on another section's boundary.
     JoinBeyond,
-    /// The whole, for load that another switch is about to let go of. It goes ahead of other members' asks, and waits
-    /// where it doesn't fit, so the room that comes free is its own.
-    Handover,
+    /// The whole, for load that another switch is about to let go of. It goes ahead of other members' asks. Where that
+    /// load already flows it waits if it doesn't fit twice, so the room that comes free is its own.
+    Handover {
+        /// The section where the ask will join the load's present way to the source. None once it has.
+        meets: Option<Key>,
+    },
 }
 
 impl Terms {
+    pub fn is_handover(self) -> bool {
+        matches!(self, Terms::Handover { .. })
+    }
+
     pub fn is_join(self) -> bool {
         matches!(self, Terms::InTheDark | Terms::JoinBeyond)
     }

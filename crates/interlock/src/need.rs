@@ -104,6 +104,11 @@ impl Need {
         Need { watts, load_watts: watts, ..Need::default() }
     }
 
+    /// Flow that is known only by hearsay, and so doesn't count against a part of the normal layout.
+    pub fn of_hearsay(watts: u32) -> Need {
+        Need { watts, ..Need::default() }
+    }
+
     /// This much load from another feeder, with the power factor and voltage of `self` and a margin on its vars.
     pub fn picked_up(self, watts: u32, phases: Phases) -> Need {
         let share = 1.25 * f64::from(watts) / f64::from(self.watts.max(1));

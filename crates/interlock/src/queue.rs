@@ -20,8 +20,6 @@ const MOST_ASKS: usize = 12;
 pub struct Queue {
     claims: Vec<Claim>,
     pub forecast: Forecast,
-    /// A handover's claim is waiting for room.
-    pub is_reserved: bool,
 }
 
 /// A member's ask in the queue.
@@ -32,6 +30,8 @@ struct Claim {
     ask: Ask,
     /// The holder's own ask on its behalf.
     relayed: Option<Ask>,
+    /// It is a handover's, and waits here for room that the handover will free.
+    is_reserved: bool,
 }
 
 /// How the holder's switch leads to a supply.
@@ -64,6 +64,11 @@ enum Ruling {
 }
 
 impl Claim {
+    /// It is a handover's, and this section carries that load already.
+    fn is_counted_twice_in(&self, section: &Section) -> bool {
+        matches!(self.ask.terms, Terms::Handover { meets } if meets.is_none_or(|name| name == section.name))
+    }
+
     /// The member's draw with this claim, on top of what `ledger` gives it.
     fn need(&self, ledger: &[Entry]) -> Need {
         self.ask.need.at_most(ledger[self.member].watts().saturating_add(self.ask.more_watts))
@@ -116,9 +121,22 @@ impl Queue {
         self.claims.iter().map_while(|claim| claim.relayed)
     }
 
+    pub fn has_reserved(&self) -> bool {
+        self.claims.iter().any(|claim| claim.is_reserved)
+    }
+
+    /// The ids of a member's asks that wait for a handover's room: here if `is_kept`, or as one of the holder's `above`.
+    pub fn reserved(&self, member: usize, is_kept: bool, above: &[u32]) -> Vec<u32> {
+        let waits_above = |claim: &Claim| claim.relayed.is_some_and(|relayed| above.contains(&relayed.id));
+        let own = self.claims.iter().filter(|claim| claim.member == member);
+        own.filter(|claim| (claim.is_reserved && is_kept) || waits_above(claim))
+            .map(|claim| claim.ask.id)
+            .collect()
+    }
+
     /// Takes in new asks, and drops those that are no longer listed.
     pub fn update(&mut self, section: &mut Section) {
-        self.is_reserved = false;
+        self.claims.iter_mut().for_each(|claim| claim.is_reserved = false);
         let Some(papers) = &section.custody.papers else { return self.start_again() };
         for (ix, entry) in papers.ledger.iter().enumerate() {
             let (asks, heeded) = (&section.members[ix].status.asks, heeds(section, ix));
@@ -131,12 +149,10 @@ impl Queue {
                     || self.claims.iter().any(|claim| claim.member == ix && claim.ask.id == ask.id);
                 if !is_known {
                     let may_pass = |earlier: &Claim| {
-                        ask.terms == Terms::Handover
-                            && earlier.ask.terms != Terms::Handover
-                            && earlier.member != ix
+                        ask.terms.is_handover() && !earlier.ask.terms.is_handover() && earlier.member != ix
                     };
                     let place = self.claims.iter().rposition(|it| !may_pass(it)).map_or(0, |last| last + 1);
-                    self.claims.insert(place, Claim { member: ix, ask, relayed: None });
+                    self.claims.insert(place, Claim { member: ix, ask, relayed: None, is_reserved: false });
                 }
             }
         }
@@ -185,7 +201,10 @@ impl Queue {
                 }
                 Ruling::Wait => break,
                 Ruling::Reserve => {
-                    self.is_reserved = true;
+                    // Each handover behind it frees its own room too.
+                    for waiting in &mut self.claims[place..] {
+                        waiting.is_reserved = waiting.is_counted_twice_in(section);
+                    }
                     break;
                 }
             }
@@ -264,6 +283,17 @@ impl Case<'_, '_> {
         }
     }
 
+    /// Whether a handover that falls short here will fit once its load has been let go of. `now` is what the limit carries
+    /// without the claim, which must fit, or the load could be fed neither way.
+    fn will_be_freed(&self, now: Need, limit_watts: u32) -> bool {
+        let Forecast { unplanned_watts, unexplained_watts, .. } = self.forecast;
+        let fits_now = match unplanned_watts.saturating_add(unexplained_watts) {
+            0 => now.spare_within(limit_watts).is_some(),
+            unplanned => now.watts.saturating_add(unplanned) <= limit_watts,
+        };
+        self.claim.is_counted_twice_in(self.section) && fits_now && !now.guessed
+    }
+
     fn may_grant(&self) -> bool {
         self.first && heeds(self.section, self.claim.member)
     }
@@ -285,9 +315,14 @@ impl Case<'_, '_> {
                 let feeder = trial[claim.member].draw.map_or(need, |had| had.or(need));
                 self.fits_measured(need, total, bus.capacity_watts).and(bus.admits(feeder, total))
             };
+            // Load that leaves one feeder raises no voltage on another.
+            let is_freed = |lack| {
+                (matches!(lack, Shortfall::Watts(_)) || claim.ask.terms == Terms::Handover { meets: None })
+                    && self.will_be_freed(section.need_with(trial), bus.capacity_watts)
+            };
             return match claim.as_much_as(trial, admits) {
                 _ if !section.live || !self.may_grant() || !tolerated.contains(whole.blocks) => Ruling::Wait,
-                Err(_) if claim.ask.terms == Terms::Handover => Ruling::Reserve,
+                Err(lack) if is_freed(lack) => Ruling::Reserve,
                 fit if fit != Ok(whole) && (self.forecast.may_ease() || self.in_turn) => Ruling::Wait,
                 Ok(need) => Ruling::Grant(need),
                 Err(lack) => Ruling::Deny(Denial { at: section.name, lack }),
@@ -327,8 +362,11 @@ impl Case<'_, '_> {
             };
             if self.is_in_the_dark() { Ok(whole) } else { claim.as_much_as(ledger, admits) }
         };
+        let before = || site.carry(up.fed, section.need_with(trial));
         let need = match fit(trial) {
-            Err(_) if claim.ask.terms == Terms::Handover => return Ruling::Reserve,
+            Err(Shortfall::Watts(_)) if self.will_be_freed(before(), site.lines[up.fed].rating_watts) => {
+                return Ruling::Reserve;
+            }
             fit if fit != Ok(whole) && (self.forecast.may_ease() || self.keeps_place()) => {
                 return Ruling::Wait;
             }
@@ -356,13 +394,13 @@ impl Case<'_, '_> {
         let more_watts = if claim.relayed.is_some() || wanted.guessed {
             u32::MAX
         } else {
-            let before = site.carry(up.fed, section.need_with(trial));
             // An earlier claim may cover this one here, and yet fail further up.
             let asked = Some(claim.ask.more_watts).filter(|&more| more < u32::MAX && need == whole);
             let added = asked.map_or(0, |more| with_losses(more, self.total(trial, need), wanted));
-            wanted.watts.saturating_sub(before.watts).max(added)
+            wanted.watts.saturating_sub(before().watts).max(added)
         };
         let terms = match claim.ask.terms {
+            _ if claim.is_counted_twice_in(section) => Terms::Handover { meets: None },
             terms if !terms.is_join() => terms,
             // An open switch may close on what it is granted.
             _ if up.booking.is_some() => Terms::InTheDark,
@@ -400,8 +438,8 @@ impl Case<'_, '_> {
     /// would go to the source and back once for every hop.
     fn renewal(&self, relayed: Ask) -> Option<Ruling> {
         let wanted = self.carried(self.claim.need(self.trial));
-        // A handover's is never denied, so it must not go on asking for the load that has been let go of.
-        let has_fallen = relayed.terms == Terms::Handover && !wanted.covers(relayed.need);
+        // A handover's may wait above, so it must not go on asking for the load that has been let go of.
+        let has_fallen = relayed.terms.is_handover() && !wanted.covers(relayed.need);
         let is_stale = !wanted.guessed && (has_fallen || !relayed.need.covers(wanted));
         is_stale.then(|| self.relay()).filter(|ruling| matches!(ruling, Ruling::Relay(..)))
     }

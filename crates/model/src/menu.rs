@@ -114,7 +114,13 @@ fn requests(world: &World, by: usize, lock: &Interlock) -> Vec<Request> {
             .into_iter()
             .chain(odd)
         {
-            let terms = [Terms::Whole, Terms::Part(1), Terms::InTheDark, Terms::InTurn, Terms::Handover];
+            let terms = [
+                Terms::Whole,
+                Terms::Part(1),
+                Terms::InTheDark,
+                Terms::InTurn,
+                Terms::Handover { meets: None },
+            ];
             requests.extend(terms.map(|terms| Request::Book(side, need, terms)));
         }
     }

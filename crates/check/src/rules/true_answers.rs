@@ -1,9 +1,10 @@
-//! True answers: what an operator is told is what happened, and a refusal leaves nobody dark.
+//! True answers: what an operator is told is what happened, and neither a refusal nor a return to normal leaves
+//! anybody dark.
 
 use super::holds::Holds;
 use super::orders::{Order, Orders};
 use super::request::Asked;
-use super::word;
+use super::{HEARING_MS, word};
 use crate::docket::{Docket, Due, Finding};
 use crate::report::{Excuse, Promise};
 use crate::world::World;
@@ -19,8 +20,8 @@ const BACK_MS: f64 = 5_000.0;
 pub struct TrueAnswers {
     /// For each switch, when protection, the handle or a `trip` last moved it.
     forced_at: FxHashMap<usize, f64>,
-    /// The refused orders whose 5 s are running, by number.
-    refused: FxHashMap<u64, Asked>,
+    /// The refused orders and the returns to normal whose 5 s are running, by number.
+    answered: FxHashMap<u64, Asked>,
     /// For each switch, the refused order that it was still travelling for.
     travelling: FxHashMap<usize, (u64, Finding)>,
 }
@@ -50,7 +51,7 @@ impl TrueAnswers {
     }
 
     /// Returns whether the order is in effect, or was.
-    pub fn served(&self, world: &World, orders: &Orders, docket: &mut Docket, order: &Order) -> bool {
+    pub fn served(&mut self, world: &World, orders: &Orders, docket: &mut Docket, order: &Order) -> bool {
         let (asked, unmet) = (&order.asked, order.asked.unmet(world));
         let stray = unmet.iter().find(|&&switch| {
             // A return to normal is judged as a whole, so one of its switches may be undone before another is done.
@@ -68,6 +69,9 @@ impl TrueAnswers {
             )),
         };
         docket.record(Promise::TrueAnswers, world.now, finding);
+        if asked.kind == Request::Normalize {
+            self.watch_for_darkness(world, docket, *asked);
+        }
         stray.is_none()
     }
 
@@ -103,7 +107,11 @@ impl TrueAnswers {
             return docket.record(Promise::TrueAnswers, world.now, finding);
         }
         self.travelling.insert(asked.controller, (asked.number, finding));
-        self.refused.insert(asked.number, asked);
+        self.watch_for_darkness(world, docket, asked);
+    }
+
+    fn watch_for_darkness(&mut self, world: &World, docket: &mut Docket, asked: Asked) {
+        self.answered.insert(asked.number, asked);
         docket.schedule(world.now + BACK_MS, Due::AfterRefusal { number: asked.number });
     }
 
@@ -115,7 +123,7 @@ impl TrueAnswers {
         docket: &mut Docket,
         number: u64,
     ) {
-        let Some(asked) = self.refused.remove(&number) else { return };
+        let Some(asked) = self.answered.remove(&number) else { return };
         let feeders = world.grid.domain_feeders(asked.controller);
         let sections =
             || feeders.iter().flat_map(|&feeder| world.grid.feeders()[feeder].sections.iter().copied());
@@ -133,11 +141,10 @@ impl TrueAnswers {
                     && !matches!(outage.origin, Origin::Opening(switch) if !is_forced(switch))
             });
             let stuck = Obstacle::latest(world.boundary(section).map(|switch| world.open_barred(switch)));
-            let trouble = world
-                .hindered(End::Section(section))
-                .or(stuck)
-                .or(world.history.obstacle([State::DeadSensor(section)]));
-            struck || trouble.until > asked.at
+            // A sensor that failed long before is no surprise.
+            let sensor_failures = world.history.spans(State::DeadSensor(section));
+            let has_lost_sensor = sensor_failures.iter().any(|&[from, _]| from > asked.at - HEARING_MS);
+            struck || has_lost_sensor || world.hindered(End::Section(section)).or(stuck).until > asked.at
         };
         let mut others = orders.all().map(|order| &order.asked).chain(answered_since(orders, asked.at));
         // A breaker that opens for a lost source may end a fault's current, or be held, and leave no trip to show it.
@@ -153,11 +160,12 @@ impl TrueAnswers {
                 other.number != number && world.grid.in_domain(asked.controller, other.controller)
             })
             || world.harsh_network().is_some()
-            || world.was_above_plan(asked.controller, asked.at);
+            || (world.was_above_plan(asked.controller, asked.at)
+                && world.circuit.loads.has_changed_since(asked.at - BACK_MS));
         let finding = Finding::miss(has_other_cause.then_some(Excuse::OtherCause), || {
             let (id, outage) = (world.section_id(dark), world.outage_sentence(dark));
             format!(
-                "{} found {id:?} live, and 5 s after its refusal that is dark. {outage}",
+                "{} found {id:?} live, and 5 s after its answer that is dark. {outage}",
                 asked.describe(world)
             )
         });

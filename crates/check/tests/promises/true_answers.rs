@@ -114,3 +114,16 @@ fn orders_that_queue_through_a_start_are_served_in_turn() {
         "9689 served N1 close; 9690 served N1 open; 10090 closes N1; 10095 served N1 close; 10186 ready N1";
     bench().excuses(TrueAnswers, &format!("{before}; {queued}; {served}"), Excuse::Superseded);
 }
+
+#[test]
+fn a_return_to_normal_that_is_served_leaves_dark_nothing_that_it_found_live() {
+    let served = "100 opens N2; 600 closes T; 6000 normalize BS; 6500 opens T; 6600 served BS normalize";
+    bench().breaks(TrueAnswers, served, "found \"n3\" live");
+    bench().breaks(TrueAnswers, &format!("0 load s1 kw=1100; {served}"), "found \"n3\" live");
+    bench().breaks(
+        TrueAnswers,
+        &format!("0 dead_voltage_sensor T section=n3; {served}"),
+        "found \"n3\" live",
+    );
+    bench().keeps(TrueAnswers, &format!("{served}; 7000 closes N2"));
+}

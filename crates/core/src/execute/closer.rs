@@ -3,9 +3,9 @@
 use crate::patience::answer_takes;
 use crate::record::Room;
 use crate::situation::{Condition, Situation, Wishes};
-use crate::waits::{ANSWER_PATIENCE, HANDOVER_TAKES};
+use crate::waits::{ANSWER_PATIENCE, HANDOVER_WAITS_FOR};
 use crate::why::Why;
-use larkspur_grid::Side;
+use larkspur_grid::{Key, Side};
 use larkspur_interlock::{Ask, Authority, Blocks, Booking, Need, Request, Shortfall, Terms, within};
 use larkspur_mesh::{Motive, OrderId, Time};
 use std::time::Duration;
@@ -26,8 +26,8 @@ pub enum Asking {
     Planned(Need),
     /// The same for live load, which can't use a part.
     Ahead(Need),
-    /// The same, where the room may be what that load takes up now.
-    Handover(Need),
+    /// The same, where from this section up the room may be what that load takes up now.
+    Handover(Need, Key),
     /// For the whole island, once the key has come.
     Island,
     /// The same, but it waits for room that is only booked.
@@ -121,7 +121,7 @@ impl Closer {
         let is_cut_to_size = |draw: Need| match ask {
             Asking::Never => false,
             Asking::Planned(estimate) => draw.is_about(estimate),
-            Asking::Ahead(_) | Asking::Handover(_) | Asking::Island | Asking::InTurn => true,
+            Asking::Ahead(_) | Asking::Handover(..) | Asking::Island | Asking::InTurn => true,
         };
         at.condition(fed) == Condition::Sound
             && at
@@ -145,11 +145,11 @@ impl Closer {
         }
         let wanted = match (ask, draw) {
             (Asking::Never, _) => None,
-            (Asking::Planned(estimate) | Asking::Ahead(estimate) | Asking::Handover(estimate), None) => {
+            (Asking::Planned(estimate) | Asking::Ahead(estimate) | Asking::Handover(estimate, _), None) => {
                 Some(estimate)
             }
             (
-                Asking::Planned(estimate) | Asking::Ahead(estimate) | Asking::Handover(estimate),
+                Asking::Planned(estimate) | Asking::Ahead(estimate) | Asking::Handover(estimate, _),
                 Some(draw),
             ) => {
                 let will_fall = is_settling && !(draw.blocks.is_empty() && draw.is_about(estimate));
@@ -179,7 +179,7 @@ impl Closer {
         };
         let is_asked = asked.is_some_and(|asked| {
             asked.need.covers(wanted)
-                && (is_as_good(asked) || !(self.intent.is_ordered() || asked.terms == Terms::Handover))
+                && (is_as_good(asked) || !(self.intent.is_ordered() || asked.terms.is_handover()))
         });
         if self.failure.is_none()
             && !is_asked
@@ -198,7 +198,8 @@ impl Closer {
             return None;
         }
         let room = room_beside(at, self.intent.fed, at.room_watts().unwrap_or(0), kept_back_watts);
-        within(draw.watts, room).err().map(|lack| Why::Short(at.name(), lack))
+        // No room is too little even for an island with no planned load.
+        within(draw.watts.max(1), room).err().map(|lack| Why::Short(at.name(), lack))
     }
 
     /// With the key in hand it can plan again at once, and have the cuts open while its ask is still on its way.
@@ -214,8 +215,11 @@ impl Closer {
         let asked = self.booking(at).and_then(|booking| booking.ask).map(|ask| ask.terms);
         match self.intent.ask {
             // It keeps its place until the room has had time to come free. After that a part is better than nothing.
-            Asking::Planned(_) if asked == Some(Terms::Handover) && !at.dark_for(fed, HANDOVER_TAKES) => {
-                Terms::Handover
+            Asking::Planned(_)
+                if let Some(handover @ Terms::Handover { .. }) = asked
+                    && !at.dark_for(fed, HANDOVER_WAITS_FOR) =>
+            {
+                handover
             }
             // Less than its first section's load would be of no use, and would be kept from others for a round trip.
             Asking::Planned(_) => {
@@ -224,7 +228,7 @@ impl Closer {
             }
             Asking::Island | Asking::InTurn if !at.is_live(fed.other()) => Terms::InTheDark,
             Asking::InTurn => Terms::InTurn,
-            Asking::Handover(_) => Terms::Handover,
+            Asking::Handover(_, meets) => Terms::Handover { meets: Some(meets) },
             _ => Terms::Whole,
         }
     }

@@ -7,6 +7,7 @@
 //! 4. **Close.** See `closer`. An operator's close has no plan: it requests the key, and then takes this same step.
 
 mod closer;
+mod handover;
 mod job;
 mod review;
 
@@ -17,6 +18,7 @@ use crate::signal::{Booking, Brief, Heading, PlanId, Progress, Purpose, Role, Ta
 use crate::situation::{Condition, Situation, Wishes};
 use crate::waits::{ALLOWANCE_KEPT_FOR, CENSUS_TAKES, GRANT_PATIENCE};
 use crate::why::Why;
+use handover::Reservation;
 use job::Job;
 use larkspur_grid::{Key, Side};
 use larkspur_interlock::{Need, Request, Stance, fed_last};
@@ -36,6 +38,7 @@ pub struct Executor {
     bound_to_open: bool,
     /// Its booking is what was left of the allowance for its close, and no escrow.
     has_spare: bool,
+    reservation: Reservation,
     /// How its last move of live load came to nothing.
     pub failure: Option<Why>,
     /// What its dark side is known to draw beyond its plan.
@@ -59,6 +62,7 @@ impl Executor {
             lingers: false,
             bound_to_open: false,
             has_spare: false,
+            reservation: Reservation::default(),
             failure: None,
             kept_back_watts: 0,
             last_plan: seed,
@@ -143,6 +147,7 @@ impl Executor {
         let abandoned = Side::BOTH.map(|side| self.review(at, side));
         self.open(at, wishes);
         self.close(at, ordered, wishes);
+        self.reservation.step(at, wishes);
         // A close that has been turned back leaves the key to whoever can use it.
         if !is_held_still || at.stance() == Stance::Open {
             self.move_keys(at, wishes);
@@ -400,6 +405,7 @@ impl Executor {
         };
         Brief {
             room: at.room_for(side, to),
+            reserved: handover::reserved_for(at, side, to),
             order: teller.map(|(job, _)| job.heading),
             task: teller.filter(|(job, _)| is_unanswered(job)).map(|(_, task)| task.clone()),
             reply: self.heard[side][to].map(|plan| (plan, progress(plan))),
@@ -435,7 +441,7 @@ fn intent_of(at: &Situation, job: &Job) -> Option<Intent> {
         _ if !is_waiting => Asking::Planned(estimate),
         Booking::OnceDark => Asking::Never,
         Booking::Ahead => Asking::Ahead(estimate),
-        Booking::AheadIfItFits => Asking::Handover(estimate),
+        Booking::AheadIfItFits(meets) => Asking::Handover(estimate, meets),
     };
     Some(Intent { fed: job.side, motive: job.motive(), ask })
 }
@@ -443,7 +449,7 @@ fn intent_of(at: &Situation, job: &Job) -> Option<Intent> {
 /// No close among these tasks may need the room that the island takes up now.
 fn books_all_ahead(tasks: &Tasks) -> bool {
     tasks.iter().all(|(_, task)| {
-        !matches!(task.role, Role::Close { booking: Booking::AheadIfItFits, .. })
+        !matches!(task.role, Role::Close { booking: Booking::AheadIfItFits(_), .. })
             && books_all_ahead(&task.onward)
     })
 }

@@ -1,6 +1,7 @@
 //! Whether a job is ready for its next step, and whether it is still worth carrying on with.
 
 use super::closer::Closer;
+use super::handover::own_reserved;
 use super::job::Job;
 use crate::orders::Stall;
 use crate::signal::{Booking, Progress, Purpose, Role};
@@ -9,6 +10,7 @@ use crate::waits::{GRANT_PATIENCE, HANDOVER_TAKES, JOB_PATIENCE, PREPARE_PATIENC
 use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_interlock::{Blocks, Need, Stance};
+use std::time::Duration;
 
 pub struct Review<'a, 's> {
     pub at: &'a Situation<'s>,
@@ -112,8 +114,10 @@ impl Review<'_, '_> {
             _ if !at.is_live(job.side.other()) => Err(Why::NoSupply),
             (_, Booking::OnceDark) => Ok(true),
             (Some((_, why)), _) => Err(why),
-            (None, Booking::AheadIfItFits) if Stall::at(at, job.side.other()) == Some(Stall::Reserved) => {
-                Ok(true)
+            (None, Booking::AheadIfItFits(_)) if let Some(ask) = closer.booking(at).and_then(|it| it.ask) => {
+                let supply = job.side.other();
+                Stall::at(at, supply).and_then(Stall::cause).map_or(Ok(()), Err)?;
+                Ok(own_reserved(at, supply).contains(&ask.id))
             }
             (None, _) => Ok(closer.covers(at, estimate)),
         }
@@ -153,7 +157,20 @@ impl Review<'_, '_> {
             || (is_close && at.why_held().is_some())
             || ((key_to_come || job.role == Role::Pass) && self.is_withdrawn(job))
             || Side::BOTH.into_iter().any(|key| at.leads(key) && self.is_stalled(job, key))
-            || at.clock.waited(job.since, if is_asking { GRANT_PATIENCE } else { JOB_PATIENCE } + at.operate_time())
+            || self.has_outlasted(job, if is_asking { GRANT_PATIENCE } else { JOB_PATIENCE })
+    }
+
+    /// A move of live load first waits for another switch to open, which may be far slower than this one.
+    fn has_outlasted(&self, job: &Job, patience: Duration) -> bool {
+        let at = self.at;
+        if !job.heading.purpose.moves_live_load() {
+            at.clock.waited(job.since, patience + at.operate_time())
+        } else if at.is_live(job.side) {
+            let slowest = at.slice().domain.edges.iter().map(|edge| ms(edge.operate_ms as u64)).max();
+            at.clock.waited(job.since, patience + slowest.unwrap_or_default())
+        } else {
+            at.clock.waited(job.since.max(at.peers[job.side].changed_at), patience + at.operate_time())
+        }
     }
 
     /// The supply that was booked for moved load has gone dark. Saying so early keeps the key where it can be used.

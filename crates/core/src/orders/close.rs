@@ -65,7 +65,7 @@ fn feed(pending: &mut Pending, fed: Side, at: &Situation, executor: &Executor) -
         Some(Stall::For(_)) => {
             at.key_requester(fed).is_some() || at.lock.has_asks_queued() || !at.must_stay_dark(fed)
         }
-        Some(Stall::Reserved) | None => false,
+        None => false,
     };
     if is_in_the_way && at.leads(fed) {
         pending.rest(at, STAND_ASIDE_FOR);

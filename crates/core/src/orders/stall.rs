@@ -14,8 +14,6 @@ pub enum Stall {
     For(Why),
     /// This open switch holds the island's free key, and is itself waiting to join another dark island.
     Behind(Key),
-    /// A handover's ask has got to where the room will come free, and is first in line for it.
-    Reserved,
 }
 
 impl Stall {
@@ -63,6 +61,5 @@ fn in_section(at: &Situation, side: Side) -> Option<Stall> {
         Verdict::Sound => None,
     });
     let holder = section.members.holder().filter(|&holder| holder != section.members.me());
-    let reserved = at.lock.is_reserved(side).then_some(Stall::Reserved);
-    own.map(Stall::For).or(reserved).or_else(|| peers[holder?].notice.stall)
+    own.map(Stall::For).or_else(|| peers[holder?].notice.stall)
 }

@@ -198,7 +198,7 @@ fn pinned(region: &Region) -> Vec<bool> {
             || layout.members(cell).any(is_passing_on)
             || layout.marks[cell] != Mark::None
             || layout.silent_member(cell).is_some()
-            || layout.has(edge, State::JAMMED | State::UNSURE | State::AUTOMATION_OFF);
+            || layout.has(edge, State::JAMMED | State::UNSURE | State::AUTOMATION_OFF | State::UNSENSED);
         if let Some(from) = from {
             pinned[from] |= pinned[cell];
         }

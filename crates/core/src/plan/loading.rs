@@ -49,7 +49,7 @@ impl<'a> Loading<'a> {
         }
         for source in (0..cells).filter(|&cell| Bus::of(&layout.domain.cells[cell].kind).is_some()) {
             let unseen = loading.reported_watts(source).saturating_sub(loading.totals[source].watts);
-            loading.totals[source] = loading.totals[source].plus(Need::of_watts(unseen));
+            loading.totals[source] = loading.totals[source].plus(Need::of_hearsay(unseen));
         }
         loading
     }
@@ -113,6 +113,11 @@ impl<'a> Loading<'a> {
     /// The switches above a live cell.
     pub fn switches_above(&self, cell: usize) -> impl Iterator<Item = usize> {
         self.path_up(cell).map(|fed| fed.edge)
+    }
+
+    /// A live cell and those that feed it, as far as the view shows them.
+    pub fn cells_above(&self, cell: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(cell), |&cell| self.fed[cell]?.from)
     }
 
     /// The switch or source where a live cell's supply enters the view.

@@ -23,6 +23,7 @@ pub use region::Goal;
 pub use routes::Clear;
 pub use tasks::SwitchingOrder;
 
+use crate::record::State;
 use crate::signal::Role;
 use crate::why::Why;
 use region::Region;
@@ -45,6 +46,10 @@ impl Layout<'_> {
 
     /// For all of the island or none of it, as live load needs.
     pub fn plan_whole(self, goal: Goal) -> Result<SwitchingOrder, Why> {
+        let island = self.island(goal.root);
+        if let Some(unsensed) = island.iter().find(|visit| self.has(visit.edge, State::UNSENSED)) {
+            return Err(Why::Jammed(self.domain.edges[unsensed.edge].key));
+        }
         let layout = self.for_goal(goal);
         let region = Region::new(&layout, goal);
         let best = search::best(&region);

@@ -276,6 +276,8 @@ impl<'a> Region<'a> {
         let coming = self.supplies[from].is_some_and(|supply| supply.coming || self.goal.beside_fault);
         let (from, room) = match layout.details[edge].room {
             _ if layout.reads_dark(edge, from) && !coming => return None,
+            // Even a section with no planned load may be what overloaded it.
+            Some(Room::Watts(0)) if layout.has(edge, State::ABOVE_PLAN) => return None,
             // The backup's own word beats the view.
             Some(Room::Watts(room)) if traced && Some(room / 102 * 100) <= self.base.spare_watts(from) => {
                 (Some(from), room)

@@ -3,8 +3,8 @@
 use super::region::{Region, can_direct};
 use super::search::{Solution, is_cut};
 use crate::signal::{Booking, Role, Task, Tasks};
-use larkspur_grid::CellKind;
 use larkspur_grid::walk::Visit;
+use larkspur_grid::{CellKind, Key};
 use std::sync::Arc;
 
 /// The tree must fit in a datagram. Whoever is left with a key and no task plans the rest.
@@ -114,14 +114,19 @@ impl Writer<'_, '_> {
         let booking = match supply {
             Some(supply) if region.holder[supply].is_some() && !self.stays[supply] => Booking::OnceDark,
             // A rival is waiting for whatever room comes free.
-            _ if region.is_live => Booking::Ahead,
-            Some(supply) if region.base.origin(supply) == self.own_origin() => Booking::AheadIfItFits,
-            _ => Booking::Ahead,
+            _ if region.goal.normal.is_none() => Booking::Ahead,
+            _ => {
+                supply.and_then(|supply| self.meeting(supply)).map_or(Booking::Ahead, Booking::AheadIfItFits)
+            }
         };
         Role::Close { estimate: self.solution.loading.draw(cell), supply_wait_ms: wait_ms as u16, booking }
     }
 
-    fn own_origin(&self) -> usize {
-        self.region.base.origin(self.region.layout.across(self.region.layout.own, self.region.root))
+    /// Where the way up from `supply` joins the way that feeds the island now, if they share any limit.
+    fn meeting(&self, supply: usize) -> Option<Key> {
+        let Region { layout, base, root, .. } = self.region;
+        let present: Vec<usize> = base.cells_above(layout.across(layout.own, *root)).collect();
+        let cell = &layout.domain.cells[base.cells_above(supply).find(|cell| present.contains(cell))?];
+        (!matches!(cell.kind, CellKind::Source { capacity_kw: None, .. })).then_some(cell.key)
     }
 }

@@ -363,8 +363,13 @@ impl Interlock {
     }
 
     /// A handover's ask waits on this side for room to come free.
-    pub fn is_reserved(&self, side: Side) -> bool {
-        self.queues[side].is_reserved
+    pub fn has_reserved(&self, side: Side) -> bool {
+        self.queues[side].has_reserved()
+    }
+
+    /// The ids of that member's asks which wait so: here if `is_kept`, or as one of this switch's own asks `above`.
+    pub fn reserved(&self, side: Side, member: usize, is_kept: bool, above: &[u32]) -> Vec<u32> {
+        self.queues[side].reserved(member, is_kept, above)
     }
 
     pub fn forecast(&self, side: Side) -> Forecast {

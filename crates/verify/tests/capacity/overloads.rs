@@ -41,6 +41,18 @@ fn a_switch_that_gave_load_up_for_its_own_rating_stays_open() {
 }
 
 #[test]
+fn a_section_with_no_planned_load_is_not_picked_up_again_once_it_was_given_up() {
+    let grid = grid(
+        "North; South",
+        "a1 200; a2 0; b1 200",
+        "BA North a1 4000; A1 a1 a2; T a2 b1 rating_kw=100; BB South b1 4000",
+    );
+    for run in play(&grid, "1000 fault section=a1; 5000 load section=a2 kw=500", 25_000) {
+        assert_eq!(run.moves_since(5000), ["opens T"]);
+    }
+}
+
+#[test]
 fn each_of_two_ties_tries_load_that_neither_can_carry_once() {
     let grid = grid(
         "North; South; West",
@@ -76,10 +88,10 @@ fn an_overload_on_another_branch_costs_no_picked_up_load() {
 
 #[test]
 fn an_allowance_lapses_while_its_controller_is_frozen() {
-    let grid = grid("S capacity_kw=1000", "a1 100; a2 400; b1 400", "BA S a1 4000; A1 a1 a2; BB S b1 4000");
-    let events = "1000 open switch=A1; 1600 pause switch=A1 for_ms=7000; 1700 load section=b1 kw=800; 1800 close switch=A1";
+    let grid = grid("S capacity_kw=900", "a1 100; a2 300; a3 100", "BA S a1 2000; A1 a1 a2; A2 a2 a3");
+    let events = "100 open switch=A2; 850 pause switch=A2 for_ms=7000; 900 close switch=A2; 1000 load section=a1 kw=550";
     for run in play(&grid, events, 20_000) {
-        assert_eq!(run.dark_at(20_000), ["a2"]);
+        assert_eq!(run.dark_at(20_000), ["a3"]);
         assert_eq!(run.refusals()[0].reason, Reason::NoCapacity);
     }
 }

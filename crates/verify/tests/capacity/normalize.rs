@@ -1,0 +1,116 @@
+//! A return to normal drops no live load.
+
+use crate::play::{Run, grid, play};
+use larkspur_grid::Reason;
+
+#[track_caller]
+fn assert_refused_with_no_move(run: &Run, since_ms: u32, reason: Reason) {
+    assert_eq!(run.moves_since(since_ms), [""; 0]);
+    assert_eq!(Vec::from_iter(run.refusals().iter().map(|refusal| refusal.reason)), [reason]);
+}
+
+#[test]
+fn a_tie_stays_closed_if_its_opening_would_not_free_the_room_that_is_lacking() {
+    let grid = grid(
+        "North",
+        "a1 500; a2 100; a3 1000; b1 100; c1 100; c2 1000",
+        "BA North a1 2000; A1 a1 a2; A2 a2 a3; T a3 b1; BB North b1 1500; BC North c1 2000; C1 c1 c2; T2 c2 b1",
+    );
+    let events =
+        "500 fault section=a2; 3500 repair section=a2; 5000 load section=a1 kw=1200; 5000 fault section=c1;
+                  12000 normalize switch=BA";
+    for run in play(&grid, events, 44_000) {
+        assert_refused_with_no_move(&run, 12_000, Reason::NoCapacity);
+    }
+}
+
+#[test]
+fn two_ties_do_not_count_on_the_same_room() {
+    let grid = grid(
+        "S capacity_kw=1600",
+        "a1 100; a2 100; b1 100; b2 500; c1 100; c2 500; d1 100",
+        "BA S a1 2000; A1 a1 a2 rating_kw=200; BD S d1 2000; TD d1 a2; BB S b1 900; B1 b1 b2; BC S c1 900; C1 c1 c2;
+         TAB a2 b2; TAC a2 c2; TBC b1 c2",
+    );
+    let events = "100 open switch=A1; 1000 close switch=TD; 2000 open switch=TBC; 2500 fault section=c1;
+                  6000 open switch=B1; 7000 close switch=TAB; 9000 release switch=B1; 9000 release switch=A1;
+                  9000 release switch=TBC; 22000 normalize switch=BA";
+    for run in play(&grid, events, 45_000) {
+        assert_eq!(run.dark_at(45_000), ["c1"]);
+    }
+}
+
+const OWN_LOOP: [&str; 3] = [
+    "North capacity_kw=5000",
+    "a1 300; a2 100; a3 200; c1 100",
+    "BA North a1 700; A1 a1 a2; A2 a2 a3; T a3 a1; BC North c1 2000",
+];
+
+#[test]
+fn a_handover_is_made_where_the_load_does_not_fit_twice() {
+    let [sources, sections, switches] = OWN_LOOP;
+    let events = "500 fault section=a2; 3000 repair section=a2; 9000 normalize switch=BA";
+    for run in play(&grid(sources, sections, switches), events, 20_000) {
+        assert_eq!(run.moves_since(9000), ["opens T", "closes A2"]);
+    }
+}
+
+#[test]
+fn a_handover_drops_nothing_whenever_the_source_s_ledger_dies() {
+    let [sources, sections, switches] = OWN_LOOP;
+    for killed_ms in [5000, 8900, 9100, 9300, 9500] {
+        let events = format!(
+            "500 fault section=a2; 3000 repair section=a2; 9000 normalize switch=BA; {killed_ms} kill switch=BC"
+        );
+        for run in play(&grid(sources, sections, switches), &events, 45_000) {
+            assert!(run.dark_at(45_000).is_empty(), "killed at {killed_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_tie_stays_closed_if_the_normal_supply_is_denied_for_voltage() {
+    let mut grid = grid(
+        "North",
+        "a1 500 load_kvar=150; a2 1500 load_kvar=500; a3 1000 load_kvar=300; spur 50 load_kvar=-10; b1 100; c1 100; c2 1000",
+        "BA North a1 6000 r_ohm=1 x_ohm=2; A1 a1 a2 r_ohm=1 x_ohm=2; A2 a2 a3 r_ohm=1 x_ohm=2; AS a1 spur; T a3 b1;
+         BB North b1 1500; BC North c1 2000; C1 c1 c2; T2 c2 b1",
+    );
+    grid["min_voltage_pu"] = 0.95.into();
+    let events =
+        "500 fault section=a2; 3000 repair section=a2; 12000 fault section=c1; 16000 normalize switch=BA";
+    for run in play(&grid, events, 51_000) {
+        assert!(!run.dark_at(51_000).contains(&"a3"));
+    }
+}
+
+#[test]
+fn nothing_opens_while_a_switch_of_the_island_can_read_no_voltage() {
+    let grid = grid(
+        "North; South",
+        "a1 200; a2 500; a3 100; b1 200",
+        "BA North a1 4000; A1 a1 a2; A2 a2 a3; T a2 b1; BB South b1 4000",
+    );
+    for (switch, far) in [("T", "b1"), ("A2", "a3")] {
+        let events = format!(
+            "500 fault section=a1; 3500 repair section=a1; 6000 dead_voltage_sensor switch={switch} section=a2 known=true;
+             6000 dead_voltage_sensor switch={switch} section={far} known=true; 11000 normalize switch=BA"
+        );
+        for run in play(&grid, &events, 43_000) {
+            assert_refused_with_no_move(&run, 11_000, Reason::SwitchFailed);
+        }
+    }
+}
+
+#[test]
+fn a_quick_switch_between_two_slow_ones_waits_for_the_tie_to_open() {
+    let grid = grid(
+        "North; South",
+        "a1 100; a2 500; a3 100; b1 100",
+        "BA North a1 4000; A1 a1 a2 operate_ms=8000; A2 a2 a3; T a3 b1 operate_ms=5000; BB South b1 4000",
+    );
+    for run in play(&grid, "500 fault section=a1; 15000 repair section=a1; 17000 normalize switch=BA", 48_000)
+    {
+        assert_eq!(run.moves_since(17_000), ["opens T", "closes A1"]);
+    }
+}
