@@ -22,13 +22,26 @@ pub struct Job {
     /// The count of voltage changes of the outage that it is to end. For live load, that outage is still to come.
     pub outage: u32,
     pub keeps_allowance: bool,
+    /// A cut is made once, though its job may outlast a later close.
+    pub has_opened: bool,
 }
 
 impl Job {
     pub fn new(at: &Situation, heading: Heading, role: Role, side: Side) -> Job {
         let outage = at.section(side).changes().wrapping_add(at.is_live(side).into());
         let (from, tasks, since) = (None, Default::default(), at.clock.now);
-        Job { heading, role, side, from, tasks, yield_tenths: 0, since, outage, keeps_allowance: false }
+        Job {
+            heading,
+            role,
+            side,
+            from,
+            tasks,
+            yield_tenths: 0,
+            since,
+            outage,
+            keeps_allowance: false,
+            has_opened: false,
+        }
     }
 
     pub fn motive(&self) -> Motive {

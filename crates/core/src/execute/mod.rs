@@ -130,6 +130,16 @@ impl Executor {
         self.lingers &= closer.is_none_or(|closer| !has_plan && awaits_answer(closer));
     }
 
+    pub fn hear_denial(&mut self, at: &Situation, asked: Need, why: Why) {
+        let is_settling = self.is_settling(at);
+        self.closer.iter_mut().for_each(|closer| closer.hear_denial(at, asked, why, is_settling));
+    }
+
+    /// Cuts are about to lighten the island that it is to feed.
+    fn is_settling(&self, at: &Situation) -> bool {
+        self.closer.is_some_and(|closer| self.expects_relief(at, closer.intent.fed))
+    }
+
     /// `ordered` is the close that an operator wants, which comes before any plan's.
     pub fn step(
         &mut self,
@@ -230,6 +240,7 @@ impl Executor {
     fn review(&mut self, at: &Situation, side: Side) -> Option<Abandoned> {
         let closer = self.closer.filter(|closer| closer.intent.fed == side && !closer.intent.is_ordered());
         let job = self.jobs[side].as_mut()?;
+        job.has_opened |= at.stance() == Stance::Open;
         let has_task_again = job.from.is_some_and(|(near, from)| self.heard[near][from].is_some());
         let ordered = self
             .closer
@@ -271,7 +282,7 @@ impl Executor {
     }
 
     fn cut(&self) -> Option<&Job> {
-        self.jobs().find(|job| job.role == Role::Cut && !job.heading.preparing)
+        self.jobs().find(|job| job.role == Role::Cut && !job.heading.preparing && !job.has_opened)
     }
 
     pub fn is_cutting(&self, at: &Situation) -> bool {
@@ -313,7 +324,7 @@ impl Executor {
         if self.has_spare && !at.lock.has_asks_queued() {
             wishes.request(Request::Unbook);
         }
-        let is_settling = self.closer.is_some_and(|closer| self.expects_relief(at, closer.intent.fed));
+        let is_settling = self.is_settling(at);
         self.closer.iter_mut().for_each(|closer| closer.step(at, is_settling, self.kept_back_watts, wishes));
     }
 

@@ -120,3 +120,15 @@ fn no_breaker_closes_onto_a_dead_bus() {
         assert_eq!(bench.books_and_closes(BA, B, Automatic), is_on);
     }
 }
+
+#[test]
+fn load_in_its_normal_place_counts_against_ratings_too() {
+    let mut file = line();
+    file.switches[A1].rating_kw = Some(1000.0);
+    let mut bench = Bench::new(file);
+    bench.ask(A2, Request::Open);
+    bench.ask(A2, Request::Unbook);
+    bench.ask(A2, Request::Book(B, Need::of_watts(1_000_000), Terms::Whole));
+    assert_eq!(bench.locks[A2].booking().unwrap().allowed(), None);
+    assert!(bench.books_and_closes(A2, B, Automatic));
+}

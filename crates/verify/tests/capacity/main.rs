@@ -3,4 +3,5 @@
 mod normalize;
 mod overloads;
 mod play;
+mod revisions;
 mod room;

@@ -2,7 +2,7 @@
 
 use larkspur_core::Healer;
 use larkspur_grid::{End, Grid, Position};
-use larkspur_lab::engine;
+use larkspur_lab::{Engine, engine};
 use larkspur_scenario::{Ev, Record, Refusal, Scenario};
 use larkspur_verify::Trial;
 use serde_json::{Value, json};
@@ -55,6 +55,12 @@ pub struct Run {
 /// Plays events such as `500 fault section=a1` on a few network seeds. Every promise must hold.
 #[track_caller]
 pub fn play(grid: &Value, events: &str, duration_ms: u32) -> Vec<Run> {
+    play_on(engine::<Healer>, grid, events, duration_ms)
+}
+
+/// The same, with an engine that is made afresh for each seed.
+#[track_caller]
+pub fn play_on(engine: fn() -> Engine, grid: &Value, events: &str, duration_ms: u32) -> Vec<Run> {
     let grid = Arc::new(Grid::from_json(&grid.to_string()).unwrap());
     let events = Value::from_iter(items(events).map(|(words, mut event)| {
         (event["at_ms"], event["do"]) = (words[0].parse::<u32>().unwrap().into(), words[1].into());
@@ -64,7 +70,7 @@ pub fn play(grid: &Value, events: &str, duration_ms: u32) -> Vec<Run> {
     for seed in 1..=SEEDS {
         let scenario = json!({"seed": seed, "duration_ms": duration_ms, "events": events});
         let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
-        let outcome = Trial { grid: grid.clone(), scenario }.run(engine::<Healer>());
+        let outcome = Trial { grid: grid.clone(), scenario }.run(engine());
         assert_eq!(outcome.failure.map(|failure| failure.to_string()), None, "with seed {seed}");
         runs.push(Run { grid: grid.clone(), records: outcome.records });
     }
