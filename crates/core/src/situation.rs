@@ -9,7 +9,7 @@ use crate::waits::{
     CENSUS_PATIENCE, DOUBT_PATIENCE, FIRST_READING_WITHIN, JAM_RETRY, REJOINS_IN, REPORT_PATIENCE, ms,
 };
 use crate::why::Why;
-use larkspur_grid::{Key, Side, Slice};
+use larkspur_grid::{Key, Position, Side, Slice};
 use larkspur_interlock::{
     Authority, Blocks, Interlock, Member, Need, Report, Request, Section, Stance, Verdict,
 };
@@ -193,6 +193,7 @@ impl<'a> Situation<'a> {
         };
         self.failed_at.is_some()
             || self.reading.local
+            || self.reading.overdue == Some(Position::Closed)
             || (Side::BOTH.into_iter().any(is_unread_supply) && self.stance() == Stance::Open)
     }
 

@@ -60,6 +60,12 @@ pub enum Why {
     LogFailed,
     /// The switch closed and was opened again between two readings.
     CloseUnlogged,
+    /// This switch was told to move, and has not finished in its time.
+    Overdue(Key),
+    /// This switch has a hot-line tag of its own, which no order lifts.
+    PanelTag(Key),
+    /// This switch's protection has not confirmed that it won't reclose.
+    Unblocked(Key),
 }
 
 impl From<Denial> for Why {
@@ -83,10 +89,14 @@ impl Why {
             | Why::NoAnswerThrough(_)
             | Why::FaultUnheard(_)
             | Why::EvidenceLost
+            | Why::Overdue(_)
             | Why::CloseUnlogged => Reason::Unreachable,
-            Why::Jammed(_) | Why::VoltageSensor(_) | Why::LogFailed => Reason::SwitchFailed,
+            Why::Jammed(_) | Why::VoltageSensor(_) | Why::Unblocked(_) | Why::LogFailed => {
+                Reason::SwitchFailed
+            }
             Why::Held(_)
             | Why::Tagged(_)
+            | Why::PanelTag(_)
             | Why::AutomationOff(_)
             | Why::AdviseOnly(_)
             | Why::AlsoAdvises(_) => Reason::HeldOpen,
@@ -257,6 +267,17 @@ impl Why {
             }
             Why::NotForThisSwitch => {
                 "That order is for a feeder's breaker, or names a source and not a section.".into()
+            }
+            Why::Overdue(at) => format!(
+                "Outcome unknown: {} was told to move, has not finished, and may yet move. Look at the switch.",
+                name(at)
+            ),
+            Why::PanelTag(at) => format!(
+                "{} has a hot-line tag that was set at its own panel, and must be lifted there first. Nothing has been lifted.",
+                name(at)
+            ),
+            Why::Unblocked(at) => {
+                format!("{} has not confirmed that it won't reclose. It may be in local mode.", name(at))
             }
             Why::CloseUnlogged => {
                 "Outcome unknown: the switch was open again before its close could be logged. Look at the switch.".into()

@@ -83,7 +83,12 @@ impl Switch {
     /// Follows the contacts. The key comes free only once they stand open with no move on its way.
     pub fn observe(&mut self, reading: &Reading, out: &mut Vec<Output>) -> Option<Feed> {
         let commanded = matches!(self.stance, Stance::Opening | Stance::Closing);
-        let Contacts::At(position) = reading.contacts else { return None };
+        let position = match (reading.contacts, reading.overdue) {
+            (Contacts::At(position), _) => position,
+            // Like a jammed switch it keeps its key, and may be told again. An overdue close stays under way.
+            (Contacts::Travelling, Some(Position::Open)) => Position::Closed,
+            (Contacts::Travelling, _) => return None,
+        };
         if commanded && self.is_busy(reading) {
             return None;
         }

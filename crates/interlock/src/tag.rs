@@ -9,7 +9,12 @@ use larkspur_grid::Side;
 use larkspur_switchgear::SideReading;
 
 pub fn is_own(sensed: SideReading) -> bool {
-    sensed.panel_tag || (sensed.hot_line && !Memo::decode(sensed.memo).tag_is_copy)
+    sensed.panel_tag || is_ordered(sensed)
+}
+
+/// It was hung here by an order, and an order can lift it.
+pub fn is_ordered(sensed: SideReading) -> bool {
+    sensed.hot_line && !Memo::decode(sensed.memo).tag_is_copy
 }
 
 /// Whether a copy of the other members' tags is to be hung or lifted. One that has not been heard may have a tag.
@@ -55,6 +60,7 @@ impl Tags<'_> {
     pub fn is_in_force(&self, side: Side) -> bool {
         self.sections[side].members.others().all(|(_, member)| self.has_seen(side, member))
             && self.is_booked(side)
+            && !self.may_reclose_into[side]
     }
 
     pub fn seen(&self, side: Side, member: usize) -> Option<u32> {

@@ -16,6 +16,8 @@ pub enum Error {
 pub enum Failure {
     /// A new connection may do better.
     Lost(String),
+    /// The controller has started from a folder that says something else of this switch.
+    Reprovisioned,
     Fatal(Error),
 }
 

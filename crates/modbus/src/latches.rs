@@ -2,9 +2,10 @@
 //! interruption keeps a line dark, but an invented one could feed a crew.
 
 use crate::sample::{Counters, Sample};
-use larkspur_grid::{Position, Side};
-use larkspur_mesh::{
-    Automation, Cause, Command, Contacts, Flag, Hold, HoldCause, Interruption, Reading, SideReading, Time,
+use larkspur_grid::{Key, Position, Side};
+use larkspur_switchgear::{
+    Age, Automation, Cause, Command, Contacts, FaultRecord, Flag, Hold, HoldCause, Interruption, Reading,
+    SideReading,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,14 +15,22 @@ const LEAP: u32 = 1 << 16;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Latches {
+    /// The relay's points after the last event.
     pub last: Sample,
-    /// The last sample with the contacts at rest.
-    rest: Sample,
-    /// The counters can't be compared with those of `rest`.
+    /// The last such sample with the contacts at rest.
+    pub rest: Sample,
+    /// The counters may have missed something since `rest`.
     lost_count: bool,
-    counts: [u32; 2],
+    /// A pickup or an indicator has shown since `rest`.
+    #[serde(default)]
+    pub saw_current: bool,
+    pub counts: [u32; 2],
+    /// Format 1 had these in place of the records.
+    #[serde(default, skip_serializing)]
     flags: [Option<Flag>; 2],
-    interruption: Option<Interruption>,
+    #[serde(default)]
+    pub records: [FaultRecord; 2],
+    pub interruption: Option<Interruption>,
     /// See [`Interruption::repeated`].
     closed_since_fall: bool,
     flags_failed_at_interruption: bool,
@@ -31,121 +40,203 @@ pub struct Latches {
     automation: Automation,
     memos: [u64; 2],
     pub travel: Option<Travel>,
+    /// The driver itself has told the relay to end its present reclosing sequence.
+    #[serde(default)]
+    pub locked_out: bool,
     pub move_refused: bool,
     pub watermark: u64,
+    #[serde(default)]
+    pub terminals: Option<Terminals>,
 }
 
-/// A move that the relay may have been told to make.
+/// A move that the relay may have been told to make. No timeout ends it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Travel {
     pub to: Position,
-    pub from: Time,
-    pub until: Time,
+    #[serde(default)]
+    pub reply: Reply,
+    /// Fresh points have shown it unfinished after its time.
+    #[serde(default)]
+    pub overdue: bool,
+}
+
+/// What the relay said to a move.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// It may never have had it, and nothing has happened at the switch since.
+    None,
+    /// Or it is too late to send it again.
+    #[default]
+    Taken,
+    /// It tried and failed, which the contacts have yet to bear out.
+    Failed,
+}
+
+/// Which section each terminal's latches are about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terminals {
+    pub sections: [Key; 2],
+    /// The source terminal is at the second of the switch's `ends`.
+    pub crossed: bool,
+    /// The name that the driver was given for its source side.
+    pub given: Key,
 }
 
 impl Latches {
-    /// Takes in a new sample. Without `counted`, the relay may have restarted its counters since the last.
-    /// Returns false if the counts have leapt.
-    pub fn observe(&mut self, sample: Sample, now: Time, counted: bool) -> bool {
-        let last = std::mem::replace(&mut self.last, sample);
-        let rise = sample.since(&last).filter(|_| counted && last != Sample::default());
+    /// Brings latches of format 1 up to date.
+    pub fn upgrade(&mut self) {
         for side in Side::BOTH {
-            let leap = LEAP + u32::from(sample.live[side] != last.live[side]);
+            self.records[side].seen = self.flags[side].take().map(|flag| (flag, Age::default()));
+        }
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.last == Sample::default()
+    }
+
+    /// Tags and memos are about sections, so they change places if the source side is corrected. Returns whether it was.
+    pub fn connect(&mut self, terminals: Terminals) -> bool {
+        let [source, load] = terminals.sections;
+        let is_reversed = self.terminals.replace(terminals).is_some_and(|old| old.sections == [load, source]);
+        if is_reversed {
+            self.hot_line.reverse();
+            self.memos.reverse();
+            self.leap();
+        }
+        is_reversed
+    }
+
+    fn leap(&mut self) {
+        self.counts = self.counts.map(|count| count.wrapping_add(LEAP));
+        (self.interruption, self.lost_count) = (None, true);
+    }
+
+    /// Takes in the points after a whole event. Without `counted`, the counters may have missed some of it.
+    /// Returns false if the counts have leapt.
+    pub fn observe(&mut self, sample: Sample, counted: bool) -> bool {
+        let counted = counted && !self.is_new();
+        let last = std::mem::replace(&mut self.last, sample);
+        let rise = sample.since(&last).filter(|_| counted);
+        for side in Side::BOTH {
+            let turned = u32::from(sample.live[side] != last.live[side]);
             self.counts[side] =
-                self.counts[side].wrapping_add(rise.map_or(leap, |rise| rise.changes[side].into()));
+                self.counts[side].wrapping_add(rise.map_or(turned, |rise| rise.changes[side].into()));
         }
         if rise.is_none() {
-            (self.interruption, self.lost_count) = (None, true);
+            self.leap();
         }
-        self.follow_flags(&last, rise);
+        if let Some(travel) = self.travel.as_mut().filter(|travel| travel.reply == Reply::None)
+            && (sample != last || rise.is_none())
+        {
+            travel.reply = Reply::Taken;
+        }
         if sample.handle_down && !last.handle_down {
             self.set_hold(HoldCause::Handle);
         }
-        // The clock starts again with the computer.
-        self.travel.take_if(|travel| !(travel.from..=travel.until).contains(&now));
         if sample.position.is_some() {
             self.follow_contacts();
-        }
-        if let Some(interruption) = &mut self.interruption {
-            // Only protection's own trip is known to have ended the current, and its flag may show late.
-            let is_flagged = |fed: Side| {
-                self.flags[fed] == Some(Flag::Into) && interruption.counts[fed] == self.counts[fed]
-            };
-            interruption.after_fault |=
-                interruption.cause == Cause::Protection && interruption.fed.is_some_and(is_flagged);
         }
         rise.is_some()
     }
 
-    /// The flags are kept here, so a timer that resets the relay's indicator loses nothing.
-    fn follow_flags(&mut self, last: &Sample, rise: Option<Counters>) {
-        let now = self.last;
-        let is_lit = |side: &Side| now.fault_towards[*side];
-        let newly_lit = Side::BOTH.into_iter().filter(is_lit).find(|&side| !last.fault_towards[side]);
-        let only_lit = Side::BOTH.into_iter().filter(is_lit).find(|side| !is_lit(&side.other()));
-        for side in Side::BOTH {
-            let flag = |into: Side| if into == side { Flag::Into } else { Flag::OutOf };
-            // It has been live unseen, so only the relay knows whether the fault came back.
-            let was_live_unseen = rise.is_some_and(|rise| rise.changes[side] > 1);
-            if now.live[side] && !now.fault_current {
-                self.flags[side] = None;
-            } else if let Some(into) = newly_lit.or(only_lit.filter(|_| now.fault_current)) {
-                self.flags[side] = Some(flag(into));
-            } else if was_live_unseen && now.fault_towards != [true; 2] {
-                self.flags[side] = only_lit.map(flag);
-            }
-        }
-    }
-
     fn follow_contacts(&mut self) {
         let (now, rest) = (self.last, std::mem::replace(&mut self.rest, self.last));
-        let rise = now.since(&rest).filter(|_| !self.lost_count);
-        self.lost_count = false;
-        let was_closed = rest.position == Some(Position::Closed);
-        let openings = rise.map_or(0, |rise| rise.openings);
+        // Counters that prove nothing may still give a reason to hold.
+        let shown = now.since(&rest).filter(|_| rest.position.is_some());
+        let rise = shown.filter(|_| !self.lost_count);
+        let is_open = now.position == Some(Position::Open);
+        let may_have_opened = rest.position == Some(Position::Closed)
+            || shown.is_some_and(|shown| shown.openings > 0)
+            || (rest.reclosing && rise.is_none());
         let mut interrupted =
             rise.is_some_and(|rise| now.lost_supply(&rest, rise)).then_some((Cause::Supply, None));
-        if now.position == Some(Position::Open) && (was_closed || openings > 0) {
-            let is_commanded = !now.local && self.travel.is_some_and(|travel| travel.to == Position::Open);
-            let cause = match rise {
-                _ if now.handle_down => Cause::Handle,
-                Some(rise) if rise.trips == openings.max(1) => Cause::Protection,
-                _ if is_commanded && openings <= 1 => Cause::Command,
-                _ => Cause::Other,
-            };
+        if is_open && may_have_opened {
+            let cause = self.cause_of_opening(shown);
             if cause == Cause::Other {
                 self.set_hold(HoldCause::Other);
             }
             interrupted =
                 rise.and_then(|rise| now.darkened_by_opening(&rest, rise)).map(|fed| (cause, Some(fed)));
+        } else if is_open && rest.reclosing && !now.reclosing {
+            // A dead time has ended with no reclose.
+            let is_explained = self.locked_out || self.blocks_reclosing() || now.hot_line || rest.hot_line;
+            if !is_explained {
+                self.set_hold(HoldCause::Other);
+            }
         }
-        self.closed_since_fall &= rise.is_some()
-            && openings == 0
-            && now.position == Some(Position::Closed)
-            && now.voltage_failed == [false; 2];
-        if let Some((cause, fed)) = interrupted.filter(|_| now.voltage_failed == [false; 2]) {
+        let openings = rise.map_or(0, |rise| rise.openings);
+        self.closed_since_fall &=
+            rise.is_some() && openings == 0 && !is_open && now.voltage_failed == [false; 2];
+        if let Some((cause, fed)) = interrupted {
             let was_last = |last: Interruption| last.counts.map(|count| count.wrapping_add(2)) == self.counts;
             let repeated = self.closed_since_fall && self.interruption.is_some_and(was_last);
-            self.interruption =
-                Some(Interruption { cause, fed, counts: self.counts, after_fault: false, repeated });
+            // Only protection's own trip is known to have ended the current.
+            let after_fault = cause == Cause::Protection;
+            self.interruption = Some(Interruption { cause, fed, counts: self.counts, after_fault, repeated });
             self.closed_since_fall = cause == Cause::Supply;
             self.flags_failed_at_interruption = now.flags_failed || rest.flags_failed;
         }
-        self.travel.take_if(|travel| now.position == Some(travel.to) || openings > 0);
+        let close_is_over = openings > 0 || now.handle_down;
+        self.travel.take_if(|travel| {
+            now.position == Some(travel.to) || (travel.to == Position::Closed && close_is_over)
+        });
+        self.locked_out &= now.reclosing;
+        (self.lost_count, self.saw_current) = (false, now.fault_current);
+    }
+
+    /// `shown` is how far the counters have risen, if they make sense.
+    fn cause_of_opening(&self, shown: Option<Counters>) -> Cause {
+        let Counters { openings, trips, .. } = shown.unwrap_or_default();
+        // Once an open is overdue, a person may as well have finished it.
+        let is_awaited = self.travel.is_some_and(|travel| travel.to == Position::Open && !travel.overdue);
+        if self.last.handle_down {
+            Cause::Handle
+        } else if trips == openings.max(1) && self.saw_current && !self.lost_count {
+            Cause::Protection
+        } else if is_awaited && !self.last.local && openings <= 1 {
+            Cause::Command
+        } else {
+            Cause::Other
+        }
+    }
+
+    /// Fresh points have shown that the move is not over in its time.
+    pub fn note_overdue(&mut self) {
+        let has_not_stirred = self.last.position.is_some();
+        if self.travel.take_if(|travel| travel.reply == Reply::Failed && has_not_stirred).is_some() {
+            self.move_refused = true;
+        }
+        if let Some(travel) = &mut self.travel {
+            travel.overdue = true;
+        }
+    }
+
+    /// Somebody has made sure that the mechanism won't move. Returns false if it had not been told to.
+    pub fn end_move(&mut self) -> bool {
+        let was_travelling = self.travel.take().is_some();
+        if was_travelling {
+            self.set_hold(HoldCause::Other);
+        }
+        was_travelling
     }
 
     fn set_hold(&mut self, cause: HoldCause) {
         (self.hold, self.hold_number) = (Some(cause), self.hold_number.wrapping_add(1));
     }
 
-    /// Carries out a command that moves nothing.
+    /// Carries out a command that only sets a latch.
     pub fn obey(&mut self, command: Command) {
+        if let Some(travel) =
+            self.travel.as_mut().filter(|it| it.to == Position::Closed && it.reply == Reply::None)
+            && matches!(command, Command::Hold | Command::SetHotLine(_, true))
+        {
+            travel.reply = Reply::Taken;
+        }
         match command {
             Command::Hold if self.hold.is_none() => self.set_hold(HoldCause::Order),
             Command::Release(number) if number == self.hold_number && !self.last.handle_down => {
                 self.hold = None
             }
-            Command::ResetFlag(side, count) if count == self.counts[side] => self.flags[side] = None,
             Command::Move(_) | Command::Hold | Command::Release(_) | Command::ResetFlag(..) => {}
             Command::Remember(side, memo) => self.memos[side] = memo,
             Command::SetHotLine(side, hung) => self.hot_line[side] = hung,
@@ -157,42 +248,41 @@ impl Latches {
         self.hold.is_some() || self.hot_line != [false; 2]
     }
 
-    /// The relay's indicator still shows a fault that is done with, and would hide the next.
-    pub fn indicator_is_spent(&self) -> bool {
-        self.last.fault_towards != [false; 2] && self.flags == [None; 2] && !self.last.fault_current
-    }
-
-    pub fn contacts(&self) -> Contacts {
-        self.last.position.filter(|_| self.travel.is_none()).map_or(Contacts::Travelling, Contacts::At)
-    }
-
-    pub fn reading(&self, load_amps: u32, load_kw: u32) -> Reading {
+    /// What a restart would find out again from the relay is shown at once. The rest is shown as it is `saved`.
+    pub fn reading(&self, saved: &Latches) -> Reading {
         let sample = self.last;
-        let side = |side: Side| SideReading {
-            live: sample.live[side],
-            changes: self.counts[side],
-            voltage_failed: sample.voltage_failed[side],
-            flag: self.flags[side],
-            hot_line: self.hot_line[side],
-            panel_tag: sample.hot_line,
-            memo: self.memos[side],
+        let side = |side: Side| {
+            let record = self.records[side];
+            SideReading {
+                live: sample.live[side],
+                changes: self.counts[side],
+                voltage_failed: sample.voltage_failed[side],
+                flag: record.seen.map(|(flag, _)| flag).filter(|_| record.flowing || !sample.live[side]),
+                record,
+                hot_line: saved.hot_line[side],
+                panel_tag: sample.hot_line,
+                memo: saved.memos[side],
+            }
         };
+        let may_have_missed = |record: &FaultRecord| record.missed_into.or(record.missed_out_of).is_some();
+        let travel = self.travel.or(saved.travel.filter(|travel| sample.position != Some(travel.to)));
+        let contacts =
+            sample.position.filter(|_| travel.is_none()).map_or(Contacts::Travelling, Contacts::At);
         Reading {
-            contacts: self.contacts(),
             // A relay may stay in its cycle for a while after a reclose has held.
             reclosing: sample.reclosing && sample.position != Some(Position::Closed),
             handle_down: sample.handle_down,
             local: sample.local,
             hold: self.hold.map(|cause| Hold { cause, number: self.hold_number }),
-            automation: self.automation,
+            automation: saved.automation,
             interruption: self.interruption,
-            flags_failed: sample.flags_failed || self.flags_failed_at_interruption,
-            load_amps,
-            load_kw,
+            flags_failed: sample.flags_failed
+                || self.flags_failed_at_interruption
+                || self.records.iter().any(may_have_missed),
             sides: Side::BOTH.map(side),
-            commands_taken: 0,
             move_refused: self.move_refused,
-            ..Reading::resting(Contacts::Travelling, false)
+            overdue: self.travel.filter(|travel| travel.overdue).map(|travel| travel.to),
+            ..Reading::resting(contacts, false)
         }
     }
 }

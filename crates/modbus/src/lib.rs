@@ -2,6 +2,7 @@
 //!
 //! Everywhere but at the port itself, side A is the relay's source terminal and side B its load terminal.
 
+mod block;
 mod driver;
 mod error;
 mod latches;
@@ -9,8 +10,12 @@ mod map;
 mod point;
 mod relay;
 mod sample;
+mod saver;
 mod session;
+mod setup;
 mod store;
+mod watch;
 
-pub use driver::{Driver, Settings, commission};
+pub use driver::Driver;
 pub use error::Error;
+pub use setup::{Settings, commission, end_move};

@@ -3,12 +3,16 @@
 use crate::point::{Image, Point, Role, Table};
 use crate::sample::{Counters, Sample};
 use larkspur_grid::{Edge, InputError, Kind, Position, json};
-use serde::Deserialize;
+use serde::de::{self, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use std::collections::BTreeMap;
+use std::fmt;
 use std::path::{Path, PathBuf};
 
 const FORMAT: u32 = 1;
 const MAX_MIB: u64 = 1;
+/// More than any distribution switch carries, in amperes or in kW.
+const MAX_LOAD: u32 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Needed {
@@ -18,7 +22,7 @@ enum Needed {
     Never,
 }
 
-const POINTS: [(&str, Role, Needed); 26] = [
+const POINTS: [(&str, Role, Needed); 28] = [
     ("closed", Role::Status, Needed::Always),
     ("open", Role::Status, Needed::Always),
     ("local", Role::Status, Needed::Always),
@@ -28,6 +32,7 @@ const POINTS: [(&str, Role, Needed); 26] = [
     ("fault_towards_source", Role::Status, Needed::Always),
     ("fault_towards_load", Role::Status, Needed::Always),
     ("reclosing", Role::Status, Needed::IfItRecloses),
+    ("reclosing_blocked", Role::Status, Needed::Never),
     ("handle_down", Role::Status, Needed::Never),
     ("hot_line", Role::Status, Needed::Never),
     ("flags_failed", Role::Status, Needed::Never),
@@ -38,6 +43,7 @@ const POINTS: [(&str, Role, Needed); 26] = [
     ("load_changes", Role::Counter, Needed::Always),
     ("openings", Role::Counter, Needed::Always),
     ("trips", Role::Counter, Needed::IfItTrips),
+    ("serial", Role::Counter, Needed::Never),
     ("amps", Role::Measurement, Needed::Never),
     ("kw", Role::Measurement, Needed::Never),
     ("do_open", Role::Control, Needed::Always),
@@ -55,9 +61,33 @@ pub struct Map {
     /// The relay's counters keep their values when it restarts.
     #[serde(default)]
     pub counters_outlast_restart: bool,
+    #[serde(deserialize_with = "each_point_once")]
     points: BTreeMap<String, Point>,
     #[serde(skip)]
     path: PathBuf,
+}
+
+/// JSON allows a name twice, and the later one would win.
+fn each_point_once<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<String, Point>, D::Error> {
+    struct Points;
+    impl<'de> Visitor<'de> for Points {
+        type Value = BTreeMap<String, Point>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("an object with a point for each name")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+            let mut points = BTreeMap::new();
+            while let Some((name, point)) = entries.next_entry::<String, Point>()? {
+                if points.insert(name.clone(), point).is_some() {
+                    return Err(de::Error::custom(format!("{name:?} is given twice")));
+                }
+            }
+            Ok(points)
+        }
+    }
+    deserializer.deserialize_map(Points)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +118,7 @@ pub struct Run {
 }
 
 impl Map {
-    pub fn read(path: &Path, switch: &Edge) -> Result<Map, InputError> {
+    pub fn read(path: &Path, switch: &Edge, serial: Option<u32>) -> Result<Map, InputError> {
         let map = Map { path: path.to_owned(), ..json::read(path, MAX_MIB)? };
         if map.format != FORMAT {
             let cause = format!("is {}, and this program reads format {FORMAT}", map.format);
@@ -96,23 +126,35 @@ impl Map {
         }
         map.check_points()?;
         map.check_needs(switch)?;
-        Ok(map)
+        match (map.points.contains_key("serial"), serial) {
+            (true, None) => {
+                Err(map.error("serial", "needs --serial, to say which relay is this switch's".into()))
+            }
+            (false, Some(_)) => Err(map.error("serial", "is missing, and --serial needs it".into())),
+            _ => Ok(map),
+        }
     }
 
     fn check_points(&self) -> Result<(), InputError> {
-        let mut taken = BTreeMap::new();
+        let mut earlier: Vec<(&str, Point, Role)> = Vec::new();
         for (name, point) in &self.points {
             let Some(&(_, role, _)) = POINTS.iter().find(|(known, ..)| known == name) else {
                 let nearest = json::nearest(name, POINTS.map(|(known, ..)| known)).unwrap_or_default();
                 return Err(self.error(name, format!("unknown point; the nearest known one is `{nearest}`")));
             };
             point.check(role).map_err(|cause| self.error(name, cause))?;
-            // One auxiliary contact may serve as both `closed` and, inverted, `open`.
-            let part =
-                (point.bit, point.invert == Some(true), (role == Role::Control).then(|| point.written()));
-            if let Some(other) = point.places().find_map(|place| taken.insert((place, part), name)) {
-                return Err(self.error(name, format!("it is in the same place as `{other}`")));
+            let clashes =
+                |(_, other, other_role): &&(&str, Point, Role)| point.clashes(role, other, *other_role);
+            if let Some(&(other, ..)) = earlier.iter().find(clashes) {
+                let why = match (other, name.as_str()) {
+                    ("closed", "open") => {
+                        "; one auxiliary contact can't show when the main contacts have parted"
+                    }
+                    _ => "",
+                };
+                return Err(self.error(name, format!("it is in the same place as `{other}`{why}")));
             }
+            earlier.push((name, *point, role));
         }
         Ok(())
     }
@@ -152,7 +194,7 @@ impl Map {
     }
 
     /// The relay has said that it has no such addresses.
-    pub fn disowned(&self, run: Run, answer: impl std::fmt::Display) -> InputError {
+    pub fn disowned(&self, run: Run, answer: impl fmt::Display) -> InputError {
         let is_in_run =
             |point: &Point| point.table == run.table && point.address.wrapping_sub(run.first) < run.count;
         let names: Vec<&str> =
@@ -164,6 +206,27 @@ impl Map {
         self.error(&names.join(", "), cause)
     }
 
+    pub fn disowned_control(&self, control: Control, answer: impl fmt::Display) -> InputError {
+        self.error(control.name(), format!("the relay answers \"{answer}\" for it; addresses count from 0"))
+    }
+
+    pub fn check_serial(&self, image: &Image, expected: Option<u32>) -> Result<(), InputError> {
+        match self.points.get("serial").map(|point| point.raw(image)).zip(expected) {
+            Some((found, expected)) if found != expected => Err(self
+                .error("serial", format!("this relay's is {found}, and this switch's relay has {expected}"))),
+            _ => Ok(()),
+        }
+    }
+
+    fn load(&self, name: &str, image: &Image) -> Option<u32> {
+        self.points.get(name)?.measurement(image).filter(|&load| load <= MAX_LOAD)
+    }
+
+    pub fn bad_loads(&self, image: &Image) -> Vec<&'static str> {
+        let is_bad = |name: &&str| self.points.contains_key(*name) && self.load(name, image).is_none();
+        ["amps", "kw"].into_iter().filter(is_bad).collect()
+    }
+
     /// None if the relay does without it.
     pub fn control(&self, control: Control) -> Option<Point> {
         self.points.get(control.name()).copied()
@@ -172,7 +235,6 @@ impl Map {
     pub fn decode(&self, image: &Image) -> Polled {
         let status = |name: &str| self.points.get(name).is_some_and(|point| point.status(image));
         let counter = |name: &str| self.points.get(name).map_or(0, |point| point.counter(image));
-        let measurement = |name: &str| self.points.get(name).map_or(0, |point| point.measurement(image));
         let sample = Sample {
             position: match (status("open"), status("closed")) {
                 (true, false) => Some(Position::Open),
@@ -194,15 +256,22 @@ impl Map {
                 trips: counter("trips"),
             },
         };
-        Polled { sample, heartbeat: counter("heartbeat"), amps: measurement("amps"), kw: measurement("kw") }
+        Polled {
+            sample,
+            heartbeat: counter("heartbeat"),
+            amps: self.load("amps", image),
+            kw: self.load("kw", image),
+            reclosing_blocked: self.points.get("reclosing_blocked").map(|point| point.status(image)),
+        }
     }
 }
 
 /// One poll: the sample, and what changes all the time.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Polled {
     pub sample: Sample,
     pub heartbeat: u16,
-    pub amps: u32,
-    pub kw: u32,
+    pub amps: Option<u32>,
+    pub kw: Option<u32>,
+    pub reclosing_blocked: Option<bool>,
 }

@@ -1,6 +1,6 @@
 //! Where one value lies in a relay, and how it is coded.
 
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -25,8 +25,14 @@ pub struct Point {
     pub invert: Option<bool>,
     pub coding: Option<Coding>,
     pub low_word_first: Option<bool>,
+    #[serde(default, deserialize_with = "never_null")]
     pub scale: Option<f64>,
     pub value: Option<u16>,
+}
+
+/// A program that writes JSON puts null for a number that it doesn't have, and 1 would be a guess.
+fn never_null<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<f64>, D::Error> {
+    f64::deserialize(deserializer).map(Some)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -54,7 +60,7 @@ impl Point {
         let fields = [
             ("bit", self.bit.is_some(), role == Role::Status && is_register),
             ("invert", self.invert.is_some(), role == Role::Status),
-            ("coding", self.coding.is_some(), role == Role::Measurement),
+            ("coding", self.coding.is_some(), matches!(role, Role::Counter | Role::Measurement)),
             ("low_word_first", self.low_word_first.is_some(), self.words() == 2),
             ("scale", self.scale.is_some(), role == Role::Measurement),
             ("value", self.value.is_some(), role == Role::Control),
@@ -68,7 +74,8 @@ impl Point {
             }
             Role::Counter | Role::Measurement if !is_register => "a number must lie in a register",
             Role::Measurement if self.scale.is_some_and(|scale| scale <= 0.0) => "`scale` must be above 0",
-            Role::Measurement if self.address.checked_add(self.words() - 1).is_none() => {
+            Role::Counter if self.coding == Some(Coding::F32) => "a counter is a whole number",
+            _ if self.address.checked_add(self.words() - 1).is_none() => {
                 "its second register would lie past address 65535"
             }
             Role::Control if matches!(self.table, Table::DiscreteInput | Table::InputRegister) => {
@@ -79,6 +86,18 @@ impl Point {
             _ => return Ok(()),
         };
         Err(cause.into())
+    }
+
+    /// Points may share a place only as different bits, as different values written, or as a control and its status.
+    pub fn clashes(&self, role: Role, other: &Point, other_role: Role) -> bool {
+        let shares_a_place = self.places().any(|place| other.places().any(|theirs| theirs == place));
+        shares_a_place
+            && match (role, other_role) {
+                (Role::Status, Role::Status) => self.bit == other.bit,
+                (Role::Control, Role::Control) => self.written() == other.written(),
+                (Role::Status, Role::Control) | (Role::Control, Role::Status) => false,
+                _ => true,
+            }
     }
 
     fn words(&self) -> u16 {
@@ -93,25 +112,34 @@ impl Point {
         self.value.unwrap_or(1)
     }
 
+    pub fn raw(&self, image: &Image) -> u32 {
+        let raw = self.places().fold(0, |raw, place| raw << 16 | u32::from(image[&place]));
+        if self.low_word_first == Some(true) { raw.rotate_left(16) } else { raw }
+    }
+
+    /// The low 16 bits.
     pub fn counter(&self, image: &Image) -> u16 {
-        image[&(self.table, self.address)]
+        self.raw(image) as u16
     }
 
     pub fn status(&self, image: &Image) -> bool {
         (self.counter(image) >> self.bit.unwrap_or(0) & 1 == 1) != self.invert.unwrap_or(false)
     }
 
-    /// Its size whatever its sign, rounded down.
-    pub fn measurement(&self, image: &Image) -> u32 {
-        let raw = self.places().fold(0, |raw, place| raw << 16 | u32::from(image[&place]));
-        let raw = if self.low_word_first == Some(true) { raw.rotate_left(16) } else { raw };
+    /// Its size whatever its sign, rounded down. None for the codes with which meters say "not available".
+    pub fn measurement(&self, image: &Image) -> Option<u32> {
+        let raw = self.raw(image);
         let number = match self.coding.unwrap_or(Coding::U16) {
+            Coding::U16 if raw == 0xFFFF => return None,
+            Coding::I16 if raw == 0x8000 => return None,
+            Coding::U32 if raw == 0xFFFF_FFFF => return None,
+            Coding::I32 if raw == 0x8000_0000 => return None,
             Coding::U16 | Coding::U32 => f64::from(raw),
             Coding::I16 => f64::from(raw as i16),
             Coding::I32 => f64::from(raw as i32),
             Coding::F32 => f64::from(f32::from_bits(raw)),
         };
-        (number * self.scale.unwrap_or(1.0)).abs() as u32
+        number.is_finite().then(|| (number * self.scale.unwrap_or(1.0)).abs() as u32)
     }
 }
 
@@ -135,8 +163,25 @@ mod tests {
             (r#""coding": "f32", "scale": 1000"#, [0x3FC0, 0], 1500),
         ] {
             let (point, image) = read(fields, words);
-            assert_eq!(point.measurement(&image), size, "{fields}");
+            assert_eq!(point.measurement(&image), Some(size), "{fields}");
         }
+    }
+
+    #[test]
+    fn a_code_for_not_available_is_no_load() {
+        for (coding, word) in [("u16", 0xFFFF), ("i16", 0x8000), ("i32", 0x8000), ("f32", 0x7FC0)] {
+            let (point, image) = read(&format!(r#""coding": "{coding}", "scale": 0.0001"#), [word, 0]);
+            assert_eq!(point.measurement(&image), None, "{coding}");
+        }
+    }
+
+    #[test]
+    fn a_counter_of_32_bits_is_read_whole() {
+        let (point, image) = read(r#""coding": "u32""#, [1, 2]);
+        assert_eq!(
+            (point.check(Role::Counter), point.places().count(), point.counter(&image)),
+            (Ok(()), 2, 2)
+        );
     }
 
     #[test]

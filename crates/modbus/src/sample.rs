@@ -34,34 +34,63 @@ impl Sample {
     /// How far each counter has risen. None if the counters contradict the two samples.
     pub fn since(&self, earlier: &Sample) -> Option<Counters> {
         let (now, then) = (self.counters, earlier.counters);
+        let has_turned = |side: Side| self.live[side] != earlier.live[side];
+        let changes = |side: Side| match self.is_sound(earlier, side) {
+            true => now.changes[side].wrapping_sub(then.changes[side]),
+            // A failed sensor's counter means nothing.
+            false => has_turned(side).into(),
+        };
         let rise = Counters {
-            changes: Side::BOTH.map(|side| now.changes[side].wrapping_sub(then.changes[side])),
+            changes: Side::BOTH.map(changes),
             openings: now.openings.wrapping_sub(then.openings),
             trips: now.trips.wrapping_sub(then.trips),
         };
-        let agrees = |side: Side| (rise.changes[side] % 2 == 1) == (self.live[side] != earlier.live[side]);
+        let agrees = |side: Side| (rise.changes[side] % 2 == 1) == has_turned(side);
         let is_forward = rise.changes.into_iter().chain([rise.openings, rise.trips]).all(|by| by <= MAX_RISE);
         (is_forward && Side::BOTH.into_iter().all(agrees)).then_some(rise)
     }
 
-    /// A relay's elements, contacts and counters each take their own time, so a poll can catch an event half told.
-    pub fn is_half_told(&self, last: &Sample, told_to_close: bool) -> bool {
-        let Some(rise) = self.since(last) else { return true };
+    fn is_sound(&self, earlier: &Sample, side: Side) -> bool {
+        !self.voltage_failed[side] && !earlier.voltage_failed[side]
+    }
+
+    /// Local mode and the relay's own tag are no part of an event, and are never waited for.
+    pub fn tells_the_same(&self, other: &Sample) -> bool {
+        *self == Sample { local: self.local, hot_line: self.hot_line, ..*other }
+    }
+
+    /// The side whose indicator has lit since `earlier`.
+    pub fn newly_lit(&self, earlier: &Sample) -> Option<Side> {
+        Side::BOTH.into_iter().find(|&side| self.fault_towards[side] && !earlier.fault_towards[side])
+    }
+
+    pub fn only_lit(&self) -> Option<Side> {
+        Side::BOTH.into_iter().find(|&side| self.fault_towards[side] && !self.fault_towards[side.other()])
+    }
+
+    /// It is more likely that a point has yet to follow than that this is the whole event since `rest`.
+    pub fn is_half_told(&self, rest: &Sample, saw_current: bool, told_to_close: bool) -> bool {
+        let Some(rise) = self.since(rest) else { return true };
         let voltage_changed = rise.changes != [0; 2];
+        let lacks_trip = saw_current && rise.trips < rise.openings;
+        if lacks_trip || rise.trips > rise.openings {
+            return true;
+        }
         match self.position {
-            None => voltage_changed,
+            None => false,
             Some(Position::Closed) => {
-                let sides_differ = self.live[Side::A] != self.live[Side::B];
-                let is_news = voltage_changed || last.position != self.position;
-                (sides_differ && is_news) || rise.openings > 0 || rise.trips > 0
+                let sides_differ =
+                    self.live[Side::A] != self.live[Side::B] && self.voltage_failed == [false; 2];
+                let is_news = voltage_changed || rest.position != self.position;
+                (sides_differ && is_news) || (rise.openings > 0 && !voltage_changed)
             }
-            Some(Position::Open) if last.position == Some(Position::Closed) => {
-                self.live == [true; 2] || rise.openings == 0
+            Some(Position::Open) if rest.position == Some(Position::Closed) => {
+                self.live == [true; 2] || rise.openings == 0 || (self.reclosing && rise.trips == 0)
             }
             // What looks like a lockout may be the reclose setting off.
-            Some(Position::Open) if last.reclosing && !self.reclosing => true,
+            Some(Position::Open) if rest.reclosing && !self.reclosing => rise.openings == 0,
             Some(Position::Open) => {
-                (last.reclosing || told_to_close) && voltage_changed && self.live == [true; 2]
+                (rest.reclosing || told_to_close) && voltage_changed && self.live == [true; 2]
             }
         }
     }
@@ -70,18 +99,28 @@ impl Sample {
     pub fn lost_supply(&self, earlier: &Sample, rise: Counters) -> bool {
         let [a, b] = rise.changes;
         [self.position, earlier.position] == [Some(Position::Closed); 2]
+            && Side::BOTH.into_iter().all(|side| self.is_sound(earlier, side))
             && rise.openings == 0
             && self.live == [false; 2]
             && a == b
             && a > 0
     }
 
-    /// The side whose every change is explained by this switch's own moves, of which the last left it dark.
+    /// The side whose every change is explained by this switch's own moves, of which the last left it dark. One sensor
+    /// is enough: the switch fed the side that fell, or else the side opposite the one that stood.
     pub fn darkened_by_opening(&self, earlier: &Sample, rise: Counters) -> Option<Side> {
         let moves = (2 * rise.openings).checked_sub((earlier.position == Some(Position::Closed)).into())?;
-        Side::BOTH.into_iter().find(|&fed| {
-            let supply_stood = self.live[fed.other()] && rise.changes[fed.other()] == 0;
-            supply_stood && !self.live[fed] && moves > 0 && rise.changes[fed] == moves
+        let was_closed = earlier.position == Some(Position::Closed);
+        // A closed switch has one voltage, which shows up a sensor that reads dead and reports nothing.
+        let is_blind = |side: Side| {
+            let reads_dead = !earlier.live[side] && !self.live[side] && rise.changes[side] == 0;
+            !self.is_sound(earlier, side) || (was_closed && earlier.live[side.other()] && reads_dead)
+        };
+        let stood = |side: Side| !is_blind(side) && self.live[side] && rise.changes[side] == 0;
+        let fell = |side: Side| !is_blind(side) && !self.live[side] && rise.changes[side] == moves;
+        Side::BOTH.into_iter().filter(|_| moves > 0).find(|&fed| {
+            let supply = fed.other();
+            (stood(supply) && (fell(fed) || is_blind(fed))) || (is_blind(supply) && fell(fed))
         })
     }
 }

@@ -1,185 +1,291 @@
-//! The driver's work on one connection: keeping the latches true, and turning commands into controls.
+//! The driver's work on one connection: showing the latches in the page, and turning commands into controls.
 
-use crate::error::Failure;
-use crate::latches::{Latches, Travel};
-use crate::map::{Control, Polled};
-use crate::relay::{Answer, Relay, TIMEOUT};
-use crate::store::Store;
+use crate::block::{Block, RETRY_EVERY};
+use crate::error::{Error, Failure};
+use crate::latches::{Latches, Reply, Travel};
+use crate::map::Control;
+use crate::relay::{Answer, Relay};
+use crate::saver::Saver;
+use crate::setup::{Settings, Setup, Site};
+use crate::watch::Watch;
 use larkspur_grid::Position;
-use larkspur_mesh::{Command, Contacts, Reading, Time};
+use larkspur_mesh::{Command, Reading, Time};
 use larkspur_node::clock::boottime;
+use larkspur_node::notice;
+use larkspur_node::port::{Gear, Progress, doorbell};
+use std::convert::Infallible;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-pub const POLL_EVERY: Duration = Duration::from_millis(20);
-/// How long a reading is vouched for.
-const LEASE: Duration = Duration::from_millis(500);
-/// How long an event may stay half told before it is taken as it stands.
-const SETTLE: Duration = Duration::from_millis(100);
-const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(1500);
-/// How often a refused block or reset is sent again.
-const RETRY_EVERY: Duration = Duration::from_secs(1);
+const POLL_EVERY: Duration = Duration::from_millis(20);
+const POLL_A_CURRENT_EVERY: Duration = Duration::from_millis(5);
+/// How long a write is waited for before the polls go on.
+const DISK_PATIENCE: Duration = Duration::from_millis(10);
 
 pub struct Session<'d> {
     relay: Relay<'d>,
-    store: &'d mut Store,
-    pub latches: Latches,
-    /// How long after a command the contacts may still move.
-    travel_time: Duration,
-    polled: Polled,
-    /// When the poll that the latches show was begun.
-    polled_at: Time,
-    heartbeat_at: Time,
-    /// What the relay has last agreed to.
-    reclosing_blocked: Option<bool>,
-    retry_at: Time,
+    settings: &'d Settings,
+    setup: &'d Setup,
+    latches: &'d mut Latches,
+    saver: &'d mut Saver,
+    watch: Watch,
+    block: Block,
+    bell: UdpSocket,
+    /// Until the latches have been brought up to date, the watch that came before this one is the last.
+    has_taken_stock: bool,
+    unsent: Option<Unsent>,
+    reset_at: Time,
+    published: Option<(Reading, Progress)>,
+}
+
+/// A move that waits for its travel to be saved, since the driver may die as soon as the relay has it.
+#[derive(Clone, Copy)]
+struct Unsent {
+    to: Position,
+    travel_before: Option<Travel>,
 }
 
 impl<'d> Session<'d> {
-    /// Waits for the heartbeat to show that the relay's points are alive.
     pub fn begin(
         mut relay: Relay<'d>,
-        store: &'d mut Store,
-        travel_time: Duration,
-        counted: bool,
+        settings: &'d Settings,
+        setup: &'d Setup,
+        latches: &'d mut Latches,
+        saver: &'d mut Saver,
+        watched_until: Option<Time>,
     ) -> Result<Self, Failure> {
-        let (now, polled, latches) = (boottime(), relay.poll(|_| true)?, store.latches());
-        let mut session = Session {
+        relay.check_moves()?;
+        let watch = Watch::begin(latches, relay.poll()?, watched_until, setup.move_due_in());
+        Ok(Session {
             relay,
-            store,
+            settings,
+            setup,
             latches,
-            travel_time,
-            polled,
-            polled_at: now,
-            heartbeat_at: now,
-            reclosing_blocked: None,
-            retry_at: now,
-        };
-        while session.polled.heartbeat == polled.heartbeat {
-            std::thread::sleep(POLL_EVERY);
-            session.poll()?;
+            saver,
+            watch,
+            block: Block::default(),
+            bell: UdpSocket::bind((loopback(setup.site.listen), 0)).map_err(Error::Socket)?,
+            has_taken_stock: false,
+            unsent: None,
+            reset_at: Time(0),
+            published: None,
+        })
+    }
+
+    /// Waits until the points are alive and at rest, and what they show is saved. It tries the controls that move nothing.
+    pub fn take_stock(&mut self) -> Result<(), Failure> {
+        while !(self.has_taken_stock && self.saver.save(self.latches, Progress::default(), DISK_PATIENCE)?) {
+            self.poll()?;
+            self.has_taken_stock |= self.watch.is_at_rest();
         }
-        session.settle()?;
-        session.latches.observe(session.polled.sample, boottime(), counted);
-        session.save()?;
-        Ok(session)
+        self.tend_block()?;
+        if self.watch.is_at_rest() && !self.latches.last.fault_current {
+            self.send(Control::ResetFlags)?;
+        }
+        Ok(())
+    }
+
+    pub fn serve(&mut self) -> Result<Infallible, Failure> {
+        // Making the page anew shuts out the controller's present incarnation, with any command that it has left.
+        let bell = self.bell.local_addr().map_err(Error::Socket)?;
+        let mut gear = Gear::create(&self.settings.page, self.setup.site.switch.key, bell, self.reading())?;
+        self.relay.keep_up(gear.lease());
+        gear.restore_watermark(self.latches.watermark);
+        let failure = loop {
+            if let Err(failure) = self.turn(&mut gear) {
+                break failure;
+            }
+        };
+        gear.lease().renew(Time(1));
+        self.ring(&gear);
+        Err(failure)
+    }
+
+    /// Drops a move that was never sent. Returns until when the relay has now been watched.
+    pub fn end(self, before: Option<Time>) -> Option<Time> {
+        if let Some(unsent) = self.unsent {
+            self.latches.travel = unsent.travel_before;
+        }
+        if self.watch.is_stale() {
+            None
+        } else if self.has_taken_stock {
+            Some(self.watch.look.began)
+        } else {
+            before
+        }
+    }
+
+    fn turn(&mut self, gear: &mut Gear) -> Result<(), Failure> {
+        self.poll()?;
+        if gear.has_new_claim() && Site::read(&self.settings.folder)? != self.setup.site {
+            return Err(Failure::Reprovisioned);
+        }
+        self.publish(gear);
+        while self.watch.is_at_rest() && self.unsent.is_none() {
+            match gear.take(self.watch.look.began).map(|command| self.setup.to_relay(command)) {
+                Some(Command::Move(to)) => self.accept_move(to),
+                Some(command) => self.watch.obey(self.latches, command),
+                None => break,
+            }
+        }
+        self.take_up_a_lost_move();
+        self.latches.watermark = gear.watermark();
+        let is_saved = self.saver.save(self.latches, gear.progress(), DISK_PATIENCE)?;
+        gear.confirm_watermark(self.saver.saved.watermark);
+        self.tend_block()?;
+        self.tend_move(gear)?;
+        if is_saved {
+            self.tend_indicator()?;
+        }
+        self.publish(gear);
+        Ok(())
     }
 
     fn poll(&mut self) -> Result<(), Failure> {
-        let (now, last) = (boottime(), self.polled);
-        (self.polled, self.polled_at) = (self.relay.poll(|polled| polled.sample == last.sample)?, now);
-        if self.polled.heartbeat != last.heartbeat {
-            self.heartbeat_at = now;
-        } else if now - self.heartbeat_at > MAX_HEARTBEAT_GAP {
-            return Err(Failure::Lost("its heartbeat has stopped, so its points are stale".into()));
+        let wait = if self.watch.is_timing_a_current() { POLL_A_CURRENT_EVERY } else { POLL_EVERY };
+        self.bell.set_read_timeout(Some(wait)).map_err(Error::Socket)?;
+        // A doorbell only ends the wait early.
+        let _ = self.bell.recv(&mut [0; 8]);
+        let look = self.relay.poll()?;
+        self.block.observe(&look);
+        self.watch.observe(self.latches, look).map_err(|cause| Failure::Lost(cause.into()))
+    }
+
+    fn reading(&self) -> Reading {
+        let can_block = self.setup.map.control(Control::BlockReclosing(true)).is_some();
+        let reclose_unblocked = can_block && self.must_block() && !self.block.is_in_force();
+        self.setup
+            .to_port(Reading { reclose_unblocked, ..self.watch.reading(self.latches, &self.saver.saved) })
+    }
+
+    fn publish(&mut self, gear: &mut Gear) {
+        let progress = Progress { move_lapsed: gear.progress().move_lapsed, ..self.saver.progress };
+        let news = (self.reading(), progress);
+        if self.published.replace(news) != Some(news) {
+            gear.publish_at(news.0, progress);
+            self.ring(gear);
         }
-        Ok(())
     }
 
-    fn settle(&mut self) -> Result<(), Failure> {
-        let until = boottime() + SETTLE;
-        let told_to_close = self.latches.travel.is_some_and(|travel| travel.to == Position::Closed);
-        while self.polled.sample.is_half_told(&self.latches.last, told_to_close) && self.polled_at < until {
-            std::thread::sleep(POLL_EVERY / 2);
-            self.poll()?;
-        }
-        Ok(())
+    fn ring(&self, gear: &Gear) {
+        let Some(controller) = gear.controller() else { return };
+        // A controller may be told to listen in another family of addresses than its folder's.
+        let socket = UdpSocket::bind((loopback(controller), 0));
+        // It also looks unasked, so a lost doorbell only costs time.
+        let _ = socket.and_then(|socket| socket.send_to(&doorbell(self.setup.site.switch.key), controller));
     }
 
-    /// Brings the latches up to date.
-    pub fn refresh(&mut self) -> Result<(), Failure> {
-        self.poll()?;
-        self.settle()?;
-        if self.latches.observe(self.polled.sample, boottime(), true) {
-            return Ok(());
-        }
-        // The neighbours compare counts afresh only with a new incarnation of the controller.
-        self.save()?;
-        Err(Failure::Lost("its counters contradict its voltages, or have been reset".into()))
-    }
-
-    pub fn lease(&self) -> Time {
-        self.polled_at + LEASE
-    }
-
-    pub fn reading(&self) -> Reading {
-        self.latches.reading(self.polled.amps, self.polled.kw)
-    }
-
-    pub fn save(&mut self) -> Result<(), Failure> {
-        Ok(self.store.save(self.latches)?)
-    }
-
-    pub fn obey(&mut self, command: Command) -> Result<(), Failure> {
-        match command {
-            Command::Move(to) => self.move_to(to)?,
-            // A tag that left reclosing on would protect nobody, so it isn't shown.
-            Command::SetHotLine(_, true) if !self.block_reclosing(true)? => {}
-            _ => self.latches.obey(command),
-        }
-        Ok(())
-    }
-
-    fn move_to(&mut self, to: Position) -> Result<(), Failure> {
-        let sample = self.latches.last;
+    fn accept_move(&mut self, to: Position) {
+        let (sample, travel_before) = (self.latches.last, self.latches.travel);
         self.latches.move_refused = sample.local || (sample.handle_down && to == Position::Closed);
-        let sets_off = matches!(self.latches.contacts(), Contacts::At(position) if position != to);
+        let sets_off = match travel_before {
+            None => sample.position != Some(to),
+            Some(travel) => travel.overdue && travel.to == Position::Open && to == Position::Open,
+        };
         let locks_out = to == Position::Open && sample.reclosing;
         if self.latches.move_refused || !(sets_off || locks_out) {
+            return;
+        }
+        if sets_off {
+            self.latches.travel = Some(Travel { to, reply: Reply::None, overdue: false });
+            self.watch.restart_travel_time();
+        }
+        self.unsent = Some(Unsent { to, travel_before });
+    }
+
+    fn take_up_a_lost_move(&mut self) {
+        let (sample, travel) = (self.latches.last, self.latches.travel);
+        if self.unsent.is_some() || !self.watch.is_at_rest() || sample.local {
+            return;
+        }
+        // Nothing else could end a move that was lost on its way. If the relay did have it, it ignores the second.
+        if let Some(lost) = travel.filter(|travel| travel.overdue && travel.reply == Reply::None) {
+            self.latches.travel = Some(Travel { reply: Reply::Taken, overdue: false, ..lost });
+            self.watch.restart_travel_time();
+            self.unsent =
+                Some(Unsent { to: lost.to, travel_before: Some(Travel { reply: Reply::Taken, ..lost }) });
+        }
+    }
+
+    fn tend_move(&mut self, gear: &mut Gear) -> Result<(), Failure> {
+        let Some(Unsent { to, travel_before }) = self.unsent else { return self.lock_out_in_the_dark() };
+        if !self.watch.is_at_rest() || self.latches.last.local {
+            (self.unsent, self.latches.travel) = (None, travel_before);
+            gear.let_move_lapse();
             return Ok(());
         }
-        let before = self.latches.travel;
-        if sets_off {
-            // Saved first, since the driver may die as soon as the relay has it.
-            let from = boottime();
-            self.latches.travel = Some(Travel { to, from, until: from + LEASE + TIMEOUT + self.travel_time });
+        if self.saver.saved.travel != self.latches.travel {
+            self.watch.restart_travel_time();
+            return Ok(());
         }
-        self.save()?;
-        if boottime() > self.lease() {
-            self.latches.travel = before;
-            self.save()?;
-            return Err(Failure::Lost("the driver was held up, so it has dropped a move".into()));
-        }
-        match self.send(Control::Move(to))? {
-            Answer::Refused(_) => (self.latches.travel, self.latches.move_refused) = (before, true),
-            _ => {
-                self.latches.travel.iter_mut().for_each(|travel| travel.until = boottime() + self.travel_time)
+        self.relay.check_lease()?;
+        self.unsent = None;
+        let locked_out_before = self.latches.locked_out;
+        self.latches.locked_out |= to == Position::Open && self.latches.last.reclosing;
+        let reply = match self.send(Control::Move(to)) {
+            Ok(Answer::Taken | Answer::Unsure(_)) => Reply::Taken,
+            Ok(Answer::Failed) => Reply::Failed,
+            refusal @ (Ok(Answer::Refused(_)) | Err(Failure::Fatal(_))) => {
+                (self.latches.travel, self.latches.locked_out) = (travel_before, locked_out_before);
+                self.latches.move_refused = true;
+                return refusal.map(drop);
             }
+            Err(lost) => return Err(lost),
+        };
+        if let Some(travel) = &mut self.latches.travel {
+            // An earlier one that it took may still land.
+            travel.reply = if travel_before.is_some() { Reply::Taken } else { reply };
         }
         Ok(())
     }
 
-    /// Brings the relay's reclosing and its fault indicator into line with the latches.
-    pub fn tend_relay(&mut self) -> Result<(), Failure> {
-        self.save()?;
-        let (blocked, spent) = (self.latches.blocks_reclosing(), self.latches.indicator_is_spent());
-        if boottime() >= self.retry_at {
-            let is_in_line = self.block_reclosing(blocked)?;
-            if spent {
-                self.send(Control::ResetFlags)?;
-            }
-            if !is_in_line || spent {
-                self.retry_at = boottime() + RETRY_EVERY;
-            }
-        } else if blocked && self.reclosing_blocked == Some(false) {
-            self.block_reclosing(true)?;
+    /// A reclose with no supply would try nothing, and leave the fault joined to whatever feeds the line next.
+    fn lock_out_in_the_dark(&mut self) -> Result<(), Failure> {
+        let sample = self.latches.last;
+        let is_dark = sample.live == [false; 2] && sample.voltage_failed == [false; 2];
+        let is_in_dead_time = sample.reclosing && sample.position == Some(Position::Open);
+        if is_dark && is_in_dead_time && self.watch.is_at_rest() && !self.latches.locked_out && !sample.local
+        {
+            self.latches.locked_out = true;
+            self.send(Control::Move(Position::Open))?;
         }
         Ok(())
     }
 
-    /// Returns whether the relay has agreed.
-    fn block_reclosing(&mut self, blocked: bool) -> Result<bool, Failure> {
-        if self.reclosing_blocked != Some(blocked) {
+    fn must_block(&self) -> bool {
+        !self.setup.may_reclose() || self.latches.blocks_reclosing() || self.saver.saved.blocks_reclosing()
+    }
+
+    fn tend_block(&mut self) -> Result<(), Failure> {
+        let blocked = self.must_block();
+        if self.block.is_due(blocked, boottime()) {
             let is_taken = self.send(Control::BlockReclosing(blocked))? == Answer::Taken;
-            self.reclosing_blocked = is_taken.then_some(blocked);
+            self.block.note_sent(blocked, is_taken && !self.latches.last.local, boottime());
         }
-        Ok(self.reclosing_blocked == Some(blocked))
+        Ok(())
+    }
+
+    /// The records are kept here, so the indicator is put out, for the next current to light it afresh.
+    fn tend_indicator(&mut self) -> Result<(), Failure> {
+        let sample = self.latches.last;
+        if sample.fault_towards == [false; 2] {
+            self.reset_at = Time(0);
+        } else if self.watch.is_at_rest() && !sample.fault_current && boottime() >= self.reset_at {
+            self.send(Control::ResetFlags)?;
+            self.reset_at = boottime() + RETRY_EVERY;
+        }
+        Ok(())
     }
 
     fn send(&mut self, control: Control) -> Result<Answer, Failure> {
-        let answer = self.relay.write(control)?;
-        if let Answer::Refused(code) | Answer::Unsure(code) = answer {
-            eprintln!("The relay answers \"{code}\" to {}", control.name());
+        let answer = self.relay.write(control, self.watch.look.polled.sample.local)?;
+        if let Some(code) = answer.code() {
+            notice!("The relay answers \"{code}\" to {}", control.name());
         }
         Ok(answer)
     }
+}
+
+fn loopback(like: SocketAddr) -> IpAddr {
+    if like.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() }
 }

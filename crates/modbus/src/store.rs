@@ -1,4 +1,4 @@
-//! The latches on disk. Nothing is shown to the controller or sent to the relay before it is here.
+//! The latches on disk. No command is counted, and no move is sent, before its effect is here.
 
 use crate::latches::Latches;
 use larkspur_grid::{InputError, json};
@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const MAX_MIB: u64 = 1;
 const FILE: &str = "latches.json";
 
@@ -46,11 +46,15 @@ impl Store {
                          `larkspur modbus commission`";
             return Err(error(&path, cause));
         }
-        let (folder, saved) = (lock(folder)?, json::read::<Saved>(&path, MAX_MIB)?);
+        let (folder, mut saved) = (lock(folder)?, json::read::<Saved>(&path, MAX_MIB)?);
+        if saved.format == 1 {
+            saved.latches.upgrade();
+            saved.format = FORMAT;
+        }
         if saved.format != FORMAT {
             return Err(error(
                 &path,
-                format!("is in format {}, and this program reads format {FORMAT}", saved.format),
+                format!("is in format {}, and this program reads up to format {FORMAT}", saved.format),
             ));
         } else if saved.switch != switch {
             return Err(error(&path, format!("holds the latches of {:?}, not of {switch:?}", saved.switch)));
@@ -94,4 +98,43 @@ fn write(folder: &File, path: &Path, saved: &Saved) -> Result<(), InputError> {
 
 fn error(path: &Path, cause: impl Display) -> InputError {
     InputError::new("", cause.to_string()).in_file(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use larkspur_grid::Position;
+    use larkspur_switchgear::{Automation, Contacts, Flag, HoldCause};
+
+    const WRITTEN_BY_0_4_0: &str = include_str!("../tests/latches-0.4.0.json");
+
+    fn open_and_save(text: &str) -> Latches {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(FILE), text).unwrap();
+        let mut store = Store::open(folder.path(), "N1").unwrap();
+        let mut latches = store.latches();
+        latches.watermark += 2;
+        store.save(latches).unwrap();
+        drop(store);
+        assert_eq!(Store::open(folder.path(), "N1").unwrap().latches(), latches);
+        latches
+    }
+
+    #[test]
+    fn latches_of_format_1_open_whole() {
+        let latches = open_and_save(WRITTEN_BY_0_4_0);
+        let reading = latches.reading(&latches);
+        assert_eq!((reading.contacts, reading.automation), (Contacts::At(Position::Open), Automation::Off));
+        assert_eq!((reading.hold.unwrap().cause, latches.watermark), (HoldCause::Order, 260));
+        assert_eq!(
+            reading.sides.map(|side| (side.flag, side.hot_line, side.memo)),
+            [
+                (Some(Flag::OutOf), false, 562_954_248_454_146),
+                (Some(Flag::Into), true, 9_288_678_526_484_482)
+            ]
+        );
+        let travel = r#""travel": {"to": "closed", "from": 1, "until": 2}"#;
+        let latches = open_and_save(&WRITTEN_BY_0_4_0.replace(r#""travel": null"#, travel));
+        assert_eq!(latches.reading(&latches).contacts, Contacts::Travelling);
+    }
 }

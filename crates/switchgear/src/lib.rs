@@ -57,6 +57,7 @@ pub struct Basis {
     hold: Option<Hold>,
     counts: [u32; 2],
     flags: [Option<Flag>; 2],
+    flowing: [bool; 2],
 }
 
 impl Reading {
@@ -80,6 +81,7 @@ impl Reading {
                 changes: 0,
                 voltage_failed: false,
                 flag: None,
+                record: FaultRecord::NONE,
                 hot_line: false,
                 panel_tag: false,
                 memo: 0,
@@ -98,6 +100,7 @@ impl Reading {
             hold: self.hold,
             counts: self.sides.map(|side| side.changes),
             flags: self.sides.map(|side| side.flag),
+            flowing: self.sides.map(|side| side.record.flowing),
         }
     }
 }
@@ -172,12 +175,18 @@ pub struct SideReading {
     /// The voltage sensor is known to have failed, so `live` and `changes` mean nothing.
     pub voltage_failed: bool,
     pub flag: Option<Flag>,
+    pub record: FaultRecord,
     /// What [`Command::SetHotLine`] last stored.
     pub hot_line: bool,
     /// A hot-line tag that was set at the switchgear itself, and that no command lifts.
     pub panel_tag: bool,
     /// What [`Command::Remember`] last stored, or 0. It means nothing to the switchgear.
     pub memo: u64,
+}
+
+impl FaultRecord {
+    pub const NONE: FaultRecord =
+        FaultRecord { seen: None, missed_into: None, missed_out_of: None, flowing: false, is_reset: false };
 }
 
 impl SideReading {

@@ -21,6 +21,10 @@ pub fn close_and_release(
     wishes: &mut Wishes,
 ) -> Turn {
     match (pending.travel, at.stance()) {
+        (Travel::NotBegun, Stance::Closing | Stance::Moving) if at.reading.overdue.is_some() => {
+            Turn::Over(Err(Why::Overdue(at.name())))
+        }
+        (_, Stance::Closed) if at.reading.overdue.is_some() => Turn::Over(Err(Why::Jammed(at.name()))),
         (Travel::NotBegun, Stance::Closing) => Turn::Committed,
         (Travel::Landed | Travel::Needless, _) if at.reading.handle_down => Turn::Over(Ok(())),
         (Travel::Landed | Travel::Needless, _) => release(pending, at, wishes),

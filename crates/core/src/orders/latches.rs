@@ -5,14 +5,20 @@ use super::wave::Waves;
 use crate::signal::WaveKind;
 use crate::situation::{Situation, Wishes};
 use crate::why::Why;
-use larkspur_grid::Side;
-use larkspur_interlock::{Request, Stance};
+use larkspur_grid::{Position, Side};
+use larkspur_interlock::{Request, Stance, has_ordered_tag};
 use larkspur_mesh::{Automation, Motive, Order};
 
 pub fn open_and_hold(pending: &Pending, at: &Situation, wishes: &mut Wishes) -> Turn {
     match at.stance() {
         Stance::Open if at.reading.hold.is_some() => Turn::Over(Ok(())),
-        Stance::Closed if at.failed_since(pending.begun_at) => Turn::Over(Err(Why::Jammed(at.name()))),
+        Stance::Closing | Stance::Moving if at.reading.overdue == Some(Position::Closed) => {
+            Turn::Over(Err(Why::Overdue(at.name())))
+        }
+        Stance::Closed if at.failed_since(pending.begun_at) => Turn::Over(Err(match at.reading.overdue {
+            Some(_) => Why::Overdue(at.name()),
+            None => Why::Jammed(at.name()),
+        })),
         Stance::Closed if at.log_failed && at.reading.hold.is_none() => pending.await_log(at),
         Stance::Closed if pending.is_pressed(at) => Turn::Waiting(if at.is_jammed() {
             Why::Jammed(at.name())
@@ -40,7 +46,7 @@ pub fn release(pending: &mut Pending, at: &Situation, wishes: &mut Wishes) -> Tu
         Turn::Over(Ok(()))
     } else if at.reading.handle_down || pending.newer.is_some() {
         Turn::Over(Err(Why::Held(at.name())))
-    } else if at.stance() == Stance::Moving {
+    } else if at.stance() == Stance::Moving || at.reading.overdue.is_some() {
         // The `open` before it has outlasted a restart, and is not over until the contacts rest.
         Turn::Waiting(Why::Jammed(at.name()))
     } else {
@@ -57,16 +63,19 @@ pub fn set_hot_line(
     at: &Situation,
     wishes: &mut Wishes,
 ) -> Turn {
-    if !hang && pending.undo.is_some() && at.section(side).has_own_tag() {
-        // It was hung at the switchgear's own panel.
-        pending.undo = None;
-        Turn::Over(Err(Why::Tagged(at.section(side).name)))
-    } else if at.section(side).has_own_tag() != hang {
+    let sensed = at.reading.sides[side];
+    if !hang && sensed.panel_tag && pending.undo.is_none() {
+        Turn::Over(Err(Why::PanelTag(at.name())))
+    } else if has_ordered_tag(sensed) != hang {
         wishes.request(Request::HotLine(side, hang));
         pending.undo = Some(Request::HotLine(side, !hang));
         Turn::Committed
     } else if !hang || at.lock.is_tag_in_force(side) {
         Turn::Over(Ok(()))
+    } else if at.reading.reclose_unblocked {
+        Turn::Waiting(Why::Unblocked(at.name()))
+    } else if at.reading.overdue == Some(Position::Closed) {
+        Turn::Waiting(Why::Jammed(at.name()))
     } else {
         let gone = at.others(side).find(|(.., peer)| peer.gone);
         Turn::Waiting(gone.map_or(Why::NoAnswerThrough(at.name()), |(_, member, _)| Why::Silent(member.name)))

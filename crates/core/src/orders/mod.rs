@@ -26,9 +26,9 @@ use crate::signal::{Wave, WaveKind};
 use crate::situation::{Condition, Situation, Wishes};
 use crate::waits::ms;
 use crate::why::Why;
-use larkspur_grid::{Reason, Side};
+use larkspur_grid::{Position, Reason, Side};
 use larkspur_interlock::{Request, Stance};
-use larkspur_mesh::{Asked, Automation, Effect, Motive, Order, OrderId, Time};
+use larkspur_mesh::{Asked, Automation, Contacts, Effect, Motive, Order, OrderId, Time};
 use pending::{Pending, Turn};
 use protections::Protections;
 use std::collections::VecDeque;
@@ -108,7 +108,11 @@ impl Orders {
             // The hold doesn't wait for the order's turn, since the switch may open by itself before then.
             (true, None) if !at.log_failed => Some(Request::Hold),
             // A hold on a closed switch is left from an order that was refused or cut short.
-            (false, Some(_)) if at.stance() == Stance::Closed => Some(Request::Release),
+            (false, Some(_))
+                if at.stance() == Stance::Closed && at.reading.contacts == Contacts::At(Position::Closed) =>
+            {
+                Some(Request::Release)
+            }
             _ => None,
         };
         if let Some(latch) = latch.filter(|_| !at.is_busy()) {

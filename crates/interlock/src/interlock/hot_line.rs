@@ -25,7 +25,8 @@ impl Interlock {
             {
                 self.set_hot_line(side, hung, true, out);
             }
-            self.may_reclose_into[side] = self.recloses() && !reading.sides[side].hot_line;
+            self.may_reclose_into[side] =
+                reading.reclose_unblocked || (self.recloses() && !reading.sides[side].hot_line);
         }
     }
 

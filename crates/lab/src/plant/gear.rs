@@ -65,6 +65,7 @@ impl Gear {
             changes: 0,
             voltage_failed: false,
             flag: None,
+            record: Default::default(),
             hot_line: false,
             panel_tag: false,
             memo: 0,

@@ -1,5 +1,5 @@
 use crate::output::print_line;
-use larkspur_modbus::{Driver, Settings, commission};
+use larkspur_modbus::{Driver, Settings, commission, end_move};
 use larkspur_node::Launch;
 use miette::IntoDiagnostic;
 use std::net::SocketAddr;
@@ -16,6 +16,8 @@ pub struct Args {
 enum Action {
     /// Make a new switch's latches: no hold, no tag, automation on
     Commission(Place),
+    /// With the driver stopped and the mechanism made safe, forget a move that it never finished, and hold the switch
+    EndMove(Place),
     /// Work the relay for the controller. It has been tried only on simulated relays
     Run {
         #[command(flatten)]
@@ -28,6 +30,9 @@ enum Action {
         /// The relay's Modbus unit identifier
         #[arg(long, default_value_t = 1, value_name = "N")]
         unit: u8,
+        /// What this switch's relay has at the map's `serial` point
+        #[arg(long, value_name = "N")]
+        serial: Option<u32>,
         /// The section or source at the relay's source terminal
         #[arg(long, value_name = "ID")]
         source_side: String,
@@ -53,8 +58,23 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             print_line(format_args!("Made the latches in {}", state.display()))?;
             Ok(ExitCode::SUCCESS)
         }
-        Action::Run { place: Place { folder, state }, map, relay, unit, source_side, switchgear: page } => {
-            let settings = Settings { folder, state, map, relay, unit, source_side, page };
+        Action::EndMove(Place { folder, state }) => {
+            match end_move(&folder, &state).into_diagnostic()? {
+                true => print_line(format_args!("The move is forgotten, and the switch is held"))?,
+                false => print_line(format_args!("No move was under way"))?,
+            }
+            Ok(ExitCode::SUCCESS)
+        }
+        Action::Run {
+            place: Place { folder, state },
+            map,
+            relay,
+            unit,
+            serial,
+            source_side,
+            switchgear: page,
+        } => {
+            let settings = Settings { folder, state, map, relay, unit, serial, source_side, page };
             let Err(error) = Driver::new(settings).and_then(Driver::run);
             Err(error).into_diagnostic()
         }

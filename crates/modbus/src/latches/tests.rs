@@ -50,10 +50,9 @@ impl Truth {
                 (sample.position, cause) = (Some(Open), by);
                 sample.counters.openings += 1;
                 sample.counters.trips += u16::from(by == Cause::Protection);
+                self.latches.saw_current |= by == Cause::Protection;
             }
-            Event::Poll => {
-                _ = self.latches.observe(*sample, Time(5), std::mem::replace(&mut self.counted, true))
-            }
+            Event::Poll => _ = self.latches.observe(*sample, std::mem::replace(&mut self.counted, true)),
             Event::RelayRestart => (sample.counters, self.counted) = (Counters::default(), false),
             Event::Close | Event::Opening(_) => {}
         }
@@ -67,7 +66,7 @@ impl Truth {
 
     fn after(&mut self, events: &[Event]) -> Reading {
         events.iter().chain([&Event::Poll]).for_each(|&event| self.happen(event));
-        self.latches.reading(0, 0)
+        self.latches.reading(&self.latches)
     }
 }
 
@@ -130,14 +129,57 @@ fn an_opening_that_is_not_known_to_be_a_trip_is_held() {
     }
 }
 
+fn told(to: Position) -> Option<Travel> {
+    Some(Travel { to, reply: Reply::Taken, overdue: false })
+}
+
 #[test]
-fn a_command_explains_an_opening_only_within_its_travel_time() {
-    for (from, until, expected) in [(0, 9, Cause::Command), (0, 4, Cause::Other), (6, 9, Cause::Other)] {
+fn a_command_explains_an_opening_until_it_is_overdue() {
+    for (overdue, expected) in [(false, Cause::Command), (true, Cause::Other)] {
         let mut truth = Truth::new();
-        truth.latches.travel = Some(Travel { to: Open, from: Time(from), until: Time(until) });
-        assert_eq!(truth.latches.contacts(), Contacts::Travelling);
+        truth.latches.travel = told(Open);
+        if overdue {
+            truth.latches.note_overdue();
+        }
+        assert_eq!(truth.after(&[]).contacts, Contacts::Travelling);
         let reading = truth.after(&[Event::Opening(Cause::Command)]);
         assert_eq!((cause(&reading), reading.contacts), (Some(expected), Contacts::At(Open)));
+    }
+}
+
+#[test]
+fn only_the_handle_the_relay_s_own_word_or_a_person_ends_a_close_that_never_lands() {
+    let overdue = |reply: Reply| {
+        let mut truth = Truth::new();
+        truth.after(&[TRIP]);
+        truth.latches.travel = Some(Travel { to: Closed, reply, overdue: false });
+        truth.latches.note_overdue();
+        truth
+    };
+    let reading = overdue(Reply::Taken).after(&[Event::RelayRestart]);
+    assert_eq!((reading.contacts, reading.overdue), (Contacts::Travelling, Some(Closed)));
+    assert!(overdue(Reply::Failed).after(&[]).move_refused);
+    let [mut pulled, mut ended] = [Reply::Taken; 2].map(overdue);
+    pulled.sample.handle_down = true;
+    assert!(ended.latches.end_move());
+    for reading in [pulled.after(&[]), ended.after(&[])] {
+        assert_eq!((reading.contacts, reading.hold.is_some()), (Contacts::At(Open), true));
+    }
+}
+
+#[test]
+fn a_lost_close_is_not_sent_again_once_anything_has_happened() {
+    for change in 0..3 {
+        let mut truth = Truth::new();
+        truth.after(&[TRIP]);
+        truth.latches.travel = Some(Travel { to: Closed, reply: Reply::None, overdue: false });
+        match change {
+            0 => truth.happen(Event::Supply(false)),
+            1 => truth.counted = false,
+            _ => truth.latches.obey(Command::SetHotLine(Side::B, true)),
+        }
+        truth.after(&[]);
+        assert_eq!(truth.latches.travel, told(Closed));
     }
 }
 
@@ -145,52 +187,29 @@ fn a_command_explains_an_opening_only_within_its_travel_time() {
 fn a_slow_mechanism_that_darkens_its_load_on_the_way_is_latched_once_at_rest() {
     let mut truth = Truth::new();
     truth.happen(PANEL);
-    truth.latches.observe(Sample { position: None, ..truth.sample }, Time(5), true);
-    assert_eq!((truth.latches.contacts(), truth.latches.interruption), (Contacts::Travelling, None));
+    truth.latches.observe(Sample { position: None, ..truth.sample }, true);
+    let reading = truth.latches.reading(&truth.latches);
+    assert_eq!((reading.contacts, reading.interruption), (Contacts::Travelling, None));
     assert_eq!(cause(&truth.after(&[])), Some(Cause::Other));
 }
 
 #[test]
-fn a_flag_outlasts_the_relay_s_timer_and_ends_with_voltage_or_its_own_reset() {
+fn a_tag_and_the_end_of_a_refused_move_show_only_once_they_are_saved() {
     let mut truth = Truth::new();
-    truth.sample.fault_towards = [false, true];
-    let reading = truth.after(&[TRIP]);
-    assert!(reading.interruption.unwrap().after_fault);
-    truth.sample.fault_towards = [false; 2];
-    truth.latches.obey(Command::ResetFlag(Side::B, reading.sides[1].changes - 2));
-    assert_eq!(truth.after(&[]).sides.map(|side| side.flag), [None, Some(Flag::Into)]);
-    truth.latches.obey(Command::ResetFlag(Side::B, reading.sides[1].changes));
-    assert_eq!(truth.after(&[]).sides[1].flag, None);
-    truth.sample.fault_towards = [false, true];
-    truth.after(&[]);
-    assert_eq!(truth.after(&[Event::Close]).sides[1].flag, None);
-    assert!(truth.latches.indicator_is_spent());
+    truth.after(&[TRIP]);
+    let saved = Latches { travel: told(Closed), ..truth.latches };
+    truth.latches.obey(Command::SetHotLine(Side::B, true));
+    let reading = truth.latches.reading(&saved);
+    assert_eq!((reading.contacts, reading.sides[1].hot_line), (Contacts::Travelling, false));
 }
 
 #[test]
-fn an_event_is_half_told_until_contacts_voltages_and_counters_agree() {
-    let (before, mut truth) = (Truth::new().sample, Truth::new());
-    truth.happen(TRIP);
-    let after = truth.sample;
-    assert!(!after.is_half_told(&before, false));
-    let only_the_counters = Sample { counters: after.counters, ..before };
-    let only_the_contacts = Sample { position: after.position, ..before };
-    for sample in [only_the_counters, only_the_contacts, Sample { position: before.position, ..after }] {
-        assert!(sample.is_half_told(&before, false), "{sample:?}");
-    }
-}
-
-#[test]
-fn a_close_is_half_told_until_the_contacts_show_it() {
+fn the_relay_s_own_tag_is_shown_apart_from_the_ordered_one() {
     let mut truth = Truth::new();
-    truth.happen(TRIP);
-    let locked_out = truth.sample;
-    let in_cycle = Sample { reclosing: true, ..locked_out };
-    assert!(locked_out.is_half_told(&in_cycle, false));
-    truth.happen(Event::Close);
-    let live_but_open = Sample { position: Some(Open), ..truth.sample };
-    assert!(live_but_open.is_half_told(&locked_out, true));
-    assert!(!live_but_open.is_half_told(&locked_out, false), "a tie has fed it");
-    truth.sample.reclosing = true;
-    assert!(!truth.sample.is_half_told(&in_cycle, false) && !truth.after(&[]).reclosing);
+    truth.sample.hot_line = true;
+    truth.latches.obey(Command::SetHotLine(Side::B, true));
+    assert_eq!(
+        truth.after(&[]).sides.map(|side| (side.hot_line, side.panel_tag)),
+        [(false, true), (true, true)]
+    );
 }

@@ -1,7 +1,7 @@
 //! The controller's end of the port.
 
 use super::page::{COMMAND_SLOTS, MAGIC, OLD_MAGICS, Page, command_slot, key_word, word};
-use super::registers::{DiskFault, READING_WORDS, decode_reading, encode_command};
+use super::registers::{DiskFault, READING_WORDS, RECORD_WORDS, decode_reading, encode_command};
 use crate::error::InFile;
 use crate::{Error, clock};
 use larkspur_grid::{Key, Side};
@@ -76,13 +76,13 @@ impl Port {
     /// Every sensor, now. None until the gear has granted the claim.
     pub fn read(&mut self) -> Result<Option<Reading>, Error> {
         self.read_at = clock::boottime();
-        let [granted, reading @ ..] = self.snapshot()?;
+        let ([granted, reading @ ..], records) = self.snapshot()?;
         self.check_driver()?;
         if granted != self.life.0 {
             return Ok(None);
         }
-        let reading =
-            decode_reading(reading).ok_or_else(|| self.failure("the reading has an unknown code"))?;
+        let reading = decode_reading(reading, records)
+            .ok_or_else(|| self.failure("the reading has an unknown code"))?;
         (self.granted, self.taken) = (true, reading.commands_taken);
         Ok(Some(Reading { commands_taken: reading.commands_taken.wrapping_sub(self.probes), ..reading }))
     }
@@ -147,13 +147,14 @@ impl Port {
         DiskFault::decode(self.page.load(word::BENCH))
     }
 
-    fn snapshot(&self) -> Result<[u64; 1 + READING_WORDS], Error> {
+    fn snapshot(&self) -> Result<([u64; 1 + READING_WORDS], [[u64; RECORD_WORDS]; 2]), Error> {
         let mut waited = Duration::ZERO;
         while waited < WRITE_PATIENCE {
             let before = self.page.load(word::SEQUENCE);
             let words = self.page.load_all(word::GRANTED);
+            let records = [0, RECORD_WORDS].map(|offset| self.page.load_all(word::RECORDS + offset));
             if before.is_multiple_of(2) && before == self.page.load(word::SEQUENCE) {
-                return Ok(words);
+                return Ok((words, records));
             }
             // The gear may have lost its core in the middle of the write.
             let nap = Duration::from_micros(100);

@@ -1,7 +1,7 @@
 //! The switchgear's end of the port.
 
 use super::page::{MAGIC, PAGE_BYTES, Page, command_slot, key_word, word};
-use super::registers::{DiskFault, decode_command, encode_reading};
+use super::registers::{DiskFault, decode_command, encode_reading, encode_record};
 use crate::error::InFile;
 use crate::{Error, clock};
 use larkspur_grid::Key;
@@ -11,6 +11,7 @@ use std::fs::File;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::Arc;
 
 /// How far the gear has got with which life's commands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,12 +25,22 @@ pub struct Progress {
 /// When the doorbell rings: carry out what [`Gear::take`] gives until it gives nothing, [`Gear::publish`], and ring
 /// [`Gear::controller`]. Publish and ring whenever a sensor changes, too. It keeps no file open.
 pub struct Gear {
-    page: Page,
+    page: Arc<Page>,
     life: u64,
     taken: u32,
     move_lapsed: bool,
     /// That of the reading in the page, and a time by which the page showed it.
     basis: Option<(Basis, Time)>,
+}
+
+/// A controller stops when the lease runs out. One that is never renewed never does.
+pub struct Lease(Arc<Page>);
+
+impl Lease {
+    /// Vouches for the reading only until then, on [`clock::boottime`].
+    pub fn renew(&self, until: Time) {
+        self.0.store(word::LEASE, until.0);
+    }
 }
 
 impl Gear {
@@ -45,7 +56,7 @@ impl Gear {
             .open(path)
             .in_file(path)?;
         file.set_len(PAGE_BYTES as u64).in_file(path)?;
-        let page = Page::map(&file, path)?;
+        let page = Arc::new(Page::map(&file, path)?);
         page.store(word::SWITCH, key_word(switch));
         page.store_address(word::GEAR_BELL, bell);
         // What the earlier run did with the commands in the page is unknown, so their life is never granted again.
@@ -119,6 +130,8 @@ impl Gear {
         let reading =
             Reading { commands_taken: progress.taken, move_lapsed: progress.move_lapsed, ..reading };
         self.page.store_all(word::READING, encode_reading(&reading));
+        self.page
+            .store_all(word::RECORDS, reading.sides.into_iter().flat_map(|side| encode_record(side.record)));
         // Nobody can read the page meanwhile, so whoever began to read after this time sees the new reading.
         if self.basis.is_none_or(|(basis, _)| basis != reading.basis()) {
             self.basis = Some((reading.basis(), clock::boottime()));
@@ -131,9 +144,14 @@ impl Gear {
         (self.life != 0).then(|| self.page.load_address(word::CONTROLLER_BELL))
     }
 
-    /// Vouches for the reading only until then, on [`clock::boottime`]. A controller stops when the lease runs out.
-    pub fn lease_until(&self, time: Time) {
-        self.page.store(word::LEASE, time.0);
+    pub fn lease(&self) -> Lease {
+        Lease(self.page.clone())
+    }
+
+    /// Until when an earlier run vouched for its reading, if it left a page and never withdrew that.
+    pub fn last_lease(path: &Path) -> Option<Time> {
+        let file = File::options().read(true).write(true).open(path).ok()?;
+        Some(Time(Page::map(&file, path).ok()?.load(word::LEASE))).filter(|&lease| lease > Time(1))
     }
 
     /// Where the page doesn't outlast a loss of supply, save this in the switchgear whenever it changes.

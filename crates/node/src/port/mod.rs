@@ -9,7 +9,7 @@ mod page;
 mod registers;
 
 pub use controller::Port;
-pub use gear::{Gear, Progress};
+pub use gear::{Gear, Lease, Progress};
 pub use registers::DiskFault;
 
 use larkspur_grid::Key;

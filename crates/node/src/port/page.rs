@@ -15,7 +15,7 @@ pub const MAGIC: u64 = u64::from_le_bytes(*b"LKGEAR03");
 pub const OLD_MAGICS: [u64; 2] = [u64::from_le_bytes(*b"LKGEAR01"), u64::from_le_bytes(*b"LKGEAR02")];
 pub const COMMAND_SLOTS: u32 = 128;
 
-/// Word numbers. The gear writes those below `WATERMARK`, and the controller the rest.
+/// Word numbers. The gear writes those below `CLAIM` but for `WATERMARK`, and the controller the rest.
 pub mod word {
     pub const MAGIC: usize = 0;
     pub const SWITCH: usize = 1;
@@ -27,6 +27,7 @@ pub mod word {
     pub const GRANTED: usize = 9;
     pub const READING: usize = 10;
     pub const WATERMARK: usize = 20;
+    pub const RECORDS: usize = 24;
     pub const CLAIM: usize = 32;
     pub const CONTROLLER_BELL: usize = 33;
     pub const COMMANDS: usize = 128;

@@ -1,8 +1,8 @@
 use crate::address;
 use larkspur_grid::{Key, Position, Side};
 use larkspur_mesh::{
-    Automation, Cause, Command, Contacts, Flag, Hold, HoldCause, Incarnation, Interruption, Reading,
-    SideReading, Time,
+    Age, Automation, Cause, Command, Contacts, FaultRecord, Flag, Hold, HoldCause, Incarnation, Interruption,
+    Reading, SideReading, Time,
 };
 use larkspur_node::clock::boottime;
 use larkspur_node::port::{Gear, Port};
@@ -18,10 +18,18 @@ const CLOSE: Command = Command::Move(Position::Closed);
 /// Every field follows from `n`, so that a mixture of two readings shows.
 fn reading(n: u32) -> Reading {
     let pick = |choices: u32| (n % choices) as usize;
+    let age = |n: u32| Age { spells: n as u8, least_ms: (2 * (n % 999)) as u16, most_ms: !n as u16 };
     let side = |changes: u32| SideReading {
         live: changes % 2 == 1,
         changes,
         flag: [None, Some(Flag::Into), Some(Flag::OutOf)][changes as usize % 3],
+        record: FaultRecord {
+            seen: [None, Some(Flag::Into), Some(Flag::OutOf)][changes as usize % 3].zip(Some(age(changes))),
+            missed_into: (changes % 2 == 1).then_some(age(changes / 2)),
+            missed_out_of: (changes % 3 == 2).then_some(age(changes / 3)),
+            flowing: changes % 5 == 1,
+            is_reset: changes % 7 == 2,
+        },
         voltage_failed: changes % 7 == 1,
         memo: u64::from(changes) << 31,
         hot_line: changes % 5 == 1,
@@ -208,9 +216,9 @@ fn the_watermark_outlasts_a_driver_and_can_be_carried_to_a_new_page() {
 fn a_reading_whose_lease_has_run_out_is_not_used() {
     let (mut gear, page) = gear();
     let mut port = start(&mut gear, &page, 1);
-    gear.lease_until(Time(u64::MAX));
+    gear.lease().renew(Time(u64::MAX));
     assert!(port.read().is_ok());
-    gear.lease_until(Time(1));
+    gear.lease().renew(Time(1));
     assert!(port.read().is_err());
 }
 
@@ -247,6 +255,7 @@ fn the_page_is_laid_out_as_documented() {
         words[14..20],
         [0xFFFF_FFFE_0101_0101, 0x3_0101_0202, 0xFFFF_FFFE, 0, 1 << 31, 0x7FFF_FFFF << 32]
     );
+    assert_eq!(words[24..27], [0xFFFE_0002_0001_0101, 0xFFFF_0000_0000_0001, 0]);
     assert_eq!(words[32..36], [77, 0, 0xFFFF_7F00_0001, 1001]);
     assert_eq!(words[128..134], [77, 0, words[130], 77, 0x1_0000_0105, 9]);
     assert!((began.0..=boottime().0).contains(&words[130]), "a move carries the time of its reading");

@@ -1,0 +1,75 @@
+//! Whether the relay is blocked from reclosing. An answer is not enough: in local mode a relay may answer and do nothing.
+
+use crate::watch::{Look, SKEW};
+use larkspur_mesh::Time;
+use std::time::Duration;
+
+/// How often a control that has had no effect is sent again.
+pub const RETRY_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct Block {
+    /// What was last sent, and when it was answered.
+    sent: Option<(bool, Time)>,
+    /// The relay took it, and has been in remote mode ever since.
+    is_taken: bool,
+    is_confirmed: bool,
+}
+
+impl Block {
+    pub fn is_due(&self, blocked: bool, now: Time) -> bool {
+        let is_in_doubt = !self.is_taken && !self.is_confirmed;
+        self.sent.is_none_or(|(sent, at)| sent != blocked || (is_in_doubt && now >= at + RETRY_EVERY))
+    }
+
+    pub fn note_sent(&mut self, blocked: bool, is_taken: bool, now: Time) {
+        *self = Block { sent: Some((blocked, now)), is_taken, is_confirmed: false };
+    }
+
+    pub fn observe(&mut self, look: &Look) {
+        let Some((blocked, at)) = self.sent else { return };
+        let has_shown = look.began >= at + SKEW;
+        let is_contradicted = has_shown && look.polled.reclosing_blocked == Some(!blocked);
+        if look.polled.sample.local || is_contradicted {
+            self.is_taken = false;
+        }
+        self.is_confirmed = (self.is_confirmed && !is_contradicted) || (self.is_taken && has_shown);
+    }
+
+    pub fn is_in_force(&self) -> bool {
+        self.is_confirmed && self.sent.is_some_and(|(blocked, _)| blocked)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::Polled;
+    use crate::sample::Sample;
+
+    fn look(ms: u64, local: bool, reclosing_blocked: Option<bool>) -> Look {
+        let polled =
+            Polled { sample: Sample { local, ..Sample::default() }, reclosing_blocked, ..Polled::default() };
+        Look { polled, began: Time(ms * 1000), ended: Time(ms * 1000) }
+    }
+
+    #[test]
+    fn a_block_counts_only_if_it_was_taken_in_remote_mode_and_reads_back() {
+        for (is_taken, local, read_back, counts) in [
+            (true, false, None, true),
+            (true, false, Some(true), true),
+            (true, false, Some(false), false),
+            (true, true, None, false),
+            (false, false, None, false),
+        ] {
+            let mut block = Block::default();
+            block.note_sent(true, is_taken, Time(0));
+            block.observe(&look(90, local, None));
+            assert!(!block.is_in_force(), "local mode may have yet to show");
+            block.observe(&look(110, false, read_back));
+            assert_eq!(block.is_in_force(), counts);
+            assert!(!block.is_due(true, Time(999_000)), "the relay is not flooded");
+            assert_eq!(block.is_due(true, Time(1_000_000)), !counts);
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Turns polls into events. A relay's points each take their own time, so a poll can catch an event half told. The
+//! latches therefore hear of it once, when the points have come to rest, and only the fault recorder sees every poll.
+
+use crate::latches::Latches;
+use crate::map::Polled;
+use crate::sample::Sample;
+use larkspur_grid::{Position, Side};
+use larkspur_mesh::Time;
+use larkspur_switchgear::{Cause, Command, Contacts, Poll, Reading, Recorder};
+use std::time::Duration;
+
+/// The most that one of a relay's points may lag another.
+pub const SKEW: Duration = Duration::from_millis(100);
+/// How long points that are at rest and don't agree are given, before they are taken as they stand.
+const DISAGREE_FOR: Duration = Duration::from_millis(400);
+const MAX_CHANGES_IN_AN_EVENT: u32 = 24;
+const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(1500);
+/// A relay that goes unwatched for longer may have been down, and one that is down counts nothing.
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+
+/// One poll, and when its first request was sent and its last answered.
+#[derive(Clone, Copy, Debug)]
+pub struct Look {
+    pub polled: Polled,
+    pub began: Time,
+    pub ended: Time,
+}
+
+/// The points of one connection.
+pub struct Watch {
+    pub look: Look,
+    /// The points are known to have been renewed since then.
+    fresh_since: Option<Time>,
+    heartbeat_at: Time,
+    event: Option<Event>,
+    /// Until the first event is told: whether the counters can have missed nothing before this connection.
+    gap: Option<Gap>,
+    recorder: Recorder,
+    /// The last poll whose counters agreed with its voltages.
+    agreed: Sample,
+    move_due_in: Duration,
+    /// Since when the contacts have been travelling, or since the relay was last told to move them.
+    travel_since: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+struct Gap {
+    is_counted: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Event {
+    /// The end of the last poll that showed a change.
+    changed_at: Time,
+    changes: u32,
+    saw_indicator: bool,
+}
+
+impl Watch {
+    /// `watched_until` is when this relay was last seen to be working, if that is known and its counters last.
+    pub fn begin(latches: &Latches, look: Look, watched_until: Option<Time>, move_due_in: Duration) -> Watch {
+        let is_counted =
+            watched_until.is_some_and(|until| (until..=until + LONGEST_GAP).contains(&look.ended));
+        Watch {
+            look,
+            fresh_since: None,
+            heartbeat_at: look.ended,
+            event: Some(Event { changed_at: look.ended, changes: 0, saw_indicator: false }),
+            gap: Some(Gap { is_counted }),
+            recorder: Recorder::new(SKEW, latches.records),
+            agreed: look.polled.sample,
+            move_due_in,
+            travel_since: None,
+        }
+    }
+
+    /// The latches show what the relay shows. Otherwise they are out of date, and no command may be taken.
+    pub fn is_at_rest(&self) -> bool {
+        self.event.is_none()
+    }
+
+    pub fn is_timing_a_current(&self) -> bool {
+        self.recorder.is_timing()
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.look.began - self.heartbeat_at > MAX_HEARTBEAT_GAP
+    }
+
+    /// Brings the latches up to date. An error says why this connection can't go on.
+    pub fn observe(&mut self, latches: &mut Latches, look: Look) -> Result<(), &'static str> {
+        let last = std::mem::replace(&mut self.look, look);
+        if look.polled.heartbeat != last.polled.heartbeat {
+            (self.fresh_since, self.heartbeat_at) = (Some(last.began), look.ended);
+        } else if self.is_stale() {
+            return Err("its heartbeat has stopped, so its points are stale");
+        }
+        let (sample, before) = (look.polled.sample, last.polled.sample);
+        if self.gap.is_none() {
+            self.record(&before);
+            (latches.last.local, latches.last.hot_line) = (sample.local, sample.hot_line);
+        }
+        latches.saw_current |= sample.fault_current;
+        if !sample.tells_the_same(&before) {
+            let event =
+                self.event.get_or_insert(Event { changed_at: look.ended, changes: 0, saw_indicator: false });
+            (event.changed_at, event.changes) = (look.ended, event.changes + 1);
+            event.saw_indicator |= sample.newly_lit(&before).is_some();
+            if event.changes > MAX_CHANGES_IN_AN_EVENT {
+                return Err("its points never come to rest");
+            }
+        }
+        if let Some(event) = self.event {
+            if !self.is_whole(event, latches) {
+                return Ok(());
+            }
+            self.tell(event, latches)?;
+        }
+        latches.records = self.recorder.records();
+        self.time_travel(latches);
+        Ok(())
+    }
+
+    fn record(&mut self, before: &Sample) {
+        let sample = self.look.polled.sample;
+        // A counter and its voltage may change in either order.
+        let rise = sample.since(&self.agreed);
+        if rise.is_some() {
+            self.agreed = sample;
+        }
+        let towards = sample.newly_lit(before).or(sample.only_lit().filter(|_| sample.fault_current));
+        self.feed_recorder(rise.unwrap_or_default().changes.map(u32::from), towards);
+    }
+
+    fn feed_recorder(&mut self, changed: [u32; 2], towards: Option<Side>) {
+        let sample = self.look.polled.sample;
+        let poll = Poll {
+            live: Side::BOTH.map(|side| sample.live[side] && !sample.voltage_failed[side]),
+            changed,
+            closed: sample.position == Some(Position::Closed),
+            pickup: sample.fault_current,
+            towards,
+            blind: sample.flags_failed,
+            feeds: None,
+        };
+        self.recorder.observe(self.look.ended - Time(0), poll);
+    }
+
+    fn is_whole(&self, event: Event, latches: &Latches) -> bool {
+        let rested_at = event.changed_at + SKEW;
+        if self.look.began < rested_at || self.fresh_since.is_none() {
+            return false;
+        }
+        let told_to_close = latches.travel.is_some_and(|travel| travel.to == Position::Closed);
+        let saw_current = latches.saw_current || event.saw_indicator;
+        let sample = self.look.polled.sample;
+        let is_half_told = sample.since(&latches.last).is_none()
+            || sample.is_half_told(&latches.rest, saw_current, told_to_close);
+        let has_had_time =
+            self.look.began >= event.changed_at + DISAGREE_FOR && self.fresh_since >= Some(rested_at);
+        !is_half_told || has_had_time || latches.is_new()
+    }
+
+    fn tell(&mut self, event: Event, latches: &mut Latches) -> Result<(), &'static str> {
+        let (sample, before, gap) = (self.look.polled.sample, *latches, self.gap.take());
+        (self.event, self.agreed) = (None, sample);
+        latches.saw_current |= event.saw_indicator || sample.newly_lit(&before.last).is_some();
+        let is_counted = latches.observe(sample, gap.is_none_or(|gap| gap.is_counted));
+        if gap.is_some() || !is_counted {
+            // New latches know nothing of what darkened a side.
+            let lit = if before.is_new() { [true; 2] } else { sample.fault_towards };
+            let stayed_dark = |side: Side| !sample.live[side] && latches.counts[side] == before.counts[side];
+            self.recorder.resume(lit, Side::BOTH.map(stayed_dark));
+            self.feed_recorder([0; 2], sample.only_lit().filter(|_| sample.fault_current));
+        }
+        let trip = latches.interruption.filter(|it| it.cause == Cause::Protection);
+        if trip.is_some() && trip != before.interruption && (gap.is_some() || !event.saw_indicator) {
+            self.feed_recorder([0; 2], trip.and_then(|it| it.fed));
+        }
+        latches.records = self.recorder.records();
+        if !is_counted && gap.is_none() {
+            // The neighbours compare counts afresh only with a new incarnation of the controller.
+            return Err("its counters contradict its voltages, or have been reset");
+        }
+        Ok(())
+    }
+
+    fn time_travel(&mut self, latches: &mut Latches) {
+        if latches.travel.is_none() && latches.last.position.is_some() {
+            self.travel_since = None;
+            return;
+        }
+        self.travel_since.get_or_insert(self.look.ended);
+        if self.is_overdue() {
+            latches.note_overdue();
+        }
+    }
+
+    /// Points that stand still show nothing, so the heartbeat must have changed since the time ran out.
+    fn is_overdue(&self) -> bool {
+        self.travel_since.is_some_and(|since| self.fresh_since >= Some(since + self.move_due_in))
+    }
+
+    /// The move's time starts with the next poll.
+    pub fn restart_travel_time(&mut self) {
+        self.travel_since = None;
+    }
+
+    /// Carries out a command that moves nothing.
+    pub fn obey(&mut self, latches: &mut Latches, command: Command) {
+        match command {
+            Command::ResetFlag(side, count) if count == latches.counts[side] => {
+                self.recorder.reset(side);
+                latches.records = self.recorder.records();
+            }
+            _ => latches.obey(command),
+        }
+    }
+
+    pub fn reading(&self, latches: &Latches, saved: &Latches) -> Reading {
+        let Polled { amps, kw, .. } = self.look.polled;
+        let mut reading = Reading {
+            load_amps: amps.unwrap_or(0),
+            load_kw: kw.unwrap_or(0),
+            amps_unknown: amps.is_none(),
+            kw_unknown: kw.is_none(),
+            ..latches.reading(saved)
+        };
+        // Nobody told it to move, so it may come to rest either way.
+        if reading.contacts == Contacts::Travelling && latches.travel.is_none() && self.is_overdue() {
+            reading.overdue = Some(Position::Closed);
+        }
+        reading
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,316 @@
+//! The latches against a relay whose points are each 0, 50 or 100 ms late, in virtual time.
+
+use super::*;
+use crate::latches::{Reply, Travel};
+use Position::{Closed, Open};
+use larkspur_switchgear::{Flag, HoldCause};
+
+const POLL_MS: u64 = 20;
+const LAGGING_POINTS: u32 = 8;
+const MOVE_DUE_IN: Duration = Duration::from_millis(620);
+
+#[derive(Clone, Copy)]
+enum Step {
+    /// Current into the load side begins, or ends.
+    Current(bool),
+    Supply(bool),
+    Trip {
+        recloses: bool,
+    },
+    Reclose,
+    /// It ends any cycle.
+    Panel,
+    /// A relay's `trips` may count one from the panel.
+    CountTrip,
+    SetOff,
+    Land(Position),
+}
+use Step::*;
+
+/// What is true at the relay, from each time on.
+fn truth(steps: &[(u64, Step)]) -> Vec<(u64, Sample)> {
+    let mut now = Sample { position: Some(Closed), live: [true; 2], ..Sample::default() };
+    let (mut history, mut closed) = (vec![(0, now)], true);
+    for &(at, step) in steps {
+        let (was_closed, was_live) = (closed, now.live);
+        match step {
+            Current(on) => now.fault_current = on,
+            Supply(on) => now.live[0] = on,
+            Trip { recloses } => {
+                (closed, now.reclosing, now.counters.trips) = (false, recloses, now.counters.trips + 1)
+            }
+            Reclose => closed = true,
+            Panel => (closed, now.reclosing) = (false, false),
+            CountTrip => now.counters.trips += 1,
+            SetOff => now.position = None,
+            Land(to) => closed = to == Closed,
+        }
+        if closed != was_closed {
+            now.position = Some(if closed { Closed } else { Open });
+            now.counters.openings += u16::from(was_closed);
+        }
+        now.live[1] = closed && now.live[0];
+        now.fault_current &= now.live[1];
+        (0..2).for_each(|side| now.counters.changes[side] += u16::from(now.live[side] != was_live[side]));
+        history.push((at, now));
+    }
+    history
+}
+
+struct Bench {
+    history: Vec<(u64, Sample)>,
+    lags_ms: [u64; LAGGING_POINTS as usize],
+    /// The side whose voltage sensor has failed and says so.
+    failed: Option<Side>,
+    /// The points and the heartbeat stand still between these times.
+    frozen_ms: [u64; 2],
+    now_ms: u64,
+    reset_ms: u64,
+    latches: Latches,
+    watch: Option<Watch>,
+    /// Each reading that differs from the one before.
+    shown: Vec<Reading>,
+}
+
+impl Bench {
+    fn new(steps: &[(u64, Step)]) -> Bench {
+        Bench {
+            history: truth(steps),
+            lags_ms: Default::default(),
+            failed: None,
+            frozen_ms: [0; 2],
+            now_ms: 0,
+            reset_ms: 0,
+            latches: Latches::default(),
+            watch: None,
+            shown: Vec::new(),
+        }
+    }
+
+    fn look(&self) -> Look {
+        let [from, until] = self.frozen_ms;
+        let now = if (from..until).contains(&self.now_ms) { from } else { self.now_ms };
+        let seen_at = |point: usize| now.saturating_sub(self.lags_ms[point]);
+        let late = |point: usize| self.history.iter().rfind(|(at, _)| *at <= seen_at(point)).unwrap().1;
+        let lights =
+            |&(at, then): &(u64, Sample)| then.fault_current && (self.reset_ms..=seen_at(4)).contains(&at);
+        let mut sample = Sample {
+            position: late(0).position,
+            live: late(1).live,
+            fault_current: late(3).fault_current,
+            fault_towards: [false, self.history.iter().any(lights)],
+            reclosing: late(5).reclosing,
+            counters: late(2).counters,
+            ..Sample::default()
+        };
+        (sample.counters.openings, sample.counters.trips) =
+            (late(6).counters.openings, late(7).counters.trips);
+        if let Some(side) = self.failed {
+            (sample.voltage_failed[side], sample.live[side], sample.counters.changes[side]) =
+                (true, false, 0);
+        }
+        let (polled, at) =
+            (Polled { sample, heartbeat: (now / 100) as u16, ..Polled::default() }, Time(self.now_ms * 1000));
+        Look { polled, began: at, ended: at }
+    }
+
+    fn run_until(&mut self, ms: u64) -> Reading {
+        self.watch =
+            self.watch.take().or_else(|| Some(Watch::begin(&self.latches, self.look(), None, MOVE_DUE_IN)));
+        while self.now_ms + POLL_MS <= ms {
+            self.now_ms += POLL_MS;
+            let (look, watch) = (self.look(), self.watch.as_mut().unwrap());
+            assert_eq!(watch.observe(&mut self.latches, look), Ok(()), "with lags of {:?}", self.lags_ms);
+            let reading = watch.reading(&self.latches, &self.latches);
+            if self.shown.last() != Some(&reading) {
+                self.shown.push(reading);
+            }
+            if watch.is_at_rest()
+                && look.polled.sample.only_lit().is_some()
+                && !look.polled.sample.fault_current
+            {
+                self.reset_ms = self.now_ms;
+            }
+        }
+        *self.shown.last().unwrap()
+    }
+
+    /// The driver stops polling, and connects again then.
+    fn away_until(&mut self, ms: u64, counters_last: bool) {
+        let watched_until = counters_last.then_some(Time(self.now_ms * 1000));
+        self.now_ms = ms;
+        self.watch = Some(Watch::begin(&self.latches, self.look(), watched_until, MOVE_DUE_IN));
+    }
+
+    fn command(&mut self, to: Position) {
+        self.latches.travel = Some(Travel { to, reply: Reply::Taken, overdue: false });
+    }
+}
+
+/// Every mix of lags, with the polls in a different phase for each. The steps begin at 1 s.
+fn with_every_lag(steps: &[(u64, Step)], check: impl Fn(&mut Bench) -> bool) {
+    for mix in 0..3_u64.pow(LAGGING_POINTS) {
+        let lags_ms = std::array::from_fn(|point| mix / 3_u64.pow(point as u32) % 3 * 50);
+        let mut bench = Bench { lags_ms, now_ms: mix * 7 % POLL_MS, ..Bench::new(steps) };
+        bench.run_until(900);
+        bench.shown.drain(..bench.shown.len() - 1);
+        assert!(check(&mut bench), "with lags of {lags_ms:?}: {:#?}", bench.shown);
+    }
+}
+
+fn cause(reading: &Reading) -> Option<Cause> {
+    let stands = |latch: &larkspur_switchgear::Interruption| latch.counts[1] == reading.sides[1].changes;
+    reading.interruption.filter(stands).map(|latch| latch.cause)
+}
+
+fn flag(reading: &Reading) -> Option<Flag> {
+    reading.sides[1].record.seen.map(|(flag, _)| flag)
+}
+
+fn is_held(reading: &Reading) -> bool {
+    reading.hold.is_some_and(|hold| hold.cause == HoldCause::Other)
+}
+
+const LOCKOUT: Step = Trip { recloses: false };
+const FIRST_TRIP: [(u64, Step); 2] = [(1000, Current(true)), (1080, Trip { recloses: true })];
+
+#[test]
+fn a_trip_is_told_once_with_its_flag_and_no_hold() {
+    with_every_lag(&[(1000, Current(true)), (1080, LOCKOUT)], |bench| {
+        let end = bench.run_until(1400);
+        let is_whole =
+            cause(&end) == Some(Cause::Protection) && flag(&end) == Some(Flag::Into) && end.hold.is_none();
+        is_whole && bench.shown.iter().all(|it| it.interruption.is_none() == it.sides[1].live)
+    });
+}
+
+#[test]
+fn a_fault_that_is_cleared_from_above_leaves_its_flag() {
+    with_every_lag(&[(1000, Current(true)), (1080, Supply(false))], |bench| {
+        let end = bench.run_until(3000);
+        (cause(&end), flag(&end), end.sides[1].flag)
+            == (Some(Cause::Supply), Some(Flag::Into), Some(Flag::Into))
+    });
+}
+
+#[test]
+fn a_reclose_onto_a_nearer_fault_erases_no_flag() {
+    let steps = [(1000, Current(true)), (1080, Supply(false)), (1380, Supply(true)), (1460, Supply(false))];
+    with_every_lag(&steps, |bench| flag(&bench.run_until(3000)) == Some(Flag::Into));
+}
+
+#[test]
+fn a_whole_reclosing_sequence_ends_in_a_lockout_with_every_change_counted() {
+    let shot = |at: u64, recloses| [(at, Reclose), (at, Current(true)), (at + 80, Trip { recloses })];
+    with_every_lag(&[&FIRST_TRIP[..], &shot(1380, true), &shot(2060, false)].concat(), |bench| {
+        let (start, end) = (bench.shown[0], bench.run_until(3000));
+        let is_locked_out = |it: &&Reading| it.contacts == Contacts::At(Open) && !it.reclosing;
+        let is_last = |it: &Reading| it.sides[1].changes == start.sides[1].changes + 5;
+        (cause(&end), flag(&end), end.hold) == (Some(Cause::Protection), Some(Flag::Into), None)
+            && is_locked_out(&&end)
+            && bench.shown.iter().filter(is_locked_out).all(is_last)
+    });
+}
+
+#[test]
+fn a_commanded_opening_is_latched_as_such_after_its_travel() {
+    with_every_lag(&[(1000, SetOff), (1400, Land(Open))], |bench| {
+        bench.command(Open);
+        let end = bench.run_until(2000);
+        (end.contacts, cause(&end), end.hold) == (Contacts::At(Open), Some(Cause::Command), None)
+    });
+}
+
+#[test]
+fn a_trip_at_the_panel_is_held_from_the_moment_that_it_shows() {
+    let in_reset_time = [&FIRST_TRIP[..], &[(1380, Reclose), (3000, Panel)]].concat();
+    let in_dead_time = [&FIRST_TRIP[..], &[(3000, Panel)]].concat();
+    for steps in [in_reset_time, in_dead_time, vec![(3000, Panel), (3000, CountTrip)]] {
+        with_every_lag(&steps, |bench| {
+            let before = bench.run_until(2990);
+            bench.shown.clear();
+            let end = bench.run_until(4000);
+            let is_right = |it: &Reading| it.basis() == before.basis() || (is_held(it) && !it.reclosing);
+            before.hold.is_none() && is_held(&end) && bench.shown.iter().all(is_right)
+        });
+    }
+}
+
+#[test]
+fn a_failed_voltage_sensor_neither_hides_a_trip_nor_keeps_an_old_flag() {
+    for side in Side::BOTH {
+        let steps = [&FIRST_TRIP[..], &[(1380, Reclose), (4000, Current(true)), (4080, LOCKOUT)]].concat();
+        let mut bench = Bench { failed: Some(side), ..Bench::new(&steps) };
+        assert_eq!(bench.run_until(3900).sides.map(|side| side.record.seen), [None; 2]);
+        let latched = bench.run_until(5000).interruption.unwrap();
+        assert_eq!((latched.cause, latched.fed), (Cause::Protection, Some(Side::B)));
+        assert_eq!(latched.counts, bench.latches.counts);
+    }
+}
+
+#[test]
+fn a_close_is_never_over_on_points_that_stand_still_nor_after_any_time() {
+    let mut bench = Bench { frozen_ms: [2000, 3200], ..Bench::new(&[(500, Panel), (9000, Land(Closed))]) };
+    bench.run_until(2000);
+    bench.command(Closed);
+    for (ms, overdue) in [(3100, None), (3500, Some(Closed)), (8900, Some(Closed))] {
+        let reading = bench.run_until(ms);
+        assert_eq!((reading.contacts, reading.overdue), (Contacts::Travelling, overdue), "at {ms} ms");
+    }
+    assert_eq!(bench.run_until(9200).contacts, Contacts::At(Closed));
+}
+
+#[test]
+fn an_open_that_lands_while_the_relay_is_out_of_reach_is_no_hold() {
+    for away_ms in [1500, 60_000] {
+        let mut bench = Bench::new(&[(1000, SetOff), (1400, Land(Open))]);
+        bench.run_until(1000);
+        bench.command(Open);
+        bench.away_until(1000 + away_ms, true);
+        let reading = bench.run_until(2000 + away_ms);
+        assert_eq!((reading.contacts, reading.hold), (Contacts::At(Open), None));
+    }
+}
+
+#[test]
+fn a_switch_that_was_reclosing_and_is_found_open_is_held() {
+    let mut bench = Bench::new(&[&FIRST_TRIP[..], &[(2580, Reclose), (4000, Panel)]].concat());
+    assert!(bench.run_until(1500).reclosing);
+    bench.away_until(5000, false);
+    assert!(is_held(&bench.run_until(6000)));
+}
+
+#[test]
+fn after_a_long_gap_nothing_names_the_present_outage() {
+    for (away_ms, is_known) in [(1900, true), (2100, false)] {
+        let mut bench = Bench::new(&[(1000, Supply(false))]);
+        let before = bench.run_until(2000);
+        bench.away_until(2000 + away_ms, true);
+        let after = bench.run_until(6000);
+        assert_eq!((after.basis() == before.basis(), after.interruption.is_some()), (is_known, is_known));
+    }
+}
+
+#[test]
+fn an_indicator_that_lit_unwatched_is_only_a_doubt() {
+    let mut bench = Bench::new(&[(1000, Current(true)), (1080, Current(false)), (2000, Supply(false))]);
+    bench.run_until(900);
+    bench.away_until(2500, true);
+    let record = bench.run_until(3000).sides[1].record;
+    assert_eq!((record.seen, record.missed_into.is_some()), (None, true));
+}
+
+#[test]
+fn new_latches_doubt_every_dark_side() {
+    let reading = Bench::new(&[(0, Panel)]).run_until(1000);
+    assert_eq!(reading.sides.map(|side| side.record.missed_into.is_some()), [false, true]);
+}
+
+#[test]
+fn points_that_lag_too_far_are_waited_for_while_they_disagree() {
+    let mut bench = Bench {
+        lags_ms: [0, 150, 150, 0, 0, 0, 0, 0],
+        ..Bench::new(&[(1000, Current(true)), (1080, LOCKOUT)])
+    };
+    assert_eq!(cause(&bench.run_until(2000)), Some(Cause::Protection));
+}
