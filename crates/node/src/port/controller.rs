@@ -13,6 +13,8 @@ use std::time::Duration;
 
 /// How long the gear may stay in the middle of writing a reading, or of saving the watermark.
 const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+/// A driver makes the page only once it has read its relay.
+const START_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Port {
     page: Page,
@@ -32,6 +34,10 @@ pub struct Port {
 impl Port {
     /// Asks the gear to obey this life alone. Ring [`Port::gear`] until [`Port::read`] gives a reading.
     pub fn claim(path: &Path, switch: Key, life: Incarnation, bell: SocketAddr) -> Result<Self, Error> {
+        let give_up_at = clock::boottime() + START_PATIENCE;
+        while !path.exists() && clock::boottime() < give_up_at {
+            std::thread::sleep(Duration::from_millis(20));
+        }
         let file = File::options().read(true).write(true).open(path);
         let file =
             file.map_err(|cause| format!("{cause}; is the switchgear's driver running?")).in_file(path)?;

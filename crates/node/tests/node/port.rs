@@ -161,6 +161,19 @@ fn a_leap_of_the_watermark_waits_until_the_driver_has_saved_it() {
 }
 
 #[test]
+fn a_controller_waits_for_a_driver_that_is_still_reading_its_relay() {
+    let (folder, (_gear, page)) = (tempfile::tempdir().unwrap(), gear());
+    let path = folder.path().join("page");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_millis(50));
+            std::os::unix::fs::symlink(page.path(), &path).unwrap();
+        });
+        Port::claim(&path, SWITCH, Incarnation(1), address(1)).unwrap();
+    });
+}
+
+#[test]
 fn a_new_life_shuts_out_the_commands_of_the_last() {
     let (mut gear, page) = gear();
     let mut port = start(&mut gear, &page, 1);
