@@ -77,3 +77,8 @@ runs of about 3 million datagrams each.
 
 The strace check fails, as it should, when a record is counted as soon as its sync is submitted, and when the `fdatasync`
 is left out.
+
+## Since 0.4.0
+
+The asynchronous I/O above gave way to a thread for each job, and an order that lifts a protection no longer acts unlogged. See
+[slow-disk-delays-the-start](bugs/slow-disk-delays-the-start.md) and [repeated-close-ends-a-hold](bugs/repeated-close-ends-a-hold.md).

@@ -69,7 +69,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => commands::bench::run(args),
     };
     outcome.unwrap_or_else(|error| {
-        eprintln!("{error:?}");
+        larkspur_node::notice!("{error:?}");
         ExitCode::from(2)
     })
 }

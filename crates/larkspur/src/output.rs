@@ -8,9 +8,14 @@ use std::path::Path;
 
 /// Prints the text as it is. A reader that has seen enough, such as `head`, costs neither work nor the exit status.
 pub fn print(text: impl Display) -> miette::Result<()> {
+    print_if_read(text).map(drop)
+}
+
+/// False if the reader had gone before the end.
+pub fn print_if_read(text: impl Display) -> miette::Result<bool> {
     match write!(std::io::stdout(), "{text}") {
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-        outcome => outcome.into_diagnostic().wrap_err("cannot write to standard output"),
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
+        outcome => outcome.map(|()| true).into_diagnostic().wrap_err("cannot write to standard output"),
     }
 }
 

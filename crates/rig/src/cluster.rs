@@ -18,8 +18,8 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-const KEY_FILE: &str = "cluster.key";
-const ADDRESS_FILE: &str = "cluster.address";
+pub(crate) const KEY_FILE: &str = "cluster.key";
+pub(crate) const ADDRESS_FILE: &str = "cluster.address";
 const PATIENCE: Duration = Duration::from_secs(180);
 
 #[derive(Serialize, Deserialize)]
@@ -57,9 +57,10 @@ impl Desk {
         let (key, directory) = (AccessKey::random(), directory.to_owned());
         let desk = Desk { listener, key, directory, page: OnceLock::new(), mourners: Mutex::default() };
         desk.remove_files();
-        desk.key.write(&desk.directory.join(KEY_FILE))?;
+        // The address comes first and goes last, since it shows that the key is a cluster's own.
         let path = desk.directory.join(ADDRESS_FILE);
         fs::write(&path, format!("{address}\n")).about(path.display())?;
+        desk.key.write(&desk.directory.join(KEY_FILE))?;
         Ok(desk)
     }
 
@@ -85,7 +86,7 @@ impl Desk {
     }
 
     fn remove_files(&self) {
-        [ADDRESS_FILE, KEY_FILE].iter().for_each(|name| drop(fs::remove_file(self.directory.join(name))));
+        [KEY_FILE, ADDRESS_FILE].iter().for_each(|name| drop(fs::remove_file(self.directory.join(name))));
     }
 }
 

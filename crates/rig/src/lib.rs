@@ -11,12 +11,14 @@ mod error;
 mod host;
 mod lab;
 mod messages;
+mod out_folder;
 mod tally;
 mod threads;
 
 pub use access::AccessKey;
 pub use error::Error;
 pub use host::{Host, field_program};
-pub use lab::{Handle, Hosts, Lab, Progress, Settings, Status, Summary, TRACE_FILE, run};
+pub use lab::{Handle, Hosts, Lab, Progress, Settings, Status, Summary, TRACE_FILE};
+pub use out_folder::{check_results, claim};
 pub use tally::{Spread, Tally, Usage};
 pub use threads::Stop;

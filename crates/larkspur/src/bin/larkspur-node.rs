@@ -4,6 +4,7 @@ use larkspur_core::Healer;
 use larkspur_node::Launch;
 use larkspur_node::memory::ExitWhenFull;
 use std::alloc::System;
+use std::io::{Write, stdout};
 use std::process::ExitCode;
 
 #[global_allocator]
@@ -11,12 +12,12 @@ static ALLOCATOR: ExitWhenFull<System> = ExitWhenFull(System);
 
 fn main() -> ExitCode {
     match std::env::args_os().nth(1).as_deref().and_then(|first| first.to_str()) {
-        Some("-h" | "--help") => println!("{}", Launch::USAGE),
-        Some("-V" | "--version") => println!("larkspur-node {}", env!("CARGO_PKG_VERSION")),
+        Some("-h" | "--help") => drop(writeln!(stdout(), "{}", Launch::USAGE)),
+        Some("-V" | "--version") => drop(writeln!(stdout(), "larkspur-node {}", env!("CARGO_PKG_VERSION"))),
         _ => {
             let launch = Launch::parse(std::env::args_os().skip(1));
             let Err(error) = launch.and_then(|launch| larkspur_node::run::<Healer>(&launch));
-            eprintln!("larkspur-node: {error}");
+            larkspur_node::notice!("larkspur-node: {error}");
             return ExitCode::from(2);
         }
     }

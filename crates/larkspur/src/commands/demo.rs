@@ -2,7 +2,7 @@ use super::run::play;
 use super::sim::trial::judge;
 use crate::output::{print, print_line, write_file};
 use larkspur_generate::{StormSpec, UtilitySpec, storm, utility};
-use larkspur_rig::Settings;
+use larkspur_rig::{Lab, Settings};
 use larkspur_web::{REPORT_FILE, demo};
 use miette::IntoDiagnostic;
 use std::path::PathBuf;
@@ -38,11 +38,20 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         Some(dir) => dir,
         None => tempfile::Builder::new().prefix("larkspur-demo-").tempdir().into_diagnostic()?.keep(),
     };
-    write_file(&dir.join("grid.json"), &grid.file().to_json())?;
-    write_file(&dir.join("scenario.json"), &scenario.to_json(&grid))?;
+    let settings = Settings::local()?;
+    let lab = Lab::open(&grid, &scenario, &dir, &settings)?;
+    let inputs = [
+        (dir.join("grid.json"), grid.file().to_json()),
+        (dir.join("scenario.json"), scenario.to_json(&grid)),
+    ];
+    for (path, text) in &inputs {
+        let is_other = path.exists() && !std::fs::read(path).is_ok_and(|found| found == text.as_bytes());
+        miette::ensure!(!is_other, "{}: this demo would replace it; choose another folder", path.display());
+    }
+    inputs.iter().try_for_each(|(path, text)| write_file(path, text))?;
 
     print(demo::introduction(&grid, &scenario))?;
-    play(&grid, &scenario, &dir, Settings::local()?)?;
+    play(&lab)?;
 
     let report = judge(&grid, &scenario, &dir)?;
     print(demo::account(&grid, &report))?;

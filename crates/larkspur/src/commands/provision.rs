@@ -1,4 +1,4 @@
-use crate::output::{print, text_or_json};
+use crate::output::{print_if_read, text_or_json};
 use larkspur_grid::Grid;
 use larkspur_node::provision::{provision, read_addresses};
 use miette::IntoDiagnostic;
@@ -22,6 +22,12 @@ pub struct Args {
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let grid = Grid::load(&args.grid).into_diagnostic()?;
     let addresses = read_addresses(&args.addresses, &grid).into_diagnostic()?;
-    print(text_or_json(&provision(&grid, &addresses, &args.out).into_diagnostic()?, args.json))?;
+    let mut printed = Ok(false);
+    let list = |rollout: &_| {
+        printed = print_if_read(text_or_json(rollout, args.json));
+        matches!(printed, Ok(true))
+    };
+    provision(&grid, &addresses, &args.out, list).into_diagnostic()?;
+    printed?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,11 +1,9 @@
 use super::sim::trial::{Trial, conclude};
 use indicatif::{ProgressBar, ProgressStyle};
-use larkspur_grid::Grid;
-use larkspur_rig::{AccessKey, Hosts, Progress, Settings, Stop, Summary};
-use larkspur_scenario::Scenario;
+use larkspur_rig::{AccessKey, Hosts, Lab, Progress, Settings, Stop, Summary};
 use miette::{IntoDiagnostic, miette};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 const SUMMARY_FILE: &str = "harness.json";
@@ -38,19 +36,20 @@ impl Machines {
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let (grid, scenario) = args.trial.load()?;
     let settings = args.machines.settings()?;
-    let summary = play(&grid, &scenario, &args.trial.out, settings)?;
+    let lab = Lab::open(&grid, &scenario, &args.trial.out, &settings)?;
+    let summary = play(&lab)?;
     let path = args.trial.out.join(SUMMARY_FILE);
     std::fs::write(&path, serde_json::to_string_pretty(&summary).into_diagnostic()? + "\n")
         .map_err(|cause| miette!("cannot write {}: {cause}", path.display()))?;
-    eprintln!("{summary}");
+    larkspur_node::notice!("{summary}");
     conclude(&grid, &scenario, &args.trial.out)
 }
 
 /// Runs it on real processes, with a progress bar if there is a terminal.
-pub fn play(grid: &Grid, scenario: &Scenario, out: &Path, settings: Settings) -> miette::Result<Summary> {
+pub fn play(lab: &Lab) -> miette::Result<Summary> {
     let style = ProgressStyle::with_template("{bar:40} {msg}").expect("the template is valid");
     let bar = ProgressBar::new(1).with_style(style);
-    let outcome = larkspur_rig::run(grid, scenario, out, &settings, &|progress| show(&bar, progress));
+    let outcome = lab.run(&|progress| show(&bar, progress), |_| {});
     bar.finish_and_clear();
     Ok(outcome?)
 }

@@ -1,7 +1,7 @@
 pub mod trial;
 
 use larkspur_lab::{Fleet, Recorder};
-use larkspur_rig::TRACE_FILE;
+use larkspur_rig::{TRACE_FILE, check_results, claim};
 use larkspur_study::Contender;
 use miette::{IntoDiagnostic, WrapErr, miette};
 use std::fs::File;
@@ -30,6 +30,8 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             None => return Err(miette!("--watch: {} has no switch {id:?}", args.trial.grid.display())),
         }
     }
+    let _locked = claim(&args.trial.out)?;
+    check_results(&args.trial.out)?;
     let path = args.trial.out.join(TRACE_FILE);
     let cannot_write = || format!("cannot write {}", path.display());
     let file = File::create(&path).into_diagnostic().wrap_err_with(cannot_write)?;

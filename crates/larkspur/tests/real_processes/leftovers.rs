@@ -74,3 +74,57 @@ fn a_run_needs_fewer_open_files_than_it_has_controllers() {
         complaint(&output)
     );
 }
+
+#[test]
+fn no_command_replaces_a_file_that_no_run_made() {
+    let run = ["run", TWO_FEEDERS, "s.json", "--out", "out"];
+    let sim = ["sim", TWO_FEEDERS, "s.json", "--out", "out"];
+    let (up, demo) = (["cluster", "up", TWO_FEEDERS, "out"], ["demo", "--controllers", "60", "--out", "out"]);
+    let results = ["trace.jsonl", "report.html", "events.csv"];
+    let cases: [(&[&str], &[&str]); 5] = [
+        (&run, &["operator.json", "harness.json", "controllers/mine"]),
+        (&run, &results),
+        (&sim, &results),
+        (&up, &["operator.json", "cluster.key"]),
+        (&demo, &["grid.json", "scenario.json", "operator.json"]),
+    ];
+    for (command, name) in
+        cases.into_iter().flat_map(|(command, names)| names.iter().map(move |name| (command, name)))
+    {
+        let dir = tempdir().unwrap();
+        let (out, mine) = (dir.path().join("out"), dir.path().join("out").join(name));
+        fs::write(dir.path().join("s.json"), r#"{"duration_ms": 0}"#).unwrap();
+        fs::create_dir_all(mine.parent().unwrap()).and_then(|()| fs::write(&mine, "mine")).unwrap();
+        refusal(dir.path(), command);
+        assert_eq!(fs::read_to_string(&mine).unwrap(), "mine", "{command:?} {name}");
+        assert_eq!(fs::read_dir(out).unwrap().count(), 1, "{command:?} {name}");
+    }
+}
+
+#[test]
+fn a_run_replaces_what_an_earlier_one_left_even_if_that_was_killed() {
+    let (dir, run) = long_run();
+    let sim = ["sim", TWO_FEEDERS, "s.json", "--out", "out"];
+    fs::write(dir.path().join("s.json"), r#"{"duration_ms": 0}"#).unwrap();
+    assert!(refusal(dir.path(), &sim).contains("another run is using it"));
+    drop(run);
+    eventually("the controllers' end", || controllers(dir.path()).is_empty());
+    for _ in 0..2 {
+        let output = larkspur(dir.path(), &["run", TWO_FEEDERS, "s.json", "--out", "out"]).output().unwrap();
+        assert!(complaint(&output).contains("4 processes"), "{}", complaint(&output));
+    }
+    succeed(dir.path(), &sim);
+}
+
+#[test]
+fn a_closed_pipe_costs_neither_the_report_nor_the_exit_status() {
+    let dir = tempdir().unwrap();
+    fs::write(dir.path().join("s.json"), r#"{"duration_ms": 0}"#).unwrap();
+    let unread = |scenario| {
+        let (_, pipe) = std::io::pipe().unwrap();
+        let mut run = larkspur(dir.path(), &["run", TWO_FEEDERS, scenario, "--out", "out"]);
+        run.stdout(pipe.try_clone().unwrap()).stderr(pipe).status().unwrap().code()
+    };
+    assert_eq!(unread("missing.json"), Some(2));
+    assert!(matches!(unread("s.json"), Some(0 | 2)) && dir.path().join("out/report.html").exists());
+}

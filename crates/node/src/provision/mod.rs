@@ -1,55 +1,25 @@
 //! Turns a grid and an address list into a folder for each controller, or brings such folders up to date.
 
 mod addresses;
+mod steps;
 
 pub use addresses::{parse_addresses, read_addresses};
+pub use steps::{Action, Rollout, Step};
 
 use crate::Error;
 use crate::error::InFile;
 use crate::folder::{Files, Folder, Keyring, LINKS_FILE, Links, SLICE_FILE};
-use crate::operator::{Contact, ROSTER_FILE, Roster};
+use crate::operator::{ROSTER_FILE, Roster};
 use crate::private_file::read_limited;
 use larkspur_grid::{Grid, Key, Neighbour, Slice};
 use larkspur_mesh::Secret;
 use rayon::prelude::*;
-use serde::Serialize;
 use std::fs::{DirBuilder, File};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-
-/// What provisioning did, and what is left to do in the field.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Rollout {
-    pub unchanged: usize,
-    /// In the order to take them, one at a time.
-    pub steps: Vec<Step>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Step {
-    pub action: Action,
-    pub switch: String,
-    pub folder: PathBuf,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Action {
-    /// The switch has left the grid. Its folder is kept, for its log.
-    Stop,
-    Start,
-    Restart,
-}
-
-/// Controllers that must agree with each other go back to back, and those that only plan from the change go last.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Urgency {
-    Membership,
-    Link,
-    DomainOnly,
-}
+use steps::{Change, Pending, Urgency};
 
 /// Where a controller's folder lies in a fleet's directory. An id that is no plain file name is made into one.
 pub fn folder_of(fleet: &Path, id: &str) -> PathBuf {
@@ -68,72 +38,77 @@ pub fn folder_of(fleet: &Path, id: &str) -> PathBuf {
 }
 
 /// `addresses` are in the order of the grid's switches. Nothing is written unless all that exists can be read.
-pub fn provision(grid: &Grid, addresses: &[SocketAddr], fleet: &Path) -> Result<Rollout, Error> {
+///
+/// `list` tells the operator the steps, and says whether it could. Until it has, every provisioning lists them again.
+pub fn provision(
+    grid: &Grid,
+    addresses: &[SocketAddr],
+    fleet: &Path,
+    list: impl FnOnce(&Rollout) -> bool,
+) -> Result<Rollout, Error> {
     DirBuilder::new().recursive(true).mode(0o700).create(fleet).in_file(fleet)?;
     let directory = File::open(fleet).in_file(fleet)?;
-    directory.try_lock().map_err(|_| Error::file(fleet, "it is being provisioned by another command"))?;
-    let mut steps = retirements(grid, fleet)?;
-    let earlier = grid.switches().par_iter().map(|switch| earlier_links(&folder_of(fleet, &switch.id)));
+    directory.try_lock().map_err(|_| Error::file(fleet, "it is being provisioned, or is in use by a run"))?;
+    let (mut pending, roster_path) = (Pending::read(fleet)?, fleet.join(ROSTER_FILE));
+    let earlier = grid.switches().par_iter().map(|switch| earlier_links(fleet, &switch.id));
     let writer = Writer {
         grid,
         addresses,
         fleet,
+        roster: roster_path.exists().then(|| Roster::read(&roster_path)).transpose()?,
         earlier: earlier.collect::<Result<_, _>>()?,
         keyring: Keyring::random(),
     };
+    let slices = grid.slices().into_par_iter().enumerate();
+    let folders: Vec<Folder> = slices.map(|(switch, slice)| writer.folder(switch, slice)).collect();
+    let changes: Vec<Option<Change>> = folders.par_iter().map(|folder| writer.change(folder)).collect();
 
-    let written =
-        grid.slices().into_par_iter().enumerate().map(|(switch, slice)| writer.update(switch, slice));
-    let (contacts, changes): (Vec<Contact>, Vec<_>) =
-        written.collect::<Result<Vec<_>, _>>()?.into_iter().unzip();
-    Roster::new(contacts).write(fleet)?;
+    // Once a folder is written, nothing else shows that its controller is behind.
+    writer.add_to(&mut pending, &changes);
+    pending.save(fleet)?;
+    let changed = folders.par_iter().zip(&changes).filter(|(_, change)| change.is_some());
+    changed.try_for_each(|(folder, _)| folder.files().write(&folder_of(fleet, &folder.links.id)))?;
+    Roster::new(folders.iter().map(Folder::contact).collect()).write(fleet)?;
     rustix::fs::syncfs(&directory).in_file(fleet)?;
 
-    let mut changes: Vec<(Urgency, Step)> = changes.into_iter().flatten().collect();
-    let unchanged = grid.switches().len() - changes.len();
-    changes.sort_by_key(|(urgency, step)| (*urgency, step.action));
-    steps.extend(changes.into_iter().map(|(_, step)| step));
-    Ok(Rollout { unchanged, steps })
-}
-
-fn retirements(grid: &Grid, fleet: &Path) -> Result<Vec<Step>, Error> {
-    let path = fleet.join(ROSTER_FILE);
-    if !path.exists() {
-        return Ok(Vec::new());
+    let steps = pending.steps(fleet, |id| grid.switch_index(id));
+    let unchanged = folders.len() - steps.iter().filter(|step| step.action != Action::Stop).count();
+    let rollout = Rollout { unchanged, steps };
+    if list(&rollout) {
+        Pending::forget(fleet)?;
     }
-    let stop = |contact: &Contact| Step {
-        action: Action::Stop,
-        switch: contact.id.clone(),
-        folder: folder_of(fleet, &contact.id),
-    };
-    Ok(Roster::read(&path)?
-        .contacts()
-        .iter()
-        .filter(|old| grid.switch_index(&old.id).is_none())
-        .map(stop)
-        .collect())
+    Ok(rollout)
 }
 
-fn earlier_links(folder: &Path) -> Result<Option<Links>, Error> {
-    let exists = folder.join(LINKS_FILE).try_exists().in_file(folder)?;
+/// None for a folder that was copied from another switch's, whose secrets are not this one's to keep.
+fn earlier_links(fleet: &Path, id: &str) -> Result<Option<Links>, Error> {
+    let folder = folder_of(fleet, id);
+    let exists = folder.join(LINKS_FILE).try_exists().in_file(&folder)?;
     let hint = |error| Error::Invalid(format!("{error}; delete it to give this controller new secrets"));
-    exists.then(|| Links::read(folder).map_err(hint)).transpose()
+    Ok(exists.then(|| Links::read(&folder).map_err(hint)).transpose()?.filter(|links| links.id == id))
 }
 
 struct Writer<'a> {
     grid: &'a Grid,
     addresses: &'a [SocketAddr],
     fleet: &'a Path,
+    /// Of the last provisioning that was finished.
+    roster: Option<Roster>,
     earlier: Vec<Option<Links>>,
     keyring: Keyring,
 }
 
 impl Writer<'_> {
-    fn update(&self, switch: usize, slice: Slice) -> Result<(Contact, Option<(Urgency, Step)>), Error> {
-        let folder = self.folder(switch, slice);
-        let (path, files) = (folder_of(self.fleet, &folder.links.id), folder.files());
-        if is_current(&files, &path) {
-            return Ok((folder.contact(), None));
+    fn change(&self, folder: &Folder) -> Option<Change> {
+        let (id, new_ends) = (&folder.links.id, folder.contact().sections);
+        let path = folder_of(self.fleet, id);
+        let is_running =
+            self.roster.as_ref().map_or_else(|| path.exists(), |roster| roster.find(id).is_some());
+        if !is_running {
+            return Some(Change { urgency: Urgency::Membership, action: Action::Start, driver: false });
+        }
+        if is_current(&folder.files(), &path) {
+            return None;
         }
         let urgency = match Folder::read(&path) {
             Ok(old) if old.slice.cell_digests != folder.slice.cell_digests => Urgency::Membership,
@@ -141,9 +116,24 @@ impl Writer<'_> {
             Ok(_) => Urgency::DomainOnly,
             Err(_) => Urgency::Membership,
         };
-        let action = if path.exists() { Action::Restart } else { Action::Start };
-        files.write(&path)?;
-        Ok((folder.contact(), Some((urgency, Step { action, switch: folder.links.id, folder: path }))))
+        let old = self.roster.as_ref().and_then(|roster| roster.find(id));
+        let driver = old.is_some_and(|old| !old.sections.iter().any(|end| new_ends.contains(end)));
+        Some(Change { urgency, action: Action::Restart, driver })
+    }
+
+    /// `changes` are in the order of the grid's switches.
+    fn add_to(&self, pending: &mut Pending, changes: &[Option<Change>]) {
+        for (switch, change) in self.grid.switches().iter().zip(changes) {
+            let both = pending.changes.remove(&switch.id).into_iter().chain(*change);
+            // A switch that was to be stopped is in the grid again.
+            if let Some(change) = both.filter(|change| change.action != Action::Stop).reduce(Change::and) {
+                pending.changes.insert(switch.id.clone(), change);
+            }
+        }
+        let has_left = |id: &str| self.grid.switch_index(id).is_none();
+        pending.changes.retain(|id, change| !has_left(id) || change.action == Action::Stop);
+        let retired = self.roster.iter().flat_map(Roster::contacts).filter(|old| has_left(&old.id));
+        pending.changes.extend(retired.map(|old| (old.id.clone(), Change::STOP)));
     }
 
     fn folder(&self, switch: usize, slice: Slice) -> Folder {
@@ -176,22 +166,4 @@ impl Writer<'_> {
 fn is_current(files: &Files, folder: &Path) -> bool {
     let holds = |name, bytes: &[u8]| read_limited(&folder.join(name)).is_ok_and(|found| found == bytes);
     holds(LINKS_FILE, &files.links) && holds(SLICE_FILE, &files.slice)
-}
-
-impl std::fmt::Display for Rollout {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let written = self.steps.iter().filter(|step| step.action != Action::Stop).count();
-        writeln!(f, "Wrote {written} folders; {} were up to date.", self.unchanged)?;
-        if self.unchanged == 0 && self.steps.iter().all(|step| step.action == Action::Start) {
-            return writeln!(f, "Copy each to its controller, and start them in any order.");
-        }
-        if !self.steps.is_empty() {
-            writeln!(f, "Take these steps one at a time, and wait for each controller to be ready:")?;
-        }
-        for (number, Step { action, switch, folder }) in (1..).zip(&self.steps) {
-            let action = format!("{action:?}").to_lowercase();
-            writeln!(f, "{number:>5}. {action:<7} {}  {}", switch.escape_debug(), folder.display())?;
-        }
-        Ok(())
-    }
 }

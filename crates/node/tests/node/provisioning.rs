@@ -2,16 +2,20 @@ use crate::{address, row_of_feeders};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Switch};
 use larkspur_node::folder::{Folder, LINKS_FILE, Links};
 use larkspur_node::operator::{ROSTER_FILE, Roster};
-use larkspur_node::provision::{Action, folder_of, provision};
+use larkspur_node::provision::{Action, Rollout, folder_of, provision};
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use tempfile::tempdir;
 
-fn steps(file: &GridFile, fleet: &Path) -> Vec<(Action, String)> {
+fn try_provision(file: &GridFile, fleet: &Path, is_listed: bool) -> Option<Rollout> {
     let addresses: Vec<_> = (0..file.switches.len()).map(address).collect();
-    let rollout = provision(&Grid::new(file.clone()).unwrap(), &addresses, fleet).unwrap();
+    provision(&Grid::new(file.clone()).unwrap(), &addresses, fleet, |_| is_listed).ok()
+}
+
+fn steps(file: &GridFile, fleet: &Path) -> Vec<(Action, String)> {
+    let rollout = try_provision(file, fleet, true).unwrap();
     rollout.steps.into_iter().map(|step| (step.action, step.switch)).collect()
 }
 
@@ -100,4 +104,68 @@ fn any_id_gets_a_folder_of_its_own_inside_the_fleet() {
                 && folder.file_name().unwrap().len() < 100
         );
     }
+}
+
+fn with_spur(file: &GridFile) -> GridFile {
+    let mut grown = file.clone();
+    grown.sections.push(Section::new("spur", 10.0));
+    grown.switches.push(Switch::new("N", ["a0", "spur"], Kind::Switch, Position::Closed));
+    grown
+}
+
+#[test]
+fn steps_are_listed_by_the_first_provisioning_that_gets_to_list_them() {
+    let small = row_of_feeders(3);
+    let grown = with_spur(&small);
+    for (before, after) in [(&small, &grown), (&grown, &small)] {
+        let [sound, failing, unread] = [(); 3].map(|()| tempdir().unwrap());
+        [&sound, &failing, &unread].into_iter().for_each(|fleet| drop(steps(before, fleet.path())));
+        let expected = steps(after, sound.path());
+
+        let obstacle = failing.path().join("operator.new");
+        fs::create_dir(&obstacle).unwrap();
+        assert_eq!(try_provision(after, failing.path(), true), None);
+        fs::remove_dir(obstacle).unwrap();
+        try_provision(after, unread.path(), false).unwrap();
+        for fleet in [failing, unread] {
+            assert_eq!(steps(after, fleet.path()), expected);
+            assert_eq!(steps(after, fleet.path()), []);
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_was_copied_for_a_new_switch_keeps_none_of_its_secrets() {
+    let (file, fleet) = (row_of_feeders(2), tempdir().unwrap());
+    steps(&file, fleet.path());
+    let [from, to] = ["S0", "N"].map(|id| folder_of(fleet.path(), id));
+    fs::create_dir(&to).and_then(|()| fs::copy(from.join(LINKS_FILE), to.join(LINKS_FILE))).unwrap();
+    assert_eq!(steps(&with_spur(&file), fleet.path())[0], (Action::Start, "N".into()));
+    assert_ne!(links(fleet.path(), "N").operator_secret, links(fleet.path(), "S0").operator_secret);
+}
+
+#[test]
+fn a_switch_that_is_put_back_is_started_though_its_old_folder_still_fits() {
+    let (file, fleet) = (row_of_feeders(4), tempdir().unwrap());
+    steps(&file, fleet.path());
+    let stopped = steps(&row_of_feeders(1), fleet.path());
+    let started = steps(&file, fleet.path());
+    let with = |steps: Vec<(Action, String)>, action| {
+        BTreeSet::from_iter(steps.into_iter().filter(|step| step.0 == action).map(|step| step.1))
+    };
+    assert_eq!(with(started, Action::Start), with(stopped, Action::Stop));
+}
+
+#[test]
+fn a_switch_whose_ends_are_both_renamed_has_its_driver_named() {
+    let (mut file, fleet) = (with_spur(&row_of_feeders(2)), tempdir().unwrap());
+    steps(&file, fleet.path());
+    let ends = file.switches.iter_mut().flat_map(|switch| &mut switch.ends);
+    for id in ends.chain(file.sections.iter_mut().map(|section| &mut section.id)) {
+        if ["a0", "spur"].contains(&id.as_str()) {
+            id.push('x');
+        }
+    }
+    let steps = try_provision(&file, fleet.path(), true).unwrap().steps;
+    assert_eq!(Vec::from_iter(steps.iter().filter(|step| step.driver).map(|step| &step.switch)), ["N"]);
 }

@@ -1,7 +1,8 @@
 //! The controllers' folders on this host's disk, and what a scenario does to them.
 
-use crate::error::{Context, Error, Result};
+use crate::error::{Context, Result};
 use crate::messages::DiskCopy;
+use crate::out_folder::check_controllers;
 use larkspur_node::folder::DISK;
 use larkspur_node::log;
 use rayon::prelude::*;
@@ -9,9 +10,9 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-const FLEET: &str = "controllers";
+pub const FLEET: &str = "controllers";
 /// Names the run that the folders are from, and marks them as ours to delete.
-const RUN_FILE: &str = "run";
+pub const RUN_FILE: &str = "run";
 const OUTPUT_FILE: &str = "controllers.log";
 const CORRUPT_BYTES: usize = 4096;
 
@@ -28,9 +29,7 @@ impl Folders {
     pub fn open(directory: &Path, run: u64) -> Result<Folders> {
         let (fleet, output_path) = (directory.join(FLEET), directory.join(OUTPUT_FILE));
         let found = fs::read_to_string(fleet.join(RUN_FILE)).ok();
-        if found.is_none() && fs::read_dir(&fleet).is_ok_and(|mut entries| entries.next().is_some()) {
-            return Err(Error(format!("{}: it holds files that no run made; move it away", fleet.display())));
-        }
+        check_controllers(directory)?;
         let kept = found == Some(run.to_string());
         if !kept {
             start_afresh(&fleet, run).about(fleet.display())?;

@@ -23,6 +23,7 @@ mod usage;
 
 pub(crate) use collector::FREEZE;
 pub(crate) use disk_probe::{DISK_SILENCE, SLOW_SYNC};
+pub(crate) use folders::{FLEET, RUN_FILE};
 pub(crate) use socket::LOOPBACK;
 
 use crate::access::AccessKey;
@@ -30,10 +31,11 @@ use crate::channel::{self, Channel};
 use crate::clock::Clock;
 use crate::error::{Context, Error, Result};
 use crate::messages::{self, FromHost, Outbox, ToHost, beat};
+use crate::out_folder::claim;
 use crate::threads::Stop;
 use parking_lot::Mutex;
 use session::Session;
-use std::fs::{self, File};
+use std::fs::File;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -98,14 +100,6 @@ impl Host {
             .inspect_err(|error| outbox.send(FromHost::Failed(error.to_string())))
             .map(|()| true)
     }
-}
-
-/// Makes the folder, and keeps other runs out of it for as long as the file is open.
-pub(crate) fn claim(directory: &Path) -> Result<File> {
-    let locked =
-        fs::create_dir_all(directory).and_then(|()| File::open(directory)).about(directory.display())?;
-    locked.try_lock().map_err(|_| "another run is using it").about(directory.display())?;
-    Ok(locked)
 }
 
 /// The field program, which is installed beside this one.

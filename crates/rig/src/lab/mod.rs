@@ -26,8 +26,9 @@ pub use summary::Summary;
 use crate::access::AccessKey;
 use crate::clock::Clock;
 use crate::error::{Context, Result};
-use crate::host::{Host, LOOPBACK, claim, field_program};
+use crate::host::{Host, LOOPBACK, field_program};
 use crate::messages::Plan;
+use crate::out_folder::{ROSTER_MARK, check_controllers, check_results, check_working_files, claim};
 use crate::threads::{RaiseOnDrop, Stop};
 use crossbeam_channel::{Receiver, unbounded};
 use handle::Input;
@@ -58,17 +59,6 @@ pub struct Lab<'a> {
     handle: Handle,
 }
 
-/// Runs a scenario and writes its trace in `out`.
-pub fn run(
-    grid: &Grid,
-    scenario: &Scenario,
-    out: &Path,
-    settings: &Settings,
-    progress: &(dyn Fn(Progress) + Sync),
-) -> Result<Summary> {
-    Lab::open(grid, scenario, out, settings)?.run(progress, |_| {})
-}
-
 impl<'a> Lab<'a> {
     /// With an infinite `duration_ms` it runs until it is stopped.
     pub fn open(
@@ -86,6 +76,11 @@ impl<'a> Lab<'a> {
         };
         let (sender, inputs) = unbounded();
         let _locked = own_host.is_none().then(|| claim(out)).transpose()?;
+        if own_host.is_some() {
+            check_controllers(out)?;
+        }
+        check_working_files(out)?;
+        check_results(out)?;
         Ok(Lab {
             setup: Setup { grid, scenario, out, settings },
             own_host,
@@ -108,6 +103,8 @@ impl<'a> Lab<'a> {
     ) -> Result<Summary> {
         let path = self.setup.out.join(TRACE_FILE);
         let trace = TraceWriter::new(File::create(&path).about(path.display())?, self.setup.grid);
+        let mark = self.setup.out.join(ROSTER_MARK);
+        File::create(&mark).about(mark.display())?;
         let (clock, placement) =
             (Arc::new(Clock::new()), Placement::new(self.setup.grid, self.setup.host_count()));
         let (keyring, no_more_joining, over) = (Keyring::random(), Stop::default(), Stop::default());
@@ -155,6 +152,7 @@ impl<'a> Lab<'a> {
             outcome
         });
         let _ = fs::remove_file(self.setup.out.join(ROSTER_FILE));
+        let _ = fs::remove_file(mark);
         outcome
     }
 

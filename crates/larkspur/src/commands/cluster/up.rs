@@ -69,7 +69,8 @@ fn detach(args: &Args, announce: impl Fn(&Answer) -> miette::Result<()>) -> miet
         }
         std::thread::sleep(LOOK_EVERY);
     }
-    eprint!("{}", String::from_utf8_lossy(&copy.wait_with_output().into_diagnostic()?.stderr));
+    let complaint = copy.wait_with_output().into_diagnostic()?.stderr;
+    larkspur_node::notice!("{}", String::from_utf8_lossy(&complaint).trim_end());
     Ok(ExitCode::from(2))
 }
 

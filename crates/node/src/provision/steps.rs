@@ -1,0 +1,145 @@
+//! What is left to do in the field, which is kept in the fleet's directory until it has been listed.
+
+use super::folder_of;
+use crate::Error;
+use crate::error::InFile;
+use crate::private_file::{FORMAT, read_json, to_json};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+const PENDING_FILE: &str = "pending-steps.json";
+const MAX_PENDING_MIB: u64 = 1024;
+
+/// What provisioning did, and what is left to do in the field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Rollout {
+    pub unchanged: usize,
+    /// In the order to take them, one at a time.
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Step {
+    pub action: Action,
+    pub switch: String,
+    pub folder: PathBuf,
+    /// Both of its ends have new names, so its driver can't tell which is which.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub driver: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// The switch has left the grid. Its folder is kept, for its log.
+    Stop,
+    Start,
+    Restart,
+}
+
+/// Controllers that must agree with each other go back to back, and those that only plan from the change go last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Urgency {
+    Membership,
+    Link,
+    DomainOnly,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Change {
+    pub urgency: Urgency,
+    pub action: Action,
+    pub driver: bool,
+}
+
+impl Change {
+    pub const STOP: Change = Change { urgency: Urgency::Membership, action: Action::Stop, driver: false };
+
+    /// One step for both changes to a switch that is in the grid.
+    pub fn and(self, other: Change) -> Change {
+        Change {
+            urgency: self.urgency.min(other.urgency),
+            action: self.action.min(other.action),
+            driver: self.driver || other.driver,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Pending {
+    format: u32,
+    /// By switch.
+    pub changes: BTreeMap<String, Change>,
+}
+
+impl Pending {
+    pub fn read(fleet: &Path) -> Result<Self, Error> {
+        let path = fleet.join(PENDING_FILE);
+        if path.try_exists().in_file(&path)? {
+            read_json(&path, MAX_PENDING_MIB)
+        } else {
+            Ok(Self { format: FORMAT, changes: BTreeMap::new() })
+        }
+    }
+
+    /// It is on the disk when this returns, and a failure leaves the earlier list.
+    pub fn save(&self, fleet: &Path) -> Result<(), Error> {
+        let path = fleet.join(PENDING_FILE);
+        let replace = || -> io::Result<()> {
+            let draft = path.with_extension("new");
+            let mut file = File::create(&draft)?;
+            file.write_all(&to_json(self))?;
+            file.sync_all()?;
+            fs::rename(draft, &path)?;
+            File::open(fleet)?.sync_all()
+        };
+        replace().in_file(&path)
+    }
+
+    pub fn forget(fleet: &Path) -> Result<(), Error> {
+        let path = fleet.join(PENDING_FILE);
+        fs::remove_file(&path).in_file(&path)
+    }
+
+    /// `place` is a switch's place in the grid.
+    pub fn steps(self, fleet: &Path, place: impl Fn(&str) -> Option<usize>) -> Vec<Step> {
+        let mut changes = Vec::from_iter(self.changes);
+        changes.sort_by_cached_key(|(id, change)| (change.urgency, change.action, place(id)));
+        let step = |(switch, Change { action, driver, .. }): (String, Change)| Step {
+            action,
+            folder: folder_of(fleet, &switch),
+            switch,
+            driver,
+        };
+        changes.into_iter().map(step).collect()
+    }
+}
+
+impl std::fmt::Display for Rollout {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let written = self.steps.iter().filter(|step| step.action != Action::Stop).count();
+        writeln!(f, "Wrote {written} folders; {} were up to date.", self.unchanged)?;
+        if self.unchanged == 0 && self.steps.iter().all(|step| step.action == Action::Start) {
+            return writeln!(f, "Copy each to its controller, and start them in any order.");
+        }
+        if self.steps.is_empty() {
+            return Ok(());
+        }
+        writeln!(f, "Take these steps one at a time, and wait for each controller to be ready:")?;
+        for (number, Step { action, switch, folder, driver }) in (1..).zip(&self.steps) {
+            let action = format!("{action:?}").to_lowercase();
+            writeln!(f, "{number:>5}. {action:<7} {}  {}", switch.escape_debug(), folder.display())?;
+            if *driver {
+                writeln!(
+                    f,
+                    "       Both of its ends have new names. Correct its driver's --source-side first."
+                )?;
+            }
+        }
+        writeln!(f, "Then give every operator and gateway the new operator.json.")
+    }
+}
