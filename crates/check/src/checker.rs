@@ -82,7 +82,7 @@ impl<'a> Checker<'a> {
             Ev::Done => return self.plant.harness.done(world),
             // The rest can open a path to a dark section.
             Ev::Cleared { by, section } => faults.cleared(world, docket, by, section),
-            Ev::Command { switch, to } => self.plant.command(switch, to),
+            Ev::Command { switch, to } => self.plant.command(switch, to, self.conditions.sluggish_ms(switch)),
             Ev::Event(ref event) => self.event(event),
             Ev::End(ref event) => self.end(event),
             Ev::Position { switch, to, cause } => self.plant.position(switch, to, cause),
@@ -181,7 +181,7 @@ impl<'a> Checker<'a> {
             Action::SourceOff { source } => self.plant.source_changed(source),
             Action::HandOpen { switch } => {
                 operator.holds.force(world, switch, true);
-                world.set_off_at.remove(&switch);
+                world.end_travel(switch);
                 self.plant.lock_out(switch);
             }
             Action::FlagReset { switch } => {

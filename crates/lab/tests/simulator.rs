@@ -108,12 +108,17 @@ fn a_pause_can_fall_between_a_reading_and_its_command() {
     let dip = r#", {"at_ms": 10, "do": "source_off", "source": "North", "for_ms": 20},
         {"at_ms": 100, "do": "repair", "section": "n3"}"#;
     let at = command_time(&run(dip));
-    // The section is live again before the pause ends, so only a decision already made can open the switch.
     let others =
         ["BN", "N1", "R"].map(|id| format!(r#", {{"at_ms": 0, "do": "jam", "switch": "{id}"}}"#)).concat();
-    let pause = format!(r#", {{"at_ms": {at}, "do": "pause", "switch": "N3", "for_ms": 1000}}"#);
-    let records = run(&[dip, &others, &pause].concat());
-    assert!((command_time(&records) - at - 1000.0).abs() < 0.01);
+    let paused_for = |ms: u32| {
+        let pause = format!(r#", {{"at_ms": {at}, "do": "pause", "switch": "N3", "for_ms": {ms}}}"#);
+        run(&[dip, &others, &pause].concat())
+    };
+    assert!((command_time(&paused_for(10)) - at - 10.0).abs() < 0.01);
+    // The section is live again before these pauses end, so the move lapses.
+    for ms in [50, 1000] {
+        assert!(!paused_for(ms).iter().any(|record| matches!(record.ev, Ev::Command { switch: N3, .. })));
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Whether the relay is blocked from reclosing. An answer is not enough: in local mode a relay may answer and do nothing.
 
-use crate::watch::{Look, SKEW};
+use crate::watch::{Look, MOST_SKEW};
 use larkspur_mesh::Time;
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ impl Block {
 
     pub fn observe(&mut self, look: &Look) {
         let Some((blocked, at)) = self.sent else { return };
-        let has_shown = look.began >= at + SKEW;
+        let has_shown = look.began >= at + MOST_SKEW;
         let is_contradicted = has_shown && look.polled.reclosing_blocked == Some(!blocked);
         if look.polled.sample.local || is_contradicted {
             self.is_taken = false;

@@ -2,12 +2,14 @@
 
 use crate::point::{Image, Point, Role, Table};
 use crate::sample::{Counters, Sample};
+use crate::watch::MOST_SKEW;
 use larkspur_grid::{Edge, InputError, Kind, Position, json};
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 const FORMAT: u32 = 1;
 const MAX_MIB: u64 = 1;
@@ -61,10 +63,17 @@ pub struct Map {
     /// The relay's counters keep their values when it restarts.
     #[serde(default)]
     pub counters_outlast_restart: bool,
+    /// The most that one of its points lags another.
+    #[serde(default = "most_skew_ms")]
+    skew_ms: u64,
     #[serde(deserialize_with = "each_point_once")]
     points: BTreeMap<String, Point>,
     #[serde(skip)]
     path: PathBuf,
+}
+
+fn most_skew_ms() -> u64 {
+    MOST_SKEW.as_millis() as u64
 }
 
 /// JSON allows a name twice, and the later one would win.
@@ -124,6 +133,11 @@ impl Map {
             let cause = format!("is {}, and this program reads format {FORMAT}", map.format);
             return Err(InputError::new("format", cause).in_file(path));
         }
+        if map.skew() > MOST_SKEW {
+            let cause =
+                format!("is {}, and no relay's points may lag by over {}", map.skew_ms, most_skew_ms());
+            return Err(InputError::new("skew_ms", cause).in_file(path));
+        }
         map.check_points()?;
         map.check_needs(switch)?;
         match (map.points.contains_key("serial"), serial) {
@@ -133,6 +147,10 @@ impl Map {
             (false, Some(_)) => Err(map.error("serial", "is missing, and --serial needs it".into())),
             _ => Ok(map),
         }
+    }
+
+    pub fn skew(&self) -> Duration {
+        Duration::from_millis(self.skew_ms)
     }
 
     fn check_points(&self) -> Result<(), InputError> {

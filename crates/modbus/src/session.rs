@@ -55,7 +55,7 @@ impl<'d> Session<'d> {
         watched_until: Option<Time>,
     ) -> Result<Self, Failure> {
         relay.check_moves()?;
-        let watch = Watch::begin(latches, relay.poll()?, watched_until, setup.move_due_in());
+        let watch = Watch::begin(latches, relay.poll()?, watched_until, setup.timing());
         Ok(Session {
             relay,
             settings,

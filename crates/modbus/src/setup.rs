@@ -4,6 +4,7 @@ use crate::error::Error;
 use crate::latches::Terminals;
 use crate::map::Map;
 use crate::store::Store;
+use crate::watch::Timing;
 use larkspur_grid::{Edge, InputError, Key, Side};
 use larkspur_node::folder::Folder;
 use larkspur_switchgear::{Command, Reading, move_due_in};
@@ -65,8 +66,9 @@ pub struct Setup {
 }
 
 impl Setup {
-    pub fn move_due_in(&self) -> Duration {
-        move_due_in(Duration::from_secs_f64(self.site.switch.operate_ms / 1e3))
+    pub fn timing(&self) -> Timing {
+        let operate_time = Duration::from_secs_f64(self.site.switch.operate_ms / 1e3);
+        Timing { skew: self.map.skew(), move_due_in: move_due_in(operate_time) }
     }
 
     /// The controllers wait out only the dead times that the grid gives them.

@@ -10,7 +10,7 @@ use larkspur_switchgear::{Cause, Command, Contacts, Poll, Reading, Recorder};
 use std::time::Duration;
 
 /// The most that one of a relay's points may lag another.
-pub const SKEW: Duration = Duration::from_millis(100);
+pub const MOST_SKEW: Duration = Duration::from_millis(100);
 /// How long points that are at rest and don't agree are given, before they are taken as they stand.
 const DISAGREE_FOR: Duration = Duration::from_millis(400);
 const MAX_CHANGES_IN_AN_EVENT: u32 = 24;
@@ -26,6 +26,13 @@ pub struct Look {
     pub ended: Time,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The most that one of this relay's points lags another.
+    pub skew: Duration,
+    pub move_due_in: Duration,
+}
+
 /// The points of one connection.
 pub struct Watch {
     pub look: Look,
@@ -38,7 +45,7 @@ pub struct Watch {
     recorder: Recorder,
     /// The last poll whose counters agreed with its voltages.
     agreed: Sample,
-    move_due_in: Duration,
+    timing: Timing,
     /// Since when the contacts have been travelling, or since the relay was last told to move them.
     travel_since: Option<Time>,
 }
@@ -58,7 +65,7 @@ struct Event {
 
 impl Watch {
     /// `watched_until` is when this relay was last seen to be working, if that is known and its counters last.
-    pub fn begin(latches: &Latches, look: Look, watched_until: Option<Time>, move_due_in: Duration) -> Watch {
+    pub fn begin(latches: &Latches, look: Look, watched_until: Option<Time>, timing: Timing) -> Watch {
         let is_counted =
             watched_until.is_some_and(|until| (until..=until + LONGEST_GAP).contains(&look.ended));
         Watch {
@@ -67,9 +74,9 @@ impl Watch {
             heartbeat_at: look.ended,
             event: Some(Event { changed_at: look.ended, changes: 0, saw_indicator: false }),
             gap: Some(Gap { is_counted }),
-            recorder: Recorder::new(SKEW, latches.records),
+            recorder: Recorder::new(timing.skew, latches.records),
             agreed: look.polled.sample,
-            move_due_in,
+            timing,
             travel_since: None,
         }
     }
@@ -147,7 +154,7 @@ impl Watch {
     }
 
     fn is_whole(&self, event: Event, latches: &Latches) -> bool {
-        let rested_at = event.changed_at + SKEW;
+        let rested_at = event.changed_at + self.timing.skew;
         if self.look.began < rested_at || self.fresh_since.is_none() {
             return false;
         }
@@ -198,7 +205,7 @@ impl Watch {
 
     /// Points that stand still show nothing, so the heartbeat must have changed since the time ran out.
     fn is_overdue(&self) -> bool {
-        self.travel_since.is_some_and(|since| self.fresh_since >= Some(since + self.move_due_in))
+        self.travel_since.is_some_and(|since| self.fresh_since >= Some(since + self.timing.move_due_in))
     }
 
     /// The move's time starts with the next poll.

@@ -18,8 +18,6 @@ Case = Callable[[Site], Awaitable[None]]
 CASES: list[Case] = []
 # Longer than the controllers may take to restore.
 QUIET_S = 6
-# The first command of an incarnation, as the page holds it.
-OPEN = 0
 
 
 def case(test: Case) -> Case:
@@ -43,6 +41,11 @@ def at_first_move(site: Site, switch: str, delivered: bool, mishap: Callable[[],
             mishap()
 
     site.relays[switch].on_move = once
+
+
+def command_open(words: memoryview) -> None:
+    """The first command of incarnation 1, decided on a reading that was taken just now."""
+    words[130], words[129], words[128] = time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000, 0, 1
 
 
 def cut_for_a_second(site: Site, switch: str) -> None:
@@ -128,7 +131,11 @@ async def an_opening_at_the_panel_that_no_driver_saw_is_held_through_a_loss_of_s
     await site.answers("switch BN", "held", True)
     await asyncio.sleep(QUIET_S)
     assert site.moves() == {} and site.relays["BN"].blocked, site.moves()
+    # For all that the driver knows, the relay was down too, so only an operator may feed the line.
     assert await site.order("release BN") == "done"
+    await asyncio.sleep(QUIET_S)
+    assert site.moves() == {}, site.moves()
+    assert await site.order("close BN") == "done"
     await site.answers("why n2", "state", "live")
 
 
@@ -164,7 +171,7 @@ async def a_frozen_driver_drops_the_move_that_waited_for_it(site: Site) -> None:
     words = await site.take_over_port("N1")
     site.drivers["N1"].signal(signal.SIGSTOP)
     await asyncio.sleep(0.1)
-    words[129], words[128] = OPEN, 1
+    command_open(words)
     await asyncio.sleep(1)
     site.drivers["N1"].signal(signal.SIGCONT)
     await site.until(lambda: words[32] == 0 or site.moves(), "the driver wakes")
@@ -177,7 +184,7 @@ async def a_restarted_driver_shows_the_move_that_is_under_way_and_knows_it_for_i
     await site.up()
     words = await site.take_over_port("N1")
     at_first_move(site, "N1", True, site.drivers["N1"].signal)
-    words[129], words[128] = OPEN, 1
+    command_open(words)
     await site.until(lambda: words[32] == 0, "the driver restarts")
     assert words[10] & 0xFF == 2 or not site.relays["N1"].closed, "it is travelling"
     await site.until(lambda: words[10] & 0xFF == 0 and words[8] % 2 == 0, "it is open")

@@ -84,6 +84,11 @@ pub enum Action {
     Jam {
         switch: usize,
     },
+    /// A move that is commanded meanwhile lands this much later.
+    Sluggish {
+        switch: usize,
+        delay_ms: f64,
+    },
     Kill {
         switch: usize,
         disk: Disk,
@@ -206,6 +211,7 @@ impl Action {
             Action::DeadVoltageSensor { .. } => "dead_voltage_sensor",
             Action::Local { .. } => "local",
             Action::Jam { .. } => "jam",
+            Action::Sluggish { .. } => "sluggish",
             Action::Kill { .. } => "kill",
             Action::Pause { .. } => "pause",
             Action::Cut { .. } => "cut",
@@ -239,6 +245,7 @@ impl Action {
             | Local { switch } => switch,
             Blind { switch, .. }
             | DeadVoltageSensor { switch, .. }
+            | Sluggish { switch, .. }
             | Kill { switch, .. }
             | Disk { switch, .. } => switch,
         }
@@ -251,6 +258,7 @@ impl Action {
             self,
             SourceOff { .. }
                 | Jam { .. }
+                | Action::Sluggish { .. }
                 | Blind { .. }
                 | DeadVoltageSensor { .. }
                 | Local { .. }
@@ -340,6 +348,10 @@ impl RecordFields for Action {
             Action::Cut { between, one_way } => {
                 visit(Field::Between(between));
                 visit(Field::OneWay(one_way));
+            }
+            Action::Sluggish { switch, delay_ms } => {
+                visit(Field::Switch(switch));
+                visit(Field::DelayMs(delay_ms));
             }
             Action::Slow { between, delay_ms } => {
                 visit(Field::Between(between));

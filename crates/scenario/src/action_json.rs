@@ -39,6 +39,7 @@ pub(crate) const ACTIONS: &[(&str, ReadAction)] = &[
     }),
     ("local", |o| Ok(Action::Local { switch: switch(o)? })),
     ("jam", |o| Ok(Action::Jam { switch: switch(o)? })),
+    ("sluggish", |o| Ok(Action::Sluggish { switch: switch(o)?, delay_ms: o.need("delay_ms")?.ms()? })),
     ("kill", kill),
     ("pause", |o| Ok(Action::Pause { switch: switch(o)? })),
     ("cut", |o| {

@@ -120,7 +120,7 @@ impl<'a> Plant<'a> {
         }
     }
 
-    pub fn command(&mut self, switch: usize, to: Position) {
+    pub fn command(&mut self, switch: usize, to: Position, sluggish_ms: f64) {
         let Plant { world, docket, operator, .. } = self;
         operator.orders.commanded(world, switch, to);
         let is_for_an_order = || operator.orders.may_need(world, switch);
@@ -139,12 +139,14 @@ impl<'a> Plant<'a> {
             docket.record(Promise::RideThrough, world.now, finding);
         }
         let is_handle_down = operator.holds.is_handle_down(switch);
-        self.harness.command(world, docket, switch, to, is_handle_down);
         let is_stuck = is_handle_down || world.history.holds(State::Jammed(switch));
         let sets_off = !is_stuck && to != world.position(switch) && !world.is_travelling(switch);
         if sets_off {
-            world.set_off_at.insert(switch, world.now);
+            world.set_off(switch, sluggish_ms);
+        } else if !world.history.holds(State::Local(switch)) {
+            world.command_again(switch);
         }
+        self.harness.command(world, docket, switch, to, is_handle_down);
         // Only a close can put something in an order's way, and it counts from its command.
         if sets_off && to == Position::Closed {
             operator.look(world, &self.faults, |asked| world.grid.in_domain(asked.controller, switch));
@@ -199,9 +201,9 @@ impl<'a> Plant<'a> {
 
     fn open(&mut self, switch: usize, cause: Cause, commanded_at: Option<f64>) -> Change {
         let Plant { world, operator, .. } = self;
+        let is_forced = cause != Cause::Command || world.is_overdue(switch);
         let change = world.place(switch, false);
         world.note_outage(Origin::Opening(switch), &change);
-        let is_forced = cause != Cause::Command;
         let is_ordered = operator.orders.obeyed(switch, commanded_at).is_some_and(|obeyed| obeyed.is_certain);
         let is_the_holds = is_forced || is_ordered || operator.orders.overtook_the_opening(world, switch);
         operator.holds.opened(world, switch, &change, is_the_holds);

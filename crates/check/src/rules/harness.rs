@@ -140,7 +140,7 @@ impl<'a> Harness<'a> {
         to: Position,
         is_blocked: bool,
     ) {
-        let longest_ms = world.grid.operate_ms(switch) + MOVE_MS[1];
+        let longest_ms = world.travel_ms(switch) + MOVE_MS[1];
         let commands = self.commands.entry(switch).or_default();
         let at_rest = commands.last().is_none_or(|(at, _)| at + longest_ms < world.now);
         if at_rest && !is_blocked && to != world.position(switch) {
@@ -161,7 +161,7 @@ impl<'a> Harness<'a> {
 
     /// Judges a commanded move, and returns the time of its command.
     pub fn commanded_move(&mut self, world: &World, docket: &mut Docket, switch: usize, to: Position) -> f64 {
-        let operate_ms = world.grid.operate_ms(switch);
+        let travel_ms = world.travel_ms(switch);
         let times = self
             .commands
             .remove(&switch)
@@ -169,15 +169,14 @@ impl<'a> Harness<'a> {
             .flatten()
             .filter(|command| command.1 == to)
             .map(|command| command.0);
-        let error = |at: f64| world.now - at - operate_ms;
+        let error = |at: f64| world.now - at - travel_ms;
         let rank = |at: f64| (outside(MOVE_MS, error(at)), error(at).abs());
         let at = times.reduce(|a, b| if rank(b) < rank(a) { b } else { a });
         judge(world, docket, at.is_none_or(|at| outside(MOVE_MS, error(at))), || {
             match (world.switch_id(switch), at) {
-                (id, Some(at)) => format!(
-                    "{id:?} took {:.0} ms to move, and its operate_ms is {operate_ms}.",
-                    world.now - at
-                ),
+                (id, Some(at)) => {
+                    format!("{id:?} took {:.0} ms to move, and should take {travel_ms}.", world.now - at)
+                }
                 (id, None) => format!("{id:?} moved with no command."),
             }
         });

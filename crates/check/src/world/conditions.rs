@@ -23,6 +23,7 @@ fn subject(action: Action) -> Option<State> {
     Some(match action {
         Action::SourceOff { source } => State::SourceOff(source),
         Action::Jam { switch } => State::Jammed(switch),
+        Action::Sluggish { switch, .. } => State::Sluggish(switch),
         Action::Local { switch } => State::Local(switch),
         Action::Blind { switch, .. } => State::Blind(switch),
         Action::DeadVoltageSensor { section, .. } => State::DeadSensor(section),
@@ -96,6 +97,15 @@ impl Conditions {
             states(world, action).into_iter().for_each(|state| world.history.end(state, now));
         }
         Some(ended.due).filter(|due| due.is_finite())
+    }
+
+    /// How much later a move that is commanded now will land.
+    pub fn sluggish_ms(&self, switch: usize) -> f64 {
+        let delay = |running: &Running| match running.action {
+            Action::Sluggish { delay_ms, .. } => delay_ms,
+            _ => 0.0,
+        };
+        self.0.get(&State::Sluggish(switch)).into_iter().flatten().map(delay).fold(0.0, f64::max)
     }
 
     /// The conditions that should have ended before `t`, earliest first.

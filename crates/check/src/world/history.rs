@@ -16,6 +16,9 @@ pub enum State {
     /// Local mode counts as a jam too.
     Jammed(usize),
     Local(usize),
+    Sluggish(usize),
+    /// A sluggish move is under way on this feeder or one that is tied to it, and may hold an island or room.
+    SlowMove(usize),
     /// From a kill to the restart.
     Dead(usize),
     /// From a kill to `ready`, or to 5 s after the restart.
@@ -55,6 +58,7 @@ impl State {
         match self {
             State::SourceOff(_) | State::Faulted(_) | State::Dark(_) => Excuse::NoPath,
             State::Jammed(_) | State::Local(_) => Excuse::Jammed,
+            State::Sluggish(_) | State::SlowMove(_) => Excuse::SlowSwitch,
             State::Dead(_) | State::Starting(_) | State::Paused(_) => Excuse::ControllerDown,
             State::BadDisk(_) | State::FullDisk(_) => Excuse::DiskTrouble,
             State::Blind(_) | State::Misjudged(_) => Excuse::WrongFlag,

@@ -36,8 +36,16 @@ pub struct World<'a> {
     pub protection: Protection,
     /// For each switch that has been commanded to its other position, when.
     pub set_off_at: FxHashMap<usize, f64>,
+    /// Those of them that are sluggish.
+    slow_moves: FxHashMap<usize, SlowMove>,
     /// For each section, the switches whose holds it has ever been behind.
     pub holds_above: FxHashMap<usize, Vec<usize>>,
+}
+
+#[derive(Clone, Copy)]
+struct SlowMove {
+    delay_ms: f64,
+    last_commanded_at: f64,
 }
 
 impl<'a> World<'a> {
@@ -53,6 +61,7 @@ impl<'a> World<'a> {
             causes: Causes::default(),
             protection: Protection::default(),
             set_off_at: FxHashMap::default(),
+            slow_moves: FxHashMap::default(),
             holds_above: FxHashMap::default(),
         }
     }
@@ -103,8 +112,45 @@ impl<'a> World<'a> {
         self.boundary(section).all(|switch| !self.circuit.closed[switch])
     }
 
+    /// How long its present move takes.
+    pub fn travel_ms(&self, switch: usize) -> f64 {
+        self.grid.operate_ms(switch) + self.slow_moves.get(&switch).map_or(0.0, |slow| slow.delay_ms)
+    }
+
+    pub fn set_off(&mut self, switch: usize, delay_ms: f64) {
+        self.end_travel(switch);
+        self.set_off_at.insert(switch, self.now);
+        if delay_ms > 0.0 {
+            self.slow_moves.insert(switch, SlowMove { delay_ms, last_commanded_at: self.now });
+            for &feeder in self.grid.domain_feeders(switch).iter() {
+                self.history.begin(State::SlowMove(feeder), self.now);
+            }
+        }
+    }
+
+    pub fn command_again(&mut self, switch: usize) {
+        if let Some(slow) = self.slow_moves.get_mut(&switch) {
+            slow.last_commanded_at = self.now;
+        }
+    }
+
+    /// Its move has had twice its `operate_ms` and 500 ms. If it opens now, nothing shows that a person didn't open it.
+    pub fn is_overdue(&self, switch: usize) -> bool {
+        let due_in_ms = 2.0 * self.grid.operate_ms(switch) + 500.0;
+        self.slow_moves.get(&switch).is_some_and(|slow| self.now >= slow.last_commanded_at + due_in_ms)
+    }
+
+    pub fn end_travel(&mut self, switch: usize) {
+        self.set_off_at.remove(&switch);
+        if self.slow_moves.remove(&switch).is_some() {
+            for &feeder in self.grid.domain_feeders(switch).iter() {
+                self.history.end(State::SlowMove(feeder), self.now);
+            }
+        }
+    }
+
     pub fn is_travelling(&self, switch: usize) -> bool {
-        let lands_by = |at: &f64| at + self.grid.operate_ms(switch) + MOVE_MS[1];
+        let lands_by = |at: &f64| at + self.travel_ms(switch) + MOVE_MS[1];
         self.set_off_at.get(&switch).is_some_and(|at| lands_by(at) >= self.now)
     }
 
@@ -149,7 +195,7 @@ impl<'a> World<'a> {
     /// Moves a switch's contacts.
     pub fn place(&mut self, switch: usize, closed: bool) -> Change {
         (self.circuit.closed[switch], self.circuit.moved_at[switch]) = (closed, self.now);
-        self.set_off_at.remove(&switch);
+        self.end_travel(switch);
         self.circuit.settle(&[switch], self.now)
     }
 
@@ -212,7 +258,8 @@ impl<'a> World<'a> {
     /// The same for word of a move on its boundary, which may not be told until it is synced.
     pub fn hindered(&self, end: End) -> Obstacle {
         let disks = self.team(end).into_iter().flatten().map(|&member| State::BadDisk(member));
-        self.cut_off(end).or(self.history.obstacle(disks))
+        let slow_move = end.section().map(|section| State::SlowMove(self.grid.feeder_of(section)));
+        self.cut_off(end).or(self.history.obstacle(disks.chain(slow_move)))
     }
 
     /// Whether a controller's disk has been full since `t`.
@@ -246,7 +293,8 @@ impl<'a> World<'a> {
     /// What last kept the controllers from opening a switch by themselves.
     pub fn open_barred(&self, switch: usize) -> Obstacle {
         let advising = self.grid.feeders_of(switch).iter().map(|&feeder| State::AdviseOnly(feeder));
-        self.history.obstacle(advising.chain([State::Jammed(switch)]))
+        let slow_moves = self.grid.feeders_of(switch).iter().map(|&feeder| State::SlowMove(feeder));
+        self.history.obstacle(advising.chain([State::Jammed(switch)]).chain(slow_moves))
     }
 
     pub fn harsh_network(&self) -> Option<Excuse> {

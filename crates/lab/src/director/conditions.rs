@@ -12,6 +12,7 @@ use std::time::Duration;
 enum Condition {
     SourceOff(usize),
     Jammed(usize),
+    Sluggish(usize),
     Local(usize),
     Blind(usize),
     /// A switch, and the section on that side.
@@ -58,6 +59,11 @@ impl Conditions {
             Action::Jam { switch } => {
                 let jammed = self.count(Condition::Jammed(switch), action, begins);
                 cues.push(Cue::Plant(Strike::Jam { switch, jammed }));
+            }
+            Action::Sluggish { switch, .. } => {
+                self.count(Condition::Sluggish(switch), action, begins);
+                let delay = self.delay(Condition::Sluggish(switch)).unwrap_or_default();
+                cues.push(Cue::Plant(Strike::Sluggish { switch, delay }));
             }
             Action::Local { switch } => {
                 let on = self.count(Condition::Local(switch), action, begins);
@@ -139,7 +145,9 @@ impl Conditions {
 
     fn delay(&self, condition: Condition) -> Option<Duration> {
         let delay = |cause| match cause {
-            Action::Slow { delay_ms, .. } | Action::Disk { delay_ms, .. } => Some(millis(delay_ms)),
+            Action::Slow { delay_ms, .. }
+            | Action::Disk { delay_ms, .. }
+            | Action::Sluggish { delay_ms, .. } => Some(millis(delay_ms)),
             _ => None,
         };
         self.causes(condition).filter_map(delay).max()

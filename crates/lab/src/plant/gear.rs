@@ -32,6 +32,7 @@ pub struct Terminals {
 pub struct Gear {
     pub position: Position,
     pub travelling: bool,
+    pub overdue: bool,
     pub jammed: bool,
     pub local: bool,
     pub handle_down: bool,
@@ -56,6 +57,7 @@ pub struct Gear {
     hold_number: u8,
     automation: Automation,
     move_refused: bool,
+    move_lapsed: bool,
 }
 
 impl Gear {
@@ -73,6 +75,7 @@ impl Gear {
         Gear {
             position,
             travelling: false,
+            overdue: false,
             jammed: false,
             local: false,
             handle_down: false,
@@ -98,6 +101,7 @@ impl Gear {
             hold_number: 0,
             automation: Automation::On,
             move_refused: false,
+            move_lapsed: false,
         }
     }
 
@@ -115,6 +119,8 @@ impl Gear {
             sides: self.sides,
             commands_taken: self.commands_taken,
             move_refused: self.move_refused,
+            move_lapsed: self.move_lapsed,
+            overdue: self.overdue.then_some(self.destination()),
             ..Reading::resting(Contacts::Travelling, false)
         }
     }
@@ -140,13 +146,25 @@ impl Gear {
         false
     }
 
+    /// Where a travel would end.
+    pub fn destination(&self) -> Position {
+        if self.position == Position::Open { Position::Closed } else { Position::Open }
+    }
+
+    pub fn let_move_lapse(&mut self) {
+        (self.commands_taken, self.move_lapsed) = (self.commands_taken.wrapping_add(1), true);
+    }
+
     fn set_off(&mut self, to: Position) -> bool {
+        self.move_lapsed = false;
         self.move_refused = self.local || (self.handle_down && to == Position::Closed);
         if self.move_refused {
             return false;
         }
         let sets_off = !(self.travelling || self.jammed || to == self.position);
         self.travelling |= sets_off;
+        // An open that is sent again has its time again.
+        self.overdue &= to == Position::Closed || self.position == Position::Open;
         if sets_off || to == Position::Open {
             self.lock_out();
         }
@@ -164,7 +182,7 @@ impl Gear {
 
     /// Puts the contacts there, which ends any travel.
     pub fn place(&mut self, to: Position, cause: Cause) {
-        (self.position, self.travelling) = (to, false);
+        (self.position, self.travelling, self.overdue) = (to, false, false);
         self.opened_by = (to == Position::Open).then_some(cause);
         match cause {
             Cause::Handle => self.set_hold(HoldCause::Handle),

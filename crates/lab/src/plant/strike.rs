@@ -1,5 +1,6 @@
 use super::gear::Sensor;
 use larkspur_grid::Side;
+use std::time::Duration;
 
 /// What the weather and the crews do to the plant.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -19,6 +20,11 @@ pub enum Strike {
     Jam {
         switch: usize,
         jammed: bool,
+    },
+    /// Moves that are commanded from now on land this much later.
+    Sluggish {
+        switch: usize,
+        delay: Duration,
     },
     /// A fault that is gone after this many trips, unless its device locks out first.
     TemporaryFault {

@@ -332,7 +332,7 @@ impl<'a, P: Protocol> World<'a, P> {
             if inbox.capacity() > 0 {
                 self.spare_inbox = inbox;
             }
-            let reading = self.plant.reading(switch);
+            let reading = self.plant.read(self.now, switch);
             controller.poll(now, reading, &mut self.spare_outbox);
             for note in process.watch.iter_mut().flat_map(|watch| watch.changes(controller, reading)) {
                 self.stage.note(self.now, switch, note);

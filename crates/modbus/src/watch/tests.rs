@@ -7,7 +7,7 @@ use larkspur_switchgear::{Flag, HoldCause};
 
 const POLL_MS: u64 = 20;
 const LAGGING_POINTS: u32 = 8;
-const MOVE_DUE_IN: Duration = Duration::from_millis(620);
+const TIMING: Timing = Timing { skew: MOST_SKEW, move_due_in: Duration::from_millis(620) };
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -116,7 +116,7 @@ impl Bench {
 
     fn run_until(&mut self, ms: u64) -> Reading {
         self.watch =
-            self.watch.take().or_else(|| Some(Watch::begin(&self.latches, self.look(), None, MOVE_DUE_IN)));
+            self.watch.take().or_else(|| Some(Watch::begin(&self.latches, self.look(), None, TIMING)));
         while self.now_ms + POLL_MS <= ms {
             self.now_ms += POLL_MS;
             let (look, watch) = (self.look(), self.watch.as_mut().unwrap());
@@ -139,7 +139,7 @@ impl Bench {
     fn away_until(&mut self, ms: u64, counters_last: bool) {
         let watched_until = counters_last.then_some(Time(self.now_ms * 1000));
         self.now_ms = ms;
-        self.watch = Some(Watch::begin(&self.latches, self.look(), watched_until, MOVE_DUE_IN));
+        self.watch = Some(Watch::begin(&self.latches, self.look(), watched_until, TIMING));
     }
 
     fn command(&mut self, to: Position) {

@@ -1,6 +1,7 @@
 //! What operators' orders do, and what they are told. Every run also keeps every promise.
 
 mod dates;
+mod slow_moves;
 
 use larkspur_core::Healer;
 use larkspur_grid::{Grid, Position};

@@ -55,6 +55,7 @@ pub fn begun(grid: &Grid, t: f64, action: Action) -> Entry {
         Action::FlagReset { .. } => entry(format!("The fault flags of {id} reset by themselves")),
         Action::Load { kw, .. } => entry(format!("{id} now draws {}", power(kw))),
         Action::Jam { .. } => entry(format!("{id} jams")),
+        Action::Sluggish { .. } => entry(format!("{id} becomes slow to move")),
         Action::Kill { disk, .. } => {
             let disk = match disk {
                 Disk::Kept => "",

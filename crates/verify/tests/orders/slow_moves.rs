@@ -1,0 +1,50 @@
+//! A move that comes late: from a slow mechanism, or from a controller that was frozen.
+
+use super::*;
+
+/// The end of feeder A has a second tie, U.
+fn two_ties() -> Value {
+    let mut grid = line(2);
+    grid["sources"].as_array_mut().unwrap().push(json!({"id": "SC"}));
+    grid["sections"].as_array_mut().unwrap().push(json!({"id": "c1", "load_kw": 100}));
+    grid["switches"].as_array_mut().unwrap().extend([
+        json!({"id": "C1", "ends": ["SC", "c1"], "kind": "breaker", "normal": "closed", "rating_kw": 9000}),
+        json!({"id": "U", "ends": ["a2", "c1"], "kind": "switch", "normal": "open"}),
+    ]);
+    grid
+}
+
+#[test]
+fn a_slow_tie_keeps_its_island_until_it_lands() {
+    for delay_ms in [500, 2000, 5000] {
+        let slow = format!(r#"{{"delay_ms":{delay_ms}}}"#);
+        let story = run(&two_ties(), &format!("0 sluggish T {slow}; 0 sluggish U {slow}; 1000 fault a1"));
+        let moves = story.moves_from(0.0);
+        assert!(moves == ["A2 open", "T closed"] || moves == ["A2 open", "U closed"], "{story:?}");
+    }
+}
+
+#[test]
+fn the_handle_ends_a_slow_close_and_frees_its_island() {
+    let events =
+        r#"0 open A2; 0 sluggish T {"delay_ms":30000}; 1000 close T; 5000 hand_open T; 7000 close U"#;
+    let story = run(&two_ties(), events);
+    assert_eq!(story.answers[1..], ["T close: unreachable", "U close: done"]);
+    assert_eq!(story.moves_from(1000.0), ["U closed"]);
+}
+
+#[test]
+fn an_overdue_open_is_answered_as_unknown_and_the_next_order_is_served() {
+    let story =
+        run(&line(2), r#"0 sluggish A2 {"delay_ms":20000}; 1000 open A2; 1100 tag a2 {"switch":"A2"}"#);
+    assert!(story.has_said("Outcome unknown"), "{story:?}");
+    assert!(story.answers.contains(&"A2 tag: done".into()), "{story:?}");
+    assert_eq!(story.moves_from(0.0), ["A2 open"], "it lands held, and nothing is fed behind it");
+}
+
+#[test]
+fn no_tag_is_in_force_beside_a_close_that_may_yet_land() {
+    let events = r#"0 open A2; 0 sluggish T {"delay_ms":20000}; 1000 close T; 4000 tag a2 {"switch":"T"}"#;
+    let story = run(&line(2), events);
+    assert!(story.answers.contains(&"T tag: switch_failed".into()), "{story:?}");
+}
