@@ -6,7 +6,7 @@ use crate::situation::{Condition, Situation};
 use crate::waits::PERMIT_PATIENCE;
 use crate::why::{Id, Why};
 use larkspur_grid::{EdgeIx, Key, Side};
-use larkspur_interlock::{Blocks, Member, Report, Section, fed_last, fell_together};
+use larkspur_interlock::{Blocks, Member, Report, Section, Shortfall, fed_last, fell_together};
 use larkspur_mesh::{Cause, Refusal};
 
 /// Why the outage has no permit, if this switch last fed the section. That travels down the tree which went dark.
@@ -104,6 +104,11 @@ impl Situation<'_> {
     }
 
     pub fn refusal(&self, why: Why) -> Refusal {
+        // A ledger knows only that it holds a worst case. The view may show whose silence that is for.
+        let why = match why {
+            Why::Short(_, Shortfall::Unknown) => self.layout().silence_on_feeder().unwrap_or(why),
+            why => why,
+        };
         why.refusal(self.slice(), self.id_in(why))
     }
 }

@@ -22,6 +22,8 @@ pub struct Ceder {
     searched: Option<(u64, Time)>,
     tried: u64,
     cessions: u8,
+    /// For each side: since when the controllers have been free to restore it.
+    restorable_since: [Option<Time>; 2],
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -39,13 +41,20 @@ impl Ceder {
     /// Runs before the executor, so that it comes before a close.
     pub fn step(&mut self, at: &Situation, executor: &mut Executor, wishes: &mut Wishes) {
         self.follow_load(at, executor);
-        let Some(Load { fed, interrupted_at: Some(_), has_given_way, .. }) = self.load else { return };
+        for side in Side::BOTH {
+            let is_restorable = !at.must_stay_dark(side) && at.authority().is_some();
+            self.restorable_since[side] =
+                is_restorable.then(|| self.restorable_since[side].unwrap_or(at.clock.now));
+        }
+        let Some(Load { fed, interrupted_at, is_settled, has_given_way, .. }) = self.load else { return };
         if at.authority().is_none() {
             return;
         }
         match at.stance() {
-            Stance::Open if !has_given_way => self.give_way(at, fed, executor, wishes),
-            Stance::Closed if at.is_live(fed) && executor.is_idle() => self.cede(at, fed, executor, wishes),
+            Stance::Open if !has_given_way && !is_settled => self.give_way(at, fed, executor, wishes),
+            Stance::Closed if interrupted_at.is_some() && at.is_live(fed) && executor.is_idle() => {
+                self.cede(at, fed, executor, wishes)
+            }
             _ => {}
         }
     }
@@ -63,7 +72,7 @@ impl Ceder {
             let (outage, interrupted_at) =
                 (at.section(fed).changes(), (!is_settled).then_some(at.peers[fed].changed_at));
             let load = Load { fed, outage, interrupted_at, is_settled, has_given_way: false };
-            *self = Ceder { load: Some(load), ..Ceder::default() };
+            *self = Ceder { load: Some(load), restorable_since: self.restorable_since, ..Ceder::default() };
         }
         if let Some(load) = &mut self.load {
             let is_lost = at.is_live(load.fed) && at.lock.feeds() != Some(load.fed);
@@ -78,7 +87,7 @@ impl Ceder {
             executor.closer.is_some_and(|closer| closer.is_ready(at, executor.expects_relief(at, fed)));
         if !is_about_to_close
             || at.is_live(fed)
-            || at.dark_for(fed, GIVE_WAY_WITHIN)
+            || self.restorable_since[fed].is_none_or(|since| at.clock.waited(since, GIVE_WAY_WITHIN))
             || self.searched.replace((at.view.changes(), at.clock.now)).is_some()
         {
             return;

@@ -9,7 +9,7 @@ use crate::waits::{
     LOOK_BEYOND_AFTER, MEMBERS_WAIT, REPLACE_BUSY_AFTER, RETRY_TAKES, STEADY_FOR, ms,
 };
 use crate::why::{Id, Why};
-use larkspur_grid::{Cell, CellKind, Reason, Side, Slice};
+use larkspur_grid::{Cell, CellKind, Key, Reason, Side, Slice};
 use larkspur_interlock::{Stance, fell_together};
 use larkspur_mesh::{Effect, Refusal, Time};
 use std::time::Duration;
@@ -47,6 +47,8 @@ pub struct Explainer {
     pub origin: Option<Why>,
     pub account: Option<Account>,
     search: Option<Search>,
+    /// It is a source, which is dark only if it is off.
+    source: Option<Key>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -78,7 +80,7 @@ impl Explainer {
 
     /// What a client that asks is told. A fresh shortfall may be only room that is booked and about to be given back.
     pub fn refusal(&self, slice: &Slice) -> Refusal {
-        let why = match self.why().unwrap_or(Why::Working) {
+        let why = match self.source.map(Why::SourceOff).or(self.why()).unwrap_or(Why::Working) {
             why if why.reason() != Reason::NoCapacity => why,
             _ if !self.is_steadily_short => Why::Working,
             why if self.has_stood => why,
@@ -108,6 +110,7 @@ impl Explainer {
     pub fn step(&mut self, at: &Situation, side: Side, wishes: &mut Wishes) {
         let section = at.section(side);
         if section.bus.is_some() {
+            self.source = Some(section.name);
             return;
         }
         self.origin = trace_origin(at, side, self.origin);

@@ -65,7 +65,7 @@ pub struct Overload {
     watched_at: Option<Time>,
 }
 
-/// Load beyond this switch that may have been given up.
+/// Load that this switch has opened to give up.
 #[derive(Clone, Copy, Debug, Hash)]
 struct GivenUp {
     fed: Side,
@@ -135,9 +135,8 @@ impl Overload {
         let unexplained_watts = if self.has_measured { 0 } else { watts - self.own.watts.min(watts) };
         (self.notices, self.unplanned_watts) = Default::default();
         self.given_up.take_if(|&mut GivenUp { fed: side, at: since, .. }| {
-            let changed_at = at.peers[side].changed_at;
             let is_back =
-                at.is_live(side) && changed_at > since && at.clock.waited(changed_at, PICKED_UP_FOR);
+                at.is_live(side) && at.clock.waited(since.max(at.peers[side].changed_at), PICKED_UP_FOR);
             is_back || at.clock.waited(since, GIVEN_UP_FOR)
         });
 
@@ -211,13 +210,11 @@ impl Overload {
         for side in Side::BOTH.into_iter().filter(|&side| at.section(side).bus.is_none()) {
             self.notices[side].unplanned_watts = self.beyond_watts;
         }
-        if give_up.is_some() {
-            self.note_given_up(at, fed);
-        }
         // Automation off stops only closes.
         if give_up == Some(at.name())
             && (at.authority().is_some() || at.reading.automation == Automation::Off)
         {
+            self.note_given_up(at, fed);
             wishes.open(at, Motive::Overload);
         }
     }

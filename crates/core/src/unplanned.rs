@@ -4,6 +4,9 @@ use crate::situation::Situation;
 use crate::waits::{LOAD_FALLS_IN, LOAD_STANDS_IN, LOAD_UNEXPLAINED_FOR};
 use larkspur_mesh::Time;
 
+/// A booking is a bound, and the flow that it stands for may be this much less.
+const SLACK_IS_ONE_IN: u32 = 50;
+
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Unplanned {
     pub watts: u32,
@@ -22,7 +25,11 @@ impl Unplanned {
     /// quickest if nothing else has changed.
     pub fn follow(&mut self, at: &Situation, flow_watts: u32, booked_watts: u32) {
         let watts = flow_watts.saturating_sub(booked_watts);
-        self.has_fallen = watts < self.watts && (self.has_fallen || flow_watts < self.flow_watts);
+        // A close that lands as the load falls shows no fall, but the flow has then risen to all that is booked.
+        let has_caught_up =
+            flow_watts > self.flow_watts && flow_watts >= booked_watts - booked_watts / SLACK_IS_ONE_IN;
+        let had_fallen = self.has_fallen;
+        self.has_fallen = watts < self.watts && (had_fallen || flow_watts < self.flow_watts || has_caught_up);
         let booked_then = self.flow_watts.saturating_sub(self.watts);
         let falls_in = match self.has_fallen {
             true if booked_watts == booked_then => LOAD_STANDS_IN,
@@ -33,6 +40,7 @@ impl Unplanned {
         // The flow also falls when a switch opens, and then one booking after another could hide it for the whole wait.
         let was_booked = std::mem::replace(&mut self.booked_watts, booked_watts);
         below.take_if(|_| self.has_fallen && was_booked < booked_then && booked_watts > was_booked);
+        below.take_if(|_| has_caught_up && (!had_fallen || booked_watts > was_booked));
         if at.clock.lasted(watts > self.watts, above, LOAD_STANDS_IN)
             | at.clock.lasted(watts < self.watts, below, falls_in)
             | (watts == self.watts)

@@ -45,6 +45,8 @@ pub enum Why {
     /// At this breaker.
     AutomationOff(Key),
     AdviseOnly(Key),
+    /// The same, for an order that no approval covers.
+    NotAutomatic(Key),
     /// An advised close touches the feeder of this breaker too.
     AlsoAdvises(Key),
     BothSidesLive,
@@ -82,6 +84,7 @@ impl Why {
             Why::Short(_, lack) | Why::ShortThrough(_, lack) | Why::BackupShort { lack, .. } => match lack {
                 Shortfall::Watts(_) | Shortfall::Losses => Reason::NoCapacity,
                 Shortfall::Voltage => Reason::LowVoltage,
+                Shortfall::Unknown => Reason::Unreachable,
                 Shortfall::Phases | Shortfall::Backwards => Reason::NoPath,
             },
             Why::WeakLine(_) | Why::RoomBookedBy(_) => Reason::NoCapacity,
@@ -99,6 +102,7 @@ impl Why {
             | Why::PanelTag(_)
             | Why::AutomationOff(_)
             | Why::AdviseOnly(_)
+            | Why::NotAutomatic(_)
             | Why::AlsoAdvises(_) => Reason::HeldOpen,
             Why::Faulted
             | Why::BothSidesLive
@@ -134,6 +138,7 @@ impl Why {
             | Why::Tagged(at)
             | Why::AutomationOff(at)
             | Why::AdviseOnly(at)
+            | Why::NotAutomatic(at)
             | Why::AlsoAdvises(at)
             | Why::NearFault(at)
             | Why::VoltageSensor(at)
@@ -192,6 +197,9 @@ impl Why {
             }
             Why::Short(at, Shortfall::Phases) => format!("{} lacks a phase that the load needs.", name(at)),
             Why::Short(at, Shortfall::Backwards) => format!("{} can't be fed backwards.", name(at)),
+            Why::Short(at, Shortfall::Unknown) => {
+                format!("A controller beyond {} does not answer, so the load there is unknown.", name(at))
+            }
             Why::BackupShort { via, at, lack } => {
                 let through =
                     if via == at { String::new() } else { format!(" It would come through {}.", name(via)) };
@@ -243,6 +251,9 @@ impl Why {
                     "The feeder of {0} is on advise only. Approve at {0}, or turn automation on there.",
                     name(at)
                 )
+            }
+            Why::NotAutomatic(at) => {
+                format!("The feeder of {0} is on advise only, and no approval covers this. Turn automation on at {0}.", name(at))
             }
             Why::AlsoAdvises(at) => format!("Approve at {} too, within a minute.", name(at)),
             Why::BothSidesLive => {

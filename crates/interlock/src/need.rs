@@ -59,6 +59,8 @@ pub enum Shortfall {
     Phases,
     /// It would be fed backwards through a regulator.
     Backwards,
+    /// It doesn't fit beside a worst case, which stands in for load that a silent controller can't tell of.
+    Unknown,
 }
 
 // A thousandth of a watt of slack keeps a figure such as 0.1 kW from rounding away from itself.
@@ -195,6 +197,14 @@ impl Need {
     /// None if the load alone is over the limit. Its bound on losses may be, in a layout that fits.
     pub fn spare_within(self, limit_watts: u32) -> Option<u32> {
         (self.load_watts <= limit_watts).then(|| limit_watts.saturating_sub(self.watts))
+    }
+
+    pub(crate) fn has_leading_vars_of(self, other: Need) -> bool {
+        self.leading_vars >= other.leading_vars
+    }
+
+    pub(crate) fn off_normal(self) -> Need {
+        Need { abnormal: true, ..self }
     }
 
     pub fn has_losses(self) -> bool {

@@ -11,7 +11,7 @@ use crate::need::{Blocks, Need, Shortfall, within};
 use crate::request::Forecast;
 use crate::section::Section;
 use crate::site::Site;
-use larkspur_grid::Side;
+use larkspur_grid::{Key, Side};
 
 /// More asks than this wait their turn, which bounds the size of a message.
 const MOST_ASKS: usize = 12;
@@ -51,6 +51,12 @@ pub struct Upstream<'a> {
     pub last_ask: &'a mut u32,
     /// An open switch must keep the allowance that covers what it grants.
     pub booking: Option<&'a mut Booking>,
+}
+
+impl Upstream<'_> {
+    fn carry(&self, need: Need) -> Need {
+        self.site.carry(self.fed, self.site.without_capacitors(need))
+    }
 }
 
 enum Ruling {
@@ -249,7 +255,7 @@ impl Case<'_, '_> {
     /// travels in the stakes: in an ask too, one hung on the way would spoil the grant afresh at every hop.
     fn carried(&self, need: Need) -> Need {
         let (site, fed) = (self.up.site, self.up.fed);
-        let carried = site.carry(fed, self.total(self.trial, need));
+        let carried = self.up.carry(self.total(self.trial, need));
         if !self.is_in_the_dark() {
             return carried.unblocked(Blocks::all()).blocked(need.blocks & Blocks::HELD);
         }
@@ -294,6 +300,14 @@ impl Case<'_, '_> {
         self.claim.is_counted_twice_in(self.section) && fits_now && !now.guessed
     }
 
+    /// A plan can use a shortfall that rests on a worst case, to ask for less. An operator would be misled by it.
+    fn deny(&self, at: Key, lack: Shortfall) -> Ruling {
+        let is_guess = matches!(lack, Shortfall::Watts(_))
+            && !matches!(self.claim.ask.terms, Terms::Part(_))
+            && self.total(self.trial, self.claim.need(self.trial)).guessed;
+        Ruling::Deny(Denial { at, lack: if is_guess { Shortfall::Unknown } else { lack } })
+    }
+
     fn may_grant(&self) -> bool {
         self.first && heeds(self.section, self.claim.member)
     }
@@ -325,7 +339,7 @@ impl Case<'_, '_> {
                 Err(lack) if is_freed(lack) => Ruling::Reserve,
                 fit if fit != Ok(whole) && (self.forecast.may_ease() || self.in_turn) => Ruling::Wait,
                 Ok(need) => Ruling::Grant(need),
-                Err(lack) => Ruling::Deny(Denial { at: section.name, lack }),
+                Err(lack) => self.deny(section.name, lack),
             };
         }
         if !tolerated.contains(self.total(trial, whole).blocks | whole.blocks)
@@ -354,7 +368,7 @@ impl Case<'_, '_> {
         let fit = |ledger: &[Entry]| {
             let limit = self.forecast.limit_watts.filter(|_| matches!(claim.ask.terms, Terms::Part(_)));
             let admits = |need| {
-                let carried = site.carry(up.fed, self.total(ledger, need));
+                let carried = up.carry(self.total(ledger, need));
                 let line = site.lines[up.fed];
                 within(carried.watts, limit.unwrap_or(u32::MAX))
                     .and(self.fits_measured(need, carried, line.rating_watts))
@@ -362,7 +376,7 @@ impl Case<'_, '_> {
             };
             if self.is_in_the_dark() { Ok(whole) } else { claim.as_much_as(ledger, admits) }
         };
-        let before = || site.carry(up.fed, section.need_with(trial));
+        let before = || up.carry(section.need_with(trial));
         let need = match fit(trial) {
             Err(Shortfall::Watts(_)) if self.will_be_freed(before(), site.lines[up.fed].rating_watts) => {
                 return Ruling::Reserve;
@@ -378,14 +392,14 @@ impl Case<'_, '_> {
             {
                 return Ruling::Wait;
             }
-            Err(lack) => return Ruling::Deny(Denial { at: site.name, lack }),
+            Err(lack) => return self.deny(site.name, lack),
         };
         let wanted = self.carried(need);
         // The ledger above may hold less than a worst case, and may not have heard of a block.
         let is_plain = !wanted.guessed && wanted.blocks.is_empty();
         if section.live
             && is_plain
-            && up.booked.is_some_and(|booked| booked.covers(wanted))
+            && up.booked.is_some_and(|booked| site.without_capacitors(booked).covers(wanted))
             && self.may_grant()
         {
             return Ruling::Grant(need);

@@ -201,7 +201,20 @@ impl Field {
         }
     }
 
+    /// A fault hides its section's reasons, so their time counts only from its end.
+    fn forget_refusals_under_faults(&mut self, watch: usize) {
+        for section in self.watches[watch].contact.sections.clone() {
+            let boundary = &self.boundaries[&Key::of(&section)];
+            let mut witnesses =
+                boundary.iter().filter_map(|&(watch, side)| self.watches[watch].witness(side));
+            if witnesses.any(|witness| witness.status.sides[witness.side].faulted) {
+                boundary.iter().for_each(|&(watch, side)| self.watches[watch].refusing[side] = None);
+            }
+        }
+    }
+
     fn tell_status(&mut self, now: Time, watch: usize) {
+        self.forget_refusals_under_faults(watch);
         let Watch { contact, status, .. } = &self.watches[watch];
         let value = |kind| status.as_ref().and_then(|status| values::of_switch(kind, status));
         let mut values = Kind::OF_SWITCH.map(|kind| (Point { of: contact.key, kind }, value(kind))).to_vec();

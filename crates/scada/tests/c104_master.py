@@ -272,6 +272,17 @@ def a_fault_that_heals_raises_no_refusal(master: Master, cluster: Path) -> None:
     assert not [report for report in master.reports if report.name[1] == "refusal" and report.value]
 
 
+def a_repair_raises_no_refusal(master: Master, cluster: Path) -> None:
+    for _ in range(3):
+        larkspur("cluster", "fault", cluster, "n2")
+        master.expect("n2", "faulted", True)
+        # Longer than a refusal has to stand.
+        time.sleep(1.5)
+        larkspur("cluster", "repair", cluster, "n2")
+        master.expect_normal()
+    assert not [report for report in master.reports if report.name[1] == "refusal" and report.value]
+
+
 def a_trip_is_timed_by_the_log_and_not_by_the_poll(master: Master, cluster: Path) -> None:
     master.expect_normal()
     # An order brings a poll at once. T's next is then 4 s away, long after it will have closed.
@@ -306,6 +317,7 @@ def main() -> None:
                 latches_are_served(master, cluster)
             with gateway(cluster, "--poll-ms", "50") as master:
                 a_fault_that_heals_raises_no_refusal(master, cluster)
+                a_repair_raises_no_refusal(master, cluster)
             with gateway(cluster, "--poll-ms", "4000", "--commands-from", "127.0.0.1") as master:
                 a_trip_is_timed_by_the_log_and_not_by_the_poll(master, cluster)
                 a_refusal_to_restore_is_served(master, cluster)

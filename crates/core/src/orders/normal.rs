@@ -31,6 +31,9 @@ pub fn root_cause(at: &Situation, why: Why) -> Why {
     if let Some(silent) = at.layout().silence_on_feeder().filter(|_| why.reason() != Reason::Unreachable) {
         return silent;
     }
+    if let Why::AdviseOnly(breaker) = why {
+        return Why::NotAutomatic(breaker);
+    }
     if !matches!(why.reason(), Reason::NoCapacity | Reason::LowVoltage | Reason::NoPath) {
         return why;
     }

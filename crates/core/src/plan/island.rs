@@ -14,17 +14,28 @@ impl Layout<'_> {
     }
 
     pub fn leaves_view(&self, side: Side) -> bool {
-        self.island(side).iter().any(|visit| self.is_outside(visit.cell))
+        !self.exits(side).is_empty()
+    }
+
+    /// The closed ties by which the island leaves the view, each with the cell beyond it.
+    fn exits(&self, side: Side) -> Vec<(usize, usize)> {
+        let cells = self.island(side).into_iter().map(|visit| visit.cell);
+        let ways = cells.flat_map(|cell| self.members(cell).map(move |edge| (edge, self.across(edge, cell))));
+        ways.filter(|&(edge, far)| self.closed[edge] && self.is_outside(far)).collect()
     }
 
     pub fn has_silence(&self) -> bool {
         (0..self.domain.cells.len()).any(|cell| self.silence_in(cell).is_some())
     }
 
-    /// It can't add up the load on a source, or on a switch in another domain.
+    /// It can't add up the load on a source, or on a switch in another domain. It takes an open breaker's island to have
+    /// all its feeder's capacitors.
     pub fn sees_limit(&self, why: Why) -> bool {
-        let Why::Short(at, Shortfall::Watts(_)) = why else { return true };
-        self.domain.edges.iter().any(|edge| edge.key == at)
+        match why {
+            Why::Short(at, Shortfall::Watts(_)) => self.domain.edges.iter().any(|edge| edge.key == at),
+            Why::Short(_, Shortfall::Unknown) => false,
+            _ => self.breakers_of_capacitors().all(|breaker| breaker != self.own),
+        }
     }
 
     /// In a section of this breaker's feeder, or one that a closed tie joins to it.
@@ -38,6 +49,18 @@ impl Layout<'_> {
 
     /// A pulled handle or a hot-line tag in the island. No other block binds an operator.
     pub fn why_barred(&self, side: Side) -> Option<Why> {
+        self.why_barred_in_view(side).or_else(|| self.why_barred_beyond(side))
+    }
+
+    /// Where the island leaves the view, the tie tells what binds the rest.
+    fn why_barred_beyond(&self, side: Side) -> Option<Why> {
+        let accounts = self.exits(side).into_iter().map(|(tie, far)| self.account(tie, far));
+        let mut told =
+            accounts.flat_map(|account| [account.bar, account.beyond.map(|beyond| beyond.why)]).flatten();
+        told.find(|why| matches!(why, Why::Held(_) | Why::Tagged(_)))
+    }
+
+    fn why_barred_in_view(&self, side: Side) -> Option<Why> {
         self.island(side).into_iter().find_map(|Visit { cell, .. }| {
             let barring = |bar: fn(Side) -> State| {
                 self.members(cell).find(|&edge| self.has(edge, bar(side_at(&self.domain.edges[edge], cell))))

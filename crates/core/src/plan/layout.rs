@@ -95,6 +95,16 @@ impl<'a> Layout<'a> {
         self.normal_feeders[cell] == Some(edge as EdgeIx)
     }
 
+    /// For each capacitor, the breaker of its feeder.
+    pub fn breakers_of_capacitors(&self) -> impl Iterator<Item = usize> {
+        self.domain.cells.iter().filter_map(|cell| match cell.kind {
+            CellKind::Section { load_kvar, feeder, .. } if load_kvar < 0.0 => {
+                Some(usize::from(self.domain.feeders[usize::from(feeder)]))
+            }
+            _ => None,
+        })
+    }
+
     pub fn members(&self, cell: usize) -> impl Iterator<Item = usize> + use<'a> {
         self.domain.cells[cell].members.iter().map(|&edge| usize::from(edge))
     }

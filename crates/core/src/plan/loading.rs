@@ -22,6 +22,8 @@ struct Fed {
 pub struct Loading<'a> {
     layout: &'a Layout<'a>,
     lines: std::rc::Rc<[[Line; 2]]>,
+    /// The closed breakers of feeders with capacitors, which waive nothing for load in its normal place.
+    strict: std::rc::Rc<[usize]>,
     fed: Vec<Option<Fed>>,
     /// For each source, the sum of its feeders.
     totals: Vec<Need>,
@@ -35,8 +37,15 @@ impl<'a> Loading<'a> {
         let cells = layout.domain.cells.len();
         let lines =
             layout.domain.edges.iter().map(|edge| Side::BOTH.map(|fed| Line::feeding(edge, fed))).collect();
-        let mut loading =
-            Loading { layout, lines, fed: vec![None; cells], totals: vec![Need::default(); cells], work: 0 };
+        let strict = layout.breakers_of_capacitors().filter(|&breaker| layout.closed[breaker]).collect();
+        let mut loading = Loading {
+            layout,
+            lines,
+            strict,
+            fed: vec![None; cells],
+            totals: vec![Need::default(); cells],
+            work: 0,
+        };
         for &Visit { cell, edge, from } in live.iter().rev() {
             let within = loading.totals[cell].plus(load(cell));
             let draw = loading.carry(edge, cell, within);
@@ -69,7 +78,8 @@ impl<'a> Loading<'a> {
     }
 
     fn carry(&self, edge: usize, cell: usize, need: Need) -> Need {
-        self.line(edge, cell).carry(need, self.layout.feeds_normally(edge, cell))
+        self.line(edge, cell)
+            .carry(need, self.layout.feeds_normally(edge, cell) && !self.strict.contains(&edge))
     }
 
     pub fn feeder_of(&self, cell: usize) -> Option<usize> {
@@ -161,7 +171,7 @@ impl<'a> Loading<'a> {
         lacks.into_iter().rev().max_by_key(|&(_, lack)| match lack {
             Shortfall::Phases | Shortfall::Backwards => u64::MAX,
             // More room alone would not bring it back.
-            Shortfall::Voltage | Shortfall::Losses => u64::MAX - 1,
+            Shortfall::Voltage | Shortfall::Losses | Shortfall::Unknown => u64::MAX - 1,
             Shortfall::Watts(watts) => u64::from(watts),
         })
     }

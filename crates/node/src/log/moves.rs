@@ -52,6 +52,8 @@ impl Moves {
     }
 
     pub fn observe(&mut self, reading: Reading) {
+        // Once a move is overdue, a person may as well have finished it.
+        self.commanded.take_if(|_| reading.overdue.is_some());
         let Contacts::At(position) = reading.contacts else { return };
         let Some(before) = self.rest.replace(reading) else { return self.push(position, Why::Found) };
         if before.contacts != reading.contacts {
@@ -59,8 +61,11 @@ impl Moves {
             let moved = |motive| Why::Moved(motive, OperatorName::default());
             let why = by_itself(&before, &reading).map(moved).or(commanded.map(|commanded| commanded.why));
             self.push(position, why.unwrap_or(moved(Motive::Other)));
-        } else if reading.move_refused && reading.commands_taken == self.commands_given {
-            self.commanded = None;
+        } else if reading.commands_taken == self.commands_given {
+            // Unless something has opened it again unseen, the move came to nothing.
+            let is_undone = |from: Reading| by_itself(&from, &reading).is_some();
+            self.commanded
+                .take_if(|commanded| reading.move_refused || !commanded.from.is_some_and(is_undone));
         }
     }
 
@@ -198,6 +203,16 @@ mod tests {
             [(); 3].map(|()| moves.take_why()),
             [by_ana, moved(Motive::Other), moved(Motive::Protection)]
         );
+    }
+
+    #[test]
+    fn a_close_after_a_command_that_came_to_nothing_is_not_the_orders() {
+        let open = opened_by(Cause::Command);
+        let ignored = Reading { commands_taken: 1, ..open };
+        let overdue = Reading { overdue: Some(Position::Closed), ..TRAVELLING };
+        for failed in [ignored, overdue] {
+            assert_eq!(why_after(ordered(open, Position::Closed), &[failed, CLOSED]), moved(Motive::Other));
+        }
     }
 
     #[test]

@@ -3,5 +3,6 @@
 mod normalize;
 mod overloads;
 mod play;
+mod reasons;
 mod revisions;
 mod room;

@@ -44,3 +44,60 @@ fn a_tripped_breaker_that_only_advises_keeps_no_share_of_its_source() {
         assert_eq!(run.moves_since(5000), ["opens BC", "closes T"]);
     }
 }
+
+#[test]
+fn a_tie_keeps_nothing_back_for_load_that_another_switch_gave_up() {
+    let grid = grid(
+        "North; South",
+        "a1 300; a2 500; a3 500; b1 500",
+        "BA North a1 4000; A1 a1 a2; A2 a2 a3; T a3 b1; BB South b1 2000",
+    );
+    let events =
+        "500 fault section=a1; 4000 load section=a2 kw=2000; 12000 open switch=T; 16000 release switch=T";
+    for run in play(&grid, events, 23_000) {
+        assert_eq!(run.dark_at(21_000), ["a1", "a2"]);
+    }
+}
+
+#[test]
+fn priority_holds_however_late_the_restoration_may_begin() {
+    let mut grid = grid(
+        "North; South",
+        "shops 1000; hospital 1000 priority=9; b1 100; b2 100",
+        "BS North shops 4000; BH North hospital 4000; TS shops b1; TH hospital b2; B1 b1 b2; BB South b1 1500",
+    );
+    for ride_through_ms in [1000, 3000, 9000] {
+        grid["ride_through_ms"] = ride_through_ms.into();
+        for run in play(&grid, "1000 source_off source=North", 20_000) {
+            assert_eq!(run.dark_at(20_000), ["shops"], "with a ride-through of {ride_through_ms} ms");
+        }
+    }
+}
+
+/// The far sections are under the floor in the normal layout, so their floor is their voltage with the capacitor.
+fn on_a_capacitor() -> serde_json::Value {
+    let mut grid = grid(
+        "North",
+        "a1 500 load_kvar=150; a2 1500 load_kvar=500; a3 1000 load_kvar=300; spur 50 load_kvar=-300",
+        "BA North a1 6000 r_ohm=1 x_ohm=2; A1 a1 a2 r_ohm=1 x_ohm=2; A2 a2 a3 r_ohm=1 x_ohm=2; AS a1 spur",
+    );
+    grid["min_voltage_pu"] = 0.95.into();
+    grid
+}
+
+#[test]
+fn a_breaker_closes_onto_its_normal_layout_though_that_rests_on_a_capacitor() {
+    for events in ["500 open switch=BA; 2000 close switch=BA", "500 source_off source=North for_ms=2000"] {
+        for run in play(&on_a_capacitor(), events, 12_000) {
+            assert!(run.dark_at(8000).is_empty(), "{events}");
+        }
+    }
+}
+
+#[test]
+fn a_breaker_whose_capacitor_is_cut_off_is_refused_for_voltage() {
+    let events = "500 open switch=BA; 1000 open switch=AS; 3000 close switch=BA";
+    for run in play(&on_a_capacitor(), events, 14_000) {
+        assert_eq!(run.refusals()[0].reason, larkspur_grid::Reason::LowVoltage);
+    }
+}
