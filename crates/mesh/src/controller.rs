@@ -54,10 +54,12 @@ impl<P: Protocol> Controller<P> {
     /// `secrets` are in the order of the slice's peers.
     pub fn start(slice: Arc<Slice>, secrets: &[Secret], boot: Boot, now: Time) -> Self {
         let own = Own::new(&slice, &boot, now);
+        let mut gossip = Gossip::new(&slice, now, own.counter.is_ahead());
+        gossip.table.unlogged = P::unlogged;
         Self {
             protocol: P::start(slice.clone(), boot.incarnation, now),
             links: Links::new(&slice, secrets, boot.incarnation, now),
-            gossip: Gossip::new(&slice, now, own.counter.is_ahead()),
+            gossip,
             own,
             desk: Desk::default(),
             alarm: Alarm::new(&slice),
@@ -150,8 +152,9 @@ impl<P: Protocol> Controller<P> {
         if let Some(stamp) = self.own.held_before() {
             self.gossip.table.bound_earlier_incarnations(stamp);
         }
-        self.gossip.table.drain_reports(|edge, Entry { position, version }| {
-            actions.push(Action::Event(Event::View { edge, position, version }));
+        self.gossip.table.drain_reports(|edge, shown| {
+            let view = |Entry { position, version }| Event::View { edge, position, version };
+            actions.push(Action::Event(shown.map_or(Event::Unsure(edge), view)));
         });
         if self.links.notice_silence(now, &mut self.silent) {
             self.stepped_on = None;

@@ -1,7 +1,7 @@
 //! The seam between a healing protocol and the links, view and log beneath it.
 
 use crate::{Asked, Command, Motive, Order, OrderId, Reading, Refusal, SensorFault, Time, View};
-use larkspur_grid::{CellIx, NeighbourIx, Side, Slice};
+use larkspur_grid::{CellIx, NeighbourIx, Position, Side, Slice};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fmt::Debug;
 use std::sync::Arc;
@@ -39,8 +39,25 @@ pub trait Protocol {
         self.signal(to) == *signal
     }
     fn detail(&self) -> Self::Detail;
+    /// Where a switch stands whose log can't be written, if its record says.
+    fn unlogged(_detail: &Self::Detail) -> Option<Position> {
+        None
+    }
     /// Why the section on this side is dark, if it is.
     fn why_dark(&self, side: Side) -> Option<Refusal>;
+    /// This switch's own hot-line tag on the section on this side.
+    fn tag(&self, _side: Side) -> Option<Tag> {
+        None
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tag {
+    /// Of another member's tag. It only blocks reclosing here.
+    Copy,
+    /// It hangs here, but some switch that could energize the section is not known to have heard of it.
+    Unconfirmed,
+    InForce,
 }
 
 /// How long a neighbour may leave repeats unanswered before it counts as silent.

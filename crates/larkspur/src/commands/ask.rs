@@ -206,7 +206,6 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(S
         Instruction::Automation { mode: Mode::Advise, of } => to_switch(of, Order::AdviseOnly),
         Instruction::Approve(of) => to_switch(of, Order::Approve),
         Instruction::Tag(of) => of.give(&mut console, |side| Order::HotLine(side, true)),
-        Instruction::Untag(SectionOrder { section, at: None, id }) => console.untag(&section, id.or_fresh()),
         Instruction::Untag(of) => of.give(&mut console, |side| Order::HotLine(side, false)),
         Instruction::Repaired { of, .. } => of.give(&mut console, Order::Repaired),
     }?;

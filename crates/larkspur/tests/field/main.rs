@@ -9,5 +9,6 @@ mod questions;
 mod rack;
 mod real_switchgear;
 mod rolling_change;
+mod sections;
 mod switchgear;
 mod system_calls;

@@ -1,6 +1,7 @@
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_grid::Side;
 use larkspur_lab::{Sensor, Strike};
+use larkspur_node::port::DiskFault;
 use serde_json::json;
 
 #[test]
@@ -65,6 +66,18 @@ fn a_dead_controllers_position_is_shown_as_last_known() {
         let (_, text) = rack.larkspur("ask fleet/controllers/T topology --wait-ms 30000");
         text.ends_with("may have moved: N1\nController not checked: BN\n")
     });
+}
+
+#[test]
+fn a_switch_that_has_moved_and_cannot_log_it_is_unknown_to_the_others() {
+    let rack = Rack::up();
+    let shown = || rack.ask("view BS")["switches"][3]["position"].take();
+    rack.set_disk("T", DiskFault { full: true, ..DiskFault::default() });
+    rack.fault("n1", true);
+    eventually(|| shown().is_null());
+    assert!(!rack.larkspur("ask fleet topology BS --wait-ms 30000").1.contains("Dark: n2"));
+    rack.set_disk("T", DiskFault::default());
+    eventually(|| shown() == "closed");
 }
 
 #[test]

@@ -63,13 +63,15 @@ fn a_clients_orders_are_in_the_trace_so_the_checker_knows_their_holds() {
     let dir = cluster.0.path();
     for order in [["open", "N1"], ["tag", "n2"], ["untag", "n2"], ["close", "N1"]] {
         succeed(dir, &[&["ask", "c"], &order[..]].concat());
-        cluster.await_records(1, json!({"ev": "served", "do": order[0]}));
-        assert_eq!(count(&cluster.out(), json!({"ev": "event", "do": order[0]})), 1);
+        // An untag goes to both controllers round the section.
+        let takers = if order[0] == "untag" { 2 } else { 1 };
+        cluster.await_records(takers, json!({"ev": "served", "do": order[0]}));
+        assert_eq!(count(&cluster.out(), json!({"ev": "event", "do": order[0]})), takers);
     }
     cluster.strike(json!({"do": "release", "switch": "N1"}));
     cluster.await_records(1, json!({"ev": "served", "do": "release"}));
     cluster.order("down", &[]);
-    assert_eq!(count(&cluster.out(), json!({"ev": "event"})), 5, "the lab's own order is recorded once");
+    assert_eq!(count(&cluster.out(), json!({"ev": "event"})), 6, "the lab's own order is recorded once");
 
     let grid = Grid::load(TWO_FEEDERS).unwrap();
     let scenario = Scenario::parse(r#"{"duration_ms": 1, "events": []}"#, &grid).unwrap();

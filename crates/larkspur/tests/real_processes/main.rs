@@ -3,6 +3,7 @@
 //! keeps up.
 
 mod answers;
+mod clients;
 mod cluster;
 mod growth;
 mod hard_cases;

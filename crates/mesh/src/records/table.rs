@@ -39,6 +39,8 @@ pub struct Table<D> {
     unproved: usize,
     unreported: Vec<EdgeIx>,
     changes: u64,
+    /// Reads from a record where its switch stands, if the owner can't log that.
+    pub unlogged: fn(&D) -> Option<Position>,
 }
 
 impl<D: Copy + Default + PartialEq> Table<D> {
@@ -55,6 +57,7 @@ impl<D: Copy + Default + PartialEq> Table<D> {
             unproved,
             unreported: Vec::new(),
             changes: 0,
+            unlogged: |_| None,
         }
     }
 
@@ -65,6 +68,7 @@ impl<D: Copy + Default + PartialEq> Table<D> {
 
     /// Takes a record that outranks the one held.
     pub fn replace(&mut self, edge: EdgeIx, record: Record<D>, pressure: Pressure) {
+        let is_shown_anew = self.entry_of(&record) != self.entry_of(self.record(edge));
         let slot = &mut self.slots[usize::from(edge)];
         let new_version = record.version != slot.record.version;
         if slot.record.version == 0 && new_version && edge != self.own {
@@ -72,7 +76,7 @@ impl<D: Copy + Default + PartialEq> Table<D> {
         }
         self.changes += u64::from(new_version || record.detail != slot.record.detail);
         (slot.record, slot.pressure) = (record, pressure);
-        if new_version && slot.proved && edge != self.own {
+        if is_shown_anew && slot.proved && edge != self.own {
             self.report(edge);
         }
         self.prove_by_stamp(edge);
@@ -106,7 +110,15 @@ impl<D: Copy> Table<D> {
     }
 
     pub fn shown(&self, edge: EdgeIx) -> Option<Entry> {
-        self.slots.get(usize::from(edge)).filter(|slot| slot.proved).and_then(|slot| slot.record.entry())
+        self.slots
+            .get(usize::from(edge))
+            .filter(|slot| slot.proved)
+            .and_then(|slot| self.entry_of(&slot.record))
+    }
+
+    /// None if the switch has moved since, and that move has no version because it can't be logged.
+    fn entry_of(&self, record: &Record<D>) -> Option<Entry> {
+        record.entry().filter(|entry| (self.unlogged)(&record.detail).is_none_or(|now| now == entry.position))
     }
 
     pub fn set_own_contacts(&mut self, position: Position) {
@@ -143,12 +155,15 @@ impl<D: Copy> Table<D> {
     }
 
     /// Other switches whose shown entry has changed since the last call.
-    pub fn drain_reports(&mut self, mut report: impl FnMut(EdgeIx, Entry)) {
-        for edge in self.unreported.drain(..) {
-            let slot = &mut self.slots[usize::from(edge)];
-            slot.unreported = false;
-            slot.record.entry().into_iter().for_each(|entry| report(edge, entry));
+    pub fn drain_reports(&mut self, mut report: impl FnMut(EdgeIx, Option<Entry>)) {
+        for place in 0..self.unreported.len() {
+            let edge = self.unreported[place];
+            self.slots[usize::from(edge)].unreported = false;
+            if self.record(edge).version > 0 {
+                report(edge, self.entry_of(self.record(edge)));
+            }
         }
+        self.unreported.clear();
     }
 
     pub fn carry(

@@ -4,7 +4,9 @@ mod agreement;
 mod log;
 mod orders;
 mod section;
+mod section_orders;
 mod switch;
+mod testimony;
 mod text;
 mod topology;
 mod view;
@@ -14,6 +16,7 @@ pub use log::LogReport;
 pub use orders::{OrderReport, OrdersReport};
 pub use section::{SectionReport, SectionState};
 pub use switch::SwitchReport;
+pub use testimony::{Testimony, Witness};
 pub use topology::{Fed, Feeder, Island, Supply, Tie, Topology};
 pub use view::{Owner, ViewReport, ViewRow};
 
@@ -22,6 +25,7 @@ use crate::operator::{Client, Contact, FirstAsked, OperatorName, Roster};
 use larkspur_grid::json::nearest;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 /// The controllers that an operator may reach, and the means to reach them.
@@ -49,6 +53,12 @@ impl Console {
     /// Says when its orders were first asked, such as the moment of select. Otherwise each is asked when it is given.
     pub fn dated(mut self, asked: FirstAsked) -> Self {
         self.client.date(Some(asked));
+        self
+    }
+
+    /// These are dropped once its order has its place in the queue, so that another console's can follow.
+    pub fn holding(mut self, turns: Vec<Sender<()>>) -> Self {
+        self.client.hold_turns(turns);
         self
     }
 

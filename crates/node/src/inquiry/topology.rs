@@ -90,7 +90,14 @@ impl Topology {
         let mut walk = Walk { domain, view, reached: vec![None; domain.cells.len()] };
         let mut breakers: Vec<&Edge> =
             domain.feeders.iter().map(|&edge| &domain.edges[usize::from(edge)]).collect();
+        // A standby breaker of a neighbouring feeder heads a feeder of its own, which is not one of the domain's.
+        let is_feeding = |edge: &&Edge| {
+            edge.ends.iter().any(|&end| walk.is_source(end.into()))
+                && walk.position(edge) == Some(Position::Closed)
+        };
+        breakers.extend(domain.edges.iter().filter(is_feeding));
         breakers.sort_by_key(|breaker| &breaker.id);
+        breakers.dedup_by_key(|breaker| breaker.key);
         let feeders = breakers.into_iter().map(|breaker| walk.feeder(breaker)).collect();
         let islands = (0..domain.cells.len()).filter_map(|cell| walk.island(cell)).collect();
         let mut edges: Vec<&Edge> = domain.edges.iter().collect();

@@ -1,32 +1,43 @@
 //! A blocking client for commands, gateways and pages.
 
-use super::{Answer, Contact, FirstAsked, Outcome, Request, Status, Switchboard, ViewAnswer};
+use super::{Answer, CallId, Contact, FirstAsked, Outcome, Request, Status, Switchboard, ViewAnswer};
 use crate::error::Doing;
 use crate::log::Operation;
 use crate::operator_name::OperatorName;
 use crate::{Error, clock, random};
 use larkspur_grid::Slice;
-use larkspur_mesh::{MAX_DATAGRAM, Order, OrderId};
+use larkspur_mesh::{MAX_DATAGRAM, Order, OrderId, Time};
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 /// How many controllers are asked at once, so that their answers fit in the socket's buffer.
 const CALLS_AT_ONCE: usize = 64;
+/// How long the others are waited for once an answer has come that would do. It allows for one repeat.
+const STRAGGLERS_WAIT: Duration = Duration::from_millis(250);
 
 pub struct Client {
     socket: UdpSocket,
     switchboard: Switchboard,
     patience: Duration,
     asked: Option<FirstAsked>,
+    turns: Vec<Sender<()>>,
+}
+
+struct Waiting {
+    /// Among the calls.
+    place: usize,
+    since: Time,
+    is_queued: bool,
 }
 
 impl Client {
     /// A client for the controllers of `roster`, which waits up to `patience` for each answer.
     pub fn new(roster: &[Contact], patience: Duration) -> Result<Self, Error> {
         let socket = UdpSocket::bind(caller_address(roster)).doing("open a socket")?;
-        Ok(Self { socket, switchboard: Switchboard::default(), patience, asked: None })
+        Ok(Self { socket, switchboard: Switchboard::default(), patience, asked: None, turns: Vec::new() })
     }
 
     /// Names whoever gives its orders, for the operations log.
@@ -37,6 +48,16 @@ impl Client {
     /// Says when the orders that follow were first asked. With None, each is asked when it is given.
     pub fn date(&mut self, asked: Option<FirstAsked>) {
         self.asked = asked;
+    }
+
+    /// These are dropped once its next order has its place in the queue, so that another client's can follow.
+    pub fn hold_turns(&mut self, turns: Vec<Sender<()>>) {
+        self.turns = turns;
+    }
+
+    /// When an order that is given now counts as first asked.
+    pub(crate) fn first_asked(&self) -> FirstAsked {
+        self.asked.unwrap_or_else(FirstAsked::now)
     }
 
     /// Puts one request to each controller. Those that don't answer in time give None.
@@ -58,22 +79,46 @@ impl Client {
         request: Request,
         patience: Duration,
     ) -> Vec<Option<Answer>> {
-        let first_asked = self.asked.unwrap_or_else(FirstAsked::now);
-        let mut answers = vec![None; contacts.len()];
-        let mut unasked = contacts.iter().enumerate();
-        let mut waiting = HashMap::new();
+        let calls: Vec<_> = contacts.iter().map(|&contact| (contact, request)).collect();
+        self.exchange(&calls, self.first_asked(), patience, |_| false)
+    }
+
+    /// Makes the calls at once. It doesn't wait long for the rest once it has an answer that `would_do`.
+    pub(crate) fn ask_each(
+        &mut self,
+        calls: &[(&Contact, Request)],
+        asked: FirstAsked,
+        would_do: impl Fn(&Answer) -> bool,
+    ) -> Vec<Option<Answer>> {
+        self.exchange(calls, asked, self.patience, would_do)
+    }
+
+    fn exchange(
+        &mut self,
+        calls: &[(&Contact, Request)],
+        asked: FirstAsked,
+        patience: Duration,
+        would_do: impl Fn(&Answer) -> bool,
+    ) -> Vec<Option<Answer>> {
+        let mut answers = vec![None; calls.len()];
+        let mut unasked = calls.iter().enumerate();
+        let mut waiting: HashMap<CallId, Waiting> = HashMap::new();
         let mut datagram = [0; MAX_DATAGRAM];
+        let mut ends_at = Time::NEVER;
+        let has_orders = calls.iter().any(|(_, request)| matches!(request, Request::Order(..)));
         loop {
             let now = clock::steady();
-            for (call, (place, _)) in waiting.extract_if(|_, (_, asked)| now - *asked >= patience) {
-                let contact: &Contact = contacts[place];
-                self.switchboard.hang_up(contact.key, call);
+            for (call, it) in waiting.extract_if(|_, it| now - it.since >= patience || now >= ends_at) {
+                self.switchboard.hang_up(calls[it.place].0.key, call);
             }
             // A silent controller soon stops counting, so that many dead ones don't hold up the rest.
-            let fresh =
-                waiting.values().filter(|(_, asked)| now - *asked < Duration::from_millis(50)).count();
-            for (place, contact) in unasked.by_ref().take(CALLS_AT_ONCE.saturating_sub(fresh)) {
-                waiting.insert(self.switchboard.call_dated(contact, request, first_asked), (place, now));
+            let fresh = waiting.values().filter(|it| now - it.since < Duration::from_millis(50)).count();
+            for (place, &(contact, request)) in unasked.by_ref().take(CALLS_AT_ONCE.saturating_sub(fresh)) {
+                let call = self.switchboard.call_dated(contact, request, asked);
+                waiting.insert(call, Waiting { place, since: now, is_queued: false });
+            }
+            if has_orders && waiting.values().all(|it| it.is_queued) {
+                self.turns.clear();
             }
             if waiting.is_empty() {
                 return answers;
@@ -81,11 +126,24 @@ impl Client {
             // A send that fails is a lost datagram, and is repeated like one.
             self.switchboard.transmit(now, |address, bytes| drop(self.socket.send_to(bytes, address)));
             let _ = self.socket.set_read_timeout(Some(Duration::from_millis(20)));
-            if let Ok(length) = self.socket.recv(&mut datagram)
-                && let Some((call, answer)) = self.switchboard.receive(&datagram[..length])
-                && let Some((place, _)) = waiting.remove(&call)
-            {
-                answers[place] = Some(answer);
+            let Ok(length) = self.socket.recv(&mut datagram) else { continue };
+            let (answered, now) = (self.switchboard.receive(&datagram[..length]), clock::steady());
+            if let Some((call, answer)) = answered {
+                if would_do(&answer) {
+                    ends_at = ends_at.min(now + STRAGGLERS_WAIT);
+                }
+                if let Some(it) = waiting.remove(&call) {
+                    answers[it.place] = Some(answer);
+                }
+                continue;
+            }
+            for (&call, it) in &mut waiting {
+                match (calls[it.place], self.switchboard.take_working(calls[it.place].0.key, call)) {
+                    ((_, Request::Order(..)), true) => it.is_queued = true,
+                    // A long answer takes its time on a radio.
+                    (_, true) => it.since = now,
+                    (_, false) => {}
+                }
             }
         }
     }

@@ -203,6 +203,21 @@ impl Desk {
         self.orders.iter().find(|taken| taken.id == id)
     }
 
+    pub fn order(&self, id: OrderId) -> Option<Order> {
+        self.find(id).map(|taken| taken.order)
+    }
+
+    /// Whether the last order about this side's tag, of those that were not refused, was a `tag` that was done.
+    pub fn has_done_tag(&self, side: Side) -> bool {
+        let mut orders = self.orders.iter().rev().filter(|taken| {
+            matches!(taken.order, Order::HotLine(about, _) if about == side)
+                && !matches!(taken.progress, Progress::Over(Outcome::Refused(_)))
+        });
+        orders.next().is_some_and(|last| {
+            matches!((last.order, &last.progress), (Order::HotLine(_, true), Progress::Over(Outcome::Done)))
+        })
+    }
+
     /// When an order that is under way was first asked. Any other is older than everything.
     pub fn asked(&self, id: OrderId) -> Asked {
         match self.find(id) {

@@ -2,7 +2,7 @@
 
 use crate::log::Operation;
 use larkspur_grid::{Key, Reason, Slice};
-use larkspur_mesh::{Entry, Incarnation, LinkHealth, Order, OrderId, Reading, Refusal};
+use larkspur_mesh::{Entry, Incarnation, LinkHealth, Order, OrderId, Reading, Refusal, Tag};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ pub enum Request {
     Order(OrderId, Order),
     /// The shortest question, to learn whether it answers at all.
     Ping,
+    /// Its status, and the order that it has taken with this id, if any.
+    Canvass(OrderId),
 }
 
 /// Each variant answers the request of the same name.
@@ -28,6 +30,7 @@ pub enum Answer {
     Log(Result<Vec<Operation>, String>),
     Order(Outcome),
     Ping,
+    Canvass(Box<Status>, Option<Order>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +58,9 @@ pub struct SideStatus {
     /// This controller has confirmed it as faulted.
     pub faulted: bool,
     pub why_dark: Option<Refusal>,
+    pub tag: Option<Tag>,
+    /// The other switches on its boundary.
+    pub members: Vec<String>,
 }
 
 impl SideStatus {

@@ -52,8 +52,12 @@ struct Pending {
     due: Time,
     /// The controller has queued this order, so the next may follow.
     queued: bool,
-    /// It has said so since [`Switchboard::take_working`] last asked.
+    /// It has said so, or sent more of its answer, since [`Switchboard::take_working`] last asked.
     is_working: bool,
+    /// A part has come since the last [`Switchboard::transmit`], and more are on their way.
+    is_flowing: bool,
+    /// The most parts of one answer that it has had.
+    most_parts: usize,
     first_part: u32,
     digest: [u8; CHECKSUM_BYTES],
     parts: BTreeMap<u32, Vec<u8>>,
@@ -88,6 +92,8 @@ impl Switchboard {
             due: Time(0),
             queued: false,
             is_working: false,
+            is_flowing: false,
+            most_parts: 0,
             first_part: 0,
             digest,
             parts,
@@ -111,7 +117,7 @@ impl Switchboard {
         }
     }
 
-    /// Whether the controller has said that it is working on this order, since this was last asked.
+    /// Whether the controller has said that it is working on this order, or sent more of a long answer, since this was last asked.
     pub fn take_working(&mut self, controller: Key, call: CallId) -> bool {
         let mut calls = self.lines.get_mut(&controller).into_iter().flat_map(|line| &mut line.calls);
         calls
@@ -130,6 +136,10 @@ impl Switchboard {
                         continue;
                     }
                     order_ahead = !pending.queued;
+                }
+                // A repeat now would only queue the same parts again behind those.
+                if std::mem::take(&mut pending.is_flowing) && pending.due != Time(0) {
+                    pending.due = now + REPEAT_AFTER;
                 }
                 if pending.due <= now {
                     let call = pending.call(self.tickets.get(&key).copied(), self.name, (self.clock)());
@@ -188,6 +198,9 @@ impl Pending {
         }
         self.parts.insert(part.index, part.bytes);
         if self.parts.len() < part.count as usize {
+            self.is_flowing = true;
+            self.is_working |= self.parts.len() > self.most_parts;
+            self.most_parts = self.most_parts.max(self.parts.len());
             if part.index + 1 == part.count.min(self.first_part + PARTS_AT_ONCE as u32) {
                 self.due = Time(0);
             }

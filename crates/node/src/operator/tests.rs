@@ -277,6 +277,32 @@ fn the_giver_of_an_earlier_order_is_not_named_for_a_move_with_the_same_id() {
     assert_eq!(pair.desk.giver(OrderId(1)), Default::default());
 }
 
+#[test]
+fn a_long_answer_over_a_radio_is_sent_once_and_in_short_bursts() {
+    let (mut pair, long) = (Pair::new(), Answer::Log(Err("x".repeat(110_000))));
+    pair.switchboard.call(&pair.contact, Request::Log(1));
+    let (mut radio, mut sent, mut longest_queue) = (std::collections::VecDeque::new(), 0, 0);
+    // Each turn is a part's time on the air.
+    for _ in 0..300 {
+        pair.now = pair.now + Duration::from_millis(36);
+        let mut calls = Vec::new();
+        pair.switchboard.transmit(pair.now, |_, bytes| calls.push(bytes.to_vec()));
+        pair.replay(&calls);
+        for (caller, _) in std::mem::take(&mut pair.desk.questions) {
+            pair.desk.answer(pair.now, caller, &long);
+        }
+        sent += pair.desk.replies.len();
+        radio.extend(pair.desk.replies.drain(..));
+        longest_queue = longest_queue.max(radio.len());
+        let arrived = radio.pop_front().and_then(|(_, reply)| pair.switchboard.receive(&reply));
+        pair.answers.extend(arrived.map(|(_, answer)| answer));
+    }
+    assert!(
+        pair.answers == [long] && sent <= 102 && longest_queue <= 4,
+        "{sent} sent, {longest_queue} queued"
+    );
+}
+
 proptest! {
     #[test]
     fn orders_keep_their_order_and_long_answers_arrive_whatever_is_lost(

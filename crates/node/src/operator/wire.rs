@@ -15,8 +15,8 @@ pub const REPLY: u8 = 0xA3;
 
 /// How much of an answer one datagram carries.
 pub const PART_BYTES: usize = 1100;
-/// How many parts one call is answered with, so that a long answer doesn't overflow a socket.
-pub const PARTS_AT_ONCE: usize = 16;
+/// How many parts one call is answered with, which a link's datagram may have to wait behind: 0.15 s on a radio.
+pub const PARTS_AT_ONCE: usize = 4;
 
 const HEADER_BYTES: usize = 7;
 

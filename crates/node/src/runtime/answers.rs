@@ -3,7 +3,7 @@
 use super::Node;
 use crate::operator::{Answer, Caller, NeighbourStatus, Request, SideStatus, Status, ViewAnswer};
 use larkspur_grid::{EdgeIx, Side};
-use larkspur_mesh::{Protocol, Reading, SensorFault, Time};
+use larkspur_mesh::{Protocol, Reading, SensorFault, Tag, Time};
 
 impl<P: Protocol> Node<P> {
     pub(super) fn answer(&mut self, now: Time, reading: Reading, caller: Caller, question: Request) {
@@ -18,9 +18,19 @@ impl<P: Protocol> Node<P> {
             Request::Slice => Answer::Slice(slice.clone()),
             Request::Log(most) => Answer::Log(self.disk.operations(most.into())),
             Request::Ping => Answer::Ping,
+            Request::Canvass(id) => Answer::Canvass(Box::new(self.status(now, reading)), self.desk.order(id)),
             Request::Order(..) => unreachable!("the desk keeps orders to itself"),
         };
         self.desk.answer(now, caller, &answer);
+    }
+
+    fn tag(&self, side: Side, reading: &Reading) -> Option<Tag> {
+        match self.controller.protocol().tag(side) {
+            // It stays in force through restarts and silences, though they keep it from being confirmed afresh.
+            Some(_) if reading.sides[side].hot_line && self.desk.has_done_tag(side) => Some(Tag::InForce),
+            Some(own) => Some(own),
+            None => reading.sides[side].hot_line.then_some(Tag::Copy),
+        }
     }
 
     fn status(&self, now: Time, mut reading: Reading) -> Status {
@@ -30,10 +40,13 @@ impl<P: Protocol> Node<P> {
         let slice = self.controller.slice();
         let side = |side: Side| {
             let cell = slice.edge().ends[side];
+            let members = slice.neighbours.iter().filter(|neighbour| neighbour.shares[side]);
             SideStatus {
                 id: slice.domain.cells[usize::from(cell)].id.clone(),
                 faulted: self.faulted.contains(&cell),
                 why_dark: self.controller.why_dark(side),
+                tag: self.tag(side, &reading),
+                members: members.map(|neighbour| neighbour.id.clone()).collect(),
             }
         };
         let neighbours = slice.neighbours.iter().enumerate().map(|(place, neighbour)| NeighbourStatus {

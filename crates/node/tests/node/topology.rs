@@ -1,12 +1,16 @@
 use crate::grid;
-use larkspur_grid::{Edge, Position};
+use larkspur_grid::{Edge, Grid, Position};
 use larkspur_mesh::Entry;
 use larkspur_node::inquiry::Topology;
 use larkspur_node::operator::ViewAnswer;
 
 /// What B0 derives when these switches are off normal. Its domain is feeders 0 and 1 of three.
 fn topology(changed: &[(&str, Option<Position>)]) -> String {
-    let slice = grid(3).slices().swap_remove(0);
+    topology_of(&grid(3), changed)
+}
+
+fn topology_of(grid: &Grid, changed: &[(&str, Option<Position>)]) -> String {
+    let slice = grid.slices().swap_remove(0);
     let shown = |edge: &Edge| {
         let position =
             changed.iter().find(|(id, _)| *id == edge.id).map_or(Some(edge.normal), |change| change.1);
@@ -41,4 +45,15 @@ fn a_section_is_not_called_dark_when_the_view_cannot_tell() {
     assert!(topology(&[("S0", None)]).contains("Behind an unknown switch: b0 (50 kW)"));
     let text = topology(&[("S1", Some(Position::Open)), ("T1", Some(Position::Closed))]);
     assert!(text.contains("Joined to a feeder outside the domain: b1") && !text.contains("Dark"), "{text}");
+}
+
+#[test]
+fn a_section_that_a_neighbouring_feeders_standby_breaker_feeds_is_not_dark() {
+    let mut file = grid(2).into_file();
+    let mut standby = file.switches.iter().find(|switch| switch.id == "B1").unwrap().clone();
+    (standby.id, standby.normal) = ("W".into(), Position::Open);
+    file.switches.push(standby);
+    let changed = [("B1", Some(Position::Open)), ("W", Some(Position::Closed))];
+    let text = topology_of(&Grid::new(file).unwrap(), &changed);
+    assert!(text.contains("  W > a1") && !text.contains("Dark"), "{text}");
 }

@@ -5,15 +5,17 @@ use larkspur_grid::json;
 use larkspur_mesh::{Order, OrderId};
 use larkspur_node::Error;
 use larkspur_node::inquiry::Console;
-use larkspur_node::operator::{OperatorName, Roster};
+use larkspur_node::operator::{FirstAsked, OperatorName, Roster};
 use larkspur_rig::cluster::{Request, ask};
 use miette::{IntoDiagnostic, WrapErr, ensure, miette};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use std::collections::HashMap;
 use std::path::Path;
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -25,7 +27,9 @@ const LATEST_CALL_MS: f64 = 5000.0;
 struct Call {
     at_ms: f64,
     ask: Verb,
+    #[serde(default)]
     switch: String,
+    #[serde(default)]
     section: String,
     id: u64,
     wait_ms: u64,
@@ -50,6 +54,39 @@ enum Verb {
     Approve,
     Tag,
     Untag,
+}
+
+impl Call {
+    /// The controllers that it may give an order to.
+    fn ordered<'a>(&'a self, roster: &'a Roster) -> Vec<&'a str> {
+        match self.ask {
+            Verb::Switch | Verb::View | Verb::Topology | Verb::Log | Verb::Agree | Verb::Why => Vec::new(),
+            _ if self.switch.is_empty() => roster.around(&self.section).map(|contact| &*contact.id).collect(),
+            _ => vec![&self.switch],
+        }
+    }
+}
+
+/// Keeps the orders to each controller in the order of the calls, though each has a thread of its own.
+#[derive(Default)]
+struct Turns<'a>(HashMap<&'a str, Receiver<()>>);
+
+struct Turn {
+    /// Each ends when an earlier order has been queued or given up.
+    after: Vec<Receiver<()>>,
+    held: Vec<Sender<()>>,
+}
+
+impl<'a> Turns<'a> {
+    fn next(&mut self, controllers: Vec<&'a str>) -> Turn {
+        let mut turn = Turn { after: Vec::new(), held: Vec::new() };
+        for controller in controllers {
+            let (held, awaited) = channel();
+            turn.after.extend(self.0.insert(controller, awaited));
+            turn.held.push(held);
+        }
+        turn
+    }
 }
 
 /// Bounds on the trace's time, from asking the cluster for it.
@@ -90,29 +127,47 @@ pub fn run(cluster: &Path, name: OperatorName) -> miette::Result<ExitCode> {
     let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty());
     let parse =
         |(number, line)| json::parse(line).into_diagnostic().wrap_err_with(|| format!("call {number}"));
-    let calls: Vec<Call> = lines.map(parse).collect::<miette::Result<_>>()?;
+    let mut calls: Vec<Call> = lines.map(parse).collect::<miette::Result<_>>()?;
+    calls.sort_by(|one, other| one.at_ms.total_cmp(&other.at_ms));
     let (roster, clock) = (Arc::new(Roster::read(cluster).into_diagnostic()?), TraceClock::read(cluster)?);
-    let make = |call: &Call| {
-        let console = Console::new(roster.clone(), Duration::from_millis(call.wait_ms)).into_diagnostic()?;
-        let sent = clock.earliest();
-        let (reply, error) = match put(console.signed(name), call) {
+    let (made, output_error) = (AtomicUsize::new(0), OnceLock::new());
+    let make = |call: &Call, asked: FirstAsked, turn: Turn| {
+        let (sent, began) = (clock.earliest(), Instant::now());
+        turn.after.iter().for_each(|earlier| _ = earlier.recv());
+        let patience = Duration::from_millis(call.wait_ms).saturating_sub(began.elapsed());
+        let Ok(console) = Console::new(roster.clone(), patience) else { return };
+        made.fetch_add(1, Relaxed);
+        let (reply, error) = match put(console.signed(name).dated(asked).holding(turn.held), call) {
             Ok(reply) => (Some(reply), None),
             Err(error) => (None, Some(error.to_string())),
         };
         let line = json!({"sent": sent, "got": clock.latest(), "call": call, "reply": reply, "error": error});
-        print_line(line.to_string())
+        if let Err(error) = print_line(line.to_string()) {
+            output_error.get_or_init(|| error);
+        }
     };
-    let made = AtomicUsize::new(0);
+    let (mut turns, mut reached) = (Turns::default(), 0);
     thread::scope(|scope| {
         for call in &calls {
             let wait_s = (call.at_ms - clock.earliest()) / 1e3;
             thread::sleep(Duration::try_from_secs_f64(wait_s).unwrap_or_default());
+            // Nobody would learn what any further order had done.
+            if output_error.get().is_some() {
+                break;
+            }
+            reached += 1;
             if clock.earliest() < call.at_ms + LATEST_CALL_MS {
-                let job = || made.fetch_add(make(call).is_ok().into(), Relaxed);
-                drop(thread::Builder::new().spawn_scoped(scope, job));
+                let (make, asked, turn) = (&make, FirstAsked::now(), turns.next(call.ordered(&roster)));
+                drop(thread::Builder::new().spawn_scoped(scope, move || make(call, asked, turn)));
             }
         }
     });
+    if let Some(error) = output_error.into_inner() {
+        let all = calls.len();
+        return Err(error.wrap_err(format!(
+            "the answers can't be written, so the batch stopped; the earliest {reached} of its {all} calls may have been carried out"
+        )));
+    }
     let missed = calls.len() - made.into_inner();
     ensure!(
         missed == 0,
@@ -122,23 +177,19 @@ pub fn run(cluster: &Path, name: OperatorName) -> miette::Result<ExitCode> {
 }
 
 fn put(mut console: Console, call: &Call) -> Result<Value, Error> {
-    let contact = console.contact(Some(&call.switch))?;
+    let contact = console.contact(Some(&call.switch));
     let order = match call.ask {
-        Verb::Switch => return Ok(json!(console.switch(&contact)?)),
+        Verb::Switch => return Ok(json!(console.switch(&contact?)?)),
         // A roll call with each of thousands of views would swamp the fleet, and blur when each was true.
-        Verb::View => return Ok(json!(console.unchecked_view(&contact)?)),
-        Verb::Topology => return Ok(json!(console.topology(&contact)?)),
-        Verb::Log => return Ok(json!(console.log(&contact, u16::MAX)?)),
-        Verb::Agree => return Ok(json!(console.agreement(&contact)?)),
+        Verb::View => return Ok(json!(console.unchecked_view(&contact?)?)),
+        Verb::Topology => return Ok(json!(console.topology(&contact?)?)),
+        Verb::Log => return Ok(json!(console.log(&contact?, u16::MAX)?)),
+        Verb::Agree => return Ok(json!(console.agreement(&contact?)?)),
         Verb::Why => return Ok(json!(console.why(&call.section)?)),
         Verb::Tag | Verb::Untag => {
+            let at = Some(call.switch.as_str()).filter(|switch| !switch.is_empty());
             let order = |side| Order::HotLine(side, matches!(call.ask, Verb::Tag));
-            return Ok(json!(console.order_for_section(
-                &call.section,
-                Some(&call.switch),
-                OrderId(call.id),
-                order
-            )?));
+            return Ok(json!(console.order_for_section(&call.section, at, OrderId(call.id), order)?));
         }
         Verb::Open => Order::Open,
         Verb::Close => Order::Close,
@@ -149,5 +200,5 @@ fn put(mut console: Console, call: &Call) -> Result<Value, Error> {
         Verb::AutomationAdvise => Order::AdviseOnly,
         Verb::Approve => Order::Approve,
     };
-    Ok(json!(console.order(&contact, OrderId(call.id), order)?))
+    Ok(json!(console.order(&contact?, OrderId(call.id), order)?))
 }

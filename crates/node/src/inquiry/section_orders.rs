@@ -1,0 +1,228 @@
+//! Orders about a section. Any controller on its boundary can take one, and each remembers only the ids that it was
+//! given. So all are first asked whether they know the id, and an order that lifts a protection goes to them all.
+
+use super::orders::unanswered;
+use super::section::Round;
+use super::{Console, OrderReport, OrdersReport, Testimony, Witness};
+use crate::Error;
+use crate::operator::{Answer, Contact, FirstAsked, Outcome, Request};
+use larkspur_grid::{Reason, Side};
+use larkspur_mesh::{Order, OrderId, Refusal, Tag};
+use std::time::{Duration, Instant};
+
+/// How long a recloser has to hear that the tags are gone, and to lift its copy.
+const COPY_LIFTS_IN: Duration = Duration::from_secs(2);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// One order, and what the section's boundary said before it was given.
+struct Canvass<'a> {
+    section: &'a str,
+    id: OrderId,
+    order: &'a dyn Fn(Side) -> Order,
+    asked: FirstAsked,
+    round: Round,
+    /// The controllers that have taken an order with this id, and that order.
+    taken: Vec<(String, Order)>,
+}
+
+impl Canvass<'_> {
+    /// Whether what it has taken with this id is this same order. None if the id is new to it.
+    fn is_repeat_at(&self, witness: &Witness) -> Option<bool> {
+        let (_, order) = self.taken.iter().find(|(id, _)| id == witness.id)?;
+        Some(*order == (self.order)(witness.side))
+    }
+
+    /// A repeat only fetches the answers of those that took it. Anywhere else it would be a new order.
+    fn recipients<'t>(
+        &self,
+        testimony: &Testimony<'t>,
+        if_new: impl Fn(&Witness) -> bool,
+    ) -> Vec<Witness<'t>> {
+        let all = testimony.witnesses.iter().copied();
+        let knowing: Vec<Witness> =
+            all.clone().filter(|witness| self.is_repeat_at(witness) == Some(true)).collect();
+        if knowing.is_empty() { all.filter(if_new).collect() } else { knowing }
+    }
+
+    fn contact(&self, witness: &Witness) -> &Contact {
+        self.round.contacts.iter().find(|contact| contact.id == witness.id).expect("a witness was asked")
+    }
+
+    fn report(&self, witness: &Witness, outcome: Outcome) -> OrderReport {
+        OrderReport::new(self.id, witness.id, outcome)
+    }
+}
+
+impl Console {
+    /// Gives an order about a section to the controller `at`, or else to its boundary.
+    pub fn order_for_section(
+        &mut self,
+        section: &str,
+        at: Option<&str>,
+        id: OrderId,
+        order: impl Fn(Side) -> Order,
+    ) -> Result<OrdersReport, Error> {
+        if at.is_some() {
+            let contact = self.contact(at)?;
+            let outside =
+                || Error::Invalid(format!("switch {:?} is not on the boundary of {section:?}", contact.id));
+            return self.order(&contact, id, order(contact.side_at(section).ok_or_else(outside)?));
+        }
+        match order(Side::A) {
+            Order::HotLine(_, false) => self.untag(section, id),
+            _ => self.order_any_member(section, id, &order),
+        }
+    }
+
+    /// It is done if any member has done it.
+    fn order_any_member(
+        &mut self,
+        section: &str,
+        id: OrderId,
+        order: &dyn Fn(Side) -> Order,
+    ) -> Result<OrdersReport, Error> {
+        let canvass = self.canvass(section, id, order, false)?;
+        let testimony = canvass.round.testimony(section);
+        let first = *testimony
+            .witnesses
+            .iter()
+            .min_by_key(|witness| !witness.status.ready)
+            .ok_or_else(|| self.unheard(&canvass.round, section, &canvass.round.contacts[0].id))?;
+        let recipients = canvass.recipients(&testimony, |witness| match order(witness.side) {
+            // One whose sensor reads dark by mistake would keep the word for the next fault.
+            Order::Repaired(_) => testimony.live() != Some(true) || witness.voltage() == Some(true),
+            _ => witness.id == first.id,
+        });
+        let outcomes = self.give(&canvass, &recipients, |answer| *answer == Answer::Order(Outcome::Done));
+        let rank = |(_, outcome): &(&Witness, Option<Outcome>)| match outcome {
+            Some(Outcome::Done) => 0,
+            None => 1,
+            Some(Outcome::Interrupted) => 2,
+            Some(Outcome::Refused(refusal)) if refusal.reason == Reason::Unreachable => 3,
+            Some(Outcome::Refused(_)) => 4,
+        };
+        let mut answers: Vec<_> = recipients.iter().zip(outcomes).collect();
+        answers.sort_by_key(rank);
+        let done = answers.iter().take_while(|(_, outcome)| *outcome == Some(Outcome::Done)).count();
+        answers.truncate(done.max(1));
+        let report = |(witness, outcome): (&Witness, Option<Outcome>)| {
+            Ok(canvass.report(witness, outcome.ok_or_else(|| self.lost_at(&canvass, witness))?))
+        };
+        Ok(OrdersReport::of(answers.into_iter().map(report).collect::<Result<_, Error>>()?))
+    }
+
+    /// Lifts a section's hot-line tags. All its controllers must answer, since any of them may hold one.
+    pub fn untag(&mut self, section: &str, id: OrderId) -> Result<OrdersReport, Error> {
+        let canvass = self.canvass(section, id, &|side| Order::HotLine(side, false), true)?;
+        let before = canvass.round.testimony(section);
+        if let Some(unheard) = before.silent.iter().chain(&before.unasked).next() {
+            let error = self.unheard(&canvass.round, section, unheard);
+            return Err(Error::Invalid(format!(
+                "{error}; it may hold a tag, so say with --at which to lift"
+            )));
+        }
+        let recipients = canvass.recipients(&before, |_| true);
+        let outcomes = self.give(&canvass, &recipients, |_| false);
+        let round = self.await_copies(section)?;
+        let after = round.testimony(section);
+        let mut reports = Vec::new();
+        for witness in &before.witnesses {
+            let now = after.witnesses.iter().find(|now| now.id == witness.id);
+            let tag = now.ok_or_else(|| self.lost_at(&canvass, witness))?.says().tag;
+            let answer =
+                recipients.iter().position(|it| it.id == witness.id).map(|place| outcomes[place].clone());
+            let has_had_own = is_own(witness.says().tag) || is_own(tag);
+            reports.push(match answer {
+                Some(None) => return Err(self.lost_at(&canvass, witness)),
+                Some(Some(Outcome::Done)) if is_own(tag) => {
+                    let detail = Some("A tag that was hung after this order still hangs here.".to_owned());
+                    OrderReport { detail, ..canvass.report(witness, Outcome::Done) }
+                }
+                Some(Some(outcome)) if has_had_own && outcome != Outcome::Done => canvass.report(witness, outcome),
+                None if is_own(tag) => {
+                    let detail = "This order was first given without this controller, so its tag still hangs.";
+                    canvass.report(witness, refused(Reason::HeldOpen, detail))
+                }
+                _ if tag.is_some() && has_only_copies(&after) => {
+                    let detail = "Outcome unknown: no tag is left at the other switches, but this one has not heard that. \
+                                  It keeps its copy, and won't reclose, until it does.";
+                    canvass.report(witness, refused(Reason::Unreachable, detail))
+                }
+                // With no tag of its own it had nothing to do, whatever it answered.
+                _ => canvass.report(witness, Outcome::Done),
+            });
+        }
+        reports.sort_by_key(OrderReport::is_done);
+        Ok(OrdersReport::of(reports))
+    }
+
+    fn canvass<'a>(
+        &mut self,
+        section: &'a str,
+        id: OrderId,
+        order: &'a dyn Fn(Side) -> Order,
+        needs_all: bool,
+    ) -> Result<Canvass<'a>, Error> {
+        let (asked, contacts) = (self.client.first_asked(), self.boundary(section)?);
+        let calls: Vec<_> = contacts.iter().map(|contact| (contact, Request::Canvass(id))).collect();
+        let (mut statuses, mut taken) = (Vec::new(), Vec::new());
+        for (contact, answer) in contacts.iter().zip(self.client.ask_each(&calls, asked, |_| !needs_all)) {
+            let Some(Answer::Canvass(status, known)) = answer else {
+                statuses.push(None);
+                continue;
+            };
+            statuses.push(Some(*status));
+            taken.extend(known.map(|order| (contact.id.clone(), order)));
+        }
+        Ok(Canvass { section, id, order, asked, round: Round { contacts, statuses }, taken })
+    }
+
+    fn give(
+        &mut self,
+        canvass: &Canvass,
+        to: &[Witness],
+        would_do: fn(&Answer) -> bool,
+    ) -> Vec<Option<Outcome>> {
+        let call = |witness| {
+            let contact = canvass.contact(witness);
+            let side = contact.side_at(canvass.section).expect("the roster has it on the boundary");
+            (contact, Request::Order(canvass.id, (canvass.order)(side)))
+        };
+        let answers = self.client.ask_each(&to.iter().map(call).collect::<Vec<_>>(), canvass.asked, would_do);
+        let outcome = |answer| if let Some(Answer::Order(outcome)) = answer { Some(outcome) } else { None };
+        answers.into_iter().map(outcome).collect()
+    }
+
+    fn await_copies(&mut self, section: &str) -> Result<Round, Error> {
+        let began = Instant::now();
+        loop {
+            let round = self.fresh_round(section)?;
+            if !has_only_copies(&round.testimony(section)) || began.elapsed() >= COPY_LIFTS_IN {
+                return Ok(round);
+            }
+            std::thread::sleep(LOOK_AGAIN_AFTER);
+        }
+    }
+
+    fn lost_at(&self, canvass: &Canvass, witness: &Witness) -> Error {
+        let error = unanswered(self.client.silence(canvass.contact(witness)), canvass.id);
+        match (canvass.order)(witness.side) {
+            Order::HotLine(_, false) => error,
+            // The others may never have heard of it.
+            _ => Error::Invalid(format!("{error} --at {}", witness.id.escape_debug())),
+        }
+    }
+}
+
+fn is_own(tag: Option<Tag>) -> bool {
+    tag.is_some_and(|tag| tag != Tag::Copy)
+}
+
+fn has_only_copies(testimony: &Testimony) -> bool {
+    let mut tags = testimony.witnesses.iter().filter_map(|witness| witness.says().tag).peekable();
+    tags.peek().is_some() && tags.all(|tag| tag == Tag::Copy)
+}
+
+fn refused(reason: Reason, detail: &str) -> Outcome {
+    Outcome::Refused(Refusal { reason, detail: detail.to_owned() })
+}
