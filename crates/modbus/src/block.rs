@@ -14,6 +14,8 @@ pub struct Block {
     /// The relay took it, and has been in remote mode ever since.
     is_taken: bool,
     is_confirmed: bool,
+    /// The control has been seen to hold the value that blocks, so it is no mere pulse, and any other means a lost block.
+    reads_back: bool,
 }
 
 impl Block {
@@ -23,7 +25,8 @@ impl Block {
     }
 
     pub fn note_sent(&mut self, blocked: bool, is_taken: bool, now: Time) {
-        *self = Block { sent: Some((blocked, now)), is_taken, is_confirmed: false };
+        *self =
+            Block { sent: Some((blocked, now)), is_taken, is_confirmed: false, reads_back: self.reads_back };
     }
 
     pub fn observe(&mut self, look: &Look) {
@@ -34,6 +37,14 @@ impl Block {
             self.is_taken = false;
         }
         self.is_confirmed = (self.is_confirmed && !is_contradicted) || (self.is_taken && has_shown);
+    }
+
+    /// Call it only while the block is in force.
+    pub fn note_read_back(&mut self, holds_the_block: bool) {
+        if self.reads_back && !holds_the_block {
+            (self.is_taken, self.is_confirmed) = (false, false);
+        }
+        self.reads_back |= holds_the_block;
     }
 
     pub fn is_in_force(&self) -> bool {
@@ -51,6 +62,17 @@ mod tests {
         let polled =
             Polled { sample: Sample { local, ..Sample::default() }, reclosing_blocked, ..Polled::default() };
         Look { polled, began: Time(ms * 1000), ended: Time(ms * 1000) }
+    }
+
+    #[test]
+    fn a_block_that_the_relay_loses_is_sent_again_and_a_pulsed_one_is_not() {
+        for (read_back, is_lost) in [([true, true], false), ([true, false], true), ([false, false], false)] {
+            let mut block = Block::default();
+            block.note_sent(true, true, Time(0));
+            block.observe(&look(110, false, None));
+            read_back.into_iter().for_each(|holds| block.note_read_back(holds));
+            assert_eq!((block.is_in_force(), block.is_due(true, Time(2_000_000))), (!is_lost, is_lost));
+        }
     }
 
     #[test]

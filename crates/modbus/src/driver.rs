@@ -8,6 +8,7 @@ use crate::saver::Saver;
 use crate::session::Session;
 use crate::setup::{Settings, Setup, Site, find_terminals};
 use crate::store::Store;
+use larkspur_grid::InputError;
 use larkspur_mesh::Time;
 use larkspur_node::notice;
 use larkspur_node::port::{Gear, Progress};
@@ -76,7 +77,15 @@ impl Driver {
 }
 
 fn set_up(settings: &Settings, site: Site, map: Map, latches: &mut Latches) -> Result<Setup, Error> {
-    let terminals = find_terminals(&site.switch.id, &site.ends, &settings.source_side, latches.terminals)?;
+    let (given, [a, b]) = (&settings.source_side, &site.ends);
+    let Some(terminals) = find_terminals(site.places, given, latches.terminals) else {
+        let cause = format!("{:?} joins {a:?} and {b:?}, not {given:?}", site.switch.id);
+        return Err(InputError::new("the source side", cause).into());
+    };
+    let source = if terminals.crossed { b } else { a };
+    if source != given {
+        notice!("The section at the source terminal is now called {source:?}. Correct --source-side");
+    }
     if latches.connect(terminals) {
         notice!("The source side has changed. Each tag stays on its section");
     }

@@ -72,14 +72,37 @@ pub enum Reply {
     Failed,
 }
 
+/// A section or source. Either may change, but seldom both at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub name: Key,
+    /// Made from the ids of the switches round it.
+    pub boundary: Key,
+}
+
 /// Which section each terminal's latches are about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terminals {
-    pub sections: [Key; 2],
+    pub sections: [Place; 2],
     /// The source terminal is at the second of the switch's `ends`.
     pub crossed: bool,
     /// The name that the driver was given for its source side.
     pub given: Key,
+}
+
+impl Terminals {
+    /// How well it fits the way that it was wired `before`. A section's switches outrank its name, which a new import
+    /// may pass on to the next section.
+    pub fn likeness(&self, before: &Terminals) -> (usize, usize) {
+        let pairs = || self.sections.into_iter().zip(before.sections);
+        let boundaries = pairs().filter(|(now, then)| now.boundary == then.boundary).count();
+        (boundaries, pairs().filter(|(now, then)| now.name == then.name).count())
+    }
+
+    pub fn reversed(mut self) -> Terminals {
+        self.sections.reverse();
+        Terminals { crossed: !self.crossed, ..self }
+    }
 }
 
 impl Latches {
@@ -96,8 +119,10 @@ impl Latches {
 
     /// Tags and memos are about sections, so they change places if the source side is corrected. Returns whether it was.
     pub fn connect(&mut self, terminals: Terminals) -> bool {
-        let [source, load] = terminals.sections;
-        let is_reversed = self.terminals.replace(terminals).is_some_and(|old| old.sections == [load, source]);
+        let is_reversed = self
+            .terminals
+            .replace(terminals)
+            .is_some_and(|old| terminals.reversed().likeness(&old) > terminals.likeness(&old));
         if is_reversed {
             self.hot_line.reverse();
             self.memos.reverse();

@@ -165,6 +165,13 @@ impl<'m> Relay<'m> {
         }
     }
 
+    /// Whether the control holds the value that is written to it. None if that can't be told.
+    pub fn read_back(&mut self, control: Control) -> Result<Option<bool>, Failure> {
+        let Some(point) = self.map.control(control) else { return Ok(None) };
+        let words = self.read(Run { table: point.table, first: point.address, count: 1 })?;
+        Ok(words.ok().and_then(|words| Some(*words.first()? == point.written())))
+    }
+
     /// A control that the map lacks is one that this relay doesn't need. In local mode a relay may refuse with any code.
     pub fn write(&mut self, control: Control, is_local: bool) -> Result<Answer, Failure> {
         let Some(point) = self.map.control(control) else { return Ok(Answer::Taken) };

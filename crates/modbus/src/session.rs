@@ -35,6 +35,7 @@ pub struct Session<'d> {
     has_taken_stock: bool,
     unsent: Option<Unsent>,
     reset_at: Time,
+    read_back_at: Time,
     published: Option<(Reading, Progress)>,
 }
 
@@ -68,6 +69,7 @@ impl<'d> Session<'d> {
             has_taken_stock: false,
             unsent: None,
             reset_at: Time(0),
+            read_back_at: Time(0),
             published: None,
         })
     }
@@ -261,6 +263,11 @@ impl<'d> Session<'d> {
         if self.block.is_due(blocked, boottime()) {
             let is_taken = self.send(Control::BlockReclosing(blocked))? == Answer::Taken;
             self.block.note_sent(blocked, is_taken && !self.latches.last.local, boottime());
+            self.read_back_at = Time(0);
+        } else if self.block.is_in_force() && self.watch.is_at_rest() && boottime() >= self.read_back_at {
+            self.read_back_at = boottime() + RETRY_EVERY;
+            let holds = self.relay.read_back(Control::BlockReclosing(true))?;
+            holds.into_iter().for_each(|holds| self.block.note_read_back(holds));
         }
         Ok(())
     }

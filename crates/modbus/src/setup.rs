@@ -1,13 +1,14 @@
 //! What the driver is told, and what follows from that and from the controller's folder.
 
 use crate::error::Error;
-use crate::latches::Terminals;
+use crate::latches::{Place, Terminals};
 use crate::map::Map;
 use crate::store::Store;
 use crate::watch::Timing;
-use larkspur_grid::{Edge, InputError, Key, Side};
+use larkspur_grid::{Edge, Key, Side};
 use larkspur_node::folder::Folder;
 use larkspur_switchgear::{Command, Reading, move_due_in};
+use std::cmp::Ordering;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -47,6 +48,7 @@ pub struct Site {
     pub switch: Edge,
     /// The ids of its sections or sources.
     pub ends: [String; 2],
+    pub places: [Place; 2],
     pub listen: SocketAddr,
 }
 
@@ -54,8 +56,13 @@ impl Site {
     pub fn read(folder: &Path) -> Result<Site, Error> {
         let Folder { slice, links } = Folder::read(folder)?;
         let switch = slice.edge().clone();
-        let ends = switch.ends.map(|end| slice.domain.cells[usize::from(end)].id.clone());
-        Ok(Site { switch, ends, listen: links.listen })
+        let cells = switch.ends.map(|end| &slice.domain.cells[usize::from(end)]);
+        let places = cells.map(|cell| {
+            let members =
+                cell.members.iter().map(|&member| slice.domain.edges[usize::from(member)].id.as_str());
+            Place { name: Key::of(&cell.id), boundary: Key::of(&Vec::from_iter(members).join("\n")) }
+        });
+        Ok(Site { switch, ends: cells.map(|cell| cell.id.clone()), places, listen: links.listen })
     }
 }
 
@@ -100,38 +107,18 @@ impl Setup {
 }
 
 /// Which end is at the source terminal. `before` is how it was wired when the driver last ran.
-pub fn find_terminals(
-    switch: &str,
-    ends: &[String; 2],
-    source_side: &str,
-    before: Option<Terminals>,
-) -> Result<Terminals, InputError> {
-    let (keys, given) = (ends.each_ref().map(|id| Key::of(id)), Key::of(source_side));
-    let wired = |crossed: bool| {
-        let sections = if crossed { [keys[1], keys[0]] } else { keys };
-        Terminals { sections, crossed, given }
-    };
-    let both_ways = [wired(false), wired(true)];
-    let as_named = both_ways.into_iter().find(|it| it.sections[Side::A] == given);
-    let refusal = |why: &str| {
-        let cause = format!("{switch:?} joins {:?} and {:?}, {why}", ends[0], ends[1]);
-        InputError::new("the source side", cause)
-    };
-    let unknown = || refusal(&format!("not {source_side:?}"));
+pub fn find_terminals(ends: [Place; 2], source_side: &str, before: Option<Terminals>) -> Option<Terminals> {
+    let given = Key::of(source_side);
+    let straight = Terminals { sections: ends, crossed: false, given };
+    let crossed = straight.reversed();
+    // If the option is as it was, only the grid can have changed, and the name may no longer mean what it did.
     let Some(before) = before.filter(|before| before.given == given) else {
-        return as_named.ok_or_else(unknown);
+        return [straight, crossed].into_iter().find(|it| it.sections[Side::A].name == given);
     };
-    // The option is as it was, so only the grid can have changed.
-    let in_place = wired(before.crossed);
-    let keeps_a_name = Side::BOTH.into_iter().any(|side| in_place.sections[side] == before.sections[side]);
-    match both_ways.into_iter().find(|it| it.sections == before.sections) {
-        Some(same) => Ok(same),
-        None if keeps_a_name => Ok(in_place),
-        None if as_named.is_none() => Err(unknown()),
-        None => Err(refusal(&format!(
-            "and {source_side:?} has changed ends while the other was renamed. If the name has passed to another \
-             section, correct --source-side. If not, provision the new name and the new order one after the other"
-        ))),
+    match straight.likeness(&before).cmp(&crossed.likeness(&before)) {
+        Ordering::Greater => Some(straight),
+        Ordering::Less => Some(crossed),
+        Ordering::Equal => None,
     }
 }
 
@@ -140,33 +127,44 @@ mod tests {
     use super::*;
     use crate::latches::Latches;
 
+    /// Each end is its name, a space, and the switches round it.
     fn find(ends: [&str; 2], source_side: &str, before: Option<Terminals>) -> Option<Terminals> {
-        find_terminals("N1", &ends.map(String::from), source_side, before).ok()
+        let place = |end: &str| {
+            let (name, boundary) = end.split_once(' ').unwrap();
+            Place { name: Key::of(name), boundary: Key::of(boundary) }
+        };
+        find_terminals(ends.map(place), source_side, before)
     }
 
+    const ENDS: [&str; 2] = ["n1 B,N", "n2 N,T"];
+
     #[test]
-    fn the_source_terminal_is_followed_through_a_swap_or_one_new_name_and_never_guessed() {
-        let before = find(["n1", "n2"], "n1", None);
+    fn the_source_terminal_is_followed_through_swaps_new_names_and_splits_and_never_guessed() {
+        let before = find(ENDS, "n1", None);
         for (ends, crossed) in [
-            (["n2", "n1"], Some(true)),
-            (["north", "n2"], Some(false)),
-            (["n1", "south"], Some(false)),
-            (["north", "south"], None),
-            (["n2", "n3"], None),
-            (["n0", "n1"], None),
+            (["n2 N,T", "n1 B,N"], Some(true)),
+            (["north B,N", "south N,T"], Some(false)),
+            (["n0 B,N", "n1 N,T"], Some(false)),
+            (["n2 B,N", "n1 N,T"], Some(false)),
+            (["n2 N,Y", "n1b X,N"], Some(true)),
+            (["n1b X,N", "n2a N,Y"], None),
         ] {
             let after = find(ends, "n1", before);
             assert_eq!(after.map(|it| it.crossed), crossed, "{ends:?}");
-            assert!(after.is_none() || find(ends, "n1", after) == after, "and at the next start");
+            let Some(after) = after else { continue };
+            assert_eq!(find(ends, "n1", Some(after)), Some(after), "and at the next start");
+            let mut latches = Latches::default();
+            latches.connect(before.unwrap());
+            assert!(!latches.connect(after), "each latch stays at its terminal");
         }
     }
 
     #[test]
     fn a_tag_stays_on_its_section_when_the_source_side_is_corrected() {
-        let (mut latches, wrong) = (Latches::default(), find(["n1", "n2"], "n2", None));
+        let (mut latches, wrong) = (Latches::default(), find(ENDS, "n2", None));
         latches.connect(wrong.unwrap());
         latches.obey(Command::SetHotLine(Side::A, true));
-        latches.connect(find(["n1", "n2"], "n1", wrong).unwrap());
+        latches.connect(find(ENDS, "n1", wrong).unwrap());
         assert_eq!(latches.reading(&latches).sides.map(|side| side.hot_line), [false, true]);
     }
 }

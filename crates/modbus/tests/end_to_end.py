@@ -1,6 +1,8 @@
 """Real controllers and Modbus drivers against pymodbus relays. Usage: end_to_end.py LARKSPUR [PART OF A NAME]"""
 
 import asyncio
+import json
+import os
 import random
 import shutil
 import signal
@@ -233,6 +235,89 @@ async def an_address_that_the_relay_lacks_is_named(site: Site) -> None:
     await site.install()
     status, text = await site.run(*site.driver_words("BN"))
     assert status == 2 and "points.kw" in text and not (site.folder / "BN.page").exists(), text
+
+
+@case
+async def a_control_that_the_relay_lacks_is_named(site: Site) -> None:
+    for control in ["do_open", "reset_flags", "block_reclosing"]:
+        site.map["points"][control]["address"] += 300
+        if control == "do_open":
+            await site.install()
+        (site.folder / "map.json").write_text(json.dumps(site.map))
+        status, text = await site.run(*site.driver_words("BN"))
+        assert status == 2 and f"points.{control}" in text, text
+        site.map["points"][control]["address"] -= 300
+
+
+@case
+async def another_switch_s_relay_is_refused(site: Site) -> None:
+    # The relays have no serial number, so a register that stands still at 7 serves as one.
+    site.map["points"]["serial"] = site.map["points"]["load_changes"]
+    del site.map["points"]["amps"]
+    site.map["points"]["load_changes"] = {"table": "input_register", "address": 6}
+    await site.install()
+    status, text = await site.run(*site.driver_words("BN"), "--serial", "8")
+    assert status == 2 and "this relay's is 7" in text, text
+
+
+@case
+async def relays_that_are_slow_or_busy_or_lack_single_writes_restart_nothing(site: Site) -> None:
+    await site.install()
+    site.relays["BN"].answer_s = site.relays["T"].answer_s = 0.1
+    site.relays["N1"].busy_every, site.relays["N1"].lacks_single_writes = 5, True
+    await site.start()
+    site.circuit.fault("n1")
+    await healed(site)
+    assert not any("is lost" in driver.log.read_text() for driver in site.drivers.values())
+
+
+@case
+async def a_tag_counts_only_while_the_relay_really_blocks_reclosing(site: Site) -> None:
+    site.grid["switches"][0]["reclose_ms"] = [300]
+    await site.up()
+    relay = site.relays["BN"]
+    relay.local = relay.ignores_controls = True
+    assert await site.order("tag n1 --at BN") == "refused"
+    relay.local = relay.ignores_controls = False
+    assert await site.order("tag n1 --at BN") == "done" and relay.blocked
+    await asyncio.sleep(2)
+    relay.blocked = False
+    await site.until(lambda: relay.blocked, "the block is sent again")
+
+
+@case
+async def a_relay_whose_dead_times_the_grid_lacks_does_not_reclose(site: Site) -> None:
+    await site.up()
+    site.relays["BN"].reclose_ms = [300]
+    site.circuit.fault("n1")
+    await healed(site)
+    assert site.relays["BN"].trips == 1
+
+
+@case
+async def swapped_ends_are_followed_when_only_the_controller_is_restarted(site: Site) -> None:
+    await site.up()
+    site.grid["switches"][1]["ends"] = site.grid["switches"][1]["ends"][::-1]
+    (site.folder / "grid.json").write_text(json.dumps(site.grid))
+    assert (await site.run("provision", "grid.json", "addresses.csv", "--out", "fleet"))[0] == 0
+    for node in site.nodes.values():
+        await node.stop()
+        node.wanted = True
+    await site.all_ready()
+    site.circuit.fault("n2")
+    await site.until(lambda: site.relays["BN"].moves and site.relays["BN"].closed, "the breaker closes again")
+    assert site.moves() == {"N1": ["open"], "BN": ["close"]}, site.moves()
+
+
+@case
+async def a_disk_that_hangs_for_a_while_stops_no_controller(site: Site) -> None:
+    await site.up()
+    # The driver can't open its next draft until somebody reads it.
+    os.mkfifo(site.folder / "N1.state/latches.new")
+    starts = site.nodes["N1"].starts
+    site.circuit.fault("n1")
+    await asyncio.sleep(3)
+    assert site.nodes["N1"].starts == starts and site.moves() == {}, site.moves()
 
 
 async def try_case(test: Case, larkspur: Path, network: str, places: asyncio.Semaphore) -> bool:

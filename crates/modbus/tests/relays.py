@@ -14,6 +14,7 @@ TRIP_S = 0.08
 # The auxiliary contacts report a little after the voltages do.
 CONTACT_LAG_S = 0.04
 WRITE_COIL, READ_INPUTS, READ_REGISTERS, WRITE_REGISTER = 5, 2, 4, 6
+WRITE_COILS, WRITE_REGISTERS, READ_HOLDING = 15, 16, 3
 MOVES = ["open", "close"]
 
 
@@ -29,6 +30,9 @@ class Relay:
         self.live, self.changes, self.indicator = [True, True], [65_535, 7], [False, False]
         self.openings = self.trips = self.shots = 0
         self.local = self.refuses = self.frozen = self.cut = self.blocked = self.moving = False
+        self.ignores_controls = self.lacks_single_writes = False
+        self.answer_s = 0.0
+        self.busy_every = self.reads = 0
         self.current_towards: int | None = None
         self.tripping: asyncio.TimerHandle | None = None
         self.reclosing: asyncio.TimerHandle | None = None
@@ -83,6 +87,15 @@ class Relay:
     async def access(
         self, function: int, _start: int, address: int, _count: int, words: list[int], written: Any
     ) -> ExcCodes | None:
+        await asyncio.sleep(self.answer_s)
+        if function in (WRITE_COIL, WRITE_REGISTER) and self.lacks_single_writes:
+            return ExcCodes.ILLEGAL_FUNCTION
+        function = {WRITE_COILS: WRITE_COIL, WRITE_REGISTERS: WRITE_REGISTER}.get(function, function)
+        self.reads += function == READ_INPUTS
+        if function == READ_INPUTS and self.busy_every and self.reads % self.busy_every == 0:
+            return ExcCodes.DEVICE_BUSY
+        if written and self.ignores_controls:
+            return None
         if written and (self.local or self.refuses):
             return ExcCodes.ILLEGAL_VALUE
         if function == WRITE_COIL and written and address < 2:
@@ -93,6 +106,8 @@ class Relay:
             self.blocked = written[0] == 1
             if self.blocked:
                 self.lock_out()
+        elif function == READ_HOLDING:
+            words[0] = self.blocked
         elif function == READ_INPUTS and not self.frozen:
             words[0] = bits(self.shows_closed, not self.shows_closed, self.local, False, bool(self.reclosing))
         elif function == READ_REGISTERS and not self.frozen:

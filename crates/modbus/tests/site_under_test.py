@@ -81,6 +81,9 @@ class Site:
 
     async def up(self) -> None:
         await self.install()
+        await self.start()
+
+    async def start(self) -> None:
         node = self.larkspur.with_name("larkspur-node")
         for switch in self.relays:
             log = self.folder / f"{switch}.log"

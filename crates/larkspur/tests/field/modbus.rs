@@ -11,7 +11,7 @@ fn example() -> Value {
     serde_json::from_str(include_str!("../../../../examples/recloser.modbus.json")).unwrap()
 }
 
-fn refusal(rack: &Rack, map: &Value, switch: &str, source_side: &str) -> String {
+fn refusal(rack: &Rack, map: impl ToString, switch: &str, source_side: &str) -> String {
     fs::write(rack.directory.path().join("map.json"), map.to_string()).unwrap();
     let relay = TcpListener::bind("127.0.0.1:0").unwrap();
     let (status, text) = rack.larkspur(&format!(
@@ -34,6 +34,10 @@ fn a_bad_map_names_the_point_and_the_cause() {
         ("trips", Value::Null, "points.trips: is missing, and a breaker or a recloser needs it"),
         ("block_reclosing", Value::Null, "a relay that recloses needs it"),
         ("trips", register(4), "points.trips: it is in the same place as `openings`"),
+        ("trips", register(0), "points.trips: it is in the same place as `fault_current`"),
+        ("open", json!({"table": "discrete_input", "address": 0, "invert": true}), "one auxiliary contact"),
+        ("kw", json!({"table": "input_register", "address": 9, "scale": null}), "points.kw.scale"),
+        ("serial", register(9), "points.serial: needs --serial"),
         ("trips", register(70_000), "points.trips.address"),
         ("trips", json!({"table": "coil", "address": 9}), "must lie in a register"),
         ("trips", json!({"table": "input_register", "address": 9, "scale": 2}), "`scale` has no meaning"),
@@ -46,20 +50,27 @@ fn a_bad_map_names_the_point_and_the_cause() {
         let points = map["points"].as_object_mut().unwrap();
         points.insert(name.into(), point);
         points.retain(|_, point| !point.is_null());
-        let text = refusal(&rack, &map, "T", "s1");
+        let text = refusal(&rack, map, "T", "s1");
         assert!(text.contains("map.json") && text.contains(expected), "{text}");
     }
 }
 
 #[test]
+fn a_point_that_is_given_twice_is_named() {
+    let map = example().to_string().replace(r#""hot_line""#, r#""handle_down""#);
+    let text = refusal(&Rack::provisioned(), map, "T", "s1");
+    assert!(text.contains(r#""handle_down" is given twice"#), "{text}");
+}
+
+#[test]
 fn latches_that_are_missing_damaged_or_another_switch_s_are_never_replaced_unasked() {
     let rack = Rack::provisioned();
-    assert!(refusal(&rack, &example(), "T", "s1").contains("larkspur modbus commission"));
+    assert!(refusal(&rack, example(), "T", "s1").contains("larkspur modbus commission"));
     assert_eq!([0, 1].map(|_| rack.larkspur(COMMISSION).0), [0, 2]);
-    assert!(refusal(&rack, &example(), "BS", "s1").contains(r#"the latches of "T", not of "BS""#));
-    assert!(refusal(&rack, &example(), "T", "n1").contains(r#"joins "n2" and "s1", not "n1""#));
+    assert!(refusal(&rack, example(), "BS", "s1").contains(r#"the latches of "T", not of "BS""#));
+    assert!(refusal(&rack, example(), "T", "n1").contains(r#"joins "n2" and "s1", not "n1""#));
     let latches = rack.directory.path().join("state/latches.json");
     fs::write(&latches, "{\"format\": 1,").unwrap();
-    assert!(refusal(&rack, &example(), "T", "s1").contains("latches.json"));
+    assert!(refusal(&rack, example(), "T", "s1").contains("latches.json"));
     assert_eq!(fs::read_to_string(latches).unwrap(), "{\"format\": 1,");
 }
