@@ -17,6 +17,22 @@ impl Item {
         Item::Node(node_of(grid, End::Section(section)))
     }
 
+    /// The feeders that it is part of, or that a source supplies.
+    pub fn feeders(self, grid: &Grid) -> Vec<usize> {
+        match self {
+            Item::Switch(switch) => grid.feeders_of(switch).to_vec(),
+            Item::Node(node) => match end_of(grid, node) {
+                End::Section(section) => vec![grid.feeder_of(section)],
+                source => grid
+                    .members(source)
+                    .iter()
+                    .flat_map(|&breaker| grid.feeders_of(breaker))
+                    .copied()
+                    .collect(),
+            },
+        }
+    }
+
     pub fn id(self, grid: &Grid) -> &str {
         match self {
             Item::Node(node) => grid.end_id(end_of(grid, node)),

@@ -43,6 +43,7 @@ use setup::Setup;
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use story::Story;
 use world::World;
 
@@ -101,6 +102,16 @@ impl<'a> Lab<'a> {
         progress: &(dyn Fn(Progress) + Sync),
         follow: impl FnMut(&Record) + Send,
     ) -> Result<Summary> {
+        self.run_live(progress, follow, &|_| {})
+    }
+
+    /// As [`Lab::run`], and keeps telling `behind` how far `follow` is behind the plant. A silent host holds it back.
+    pub fn run_live(
+        &self,
+        progress: &(dyn Fn(Progress) + Sync),
+        follow: impl FnMut(&Record) + Send,
+        behind: &(dyn Fn(Duration) + Sync),
+    ) -> Result<Summary> {
         let path = self.setup.out.join(TRACE_FILE);
         let trace = TraceWriter::new(File::create(&path).about(path.display())?, self.setup.grid);
         let mark = self.setup.out.join(ROSTER_MARK);
@@ -129,7 +140,9 @@ impl<'a> Lab<'a> {
             }
             let joiners: Vec<_> = keepers.iter().map(|keeper| scope.spawn(|| keeper.keep(scope))).collect();
             let (sheaves, arrivals) = unbounded();
-            let scribe = scope.spawn(|| scribe::transcribe(arrivals, trace, follow));
+            let scribe = scope.spawn(|| {
+                scribe::transcribe(arrivals, trace, follow, |settled| behind(clock.now() - settled))
+            });
             let world = World::new(
                 self.setup,
                 &self.inputs,

@@ -16,10 +16,12 @@ pub struct Sheaf {
     pub settled: Option<(Time, Time)>,
 }
 
+/// `caught_up` is told the time before which `follow` has had every record.
 pub fn transcribe(
     sheaves: Receiver<Sheaf>,
     mut trace: TraceWriter,
     mut follow: impl FnMut(&Record),
+    caught_up: impl Fn(Time),
 ) -> io::Result<()> {
     let mut slots: BTreeMap<u64, Vec<(Time, Ev)>> = BTreeMap::new();
     let mut written = Time(0);
@@ -38,6 +40,7 @@ pub fn transcribe(
                 follow(&record);
             }
         }
+        caught_up(Time(settled.0 / SLOT_US * SLOT_US));
         trace.flush()?;
     }
     Ok(())

@@ -11,11 +11,11 @@ export class Inspector {
   /** Ends the questions about one selection when another is made. */
   #asking = new AbortController();
 
-  /** @param {GridMap} map */
-  constructor(map) {
+  /** @param {GridMap} map @param {import("larkspur/feed.js").Feed} feed */
+  constructor(map, feed) {
     this.map = map;
     this.network = map.network;
-    this.orders = new Orders(map);
+    this.orders = new Orders(map, feed);
     map.onSelect = () => {
       this.#asking.abort();
       this.#asking = new AbortController();

@@ -3,6 +3,7 @@
 import { call, describe, sleep } from "larkspur/api.js";
 import { byId, timeOfDay } from "larkspur/dom.js";
 import { EventList } from "larkspur/events.js";
+import { Feed } from "larkspur/feed.js";
 import { Inspector } from "larkspur/inspector.js";
 import { GridMap } from "larkspur/map.js";
 import { Network } from "larkspur/network.js";
@@ -12,8 +13,7 @@ const FOLLOW_MS = 100;
 const STALE_AFTER_MS = 1300;
 const QUESTION_MS = 500;
 const RETRY_MS = 1000;
-/** As many as the server keeps. */
-const KEPT_LINES = 50_000;
+const BEHIND = "The picture has fallen behind the plant. One of the cluster's hosts may be down or overloaded.";
 
 /** A picture that has stopped must never pass for a quiet grid, or be operated from. @param {string} trouble */
 function showLink(trouble) {
@@ -40,20 +40,16 @@ async function insist(path) {
 
 /** @param {GridMap} map @param {Inspector} inspector */
 async function follow(map, inspector) {
-  /** @type {Line[]} */
-  let lines = [];
-  let zeroMs = 0;
-  const events = new EventList(byId("events"), map, (t) => timeOfDay(zeroMs + t));
-  for (let cursor = 0; ; await sleep(FOLLOW_MS)) {
+  const events = new EventList(byId("events"), map, (t) => timeOfDay(feed.zeroMs + t));
+  for (; ; await sleep(FOLLOW_MS)) {
     /** @type {Update} */
-    const update = await insist(`changes/${cursor}`);
-    if (document.body.classList.contains("stale")) showLink("");
-    if (update.cursor === cursor) continue;
-    ({ cursor, zeroMs } = update);
-    lines = lines.concat(update.lines).slice(-KEPT_LINES);
+    const update = await insist(`changes/${feed.cursor}`);
+    if (!update.isLive) showLink(BEHIND);
+    else if (document.body.classList.contains("stale")) showLink("");
+    if (!feed.take(update)) continue;
     map.network.apply(update.changes);
     showLists(map);
-    events.show(lines);
+    events.show(feed.lines);
     inspector.refresh();
     map.redraw();
   }
@@ -72,7 +68,8 @@ const chart = await insist("chart");
 document.title = `${chart.name}: Larkspur live`;
 byId("name").textContent = chart.name;
 export const map = new GridMap(byId("map"), new Network(chart));
-const inspector = new Inspector(map);
+export const feed = new Feed();
+const inspector = new Inspector(map, feed);
 map.keepPlace();
 follow(map, inspector);
 keepAsking(inspector);

@@ -16,6 +16,8 @@ export const NONE = -1;
 export class Network {
   /** @type {Map<Change["state"], Map<number, Change>>} */
   #states = new Map();
+  /** Switches and nodes both have this state, so it goes by kind too. @type {Map<string, number>} */
+  #protected = new Map();
   /** Each breaker's switches. @type {Map<number, number[]>} */
   #feeders = new Map();
 
@@ -43,14 +45,15 @@ export class Network {
   reset() {
     this.#states.clear();
     for (const [at, { tie }] of this.switches.entries()) {
-      if (tie) this.#marks("open").set(at, { t: 0, state: "open", at, on: true });
+      if (tie) this.#marks("open").set(at, { t: 0, state: "open", kind: "switch", at, on: true });
     }
   }
 
   /** @param {Change[]} changes */
   apply(changes) {
     for (const change of changes) {
-      if (change.on) this.#marks(change.state).set(change.at, change);
+      if (change.state === "protected") this.#protected.set(`${change.kind} ${change.at}`, change.t);
+      else if (change.on) this.#marks(change.state).set(change.at, change);
       else this.#marks(change.state).delete(change.at);
     }
     this.supply = this.#walk();
@@ -73,6 +76,16 @@ export class Network {
     return this.#marks("refused").get(node)?.texts?.[0];
   }
 
+  /** The reason in the last refusal to name a dark section. @param {number} node */
+  reason(node) {
+    return this.#marks("refused").get(node)?.texts?.[1];
+  }
+
+  /** When the item was last held, tagged, struck or put in a mode. @param {Item} item */
+  protectedAt({ kind, at }) {
+    return [this.#protected.get(`${kind} ${at}`), this.#marks(kind === "node" ? "tagged" : "held").get(at)?.t];
+  }
+
   /** The ids of the switches where a section's tags hang. @param {number} node */
   tagHolders(node) {
     return this.#marks("tagged").get(node)?.texts ?? [];
@@ -86,6 +99,11 @@ export class Network {
   /** A feeder's switches, its ties included. @param {number} breaker */
   switchesOf(breaker) {
     return this.#feeders.get(breaker) ?? [];
+  }
+
+  /** A feeder's source and sections, and those across its ties. @param {number} breaker */
+  endsOf(breaker) {
+    return this.switchesOf(breaker).flatMap((at) => this.switches[at].ends);
   }
 
   /**

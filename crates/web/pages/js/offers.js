@@ -1,6 +1,7 @@
 // What can be done to each kind of item: orders to its controllers, and events in the lab.
 
 import { call, sleep } from "larkspur/api.js";
+import { someOf } from "larkspur/dom.js";
 import * as effects from "larkspur/effects.js";
 
 /** @typedef {import("larkspur/network.js").Network} Network */
@@ -8,38 +9,70 @@ import * as effects from "larkspur/effects.js";
 const SPELL = { for_ms: 10_000 };
 const EVENT_PATIENCE_MS = 6000;
 
-/** @param {Network} network @param {OrderRequest} request @returns {Promise<Ending>} */
-async function order(network, request) {
-  const at = network.switches.findIndex(({ id }) => id === request.switch);
-  if (network.isUp(at)) return call("orders", { body: request, patienceMs: 40_000 });
-  const state = network.is("dead", at) ? "dead" : "frozen";
-  return { outcome: "unsent", detail: `The controller of ${request.switch} is ${state}.` };
+/**
+ * Sends nothing unless all the controllers that it needs are up.
+ * @param {Network} network @param {Press} press @param {OrderRequest} request @param {number[]} needed
+ * @returns {Promise<Ending>}
+ */
+async function order(network, press, request, needed) {
+  const down = needed.find((at) => !network.isUp(at));
+  if (down === undefined) return call("orders", { body: request, press, patienceMs: 40_000 });
+  const state = network.is("dead", down) ? "dead" : "frozen";
+  return { outcome: "unsent", detail: `The controller of ${network.switches[down].id} is ${state}.` };
 }
+
+/** @param {Network} network @param {Item["kind"]} kind @param {number[]} places */
+const protections = (network, kind, places) => () =>
+  JSON.stringify(places.map((at) => network.protectedAt({ kind, at })));
 
 /**
  * A lab event has no answer, so it is done when the picture shows it.
- * @param {object} event @param {() => boolean} shows @param {string} ifNot @returns {Promise<Ending>}
+ * @param {Press} press @param {object} event @param {() => boolean} shows @param {string} ifNot @returns {Promise<Ending>}
  */
-async function happen(event, shows, ifNot = "The map does not show it yet.") {
-  await call("events", { body: event });
+async function happen(press, event, shows, ifNot = "The map does not show it yet.") {
+  await call("events", { body: event, press });
   for (const until = performance.now() + EVENT_PATIENCE_MS; !shows(); await sleep(50)) {
     if (performance.now() > until) return { outcome: "unknown", detail: ifNot };
   }
   return { outcome: "done" };
 }
 
-/** Tries every holder, and tells of the first that fails. @param {Network} network @param {number} at */
-async function liftTags(network, at) {
-  const endings = [];
-  for (const holder of network.tagHolders(at)) {
-    endings.push(await order(network, { do: "untag", switch: holder, section: network.nodes[at].id }));
-  }
-  return endings.find(({ outcome }) => outcome !== "done") ?? /** @type {Ending} */ ({ outcome: "done" });
+/** @param {Network} network @param {number} at @returns {Offer} */
+function liftTags(network, at) {
+  const [boundary, shown] = [network.boundary[at], network.tagHolders(at)];
+  const holders = boundary.filter((member) => shown.includes(network.switches[member].id));
+  return {
+    label: "Lift the tag",
+    effect: () => effects.untag(network, at),
+    ends: protections(network, "node", [at]),
+    async operate(press) {
+      // The picture shows where tags hang, so a silent controller that has none need not be heard.
+      const only = boundary.every((member) => network.isUp(member)) ? [] : shown;
+      const ending = await order(network, press, { do: "untag", section: network.nodes[at].id, at: only }, holders);
+      if (ending.outcome !== "done") return ending;
+      return { ...ending, detail: `Lifted at ${someOf(shown, Infinity)}. ${ending.detail}` };
+    },
+    aftermath() {
+      const left = network.tagHolders(at);
+      const gone = shown.filter((holder) => !left.includes(holder));
+      const lifted = gone.length ? `Lifted at ${someOf(gone, Infinity)}.` : "Nothing was lifted.";
+      return left.length ? `${lifted} It is still tagged at ${someOf(left, Infinity)}.` : lifted;
+    },
+  };
+}
+
+/** The moves among these lines on a switch's feeders. @param {Network} network @param {number} at @param {Line[]} lines */
+function moves(network, at, lines) {
+  const near = network.switches[at].ends.flatMap((end) => network.switchesOf(network.normal.breaker[end]));
+  const moved = lines.filter(({ event, item }) => ["opened", "closed"].includes(event) && near.includes(item.at));
+  return moved.length ? `Meanwhile: ${moved.map(({ text }) => text).join("; ")}.` : "";
 }
 
 /** @param {Network} network @param {number} at @returns {Offer[]} */
 function forSource(network, at) {
-  const operate = () => happen({ do: "source_off", source: network.nodes[at].id, ...SPELL }, () => network.isDark(at));
+  /** @param {Press} press */
+  const operate = (press) =>
+    happen(press, { do: "source_off", source: network.nodes[at].id, ...SPELL }, () => network.isDark(at));
   return [{ label: "Lose supply for 10 s", effect: () => effects.sourceOff(network, at), operate, lab: true }];
 }
 
@@ -48,25 +81,31 @@ function forSection(network, at) {
   const section = network.nodes[at].id;
   const isFaulted = () => network.is("faulted", at) || network.is("located", at);
   const boundary = network.boundary[at];
-  const asked = network.switches[boundary.find((member) => network.isUp(member)) ?? boundary[0]].id;
+  const asked = boundary.find((member) => network.isUp(member)) ?? boundary[0];
   return [
     network.is("tagged", at)
-      ? { label: "Lift the tag", effect: () => effects.untag(network, at), operate: () => liftTags(network, at) }
+      ? liftTags(network, at)
       : {
           label: "Hang a hot-line tag",
           effect: () => effects.tag(network, at),
-          operate: () => order(network, { do: "tag", switch: asked, section }),
+          operate: (press) => order(network, press, { do: "tag", section }, [asked]),
         },
     isFaulted() && {
       label: "Report the repair",
       effect: () => effects.repair(network, at),
-      operate: () =>
-        happen({ do: "repair", section }, () => !isFaulted(), "It is still marked as faulted. The crew keeps calling."),
+      ends: protections(network, "node", [at]),
+      operate: (press) =>
+        happen(
+          press,
+          { do: "repair", section },
+          () => !isFaulted(),
+          "It is still marked as faulted. The crew keeps calling.",
+        ),
     },
     !network.is("faulted", at) && {
       label: "Strike a fault",
       effect: () => effects.fault(network, at),
-      operate: () => happen({ do: "fault", section }, () => network.is("faulted", at)),
+      operate: (press) => happen(press, { do: "fault", section }, () => network.is("faulted", at)),
       lab: true,
     },
   ];
@@ -75,11 +114,16 @@ function forSection(network, at) {
 /** @param {Network} network @param {number} at @returns {(Offer | false)[]} */
 function forSwitch(network, at) {
   const { id, kind } = network.switches[at];
-  /** @type {(label: string, deed: OrderRequest["do"], effect: (network: Network, at: number) => string) => Offer} */
-  const offer = (label, deed, effect) => ({
+  /**
+   * @param {string} label @param {OrderRequest["do"]} deed @param {(network: Network, at: number) => string} effect
+   * @param {number[]} lifted the switches whose holds or modes it may end @returns {Offer}
+   */
+  const offer = (label, deed, effect, lifted = []) => ({
     label,
     effect: () => effect(network, at),
-    operate: () => order(network, { do: deed, switch: id }),
+    ends: protections(network, "switch", lifted),
+    operate: (press) => order(network, press, { do: deed, switch: id }, [at]),
+    aftermath: (lines) => moves(network, at, lines),
   });
   const [held, handle] = [network.is("held", at), network.is("handle", at)];
   const feeder = kind === "breaker" ? network.switchesOf(at) : [];
@@ -88,24 +132,25 @@ function forSwitch(network, at) {
   );
   return [
     !held && offer("Open and hold", "open", effects.open),
-    network.is("open", at) && !handle && offer("Close", "close", effects.close),
-    held && !handle && offer("Release", "release", effects.release),
+    network.is("open", at) && !handle && offer("Close", "close", effects.close, [at]),
+    held && !handle && offer("Release", "release", effects.release, [at]),
     handle && {
       label: "Raise the handle and release",
       effect: () => `This reports that the crew is clear. ${effects.release(network, at)}`,
-      operate: () => happen({ do: "release", switch: id }, () => !network.is("held", at), "It is still held."),
+      ends: protections(network, "switch", [at]),
+      operate: (press) =>
+        happen(press, { do: "release", switch: id }, () => !network.is("held", at), "It is still held."),
     },
-    feeder.length > 0 && offer("Return to normal", "normalize", effects.normalize),
-    manual + advising > 0 && offer("Automation on", "automation_on", effects.resume),
-    manual < feeder.length &&
-      offer("Automation off", "automation_off", () => "Its feeder will isolate faults, and restore nothing."),
+    feeder.length > 0 && offer("Return to normal", "normalize", effects.normalize, feeder),
+    manual + advising > 0 && offer("Automation on", "automation_on", effects.resume, feeder),
+    manual < feeder.length && offer("Automation off", "automation_off", effects.automationOff),
     advising < feeder.length &&
       offer("Advise only", "advise_only", () => "Its feeder will make no move until you approve it."),
-    advising > 0 && offer("Approve", "approve", effects.resume),
+    advising > 0 && offer("Approve", "approve", effects.resume, feeder),
     !network.is("dead", at) && {
       label: "Kill the controller for 10 s",
       effect: () => "The switch stays as it is, and its protection goes on.",
-      operate: () => happen({ do: "kill", switch: id, ...SPELL }, () => network.is("dead", at)),
+      operate: (press) => happen(press, { do: "kill", switch: id, ...SPELL }, () => network.is("dead", at)),
       lab: true,
     },
   ];

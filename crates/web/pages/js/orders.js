@@ -1,30 +1,24 @@
 // Select, then operate: nothing is sent until its effect has been shown, and each order ends in an outcome.
 
 import { describe, Refused } from "larkspur/api.js";
-import { button, byId, el, fill, timeOfDay } from "larkspur/dom.js";
+import { button, byId, el, fill } from "larkspur/dom.js";
 import { offersFor } from "larkspur/offers.js";
+import { Receipts } from "larkspur/receipts.js";
 
 /** A browser opens only six connections to a server, and the picture needs its own. */
 const MOST_PENDING = 3;
 
-/** @type {Record<Ending["outcome"] | "pending", [string, string]>} */
-const OUTCOMES = {
-  pending: ["plain", "Waiting for the outcome…"],
-  done: ["good", "Done."],
-  refused: ["bad", "Refused."],
-  unsent: ["bad", "Not sent."],
-  unknown: ["warn", "Outcome unknown."],
-};
+/** What the user saw, and when. Once it has lapsed it stays so. @typedef {{label: string, effect: string, ends?: string, pictureMs: number, hasLapsed: boolean}} Selected */
 
 export class Orders {
-  /** The offer that is selected, and the effect that was shown for it. @type {{label: string, effect: string} | null} */
+  /** @type {Selected | null} */
   #selected = null;
-  /** Orders under way, and those that have ended since the last was given. @type {Receipt[]} */
-  #receipts = [];
+  #receipts = new Receipts();
 
-  /** @param {import("larkspur/map.js").GridMap} map */
-  constructor(map) {
+  /** @param {import("larkspur/map.js").GridMap} map @param {import("larkspur/feed.js").Feed} feed */
+  constructor(map, feed) {
     this.map = map;
+    this.feed = feed;
   }
 
   cancel() {
@@ -34,14 +28,15 @@ export class Orders {
 
   refresh() {
     const offers = this.#offers();
+    if (this.#selected && !this.#standing(offers)) this.#selected.hasLapsed = true;
     const buttons = offers.map(({ label, lab }) => {
       const element = button(lab ? "button.lab" : "button", () => this.#select(label), label);
       element.setAttribute("aria-pressed", String(label === this.#selected?.label));
       return element;
     });
     fill(byId("actions"), ...buttons);
-    fill(byId("confirm"), ...this.#confirmation(offers));
-    fill(byId("receipts"), ...this.#receipts.map(receipt));
+    fill(byId("confirm"), ...this.#confirmation());
+    fill(byId("receipts"), ...this.#receipts.elements());
   }
 
   #offers() {
@@ -51,26 +46,30 @@ export class Orders {
   /** @param {string} label */
   #select(label) {
     const offer = this.#offers().find((offer) => offer.label === label);
-    this.#selected = offer ? { label, effect: offer.effect() } : null;
+    const { pictureMs } = this.feed;
+    this.#selected = offer
+      ? { label, effect: offer.effect(), ends: offer.ends?.(), pictureMs, hasLapsed: false }
+      : null;
     this.refresh();
   }
 
   /** The selected offer, unless it would no longer do what was shown. @param {Offer[]} offers */
   #standing(offers) {
-    return offers.find((offer) => offer.label === this.#selected?.label && offer.effect() === this.#selected.effect);
+    if (!this.#selected || this.#selected.hasLapsed) return undefined;
+    const { label, effect, ends } = this.#selected;
+    return offers.find((offer) => offer.label === label && offer.effect() === effect && offer.ends?.() === ends);
   }
 
-  /** @param {Offer[]} offers */
-  #confirmation(offers) {
+  #confirmation() {
     if (!this.#selected) return [];
-    if (!this.#standing(offers)) return [el("p.warn", "The grid has changed since you selected that. Select again.")];
-    if (this.#receipts.filter(({ ending }) => !ending).length >= MOST_PENDING) {
+    if (this.#selected.hasLapsed) return [el("p.warn", "The grid has changed since you selected that. Select again.")];
+    if (this.#receipts.pending().length >= MOST_PENDING) {
       return [el("p.warn", "Wait for the outcome of an earlier order.")];
     }
     // The second click of a double click is never consent, wherever the layout has put this button.
     const operate = button("button.operate", (event) => event.detail < 2 && this.#operate(), "Operate");
     const cancel = button("button", () => this.cancel(), "Cancel");
-    return [el("strong", this.#title()), el("p", this.#selected.effect), el("p.chips", operate, cancel)];
+    return [el("strong", this.#title()), el("p.effect", this.#selected.effect), el("p.chips", operate, cancel)];
   }
 
   #title() {
@@ -80,27 +79,23 @@ export class Orders {
 
   async #operate() {
     const offer = this.#standing(this.#offers());
-    if (!offer) return;
-    /** @type {Receipt} */
-    const given = { at: Date.now(), title: this.#title() };
-    this.#receipts = [given, ...this.#receipts.filter(({ ending }) => !ending)];
+    if (!offer || !this.#selected) return;
+    const press = { id: freshId(), selectedMs: this.#selected.pictureMs, cursor: this.feed.cursor };
+    const [end, linesSince] = [this.#receipts.begin(this.#title()), this.feed.mark()];
     this.cancel();
-    given.ending = await offer.operate().catch(failure);
+    const ending = await offer.operate(press).catch(failure);
+    // An order can fail halfway.
+    if (offer.aftermath && ["refused", "unknown"].includes(ending.outcome)) {
+      const shown = (await this.feed.catchUp()) ? offer.aftermath(linesSince()) : "What it changed is not known.";
+      ending.detail = `${ending.detail} ${shown}`.trim();
+    }
+    end(ending);
     this.refresh();
   }
 }
 
-/** @param {Receipt} given */
-function receipt({ at, title, ending }) {
-  const [tone, outcome] = OUTCOMES[ending?.outcome ?? "pending"];
-  const said = [
-    el("span.time", timeOfDay(at)),
-    ` ${title}. `,
-    el(`strong.${tone}`, outcome),
-    ` ${ending?.detail ?? ""}`,
-  ];
-  return el(`p.receipt.${tone}`, el("span.said", ...said));
-}
+/** As many bits as a number holds exactly. */
+const freshId = () => Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);
 
 /** @param {unknown} error @returns {Ending} */
 function failure(error) {

@@ -38,15 +38,17 @@ type SwitchState =
   | "fault_sensor"
   | "voltage_sensor"
   | "manual"
-  | "advising";
+  | "advising"
+  | "protected";
 type NodeState = "faulted" | "located" | "off" | "tagged" | "refused";
 
 interface Change {
   t: number;
   state: SwitchState | NodeState;
+  kind: Item["kind"];
   at: number;
   on: boolean;
-  /** For a refusal its sentence, and for a tag the ids of the switches where it hangs. */
+  /** For a refusal its sentence and its reason, and for a tag the ids of the switches where it hangs. */
   texts?: string[];
 }
 
@@ -67,6 +69,10 @@ interface Update {
   cursor: number;
   /** The trace's time 0, since 1970. */
   zeroMs: number;
+  /** The server's clock, and the time on it up to which the picture is complete. */
+  clockMs: number;
+  pictureMs: number;
+  isLive: boolean;
   changes: Change[];
   lines: Line[];
 }
@@ -92,8 +98,18 @@ interface OrderRequest {
     | "automation_on"
     | "advise_only"
     | "approve";
-  switch: string;
+  switch?: string;
   section?: string;
+  /** The switches that are to take an order about a section, if not its whole boundary. */
+  at?: string[];
+}
+
+/** One press of Operate. */
+interface Press {
+  id: number;
+  /** The time of the picture on which it was selected, and the cursor of the one on which it was operated. */
+  selectedMs: number;
+  cursor: number;
 }
 
 interface Ending {
@@ -105,7 +121,11 @@ interface Ending {
 interface Offer {
   label: string;
   effect: () => string;
-  operate: () => Promise<Ending>;
+  operate: (press: Press) => Promise<Ending>;
+  /** The holds, tags, modes or faults that it would end. It differs once anybody sets one anew. */
+  ends?: () => string;
+  /** What the picture shows of an order that was not simply done, given the events since. */
+  aftermath?: (lines: Line[]) => string;
   /** It is trouble that the lab makes, and no operator's order. */
   lab?: boolean;
 }

@@ -23,7 +23,9 @@ const name = process.env.BROWSER ?? "chromium";
 const browser = await puppeteer.launch({
   executablePath: execFileSync("which", [name], { encoding: "utf8" }).trim(),
   // Chromium has no sandbox for root, as in a container. It is shown only the project's own pages.
-  ...(name.includes("firefox") ? { browser: "firefox" } : { args: ["--no-sandbox"] }),
+  ...(name.includes("firefox")
+    ? { browser: "firefox" }
+    : { args: ["--no-sandbox", "--disable-background-networking"] }),
 });
 const errors = [];
 after(async () => {

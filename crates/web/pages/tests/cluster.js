@@ -17,15 +17,43 @@ export async function cluster(write = writeGrid) {
   const page = await open(url);
   await shows(page, "#tiles", "controllers up");
 
+  /** Waits until the page has shown no news for a while, as a person would before giving an order. */
+  const quiet = (ms = 400) =>
+    page.evaluate(async (ms) => {
+      const { feed } = await import("larkspur/live.js");
+      for (let cursor = -1; cursor !== feed.cursor; ) {
+        cursor = feed.cursor;
+        await new Promise((wake) => setTimeout(wake, ms));
+        if (!(await feed.catchUp())) cursor = -1;
+      }
+    }, ms);
+
+  async function select(id, label) {
+    await find(page, id);
+    await shows(page, "button", new RegExp(`^${label}$`));
+    await quiet();
+    await press(page, label);
+    await shows(page, "#confirm", "Operate");
+  }
+
   /** Selects, checks what the page says will happen, operates, and checks the outcome. */
   async function operate(id, label, effect = "", outcome = "Done.") {
-    await find(page, id);
-    await press(page, label);
+    await select(id, label);
     await shows(page, "#confirm p", effect);
     await press(page, "Operate");
     await shows(page, ".receipt:first-child", `${id}: ${label}.`);
     await shows(page, ".receipt:first-child", outcome);
   }
   const strike = (event) => larkspur("cluster", "event", folder, JSON.stringify(event));
-  return { url, folder, page, stop, operate, strike, ask: (...args) => larkspur("ask", folder, ...args) };
+  return {
+    url,
+    folder,
+    page,
+    stop,
+    quiet,
+    select,
+    operate,
+    strike,
+    ask: (...args) => larkspur("ask", folder, ...args),
+  };
 }

@@ -27,3 +27,24 @@ export function writeGrid(path) {
   writeFileSync(path, JSON.stringify(grid));
   return path;
 }
+
+/** The backup has room for n2, and for n3 too once s2 is off. */
+export function writeCrowdedGrid(path) {
+  const loads = { n1: 500, n2: 1000, n3: 1000, s1: 300, s2: 1000 };
+  const grid = {
+    format: 1,
+    name: "Crowded",
+    sources: [{ id: "North" }, { id: "South" }],
+    sections: Object.entries(loads).map(([id, load_kw]) => ({ id, load_kw })),
+    switches: [
+      line("BN", "North", "n1", { kind: "breaker", rating_kw: 4000 }),
+      line("N1", "n1", "n2"),
+      line("N2", "n2", "n3"),
+      line("T", "n2", "s1", { normal: "open" }),
+      line("S1", "s1", "s2"),
+      line("BS", "South", "s1", { kind: "breaker", rating_kw: 2700 }),
+    ],
+  };
+  writeFileSync(path, JSON.stringify(grid));
+  return path;
+}

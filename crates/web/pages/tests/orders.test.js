@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { find, HOSTILE, lacks, press, shows, texts } from "./browser.js";
 import { cluster } from "./cluster.js";
 
-const { page, operate, strike, ask } = await cluster();
+const { page, quiet, select, operate, strike, ask } = await cluster();
 const isNormal = () => shows(page, "#off-normal", "Everything is normal.");
 
 async function whileDead(id, steps) {
@@ -52,16 +52,17 @@ test("a selection lapses when the grid changes under it", async () => {
   await isNormal();
 });
 
-test("every tag on a section is lifted, and the mark stays for one that can't be", async () => {
+test("every tag on a section is lifted and named, or none is", async () => {
   for (const holder of ["N1", "N2", "T"]) ask("tag", "n2", "--at", holder);
   await find(page, "n2");
   await shows(page, "#facts dd", "N1, N2 and T");
   await whileDead("N2", async () => {
     await operate("n2", "Lift the tag", "", "Not sent. The controller of N2 is dead.");
-    await shows(page, "#facts dd", /^N2$/);
+    await quiet();
+    await shows(page, "#facts dd", "N1, N2 and T");
     await shows(page, "#off-normal .row", "n2hot-line tag");
   });
-  await operate("n2", "Lift the tag");
+  await operate("n2", "Lift the tag", "lifts the tag at N1, N2 and T", "Done. Lifted at N1, N2 and T.");
   await isNormal();
   assert.doesNotMatch(ask("why", "n2"), /tag/);
 });
@@ -105,8 +106,7 @@ test("a pulled handle, another scheme's trip and local mode are each named", asy
 test("a return to normal says whose supply will blink", async () => {
   for (const order of ["open N2", "open N1", "close T", "release N1"]) ask(...order.split(" "));
   await shows(page, "#backups .row", "BS");
-  await find(page, "BN");
-  await press(page, "Return to normal");
+  await select("BN", "Return to normal");
   await shows(page, "#confirm", "supply blinks on n2 (600 kW, 60 customers)");
   await press(page, "Cancel");
   for (const order of ["open T", "close N1", "release T", "close N2"]) ask(...order.split(" "));
@@ -116,12 +116,13 @@ test("a return to normal says whose supply will blink", async () => {
 test("a repair says what it will energize, and a double click strikes no new fault", async () => {
   await operate("n1", "Strike a fault", "BN will trip. It cuts off n1, n2 and");
   await shows(page, "#lines", "T closes");
+  await quiet(1500);
   await press(page, "Report the repair", { count: 2 });
   await shows(page, "#confirm", /every crew is clear of n1\. .* may then energize n1.*within a second/);
   await press(page, "Operate", { count: 2, delay: 300 });
   await shows(page, ".receipt", "n1: Report the repair. Done.");
   await shows(page, "#outages", "Every section is live.");
-  await operate("BN", "Return to normal", "It energizes nothing that is dark.");
+  await operate("BN", "Return to normal", "It energizes nothing now.");
   await isNormal();
   assert.equal((await texts(page, "#lines .fault")).length, 1);
 });

@@ -6,10 +6,13 @@ use larkspur_grid::Grid;
 use larkspur_scenario::Record;
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-/// The largest storm that is promised makes about half as many. `KEPT_LINES` in pages/js/live.js.
+/// The largest storm that is promised makes about half as many. `KEPT_LINES` in pages/js/feed.js.
 const KEPT_LINES: usize = 50_000;
+
+/// A picture that is further behind the plant is not live.
+const LIVE_WITHIN_MS: u64 = 1800;
 
 pub struct Board {
     sequence: Sequence,
@@ -21,6 +24,9 @@ pub struct Board {
     lines: VecDeque<(u64, Line)>,
     /// The trace's time 0 in milliseconds since 1970, going by the record that arrived soonest.
     zero_ms: f64,
+    began: Instant,
+    /// Up to when, by [`Board::clock_ms`], it has every record. None if they come as they happen.
+    complete_ms: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -28,6 +34,9 @@ pub struct Board {
 pub struct Update {
     cursor: u64,
     zero_ms: f64,
+    clock_ms: u64,
+    picture_ms: u64,
+    is_live: bool,
     changes: Vec<Change>,
     lines: Vec<Line>,
 }
@@ -35,7 +44,46 @@ pub struct Update {
 impl Board {
     pub fn new() -> Board {
         let (changes, newest, lines) = Default::default();
-        Board { sequence: Sequence::default(), cursor: 1, changes, newest, lines, zero_ms: f64::INFINITY }
+        Board {
+            sequence: Sequence::default(),
+            cursor: 1,
+            changes,
+            newest,
+            lines,
+            zero_ms: f64::INFINITY,
+            began: Instant::now(),
+            complete_ms: None,
+        }
+    }
+
+    pub fn cursor(&self) -> u64 {
+        self.cursor
+    }
+
+    pub fn clock_ms(&self) -> u64 {
+        self.began.elapsed().as_millis() as u64
+    }
+
+    pub fn catch_up(&mut self, age: Duration) {
+        self.complete_ms = Some(self.began.elapsed().saturating_sub(age).as_millis() as u64);
+    }
+
+    fn picture_ms(&self) -> u64 {
+        self.complete_ms.unwrap_or_else(|| self.clock_ms())
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.clock_ms().saturating_sub(self.picture_ms()) <= LIVE_WITHIN_MS
+    }
+
+    /// Whether a preview made at `cursor` may be out of date, on the item's feeders or those tied to them.
+    pub fn has_changed_near(&self, grid: &Grid, item: Item, cursor: u64) -> bool {
+        let own = item.feeders(grid);
+        let is_near = |feeder: &usize| {
+            own.iter().any(|own| own == feeder || grid.feeders()[*own].tied.contains(feeder))
+        };
+        let mut changes = self.changes.range(cursor.saturating_add(1)..).map(|(_, change)| change);
+        changes.any(|change| change.state.bears_on_supply() && change.item.feeders(grid).iter().any(is_near))
     }
 
     pub fn observe(&mut self, grid: &Grid, record: &Record) {
@@ -64,6 +112,9 @@ impl Board {
         Update {
             cursor: self.cursor,
             zero_ms: self.zero_ms,
+            clock_ms: self.clock_ms(),
+            picture_ms: self.picture_ms(),
+            is_live: self.is_live(),
             changes: changes.collect(),
             lines: lines.map(|(_, line)| line.clone()).collect(),
         }

@@ -1,12 +1,13 @@
 //! Questions and orders that the page puts to the controllers themselves, as any operator's client would.
 
 use super::Cluster;
-use crate::chart::end_of;
+use super::press::Press;
+use crate::chart::{Item, end_of};
 use axum::http::StatusCode;
-use larkspur_grid::Position;
-use larkspur_mesh::Order;
-use larkspur_node::inquiry::{Console, Owner};
-use larkspur_node::operator::{Client, Contact, Outcome};
+use larkspur_grid::{Position, Side};
+use larkspur_mesh::{Order, OrderId};
+use larkspur_node::inquiry::{Console, OrderReport, Owner};
+use larkspur_node::operator::Contact;
 use larkspur_scenario::Request;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -14,7 +15,8 @@ use std::time::Duration;
 
 const QUESTION_PATIENCE: Duration = Duration::from_secs(1);
 const ORDER_PATIENCE: Duration = Duration::from_secs(10);
-const NORMALIZE_PATIENCE: Duration = Duration::from_secs(35);
+/// A return to normal and an approval go along the whole feeder.
+const FEEDER_PATIENCE: Duration = Duration::from_secs(35);
 
 pub type Reply<T> = Result<T, (StatusCode, String)>;
 
@@ -33,14 +35,17 @@ pub struct Belief {
 #[serde(deny_unknown_fields)]
 pub struct OrderRequest {
     r#do: Request,
-    switch: String,
+    switch: Option<String>,
     section: Option<String>,
+    /// The switches that are to take an order about a section. With none, it goes to the whole boundary.
+    #[serde(default)]
+    at: Vec<String>,
 }
 
 #[derive(Serialize)]
 #[serde(tag = "outcome", content = "detail", rename_all = "snake_case")]
 pub enum Ending {
-    Done,
+    Done(String),
     Refused(String),
     Unknown(String),
 }
@@ -64,34 +69,73 @@ pub fn why_dark(cluster: &Cluster, node: usize) -> Reply<String> {
     Ok(why.map_err(|_| silence(format!("No controller on the boundary of {id} answers.")))?.to_string())
 }
 
-pub fn order(cluster: &Cluster, request: OrderRequest) -> Reply<Ending> {
-    let contact = contact(cluster, &request.switch)?;
-    let side = request.section.and_then(|section| contact.side_at(&section));
-    let side = side.ok_or_else(|| unknown("section at that switch"));
-    let order = match request.r#do {
+pub fn order(cluster: &Cluster, press: Press, request: &OrderRequest) -> Reply<Ending> {
+    let (grid, id) = (&cluster.grid, OrderId(press.id));
+    let order = |side| match request.r#do {
         Request::Open => Order::Open,
         Request::Close => Order::Close,
         Request::Release => Order::Release,
         Request::Normalize => Order::Normalize,
-        Request::Tag => Order::HotLine(side?, true),
-        Request::Untag => Order::HotLine(side?, false),
+        Request::Tag => Order::HotLine(side, true),
+        Request::Untag => Order::HotLine(side, false),
         Request::AutomationOff => Order::Automation(false),
         Request::AutomationOn => Order::Automation(true),
         Request::AdviseOnly => Order::AdviseOnly,
         Request::Approve => Order::Approve,
     };
-    let patience = if order == Order::Normalize { NORMALIZE_PATIENCE } else { ORDER_PATIENCE };
-    let mut client = Client::new(std::slice::from_ref(contact), patience).map_err(failure)?;
-    client.sign("live page".parse().expect("it is a short name"));
-    let id = &contact.id;
-    Ok(match client.order(contact, Client::fresh_order_id(), order) {
-        Ok(Outcome::Done) => Ending::Done,
-        Ok(Outcome::Refused(refusal)) => Ending::Refused(refusal.detail),
-        Ok(Outcome::Interrupted) => {
-            Ending::Unknown(format!("The controller of {id} restarted after taking the order."))
+    let reports = if matches!(request.r#do, Request::Tag | Request::Untag) {
+        let name = request.section.as_deref().unwrap_or_default();
+        let section = grid.section_index(name).ok_or_else(|| unknown("section"))?;
+        let mut console = console_for(cluster, press, request.r#do, Item::section(grid, section))?;
+        if request.at.is_empty() {
+            vec![console.order_for_section(name, None, id, order)]
+        } else {
+            request.at.iter().map(|at| console.order_for_section(name, Some(at), id, order)).collect()
         }
-        Err(_) => Ending::Unknown(format!("The controller of {id} did not answer, and may yet act.")),
+    } else {
+        let name = request.switch.as_deref().unwrap_or_default();
+        let switch = grid.switch_index(name).ok_or_else(|| unknown("controller"))?;
+        let mut console = console_for(cluster, press, request.r#do, Item::Switch(switch))?;
+        vec![console.order(contact(cluster, name)?, id, order(Side::A))]
+    };
+    Ok(match reports.into_iter().collect::<Result<Vec<_>, _>>() {
+        Ok(reports) => ending(&reports.into_iter().flat_map(|report| report.orders).collect::<Vec<_>>()),
+        Err(_) => Ending::Unknown("A controller did not answer, and may yet act.".to_owned()),
     })
+}
+
+fn console_for(cluster: &Cluster, press: Press, request: Request, item: Item) -> Reply<Console> {
+    let is_for_feeder = matches!(request, Request::Normalize | Request::Approve);
+    let patience = if is_for_feeder { FEEDER_PATIENCE } else { ORDER_PATIENCE };
+    let console = Console::new(Arc::clone(&cluster.roster), patience).map_err(failure)?;
+    let console = console.signed("live page".parse().expect("it is a short name"));
+    match request {
+        // A protection counts from now. Dated at its select, it would yield to a lift that was selected before it stood.
+        Request::Open | Request::Tag | Request::AutomationOff | Request::AdviseOnly => Ok(console),
+        _ => Ok(console.dated(press.date_lift(cluster, item)?)),
+    }
+}
+
+/// What several controllers' answers come to. Any doubt outweighs a refusal.
+fn ending(reports: &[OrderReport]) -> Ending {
+    const DOUBT: &str = "Outcome unknown: ";
+    let mut details: Vec<&str> = reports.iter().filter_map(|report| report.detail.as_deref()).collect();
+    details.dedup();
+    let detail = details.join(" ");
+    if detail.contains(DOUBT) {
+        let mut parts = detail.split(DOUBT);
+        let first = parts.next().unwrap_or_default().to_owned();
+        Ending::Unknown(parts.fold(first, |said, part| said + &capitalized(part)))
+    } else if reports.iter().all(|report| report.outcome == "done") {
+        Ending::Done(detail)
+    } else {
+        Ending::Refused(detail)
+    }
+}
+
+fn capitalized(text: &str) -> String {
+    let mut letters = text.chars();
+    letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).collect()
 }
 
 /// Each question has its own socket, so that a dead controller holds up no other.

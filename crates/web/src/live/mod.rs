@@ -3,6 +3,7 @@
 mod board;
 mod controllers;
 mod guard;
+mod press;
 mod routes;
 
 use crate::Error;
@@ -11,16 +12,18 @@ use guard::Guard;
 use larkspur_grid::Grid;
 use larkspur_node::operator::Roster;
 use larkspur_scenario::{Event, Record};
+use press::Presses;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
-use tokio::sync::oneshot;
+use std::time::Duration;
+use tokio::sync::{Semaphore, oneshot};
 
 /// Makes a scenario event happen now, or says why it can't.
 pub type Strike = Box<dyn Fn(Event) -> Result<(), String> + Send + Sync>;
 
-/// How many questions and orders to controllers may be under way at once. More wait their turn.
+/// How many questions to controllers may be under way at once. More wait their turn, but no order does.
 const QUESTIONS_AT_ONCE: usize = 16;
 
 /// Serves the page until it is dropped.
@@ -35,6 +38,8 @@ struct Cluster {
     roster: Arc<Roster>,
     strike: Strike,
     board: Mutex<Board>,
+    presses: Presses,
+    questions: Arc<Semaphore>,
 }
 
 impl Cluster {
@@ -50,8 +55,14 @@ impl LivePage {
         roster: Roster,
         strike: Strike,
     ) -> Result<LivePage, Error> {
-        let cluster =
-            Arc::new(Cluster { grid, roster: Arc::new(roster), strike, board: Mutex::new(Board::new()) });
+        let cluster = Arc::new(Cluster {
+            grid,
+            roster: Arc::new(roster),
+            strike,
+            board: Mutex::new(Board::new()),
+            presses: Presses::default(),
+            questions: Arc::new(Semaphore::new(QUESTIONS_AT_ONCE)),
+        });
         LivePage::serve(address, cluster).map_err(|cause| Error::Serve { address, cause })
     }
 
@@ -66,10 +77,7 @@ impl LivePage {
         let url = format!("http://{shown}/#{}", guard.token);
         let router = routes::router(Arc::clone(&cluster), guard);
 
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .max_blocking_threads(QUESTIONS_AT_ONCE)
-            .build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
         runtime.spawn(axum::serve(listener, router).into_future());
         let (stop, stopped) = oneshot::channel();
@@ -88,6 +96,11 @@ impl LivePage {
     /// Takes every record of the cluster's trace, in order.
     pub fn observe(&self, record: &Record) {
         self.cluster.board().observe(&self.cluster.grid, record);
+    }
+
+    /// Says that every record older than `age` has been observed. The page is live only while this keeps up.
+    pub fn caught_up(&self, age: Duration) {
+        self.cluster.board().catch_up(age);
     }
 }
 

@@ -4,14 +4,16 @@ use super::Cluster;
 use super::board::Update;
 use super::controllers::{self, OrderRequest, Reply};
 use super::guard::{self, Guard};
+use super::press::Press;
 use crate::chart::Chart;
 use crate::page;
+use crate::sequence::subject;
 use axum::extract::{DefaultBodyLimit, Path, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
-use larkspur_scenario::Event;
+use larkspur_scenario::{Action, Event};
 use serde::Serialize;
 use std::sync::Arc;
 
@@ -42,22 +44,55 @@ async fn changes(State(cluster): Shared, Path(cursor): Path<u64>) -> Json<Update
 }
 
 async fn view(State(cluster): Shared, Path(switch): Path<usize>) -> Response {
-    blocking(move || controllers::view(&cluster, switch)).await
+    question(cluster, move |cluster| controllers::view(cluster, switch)).await
 }
 
 async fn why(State(cluster): Shared, Path(node): Path<usize>) -> Response {
-    blocking(move || controllers::why_dark(&cluster, node)).await
+    question(cluster, move |cluster| controllers::why_dark(cluster, node)).await
 }
 
-async fn order(State(cluster): Shared, Json(request): Json<OrderRequest>) -> Response {
-    blocking(move || controllers::order(&cluster, request)).await
+async fn order(State(cluster): Shared, headers: HeaderMap, Json(request): Json<OrderRequest>) -> Response {
+    operate(cluster, headers, move |cluster, press| controllers::order(cluster, press, &request)).await
 }
 
-async fn strike(State(cluster): Shared, body: String) -> Response {
-    blocking(move || {
+async fn strike(State(cluster): Shared, headers: HeaderMap, body: String) -> Response {
+    operate(cluster, headers, move |cluster, press| {
         let event = Event::parse(&body, &cluster.grid)
             .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+        if matches!(event.action, Action::Repair { .. } | Action::Release { .. }) {
+            press.date_lift(cluster, subject(&cluster.grid, event.action))?;
+        }
         (cluster.strike)(event).map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))
+    })
+    .await
+}
+
+/// One that is abandoned while it waits its turn is never asked.
+async fn question<T: Serialize + Send + 'static>(
+    cluster: Arc<Cluster>,
+    ask: impl FnOnce(&Cluster) -> Reply<T> + Send + 'static,
+) -> Response {
+    let turn = Arc::clone(&cluster.questions).acquire_owned().await;
+    blocking(move || {
+        let _turn = turn;
+        ask(&cluster)
+    })
+    .await
+}
+
+async fn operate<T: Serialize>(
+    cluster: Arc<Cluster>,
+    headers: HeaderMap,
+    act: impl FnOnce(&Cluster, Press) -> Reply<T> + Send + 'static,
+) -> Response {
+    blocking(move || {
+        let press = Press::of(&cluster, &headers)?;
+        cluster.presses.once(press, || {
+            if !cluster.board().is_live() {
+                return Err((StatusCode::SERVICE_UNAVAILABLE, "The picture is not live.".to_owned()));
+            }
+            act(&cluster, press)
+        })
     })
     .await
 }

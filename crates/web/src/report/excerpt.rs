@@ -44,7 +44,9 @@ impl<'g> Excerpt<'g> {
                 break;
             }
             let placed = |change: Change| Some(Change { item: chart.place(change.item)?, ..change });
-            changes.extend(entry.changes.into_iter().filter_map(placed));
+            // Only a page that takes orders has a use for this state.
+            let shown = entry.changes.into_iter().filter(|change| change.state != State::Protected);
+            changes.extend(shown.filter_map(placed));
             let line = chart.place(entry.line.item).map(|item| Line { item, ..entry.line });
             lines.extend(line.filter(|line| !line.routine));
         }

@@ -26,6 +26,19 @@ pub enum State {
     Off,
     Tagged,
     Refused,
+    /// Set anew by each hold, tag, mode or fault, even where one stands already and nothing else shows it.
+    Protected,
+}
+
+impl State {
+    /// Whether it decides what an order will energize, or is something that an order ends.
+    pub fn bears_on_supply(self) -> bool {
+        use State::*;
+        matches!(
+            self,
+            Open | Held | Handle | Manual | Advising | Faulted | Located | Off | Tagged | Protected
+        )
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -35,7 +48,7 @@ pub struct Change {
     #[serde(flatten)]
     pub item: Item,
     pub on: bool,
-    /// For a refusal its sentence, and for a tag the ids of the switches where it hangs.
+    /// For a refusal its sentence and its reason, and for a tag the ids of the switches where it hangs.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub texts: Vec<String>,
 }

@@ -5,13 +5,14 @@ mod layout;
 mod sentences;
 
 pub use entry::{Change, Entry, Line, State};
+pub use sentences::subject;
 
 use crate::chart::Item;
 use crate::words::{seconds, some_of};
 use larkspur_grid::{Grid, Position};
 use larkspur_scenario::{Action, Cause, Ev, Record, Refusal};
 use layout::Layout;
-use sentences::{begun, ended, latched, order, subject, who};
+use sentences::{begun, ended, latched, order, who};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 #[derive(Default)]
@@ -49,7 +50,8 @@ impl Sequence {
                     }
                     _ => {}
                 }
-                self.spell(begun(grid, t, event.action), event.action, true, grid)
+                let entry = self.spell(begun(grid, t, event.action), event.action, true, grid);
+                if protects(event.action) { entry.setting(State::Protected, true) } else { entry }
             }
             Ev::End(ref event) => self.spell(ended(grid, t, event.action), event.action, false, grid),
             Ev::Command { switch, to } => {
@@ -155,7 +157,7 @@ impl Sequence {
     }
 
     fn refused(&mut self, grid: &Grid, t: f64, refusal: &Refusal) -> Entry {
-        let Refusal { by, sections, detail, request, .. } = refusal;
+        let Refusal { by, sections, detail, request, reason } = refusal;
         let id = &grid.switches()[*by].id;
         let Some(&first) = sections.first() else {
             let order = request.map_or("obey".into(), |request| order(grid, request, None));
@@ -168,7 +170,12 @@ impl Sequence {
         for &section in sections {
             if self.refusals.insert(section, detail.clone()).as_ref() != Some(detail) {
                 let said = format!("At {}, {id} said: {detail}", seconds(t));
-                entry.change(State::Refused, Item::section(grid, section), true, vec![said]);
+                entry.change(
+                    State::Refused,
+                    Item::section(grid, section),
+                    true,
+                    vec![said, reason.to_string()],
+                );
                 entry.line.routine = false;
             }
         }
@@ -211,4 +218,17 @@ impl Sequence {
         }
         entry
     }
+}
+
+fn protects(action: Action) -> bool {
+    matches!(
+        action,
+        Action::Open { .. }
+            | Action::HandOpen { .. }
+            | Action::Trip { .. }
+            | Action::Tag { .. }
+            | Action::Fault { .. }
+            | Action::AutomationOff { .. }
+            | Action::AdviseOnly { .. }
+    )
 }

@@ -87,6 +87,11 @@ fn serve(args: &Args, announce: impl Fn(&Answer) -> miette::Result<()> + Sync) -
         Ok(page) => page.iter().for_each(|page| page.observe(record)),
         Err(_) => stop.raise(),
     };
+    let behind = |age| {
+        if let Some(Ok(Some(page))) = page.get() {
+            page.caught_up(age);
+        }
+    };
     std::thread::scope(|scope| {
         scope.spawn(|| desk.serve(&grid, &lab.handle(), stop));
         scope.spawn(|| {
@@ -94,7 +99,7 @@ fn serve(args: &Args, announce: impl Fn(&Answer) -> miette::Result<()> + Sync) -
                 std::thread::sleep(LOOK_EVERY);
             }
         });
-        let outcome = lab.run(&|_: Progress| {}, follow);
+        let outcome = lab.run_live(&|_: Progress| {}, follow, &behind);
         stop.raise();
         outcome
     })?;

@@ -1,0 +1,94 @@
+// Which dark sections may go live after an order. The controllers choose their own way, so these are upper bounds.
+
+import { NONE } from "larkspur/network.js";
+
+/** @typedef {import("larkspur/network.js").Network} Network */
+/** The switch whose hold an order ends, or the section whose last fault or tag it ends. @typedef {{hold?: number, section?: number}} Lifted */
+
+/** Room that is freed on one feeder can go to its neighbour, and by a transfer to that one's neighbour. */
+const TIES_AWAY = 2;
+
+/**
+ * The dark sections that have a way from a source, past no hold, tag or located fault.
+ * @param {Network} network @param {Lifted} lifted
+ */
+function feedable(network, { hold, section }) {
+  /** @param {number} at */
+  const mayClose = (at) => at === hold || !network.is("held", at) || !network.is("open", at);
+  /** @param {number} node */
+  const mayBeLive = (node) =>
+    node === section || !network.isDark(node) || !(network.is("located", node) || network.is("tagged", node));
+  const reached = new Set(network.sources);
+  for (const node of reached) {
+    const onward = network.boundary[node].filter(mayClose).map((at) => network.across(at, node));
+    for (const next of onward.filter(mayBeLive)) reached.add(next);
+  }
+  return network.darkSections().filter((node) => reached.has(node));
+}
+
+/**
+ * The whole outages that these are part of. They run on past holds, tags and faults, since what lies beyond one may
+ * have a tie of its own.
+ * @param {Network} network @param {number[]} starts
+ */
+function outages(network, starts) {
+  /** @param {number} node */
+  const isOut = (node) => network.isDark(node) && !network.nodes[node].source;
+  const reached = new Set(starts.filter(isOut));
+  for (const node of reached) {
+    for (const next of network.boundary[node].map((at) => network.across(at, node)).filter(isOut)) reached.add(next);
+  }
+  return reached;
+}
+
+/** The feeders that these belong to, or are fed from. @param {Network} network @param {Iterable<number>} nodes */
+function feedersOf(network, nodes) {
+  const feeders = [...nodes].flatMap((node) => [network.normal.breaker[node], network.supply.breaker[node]]);
+  return new Set(feeders.filter((breaker) => breaker !== NONE));
+}
+
+/** @param {Network} network @param {Set<number>} feeders */
+const outagesOn = (network, feeders) =>
+  outages(
+    network,
+    network.darkSections().filter((node) => feeders.has(network.normal.breaker[node])),
+  );
+
+/** The feeders that may gain room when load leaves these. @param {Network} network @param {Set<number>} feeders */
+function neighbourhood(network, feeders) {
+  /** @param {number} breaker */
+  const sourceOf = (breaker) => network.switches[breaker].ends.find((end) => network.nodes[end].source);
+  const sources = new Set([...feeders].map(sourceOf));
+  let near = new Set(network.breakers().filter((breaker) => sources.has(sourceOf(breaker))));
+  for (let hop = 0; hop < TIES_AWAY; hop++) {
+    const ends = [...near].flatMap((breaker) => network.endsOf(breaker));
+    near = feedersOf(network, ends);
+  }
+  return near;
+}
+
+/** Room doesn't bring back what the controllers keep dark for a hold that still stands. @param {Network} network @param {number[]} sections */
+function withoutHeld(network, sections) {
+  const besideHolds = network.all("held").flatMap((at) => network.switches[at].ends);
+  const behindHolds = outages(network, besideHolds);
+  return sections.filter((node) => !behindHolds.has(node) || network.reason(node) !== "held_open");
+}
+
+/**
+ * For an order that lets the controllers close: what it may energize on these nodes' feeders, and in other outages.
+ * @param {Network} network @param {number[]} starts @param {Lifted} lifted
+ */
+export function afterLifting(network, starts, lifted = {}) {
+  const own = outagesOn(network, feedersOf(network, starts));
+  const others = outagesOn(network, neighbourhood(network, feedersOf(network, [...starts, ...own])));
+  const dark = feedable(network, lifted);
+  const waiting = dark.filter((node) => others.has(node) && !own.has(node));
+  return { near: dark.filter((node) => own.has(node)), waiting: withoutHeld(network, waiting) };
+}
+
+/** For an order that only takes load off these nodes' feeders. @param {Network} network @param {number[]} starts */
+export function afterShedding(network, starts) {
+  const near = outagesOn(network, neighbourhood(network, feedersOf(network, starts)));
+  const waiting = feedable(network, {}).filter((node) => near.has(node));
+  return withoutHeld(network, waiting);
+}

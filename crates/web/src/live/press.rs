@@ -1,0 +1,73 @@
+//! One press of Operate. It acts once, however often it is sent, and only on the grid that its user saw.
+
+use super::Cluster;
+use super::controllers::Reply;
+use crate::chart::Item;
+use axum::http::{HeaderMap, StatusCode};
+use larkspur_node::operator::{Client, FirstAsked};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::time::Duration;
+
+const HEADER: &str = "larkspur-press";
+const REMEMBERED: usize = 4096;
+
+/// `Press` in pages/js/types.d.ts.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Press {
+    pub id: u64,
+    /// The time of the picture on which it was selected. It is the server's own, so no delay makes it later.
+    selected_ms: u64,
+    /// The picture on which it was operated. The page has judged the changes up to there.
+    cursor: u64,
+}
+
+impl Press {
+    /// A request that names no press is one of its own, made on the present picture.
+    pub fn of(cluster: &Cluster, headers: &HeaderMap) -> Reply<Press> {
+        let Some(header) = headers.get(HEADER) else {
+            let board = cluster.board();
+            let id = Client::fresh_order_id().0;
+            return Ok(Press { id, selected_ms: board.clock_ms(), cursor: board.cursor() });
+        };
+        serde_json::from_slice(header.as_bytes())
+            .map_err(|error| (StatusCode::BAD_REQUEST, format!("{HEADER}: {error}")))
+    }
+
+    /// For an order that may energize something at `item`. Gives its date, unless the grid there has moved on.
+    pub fn date_lift(self, cluster: &Cluster, item: Item) -> Reply<FirstAsked> {
+        let board = cluster.board();
+        if board.has_changed_near(&cluster.grid, item, self.cursor) {
+            let sentence = "The grid changed while the order was on its way. Select again.";
+            return Err((StatusCode::CONFLICT, sentence.to_owned()));
+        }
+        Ok(FirstAsked::ago(Duration::from_millis(board.clock_ms().saturating_sub(self.selected_ms) + 1)))
+    }
+}
+
+type Outcome = Arc<OnceLock<Reply<Value>>>;
+
+/// The newest presses, by their ids.
+#[derive(Default)]
+pub struct Presses(Mutex<VecDeque<(u64, Outcome)>>);
+
+impl Presses {
+    /// A repeat waits for the first one's reply, and gets the same.
+    pub fn once<T: Serialize>(&self, press: Press, act: impl FnOnce() -> Reply<T>) -> Reply<Value> {
+        self.outcome(press.id).get_or_init(|| act().map(|reply| serde_json::json!(reply))).clone()
+    }
+
+    fn outcome(&self, id: u64) -> Outcome {
+        let mut presses = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, outcome)) = presses.iter().find(|(known, _)| *known == id) {
+            return Arc::clone(outcome);
+        }
+        let outcome = Outcome::default();
+        presses.truncate(REMEMBERED - 1);
+        presses.push_front((id, Arc::clone(&outcome)));
+        outcome
+    }
+}
