@@ -1,14 +1,18 @@
 //! The gateway's side towards the controllers: it polls each one, and passes on the masters' orders.
 
+#[cfg(test)]
+mod tests;
+
 use crate::asdu::Moment;
 use crate::clock::Offset;
 use crate::commands::Errand;
 use crate::ending::Ending;
-use crate::values::{self, Witness, position_code, reason_code};
+use crate::values::{self, position_code, reason_code};
 use crate::{Kind, Point};
 use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::{Key, Side};
 use larkspur_mesh::{Entry, Incarnation, Order, Time};
+use larkspur_node::inquiry::{Testimony, Witness};
 use larkspur_node::log::Operation;
 use larkspur_node::operator::{Answer, CallId, Client, Contact, Request, Status, Switchboard};
 use std::collections::HashMap;
@@ -39,7 +43,7 @@ pub struct Field {
     watches: Vec<Watch>,
     by_key: HashMap<Key, usize>,
     /// The watches on each section's boundary.
-    boundaries: HashMap<Key, Vec<(usize, Side)>>,
+    boundaries: HashMap<Key, Vec<usize>>,
     switchboard: Switchboard,
     calls: HashMap<CallId, Waiting>,
     period: Duration,
@@ -87,8 +91,8 @@ impl Field {
     pub fn new(controllers: Vec<Contact>, period: Duration, now: Time) -> Self {
         let mut boundaries: HashMap<Key, Vec<_>> = HashMap::new();
         for (watch, contact) in controllers.iter().enumerate() {
-            for side in Side::BOTH {
-                boundaries.entry(Key::of(&contact.sections[side])).or_default().push((watch, side));
+            for section in &contact.sections {
+                boundaries.entry(Key::of(section)).or_default().push(watch);
             }
         }
         let gap = period / controllers.len().max(1) as u32;
@@ -184,6 +188,9 @@ impl Field {
             }
             _ => None,
         };
+        if let Some(status) = &status {
+            self.follow_outage(now, watch, status);
+        }
         self.watches[watch].note(now, status, self.period);
         self.tell_status(now, watch);
     }
@@ -204,13 +211,24 @@ impl Field {
     /// A fault hides its section's reasons, so their time counts only from its end.
     fn forget_refusals_under_faults(&mut self, watch: usize) {
         for section in self.watches[watch].contact.sections.clone() {
-            let boundary = &self.boundaries[&Key::of(&section)];
-            let mut witnesses =
-                boundary.iter().filter_map(|&(watch, side)| self.watches[watch].witness(side));
-            if witnesses.any(|witness| witness.status.sides[witness.side].faulted) {
-                boundary.iter().for_each(|&(watch, side)| self.watches[watch].refusing[side] = None);
+            let testimony = self.testimony(&section);
+            if testimony.faulted() == Some(true) {
+                let witnesses =
+                    testimony.witnesses.iter().map(|witness| (self.watch_of(witness), witness.side));
+                for (watch, side) in witnesses.collect::<Vec<_>>() {
+                    self.watches[watch].refusing[side] = None;
+                }
             }
         }
+    }
+
+    fn testimony(&self, section: &str) -> Testimony<'_> {
+        let boundary = self.boundaries[&Key::of(section)].iter().map(|&watch| &self.watches[watch]);
+        Testimony::new(section, boundary.map(|watch| (&*watch.contact.id, watch.status.as_ref())))
+    }
+
+    fn watch_of(&self, witness: &Witness) -> usize {
+        self.by_key[&Key::of(witness.id)]
     }
 
     fn tell_status(&mut self, now: Time, watch: usize) {
@@ -218,7 +236,7 @@ impl Field {
         let Watch { contact, status, .. } = &self.watches[watch];
         let value = |kind| status.as_ref().and_then(|status| values::of_switch(kind, status));
         let mut values = Kind::OF_SWITCH.map(|kind| (Point { of: contact.key, kind }, value(kind))).to_vec();
-        for section in contact.sections.iter().map(|id| Key::of(id)) {
+        for section in &contact.sections {
             values.extend(self.section_values(section));
         }
         let (switch, moment) = (contact.key, Moment::now());
@@ -227,16 +245,30 @@ impl Field {
     }
 
     /// Nothing, until all on its boundary have been polled: each answer would look like a change.
-    fn section_values(&self, section: Key) -> Vec<(Point, Option<u32>)> {
-        let mut boundary: Vec<_> =
-            self.boundaries[&section].iter().map(|&(watch, side)| (&self.watches[watch], side)).collect();
-        boundary.sort_by_key(|(watch, _)| watch.polled);
-        if boundary[0].0.polled.is_none() {
+    fn section_values(&self, section: &str) -> Vec<(Point, Option<u32>)> {
+        let of = Key::of(section);
+        if self.boundaries[&of].iter().any(|&watch| self.watches[watch].polled.is_none()) {
             return Vec::new();
         }
-        let witnesses: Vec<_> = boundary.iter().filter_map(|&(watch, side)| watch.witness(side)).collect();
-        let value = |kind| values::of_section(kind, &witnesses, witnesses.len() < boundary.len());
-        Kind::OF_SECTION.map(|kind| (Point { of: section, kind }, value(kind))).into()
+        let testimony = self.testimony(section);
+        let is_steady = |witness: &Witness| self.watches[self.watch_of(witness)].is_steady(witness.side);
+        Kind::OF_SECTION
+            .map(|kind| (Point { of, kind }, values::of_section(kind, &testimony, is_steady)))
+            .into()
+    }
+
+    /// A section is dark only once all round it say so, so the first that does has the others asked.
+    fn follow_outage(&mut self, now: Time, watch: usize, status: &Status) {
+        let Some(before) = &self.watches[watch].status else { return };
+        let has_fallen = |&side: &Side| before.reading.sides[side].live && !status.reading.sides[side].live;
+        let sections = Side::BOTH.into_iter().filter(has_fallen).map(|side| Key::of(&status.sides[side].id));
+        let others: Vec<usize> =
+            sections.filter_map(|key| self.boundaries.get(&key)).flatten().copied().collect();
+        for other in others {
+            if let Poll::Due(due) = &mut self.watches[other].poll {
+                *due = now;
+            }
+        }
     }
 }
 
@@ -270,9 +302,7 @@ impl Watch {
         done
     }
 
-    fn witness(&self, side: Side) -> Option<Witness<'_>> {
-        let steady =
-            self.refusing[side].is_some_and(|(_, since)| Some(since + REFUSAL_STEADY_FOR) <= self.polled);
-        Some(Witness { status: self.status.as_ref()?, side, steady })
+    fn is_steady(&self, side: Side) -> bool {
+        self.refusing[side].is_some_and(|(_, since)| Some(since + REFUSAL_STEADY_FOR) <= self.polled)
     }
 }

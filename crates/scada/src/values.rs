@@ -1,8 +1,9 @@
 //! What the controllers' statuses mean, as points' values. None means that a value is not known.
 
 use crate::Kind;
-use larkspur_grid::{Position, Reason, Side};
+use larkspur_grid::{Position, Reason};
 use larkspur_mesh::{Automation, Contacts, HoldCause};
+use larkspur_node::inquiry::{Testimony, Witness};
 use larkspur_node::operator::Status;
 
 pub fn of_switch(kind: Kind, status: &Status) -> Option<u32> {
@@ -29,34 +30,19 @@ pub fn of_switch(kind: Kind, status: &Status) -> Option<u32> {
     Some(on.into())
 }
 
-/// A controller on a section's boundary that answers.
-#[derive(Clone, Copy)]
-pub struct Witness<'a> {
-    pub status: &'a Status,
-    pub side: Side,
-    /// Its reason for leaving the section dark has stood long enough to be no passing state.
-    pub steady: bool,
-}
-
-/// `witnesses` come in the order in which they were heard, and `silent` says that there are others.
-pub fn of_section(kind: Kind, witnesses: &[Witness], silent: bool) -> Option<u32> {
-    let mut sensed = witnesses.iter().map(|witness| witness.status.reading.sides[witness.side]);
-    let live = sensed.clone().rfind(|side| !side.voltage_failed).map(|side| side.live);
-    let faulted = witnesses.iter().any(|witness| witness.status.sides[witness.side].faulted);
+/// `is_steady` says whether a witness's reason for leaving the section dark has stood long enough to be no passing state.
+pub fn of_section(kind: Kind, testimony: &Testimony, is_steady: impl Fn(&Witness) -> bool) -> Option<u32> {
     match kind {
-        _ if witnesses.is_empty() => None,
-        Kind::Live => live.map(u32::from),
-        Kind::Faulted => Some(faulted.into()),
-        Kind::Refusal if faulted || live == Some(true) => Some(0),
+        _ if testimony.witnesses.is_empty() => None,
+        Kind::Live => testimony.live().map(u32::from),
+        Kind::Faulted => testimony.faulted().map(u32::from),
+        Kind::Tagged => testimony.tagged().map(u32::from),
+        Kind::Refusal if testimony.faulted() == Some(true) || testimony.live() == Some(true) => Some(0),
         Kind::Refusal => {
-            let steady = witnesses.iter().filter(|witness| witness.steady);
-            let best =
-                steady.map(|witness| &witness.status.sides[witness.side]).max_by_key(|side| side.insight());
+            let steady = testimony.witnesses.iter().filter(|witness| is_steady(witness));
+            let best = steady.map(Witness::says).max_by_key(|side| side.insight());
             Some(best.and_then(|side| side.why_dark.as_ref()).map_or(0, |why| reason_code(why.reason)))
         }
-        Kind::Tagged if sensed.any(|side| side.is_tagged()) => Some(1),
-        // The silent one may hold a tag.
-        Kind::Tagged => (!silent).then_some(0),
         _ => None,
     }
 }
