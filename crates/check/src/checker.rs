@@ -1,6 +1,6 @@
 //! Takes a trace record by record, and hands each record and each deadline to its rules.
 
-use crate::docket::{Due, ROUNDING_MS};
+use crate::docket::{Due, Finding, ROUNDING_MS};
 use crate::plant::Plant;
 use crate::report::{Promise, Report};
 use crate::rules::agree::Agree;
@@ -75,6 +75,10 @@ impl<'a> Checker<'a> {
                         world.now,
                         format!("The harness fell behind: {}", sentence.escape_debug()),
                     );
+                }
+                if let Some(sentence) = &stats.starved {
+                    let sentence = format!("The harness fell behind: {}", sentence.escape_debug());
+                    docket.record(Promise::Harness, world.now, Finding::Late(sentence));
                 }
                 return docket.report.figures.harness = stats.as_ref().clone();
             }

@@ -20,6 +20,8 @@ struct Roll {
     /// How many controllers show it, and how many have it in their domain.
     showing: u32,
     audience: u32,
+    /// What its own controller shows. No other takes back what it has shown.
+    owner_shows: Option<u64>,
 }
 
 impl Muster {
@@ -28,7 +30,7 @@ impl Muster {
         let roll = |switch| {
             let audience =
                 *sizes.entry(grid.feeders_of(switch)).or_insert_with(|| grid.domain_switches(switch).len());
-            Roll { ready: false, version: None, showing: 0, audience: audience as u32 }
+            Roll { ready: false, version: None, showing: 0, audience: audience as u32, owner_shows: None }
         };
         let count = grid.switches().len();
         Muster { rolls: (0..count).map(roll).collect(), unready: count, disputed: count }
@@ -39,15 +41,17 @@ impl Muster {
             Ev::Ready { by } => {
                 self.unready -= usize::from(!std::mem::replace(&mut self.rolls[by].ready, true))
             }
-            Ev::View { switch, version, .. } => self.recount(switch, |roll| {
+            Ev::View { by, switch, version, .. } => self.recount(switch, |roll| {
+                if by == switch {
+                    roll.withdraw_owner();
+                    roll.owner_shows = Some(version);
+                }
                 if Some(version) > roll.version {
                     (roll.version, roll.showing) = (Some(version), 0);
                 }
                 roll.showing += u32::from(Some(version) == roll.version);
             }),
-            Ev::Unsure { switch, .. } => {
-                self.recount(switch, |roll| roll.showing = roll.showing.saturating_sub(1))
-            }
+            Ev::Unsure { switch, .. } => self.recount(switch, Roll::withdraw_owner),
             _ => {}
         }
     }
@@ -83,6 +87,12 @@ impl Muster {
 }
 
 impl Roll {
+    /// It may not have been counted: a neighbour's report of a newer version can arrive before its own.
+    fn withdraw_owner(&mut self) {
+        let shown = self.owner_shows.take();
+        self.showing -= u32::from(shown.is_some() && shown == self.version);
+    }
+
     fn is_disputed(&self) -> bool {
         self.showing < self.audience
     }

@@ -43,6 +43,8 @@ pub enum Report {
     Taken(OrderId, Order, Duration),
     /// What it has stored in the switchgear's page.
     Watermark(u64),
+    /// Since its last step it has waited this long for a core.
+    Starved(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

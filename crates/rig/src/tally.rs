@@ -9,7 +9,7 @@ pub const LATE: Duration = Duration::from_millis(20);
 const TOLERATED_SHARE: f64 = 0.01;
 /// In a small run, one hiccup is already a large share.
 const TOLERATED_COUNT: u64 = 200;
-/// Or if a reading or a command takes longer than this between the plant and a page.
+/// Or if a reading or a command takes longer than this between the plant and a page, or a controller to get a core.
 const TOLERATED_PLANT_LAG: Duration = Duration::from_millis(250);
 
 /// How well the harness carried the traffic.
@@ -24,6 +24,8 @@ pub struct Tally {
     pub worst_plant_lag: Duration,
     /// The longest that a host's message, once in the lab, waited for the plant's thread.
     pub worst_plant_queue: Duration,
+    /// The longest that a controller waited for a core, in one step.
+    pub worst_starvation: Duration,
     /// Sent to other hosts, and received from them.
     pub exported: u64,
     pub imported: u64,
@@ -37,6 +39,7 @@ impl Tally {
         self.worst_delay = self.worst_delay.max(other.worst_delay);
         self.worst_plant_lag = self.worst_plant_lag.max(other.worst_plant_lag);
         self.worst_plant_queue = self.worst_plant_queue.max(other.worst_plant_queue);
+        self.worst_starvation = self.worst_starvation.max(other.worst_starvation);
         self.exported += other.exported;
         self.imported += other.imported;
     }
@@ -44,6 +47,17 @@ impl Tally {
     pub(crate) fn note_delivery(&mut self, late_by: Duration) {
         self.delayed += u64::from(late_by > LATE);
         self.worst_delay = self.worst_delay.max(late_by);
+    }
+
+    pub(crate) fn note_wait(&mut self, for_core: Duration) {
+        self.worst_starvation = self.worst_starvation.max(for_core);
+    }
+
+    /// Why the controllers can't be blamed for being late, if they can't.
+    pub fn starved(&self) -> Option<String> {
+        let wait = self.worst_starvation;
+        (wait > TOLERATED_PLANT_LAG)
+            .then(|| format!("a controller waited {} ms for a core", wait.as_millis()))
     }
 
     /// Why the run can't be trusted, if it can't.
@@ -127,5 +141,14 @@ mod tests {
         assert!(Tally { dropped: 1001, ..calm }.fell_behind().unwrap().contains("dropped 1001"));
         assert!(Tally { delayed: 1001, ..calm }.fell_behind().unwrap().contains("delivered 1001"));
         assert!(Tally { worst_plant_lag: Duration::from_secs(1), ..calm }.fell_behind().is_some());
+    }
+
+    #[test]
+    fn it_admits_to_a_controller_that_waited_long_for_a_core() {
+        let mut tally = Tally::default();
+        tally.note_wait(Duration::from_millis(250));
+        assert_eq!(tally.starved(), None);
+        tally.note_wait(Duration::from_millis(251));
+        assert!(tally.starved().unwrap().contains("251 ms"));
     }
 }

@@ -182,6 +182,8 @@ pub struct Stats {
     pub cpu_ms_max: u64,
     /// The harness's own admission that it fell behind, as a sentence.
     pub fell_behind: Option<String>,
+    /// Likewise, that controllers were starved of a core.
+    pub starved: Option<String>,
 }
 
 type CountField = fn(u64) -> Field<'static>;
@@ -299,6 +301,7 @@ fn stats(object: &mut Object<'_>) -> Result<Stats, InputError> {
         *count = object.get(field(0).name()).and_then(|item| item.count().ok()).unwrap_or(0);
     }
     stats.fell_behind = object.get("fell_behind").and_then(|item| item.text().ok()).map(Cow::into_owned);
+    stats.starved = object.get("starved").and_then(|item| item.text().ok()).map(Cow::into_owned);
     Ok(stats)
 }
 
@@ -421,6 +424,9 @@ impl RecordFields for Record {
                 }
                 if let Some(sentence) = &stats.fell_behind {
                     visit(Field::FellBehind(Cow::Borrowed(sentence)));
+                }
+                if let Some(sentence) = &stats.starved {
+                    visit(Field::Starved(Cow::Borrowed(sentence)));
                 }
             }
             Ev::Ready { .. } | Ev::Done => {}

@@ -94,6 +94,7 @@ fields! {
     "cpu_ms" CpuMs(u64), Item::count, Value::Count;
     "cpu_ms_max" CpuMsMax(u64), Item::count, Value::Count;
     "fell_behind" FellBehind(Cow<'a, str>), text, Value::Text;
+    "starved" Starved(Cow<'a, str>), text, Value::Text;
 }
 
 fn record_name(item: &Item<'_>) -> Result<&'static str, InputError> {

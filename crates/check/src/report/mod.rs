@@ -9,6 +9,7 @@ pub use figures::{Figures, Loss, Samples};
 pub use story::{Darkened, FaultStory, Move};
 pub use verdict::{Excuse, Promise, Verdict, Violation};
 
+use larkspur_scenario::Stats;
 use serde::Serialize;
 
 /// A report spells out this many late violations of each promise and as many others, and counts the rest.
@@ -68,10 +69,17 @@ impl Report {
         self.verdicts.iter().filter(|verdict| verdict.broken > verdict.late).map(|verdict| verdict.promise)
     }
 
-    /// 0 if every promise held, 1 if one did not, 2 if the harness fell behind.
+    /// 0 if every promise held, 1 if one did not, 2 if the harness fell behind. Its slowness excuses only what has a
+    /// time limit, but a harness that broke its own rules shows nothing.
     pub fn exit_status(&self) -> u8 {
+        let Stats { fell_behind, starved, .. } = &self.figures.harness;
+        let admissions = fell_behind.iter().chain(starved).count() as u64;
+        let is_timeless = |promise: Promise| {
+            !promise.is_deadline() && !matches!(promise, Promise::OwnSwitch | Promise::Harness)
+        };
         match self.verdict(Promise::Harness).broken {
             0 => u8::from(self.broken().next().is_some()),
+            broken if broken == admissions && self.wrong().any(is_timeless) => 1,
             _ => 2,
         }
     }

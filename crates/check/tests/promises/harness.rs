@@ -54,3 +54,12 @@ fn a_harness_that_admits_falling_behind_or_stops_short_shows_nothing() {
     bench().breaks(Harness, "no_done", "cut short");
     bench().breaks(Harness, "no_done; 100 done", "done at 100 ms");
 }
+
+#[test]
+fn starved_controllers_are_not_blamed_for_being_late_but_are_for_a_close_that_joins_two_sources() {
+    for admission in ["starved=slow", "fell_behind=slow"] {
+        let status = |story: &str| bench().judge(&format!("{story}; 9000 stats {admission}")).exit_status();
+        assert_eq!(status("1000 fault n1; 1080 trips BN"), 2);
+        assert_eq!(status("1000 closes T"), 1);
+    }
+}

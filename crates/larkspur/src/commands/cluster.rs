@@ -102,6 +102,7 @@ fn describe(Answer { page, status }: &Answer) -> String {
         ("Not in the normal position", &status.off_normal),
         ("Dead", &status.dead),
         ("Paused", &status.paused),
+        ("On a host that is out of reach", &status.out_of_reach),
     ];
     for (title, ids) in lists.into_iter().filter(|(_, ids)| !ids.is_empty()) {
         let shown: Vec<String> =

@@ -91,6 +91,18 @@ fn on_four_hosts(test: impl FnOnce(&mut Rack)) -> (TempDir, Summary) {
 }
 
 #[test]
+fn the_status_names_the_controllers_of_a_host_that_has_gone() {
+    on_four_hosts(|rack| {
+        let out_of_reach = |rack: &Rack| rack.lab.status().unwrap().out_of_reach;
+        eventually("all within reach", || out_of_reach(rack).is_empty());
+        rack.machines[1].signal("KILL");
+        eventually("N1 out of reach", || out_of_reach(rack) == ["N1"]);
+        rack.restart(1, "disks1");
+        eventually("N1 back", || out_of_reach(rack).is_empty());
+    });
+}
+
+#[test]
 fn a_restoration_crosses_hosts_and_the_trace_puts_each_cause_before_its_effects() {
     let (dir, summary) = on_four_hosts(|rack| {
         rack.strike(json!({"do": "fault", "section": "n1"}));

@@ -5,7 +5,7 @@ use super::handshake::Verdict;
 use super::signal::Incoming;
 use super::state::Link;
 use crate::pacing::{ANSWER_CROSSES_WITHIN, CALLER_GAP, MUCH_OLDER, hops_in};
-use crate::wire::{self, ALARM_UNIT, Answer, Body, Header, Revision, Signal};
+use crate::wire::{self, ALARM_UNIT, Answer, Body, Challenge, Header, Revision, Signal};
 use crate::{Dropped, Time};
 use serde::Serialize;
 use std::time::Duration;
@@ -51,6 +51,7 @@ impl<S: PartialEq + Serialize> Link<S> {
                 match self.handshake.hear(hello) {
                     Verdict::Stale => return Err(Dropped::Replayed),
                     Verdict::Unproved => {
+                        self.choose_caller(hello.from);
                         self.owe_caller(now);
                         return Ok(news);
                     }
@@ -74,6 +75,18 @@ impl<S: PartialEq + Serialize> Link<S> {
         }
     }
 
+    /// Each answer goes to an incarnation that is drawn by lot, so that replayed hellos can't shut the real one out.
+    fn choose_caller(&mut self, caller: Challenge) {
+        let draw = self.caller_answered_at.map_or(0, |at| at.0);
+        let lot = |caller: Challenge| *blake3::hash(&(caller.incarnation.0 ^ draw).to_le_bytes()).as_bytes();
+        let is_older = |chosen: Challenge| {
+            chosen.incarnation == caller.incarnation && chosen.adoptions > caller.adoptions
+        };
+        if self.caller.is_none_or(|chosen| lot(caller) <= lot(chosen) && !is_older(chosen)) {
+            self.caller = Some(caller);
+        }
+    }
+
     fn owe_caller(&mut self, now: Time) {
         self.caller_at = self.caller_answered_at.map_or(now, |at| at + CALLER_GAP);
     }
@@ -84,6 +97,7 @@ impl<S: PartialEq + Serialize> Link<S> {
         (self.peer_revision, self.format_reported) = (revision, false);
         (self.incoming, self.batch_heard) = (Incoming::default(), 0);
         (self.hello_unsent, self.caller_at) = (!self.handshake.is_mutual(), Time::NEVER);
+        self.caller = None;
         self.clocks.forget_peer();
         self.signal.start_again();
         self.watch.answered(now, self.clocks.queueing());

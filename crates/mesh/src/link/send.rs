@@ -5,7 +5,7 @@ use crate::Time;
 use crate::pacing::{CONGESTED_GAP, DRAGS_TO_ANSWER, GONE_AFTER, STRAINED_GAP, repeat_gap};
 use crate::radio::Radio;
 use crate::records::{Need, Table};
-use crate::wire::{self, Answer, Body, Header, MAX_UNSEALED};
+use crate::wire::{self, Answer, Body, Header, Hello, MAX_UNSEALED};
 use serde::Serialize;
 use std::time::Duration;
 
@@ -122,8 +122,12 @@ impl<S: PartialEq + Serialize> Link<S> {
     ) -> Vec<u8> {
         let [from, to] = self.keys;
         let answers_caller = class == Class::Caller;
-        let hello =
-            if answers_caller { Some(self.handshake.answer_to_caller()) } else { self.handshake.hello() };
+        let hello = if answers_caller {
+            let answer = self.handshake.answer_to_caller();
+            Some(Hello { echo: self.caller.take().or(answer.echo), ..answer })
+        } else {
+            self.handshake.hello()
+        };
         let (header, key) = match (hello, self.handshake.incarnations()) {
             (Some(hello), _) => (Header::Hello(hello, self.revision), self.secret),
             (None, incarnations) => {

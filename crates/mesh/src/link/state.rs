@@ -5,7 +5,7 @@ use super::handshake::Handshake;
 use super::signal::{Incoming, Outgoing, TooLarge};
 use super::watch::Watch;
 use crate::records::{Depth, Need, Outbox, Pressure};
-use crate::wire::Revision;
+use crate::wire::{Challenge, Revision};
 use crate::{Incarnation, LinkHealth, Secret, Time};
 use larkspur_grid::{Comms, EdgeIx, Key, Neighbour, Side, Slice};
 use serde::Serialize;
@@ -36,6 +36,8 @@ pub struct Link<S> {
     /// From then on the answer goes if the controller is awake anyway, which saves a wake-up.
     pub answer_from: Time,
     pub(super) caller_at: Time,
+    /// Whom to answer then.
+    pub(super) caller: Option<Challenge>,
     pub(super) caller_answered_at: Option<Time>,
     /// The hello has changed since it was last sent.
     pub(super) hello_unsent: bool,
@@ -101,6 +103,7 @@ impl<S: PartialEq + Serialize> Link<S> {
             answer_at: Time::NEVER,
             answer_from: Time::NEVER,
             caller_at: Time::NEVER,
+            caller: None,
             caller_answered_at: None,
             hello_unsent: !is_bypass,
         }

@@ -50,6 +50,17 @@ fn a_flood_of_replayed_hellos_is_answered_sparingly_and_leaves_the_link_working(
     assert!(rig.agrees());
 }
 
+#[test]
+fn hellos_that_are_replayed_at_both_ends_do_not_keep_a_restarted_neighbour_out() {
+    let mut rig = Rig::settled(&grids::line(2), 1);
+    let first_hello = |to| (to, rig.sent.iter().find(|sent| sent.to == to).unwrap().bytes.clone());
+    rig.flood = [0, 1].map(first_hello).into();
+    for _life in 0..5 {
+        rig.start_all();
+        rig.within(5_000, Rig::agrees);
+    }
+}
+
 /// A neighbour that has the secret is believed, but even it can't make a controller panic or loop.
 #[test]
 fn well_sealed_nonsense_never_panics() {

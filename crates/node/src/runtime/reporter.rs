@@ -4,19 +4,53 @@ use crate::events::{Batch, EventWriter, Report};
 use crate::{Error, clock};
 use larkspur_grid::{CellIx, EdgeIx, Slice};
 use larkspur_mesh::{Entry, Event};
+use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub struct Reporter {
     slice: Arc<Slice>,
     writer: Option<EventWriter>,
     reports: Vec<Report>,
+    core_waits: Option<CoreWaits>,
+}
+
+/// A shorter wait for a core is not worth a report.
+const BRIEF_WAIT: Duration = Duration::from_millis(20);
+
+/// The kernel's sum of the time that this thread was ready to run, and had no core.
+struct CoreWaits {
+    schedstat: File,
+    total: Duration,
+}
+
+impl CoreWaits {
+    fn open(path: &Path) -> Option<Self> {
+        let mut waits = Self { schedstat: File::open(path).ok()?, total: Duration::ZERO };
+        waits.since_last().map(|_| waits)
+    }
+
+    fn since_last(&mut self) -> Option<Duration> {
+        let mut line = [0; 80];
+        let length = self.schedstat.read_at(&mut line, 0).ok()?;
+        let nanos = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+        let before = std::mem::replace(&mut self.total, Duration::from_nanos(nanos));
+        Some(self.total.saturating_sub(before))
+    }
 }
 
 impl Reporter {
     pub fn new(slice: Arc<Slice>, events: Option<&Path>) -> Result<Self, Error> {
-        Ok(Self { slice, writer: events.map(EventWriter::open).transpose()?, reports: Vec::new() })
+        let core_waits = events.and_then(|_| CoreWaits::open(Path::new("/proc/self/schedstat")));
+        Ok(Self {
+            slice,
+            writer: events.map(EventWriter::open).transpose()?,
+            reports: Vec::new(),
+            core_waits,
+        })
     }
 
     pub fn is_on_bench(&self) -> bool {
@@ -59,6 +93,8 @@ impl Reporter {
     }
 
     pub fn flush(&mut self) -> Result<(), Error> {
+        let wait = self.core_waits.as_mut().and_then(CoreWaits::since_last);
+        self.reports.extend(wait.filter(|&wait| wait > BRIEF_WAIT).map(Report::Starved));
         match &mut self.writer {
             Some(writer) if !self.reports.is_empty() => writer.write(&Batch {
                 by: self.slice.edge().key,
@@ -67,5 +103,22 @@ impl Reporter {
             }),
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_for_a_core_is_the_rise_in_the_kernels_second_figure() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "500 7000000 3\n").unwrap();
+        let mut waits = CoreWaits::open(file.path()).unwrap();
+        std::fs::write(&file, "900 307000000 4\n").unwrap();
+        assert_eq!(
+            [waits.since_last(), waits.since_last()],
+            [300, 0].map(|ms| Some(Duration::from_millis(ms)))
+        );
     }
 }

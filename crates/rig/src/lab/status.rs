@@ -11,6 +11,8 @@ pub struct Status {
     pub controllers: usize,
     pub dead: Vec<String>,
     pub paused: Vec<String>,
+    /// Their host has left or fallen silent, so they may be dead, frozen or cut off.
+    pub out_of_reach: Vec<String>,
     /// Switches that are not in their normal position.
     pub off_normal: Vec<String>,
     pub faulted: Vec<String>,
@@ -19,7 +21,13 @@ pub struct Status {
 }
 
 impl Status {
-    pub(super) fn new(grid: &Grid, circuit: &Circuit, fleet: &Fleet, t_ms: Option<f64>) -> Status {
+    pub(super) fn new(
+        grid: &Grid,
+        circuit: &Circuit,
+        fleet: &Fleet,
+        is_out_of_reach: &dyn Fn(usize) -> bool,
+        t_ms: Option<f64>,
+    ) -> Status {
         let switches = |wanted: &dyn Fn(usize) -> bool| {
             (0..grid.switches().len())
                 .filter(|&switch| wanted(switch))
@@ -34,6 +42,7 @@ impl Status {
             controllers: grid.switches().len(),
             dead: switches(&|switch| fleet.state(switch) == State::Dead),
             paused: switches(&|switch| matches!(fleet.state(switch), State::Paused | State::PausedAndGone)),
+            out_of_reach: switches(is_out_of_reach),
             off_normal: switches(&|switch| circuit.position(switch) != grid.switches()[switch].normal),
             faulted: sections().filter(|&section| circuit.is_faulted(section)).map(id).collect(),
             dark: dark().map(id).collect(),

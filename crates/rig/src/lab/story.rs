@@ -164,7 +164,11 @@ impl<'a> Story<'a> {
                 Ev::Event(Box::new(Event { age_ms, ..Event::at(trace_ms(at, self.zero), action) }))
             }
             Report::Served(id, outcome) => self.director.as_ref()?.served(by, id, outcome)?,
-            Report::Started { .. } | Report::Mark(_) | Report::Watermark(_) | Report::Warning(_) => {
+            Report::Started { .. }
+            | Report::Starved(_)
+            | Report::Mark(_)
+            | Report::Watermark(_)
+            | Report::Warning(_) => {
                 return None;
             }
         })

@@ -60,6 +60,7 @@ impl Summary {
             cpu_ms: cpu_us.total / 1000,
             cpu_ms_max: cpu_us.most / 1000,
             fell_behind: self.fell_behind.clone(),
+            starved: self.tally.starved(),
         }
     }
 }

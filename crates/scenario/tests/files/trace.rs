@@ -26,7 +26,7 @@ pub const EVERY_RECORD: &str = r#"{"t":-3.25,"ev":"ready","by":"T"}
 {"t":2,"ev":"event","at_ms":2,"do":"blind","switch":"T","known":true}
 {"t":2,"ev":"lost","between":["T","N1"],"since_ms":-398}
 {"t":2,"ev":"provisioned","section":"n2","differs":true}
-{"t":3,"ev":"stats","datagrams":1,"radio_bytes":2,"radio_bytes_max":3,"dropped_by_accident":4,"delayed_by_accident":5,"memory_kib":6,"memory_kib_max":7,"cpu_ms":8,"cpu_ms_max":9,"fell_behind":"Late."}
+{"t":3,"ev":"stats","datagrams":1,"radio_bytes":2,"radio_bytes_max":3,"dropped_by_accident":4,"delayed_by_accident":5,"memory_kib":6,"memory_kib_max":7,"cpu_ms":8,"cpu_ms_max":9,"fell_behind":"Late.","starved":"Slow."}
 {"t":3,"ev":"done"}
 "#;
 

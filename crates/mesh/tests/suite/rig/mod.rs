@@ -49,6 +49,8 @@ pub struct Rig {
     pub late_share: f64,
     /// The chance that a datagram brings a copy of any earlier one with it.
     pub replay: f64,
+    /// Each is delivered to its pole every millisecond, behind all that really arrives.
+    pub flood: Vec<(usize, Vec<u8>)>,
     pub radio_kbps: u32,
     pub cuts: BTreeSet<[usize; 2]>,
     pub sent: Vec<Sent>,
@@ -86,6 +88,7 @@ impl Rig {
             loss: 0.0,
             late_share: 0.0,
             replay: 0.0,
+            flood: Vec::new(),
             radio_kbps: DEFAULT_RADIO_KBPS,
             cuts: BTreeSet::new(),
             sent: Vec::new(),
@@ -226,6 +229,7 @@ impl Rig {
                 let Sent { to, bytes, .. } = self.sent[sent].clone();
                 _ = self.deliver(to, &bytes);
             }
+            self.flood.clone().iter().for_each(|(to, bytes)| _ = self.deliver(*to, bytes));
             for pole in 0..self.poles.len() {
                 self.poll(pole).into_iter().for_each(|action| self.act(pole, action));
             }

@@ -15,6 +15,9 @@ use larkspur_scenario::{Action, Disk, Ev, Event};
 
 /// A cluster starts a controller again this long after it ends by itself, as a service manager would.
 const RESTART_MS: f64 = 1000.0;
+use std::time::Duration;
+
+const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(2);
 
 impl World<'_> {
     pub(super) fn join(&mut self, host: HostIx, line: Line) -> Result<()> {
@@ -40,6 +43,11 @@ impl World<'_> {
         self.sign_for(host, NEVER);
     }
 
+    pub(super) fn is_out_of_reach(&self, host: HostIx) -> bool {
+        let is_silent = self.clock.now() - self.attendance.last_active(host) > OUT_OF_REACH_AFTER;
+        self.lab.settings.hosts.is_some() && (self.fleet.downlink.lines[host].is_none() || is_silent)
+    }
+
     /// Records the events that a host could not act on at the time, as it was frozen or down.
     fn sign_for(&mut self, host: HostIx, until: Time) {
         self.receipts.withdraw(host, until).for_each(|(issued, ev)| self.story.record(issued, ev));
@@ -61,6 +69,11 @@ impl World<'_> {
                 self.attendance.active(host, batches.last().map_or(Time(0), |batch| batch.at));
                 for batch in batches {
                     self.save_watermark(&batch);
+                    for report in &batch.reports {
+                        if let &Report::Starved(wait) = report {
+                            self.accounts[host].tally.note_wait(wait);
+                        }
+                    }
                     self.story.hear(batch);
                 }
             }

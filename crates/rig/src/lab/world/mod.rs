@@ -137,7 +137,14 @@ impl<'a> World<'a> {
             Input::Strike(event) => self.story.strike(self.clock.now(), event),
             Input::Status(answer) => {
                 let t_ms = self.story.has_begun().then(|| trace_ms(self.clock.now(), self.story.zero));
-                let _ = answer.send(Status::new(self.lab.grid, self.plant.circuit(), &self.fleet, t_ms));
+                let is_away = |switch| t_ms.is_some() && self.is_out_of_reach(self.placement.host_of(switch));
+                let _ = answer.send(Status::new(
+                    self.lab.grid,
+                    self.plant.circuit(),
+                    &self.fleet,
+                    &is_away,
+                    t_ms,
+                ));
             }
         }
         Ok(())
