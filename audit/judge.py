@@ -26,6 +26,8 @@ def judge(record: Record) -> Verdicts:
         safety.judge_closes,
         safety.judge_verdicts,
         safety.judge_switchgear,
+        safety.judge_partings,
+        safety.judge_hunting,
         safety.judge_harness,
         capacity.judge_capacity,
         holds.judge_holds,

@@ -39,8 +39,9 @@ def judge_orders(record: Record) -> None:
             verdicts.case("True answers", _is_in_effect(record, order), order.ended, f"{what} was falsely called done")
         elif order.outcome == "refused":
             verdicts.case("True answers", not _was_carried_out(record, order), order.ended, f"{what} done and refused")
+        if order.outcome == "refused" or (order.outcome, order.kind) == ("done", "normalize"):
             dark = _left_dark(record, order)
-            verdicts.case("True answers", not dark, order.ended, f"{what} was refused, and left {dark} dark")
+            verdicts.case("True answers", not dark, order.ended, f"{what} was {order.outcome}, and left {dark} dark")
 
 
 def _ended_at_last(record: Record, order: Order) -> bool:

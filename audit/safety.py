@@ -1,13 +1,15 @@
-"""Closes onto faults, verdicts, opens under fault current, and the harness's own rules."""
+"""Closes onto faults, verdicts, opens under fault current, hunting, and the harness's own rules."""
 
 from collections import Counter, defaultdict
 from math import inf
 
+from .plant import Move
 from .record import Record
-from .timeline import INSTANT
+from .timeline import INSTANT, Json
 
 TOO_LATE_TO_SENSE_MS = 20
 NEWS_MS = 2000
+HUNTS_WITHIN_MS = 60_000
 
 
 def judge_closes(record: Record) -> None:
@@ -69,6 +71,55 @@ def judge_switchgear(record: Record) -> None:
             )
             sentence = f"{name} was told to open {t - began:.0f} ms into a fault current"
             record.verdicts.case("Switchgear", not current.at(t), t, sentence, "too late to sense" if unseen else None)
+
+
+def _is_ordered(record: Record, move: Move) -> bool:
+    kind = "close" if move.to == "closed" else "open"
+    orders = (order for order in record.restrictions.orders_of[move.switch] if order.kind == kind)
+    return any(order.asked <= move.commanded <= order.ended for order in orders)
+
+
+def judge_partings(record: Record) -> None:
+    """A switch that the controllers chose to open may not part under a current that a commanded close began."""
+    plant = record.plant
+    commanded = [move for move in plant.moves if move.cause == "command"]
+    closes = {move.t for move in commanded if move.to == "closed"}
+    for move in commanded:
+        if move.to != "open" or record.grid.switches[move.switch].kind != "switch" or _is_ordered(record, move):
+            continue
+        current, before = plant.fault_current[move.switch], move.t - INSTANT
+        began = max(current.changes(-inf, before), default=-inf)
+        above = min((plant.supply(end, before)[0] for end in record.grid.switches[move.switch].ends), key=len)
+        between = [section for section in above if not plant.is_live(section, began - INSTANT)]
+        excuse = record.fleet.apart(between, move.commanded, move.t)
+        sentence = f"{move.switch} parted under a current that a close began {move.t - began:.0f} ms before"
+        record.verdicts.case("Switchgear", not (current.at(before) and began in closes), move.t, sentence, excuse)
+
+
+def judge_hunting(record: Record) -> None:
+    for name, moves in record.plant.moves_of.items():
+        closes = [move for move in moves if (move.to, move.cause) == ("closed", "command")]
+        closes = [move for move in closes if not _is_ordered(record, move)]
+        for first, third in zip(closes, closes[2:], strict=False):
+            kept = third.t - first.t > HUNTS_WITHIN_MS or _has_anything_happened(record, name, first.t, third.t)
+            record.verdicts.case("No hunting", kept, third.t, f"{name} closed a third time since {first.t:.0f} ms")
+
+
+def _has_anything_happened(record: Record, switch: str, start: float, end: float) -> bool:
+    """An event, a trip or an order in this switch's domain."""
+    domain = record.grid.domain(switch)
+
+    def switches_at(event: Json) -> list[str]:
+        place = event.get("section") or event.get("source")
+        return record.grid.boundary[place] if place else event.get("between") or [event.get("switch", switch)]
+
+    events = (line for line in record.of_kind["event"] + record.of_kind["end"] if start <= line["t"] <= end)
+    trips = (move for name in domain for move in record.plant.moves_of.get(name, []) if move.cause != "command")
+    return (
+        any(domain.intersection(switches_at(event)) for event in events)
+        or any(start <= trip.t <= end for trip in trips)
+        or any(order.switch in domain and order.asked <= end and start <= order.ended for order in record.orders)
+    )
 
 
 def judge_harness(record: Record) -> None:

@@ -8,6 +8,7 @@ PROMISES = [
     "Right verdicts",
     "Capacity",
     "Switchgear",
+    "No hunting",
     "Holds",
     "Ride-through",
     "Tags and automation",

@@ -58,6 +58,36 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.add(29_950, "command", switch="S2", to="open")
         self.breaks("Switchgear")
 
+    def test_a_switch_may_not_part_under_a_current_that_a_close_began(self):
+        self.story.move(1900, "T", "open")
+        self.story.event(2000, "fault", section="s3")
+        self.story.move(2080, "BS", "open", "trip")
+        self.story.move(2500, "S2", "open")
+        self.story.move(2600, "BS", "closed")
+        self.assertNotIn("Switchgear", self.story.broken())
+        self.story.drop(switch="BS", to="closed")
+        self.story.move(2470, "BS", "closed")
+        self.assertIn("Switchgear", self.story.broken())
+
+    def test_a_switch_may_not_close_a_third_time_unless_something_happened(self):
+        for t in (4000, 8000):
+            self.story.move(t, "T", "open")
+            self.story.move(t + 500, "T", "closed")
+        self.breaks("No hunting")
+        self.story.event(6000, "load", section="s1", kw=400)
+        self.holds()
+
+    def test_a_return_to_normal_that_is_done_may_not_leave_live_load_dark(self):
+        self.story.event(4000, "repair", section="n1")
+        self.story.add(4010, "cleared", by="BN", section="n1")
+        self.story.move(4200, "BN", "closed")
+        self.story.order(9000, "normalize", "BN", took=1000)
+        self.story.move(9100, "T", "open")
+        self.story.move(9600, "N1", "closed")
+        self.holds()
+        self.story.move(10_500, "N1", "open")
+        self.assertIn("True answers", self.story.broken())
+
     def test_a_held_switch_may_not_close(self):
         self.story.hold_the_spur()
         self.holds()
