@@ -5,7 +5,7 @@ use crate::record::State;
 use crate::situation::{Condition, Situation};
 use crate::waits::PERMIT_PATIENCE;
 use crate::why::{Id, Why};
-use larkspur_grid::{EdgeIx, Key, Side};
+use larkspur_grid::{EdgeIx, Key, Position, Side};
 use larkspur_interlock::{Blocks, Member, Report, Section, Shortfall, fed_last, fell_together};
 use larkspur_mesh::{Cause, Refusal};
 
@@ -69,6 +69,7 @@ pub fn bar(at: &Situation, side: Side, origin: Option<Why>) -> Option<Why> {
             None if at.dark_for(side, PERMIT_PATIENCE) => why_no_evidence(section),
             None => Why::Working,
         }),
+        _ if at.reading.overdue == Some(Position::Closed) => Some(Why::Jammed(at.name())),
         // A member that is stuck need not be jammed, and the search sees any that is.
         Condition::Sound | Condition::Suspect | Condition::Lost(Why::Jammed(_)) => None,
         Condition::Lost(why) => Some(why),

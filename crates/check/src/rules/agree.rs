@@ -92,7 +92,9 @@ impl<'w> Reach<'w> {
         let Reach { world, owner, since, .. } = *self;
         let excuse = (self.ends_down(by).or(world.harsh_network()))
             .or_else(|| WAYS.into_iter().find(|(way, _)| !self.reaches(by, *way)).map(|(_, excuse)| excuse))
-            .or_else(|| world.history.obstacle([State::BadDisk(owner)]).after(since));
+            .or_else(|| {
+                world.history.obstacle([State::BadDisk(owner), State::MovingSlowly(owner)]).after(since)
+            });
         Finding::overdue(excuse, || {
             let shown = match views.shown(world, by, owner) {
                 Some(position) if position == world.position(owner) => "it was two moves ago",

@@ -130,7 +130,7 @@ fn of_route(world: &World, faults: &Faults, route: &Route, since: f64) -> Ground
         for switch in world.boundary(section) {
             let must_move = circuit.closed[switch] != is_on_path(switch) || circuit.moved_at[switch] > since;
             if must_move {
-                let stuck = world.history.obstacle([State::Jammed(switch), State::Sluggish(switch)]);
+                let stuck = world.history.obstacle([State::Jammed(switch), State::MovingSlowly(switch)]);
                 grounds.add_if(stuck.until > since, Reason::SwitchFailed);
                 let advising = world.grid.feeders_of(switch).iter().copied();
                 let advising =

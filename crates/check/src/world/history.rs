@@ -17,6 +17,8 @@ pub enum State {
     Jammed(usize),
     Local(usize),
     Sluggish(usize),
+    /// From a command to a sluggish switch to the end of that move.
+    MovingSlowly(usize),
     /// A sluggish move is under way on this feeder or one that is tied to it, and may hold an island or room.
     SlowMove(usize),
     /// From a kill to the restart.
@@ -58,7 +60,7 @@ impl State {
         match self {
             State::SourceOff(_) | State::Faulted(_) | State::Dark(_) => Excuse::NoPath,
             State::Jammed(_) | State::Local(_) => Excuse::Jammed,
-            State::Sluggish(_) | State::SlowMove(_) => Excuse::SlowSwitch,
+            State::Sluggish(_) | State::MovingSlowly(_) | State::SlowMove(_) => Excuse::SlowSwitch,
             State::Dead(_) | State::Starting(_) | State::Paused(_) => Excuse::ControllerDown,
             State::BadDisk(_) | State::FullDisk(_) => Excuse::DiskTrouble,
             State::Blind(_) | State::Misjudged(_) => Excuse::WrongFlag,

@@ -122,6 +122,7 @@ impl<'a> World<'a> {
         self.set_off_at.insert(switch, self.now);
         if delay_ms > 0.0 {
             self.slow_moves.insert(switch, SlowMove { delay_ms, last_commanded_at: self.now });
+            self.history.begin(State::MovingSlowly(switch), self.now);
             for &feeder in self.grid.domain_feeders(switch).iter() {
                 self.history.begin(State::SlowMove(feeder), self.now);
             }
@@ -143,6 +144,7 @@ impl<'a> World<'a> {
     pub fn end_travel(&mut self, switch: usize) {
         self.set_off_at.remove(&switch);
         if self.slow_moves.remove(&switch).is_some() {
+            self.history.end(State::MovingSlowly(switch), self.now);
             for &feeder in self.grid.domain_feeders(switch).iter() {
                 self.history.end(State::SlowMove(feeder), self.now);
             }

@@ -74,7 +74,7 @@ pub fn trace_supplies(
     let conducts = |edge: usize, into: usize| {
         let closing = edge != layout.own
             && layout.feeds_into(edge, into)
-            && !layout.has(edge, State::OPENING)
+            && !layout.has(edge, State::OPENING | State::JAMMED)
             && root.is_some();
         layout.closed[edge] || closing || layout.has(edge, State::TRIPPED)
     };

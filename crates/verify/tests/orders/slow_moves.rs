@@ -16,7 +16,7 @@ fn two_ties() -> Value {
 
 #[test]
 fn a_slow_tie_keeps_its_island_until_it_lands() {
-    for delay_ms in [500, 2000, 5000] {
+    for delay_ms in [500, 2000, 5000, 20_000] {
         let slow = format!(r#"{{"delay_ms":{delay_ms}}}"#);
         let story = run(&two_ties(), &format!("0 sluggish T {slow}; 0 sluggish U {slow}; 1000 fault a1"));
         let moves = story.moves_from(0.0);
@@ -47,4 +47,13 @@ fn no_tag_is_in_force_beside_a_close_that_may_yet_land() {
     let events = r#"0 open A2; 0 sluggish T {"delay_ms":20000}; 1000 close T; 4000 tag a2 {"switch":"T"}"#;
     let story = run(&line(2), events);
     assert!(story.answers.contains(&"T tag: switch_failed".into()), "{story:?}");
+}
+
+#[test]
+fn nothing_hunts_for_a_supply_below_a_breaker_whose_close_is_overdue() {
+    let mut grid = line(3);
+    let beside_a2 = json!({"id": "P", "ends": ["a1", "a2"], "kind": "switch", "normal": "open"});
+    grid["switches"].as_array_mut().unwrap().push(beside_a2);
+    let story = run(&grid, r#"0 sluggish A1 {"delay_ms":9000}; 1000 fault a3"#);
+    assert_eq!(story.moves_from(2000.0), ["A1 closed"]);
 }
