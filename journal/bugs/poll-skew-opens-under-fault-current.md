@@ -1,5 +1,7 @@
 # Poll phases make a switch part under fault current
 
-**Found by** a tester of the Modbus driver: 9 runs of 24. A1 and A3 were told to open 25 ms into the current of a second fault.
+**Found by** a tester of the Modbus driver, on bench relays. Two switches were told to open 25 ms into a fault current.
 
-The opens came from the wrong verdict of [poll-skew-isolates-a-healthy-section](poll-skew-isolates-a-healthy-section.md), which has the cause, the fix and the test.
+**Cause and fix.** A neighbour that saw the voltage first misled the verdict, which the interlock now awaits. And the driver sent a waiting open though it had just seen the current. It now takes no command until the points rest, and the move then lapses. The design and its cost are in [late-voltage-erases-the-flag](late-voltage-erases-the-flag.md).
+
+**Test.** `a_move_lapses_if_its_reading_has_changed_or_is_old`.

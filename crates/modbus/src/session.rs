@@ -8,12 +8,13 @@ use crate::relay::{Answer, Relay};
 use crate::saver::Saver;
 use crate::setup::{Settings, Setup, Site};
 use crate::watch::Watch;
-use larkspur_grid::Position;
+use larkspur_grid::{Key, Position};
 use larkspur_mesh::{Command, Reading, Time};
 use larkspur_node::clock::boottime;
 use larkspur_node::notice;
 use larkspur_node::port::{Gear, Progress, doorbell};
 use std::convert::Infallible;
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
@@ -170,11 +171,10 @@ impl<'d> Session<'d> {
     }
 
     fn ring(&self, gear: &Gear) {
-        let Some(controller) = gear.controller() else { return };
-        // A controller may be told to listen in another family of addresses than its folder's.
-        let socket = UdpSocket::bind((loopback(controller), 0));
-        // It also looks unasked, so a lost doorbell only costs time.
-        let _ = socket.and_then(|socket| socket.send_to(&doorbell(self.setup.site.switch.key), controller));
+        if let Some(controller) = gear.controller() {
+            // The controller also looks unasked, so a lost doorbell only costs time.
+            let _ = ring(controller, self.setup.site.switch.key);
+        }
     }
 
     fn accept_move(&mut self, to: Position) {
@@ -295,4 +295,22 @@ impl<'d> Session<'d> {
 
 fn loopback(like: SocketAddr) -> IpAddr {
     if like.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() }
+}
+
+/// A controller may be told to listen in another family of addresses than its folder's.
+fn ring(controller: SocketAddr, switch: Key) -> io::Result<usize> {
+    UdpSocket::bind((loopback(controller), 0))?.send_to(&doorbell(switch), controller)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_controller_is_rung_in_its_own_family_of_addresses() {
+        // A machine may have no IPv6.
+        for controller in ["127.0.0.1:0", "[::1]:0"].into_iter().flat_map(UdpSocket::bind) {
+            assert_eq!(ring(controller.local_addr().unwrap(), Key::of("N1")).unwrap(), 7);
+        }
+    }
 }

@@ -286,6 +286,19 @@ async def a_tag_counts_only_while_the_relay_really_blocks_reclosing(site: Site) 
 
 
 @case
+async def a_tag_is_kept_apart_from_the_relay_s_own(site: Site) -> None:
+    await site.up()
+    site.relays["N1"].tagged = True
+    await asyncio.sleep(0.5)
+    assert await site.order("tag n2 --at N1") == "done"
+    assert await site.order("untag n2 --at N1") == "refused"
+    site.relays["N1"].tagged = False
+    site.circuit.fault("n1")
+    await asyncio.sleep(QUIET_S)
+    assert "T" not in site.moves(), site.moves()
+
+
+@case
 async def a_relay_whose_dead_times_the_grid_lacks_does_not_reclose(site: Site) -> None:
     await site.up()
     site.relays["BN"].reclose_ms = [300]

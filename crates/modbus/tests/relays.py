@@ -30,7 +30,7 @@ class Relay:
         self.live, self.changes, self.indicator = [True, True], [65_535, 7], [False, False]
         self.openings = self.trips = self.shots = 0
         self.local = self.refuses = self.frozen = self.cut = self.blocked = self.moving = False
-        self.ignores_controls = self.lacks_single_writes = False
+        self.ignores_controls = self.lacks_single_writes = self.tagged = False
         self.answer_s = 0.0
         self.busy_every = self.reads = 0
         self.current_towards: int | None = None
@@ -109,7 +109,8 @@ class Relay:
         elif function == READ_HOLDING:
             words[0] = self.blocked
         elif function == READ_INPUTS and not self.frozen:
-            words[0] = bits(self.shows_closed, not self.shows_closed, self.local, False, bool(self.reclosing))
+            contacts = self.shows_closed, not self.shows_closed
+            words[0] = bits(*contacts, self.local, False, bool(self.reclosing), self.tagged)
         elif function == READ_REGISTERS and not self.frozen:
             status = bits(*self.live, self.current_towards is not None, *self.indicator)
             counters = [int(time.monotonic() * 10), *self.changes, self.openings, self.trips]

@@ -314,3 +314,11 @@ fn points_that_lag_too_far_are_waited_for_while_they_disagree() {
     };
     assert_eq!(cause(&bench.run_until(2000)), Some(Cause::Protection));
 }
+
+#[test]
+fn contacts_that_never_come_to_rest_are_overdue_and_a_missing_load_is_unknown() {
+    let mut bench = Bench::new(&[(1000, SetOff)]);
+    assert_eq!(bench.run_until(1500).overdue, None);
+    let reading = bench.run_until(2500);
+    assert!(reading.overdue.is_some() && reading.amps_unknown && reading.kw_unknown);
+}

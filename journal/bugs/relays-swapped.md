@@ -1,0 +1,12 @@
+# Two drivers have each other's relays
+
+**Found by** a tester of the Modbus driver, on bench relays. `open N1` was done, N1 stayed closed, and another feeder's switch opened.
+
+**Cause.** Nothing tied a relay to its switch.
+
+**Fix, in part.** A map may have a `serial` point. The driver then needs `--serial`, checks it at every poll, and exits 2 on any other relay.
+
+**Left.** With no such point, two closed, live relays of one model answer alike, so the right wiring and the wrong one look the same. Requiring the point would stop every present map. The tester's
+script has no such point, and still fails.
+
+**Test.** `another_switch_s_relay_is_refused` in `end_to_end.py`.
