@@ -69,7 +69,9 @@ pub fn bar(at: &Situation, side: Side, origin: Option<Why>) -> Option<Why> {
             None if at.dark_for(side, PERMIT_PATIENCE) => why_no_evidence(section),
             None => Why::Working,
         }),
-        _ if at.reading.overdue == Some(Position::Closed) => Some(Why::Jammed(at.name())),
+        _ if at.reading.overdue == Some(Position::Closed) && at.lock.feeds() != Some(side.other()) => {
+            Some(Why::Jammed(at.name()))
+        }
         // A member that is stuck need not be jammed, and the search sees any that is.
         Condition::Sound | Condition::Suspect | Condition::Lost(Why::Jammed(_)) => None,
         Condition::Lost(why) => Some(why),
