@@ -17,12 +17,20 @@ pub fn is_ordered(sensed: SideReading) -> bool {
     sensed.hot_line && !Memo::decode(sensed.memo).tag_is_copy
 }
 
-/// Whether a copy of the other members' tags is to be hung or lifted. One that has not been heard may have a tag.
+fn is_anothers(section: &Section) -> bool {
+    section.members.others().any(|(_, other)| other.status.stake.blocks.contains(Blocks::HOT_LINE))
+}
+
+/// A member that has not been heard may have a tag.
+pub fn may_be_anothers(section: &Section) -> bool {
+    is_anothers(section) || section.members.iter().any(|member| member.incarnation.is_none())
+}
+
+/// Whether a copy of the other members' tags is to be hung or lifted.
 pub fn copy_due(section: &Section, sensed: SideReading) -> Option<bool> {
-    let is_tagged =
-        section.members.others().any(|(_, other)| other.status.stake.blocks.contains(Blocks::HOT_LINE));
-    let has_heard_all = section.members.iter().all(|member| member.incarnation.is_some());
-    let is_due = if is_tagged { !sensed.hot_line } else { section.memo.tag_is_copy && has_heard_all };
+    let is_tagged = is_anothers(section);
+    let is_due =
+        if is_tagged { !sensed.hot_line } else { section.memo.tag_is_copy && !may_be_anothers(section) };
     is_due.then_some(is_tagged)
 }
 

@@ -39,3 +39,11 @@ pub struct Refusal {
     /// A sentence for an operator.
     pub detail: String,
 }
+
+impl Refusal {
+    /// For an order that lifts a protection. A restart could forget that it had acted.
+    pub fn unlogged() -> Refusal {
+        let detail = "The log of orders can't be written, so the order was not carried out.".to_owned();
+        Refusal { reason: Reason::SwitchFailed, detail }
+    }
+}

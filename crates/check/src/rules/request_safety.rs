@@ -55,6 +55,10 @@ impl Way {
             (Request::AutomationOff | Request::AutomationOn | Request::AdviseOnly | Request::Approve, _) => {
                 let sections = asked.feeder(world).into_iter().flat_map(|feeder| &feeder.sections);
                 self.cross(sections.map(|&section| End::Section(section)));
+                // With automation off there is nothing to approve.
+                if asked.kind == Request::Approve {
+                    self.grounds.add_bars(world, [State::AutomationOff(world.circuit.feeder(switch))], since);
+                }
             }
             _ => {}
         }

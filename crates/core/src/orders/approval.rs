@@ -3,25 +3,66 @@
 //! Its wave readies each switch for the outage that stands there. Only when all have replied does the breaker give the
 //! word to go, so no late datagram can approve a newer outage, and no plan is made for a part of the feeder.
 
+use super::pending::Pending;
 use super::wave::{Waves, normal_feeder};
+use crate::record::State;
 use crate::signal::WaveKind;
 use crate::situation::{Approval, Situation};
-use crate::waits::APPROVAL_LASTS;
-use larkspur_grid::Side;
+use crate::waits::{APPROVAL_LASTS, NEWS_PATIENCE, ms};
+use larkspur_grid::{EdgeIx, Side};
 use larkspur_mesh::{Automation, OrderId, Time};
+use serde::{Deserialize, Serialize};
 
-/// For each side, the approval that has come from there.
+/// For each side, the approvals that have come from there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Approvals([Option<Readied>; 2]);
+pub struct Approvals([FromSide; 2]);
+
+/// What the wave carries of the order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Consent {
+    order: OrderId,
+    /// How long before the wave set out it was first asked. It is for no outage that is younger.
+    age_ms: u32,
+}
+
+impl Consent {
+    pub(super) fn of(pending: &Pending, at: &Situation) -> Consent {
+        let age_ms = (at.clock.now - pending.asked.earliest).as_millis().try_into().unwrap_or(u32::MAX);
+        Consent { order: pending.id, age_ms }
+    }
+}
+
+/// The word to go, from the switch that normally feeds a section.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Word {
+    wave: u32,
+    order: OrderId,
+    /// The section is still in the outage that was approved. A member that has restarted can't tell that itself.
+    is_same_outage: bool,
+}
+
+/// A new approval may yet be refused, so it replaces the last only when its own word comes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct FromSide {
+    readied: Option<Readied>,
+    given: Option<Readied>,
+    /// This incarnation has had an approval from there, so it needs nobody's word for one.
+    has_had_one: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Readied {
     wave: u32,
     order: OrderId,
     since: Time,
-    /// For each side, its count of voltage changes then, and whether a repair had been reported.
-    outages: [(u32, bool); 2],
-    is_given: bool,
+    /// For each side that it is for, its count of voltage changes then, and whether a repair had been reported.
+    outages: [Option<(u32, bool)>; 2],
+    /// The tags and holds that it has last seen.
+    bars: usize,
+    /// Something has happened that allows moves which were not advised. That is for good.
+    is_spent: bool,
+    /// An earlier incarnation was readied, and this one has only the word of the switch above.
+    is_inherited: bool,
 }
 
 impl Approvals {
@@ -31,7 +72,6 @@ impl Approvals {
             *self = Approvals::default();
             return Approval::None;
         }
-        let outages = Side::BOTH.map(|side| (at.section(side).changes(), at.section(side).is_repaired()));
         let mut needed = Vec::new();
         for side in Side::BOTH.into_iter().filter(|&side| at.lock.site().normal_feed() != Some(side)) {
             let (setting, word) = match normal_feeder(at, side) {
@@ -41,50 +81,136 @@ impl Approvals {
                 }
                 Some(feeder) => {
                     let notice = &at.peers[side].all[feeder].notice;
-                    (notice.automation, notice.approved)
+                    self.0[side].inherit(at, side, notice.approved, feeder);
+                    (notice.automation, notice.approved.map(|word| word.wave))
                 }
                 None if at.heads_feeder() => (Automation::AdviseOnly, own),
                 None => (Automation::On, None),
             };
-            let (wave, readied) = (waves.followed(side), &mut self.0[side]);
-            if let Some((wave, WaveKind::Approve(order))) = wave.map(|wave| (wave.id, wave.kind))
-                && readied.is_none_or(|readied| readied.wave != wave)
-            {
-                *readied = Some(Readied { wave, order, since: at.clock.now, outages, is_given: false });
+            let from = &mut self.0[side];
+            from.follow(at, waves, side, word);
+            if setting != Automation::AdviseOnly {
+                (from.readied, from.given) = (None, None);
             }
-            readied.take_if(|readied| {
-                readied.is_given |= word == Some(readied.wave);
-                let is_withdrawn = !readied.is_given && wave.is_none_or(|wave| wave.id != readied.wave);
-                is_withdrawn
-                    || setting != Automation::AdviseOnly
-                    || at.clock.waited(readied.since, APPROVAL_LASTS)
-            });
-            needed.extend((setting != Automation::On).then(|| readied.filter(|readied| readied.covers(at))));
+            needed.extend((setting != Automation::On).then(|| from.covering(at)));
         }
         // A tie between two feeders that advise needs the approval of each.
-        let all: Vec<Readied> = needed.into_iter().collect::<Option<_>>().unwrap_or_default();
-        match all.iter().max_by_key(|readied| readied.since) {
-            Some(last) if all.iter().all(|readied| readied.is_given) => Approval::Given(last.order),
+        let all: Vec<(Readied, bool)> = needed.into_iter().collect::<Option<_>>().unwrap_or_default();
+        match all.iter().max_by_key(|(readied, _)| readied.since) {
+            Some((last, _)) if all.iter().all(|&(_, is_given)| is_given) => Approval::Given(last.order),
             Some(_) => Approval::Ready,
             None => Approval::None,
         }
     }
 
     /// The word that it hands on to the section on this side.
-    pub fn onward(&self, at: &Situation, side: Side) -> Option<u32> {
-        let is_above = at.lock.site().normal_feed() == Some(side);
-        self.0[side.other()].filter(|readied| is_above && readied.is_given).map(|readied| readied.wave)
+    pub fn onward(&self, at: &Situation, side: Side) -> Option<Word> {
+        let given = self.0[side.other()].given.filter(|_| at.lock.site().normal_feed() == Some(side))?;
+        Some(Word { wave: given.wave, order: given.order, is_same_outage: given.is_as_it_was(at, side) })
+    }
+}
+
+impl FromSide {
+    fn follow(&mut self, at: &Situation, waves: &Waves, side: Side, word: Option<u32>) {
+        let wave = waves.followed(side);
+        let is_known = |id: u32| [self.readied, self.given].iter().flatten().any(|known| known.wave == id);
+        if let Some((wave, WaveKind::Approve(Consent { order, age_ms }))) =
+            wave.map(|wave| (wave.id, wave.kind))
+            && !is_known(wave)
+        {
+            let mut readied = Readied::new(at, wave, order);
+            let asked_at = at.clock.now.before(ms(age_ms.into()));
+            for side in Side::BOTH.into_iter().filter(|&side| at.peers[side].changed_at > asked_at) {
+                readied.outages[side] = None;
+            }
+            (self.readied, self.has_had_one) = (Some(readied), true);
+        }
+        self.given = self.readied.take_if(|readied| word == Some(readied.wave)).or(self.given);
+        self.readied.take_if(|readied| wave.is_none_or(|wave| wave.id != readied.wave));
+        for slot in [&mut self.readied, &mut self.given] {
+            slot.take_if(|readied| at.clock.waited(readied.since, APPROVAL_LASTS));
+            slot.iter_mut().for_each(|readied| readied.watch(at));
+        }
+    }
+
+    /// After a restart it takes an approval up again for the one outage that the switch above vouches for.
+    fn inherit(&mut self, at: &Situation, side: Side, word: Option<Word>, feeder: usize) {
+        let members = &at.section(side).members;
+        let word = word.filter(|word| word.is_same_outage && members.is_current(&members[feeder]));
+        match word {
+            Some(Word { wave, order, .. }) if !self.has_had_one && !at.section(side).is_repaired() => {
+                let mut readied = Readied { is_inherited: true, ..Readied::new(at, wave, order) };
+                readied.outages[side.other()] = None;
+                (self.given, self.has_had_one) = (Some(readied), true);
+            }
+            Some(_) => {}
+            None => _ = self.given.take_if(|given| given.is_inherited),
+        }
+    }
+
+    /// With whether the word has been given for it.
+    fn covering(&self, at: &Situation) -> Option<(Readied, bool)> {
+        let covers = |readied: &Readied| readied.covers(at);
+        let given = self.given.filter(covers).map(|given| (given, true));
+        given.or(self.readied.filter(covers).map(|readied| (readied, false)))
     }
 }
 
 impl Readied {
+    fn new(at: &Situation, wave: u32, order: OrderId) -> Readied {
+        let outages = Side::BOTH.map(|side| Some(outage(at, side)));
+        Readied {
+            wave,
+            order,
+            since: at.clock.now,
+            outages,
+            bars: bars(at),
+            is_spent: false,
+            is_inherited: false,
+        }
+    }
+
+    /// A repair is remembered only by the member that heard of it, so word of it can go away again.
+    fn watch(&mut self, at: &Situation) {
+        let is_newly_repaired = |side: Side| {
+            let (changes, is_repaired) = outage(at, side);
+            is_repaired && self.outages[side] == Some((changes, false))
+        };
+        // What was lifted just before the approval may be heard of just after it.
+        let is_settled = self.is_inherited || at.clock.waited(self.since, NEWS_PATIENCE);
+        let bars = bars(at);
+        self.is_spent |= Side::BOTH.into_iter().any(is_newly_repaired) || (is_settled && bars < self.bars);
+        self.bars = bars;
+    }
+
     /// A side is still dark as it was then, and neither has gone dark or been repaired since.
     fn covers(&self, at: &Situation) -> bool {
         let mut dark = Side::BOTH.into_iter().filter(|&side| !at.is_live(side)).peekable();
-        let is_as_it_was = |side: Side| {
-            !at.reading.sides[side].voltage_failed
-                && self.outages[side] == (at.section(side).changes(), at.section(side).is_repaired())
-        };
-        dark.peek().is_some() && dark.all(is_as_it_was)
+        dark.peek().is_some() && dark.all(|side| self.is_as_it_was(at, side))
     }
+
+    fn is_as_it_was(&self, at: &Situation, side: Side) -> bool {
+        let is_sensed_dark = !at.is_live(side) && !at.reading.sides[side].voltage_failed;
+        !self.is_spent && is_sensed_dark && self.outages[side] == Some(outage(at, side))
+    }
+}
+
+fn outage(at: &Situation, side: Side) -> (u32, bool) {
+    (at.section(side).changes(), at.section(side).is_repaired())
+}
+
+/// Counts the tags and holds on its feeders. Its own sections' tags count again, since they are heard of sooner.
+fn bars(at: &Situation) -> usize {
+    let own = at.slice().edge();
+    let edges = (0..).zip(&at.slice().domain.edges);
+    let on_its_feeders =
+        edges.filter(|(_, edge)| edge.feeders.iter().any(|feeder| own.feeders.contains(feeder)));
+    let bars_at = |edge: EdgeIx| {
+        let state = at.view.get(edge).map_or(State::empty(), |known| known.detail.state);
+        (state & (State::HELD | State::TAGS_A | State::TAGS_B)).iter().count()
+    };
+    let tagged = Side::BOTH.into_iter().filter(|&side| at.section(side).tagger().is_some());
+    on_its_feeders.map(|(edge, _)| bars_at(edge)).sum::<usize>()
+        + tagged.count()
+        + usize::from(at.reading.hold.is_some())
 }

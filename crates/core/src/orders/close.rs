@@ -60,7 +60,7 @@ fn feed(pending: &mut Pending, fed: Side, at: &Situation, executor: &Executor) -
     let failure = executor.closer.filter(|closer| closer.intent == intent).and_then(|closer| closer.failure);
     // A block that the view can't explain yet is waited out.
     let failure = || failure.and_then(|(wanted, why)| name_failure(at, fed, wanted, why));
-    if let Some(obstacle) = obstacle(at).or_else(failure) {
+    if let Some(obstacle) = obstacle(at, supply).or_else(failure) {
         return turn_back(pending, intent, obstacle, at).unwrap_or(Turn::Waiting(Why::Working));
     }
     // Others may be waiting for its key. Of joins that wait for each other, one with a higher name stands aside.
@@ -153,12 +153,20 @@ fn side_stuck_on_fault(at: &Situation) -> Option<Side> {
 fn side_to_join(at: &Situation) -> Side {
     let unstuck = side_stuck_on_fault(at).map(Side::other);
     let last = Side::BOTH.into_iter().find(|&side| fed_last(at.reading, side).is_some());
-    unstuck.or(last).or(at.lock.site().normal_feed()).unwrap_or(Side::B)
+    // It can't close from a side whose voltage it can't read, but it can close into one.
+    let is_unread = |side: Side| at.reading.sides[side].voltage_failed && at.section(side).bus.is_none();
+    let unread = Side::BOTH.into_iter().find(|&side| is_unread(side) && !is_unread(side.other()));
+    unstuck.or(unread).or(last).or(at.lock.site().normal_feed()).unwrap_or(Side::B)
 }
 
 /// Why the close can't even be asked for.
-fn obstacle(at: &Situation) -> Option<Why> {
+fn obstacle(at: &Situation, supply: Side) -> Option<Why> {
     let is_off = |side: Side| at.section(side).bus.is_some() && !at.is_live(side);
+    // The interlock makes no close from a section whose voltage it can't read.
+    let is_unread = at.reading.sides[supply].voltage_failed && at.section(supply).bus.is_none();
     let unusable = at.why_unusable().filter(|_| side_stuck_on_fault(at).is_none());
-    (Side::BOTH.into_iter().any(is_off).then_some(Why::NoSupply)).or(unusable).or(at.why_tagged())
+    (Side::BOTH.into_iter().any(is_off).then_some(Why::NoSupply))
+        .or(unusable)
+        .or(at.why_tagged())
+        .or(is_unread.then_some(Why::Jammed(at.name())))
 }

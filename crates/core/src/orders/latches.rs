@@ -19,15 +19,13 @@ pub fn open_and_hold(pending: &Pending, at: &Situation, wishes: &mut Wishes) -> 
             Some(_) => Why::Overdue(at.name()),
             None => Why::Jammed(at.name()),
         })),
-        Stance::Closed if at.log_failed && at.reading.hold.is_none() => pending.await_log(at),
-        Stance::Closed if pending.is_pressed(at) => Turn::Waiting(if at.is_jammed() {
-            Why::Jammed(at.name())
-        } else if at.reading.sides.iter().any(|side| side.flag.is_some()) {
-            Why::NearFault(at.name())
-        } else {
-            // Nothing else holds an open up, so this controller was frozen.
-            Why::Silent(at.name())
-        }),
+        Stance::Closed if pending.is_pressed(at) && at.is_jammed() => Turn::Waiting(Why::Jammed(at.name())),
+        // However late it is, it opens unless fault current may be in the way.
+        Stance::Closed
+            if pending.is_pressed(at) && at.reading.sides.iter().any(|side| side.flag.is_some()) =>
+        {
+            Turn::Waiting(Why::NearFault(at.name()))
+        }
         _ if at.reading.hold.is_none() => {
             wishes.request(Request::Hold);
             Turn::Committed
@@ -64,11 +62,12 @@ pub fn set_hot_line(
     wishes: &mut Wishes,
 ) -> Turn {
     let sensed = at.reading.sides[side];
-    if !hang && sensed.panel_tag && pending.undo.is_none() {
-        Turn::Over(Err(Why::PanelTag(at.name())))
-    } else if has_ordered_tag(sensed) != hang {
+    if !hang && sensed.panel_tag && !pending.has_latched {
+        return Turn::Over(Err(Why::PanelTag(at.name())));
+    }
+    pending.has_latched = true;
+    if has_ordered_tag(sensed) != hang {
         wishes.request(Request::HotLine(side, hang));
-        pending.undo = Some(Request::HotLine(side, !hang));
         Turn::Committed
     } else if !hang || at.lock.is_tag_in_force(side) {
         Turn::Over(Ok(()))
@@ -89,10 +88,10 @@ pub fn set_automation(
     waves: &Waves,
     wishes: &mut Wishes,
 ) -> Turn {
+    pending.has_latched = true;
     if at.reading.automation == to {
         return pending.lead(WaveKind::Automation(to), at, waves);
     }
     wishes.request(Request::Automation(to));
-    pending.undo = (to != Automation::On).then_some(Request::Automation(at.reading.automation));
     Turn::Committed
 }

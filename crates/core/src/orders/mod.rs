@@ -1,10 +1,12 @@
 //! Operators' orders. They go through the same interlock as automatic switching.
 //!
-//! A switch serves its orders one at a time, and each is over within its deadline, so none is late for waiting. Only a
-//! return to normal takes longer, and it lets those behind it pass.
+//! A switch serves its orders in turn, and each is over within its deadline, so none is late for waiting. An order that
+//! waits for other controllers steps aside, so that it holds up no order that puts a protection in place. A return to
+//! normal takes longest, and holds up none at all.
 
 mod advice;
 mod approval;
+mod aside;
 mod close;
 mod latches;
 mod normal;
@@ -16,7 +18,7 @@ mod travel;
 mod wave;
 
 pub use advice::Advisor;
-pub use approval::Approvals;
+pub use approval::{Approvals, Consent, Word};
 pub use repair::judge_repair;
 pub use stall::Stall;
 pub use wave::Waves;
@@ -28,7 +30,7 @@ use crate::waits::ms;
 use crate::why::Why;
 use larkspur_grid::{Position, Reason, Side};
 use larkspur_interlock::{Request, Stance};
-use larkspur_mesh::{Asked, Automation, Contacts, Effect, Motive, Order, OrderId, Time};
+use larkspur_mesh::{Asked, Contacts, Motive, Order, OrderId, Time};
 use pending::{Pending, Turn};
 use protections::Protections;
 use std::collections::VecDeque;
@@ -37,7 +39,10 @@ use travel::{Stroke, Travel};
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Orders {
     queue: VecDeque<Pending>,
+    /// The orders about a tag or the feeder's automation whose turn has come.
+    aside: Vec<Pending>,
     normalizing: VecDeque<Pending>,
+    taken: u64,
     stroke: Stroke,
     protections: Protections,
     /// When an order was last found to be done. Only the next step shows whether its answer waits for the log.
@@ -56,11 +61,12 @@ pub struct Around<'a> {
 
 impl Orders {
     pub fn push(&mut self, id: OrderId, order: Order, asked: Asked, now: Time) {
-        self.queue.push_back(Pending::new(id, order, asked, now));
+        self.taken += 1;
+        self.queue.push_back(Pending::new(id, self.taken, order, asked, now));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty() && self.normalizing.is_empty()
+        self.queue.is_empty() && self.aside.is_empty() && self.normalizing.is_empty()
     }
 
     /// An `open` or a `close` is being served, so no plan may move the switch or take its key.
@@ -70,7 +76,7 @@ impl Orders {
 
     /// The wave that an order sends down the feeder.
     pub fn wave(&self) -> Option<Wave> {
-        [&self.queue, &self.normalizing].into_iter().find_map(|lane| lane.front()?.wave)
+        self.aside.iter().chain(self.normalizing.front()).find_map(|pending| pending.wave)
     }
 
     /// Returns the close that an operator wants, if any.
@@ -80,7 +86,7 @@ impl Orders {
         self.queue.iter_mut().for_each(|pending| pending.is_new = false);
         self.protections.watch(at);
         let intent = self.serve_queue(at, around, wishes);
-        let is_displaced = self.queue.front().is_some_and(|pending| pending.wave.is_some());
+        let is_displaced = self.aside.iter().any(|pending| pending.wave.is_some());
         if let Some(pending) = self.normalizing.front_mut() {
             pending.wave.take_if(|_| is_displaced);
             let turn = match (!is_displaced).then(|| pending.lead(WaveKind::Normalize, at, around.waves)) {
@@ -106,7 +112,7 @@ impl Orders {
         let next = orders.find(|order| matches!(order, Order::Open | Order::Close | Order::Release));
         let latch = match (next == Some(Order::Open), at.reading.hold) {
             // The hold doesn't wait for the order's turn, since the switch may open by itself before then.
-            (true, None) if !at.log_failed => Some(Request::Hold),
+            (true, None) => Some(Request::Hold),
             // A hold on a closed switch is left from an order that was refused or cut short.
             (false, Some(_))
                 if at.stance() == Stance::Closed && at.reading.contacts == Contacts::At(Position::Closed) =>
@@ -121,8 +127,13 @@ impl Orders {
         }
         let requested = wishes.requests.len();
         loop {
+            self.serve_aside(at, around.waves, requested, wishes);
+            if self.step_aside(at) {
+                continue;
+            }
+            let is_held_up = self.is_front_held_up();
             let is_for_feeder =
-                |pending: &mut Pending| pending.order == Order::Normalize && at.heads_feeder();
+                |pending: &mut Pending| pending.order == Order::Normalize && at.heads_feeder() && !is_held_up;
             if let Some(pending) = self.queue.pop_front_if(is_for_feeder) {
                 self.normalizing.push_back(pending);
                 self.queue.front_mut().into_iter().for_each(|next| next.begun_at = at.clock.now);
@@ -145,9 +156,16 @@ impl Orders {
             if pending.travel == Travel::Needless && is_alone && at.position_unlogged && !at.log_failed {
                 return None;
             }
-            self.protections.note(pending.order, pending.asked);
+            if pending.order == Order::Open {
+                self.protections.note(pending.order, pending.asked);
+            }
             pending.newer = self.protections.newer_than(pending.order, pending.asked, at);
-            let turn = advance(pending, at, around, wishes);
+            pending.has_begun |= !is_held_up;
+            let turn = match is_held_up {
+                true if is_in_the_way => Turn::Over(Err(Why::EarlierOrders)),
+                true => return None,
+                false => advance(pending, at, around.executor, wishes),
+            };
             let Some(outcome) = pending.outcome(at, turn, is_in_the_way) else {
                 return if let Turn::Closing(intent, _) = turn { Some(intent) } else { None };
             };
@@ -157,8 +175,6 @@ impl Orders {
                 self.refused_at?;
             } else {
                 self.done_at = Some(at.clock.now);
-                let approved = pending.wave.filter(|_| pending.order == Order::Approve);
-                self.approved = approved.map(|wave| wave.id).or(self.approved);
             }
             answer_first(&mut self.queue, outcome, at, wishes);
         }
@@ -207,32 +223,15 @@ impl Orders {
 
     /// What a round can change here that others act on.
     pub fn fingerprint(&self) -> impl PartialEq + use<> {
-        (self.queue.front().copied(), self.normalizing.front().copied())
+        (self.queue.front().copied(), self.normalizing.front().copied(), self.aside.clone())
     }
 }
 
-fn advance(pending: &mut Pending, at: &Situation, around: Around, wishes: &mut Wishes) -> Turn {
-    // A close and a release may have taken effect before the newer hold began, so they judge for themselves.
-    if let Some(why) = pending.newer.filter(|_| !matches!(pending.order, Order::Close | Order::Release)) {
-        return Turn::Over(Err(why));
-    }
+fn advance(pending: &mut Pending, at: &Situation, executor: &Executor, wishes: &mut Wishes) -> Turn {
     match pending.order {
         Order::Open => latches::open_and_hold(pending, at, wishes),
-        Order::Close => close::close_and_release(pending, at, around.executor, wishes),
+        Order::Close => close::close_and_release(pending, at, executor, wishes),
         Order::Release => latches::release(pending, at, wishes),
-        Order::HotLine(side, hang) if at.section(side).bus.is_none() => {
-            latches::set_hot_line(pending, side, hang, at, wishes)
-        }
-        _ if !at.heads_feeder() => Turn::Over(Err(Why::NotForThisSwitch)),
-        Order::Automation(on) => {
-            let to = if on { Automation::On } else { Automation::Off };
-            latches::set_automation(pending, to, at, around.waves, wishes)
-        }
-        Order::AdviseOnly => {
-            latches::set_automation(pending, Automation::AdviseOnly, at, around.waves, wishes)
-        }
-        Order::Approve if at.reading.automation != Automation::AdviseOnly => Turn::Over(Ok(())),
-        Order::Approve => pending.lead(WaveKind::Approve(pending.id), at, around.waves),
         _ => Turn::Over(Err(Why::NotForThisSwitch)),
     }
 }
@@ -240,29 +239,5 @@ fn advance(pending: &mut Pending, at: &Situation, around: Around, wishes: &mut W
 fn answer_first(lane: &mut VecDeque<Pending>, outcome: Result<(), Why>, at: &Situation, wishes: &mut Wishes) {
     let Some(pending) = lane.pop_front() else { return };
     lane.front_mut().into_iter().for_each(|next| next.begun_at = at.clock.now);
-    wishes.requests.extend(pending.undo.filter(|_| outcome.is_err()));
-    let refusal = |why: Why| {
-        let mut refusal = at.refusal(why);
-        refusal.detail += match pending.order {
-            Order::Automation(true) if pending.wave.is_some() => {
-                " The order is in force at every switch that it reached, and the others follow once they hear."
-            }
-            // It is taken back, but a controller may have passed it on before falling silent.
-            Order::Automation(false) | Order::AdviseOnly
-                if pending.wave.is_some() && refusal.reason == Reason::Unreachable =>
-            {
-                " Outcome unknown: switches beyond that controller may keep the setting until it answers."
-            }
-            Order::Approve if pending.wave.is_some() => " Nothing has been approved.",
-            Order::Normalize if refusal.reason == Reason::Unreachable => {
-                " Outcome unknown: look at the feeder's switches."
-            }
-            _ if pending.newer == Some(why) => {
-                " That may be newer than this order, so find out who set it before you order again."
-            }
-            _ => "",
-        };
-        refusal
-    };
-    wishes.effects.push(Effect::Served(pending.id, outcome.map_err(refusal)));
+    pending.answer(outcome, at, wishes);
 }

@@ -4,29 +4,30 @@ use super::travel::Travel;
 use super::wave::Waves;
 use crate::execute::Intent;
 use crate::signal::{Wave, WaveKind};
-use crate::situation::Situation;
+use crate::situation::{Situation, Wishes};
 use crate::waits::{
     KEEP_PLACE_FOR, LONGEST_MOVE, NEWS_PATIENCE, NORMALIZE_PATIENCE, ORDER_OVERTIME, ORDER_PATIENCE,
 };
 use crate::why::Why;
-use larkspur_interlock::Request;
-use larkspur_mesh::{Asked, Order, OrderId, Time};
+use larkspur_grid::Reason;
+use larkspur_mesh::{Asked, Effect, Order, OrderId, Time};
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Pending {
     pub id: OrderId,
+    /// Counts the orders as they came.
+    pub number: u64,
     pub order: Order,
     pub asked: Asked,
     /// When it reached this controller, from which its deadline runs.
     pub given_at: Time,
     /// When the orders before it were over.
     pub begun_at: Time,
+    pub has_begun: bool,
     pub travel: Travel,
     /// The last thing that its ask or its key was known to wait for.
     pub held_up_by: Option<Why>,
-    /// What takes back its latch if it is refused.
-    pub undo: Option<Request>,
     pub wave: Option<Wave>,
     pub turned_back: Option<TurnedBack>,
     /// A shortfall that the view has shown, and its count of changes when it was last looked at for that.
@@ -38,7 +39,7 @@ pub struct Pending {
     pub is_new: bool,
     /// The protection that it would end, if that may be newer than its first asking.
     pub newer: Option<Why>,
-    /// It has commanded its latch.
+    /// It has commanded its latch, or has found it set. Nothing takes that back.
     pub has_latched: bool,
 }
 
@@ -64,16 +65,17 @@ pub enum Turn {
 }
 
 impl Pending {
-    pub fn new(id: OrderId, order: Order, asked: Asked, now: Time) -> Pending {
+    pub fn new(id: OrderId, number: u64, order: Order, asked: Asked, now: Time) -> Pending {
         Pending {
             id,
+            number,
             order,
             asked,
             given_at: now,
             begun_at: now,
+            has_begun: false,
             travel: Travel::NotBegun,
             held_up_by: None,
-            undo: None,
             wave: None,
             turned_back: None,
             lack_of_room: None,
@@ -102,12 +104,46 @@ impl Pending {
             Turn::Waiting(why) | Turn::Closing(_, why) if self.is_pressed(at) => why,
             _ => return None,
         };
+        let waited = self.begun_at - self.given_at;
+        let had_time = waited + at.operate_time().min(LONGEST_MOVE) + NEWS_PATIENCE <= ORDER_PATIENCE;
+        let is_a_guess = matches!(why, Why::Working | Why::NoAnswerThrough(_));
         Some(Err(match why {
-            _ if self.begun_at - self.given_at > NEWS_PATIENCE => Why::EarlierOrders,
+            _ if waited > NEWS_PATIENCE && (is_a_guess || !had_time) && !self.has_latched => {
+                Why::EarlierOrders
+            }
             Why::Working if !is_in_the_way && !at.clock.waited(self.given_at, ORDER_OVERTIME) => return None,
             Why::Working => Why::NoAnswerThrough(at.name()),
             why => why,
         }))
+    }
+
+    pub fn answer(&self, outcome: Result<(), Why>, at: &Situation, wishes: &mut Wishes) {
+        let refusal = |why: Why| {
+            let mut refusal = at.refusal(why);
+            if self.has_latched && self.order != Order::Release {
+                refusal.reason = Reason::Unreachable;
+            }
+            refusal.detail += match self.order {
+                _ if self.newer == Some(why) => {
+                    " That may be newer than this order, so find out who set it before you order again."
+                }
+                Order::HotLine(_, true) if self.has_latched => {
+                    " Outcome unknown: the tag hangs here until it is lifted, but it is not confirmed. Don't rely on it \
+                     until a new order to tag is done."
+                }
+                Order::Automation(_) | Order::AdviseOnly if self.has_latched => {
+                    " Outcome unknown: the order is in force at every switch that it reached, and the others follow \
+                     once they hear."
+                }
+                Order::Approve if self.wave.is_some() => " Nothing has been approved.",
+                Order::Normalize if refusal.reason == Reason::Unreachable => {
+                    " Outcome unknown: look at the feeder's switches."
+                }
+                _ => "",
+            };
+            refusal
+        };
+        wishes.effects.push(Effect::Served(self.id, outcome.map_err(refusal)));
     }
 
     pub fn keeps_place(&self, at: &Situation) -> bool {

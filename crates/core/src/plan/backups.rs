@@ -74,7 +74,15 @@ impl<'a> Backups<'a> {
         }
         let above = |&cell: &usize| Some(layout.across(self.live.feeder_of(cell)?, cell));
         let silence = std::iter::successors(Some(supply), above).find_map(|cell| layout.silence_in(cell));
-        let ban = ban.or(layout.ban_in(supply)).filter(|_| !layout.closed[inlet.edge]);
+        // The supply's own feed may still have an approval, which is for an older outage.
+        let awaits_approval = || {
+            let state = layout.details[inlet.edge].state;
+            state
+                .contains(State::AUTOMATION_OFF | State::ADVISES)
+                .then(|| layout.why_automation_off(inlet.edge))
+        };
+        let ban =
+            ban.or(layout.ban_in(supply)).or_else(awaits_approval).filter(|_| !layout.closed[inlet.edge]);
         silence.or(ban).or_else(|| self.lack(path, self.live.head(supply).unwrap_or(inlet.edge)))
     }
 

@@ -187,8 +187,15 @@ impl<'a> Layout<'a> {
     pub fn why_automation_off(&self, edge: usize) -> Why {
         let feeders = self.domain.edges[edge].feeders.iter();
         let breakers = feeders.map(|&feeder| usize::from(self.domain.feeders[usize::from(feeder)]));
-        let strictness =
-            |&breaker: &usize| (self.has(breaker, State::AUTOMATION_OFF), !self.has(breaker, State::ADVISES));
+        let strictness = |&breaker: &usize| {
+            match (self.has(breaker, State::AUTOMATION_OFF), self.has(breaker, State::ADVISES)) {
+                (true, false) => 3,
+                (true, true) => 2,
+                // It advises, and has an approval for the outage beside it.
+                (false, true) => 1,
+                (false, false) => 0,
+            }
+        };
         let set_at = breakers.max_by_key(strictness).unwrap_or(edge);
         let shown_by = if self.has(set_at, State::AUTOMATION_OFF) { set_at } else { edge };
         self.why_not_automatic(shown_by, self.domain.edges[set_at].key)

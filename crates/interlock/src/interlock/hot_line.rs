@@ -10,6 +10,10 @@ use larkspur_switchgear::Reading;
 impl Interlock {
     /// A crash between the two commands never leaves a copy that passes for this member's own tag.
     pub(super) fn set_hot_line(&mut self, side: Side, hung: bool, is_copy: bool, out: &mut Vec<Output>) {
+        // Its own tag becomes a copy while another may hang, so reclosing is never unblocked in between.
+        if !hung && self.recloses() && tag::may_be_anothers(&self.sections[side]) {
+            return self.set_hot_line(side, true, true, out);
+        }
         let memo = &mut self.sections[side].memo;
         if std::mem::replace(&mut memo.tag_is_copy, hung && is_copy) != is_copy && hung {
             self.switch.remember(side, memo.encode(), out);
@@ -18,10 +22,11 @@ impl Interlock {
     }
 
     /// Only its own latch locks protection out, so a switch that recloses copies the tags on its sections.
+    /// Any switch lifts a copy, since it may have reclosed in an earlier revision of the grid.
     pub(super) fn copy_tags(&mut self, reading: &Reading, out: &mut Vec<Output>) {
         for side in Side::BOTH {
             if let Some(hung) = tag::copy_due(&self.sections[side], reading.sides[side])
-                .filter(|_| self.recloses() && !self.is_busy(reading))
+                .filter(|&hung| (self.recloses() || !hung) && !self.is_busy(reading))
             {
                 self.set_hot_line(side, hung, true, out);
             }

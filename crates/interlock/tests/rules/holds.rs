@@ -145,6 +145,23 @@ fn what_a_dip_leaves_dark_has_its_permit_only_after_the_ride_through() {
 }
 
 #[test]
+fn a_switch_that_no_longer_recloses_lifts_its_copy() {
+    let mut file = line();
+    (file.switches[T].kind, file.switches[T].reclose_ms) = (larkspur_grid::Kind::Recloser, vec![500.0]);
+    let mut bench = Bench::new(file.clone());
+    bench.ask(A2, Request::HotLine(B, true));
+    assert!(bench.reading(T).sides[A].hot_line);
+    file.switches[T].reclose_ms.clear();
+    let slice = larkspur_grid::Grid::new(file).unwrap().slices().swap_remove(T);
+    bench.restart(T);
+    bench.locks[T] = larkspur_interlock::Interlock::new(slice.into(), 1);
+    bench.settle();
+    assert!(bench.reading(T).sides[A].hot_line);
+    bench.ask(A2, Request::HotLine(B, false));
+    assert!(!bench.reading(T).sides[A].hot_line);
+}
+
+#[test]
 fn a_hold_binds_through_a_restart_whichever_voltage_sensors_had_failed() {
     for (failed, is_handle) in [(&[A][..], true), (&[A], false), (&[B], false), (&[A, B], false)] {
         let mut bench = Bench::new(line());

@@ -9,7 +9,7 @@ use crate::agenda::Agenda;
 use crate::prefetch::prefetch;
 use crate::time::millis;
 use crate::{Cue, Delivery, Director, Network, News, Plant};
-use larkspur_mesh::{Action, Asked, Boot, Controller, Event, Incarnation, Protocol, Time};
+use larkspur_mesh::{Action, Asked, Boot, Controller, Event, Incarnation, Order, Protocol, Refusal, Time};
 use larkspur_scenario::{Disk, Ev, Scenario};
 use rand::Rng;
 use std::collections::VecDeque;
@@ -310,6 +310,7 @@ impl<'a, P: Protocol> World<'a, P> {
 
     /// Hands the controller all that has come, polls it, and sets its alarm.
     fn think(&mut self, switch: usize) -> Result<(), SimError> {
+        let is_disk_full = self.machines[switch].disk.health.full;
         let Some(process) = &mut self.machines[switch].process else { return Ok(()) };
         if std::mem::take(&mut process.stirred) {
             let (controller, now) = (&mut process.controller, Time(self.now.0 + process.skew_us));
@@ -318,6 +319,13 @@ impl<'a, P: Protocol> World<'a, P> {
                 match input {
                     // Duplicates and the datagrams of dead lives are dropped as a matter of course.
                     Input::Datagram(bytes) => _ = controller.handle_datagram(now, &bytes),
+                    // As in the field program, whose log of orders would not take it. A crew's report is still let
+                    // through, since the checker takes a repair for reported once it is made.
+                    Input::Order(id, order, _)
+                        if is_disk_full && !order.is_guard() && !matches!(order, Order::Repaired(_)) =>
+                    {
+                        self.spare_outbox.push(Action::Event(Event::Served(id, Err(Refusal::unlogged()))))
+                    }
                     Input::Order(id, order, asked) => {
                         controller.handle_order(now, id, order, Asked::at(Time(asked.0 + process.skew_us)))
                     }

@@ -120,6 +120,5 @@ fn without_log(id: OrderId, order: Order) -> Turn {
     if order.is_guard() {
         return Turn::Act(id, order);
     }
-    let detail = "The log of orders can't be written, so the order was not carried out.".to_owned();
-    Turn::Refuse(id, order, Refusal { reason: Reason::SwitchFailed, detail })
+    Turn::Refuse(id, order, Refusal::unlogged())
 }

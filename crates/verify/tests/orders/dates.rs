@@ -45,3 +45,9 @@ fn a_delayed_order_ends_no_later_tag_or_setting() {
     assert_eq!(story.answers[1], "A1 automation_on: held_open");
     assert_eq!(story.moves_from(0.0), ["A2 open"]);
 }
+
+#[test]
+fn a_delayed_approval_covers_no_later_outage() {
+    let story = run(&line(3), r#"0 advise_only A1; 3000 fault a2; 5000 approve A1 {"age_ms":3000}"#);
+    assert_eq!(story.moves_from(0.0), NONE);
+}

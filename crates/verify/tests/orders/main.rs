@@ -1,6 +1,8 @@
 //! What operators' orders do, and what they are told. Every run also keeps every promise.
 
+mod approvals;
 mod dates;
+mod guards;
 mod slow_moves;
 
 use larkspur_core::Healer;

@@ -46,7 +46,8 @@ fn an_overdue_open_is_answered_as_unknown_and_the_next_order_is_served() {
 fn no_tag_is_in_force_beside_a_close_that_may_yet_land() {
     let events = r#"0 open A2; 0 sluggish T {"delay_ms":20000}; 1000 close T; 4000 tag a2 {"switch":"T"}"#;
     let story = run(&line(2), events);
-    assert!(story.answers.contains(&"T tag: switch_failed".into()), "{story:?}");
+    assert!(story.answers.contains(&"T tag: unreachable".into()), "{story:?}");
+    assert!(story.has_said("it is not confirmed"), "{story:?}");
 }
 
 #[test]

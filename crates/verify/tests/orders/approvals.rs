@@ -1,0 +1,62 @@
+//! An approval covers what was advised, for a minute, whatever restarts or is refused meanwhile.
+
+use super::{NONE, line, run, with_lateral};
+use serde_json::json;
+
+const BOTH_ADVISE: &str = "0 advise_only A1; 0 advise_only B1; 1000 fault a1; 3000 approve A1";
+
+#[test]
+fn a_tag_or_a_hold_that_is_lifted_after_an_approval_needs_a_new_one() {
+    for (guard, lift) in [("tag a2", "untag a2"), ("open T", "release T")] {
+        let events = format!("0 advise_only A1; 1000 fault a1; 2000 {guard}; 6000 approve A1; 20000 {lift}");
+        assert_eq!(run(&line(3), &events).moves_from(20_000.0), NONE);
+        assert_ne!(run(&line(3), &format!("{events}; 20010 approve A1")).moves_from(20_000.0), NONE);
+    }
+}
+
+#[test]
+fn an_approval_that_a_repair_has_ended_does_not_come_back_with_a_restart() {
+    for id in ["A2", "T"] {
+        let restart = format!(r#"15000 kill {id} {{"for_ms":300}}"#);
+        let events = format!("0 advise_only A1; 1000 fault a2; 3000 approve A1; 8000 repair a2; {restart}");
+        assert_eq!(run(&line(2), &events).moves_from(8000.0), NONE);
+    }
+}
+
+#[test]
+fn an_approval_that_is_refused_leaves_the_one_that_was_done() {
+    let events =
+        format!(r#"{BOTH_ADVISE}; 5000 kill P {{"for_ms":5000}}; 6000 approve A1; 15000 approve B1"#);
+    let story = run(&with_lateral(line(3), "p", "a1", 100), &events);
+    assert!(story.answers.contains(&"A1 approve: unreachable".into()));
+    assert_eq!(story.moves_from(15_000.0), ["T closed"]);
+}
+
+#[test]
+fn a_tie_that_restarts_takes_up_its_approval_again() {
+    let story = run(&line(3), &format!(r#"{BOTH_ADVISE}; 6000 kill T {{"for_ms":300}}; 14000 approve B1"#));
+    assert_eq!(story.moves_from(14_000.0), ["T closed"]);
+}
+
+#[test]
+fn a_new_outage_within_a_minute_of_an_approval_asks_for_another() {
+    let mut grid = with_lateral(line(2), "b2", "b1", 100);
+    grid["sources"].as_array_mut().unwrap().push(json!({"id": "SC"}));
+    grid["sections"].as_array_mut().unwrap().push(json!({"id": "c1", "load_kw": 100}));
+    grid["switches"].as_array_mut().unwrap().extend([
+        json!({"id": "C1", "ends": ["SC", "c1"], "kind": "breaker", "normal": "closed", "rating_kw": 9000}),
+        json!({"id": "U", "ends": ["a2", "c1"], "kind": "switch", "normal": "open"}),
+    ]);
+    let grid = super::with(grid, "T", "ends", json!(["a2", "b2"]));
+    let story = run(
+        &grid,
+        "0 advise_only A1; 0 open T; 1000 fault a1; 3000 approve A1; 8000 release T; 9000 fault b1",
+    );
+    assert!(!story.has_said("still working") && !story.has_said("Approve at B1"), "{story:?}");
+}
+
+#[test]
+fn an_approval_with_automation_off_is_refused() {
+    let story = run(&line(3), "0 automation_off A1; 1000 fault a1; 5000 approve A1");
+    assert_eq!(story.answers[1], "A1 approve: held_open");
+}
