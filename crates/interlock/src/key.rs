@@ -25,6 +25,8 @@ pub struct Custody {
     pub papers: Option<Papers>,
     pub free_key: Option<SectionKey>,
     pub found: bool,
+    /// It destroyed a key that came while it held one. Only a member that breaks these rules can send that.
+    pub has_met_second_key: bool,
     /// A key on its way to a member.
     handover: Option<(usize, Papers)>,
     /// For each member, the `moves` of the last key taken from it.
@@ -33,7 +35,14 @@ pub struct Custody {
 
 impl Custody {
     pub fn new(members: usize) -> Custody {
-        Custody { papers: None, free_key: None, found: false, handover: None, taken: vec![0; members] }
+        Custody {
+            papers: None,
+            free_key: None,
+            found: false,
+            has_met_second_key: false,
+            handover: None,
+            taken: vec![0; members],
+        }
     }
 
     pub fn enter_epoch(&mut self, restarted: usize) {
@@ -56,7 +65,11 @@ impl Custody {
                 && papers.ledger.len() == members.len()
             {
                 self.taken[from] = papers.moves;
-                self.receive(Papers::clone(papers));
+                if self.papers.is_some() {
+                    self.has_met_second_key = true;
+                } else {
+                    self.receive(Papers::clone(papers));
+                }
             }
         }
     }
@@ -104,7 +117,7 @@ impl Custody {
     /// Does nothing unless the key is free.
     pub fn hand_over(&mut self, to: usize) {
         if let Some(papers) = self.free_key.take().and_then(|SectionKey(())| self.papers.take()) {
-            self.handover = Some((to, Papers { moves: papers.moves + 1, ..papers }));
+            self.handover = Some((to, Papers { moves: papers.moves.saturating_add(1), ..papers }));
         }
     }
 

@@ -58,18 +58,18 @@ impl Station {
         let permits = |lock: &Interlock| lock.sections().each_ref().map(Section::has_permit);
         let (lock, mut outputs) = (&mut self.lock, Vec::new());
         let (reading, fed, had, permitted) = (lock.correct(&raw), lock.feeds(), in_hand(lock), permits(lock));
-        catch_unwind(AssertUnwindSafe(|| lock.step(&reading, request.as_slice(), &mut outputs))).map_err(
-            |panic| {
-                let text = panic
-                    .downcast_ref::<String>()
-                    .map(String::as_str)
-                    .or(panic.downcast_ref::<&str>().copied());
-                Broken {
-                    rule: "Assertions",
-                    sentence: format!("{:?} panicked: {}", lock.site(), text.unwrap_or_default()),
-                }
-            },
-        )?;
+        let step = || {
+            lock.step(&reading, request.as_slice(), &mut outputs);
+            assert!(!lock.has_met_second_key(), "a section has two keys");
+        };
+        catch_unwind(AssertUnwindSafe(step)).map_err(|panic| {
+            let text =
+                panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            Broken {
+                rule: "Assertions",
+                sentence: format!("{:?} panicked: {}", lock.site(), text.unwrap_or_default()),
+            }
+        })?;
         self.stepped_on = Some(raw);
         let is_granted = in_hand(lock).is_some() && in_hand(lock) != had;
         let moves = |to: Position| outputs.contains(&Output::Command(Command::Move(to)));

@@ -23,6 +23,9 @@ use larkspur_grid::{Side, Slice};
 use larkspur_switchgear::Reading;
 use std::sync::Arc;
 
+/// A step settles in a few rounds, unless a member has said what can't be true.
+const MOST_ROUNDS: usize = 1024;
+
 #[derive(Debug, Hash)]
 #[cfg_attr(feature = "snapshot", derive(Clone))]
 pub struct Interlock {
@@ -66,7 +69,11 @@ impl Interlock {
     }
 
     /// A member's messages may be lost, but an older one never follows a newer, nor a dead incarnation's its successor's.
-    pub fn hear(&mut self, side: Side, member: usize, incarnation: u64, message: Message) {
+    pub fn hear(&mut self, side: Side, member: usize, incarnation: u64, mut message: Message) {
+        // No ask has such an id yet. It would rule on each new one as it was made.
+        if message.reply.answer.granted.id > self.last_ask {
+            message.reply.answer = Default::default();
+        }
         if self.sections[side].hear(member, incarnation, message) {
             self.queues[side].forget(member);
         }
@@ -221,7 +228,7 @@ impl Interlock {
     /// A controller is its own neighbour in both sections, so it works until its statuses stand still.
     fn settle(&mut self, reading: &Reading, out: &mut Vec<Output>) -> bool {
         let mut changed = false;
-        loop {
+        for _ in 0..MOST_ROUNDS {
             self.weigh_evidence(reading, out);
             let judged =
                 self.sections.iter_mut().fold(false, |changed, section| changed | section.take_stock());
@@ -230,6 +237,8 @@ impl Interlock {
             }
             changed = true;
         }
+        // Another try would get no further, until that member says something else.
+        false
     }
 
     /// Takes the next step that follows from settled statuses and ledgers, and returns whether there was one.
@@ -327,6 +336,10 @@ impl Interlock {
         let is_in_line =
             |booking: &Booking| self.stance() == Stance::Open || self.feeds() == Some(booking.fed);
         assert!(self.booking().is_none_or(is_in_line), "a switch books against its own feed");
+    }
+
+    pub fn has_met_second_key(&self) -> bool {
+        self.sections.iter().any(|section| section.custody.has_met_second_key)
     }
 
     pub fn site(&self) -> &Site {
