@@ -40,9 +40,6 @@ pub struct Latches {
     automation: Automation,
     memos: [u64; 2],
     pub travel: Option<Travel>,
-    /// The driver itself has told the relay to end its present reclosing sequence.
-    #[serde(default)]
-    pub locked_out: bool,
     pub move_refused: bool,
     pub watermark: u64,
     #[serde(default)]
@@ -184,7 +181,8 @@ impl Latches {
                 rise.and_then(|rise| now.darkened_by_opening(&rest, rise)).map(|fed| (cause, Some(fed)));
         } else if is_open && rest.reclosing && !now.reclosing {
             // A dead time has ended with no reclose.
-            let is_explained = self.locked_out || self.blocks_reclosing() || now.hot_line || rest.hot_line;
+            let is_told_to_open = self.travel.is_some_and(|travel| travel.to == Position::Open);
+            let is_explained = is_told_to_open || self.blocks_reclosing() || now.hot_line || rest.hot_line;
             if !is_explained {
                 self.set_hold(HoldCause::Other);
             }
@@ -202,10 +200,8 @@ impl Latches {
             self.flags_failed_at_interruption = now.flags_failed || rest.flags_failed;
         }
         let close_is_over = openings > 0 || now.handle_down;
-        self.travel.take_if(|travel| {
-            now.position == Some(travel.to) || (travel.to == Position::Closed && close_is_over)
-        });
-        self.locked_out &= now.reclosing;
+        self.travel
+            .take_if(|travel| now.has_reached(travel.to) || (travel.to == Position::Closed && close_is_over));
         (self.lost_count, self.saw_current) = (false, now.fault_current);
     }
 
@@ -290,7 +286,7 @@ impl Latches {
             }
         };
         let may_have_missed = |record: &FaultRecord| record.missed_into.or(record.missed_out_of).is_some();
-        let travel = self.travel.or(saved.travel.filter(|travel| sample.position != Some(travel.to)));
+        let travel = self.travel.or(saved.travel.filter(|travel| !sample.has_reached(travel.to)));
         let contacts =
             sample.position.filter(|_| travel.is_none()).map_or(Contacts::Travelling, Contacts::At);
         Reading {

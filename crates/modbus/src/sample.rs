@@ -54,6 +54,11 @@ impl Sample {
         !self.voltage_failed[side] && !earlier.voltage_failed[side]
     }
 
+    /// A switch that is going to reclose has not opened.
+    pub fn has_reached(&self, position: Position) -> bool {
+        self.position == Some(position) && !(position == Position::Open && self.reclosing)
+    }
+
     /// Local mode and the relay's own tag are no part of an event, and are never waited for.
     pub fn tells_the_same(&self, other: &Sample) -> bool {
         *self == Sample { local: self.local, hot_line: self.hot_line, ..*other }

@@ -36,6 +36,7 @@ pub struct Session<'d> {
     has_taken_stock: bool,
     unsent: Option<Unsent>,
     reset_at: Time,
+    lock_out_at: Time,
     read_back_at: Time,
     published: Option<(Reading, Progress)>,
 }
@@ -70,6 +71,7 @@ impl<'d> Session<'d> {
             has_taken_stock: false,
             unsent: None,
             reset_at: Time(0),
+            lock_out_at: Time(0),
             read_back_at: Time(0),
             published: None,
         })
@@ -120,10 +122,8 @@ impl<'d> Session<'d> {
 
     fn turn(&mut self, gear: &mut Gear) -> Result<(), Failure> {
         self.poll()?;
-        if gear.has_new_claim() && Site::read(&self.settings.folder)? != self.setup.site {
-            return Err(Failure::Reprovisioned);
-        }
         self.publish(gear);
+        let life = gear.progress().life;
         while self.watch.is_at_rest() && self.unsent.is_none() {
             match gear.take(self.watch.look.began).map(|command| self.setup.to_relay(command)) {
                 Some(Command::Move(to)) => self.accept_move(to),
@@ -131,7 +131,10 @@ impl<'d> Session<'d> {
                 None => break,
             }
         }
-        self.take_up_a_lost_move();
+        if gear.progress().life != life && Site::read(&self.settings.folder)? != self.setup.site {
+            return Err(Failure::Reprovisioned);
+        }
+        self.consider_own_moves();
         self.latches.watermark = gear.watermark();
         let is_saved = self.saver.save(self.latches, gear.progress(), DISK_PATIENCE)?;
         gear.confirm_watermark(self.saver.saved.watermark);
@@ -178,39 +181,48 @@ impl<'d> Session<'d> {
     }
 
     fn accept_move(&mut self, to: Position) {
-        let (sample, travel_before) = (self.latches.last, self.latches.travel);
+        let sample = self.latches.last;
         self.latches.move_refused = sample.local || (sample.handle_down && to == Position::Closed);
-        let sets_off = match travel_before {
-            None => sample.position != Some(to),
+        let sets_off = match self.latches.travel {
+            None => !sample.has_reached(to),
             Some(travel) => travel.overdue && travel.to == Position::Open && to == Position::Open,
         };
-        let locks_out = to == Position::Open && sample.reclosing;
-        if self.latches.move_refused || !(sets_off || locks_out) {
-            return;
+        if sets_off && !self.latches.move_refused {
+            self.set_off(to);
         }
-        if sets_off {
-            self.latches.travel = Some(Travel { to, reply: Reply::None, overdue: false });
-            self.watch.restart_travel_time();
-        }
+    }
+
+    fn set_off(&mut self, to: Position) {
+        // One that the relay may have had already is never sent unasked again.
+        let travel_before = self.latches.travel.map(|travel| Travel { reply: Reply::Taken, ..travel });
+        let reply = if travel_before.is_some() { Reply::Taken } else { Reply::None };
+        self.latches.travel = Some(Travel { to, reply, overdue: false });
+        self.watch.restart_travel_time();
         self.unsent = Some(Unsent { to, travel_before });
     }
 
-    fn take_up_a_lost_move(&mut self) {
-        let (sample, travel) = (self.latches.last, self.latches.travel);
+    /// The two moves that the driver makes unasked.
+    fn consider_own_moves(&mut self) {
+        let sample = self.latches.last;
         if self.unsent.is_some() || !self.watch.is_at_rest() || sample.local {
             return;
         }
-        // Nothing else could end a move that was lost on its way. If the relay did have it, it ignores the second.
-        if let Some(lost) = travel.filter(|travel| travel.overdue && travel.reply == Reply::None) {
-            self.latches.travel = Some(Travel { reply: Reply::Taken, overdue: false, ..lost });
-            self.watch.restart_travel_time();
-            self.unsent =
-                Some(Unsent { to: lost.to, travel_before: Some(Travel { reply: Reply::Taken, ..lost }) });
+        let is_dark = sample.live == [false; 2] && sample.voltage_failed == [false; 2];
+        let is_in_dead_time = sample.reclosing && sample.position == Some(Position::Open);
+        match self.latches.travel {
+            // Nothing else could end a move that was lost on its way. If the relay did have it, it ignores the second.
+            Some(lost) if lost.overdue && lost.reply == Reply::None => self.set_off(lost.to),
+            // A reclose with no supply would try nothing, and leave the fault joined to whatever feeds the line next.
+            None if is_dark && is_in_dead_time && boottime() >= self.lock_out_at => {
+                self.lock_out_at = boottime() + RETRY_EVERY;
+                self.set_off(Position::Open);
+            }
+            _ => {}
         }
     }
 
     fn tend_move(&mut self, gear: &mut Gear) -> Result<(), Failure> {
-        let Some(Unsent { to, travel_before }) = self.unsent else { return self.lock_out_in_the_dark() };
+        let Some(Unsent { to, travel_before }) = self.unsent else { return Ok(()) };
         if !self.watch.is_at_rest() || self.latches.last.local {
             (self.unsent, self.latches.travel) = (None, travel_before);
             gear.let_move_lapse();
@@ -222,14 +234,11 @@ impl<'d> Session<'d> {
         }
         self.relay.check_lease()?;
         self.unsent = None;
-        let locked_out_before = self.latches.locked_out;
-        self.latches.locked_out |= to == Position::Open && self.latches.last.reclosing;
         let reply = match self.send(Control::Move(to)) {
             Ok(Answer::Taken | Answer::Unsure(_)) => Reply::Taken,
             Ok(Answer::Failed) => Reply::Failed,
             refusal @ (Ok(Answer::Refused(_)) | Err(Failure::Fatal(_))) => {
-                (self.latches.travel, self.latches.locked_out) = (travel_before, locked_out_before);
-                self.latches.move_refused = true;
+                (self.latches.travel, self.latches.move_refused) = (travel_before, true);
                 return refusal.map(drop);
             }
             Err(lost) => return Err(lost),
@@ -237,19 +246,6 @@ impl<'d> Session<'d> {
         if let Some(travel) = &mut self.latches.travel {
             // An earlier one that it took may still land.
             travel.reply = if travel_before.is_some() { Reply::Taken } else { reply };
-        }
-        Ok(())
-    }
-
-    /// A reclose with no supply would try nothing, and leave the fault joined to whatever feeds the line next.
-    fn lock_out_in_the_dark(&mut self) -> Result<(), Failure> {
-        let sample = self.latches.last;
-        let is_dark = sample.live == [false; 2] && sample.voltage_failed == [false; 2];
-        let is_in_dead_time = sample.reclosing && sample.position == Some(Position::Open);
-        if is_dark && is_in_dead_time && self.watch.is_at_rest() && !self.latches.locked_out && !sample.local
-        {
-            self.latches.locked_out = true;
-            self.send(Control::Move(Position::Open))?;
         }
         Ok(())
     }

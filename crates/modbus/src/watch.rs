@@ -61,6 +61,14 @@ struct Event {
     changed_at: Time,
     changes: u32,
     saw_indicator: bool,
+    /// A whole live spell passed between two polls, as when the points stand still.
+    skipped_a_spell: bool,
+}
+
+impl Event {
+    fn new(changed_at: Time) -> Event {
+        Event { changed_at, changes: 0, saw_indicator: false, skipped_a_spell: false }
+    }
 }
 
 impl Watch {
@@ -72,7 +80,7 @@ impl Watch {
             look,
             fresh_since: None,
             heartbeat_at: look.ended,
-            event: Some(Event { changed_at: look.ended, changes: 0, saw_indicator: false }),
+            event: Some(Event::new(look.ended)),
             gap: Some(Gap { is_counted }),
             recorder: Recorder::new(timing.skew, latches.records),
             agreed: look.polled.sample,
@@ -109,10 +117,12 @@ impl Watch {
         }
         latches.saw_current |= sample.fault_current;
         if !sample.tells_the_same(&before) {
-            let event =
-                self.event.get_or_insert(Event { changed_at: look.ended, changes: 0, saw_indicator: false });
+            let event = self.event.get_or_insert(Event::new(look.ended));
             (event.changed_at, event.changes) = (look.ended, event.changes + 1);
             event.saw_indicator |= sample.newly_lit(&before).is_some();
+            let rise = |side: Side| sample.counters.changes[side].wrapping_sub(before.counters.changes[side]);
+            event.skipped_a_spell |=
+                Side::BOTH.into_iter().any(|side| rise(side) > 2 && !sample.voltage_failed[side]);
             if event.changes > MAX_CHANGES_IN_AN_EVENT {
                 return Err("its points never come to rest");
             }
@@ -173,7 +183,8 @@ impl Watch {
         (self.event, self.agreed) = (None, sample);
         latches.saw_current |= event.saw_indicator || sample.newly_lit(&before.last).is_some();
         let is_counted = latches.observe(sample, gap.is_none_or(|gap| gap.is_counted));
-        if gap.is_some() || !is_counted {
+        let was_unwatched = gap.is_some() || !is_counted || event.skipped_a_spell;
+        if was_unwatched {
             // New latches know nothing of what darkened a side.
             let lit = if before.is_new() { [true; 2] } else { sample.fault_towards };
             let stayed_dark = |side: Side| !sample.live[side] && latches.counts[side] == before.counts[side];
@@ -181,7 +192,7 @@ impl Watch {
             self.feed_recorder([0; 2], sample.only_lit().filter(|_| sample.fault_current));
         }
         let trip = latches.interruption.filter(|it| it.cause == Cause::Protection);
-        if trip.is_some() && trip != before.interruption && (gap.is_some() || !event.saw_indicator) {
+        if trip.is_some() && trip != before.interruption && (was_unwatched || !event.saw_indicator) {
             self.feed_recorder([0; 2], trip.and_then(|it| it.fed));
         }
         latches.records = self.recorder.records();

@@ -322,3 +322,20 @@ fn contacts_that_never_come_to_rest_are_overdue_and_a_missing_load_is_unknown() 
     let reading = bench.run_until(2500);
     assert!(reading.overdue.is_some() && reading.amps_unknown && reading.kw_unknown);
 }
+
+#[test]
+fn an_indicator_that_lit_while_the_points_stood_still_is_only_a_doubt_if_the_line_has_been_live_since() {
+    let steps = [(1000, Current(true)), (1080, Supply(false)), (1380, Supply(true)), (2000, Supply(false))];
+    let record = Bench { frozen_ms: [950, 2200], ..Bench::new(&steps) }.run_until(3000).sides[1].record;
+    assert_eq!((record.seen, record.missed_into.is_some()), (None, true));
+}
+
+#[test]
+fn an_open_in_a_dead_time_is_under_way_until_the_relay_has_locked_out() {
+    let mut bench = Bench::new(&[&FIRST_TRIP[..], &[(2000, Panel)]].concat());
+    bench.run_until(1900);
+    bench.command(Open);
+    assert_eq!(bench.run_until(2050).contacts, Contacts::Travelling);
+    let reading = bench.run_until(3000);
+    assert_eq!((reading.contacts, reading.reclosing, reading.hold), (Contacts::At(Open), false, None));
+}

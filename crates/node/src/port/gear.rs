@@ -92,11 +92,6 @@ impl Gear {
         self.move_lapsed = true;
     }
 
-    /// The next [`Gear::take`] will grant the page to a controller that has just started.
-    pub fn has_new_claim(&self) -> bool {
-        self.page.load(word::CLAIM) != self.life
-    }
-
     fn take_slot(&mut self) -> Option<(Command, u64)> {
         let claim = self.page.load(word::CLAIM);
         if claim != self.life {
