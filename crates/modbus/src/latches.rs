@@ -274,11 +274,14 @@ impl Latches {
         let sample = self.last;
         let side = |side: Side| {
             let record = self.records[side];
+            // A flag has no age, and an old "out of" would hide a newer fault.
+            let seen =
+                record.seen.filter(|(flag, age)| *flag == Flag::Into || (age.spells, age.least_ms) == (0, 0));
             SideReading {
                 live: sample.live[side],
                 changes: self.counts[side],
                 voltage_failed: sample.voltage_failed[side],
-                flag: record.seen.map(|(flag, _)| flag).filter(|_| record.flowing || !sample.live[side]),
+                flag: seen.map(|(flag, _)| flag).filter(|_| record.flowing || !sample.live[side]),
                 record,
                 hot_line: saved.hot_line[side],
                 panel_tag: sample.hot_line,
