@@ -1,7 +1,7 @@
 //! Commands to the switch, and whether it obeys.
 
 use larkspur_grid::Position;
-use larkspur_mesh::{Command, Contacts, Effect, Time};
+use larkspur_mesh::{Command, Contacts, Effect, Reading, Time};
 use std::time::Duration;
 
 const SETS_OFF_WITHIN: Duration = Duration::from_millis(100);
@@ -28,13 +28,14 @@ impl Mechanism {
         Self { position, state: State::AtRest }
     }
 
-    pub fn observe(&mut self, now: Time, contacts: Contacts) {
-        self.state = match (contacts, self.state) {
+    pub fn observe(&mut self, now: Time, reading: &Reading) {
+        self.state = match (reading.contacts, self.state) {
             (Contacts::Travelling, _) => State::Travelling,
             (Contacts::At(position), _) if position != self.position => {
                 self.position = position;
                 State::AtRest
             }
+            (_, State::Commanded { .. }) if reading.move_lapsed => State::AtRest,
             (_, State::Commanded { until }) if until <= now => State::Stuck { until: now + STUCK_FOR },
             (_, State::Stuck { until }) if until <= now => State::AtRest,
             (_, State::Travelling) => State::AtRest,

@@ -153,7 +153,7 @@ impl<const POLLS_FIRST: bool> Poller<POLLS_FIRST> {
         let (now, reading) = (inputs.now, inputs.reading);
         self.cells.observe(now, &reading.sides, inputs.silent);
         let was_closed = self.mechanism.position == Position::Closed;
-        self.mechanism.observe(now, reading.contacts);
+        self.mechanism.observe(now, &reading);
         let dark = self.dark_side(&reading);
         self.limit.take_if(|limit| Some(limit.dark) != dark);
         for side in Side::BOTH {
