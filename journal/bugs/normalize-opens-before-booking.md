@@ -22,3 +22,10 @@ The checker's `a_return_to_normal_that_is_served_leaves_dark_nothing_that_it_fou
 
 **Cost.** More refusals, and one more round trip before the tie opens. Wire format 4. The ask keeps its place for 4 s and not
 1.5.
+
+**What failed.** A random search of returns to normal found three faults in the first version. The switch at the limit booked
+only once, so a handover waited for ever if another had raised its draw meanwhile (regression
+`a-draw-grows-while-a-handover-waits`). Where load above the plan had filled a limit further up, the ask waited in silence and
+the order blamed a controller (`a_handover_below_a_source_that_is_full_is_refused_for_room`). And a closer asked again with a
+second tie's load still counted, which never fitted; 0.4.0 got out of that after 1.5 s, and the longer wait did not (regression
+`a-handover-counts-a-tie-that-is-opening`).

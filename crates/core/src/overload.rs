@@ -39,6 +39,21 @@ pub struct LoadNotice {
     give_up: Option<Key>,
 }
 
+impl LoadNotice {
+    pub fn unplanned_watts(self) -> u32 {
+        self.unplanned_watts
+    }
+
+    pub fn is_overbooked(self) -> bool {
+        self.overbooked
+    }
+}
+
+/// What this switch last told the section on this side.
+pub fn own_notice(at: &Situation, side: Side) -> LoadNotice {
+    at.peers[side].all[at.section(side).members.me()].notice.load
+}
+
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Overload {
     pub notices: [LoadNotice; 2],

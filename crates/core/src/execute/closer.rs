@@ -83,7 +83,7 @@ impl Closer {
     /// Its ask has been with a live supply for this long, not counting a wait for live load to be let go of.
     pub fn has_asked_for(&self, at: &Situation, wait: Duration) -> bool {
         let supply = self.intent.fed.other();
-        self.is_asking(at)
+        self.booking(at).and_then(|booking| booking.ask).is_some_and(|ask| !ask.terms.is_handover())
             && at.is_live(supply)
             && at
                 .clock
@@ -154,7 +154,10 @@ impl Closer {
                 Asking::Planned(estimate) | Asking::Ahead(estimate) | Asking::Handover(estimate, _),
                 Some(draw),
             ) => {
-                let will_fall = is_settling && !(draw.blocks.is_empty() && draw.is_about(estimate));
+                // A handover's ask is not denied, so it must not count a tie that is about to open.
+                let is_final =
+                    draw.blocks.is_empty() && draw.is_about(estimate) && !self.terms(at).is_handover();
+                let will_fall = is_settling && !is_final;
                 Some(if will_fall || draw.blocks.contains(Blocks::FAULT) { estimate } else { draw })
             }
             (Asking::Island | Asking::InTurn, draw) => draw,

@@ -9,20 +9,25 @@ use larkspur_interlock::{Blocks, Booking, Need, Request, Stance, Terms};
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Reservation {
-    /// It has booked for the ask that waits here. It does so once, since an overload above takes the booking away.
-    has_booked: bool,
+    /// What it has asked to keep, for the ask that waits here.
+    asked: Option<Need>,
 }
 
 impl Reservation {
     pub fn step(&mut self, at: &Situation, wishes: &mut Wishes) {
         let Some(fed) = at.lock.feeds().filter(|&fed| at.lock.has_reserved(fed)) else {
-            if std::mem::take(&mut self.has_booked) && at.stance() != Stance::Open {
+            if self.asked.take().is_some() && at.stance() != Stance::Open {
                 wishes.request(Request::Unbook);
             }
             return;
         };
-        if let Some(draw) = plain_draw(at, fed).filter(|_| !self.has_booked && !keeps_its_draw(at, fed)) {
-            self.has_booked = true;
+        // It books again if its draw grows, but not if an overload above has taken the booking away.
+        let has_answer = at.lock.booking().is_some_and(|own| {
+            own.ask.is_none() && own.allowed().zip(self.asked).is_some_and(|(has, asked)| has.covers(asked))
+        });
+        let may_book = self.asked.is_none() || has_answer;
+        if let Some(draw) = plain_draw(at, fed).filter(|_| may_book && !keeps_its_draw(at, fed)) {
+            self.asked = Some(draw);
             wishes.request(Request::Book(fed, draw, Terms::Whole));
         }
     }

@@ -3,10 +3,11 @@
 //! Its ask and its request for the key both climb from holder to holder. The one that they wait at says why, and each
 //! hands that word back down.
 
+use crate::overload::own_notice;
 use crate::situation::Situation;
 use crate::why::Why;
 use larkspur_grid::{Key, Side};
-use larkspur_interlock::{Stance, Terms, Verdict};
+use larkspur_interlock::{Shortfall, Stance, Terms, Verdict};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +42,10 @@ impl Stall {
         in_section(at, side).or_else(|| match at.stance() {
             Stance::Open if is_joining => Some(Stall::Behind(at.name())),
             Stance::Closed if feeds && at.reading.reclosing => Some(Stall::For(Why::NearFault(at.name()))),
+            // A handover would wait here for room that load above the plan has taken further up.
+            Stance::Closed if feeds && at.lock.has_reserved(side) && own_notice(at, side).is_overbooked() => {
+                Some(Stall::For(Why::short_through(at.name(), Shortfall::Losses)))
+            }
             Stance::Closed | Stance::Closing if feeds => in_section(at, side.other()),
             _ => None,
         })

@@ -31,11 +31,21 @@ pub struct Goal {
     pub normal: Option<FeederIx>,
     /// But for what hangs on the island by another tie, which is returned later.
     pub keeps_ties: bool,
+    /// What a live island is measured to draw beyond its plan. It may be anywhere, so each new supply must have room for it.
+    pub unplanned_watts: u32,
 }
 
 impl Goal {
     pub fn restore(root: Side) -> Goal {
-        Goal { root, cut_loose: false, beside_fault: false, urgent: false, normal: None, keeps_ties: false }
+        Goal {
+            root,
+            cut_loose: false,
+            beside_fault: false,
+            urgent: false,
+            normal: None,
+            keeps_ties: false,
+            unplanned_watts: 0,
+        }
     }
 }
 

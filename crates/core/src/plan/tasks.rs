@@ -5,6 +5,7 @@ use super::search::{Solution, is_cut};
 use crate::signal::{Booking, Role, Task, Tasks};
 use larkspur_grid::walk::Visit;
 use larkspur_grid::{CellKind, Key};
+use larkspur_interlock::Need;
 use std::sync::Arc;
 
 /// The tree must fit in a datagram. Whoever is left with a key and no task plans the rest.
@@ -119,7 +120,9 @@ impl Writer<'_, '_> {
                 supply.and_then(|supply| self.meeting(supply)).map_or(Booking::Ahead, Booking::AheadIfItFits)
             }
         };
-        Role::Close { estimate: self.solution.loading.draw(cell), supply_wait_ms: wait_ms as u16, booking }
+        let unplanned = if booking == Booking::OnceDark { 0 } else { region.goal.unplanned_watts };
+        let estimate = self.solution.loading.draw(cell).plus(Need::of_watts(unplanned));
+        Role::Close { estimate, supply_wait_ms: wait_ms as u16, booking }
     }
 
     /// Where the way up from `supply` joins the way that feeds the island now, if they share any limit.

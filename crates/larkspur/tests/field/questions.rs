@@ -52,6 +52,13 @@ fn why_a_section_is_dark_comes_with_numbers() {
 }
 
 #[test]
+fn a_source_that_is_off_is_said_to_be_off() {
+    let rack = Rack::up();
+    rack.strike(Strike::Supply { source: 0, on: false });
+    eventually(|| rack.ask("why North")["detail"].to_string().contains("North is off"));
+}
+
+#[test]
 fn a_dead_controllers_position_is_shown_as_last_known() {
     let mut rack = Rack::up();
     rack.kill("N1");

@@ -114,3 +114,29 @@ fn a_quick_switch_between_two_slow_ones_waits_for_the_tie_to_open() {
         assert_eq!(run.moves_since(17_000), ["opens T", "closes A1"]);
     }
 }
+
+#[test]
+fn load_above_its_plan_is_not_moved_to_a_supply_that_it_would_overload() {
+    let grid = grid(
+        "North; South",
+        "a1 100; a2 200; b1 100",
+        "BA North a1 400; A1 a1 a2; T a2 b1; BB South b1 4000",
+    );
+    let events = "500 fault section=a1; 3000 repair section=a1; 4000 load section=a2 kw=600; 12000 normalize switch=BA";
+    for run in play(&grid, events, 44_000) {
+        assert_refused_with_no_move(&run, 12_000, Reason::NoCapacity);
+    }
+}
+
+#[test]
+fn a_handover_below_a_source_that_is_full_is_refused_for_room() {
+    let grid = grid(
+        "North capacity_kw=750",
+        "a1 300; a2 100; a3 200; c1 100",
+        "BA North a1 700 r_ohm=0.1; A1 a1 a2; A2 a2 a3; T a3 a1; BC North c1 2000 r_ohm=0.1",
+    );
+    let events = "500 fault section=a2; 3000 repair section=a2; 6000 load section=c1 kw=140; 12000 normalize switch=BA";
+    for run in play(&grid, events, 44_000) {
+        assert_refused_with_no_move(&run, 12_000, Reason::NoCapacity);
+    }
+}
