@@ -1,6 +1,6 @@
 //! The seam between a healing protocol and the links, view and log beneath it.
 
-use crate::{Asked, Command, Motive, Order, OrderId, Reading, Refusal, SensorFault, Time, View};
+use crate::{Asked, Command, Motive, Order, OrderId, Reading, Refusal, SensorFault, SideReading, Time, View};
 use larkspur_grid::{CellIx, NeighbourIx, Position, Side, Slice};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fmt::Debug;
@@ -45,6 +45,18 @@ pub trait Protocol {
     }
     /// Why the section on this side is dark, if it is.
     fn why_dark(&self, side: Side) -> Option<Refusal>;
+    /// Whether a tag, a hold or a fault stands on the section on this side, at any member. None while it can't tell.
+    fn is_guarded(&self, _side: Side) -> Option<bool> {
+        None
+    }
+    /// Whether these latches hold a tag that was hung at this switch, and that an order can lift.
+    fn has_tag(_sensed: SideReading) -> bool {
+        false
+    }
+    /// What latches such a tag, before the protocol starts.
+    fn tag_commands(_side: Side, _sensed: SideReading) -> Vec<Command> {
+        Vec::new()
+    }
     /// This switch's own hot-line tag on the section on this side.
     fn tag(&self, _side: Side) -> Option<Tag> {
         None

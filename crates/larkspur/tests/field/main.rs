@@ -3,6 +3,7 @@
 mod bad_datagrams;
 mod disks;
 mod gateway;
+mod lost_latches;
 mod modbus;
 mod orders;
 mod questions;

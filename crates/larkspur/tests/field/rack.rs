@@ -212,6 +212,10 @@ impl Rack {
         self.switchgear.suffer(Mishap::Strike(strike));
     }
 
+    pub fn set_latch(&self, id: &str, command: larkspur_mesh::Command) {
+        self.switchgear.suffer(Mishap::Latch(self.index(id), command));
+    }
+
     pub fn shift_counts(&self, id: &str, by: [u32; 2]) {
         self.switchgear.suffer(Mishap::ShiftCounts(self.index(id), by));
     }

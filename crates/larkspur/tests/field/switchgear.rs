@@ -2,6 +2,7 @@
 
 use larkspur_grid::{Grid, Key};
 use larkspur_lab::{News, Plant, Strike};
+use larkspur_mesh::Command;
 use larkspur_node::clock::monotonic;
 use larkspur_node::port::{DiskFault, Gear, doorbell};
 use larkspur_scenario::Ev;
@@ -14,6 +15,8 @@ use std::time::Duration;
 pub enum Mishap {
     Strike(Strike),
     Disk(usize, DiskFault),
+    /// A latch changes though no controller asked, as when a driver's store is replaced.
+    Latch(usize, Command),
     /// A new unit is put in, whose counts of voltage changes are this much higher.
     ShiftCounts(usize, [u32; 2]),
     /// This switch's driver leaves its page as it is, until another or none is named.
@@ -64,6 +67,10 @@ fn drive(
             Ok((mishap, done)) => {
                 match mishap {
                     Mishap::Strike(strike) => plant.strike(monotonic(), strike, &mut news),
+                    Mishap::Latch(switch, command) => {
+                        plant.command(monotonic(), switch, command, &mut news);
+                        news.readings.push(switch);
+                    }
                     Mishap::Disk(switch, fault) => gears[switch].set_disk_fault(fault),
                     Mishap::ShiftCounts(switch, by) => plant.shift_counts(monotonic(), switch, by, &mut news),
                     Mishap::FreezeDriver(switch) => {

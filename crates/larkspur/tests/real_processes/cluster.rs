@@ -116,3 +116,15 @@ fn a_cluster_that_cannot_start_says_why() {
     assert!(refusal(dir.path(), &["cluster", "up", TWO_FEEDERS, "c", "--web", &address]).contains(&address));
     assert!(controllers(dir.path()).is_empty());
 }
+
+#[test]
+fn a_controller_that_is_paused_as_up_returns_is_not_hung_up_on() {
+    let scenario = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&scenario, r#"{"duration_ms": 9, "events": [{"at_ms": 0, "do": "pause", "switch": "T"}]}"#)
+        .unwrap();
+    let cluster = Cluster::up(&["--no-web", "--scenario", scenario.path().to_str().unwrap()]);
+    // The trace passes a time only once the host has reported up to it.
+    cluster.strike(json!({"do": "jam", "switch": "BS", "for_ms": 500}));
+    cluster.await_records(1, json!({"ev": "end", "do": "jam"}));
+    assert!(has(&cluster.order("status", &[]), &json!({"paused": ["T"], "dead": []})));
+}

@@ -1,8 +1,9 @@
-//! What a controller keeps on its disk: its switch's operations, and the orders that it has taken.
+//! What a controller keeps on its disk: its switch's operations, the orders that it has taken, and its guards.
 
 mod directory;
 mod file;
 mod former;
+mod guards;
 mod moves;
 mod operation;
 mod orders;
@@ -12,6 +13,7 @@ mod tests;
 mod writer;
 
 pub(crate) use directory::Directory;
+pub(crate) use guards::{GuardLog, Guards, SideGuards};
 pub(crate) use moves::Moves;
 pub use operation::{Operation, Why};
 pub(crate) use orders::{OrderLog, Turn};
@@ -26,6 +28,9 @@ use ring::{Contents, Record};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::path::Path;
+use std::time::Duration;
+
+const RETRY_GAP: Duration = Duration::from_millis(250);
 
 /// The logs' names in a controller's [`DISK`].
 pub const FILES: [&str; 2] = [Operation::FILE, OrderRecord::FILE];

@@ -4,7 +4,7 @@
 //! waits only briefly, since an operator must be able to open a switch whatever the disk does.
 
 use super::ring::Record;
-use super::{Bell, Directory, Log, OrderRecord};
+use super::{Bell, Directory, Log, OrderRecord, RETRY_GAP};
 use crate::Error;
 use crate::port::DiskFault;
 use larkspur_grid::{Key, Reason};
@@ -13,7 +13,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 const GUARD_PATIENCE: Duration = Duration::from_millis(500);
-const RETRY_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Turn {

@@ -25,7 +25,7 @@ pub struct Port {
     granted: bool,
     issued: u32,
     taken: u32,
-    /// How many of those issued only asked for a fresh reading.
+    /// How many of those issued were not the protocol's.
     probes: u32,
     /// Just before the last reading was taken.
     read_at: Time,
@@ -95,8 +95,13 @@ impl Port {
 
     /// Gives a command that does nothing. Use no reading while [`Port::awaits_gear`]: any later one is newer than this call.
     pub fn ask_for_fresh_reading(&mut self, last: &Reading) -> Result<(), Error> {
+        self.command_aside(Command::ResetFlag(Side::A, last.sides[Side::A].changes.wrapping_add(1 << 31)))
+    }
+
+    /// A command that is not the protocol's, and is left out of its count.
+    pub fn command_aside(&mut self, command: Command) -> Result<(), Error> {
         self.probes = self.probes.wrapping_add(1);
-        self.command(Command::ResetFlag(Side::A, last.sides[Side::A].changes.wrapping_add(1 << 31)))
+        self.command(command)
     }
 
     /// Ring [`Port::gear`] afterwards, and again for as long as [`Port::awaits_gear`].

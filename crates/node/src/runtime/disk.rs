@@ -1,9 +1,9 @@
-//! The controller's two logs, written without holding up the protocol.
+//! The controller's logs, written without holding up the protocol.
 
 use crate::error::Doing;
-use crate::log::{Bell, Directory, Log, Moves, Operation, OrderLog, OrderRecord, Turn};
+use crate::log::{Bell, Directory, GuardLog, Log, Moves, Operation, OrderLog, OrderRecord, Turn};
 use crate::port::DiskFault;
-use crate::{Error, clock, memory};
+use crate::{Error, memory};
 use larkspur_grid::Key;
 use larkspur_mesh::{Order, OrderId, Refusal, SyncToken, Time};
 use std::collections::VecDeque;
@@ -24,6 +24,7 @@ pub enum Logged {
 
 pub struct Disk {
     pub moves: Moves,
+    pub guards: GuardLog,
     operations: Log<Operation>,
     token: Option<SyncToken>,
     recovered: Option<Operation>,
@@ -39,13 +40,17 @@ impl Disk {
         let (directory, bell) = (Directory::new(folder), Bell::new().doing("watch the disk")?);
         let (operations, mut last) = Log::open(&directory, owner, 1, Some(bell.clone()))?;
         let (orders, taken) = OrderLog::open(&directory, owner, Some(bell.clone()))?;
+        let guards = GuardLog::open(&directory, owner, Some(bell.clone()))?;
         let (moves, recovered) = (Moves::new(clock_offset_ms), last.pop());
-        Ok((Self { moves, operations, token: None, recovered, orders, bell, warnings: Vec::new() }, taken))
+        Ok((
+            Self { moves, guards, operations, token: None, recovered, orders, bell, warnings: Vec::new() },
+            taken,
+        ))
     }
 
     /// It becomes readable when [`Disk::advance`] has something to say.
-    pub fn descriptor(&self) -> Option<RawFd> {
-        Some(self.bell.descriptor())
+    pub fn descriptor(&self) -> RawFd {
+        self.bell.descriptor()
     }
 
     pub fn log_operation(&mut self, token: SyncToken, due: Time) {
@@ -53,16 +58,20 @@ impl Disk {
         self.token = Some(token);
     }
 
-    pub fn log_next_order(&mut self, queue: &mut VecDeque<OrderRecord>, _due: Time) {
-        queue.drain(..).for_each(|record| self.orders.push(record, clock::steady()));
+    pub fn log_orders(&mut self, queue: &mut VecDeque<OrderRecord>, now: Time) {
+        queue.drain(..).for_each(|record| self.orders.push(record, now));
     }
 
     pub fn next_wake(&self) -> Option<Time> {
-        self.operations.next_wake().into_iter().chain(self.orders.next_wake()).min()
+        [self.operations.next_wake(), self.orders.next_wake(), self.guards.next_wake()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Starts the writes that are due, and returns one thing that has come of them.
     pub fn advance(&mut self, now: Time, fault: DiskFault) -> Option<Logged> {
+        self.guards.advance(now, fault, &mut self.warnings);
         if let Some(ended) = self.operations.advance(now, fault, &mut self.warnings) {
             // The watermark stands in for a log that is read late.
             self.operations.take_read_late();
@@ -94,7 +103,7 @@ impl Disk {
     }
 
     pub fn is_failing(&self) -> bool {
-        self.operations.is_failing() || self.orders.is_failing()
+        self.operations.is_failing() || self.orders.is_failing() || self.guards.is_failing()
     }
 
     pub fn take_warnings(&mut self) -> impl Iterator<Item = String> + use<> {

@@ -3,6 +3,7 @@
 mod answers;
 mod disk;
 mod heap;
+mod relatch;
 mod reporter;
 mod socket;
 
@@ -14,11 +15,12 @@ use crate::operator::{Desk, is_call};
 use crate::port::{DiskFault, Port, doorbell, rung_for};
 use crate::{Error, Launch, clock, random};
 use disk::{Disk, Logged};
-use larkspur_grid::CellIx;
+use larkspur_grid::{CellIx, Key};
 use larkspur_mesh::{
     Action, Boot, Controller, Entry, Event, Incarnation, MAX_DATAGRAM, Protocol, Reading, Secret,
     SensorFault, Time,
 };
+use relatch::Boundaries;
 use reporter::Reporter;
 use socket::Socket;
 use std::collections::BTreeSet;
@@ -62,11 +64,27 @@ struct Node<P: Protocol> {
     /// What it showed of its own switch before the pause that has just ended.
     withdrawn: Option<Entry>,
     disk: Disk,
+    boundaries: Boundaries,
     desk: Desk,
     reporter: Reporter,
     faulted: BTreeSet<CellIx>,
     wrong_sensors: Vec<SensorFault>,
     ignored_datagrams: u64,
+}
+
+/// The first reading after the gear has granted the claim, and taken every command.
+fn await_gear(port: &mut Port, socket: &mut Socket, key: Key) -> Result<Reading, Error> {
+    let mut patience = RING_AGAIN;
+    loop {
+        if let Some(reading) = port.read()?.filter(|_| !port.awaits_gear()) {
+            return Ok(reading);
+        }
+        socket.send(port.gear(), &doorbell(key));
+        socket.wait(patience)?;
+        patience = LONGEST_SLEEP.min(patience * 2);
+        // Neighbours repeat what they sent before this incarnation could answer.
+        (0..BATCH).map_while(|_| socket.receive(&mut [])).for_each(drop);
+    }
 }
 
 impl<P: Protocol> Node<P> {
@@ -83,16 +101,16 @@ impl<P: Protocol> Node<P> {
         reporter.flush()?;
 
         let (disk, orders) = Disk::open(&launch.folder.join(DISK), key, launch.clock_offset_ms)?;
-        if let Some(descriptor) = disk.descriptor() {
-            socket.wake_for(descriptor)?;
-        }
-        let mut patience = RING_AGAIN;
-        while port.read()?.is_none() {
-            socket.send(port.gear(), &doorbell(key));
-            socket.wait(patience)?;
-            patience = LONGEST_SLEEP.min(patience * 2);
-            // Neighbours repeat what they sent before this incarnation could answer.
-            (0..BATCH).map_while(|_| socket.receive(&mut [])).for_each(drop);
+        socket.wake_for(disk.descriptor())?;
+        let (reading, boundaries) = (await_gear(&mut port, &mut socket, key)?, Boundaries::of(&slice));
+        if let Some(noted) = disk.guards.newest() {
+            for loss in boundaries.losses(noted, &reading, reading.sides.map(P::has_tag), &orders) {
+                reporter.warn(loss.warning(&slice));
+                loss.commands::<P>(&reading)
+                    .into_iter()
+                    .try_for_each(|command| port.command_aside(command))?;
+            }
+            await_gear(&mut port, &mut socket, key)?;
         }
 
         let secrets: Vec<Secret> = links.neighbours.iter().map(|link| link.secret).collect();
@@ -112,6 +130,7 @@ impl<P: Protocol> Node<P> {
             step_by: Time::NEVER,
             withdrawn: None,
             disk,
+            boundaries,
             desk: Desk::new(key, sections, links.operator_secret, incarnation, orders),
             reporter,
             faulted: BTreeSet::new(),
@@ -205,7 +224,9 @@ impl<P: Protocol> Node<P> {
             self.ring();
             self.next_ring = now + RING_AGAIN;
         }
-        self.serve_operators(now, reading, fault);
+        let guards = self.boundaries.guards(self.controller.protocol(), &reading, self.disk.guards.newest());
+        self.disk.guards.set(guards);
+        self.serve_operators(now, reading);
         Ok(())
     }
 
@@ -254,8 +275,8 @@ impl<P: Protocol> Node<P> {
         self.reporter.add_event(event);
     }
 
-    fn serve_operators(&mut self, now: Time, reading: Reading, fault: DiskFault) {
-        self.disk.log_next_order(&mut self.desk.unlogged, now + fault.delay);
+    fn serve_operators(&mut self, now: Time, reading: Reading) {
+        self.disk.log_orders(&mut self.desk.unlogged, now);
         for (caller, question) in std::mem::take(&mut self.desk.questions) {
             self.answer(now, reading, caller, question);
         }

@@ -56,7 +56,10 @@ fn detach(args: &Args, announce: impl Fn(&Answer) -> miette::Result<()>) -> miet
     let stop = Stop::on_signals()?;
     let mut copy = Command::new(std::env::current_exe().into_diagnostic()?);
     copy.args(["cluster", "up", "--foreground"]);
-    copy.args(std::env::args_os().skip_while(|word| word != "up").skip(1)).process_group(0);
+    copy.args(std::env::args_os().skip_while(|word| word != "up").skip(1));
+    // A process group alone would be orphaned when this program exits, and the kernel would hang up on its paused members.
+    // SAFETY: it is one bare system call.
+    unsafe { copy.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
     let mut copy =
         copy.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().into_diagnostic()?;
     while copy.try_wait().into_diagnostic()?.is_none() {

@@ -1,0 +1,95 @@
+//! The controller's own note of what protects its switch and sections, which is apart from the switchgear's latches.
+
+use super::ring::Record;
+use super::{Bell, Directory, Log, RETRY_GAP};
+use crate::Error;
+use crate::port::DiskFault;
+use larkspur_grid::Key;
+use larkspur_mesh::{Automation, Time};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guards {
+    pub sides: [SideGuards; 2],
+    /// It is held open.
+    pub is_held: bool,
+    /// Automation off or advise only.
+    pub mode: Option<Automation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SideGuards {
+    /// A digest of the switches round the section. Names and loads may change, and leave it the same line.
+    pub boundary: [u8; 8],
+    /// A tag, a hold or a fault stands on it, at any member.
+    pub is_guarded: bool,
+    pub has_tag: bool,
+}
+
+impl Guards {
+    fn is_empty(&self) -> bool {
+        !self.is_held
+            && self.mode.is_none()
+            && self.sides.iter().all(|side| !side.is_guarded && !side.has_tag)
+    }
+}
+
+impl Record for Guards {
+    const FILE: &str = "guards.log";
+    const FORMAT: u8 = 1;
+    /// Only the newest counts.
+    const SLOTS: u64 = 64;
+    const SLOT_BYTES: usize = 64;
+}
+
+pub struct GuardLog {
+    log: Log<Guards>,
+    /// What the file holds, or is being given.
+    written: Option<Guards>,
+    newest: Option<Guards>,
+    retry_at: Time,
+}
+
+impl GuardLog {
+    pub fn open(directory: &Directory, owner: Key, bell: Option<Bell>) -> Result<Self, Error> {
+        let (log, mut records) = Log::open(directory, owner, 1, bell)?;
+        let newest = records.pop();
+        Ok(Self { log, written: newest, newest, retry_at: Time(0) })
+    }
+
+    pub fn newest(&self) -> Option<Guards> {
+        self.newest
+    }
+
+    pub fn set(&mut self, guards: Guards) {
+        // Most controllers never have any, and need no file.
+        if self.newest.is_some() || !guards.is_empty() {
+            self.newest = Some(guards);
+        }
+    }
+
+    pub fn advance(&mut self, now: Time, fault: DiskFault, warnings: &mut Vec<String>) {
+        loop {
+            if self.has_job() && self.retry_at <= now {
+                self.written = self.newest;
+                self.log.begin(self.newest, now + fault.delay);
+            }
+            let Some(ended) = self.log.advance(now, fault, warnings) else { return };
+            if !ended.is_synced {
+                (self.written, self.retry_at) = (None, now + RETRY_GAP);
+            }
+        }
+    }
+
+    fn has_job(&self) -> bool {
+        self.log.is_idle() && self.written != self.newest
+    }
+
+    pub fn next_wake(&self) -> Option<Time> {
+        self.has_job().then_some(self.retry_at).or(self.log.next_wake())
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.log.is_failing()
+    }
+}
