@@ -8,4 +8,7 @@ sections that waited behind that load come back.
 
 **Test.** `previews.test.js`, "a return to normal at the backup names what waits on the other feeder".
 
+Its first version failed now and then: after a repair within about 7 s, the controllers move the load back by themselves. It now
+waits that out, and so does the older test of a repair, which had relied on being quick enough.
+
 **Cost.** It says "may energize" where it said "energizes".

@@ -15,7 +15,7 @@ mod world;
 pub use checker::Checker;
 pub use report::{
     DarkPoint, Darkened, Excuse, FaultStory, Figures, Loss, MAX_VIOLATIONS_SHOWN, Move, Promise, Report,
-    Samples, Verdict, Violation,
+    Samples, Spell, Turn, Verdict, Violation,
 };
 
 use larkspur_grid::{Grid, InputError};

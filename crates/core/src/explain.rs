@@ -272,6 +272,7 @@ impl Explainer {
                 let layout = at.layout();
                 let beyond = for_others.then(|| layout.look_beyond(side, at.is_live(side)));
                 let best = for_itself.then(|| layout.diagnose(side, Clear::Any));
+                let best = best.map(|best| layout.past_approval(side, Clear::Any, best));
                 let next_best = best
                     .filter(|best| is_overdue && best.0 == Why::Working)
                     .map(|_| layout.diagnose(side, Clear::Offered));

@@ -138,8 +138,8 @@ fn summary(report: &Report) -> String {
         total(|_| true),
         total(|section| section.back_ms.is_some()),
         median.map(|ms| format!(", typically in {}", seconds(ms))).unwrap_or_default(),
-        total(|section| section.back_ms.is_none() && section.faulted),
-        total(|section| section.back_ms.is_none() && !section.faulted),
+        total(|section| section.back_ms.is_none() && section.awaits_repair()),
+        total(|section| section.back_ms.is_none() && !section.awaits_repair()),
     );
     if let Some(share) = figures.on_time_share().map(account::percent) {
         text += &format!(

@@ -10,6 +10,7 @@ macro_rules! modules {
 }
 
 const MODULES: &[(&str, &str)] = modules![
+    "advice",
     "api",
     "camera",
     "dom",
@@ -37,22 +38,24 @@ const MODULES: &[(&str, &str)] = modules![
 const STYLE: &str = include_str!("../pages/style.css");
 
 /// A page loads nothing from anywhere else, and talks only to the server that it came from.
-const POLICY: &str = "default-src 'none'; script-src 'unsafe-inline' data:; style-src 'unsafe-inline'; \
-                      img-src data:; connect-src 'self'";
+const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; connect-src 'self'";
 
 pub fn live() -> String {
-    assemble("live", include_str!("../pages/live.html"), "")
+    let nonce = format!("{:032x}", rand::random::<u128>());
+    assemble("live", include_str!("../pages/live.html"), "", &nonce)
 }
 
 pub fn report(run_json: &str) -> String {
     // JSON has `<` only inside strings, where this escape means the same and can't end the element.
     let data =
         format!(r#"<script id="run" type="application/json">{}</script>"#, run_json.replace('<', "\\u003c"));
-    assemble("report", include_str!("../pages/report.html"), &data)
+    // The same run makes the same file, and no id in it can hold the hash of them all.
+    assemble("report", include_str!("../pages/report.html"), &data, &blake3::hash(data.as_bytes()).to_hex())
 }
 
 /// An import map of `data:` addresses lets real modules load from a single file, with no bundler.
-fn assemble(main: &str, body: &str, data: &str) -> String {
+/// They inherit the nonce of the script that imports them, and no other script runs.
+fn assemble(main: &str, body: &str, data: &str, nonce: &str) -> String {
     let import = |(name, source): &(&str, &str)| {
         let address = format!("data:text/javascript;base64,{}", BASE64_STANDARD.encode(source));
         (format!("larkspur/{name}.js"), address.into())
@@ -64,12 +67,12 @@ fn assemble(main: &str, body: &str, data: &str) -> String {
 <head>
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
-<meta http-equiv="Content-Security-Policy" content="{POLICY}">
+<meta http-equiv="Content-Security-Policy" content="{POLICY}; script-src 'nonce-{nonce}'">
 <title>Larkspur</title>
 <link rel="icon" href="data:,">
 <style>{STYLE}</style>
-<script type="importmap">{imports}</script>
-<script type="module">import "larkspur/{main}.js";</script>
+<script type="importmap" nonce="{nonce}">{imports}</script>
+<script type="module" nonce="{nonce}">import "larkspur/{main}.js";</script>
 {data}
 </head>
 {body}</html>

@@ -29,11 +29,16 @@ pub fn counted(n: usize, thing: &str) -> String {
     format!("{} {thing}{}", number(n as u64), if n == 1 { "" } else { "s" })
 }
 
+/// Those that [`some_of`] only counts.
+pub fn unnamed<T>(all: &[T]) -> &[T] {
+    if all.len() > NAMED { &all[NAMED - 1..] } else { &[] }
+}
+
 /// "a", "a and b", "a, b, c and 9 more".
 pub fn some_of(names: impl IntoIterator<Item = impl ToString>) -> String {
     let mut names: Vec<String> = names.into_iter().map(|name| name.to_string()).collect();
-    if names.len() > NAMED {
-        let rest = names.split_off(NAMED - 1).len();
+    if let rest @ 1.. = unnamed(&names).len() {
+        names.truncate(names.len() - rest);
         names.push(format!("{rest} more"));
     }
     match names.split_last() {

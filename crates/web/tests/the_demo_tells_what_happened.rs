@@ -1,6 +1,6 @@
 mod common;
 
-use larkspur_check::{Darkened, Excuse, FaultStory, Move, Promise, Report, Violation};
+use larkspur_check::{Darkened, Excuse, FaultStory, Move, Promise, Report, Spell, Violation};
 use larkspur_grid::{Position, Reason};
 use larkspur_scenario::Cause;
 
@@ -11,6 +11,8 @@ fn healed() -> Report {
         load_kw: 600.0,
         customers: 50,
         faulted: false,
+        repaired: false,
+        spells: Vec::new(),
         back_ms: back.map(|(ms, _)| ms),
         through: back.map(|(_, switch)| switch.into()),
         reason: None,
@@ -113,4 +115,57 @@ fn a_close_onto_a_hidden_fault_is_told_in_both_stories() {
             "first drew current at 1.70 s. Times count from then. +0.08 s Tie T0 trips.",
         ],
     );
+}
+
+#[test]
+fn load_that_came_back_and_was_dropped_is_told_both_times() {
+    let mut report = healed();
+    let spell =
+        Spell { back_ms: 2050.0, through: Some("T0".into()), dropped_ms: 7000.0, dropped_by: "S0.3".into() };
+    report.faults[0].sections[2].spells.push(spell);
+    assert_tells(
+        &report,
+        &["restoring 3 sections", "+6.00 s Switch S0.3 opens, cutting off 0.2 (600 kW, 50 customers) again."],
+    );
+}
+
+#[test]
+fn a_repaired_section_is_dark_for_its_own_reason() {
+    let mut report = healed();
+    let section = &mut report.faults[0].sections[1];
+    (section.repaired, section.detail) = (true, Some("A hot-line tag hangs on 0.1.".into()));
+    assert_tells(
+        &report,
+        &["Dark 0.1 (600 kW, 50 customers). A hot-line tag", "0 kW on faulted sections, and 1,200 kW"],
+    );
+}
+
+#[test]
+fn a_breaker_does_not_close_to_its_own_feeder() {
+    let mut report = healed();
+    report.faults[0].sections[0].through = Some("B1".into());
+    report.faults[0].moves[3].switch = "B1".into();
+    assert_tells(&report, &["Breaker B1 closes, restoring 0.0"]);
+}
+
+#[test]
+fn the_report_counts_a_dead_time_as_an_outage() {
+    let mut report = healed();
+    let story = &mut report.faults[0];
+    story.sections.clear();
+    story.moves.truncate(1);
+    story.moves.push(Move { t_ms: 1580.0, switch: "B0".into(), to: Position::Closed, cause: Cause::Reclose });
+    let run = common::report_with(&common::grid(&common::row_of_feeders(2, 5)), &[], &report).run();
+    assert_eq!(run["stories"][0]["outcome"], "Supply was interrupted for 0.50 s, until a reclose");
+}
+
+#[test]
+fn the_report_says_what_its_figures_and_timelines_leave_out() {
+    let mut report = healed();
+    report.figures.time_to_restore_ms.0.push(600.0);
+    let open =
+        serde_json::json!({"t": 1, "ev": "position", "switch": "S1.4", "to": "open", "cause": "command"});
+    let run = common::report_with(&common::grid(&common::row_of_feeders(2, 5)), &[open], &report).run();
+    assert!(run["figures"].to_string().contains(r#"repairs and reclosing","1.05 s""#), "{}", run["figures"]);
+    assert!(run["omissions"][0].as_str().unwrap().contains("timeline: 1.4."));
 }

@@ -86,3 +86,46 @@ fn a_temporary_fault_goes_with_a_reclose_and_stays_after_a_lockout() {
         assert_eq!(states(&run(trace), "faulted"), shown);
     }
 }
+
+#[test]
+fn a_trip_uses_up_no_fault_that_drew_no_current() {
+    let fault = |section| json!({"ev": "event", "do": "fault", "section": section, "trips": 1});
+    let run =
+        run([fault("0.0"), fault("0.2"), moved("B0", "open", "trip"), moved("B0", "closed", "reclose")]);
+    assert!(lines(&run)[3].ends_with("(30 kW). The fault on 0.0 is gone"), "{:?}", lines(&run));
+    assert_eq!(states(&run, "faulted"), [true, true, false]);
+}
+
+#[test]
+fn a_temporary_fault_does_not_end_a_permanent_one() {
+    let run = run([
+        json!({"ev": "event", "do": "fault", "section": "0.1"}),
+        json!({"ev": "event", "do": "fault", "section": "0.1", "trips": 1}),
+        moved("B0", "open", "trip"),
+        moved("B0", "closed", "reclose"),
+    ]);
+    assert_eq!(states(&run, "faulted"), [true, true]);
+}
+
+#[test]
+fn a_move_tells_the_load_that_is_really_drawn() {
+    let run = run([
+        json!({"ev": "event", "do": "load", "section": "0.2", "kw": 500}),
+        moved("S0.1", "open", "command"),
+    ]);
+    assert_eq!(lines(&run)[1], "S0.1 opens, cutting off 0.1 and 0.2 (510 kW)");
+}
+
+#[test]
+fn a_refusal_is_forgotten_when_the_source_returns() {
+    let off = |ev| json!({"ev": ev, "do": "source_off", "source": "bus0", "for_ms": 2});
+    let refused = json!({"ev": "refused", "by": "B0", "sections": ["0.0"], "reason": "no_path", "detail": "It is off."});
+    assert_eq!(states(&run([off("event"), refused, off("end")]), "refused"), [true, false]);
+}
+
+#[test]
+fn a_tag_is_unconfirmed_until_its_order_is_done() {
+    let hung = json!({"ev": "hot_line", "switch": "S0.1", "section": "0.1", "set": true});
+    let served = json!({"ev": "served", "by": "S0.1", "do": "tag", "section": "0.1"});
+    assert_eq!(states(&run([hung, served]), "unconfirmed"), [true, false]);
+}

@@ -1,6 +1,6 @@
 //! Each fault, and the sections that its trip darkened.
 
-use crate::report::{Darkened, FaultStory, Figures, Loss};
+use crate::report::{Darkened, FaultStory, Figures, Loss, Spell};
 use crate::world::World;
 use crate::world::history::State;
 use larkspur_grid::Reason;
@@ -37,6 +37,7 @@ pub struct Claim {
     pub section: usize,
     /// When it came back, and through which switch's close.
     pub back: Option<(f64, Option<usize>)>,
+    pub spells: Vec<Spell>,
     /// When the latest fault that its return depended on began.
     pub waited_for: Option<f64>,
     pub refusal: Option<(Reason, String)>,
@@ -88,14 +89,17 @@ impl Claim {
 
     pub fn tell(&self, world: &World, case: &Case) -> Darkened {
         let section = &world.grid.sections()[self.section];
+        let faulted = world.history.touched(
+            State::Faulted(self.section),
+            [case.window()[0], self.back.map_or(world.now, |back| back.0)],
+        );
         Darkened {
             section: section.id.clone(),
             load_kw: section.load_kw,
             customers: section.customers,
-            faulted: world.history.touched(
-                State::Faulted(self.section),
-                [case.window()[0], self.back.map_or(world.now, |back| back.0)],
-            ),
+            faulted,
+            repaired: faulted && !world.is_faulted(self.section),
+            spells: self.spells.clone(),
             back_ms: self.back.map(|(at, _)| at),
             through: self
                 .back

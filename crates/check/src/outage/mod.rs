@@ -67,6 +67,9 @@ impl Outages {
         if let Some(case) = self.case_of.remove(&section) {
             self.book.cases[case].story.repaired_ms = Some(world.now);
         }
+        if let Some(claim) = self.book.open_claim(section) {
+            claim.refusal = None;
+        }
     }
 
     pub fn burnt_clear(&mut self, section: usize) {
@@ -139,7 +142,7 @@ impl Outages {
         }
         if unprompted {
             for &section in change.darkened.iter().filter(|&&section| !world.is_faulted(section)) {
-                self.blinks.darkened(world, docket, &mut self.book, section);
+                self.blinks.darkened(world, docket, &mut self.book, section, switch);
             }
         }
         if let Some(case) = self.tripping.take() {

@@ -6,7 +6,7 @@ mod text;
 mod verdict;
 
 pub use figures::{Figures, Loss, Samples};
-pub use story::{Darkened, FaultStory, Move};
+pub use story::{Darkened, FaultStory, Move, Spell, Turn};
 pub use verdict::{Excuse, Promise, Verdict, Violation};
 
 use larkspur_scenario::Stats;

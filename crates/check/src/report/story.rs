@@ -32,6 +32,40 @@ pub struct FaultStory {
     pub floor_ms: Option<f64>,
 }
 
+impl FaultStory {
+    /// Each return of supply, lasting or not, in order of time: when, through which switch, and for whom.
+    pub fn returns(&self) -> Vec<Turn<'_>> {
+        turns(self.sections.iter().flat_map(|one| {
+            let spells = one.spells.iter().map(|spell| (spell.back_ms, spell.through.as_deref()));
+            let last = one.back_ms.map(|at| (at, one.through.as_deref()));
+            spells.chain(last).map(move |(at, switch)| (at, switch, one))
+        }))
+    }
+
+    /// The same for each opening that dropped sections which had come back.
+    pub fn drops(&self) -> Vec<Turn<'_>> {
+        turns(self.sections.iter().flat_map(|one| {
+            one.spells.iter().map(move |spell| (spell.dropped_ms, Some(spell.dropped_by.as_str()), one))
+        }))
+    }
+}
+
+/// Sections that got or lost supply together.
+pub struct Turn<'a> {
+    pub t_ms: f64,
+    pub switch: Option<&'a str>,
+    pub sections: Vec<&'a Darkened>,
+}
+
+fn turns<'a>(each: impl Iterator<Item = (f64, Option<&'a str>, &'a Darkened)>) -> Vec<Turn<'a>> {
+    let mut each: Vec<_> = each.collect();
+    each.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+    let together = each.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
+    together
+        .map(|all| Turn { t_ms: all[0].0, switch: all[0].1, sections: all.iter().map(|one| one.2).collect() })
+        .collect()
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Move {
     pub t_ms: f64,
@@ -47,6 +81,10 @@ pub struct Darkened {
     pub customers: u32,
     /// It had a fault of its own.
     pub faulted: bool,
+    /// That fault is gone by the end.
+    pub repaired: bool,
+    /// Each time that it came back, and the controllers dropped it again.
+    pub spells: Vec<Spell>,
     /// When it was live again; none if it stayed dark.
     pub back_ms: Option<f64>,
     /// The switch whose close brought it back.
@@ -54,4 +92,20 @@ pub struct Darkened {
     /// The controllers' last refusal of it.
     pub reason: Option<Reason>,
     pub detail: Option<String>,
+}
+
+impl Darkened {
+    pub fn awaits_repair(&self) -> bool {
+        self.faulted && !self.repaired
+    }
+}
+
+/// A time of supply that didn't last.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Spell {
+    pub back_ms: f64,
+    pub through: Option<String>,
+    pub dropped_ms: f64,
+    /// The switch that opened.
+    pub dropped_by: String,
 }

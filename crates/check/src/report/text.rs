@@ -202,24 +202,21 @@ impl Display for FaultStory {
             steps.push((one.t_ms, format!("{} {did}", one.switch.escape_debug())));
         }
         steps.extend(self.repaired_ms.map(|at| (at, "repaired".to_owned())));
-        let mut sections: Vec<&Darkened> = self.sections.iter().collect();
-        let fate = |one: &Darkened| {
-            (
-                one.back_ms.map(f64::to_bits),
-                one.back_ms.is_none().then(|| (!one.faulted, one.reason, one.detail.clone())),
-            )
-        };
-        sections.sort_by_cached_key(|one| fate(one));
-        let fates: Vec<&[&Darkened]> = sections.chunk_by(|a, b| fate(a) == fate(b)).collect();
-        steps.extend(
-            fates.iter().filter_map(|alike| Some((alike[0].back_ms?, format!("back: {}", list(alike))))),
-        );
+        steps
+            .extend(self.returns().iter().map(|turn| (turn.t_ms, format!("back: {}", list(&turn.sections)))));
+        steps.extend(self.drops().iter().map(|turn| {
+            let by = turn.switch.unwrap_or_default().escape_debug();
+            (turn.t_ms, format!("dropped by {by}: {}", list(&turn.sections)))
+        }));
+        let mut dark: Vec<&Darkened> = self.sections.iter().filter(|one| one.back_ms.is_none()).collect();
+        let fate = |one: &Darkened| (!one.awaits_repair(), one.reason, one.detail.clone());
+        dark.sort_by_cached_key(|one| fate(one));
         steps.sort_by(|a, b| a.0.total_cmp(&b.0));
         for (at, step) in steps {
             writeln!(f, "  {:>+8.0} ms  {step}", at - start)?;
         }
-        for alike in fates.iter().filter(|alike| alike[0].back_ms.is_none()) {
-            let why = match (alike[0].faulted, alike[0].reason, alike[0].detail.as_deref()) {
+        for alike in dark.chunk_by(|a, b| fate(a) == fate(b)) {
+            let why = match (alike[0].awaits_repair(), alike[0].reason, alike[0].detail.as_deref()) {
                 (true, ..) => "faulted".to_owned(),
                 (_, Some(reason), detail) => {
                     format!("{reason}: {:?}", detail.unwrap_or_default())

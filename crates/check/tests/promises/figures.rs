@@ -123,6 +123,19 @@ fn load_that_is_restored_and_then_dropped_is_not_on_time() {
 }
 
 #[test]
+fn a_story_tells_of_load_that_was_restored_and_then_dropped() {
+    let story = bench().judge(&format!("{ISOLATED}; 2000 closes T; 9000 opens T")).faults[0].to_string();
+    assert!(story.contains("+1000 ms  back: n2, n3 (2000 kW)"), "{story}");
+    assert!(story.contains("+8000 ms  dropped by T: n2, n3 (2000 kW)"), "{story}");
+}
+
+#[test]
+fn a_story_does_not_call_a_repaired_section_faulted() {
+    let story = bench().judge(&format!("{ISOLATED}; 2000 closes T; 9000 repair n1")).faults[0].to_string();
+    assert!(story.contains("still dark  n1 (1000 kW): no reason was given"), "{story}");
+}
+
+#[test]
 fn blinking_load_twice_does_not_make_it_interrupted() {
     let figures = bench().judge("1000 opens N2; 2000 closes N2; 3000 opens N2; 4000 closes N2").figures;
     assert_eq!((figures.blinked_interrupted_kw, figures.blinked_untouched_kw), (0.0, 2000.0));

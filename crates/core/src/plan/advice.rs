@@ -3,11 +3,12 @@
 use super::backups::Backups;
 use super::layout::Layout;
 use super::region::Goal;
+use super::routes::Clear;
 use crate::record::State;
 use crate::signal::{Role, Tasks};
 use crate::why::Why;
 use larkspur_grid::walk::{Visit, is_section, side_at, walk};
-use larkspur_grid::{CellKind, Key, Side};
+use larkspur_grid::{CellKind, Key, Reason, Side};
 
 #[derive(Default)]
 pub struct Advice {
@@ -47,6 +48,23 @@ impl Layout<'_> {
             }
         }
         advice
+    }
+
+    /// Where the controllers have no move to advise, an approval is not what is lacking: this gives the shortfall instead.
+    pub fn past_approval(&self, side: Side, clear: Clear, found: (Why, u8)) -> (Why, u8) {
+        if !matches!(found.0, Why::AdviseOnly(_)) {
+            return found;
+        }
+        let Advice { opens, closes, .. } = self.advise(side);
+        if !opens.is_empty() || !closes.is_empty() {
+            return found;
+        }
+        let mut approved = self.once_approved(&|_| false, &mut Vec::new());
+        for detail in approved.details.iter_mut().filter(|it| !it.state.contains(State::AUTOMATION_OFF)) {
+            detail.state -= State::ADVISES;
+        }
+        let lack = approved.diagnose(side, clear);
+        if matches!(lack.0.reason(), Reason::NoCapacity | Reason::LowVoltage) { lack } else { found }
     }
 
     fn bans_at(&self, edge: usize) -> impl Iterator<Item = Why> {

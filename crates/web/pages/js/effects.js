@@ -1,5 +1,6 @@
 // What an order would do to the grid as it stands, said before it is given.
 
+import { advisedOrder } from "larkspur/advice.js";
 import { load, someOf } from "larkspur/dom.js";
 import { NONE } from "larkspur/network.js";
 import { afterLifting, afterShedding } from "larkspur/reach.js";
@@ -66,6 +67,19 @@ export const release = (network, at) => mayEnergize(network, network.switches[at
 
 /** @param {Network} network @param {number} breaker */
 export const resume = (network, breaker) => mayEnergize(network, network.endsOf(breaker));
+
+/** @param {Network} network @param {number} breaker */
+export function approve(network, breaker) {
+  const advised = advisedOrder(network, breaker);
+  if (!advised) return `The controllers have advised no switching order. ${resume(network, breaker)}`;
+  const { order, fed } = advised;
+  return say(
+    `The controllers last advised: ${order}.`,
+    fed !== null && fed.length > 0 && `That energizes ${who(network, fed)}.`,
+    "They plan afresh once it is approved.",
+    mayEnergize(network, network.endsOf(breaker), {}, fed ?? []),
+  );
+}
 
 /** A feeder that only advised has yet to isolate its faults, and others may then close. @param {Network} network @param {number} breaker */
 export const automationOff = (network, breaker) =>

@@ -41,8 +41,10 @@ export class EventList {
   show(lines) {
     this.#lines = lines;
     const [kinds, part] = [KINDS[this.#kind.value], this.#search.value.trim().toLowerCase()];
+    /** @param {string} text */
+    const has = (text) => text.toLowerCase().includes(part);
     const matches = lines.filter(
-      ({ event, text }) => (kinds?.includes(event) ?? true) && (!part || text.toLowerCase().includes(part)),
+      ({ event, text, more }) => (kinds?.includes(event) ?? true) && (!part || has(text) || more?.some(has)),
     );
     const wanted = new Set(matches.slice(-this.#most));
     for (const [line, element] of this.#shown) {

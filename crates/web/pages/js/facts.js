@@ -1,22 +1,24 @@
 // What is true of the selected item.
 
+import { wayBack } from "larkspur/advice.js";
 import { button, el, fill, load, percent, power, someOf } from "larkspur/dom.js";
 import { NONE } from "larkspur/network.js";
-import { conditions, row } from "larkspur/panels.js";
+import { conditions, row, tagChip } from "larkspur/panels.js";
 
 /** @typedef {import("larkspur/network.js").Network} Network */
 /** A name, and its value if it has one. @typedef {[string, string | false]} Fact */
 
 /** @param {Network} network @param {number} at @returns {Fact[]} */
 function nodeFacts(network, at) {
-  const { source, kw, customers } = network.nodes[at];
+  const { source, customers } = network.nodes[at];
   if (source) return [["Supply", network.isDark(at) ? "lost" : `live, carrying ${power(network.supply.belowKw[at])}`]];
   const { breaker, source: bus } = network.supply;
   const backup = network.isBackfed(at) ? "backup feeder" : "feeder";
   const feed = () => `${backup} ${network.switches[breaker[at]].id} from ${network.nodes[bus[at]].id}`;
   return [
-    ["Load", load(kw ?? 0, customers ?? 0)],
+    ["Load", load(network.kw(at), customers ?? 0)],
     ["Fed by", network.isDark(at) ? "nothing" : feed()],
+    ["Way back", wayBack(network, at)],
     ["Tagged at", someOf(network.tagHolders(at), Infinity)],
   ];
 }
@@ -39,7 +41,7 @@ function chips(network, { kind, at }) {
     network.isDark(at) ? el("span.chip", "dark") : el("span.chip.good", "live"),
     network.is("faulted", at) && el("span.chip.bad", "▲ fault"),
     network.is("located", at) && el("span.chip.bad", "located"),
-    network.is("tagged", at) && el("span.chip.warn", "hot-line tag"),
+    network.is("tagged", at) && tagChip(network, at),
   ];
 }
 

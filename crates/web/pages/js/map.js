@@ -166,7 +166,7 @@ export class GridMap {
     input.addEventListener("input", () => input.setCustomValidity(""));
     input.addEventListener("keydown", ({ key }) => {
       if (key !== "Enter" || !input.value) return;
-      const item = this.network.find(input.value);
+      const item = this.network.find(input.value, this.selection);
       if (item) this.reveal(item);
       input.setCustomValidity(item ? "" : "Nothing on the map has that id.");
       input.reportValidity();

@@ -32,7 +32,7 @@ export class Network {
       for (const end of ends) this.boundary[end].push(at);
     }
     this.reset();
-    this.normal = this.#walk();
+    this.normal = this.#walkNormal();
     this.supply = this.normal;
     for (const [at, { ends }] of this.switches.entries()) {
       for (const breaker of new Set(ends.map((end) => this.normal.breaker[end]))) {
@@ -56,7 +56,8 @@ export class Network {
       else if (change.on) this.#marks(change.state).set(change.at, change);
       else this.#marks(change.state).delete(change.at);
     }
-    this.supply = this.#walk();
+    this.supply = this.#walk(this.#marks("open"), this.#marks("off"));
+    this.normal = this.#walkNormal();
   }
 
   /** @param {Change["state"]} state @param {number} at */
@@ -73,7 +74,13 @@ export class Network {
   whyDark(node) {
     if (this.is("located", node)) return "It is confirmed as faulted, and stays dark until it is repaired.";
     if (this.is("faulted", node)) return "It has a fault, which the controllers have not confirmed.";
-    return this.#marks("refused").get(node)?.texts?.[0];
+    return this.newestRefusal([node]);
+  }
+
+  /** @param {number[]} nodes */
+  newestRefusal(nodes) {
+    const refusals = nodes.flatMap((node) => this.#marks("refused").get(node) ?? []);
+    return refusals.sort((a, b) => a.t - b.t).at(-1)?.texts?.[0];
   }
 
   /** The reason in the last refusal to name a dark section. @param {number} node */
@@ -118,23 +125,38 @@ export class Network {
     return found.filter((tie) => !this.switches[tie].ends.some((end) => hasOwn(this.normal.breaker[end])));
   }
 
+  /**
+   * Whether a mode has reached all of a feeder's switches. A tie may have the other mode, for its other feeder's sake.
+   * @param {number} breaker @param {"manual" | "advising"} mode
+   */
+  isWholly(breaker, mode) {
+    const other = mode === "manual" ? "advising" : "manual";
+    const ownInOther = this.inMode(breaker, other);
+    const isSet = (/** @type {number} */ at) => this.is(mode, at) || (this.is(other, at) && !ownInOther.includes(at));
+    return this.switchesOf(breaker).every(isSet);
+  }
+
   /** Each switch has its own latch, and an order may have reached only some. @param {number} breaker */
   automation(breaker) {
-    const members = this.switchesOf(breaker);
     const modes = /** @type {const} */ ([
       ["manual", "off"],
       ["advising", "advise only"],
     ]).flatMap(([state, mode]) => {
       const ids = this.inMode(breaker, state).map((at) => this.switches[at].id);
       if (ids.length === 0) return [];
-      return ids.length === members.length ? mode : `partly ${mode}, at ${someOf(ids)}`;
+      return this.isWholly(breaker, state) ? mode : `partly ${mode}, at ${someOf(ids)}`;
     });
     return modes.join("; ") || "on";
   }
 
+  /** What a section draws when it is live. @param {number} node */
+  kw(node) {
+    return this.#marks("load").get(node)?.kw ?? this.nodes[node].kw ?? 0;
+  }
+
   /** @param {number[]} nodes @param {"kw" | "customers"} field */
   total(nodes, field) {
-    return nodes.reduce((sum, node) => sum + (this.nodes[node][field] ?? 0), 0);
+    return nodes.reduce((sum, node) => sum + (field === "kw" ? this.kw(node) : (this.nodes[node].customers ?? 0)), 0);
   }
 
   /** The sections that would go dark if this switch opened. @param {number} at */
@@ -147,6 +169,12 @@ export class Network {
   energizedBy(at) {
     const dark = this.switches[at].ends.filter((end) => this.isDark(end));
     return this.#island(dark, at);
+  }
+
+  /** The dark sections that these moves would feed. @param {Map<number, boolean>} moves whether each switch opens */
+  fedAfter(moves) {
+    const { source } = this.#walk({ has: (at) => moves.get(at) ?? this.is("open", at) }, this.#marks("off"));
+    return this.darkSections().filter((node) => source[node] !== NONE);
   }
 
   /** The sections that closed switches, other than this one, join to these. @param {number[]} starts @param {number} without */
@@ -203,18 +231,26 @@ export class Network {
     return (kind === "node" ? this.nodes : this.switches)[at].id;
   }
 
-  /** The item with this id, or else the first whose id contains it in any case. @param {string} text */
-  find(text) {
+  /**
+   * The item with this id, or else with it in another case, or else the first whose id contains it. A section and a
+   * switch may share an id, so it gives the next one after `last`.
+   * @param {string} text @param {Item | null} last
+   */
+  find(text, last = null) {
     /** @type {Item[]} */
     const items = [
       ...this.switches.map((_, at) => /** @type {Item} */ ({ kind: "switch", at })),
       ...this.nodes.map((_, at) => /** @type {Item} */ ({ kind: "node", at })),
     ];
     const part = text.trim().toLowerCase();
-    return (
-      items.find((item) => this.idOf(item) === text) ??
-      items.find((item) => this.idOf(item).toLowerCase().includes(part))
-    );
+    /** @type {((id: string) => boolean)[]} */
+    const tests = [(id) => id === text, (id) => id === text.trim(), (id) => id.toLowerCase() === part];
+    for (const test of tests) {
+      const found = items.filter((item) => test(this.idOf(item)));
+      const place = found.findIndex(({ kind, at }) => kind === last?.kind && at === last.at);
+      if (found.length > 0) return found[(place + 1) % found.length];
+    }
+    return items.find((item) => this.idOf(item).toLowerCase().includes(part));
   }
 
   breakers() {
@@ -241,12 +277,15 @@ export class Network {
     return marks;
   }
 
-  /** @returns {Supply} */
-  #walk() {
+  #walkNormal() {
+    return this.#walk({ has: (at) => Boolean(this.switches[at].tie) }, new Set());
+  }
+
+  /** @param {{has: (at: number) => boolean}} open switches @param {{has: (node: number) => boolean}} off sources @returns {Supply} */
+  #walk(open, off) {
     const [source, breaker, via] = [0, 1, 2].map(() => new Int32Array(this.nodes.length).fill(NONE));
-    const belowKw = Float64Array.from(this.nodes, (node) => node.kw ?? 0);
-    const open = this.#marks("open");
-    const reached = this.sources.filter((node) => !this.is("off", node));
+    const belowKw = Float64Array.from(this.nodes, (_, node) => this.kw(node));
+    const reached = this.sources.filter((node) => !off.has(node));
     for (const node of reached) source[node] = node;
     for (const node of reached) {
       for (const at of this.boundary[node]) {

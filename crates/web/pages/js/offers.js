@@ -143,10 +143,10 @@ function forSwitch(network, at) {
     },
     feeder.length > 0 && offer("Return to normal", "normalize", effects.normalize, feeder),
     manual + advising > 0 && offer("Automation on", "automation_on", effects.resume, feeder),
-    manual < feeder.length && offer("Automation off", "automation_off", effects.automationOff),
-    advising < feeder.length &&
+    !network.isWholly(at, "manual") && offer("Automation off", "automation_off", effects.automationOff),
+    !network.isWholly(at, "advising") &&
       offer("Advise only", "advise_only", () => "Its feeder will make no move until you approve it."),
-    advising > 0 && offer("Approve", "approve", effects.resume, feeder),
+    advising > 0 && offer("Approve", "approve", effects.approve, feeder),
     !network.is("dead", at) && {
       label: "Kill the controller for 10 s",
       effect: () => "The switch stays as it is, and its protection goes on.",

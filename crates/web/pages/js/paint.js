@@ -208,10 +208,10 @@ export class Frame {
     }
     const sections = this.spots.filter(({ at, stub }) => !stub && !network.nodes[at].source);
     for (const spot of sections.toSorted((a, b) => +network.isDark(b.at) - +network.isDark(a.at))) {
-      const { id, kw } = network.nodes[spot.at];
+      const { id } = network.nodes[spot.at];
       const dark = network.isDark(spot.at);
       const gap = size + (network.is("faulted", spot.at) ? 11 : 4);
-      this.#label(spot, gap, dark ? INK.dark : INK.faint, dark ? 600 : 400, id, power(kw ?? 0));
+      this.#label(spot, gap, dark ? INK.dark : INK.faint, dark ? 600 : 400, id, power(network.kw(spot.at)));
     }
     for (const gear of this.gear.filter(({ at }) => !network.isOffNormal(at))) {
       this.#label(gear, -size - 4, INK.faint, 400, network.switches[gear.at].id);

@@ -22,13 +22,15 @@ export function tile(value, name, tone = "plain") {
 function tiles(network) {
   const dark = network.darkSections();
   const backfed = [...network.nodes.keys()].filter((node) => network.isBackfed(node));
-  const customers = network.total(dark, "customers");
+  const [out, thing] = network.nodes.some((node) => node.customers)
+    ? [network.total(dark, "customers"), "customer"]
+    : [dark.length, "section"];
   const faults = network.all("faulted").length;
   const down = new Set([...network.all("dead"), ...network.all("frozen")]).size;
   return [
     tile(count(faults), noun(faults, "fault"), faults ? "bad" : "plain"),
     tile(power(network.total(dark, "kw")), "dark", dark.length ? "warn" : "plain"),
-    tile(count(customers), `${noun(customers, "customer")} out`, dark.length ? "warn" : "plain"),
+    tile(count(out), `${noun(out, thing)} out`, dark.length ? "warn" : "plain"),
     tile(power(network.total(backfed, "kw")), "on backups", backfed.length ? "good" : "plain"),
     tile(
       `${count(network.switches.length - down)} / ${count(network.switches.length)}`,
@@ -63,13 +65,13 @@ function showOutages(parent, map) {
   const { network } = map;
   const faults = new Set([...network.all("faulted"), ...network.all("located")]);
   const healthy = network.darkSections().filter((node) => !faults.has(node));
-  healthy.sort((a, b) => (network.nodes[b].kw ?? 0) - (network.nodes[a].kw ?? 0));
+  healthy.sort((a, b) => network.kw(b) - network.kw(a));
   /** @param {number} at */
   const toRow = (at) => {
     const fault = network.is("faulted", at) ? "▲ fault" : "marked faulted";
     const chip = faults.has(at) ? el("span.chip.bad", fault) : el("span.chip", "dark");
-    const { id, kw } = network.nodes[at];
-    return row(map, { kind: "node", at }, chip, el("span.grow", id), el("span.number", power(kw ?? 0)));
+    const { id } = network.nodes[at];
+    return row(map, { kind: "node", at }, chip, el("span.grow", id), el("span.number", power(network.kw(at))));
   };
   list(parent, [...faults, ...healthy], toRow, "Every section is live.");
 }
@@ -106,6 +108,10 @@ export function conditions(network, at, badges = BADGES) {
   ];
 }
 
+/** @param {Network} network @param {number} at */
+export const tagChip = (network, at) =>
+  network.is("unconfirmed", at) ? el("span.chip.bad", "tag not confirmed") : el("span.chip.warn", "hot-line tag");
+
 /** All that someone has to put back: tags, automation, then switches. @param {HTMLElement} parent @param {GridMap} map */
 function showOffNormal(parent, map) {
   const { network } = map;
@@ -116,7 +122,7 @@ function showOffNormal(parent, map) {
   const flagged = badges.flatMap(({ state }) => network.all(state));
   const moved = [...network.switches.keys()].filter((at) => network.isOffNormal(at));
   const rows = [
-    ...network.all("tagged").map((at) => () => entry("node", at, el("span.chip.warn", "hot-line tag"))),
+    ...network.all("tagged").map((at) => () => entry("node", at, tagChip(network, at))),
     ...network
       .breakers()
       .filter((at) => network.automation(at) !== "on")

@@ -40,7 +40,7 @@ type SwitchState =
   | "manual"
   | "advising"
   | "protected";
-type NodeState = "faulted" | "located" | "off" | "tagged" | "refused";
+type NodeState = "faulted" | "located" | "off" | "tagged" | "unconfirmed" | "load" | "refused";
 
 interface Change {
   t: number;
@@ -50,6 +50,7 @@ interface Change {
   on: boolean;
   /** For a refusal its sentence and its reason, and for a tag the ids of the switches where it hangs. */
   texts?: string[];
+  kw?: number;
 }
 
 interface Item {
@@ -63,6 +64,8 @@ interface Line {
   event: string;
   text: string;
   item: Item;
+  /** The ids that its "and 9 more" stands for. */
+  more?: string[];
 }
 
 interface Update {

@@ -4,6 +4,9 @@ import { after } from "node:test";
 import { find, larkspur, open, press, scratch, shows } from "./browser.js";
 import { writeGrid } from "./fixture.js";
 
+/** Load that has been on a backup for this long is moved back only on an order. */
+export const SETTLES_IN_MS = 12_000;
+
 export async function cluster(write = writeGrid) {
   const path = scratch();
   const folder = path("cluster");

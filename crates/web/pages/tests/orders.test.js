@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { find, HOSTILE, lacks, press, shows, texts } from "./browser.js";
-import { cluster } from "./cluster.js";
+import { cluster, SETTLES_IN_MS } from "./cluster.js";
 
 const { page, quiet, select, operate, strike, ask } = await cluster();
 const isNormal = () => shows(page, "#off-normal", "Everything is normal.");
@@ -115,14 +115,15 @@ test("a return to normal says whose supply will blink", async () => {
 
 test("a repair says what it will energize, and a double click strikes no new fault", async () => {
   await operate("n1", "Strike a fault", "BN will trip. It cuts off n1, n2 and");
-  await shows(page, "#lines", "T closes");
-  await quiet(1500);
+  await shows(page, "#lines", "kW short");
+  await quiet(SETTLES_IN_MS);
   await press(page, "Report the repair", { count: 2 });
   await shows(page, "#confirm", /every crew is clear of n1\. .* may then energize n1.*within a second/);
   await press(page, "Operate", { count: 2, delay: 300 });
   await shows(page, ".receipt", "n1: Report the repair. Done.");
+  await shows(page, "#lines", "BN closes, restoring n1");
+  await operate("BN", "Return to normal", `may then energize ${HOSTILE}`);
   await shows(page, "#outages", "Every section is live.");
-  await operate("BN", "Return to normal", "It energizes nothing now.");
   await isNormal();
   assert.equal((await texts(page, "#lines .fault")).length, 1);
 });
@@ -133,6 +134,7 @@ test("a feeder that only advises restores once its moves are approved", async ()
   await operate("n1", "Strike a fault");
   await find(page, "n2");
   await shows(page, "#answer .why", /advis|approv/i);
-  await operate("BN", "Approve", /may then energize .*n2/);
+  await shows(page, "#lines", "Its controllers would");
+  await operate("BN", "Approve", /advised: open N1 and N2, then close T\. That energizes n2 \(600 kW/);
   await lacks(page, "#outages", "n2");
 });

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { find, lacks, larkspur, shows } from "./browser.js";
-import { cluster } from "./cluster.js";
+import { cluster, SETTLES_IN_MS } from "./cluster.js";
 import { writeCrowdedGrid } from "./fixture.js";
 
 /**
@@ -34,25 +34,26 @@ async function give({ page, folder, quiet }, id, label, isOver = () => {}) {
   return { energized, named };
 }
 
-describe("on a backup with room for one more section", async () => {
+const goesLive = (lab, section) => () => lacks(lab.page, "#outages", section);
+
+describe("behind a hold and a tag", async () => {
   const lab = await cluster(writeCrowdedGrid);
-  const { page, ask, strike, operate } = lab;
-  const goesLive = (section) => () => lacks(page, "#outages", section);
 
   test("a release names what a tie will feed beyond a tag, and not the tagged section", async () => {
-    ask("open", "BN");
-    ask("tag", "n1");
-    const { named } = await give(lab, "BN", "Release", goesLive("n2"));
+    lab.ask("open", "BN");
+    lab.ask("tag", "n1");
+    const { named } = await give(lab, "BN", "Release", goesLive(lab, "n2"));
     assert.deepEqual(named, ["n2", "n3"]);
-    await operate("n1", "Lift the tag");
-    await shows(page, "#outages", "Every section is live.");
-    await operate("BN", "Return to normal");
   });
+});
+
+describe("on a backup with room for one more section", async () => {
+  const lab = await cluster(writeCrowdedGrid);
 
   test("an open names what may go live in the room that it frees", async () => {
-    strike({ do: "fault", section: "n1" });
-    await shows(page, "#lines", /leaves n3 dark.*short/);
-    const { named } = await give(lab, "S1", "Open and hold", goesLive("n3"));
+    lab.strike({ do: "fault", section: "n1" });
+    await shows(lab.page, "#lines .row", /leaves n3 dark.*short/);
+    const { named } = await give(lab, "S1", "Open and hold", goesLive(lab, "n3"));
     assert.deepEqual(named, ["n3"]);
   });
 });
@@ -62,10 +63,11 @@ describe("after a repair that leaves a section waiting for room", async () => {
 
   test("a return to normal at the backup names what waits on the other feeder", async () => {
     lab.strike({ do: "fault", section: "n1" });
-    await shows(lab.page, "#lines", /leaves n3 dark.*short/);
+    await shows(lab.page, "#lines .row", /leaves n3 dark.*short/);
+    await lab.quiet(SETTLES_IN_MS);
     await lab.operate("n1", "Report the repair");
     await shows(lab.page, "#lines", "BN closes");
-    const { named } = await give(lab, "BS", "Return to normal", () => lacks(lab.page, "#outages", "n3"));
+    const { named } = await give(lab, "BS", "Return to normal", goesLive(lab, "n3"));
     assert.deepEqual(named, ["n3"]);
   });
 });

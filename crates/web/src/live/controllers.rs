@@ -158,3 +158,22 @@ fn silence(sentence: String) -> (StatusCode, String) {
 fn failure(error: larkspur_node::Error) -> (StatusCode, String) {
     (StatusCode::INTERNAL_SERVER_ERROR, error.to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_that_leaves_the_outcome_in_doubt_ends_as_unknown() {
+        let refused = |detail: &str| {
+            let detail = Some(detail.to_owned());
+            let report = OrderReport { id: 1, by: "B".into(), outcome: "refused", reason: None, detail };
+            serde_json::to_string(&ending(&[report])).unwrap()
+        };
+        assert_eq!(refused("N is held."), r#"{"outcome":"refused","detail":"N is held."}"#);
+        assert_eq!(
+            refused("N is silent. Outcome unknown: look at it."),
+            r#"{"outcome":"unknown","detail":"N is silent. Look at it."}"#
+        );
+    }
+}

@@ -4,10 +4,11 @@ use super::excerpt::Excerpt;
 use crate::account;
 use crate::chart::Item;
 use crate::story::{self, Step};
-use crate::words::{number, seconds};
+use crate::words::{number, seconds, some_of};
 use larkspur_check::{DarkPoint, FaultStory, Report, Verdict};
 use larkspur_grid::Grid;
 use serde::Serialize;
+use std::collections::HashSet;
 
 const MOST_STORIES: usize = 1_000;
 const PLOT_COLUMNS: f64 = 2_000.0;
@@ -39,12 +40,20 @@ pub fn figures(report: &Report) -> Vec<(&'static str, String)> {
     let figures = &report.figures;
     let restore = &figures.time_to_restore_ms;
     let (finished, unfinished): (Vec<f64>, Vec<f64>) = restore.0.iter().partition(|ms| ms.is_finite());
+    let slowest = finished.into_iter().reduce(f64::max);
+    // The checker doesn't time what had to wait for a person, a repair or a lockout, but the timelines show it.
+    let waits = report.faults.iter().flat_map(|fault| {
+        let healthy = fault.sections.iter().filter(|section| !section.faulted);
+        healthy.filter_map(|section| Some(section.back_ms? - story::onset(fault)))
+    });
+    let longest = waits.reduce(f64::max).filter(|&ms| Some(ms) > slowest);
     let all = [
         ("controllers", Some(number(figures.controllers))),
         ("faults", Some(number(report.faults.len() as u64))),
         ("of restorable load back in 5 s", figures.on_time_share().map(account::percent)),
         ("median time to restore", restore.p50().filter(|ms| ms.is_finite()).map(seconds)),
-        ("slowest to restore", finished.into_iter().reduce(f64::max).map(seconds)),
+        ("slowest to restore", slowest.map(seconds)),
+        ("slowest, counting waits for people, repairs and reclosing", longest.map(seconds)),
         ("not fully restored", (!unfinished.is_empty()).then(|| number(unfinished.len() as u64))),
         (
             "slowest to locate",
@@ -86,6 +95,21 @@ pub fn stories(grid: &Grid, report: &Report, excerpt: &mut Excerpt<'_>) -> Vec<S
         dark: story::left_dark(fault),
     };
     report.faults.iter().take(MOST_STORIES).map(tell).collect()
+}
+
+/// Names the sections that end the run dark, and that no timeline has so.
+pub fn untold(grid: &Grid, report: &Report, dark: &[usize]) -> Option<String> {
+    let told =
+        report.faults.iter().flat_map(|fault| &fault.sections).filter(|section| section.back_ms.is_none());
+    let told: HashSet<&String> = told.map(|section| &section.section).collect();
+    let ids = dark.iter().map(|&section| &grid.sections()[section].id);
+    let untold: Vec<&String> = ids.filter(|id| !told.contains(id)).collect();
+    (!untold.is_empty() && !report.faults.is_empty()).then(|| {
+        format!(
+            "Dark at the end, but not so in any fault's timeline: {}. The sequence of events says why.",
+            some_of(untold)
+        )
+    })
 }
 
 /// Keeps the peak and the last value of each column of the plot.

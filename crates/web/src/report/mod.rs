@@ -50,11 +50,12 @@ impl<'g> ReportWriter<'g> {
     }
 
     pub fn write(self, dir: &Path, report: &Report) -> Result<(), Error> {
-        let ReportWriter { grid, entries, end_ms, .. } = self;
+        let ReportWriter { grid, entries, end_ms, sequence } = self;
         let path = dir.join(CSV_FILE);
         spreadsheet::write(&path, grid, &entries).map_err(|cause| Error::Write { path, cause })?;
 
         let mut excerpt = Excerpt::new(grid, entries);
+        excerpt.omissions.extend(findings::untold(grid, report, &sequence.dark_sections(grid)));
         let run = Run {
             held: report.exit_status() == 0,
             headline: account::headline(report),

@@ -1,6 +1,8 @@
 //! What one record says: a sentence, and what it changes on the map.
 
 use crate::chart::Item;
+use crate::words::unnamed;
+use larkspur_grid::Grid;
 use serde::Serialize;
 
 /// Something that the map shows of a switch, a section or a source.
@@ -25,6 +27,10 @@ pub enum State {
     Located,
     Off,
     Tagged,
+    /// Its tag is latched, but no controller has yet answered that it is in force.
+    Unconfirmed,
+    /// It draws `kw`, and not its planned load.
+    Load,
     Refused,
     /// Set anew by each hold, tag, mode or fault, even where one stands already and nothing else shows it.
     Protected,
@@ -51,6 +57,8 @@ pub struct Change {
     /// For a refusal its sentence and its reason, and for a tag the ids of the switches where it hangs.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub texts: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kw: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -59,6 +67,9 @@ pub struct Line {
     pub event: &'static str,
     pub text: String,
     pub item: Item,
+    /// The ids that its "and 9 more" stands for, so that a filter finds them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub more: Vec<String>,
     #[serde(skip)]
     pub by: Option<usize>,
     /// It adds nothing for someone watching, so only the CSV has it.
@@ -73,15 +84,31 @@ pub struct Entry {
 
 impl Entry {
     pub(super) fn new(t: f64, event: &'static str, item: Item, text: String) -> Entry {
-        Entry { line: Line { t, event, text, item, by: None, routine: false }, changes: Vec::new() }
+        Entry {
+            line: Line { t, event, text, item, more: Vec::new(), by: None, routine: false },
+            changes: Vec::new(),
+        }
     }
 
     pub(super) fn change(&mut self, state: State, item: Item, on: bool, texts: Vec<String>) {
-        self.changes.push(Change { t: self.line.t, state, item, on, texts });
+        self.changes.push(Change { t: self.line.t, state, item, on, texts, kw: None });
     }
 
     pub(super) fn setting(mut self, state: State, on: bool) -> Entry {
         self.change(state, self.line.item, on, Vec::new());
+        self
+    }
+
+    pub(super) fn drawing(mut self, kw: f64) -> Entry {
+        let Line { t, item, .. } = self.line;
+        self.changes.push(Change { t, state: State::Load, item, on: true, texts: Vec::new(), kw: Some(kw) });
+        self
+    }
+
+    /// Its text lists these sections.
+    pub(super) fn naming(mut self, grid: &Grid, sections: &[usize]) -> Entry {
+        self.line.more =
+            unnamed(sections).iter().map(|&section| grid.sections()[section].id.clone()).collect();
         self
     }
 

@@ -29,12 +29,32 @@ impl Layout {
         }
     }
 
-    pub fn set_source(&mut self, source: usize, off: bool) {
+    /// Returns the sections that it supplies when it is on.
+    pub fn set_source(&mut self, grid: &Grid, source: usize, off: bool) -> Vec<usize> {
         if off {
             self.sources_off.insert(source);
         } else {
             self.sources_off.remove(&source);
         }
+        self.supplied_by(grid, source)
+    }
+
+    pub fn dark_sections(&self, grid: &Grid) -> Vec<usize> {
+        let sources = (0..grid.sources().len()).filter(|source| !self.sources_off.contains(source));
+        let live: HashSet<usize> = sources.flat_map(|source| self.supplied_by(grid, source)).collect();
+        (0..grid.sections().len()).filter(|section| !live.contains(section)).collect()
+    }
+
+    pub fn is_closed(&self, grid: &Grid, switch: usize) -> bool {
+        grid.is_normally_closed(switch) != self.off_normal.contains(&switch)
+    }
+
+    fn supplied_by(&self, grid: &Grid, source: usize) -> Vec<usize> {
+        let source = End::Source(source);
+        let closed = grid.members(source).iter().filter(|&&breaker| self.is_closed(grid, breaker));
+        closed
+            .flat_map(|&breaker| self.island(grid, grid.across(breaker, source), breaker).sections)
+            .collect()
     }
 
     /// The island at `start`, as if switch `without` were open.
@@ -46,10 +66,10 @@ impl Layout {
                 End::Source(source) => island.is_fed |= !self.sources_off.contains(&source),
                 End::Section(section) => {
                     island.sections.push(section);
-                    let closed = grid.members(end).iter().filter(|&&switch| {
-                        switch != without
-                            && grid.is_normally_closed(switch) != self.off_normal.contains(&switch)
-                    });
+                    let closed = grid
+                        .members(end)
+                        .iter()
+                        .filter(|&&switch| switch != without && self.is_closed(grid, switch));
                     pending.extend(
                         closed.map(|&switch| grid.across(switch, end)).filter(|&next| seen.insert(next)),
                     );

@@ -1,6 +1,7 @@
 //! Turns trace records into the sequence of events.
 
 mod entry;
+mod faults;
 mod layout;
 mod sentences;
 
@@ -9,8 +10,9 @@ pub use sentences::subject;
 
 use crate::chart::Item;
 use crate::words::{seconds, some_of};
+use faults::Faults;
 use larkspur_grid::{Grid, Position};
-use larkspur_scenario::{Action, Cause, Ev, Record, Refusal};
+use larkspur_scenario::{Action, Cause, Ev, Latch, Record, Refusal, Request};
 use layout::Layout;
 use sentences::{begun, ended, latched, order, who};
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -21,8 +23,9 @@ pub struct Sequence {
     /// How many overlapping conditions hold each item in each state.
     spells: HashMap<(State, Item), u32>,
     located: HashSet<usize>,
-    /// For each temporary fault, how many trips it lasts and how many there have been.
-    temporary: HashMap<usize, (u32, u32)>,
+    faults: Faults,
+    /// The sections that draw something other than their planned load.
+    loads: HashMap<usize, f64>,
     /// The switches where each section's tags hang.
     tags: HashMap<usize, BTreeSet<usize>>,
     /// The last reason given for each section in its present outage.
@@ -42,12 +45,9 @@ impl Sequence {
         let mut entry = match record.ev {
             Ev::Event(ref event) => {
                 match event.action {
-                    Action::Fault { section, trips: Some(trips) } => {
-                        self.temporary.insert(section, (trips, 0));
-                    }
-                    Action::Fault { section, .. } | Action::Repair { section } => {
-                        self.temporary.remove(&section);
-                    }
+                    Action::Fault { section, trips } => self.faults.strike(section, trips),
+                    Action::Repair { section } => self.faults.repair(section),
+                    Action::Load { section, kw } => _ = self.loads.insert(section, kw),
                     _ => {}
                 }
                 let entry = self.spell(begun(grid, t, event.action), event.action, true, grid);
@@ -59,6 +59,9 @@ impl Sequence {
                 of_switch("command", switch, format!("{} is told to {verb}", switch_id(switch))).routine(true)
             }
             Ev::Position { switch, to, cause } => self.moved(grid, t, switch, to, cause),
+            Ev::Latch { switch, latch: Latch::Reclosing, set: false } => {
+                self.end_dead_time(grid, switch, latched(grid, t, switch, Latch::Reclosing, false))
+            }
             Ev::Latch { switch, latch, set } => latched(grid, t, switch, latch, set),
             Ev::HotLine { switch, section, set } => self.tag(grid, t, switch, section, set),
             Ev::Ready { by } if t > 0.0 => {
@@ -79,7 +82,8 @@ impl Sequence {
                     order(grid, request, section)
                 );
                 let item = section.map_or(Item::Switch(by), |section| Item::section(grid, section));
-                Entry::new(t, "served", item, text)
+                let entry = Entry::new(t, "served", item, text);
+                if request == Request::Tag { entry.setting(State::Unconfirmed, false) } else { entry }
             }
             Ev::Sensor(ref report) => {
                 let (by, of) = (switch_id(report.by), switch_id(report.switch));
@@ -95,6 +99,10 @@ impl Sequence {
         Some(entry)
     }
 
+    pub fn dark_sections(&self, grid: &Grid) -> Vec<usize> {
+        self.layout.dark_sections(grid)
+    }
+
     fn moved(&mut self, grid: &Grid, t: f64, switch: usize, to: Position, cause: Cause) -> Entry {
         let (event, verb) = match (cause, to) {
             (Cause::Trip, _) => ("trip", "trips"),
@@ -107,36 +115,42 @@ impl Sequence {
         let sections = self.layout.move_switch(grid, switch, to);
         let effect = match to {
             _ if sections.is_empty() => String::new(),
-            Position::Open => format!(", cutting off {}", who(grid, &sections)),
-            Position::Closed => format!(", restoring {}", who(grid, &sections)),
+            Position::Open => format!(", cutting off {}", who(grid, &self.loads, &sections)),
+            Position::Closed => format!(", restoring {}", who(grid, &self.loads, &sections)),
         };
         let text = format!("{} {verb}{effect}", grid.switches()[switch].id);
-        let mut entry =
-            Entry::new(t, event, Item::Switch(switch), text).setting(State::Open, to == Position::Open);
-        for section in sections {
-            let item = Item::section(grid, section);
-            if self.refusals.remove(&section).is_some() {
-                entry.change(State::Refused, item, false, Vec::new());
-            }
-            match (self.temporary.get_mut(&section), cause) {
-                (Some((_, trips)), Cause::Trip) => *trips += 1,
-                // Protection has locked out, so it lasts until a repair.
-                (Some((_, 1..)), Cause::Command) if to == Position::Closed => {
-                    self.temporary.remove(&section);
-                }
-                (Some(&mut (lasts, trips)), Cause::Reclose) if trips >= lasts => {
-                    self.temporary.remove(&section);
-                    entry.change(State::Faulted, item, false, Vec::new());
-                    entry.line.text += &format!(". The fault on {} is gone", item.id(grid));
-                }
-                _ => {}
-            }
+        let entry = Entry::new(t, event, Item::Switch(switch), text).naming(grid, &sections);
+        let mut entry = entry.setting(State::Open, to == Position::Open);
+        self.forget_refusals(grid, &sections, &mut entry);
+        match (cause, to) {
+            (Cause::Trip, _) => self.faults.trip(grid, &self.layout, switch, &sections),
+            (Cause::Reclose, _) => return self.end_dead_time(grid, switch, entry),
+            // Only a device that has locked out needs a command to close.
+            (_, Position::Closed) => self.faults.lock_out(switch),
+            (_, Position::Open) => {}
         }
         entry
     }
 
+    fn end_dead_time(&mut self, grid: &Grid, device: usize, mut entry: Entry) -> Entry {
+        for section in self.faults.end_dead_time(device) {
+            let item = Item::section(grid, section);
+            entry.change(State::Faulted, item, false, Vec::new());
+            entry.line.text += &format!(". The fault on {} is gone", item.id(grid));
+        }
+        entry
+    }
+
+    /// For sections whose outage has ended, or has only now begun.
+    fn forget_refusals(&mut self, grid: &Grid, sections: &[usize], entry: &mut Entry) {
+        for section in sections.iter().filter(|section| self.refusals.remove(section).is_some()) {
+            entry.change(State::Refused, Item::section(grid, *section), false, Vec::new());
+        }
+    }
+
     fn tag(&mut self, grid: &Grid, t: f64, switch: usize, section: usize, set: bool) -> Entry {
         let (item, holders) = (Item::section(grid, section), self.tags.entry(section).or_default());
+        let is_first = set && holders.is_empty();
         if set {
             holders.insert(switch);
         } else {
@@ -152,6 +166,9 @@ impl Sequence {
             }
         };
         let mut entry = Entry::new(t, "latch", item, text);
+        if is_first || holders.is_empty() {
+            entry.change(State::Unconfirmed, item, is_first, Vec::new());
+        }
         entry.change(State::Tagged, item, !holders.is_empty(), holders);
         entry
     }
@@ -166,7 +183,8 @@ impl Sequence {
         let dark = some_of(sections.iter().map(|&section| grid.sections()[section].id.as_str()));
         let text = format!("{id} leaves {dark} dark: {detail}");
         // It is an echo if each section's other controllers have already given this reason.
-        let mut entry = Entry::new(t, "refused", Item::section(grid, first), text).routine(true);
+        let mut entry =
+            Entry::new(t, "refused", Item::section(grid, first), text).routine(true).naming(grid, sections);
         for &section in sections {
             if self.refusals.insert(section, detail.clone()).as_ref() != Some(detail) {
                 let said = format!("At {}, {id} said: {detail}", seconds(t));
@@ -210,7 +228,8 @@ impl Sequence {
             }
         }
         if let Action::SourceOff { source } = action {
-            self.layout.set_source(source, lasts);
+            let sections = self.layout.set_source(grid, source, lasts);
+            self.forget_refusals(grid, if lasts { &[] } else { &sections }, &mut entry);
         }
         if lasts && !begins {
             let (name, id) = (action.name(), entry.line.item.id(grid));

@@ -5,6 +5,7 @@ use crate::chart::{Item, node_of};
 use crate::words::{counted, load, power, some_of};
 use larkspur_grid::{End, Grid};
 use larkspur_scenario::{Action, Disk, DiskState, Latch, Request};
+use std::collections::HashMap;
 
 pub fn subject(grid: &Grid, action: Action) -> Item {
     match action {
@@ -53,7 +54,7 @@ pub fn begun(grid: &Grid, t: f64, action: Action) -> Entry {
             entry(format!("The voltage sensor of {id} towards {side} fails{}", unless_known(known)))
         }
         Action::FlagReset { .. } => entry(format!("The fault flags of {id} reset by themselves")),
-        Action::Load { kw, .. } => entry(format!("{id} now draws {}", power(kw))),
+        Action::Load { kw, .. } => entry(format!("{id} now draws {}", power(kw))).drawing(kw),
         Action::Jam { .. } => entry(format!("{id} jams")),
         Action::Sluggish { .. } => entry(format!("{id} becomes slow to move")),
         Action::Kill { disk, .. } => {
@@ -110,9 +111,10 @@ fn unless_known(known: bool) -> &'static str {
 }
 
 /// "n1 and n2 (1,500 kW, 150 customers)".
-pub fn who(grid: &Grid, sections: &[usize]) -> String {
+pub fn who(grid: &Grid, loads: &HashMap<usize, f64>, sections: &[usize]) -> String {
+    let kw =
+        sections.iter().map(|section| loads.get(section).unwrap_or(&grid.sections()[*section].load_kw)).sum();
     let sections = sections.iter().map(|&section| &grid.sections()[section]);
-    let kw = sections.clone().map(|section| section.load_kw).sum();
     let customers = sections.clone().map(|section| section.customers as usize).sum();
     format!("{} ({})", some_of(sections.map(|section| &section.id)), load(kw, customers))
 }

@@ -51,10 +51,14 @@ impl Written {
 }
 
 pub fn report_of(grid: &Grid, trace: &[Value]) -> Written {
+    report_with(grid, trace, &Report::default())
+}
+
+pub fn report_with(grid: &Grid, trace: &[Value], report: &Report) -> Written {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = ReportWriter::new(grid);
     trace.iter().for_each(|line| writer.observe(&record(grid, line.clone())));
-    writer.write(dir.path(), &Report::default()).unwrap();
+    writer.write(dir.path(), report).unwrap();
     let rows = csv::Reader::from_path(dir.path().join(CSV_FILE)).unwrap().into_records();
     Written {
         html: std::fs::read_to_string(dir.path().join(REPORT_FILE)).unwrap(),

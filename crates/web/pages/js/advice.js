@@ -1,0 +1,41 @@
+// What an operator could do for dark load, as far as the picture and the controllers' own words show it.
+
+import { NONE } from "larkspur/network.js";
+
+/** @typedef {import("larkspur/network.js").Network} Network */
+
+/**
+ * The controllers move no settled load back by themselves, so a section can wait for a backup's room beside a sound feeder.
+ * @param {Network} network @param {number} section
+ */
+export function wayBack(network, section) {
+  if (!network.isDark(section) || !["no_capacity", "low_voltage"].includes(network.reason(section) ?? "")) return false;
+  const { via, breaker, source } = network.normal;
+  let isBehindBackfed = false;
+  for (let node = section; via[node] !== NONE; node = network.across(via[node], node)) {
+    const isBarred = /** @type {const} */ (["faulted", "located", "tagged"]).some((state) => network.is(state, node));
+    if (isBarred || network.is("held", via[node])) return false;
+    isBehindBackfed ||= network.isBackfed(node);
+  }
+  if (!isBehindBackfed || network.isDark(source[section])) return false;
+  return `Its normal supply is clear. Return to normal at ${network.switches[breaker[section]].id} to feed it from there.`;
+}
+
+/**
+ * The switching order that a feeder's controllers last advised, and the dark sections that it would feed. The trace has
+ * it only as a sentence, so those are unknown if its ids can't be told apart or are cut short.
+ * @param {Network} network @param {number} breaker @returns {{order: string, fed: number[] | null} | null}
+ */
+export function advisedOrder(network, breaker) {
+  const dark = network.darkSections().filter((node) => network.normal.breaker[node] === breaker);
+  const said = network.newestRefusal(dark)?.match(/Its controllers would (.*?)\.(?: Approve at .*)?$/s);
+  if (!said) return null;
+  const places = new Map(network.switches.map(({ id }, at) => [id, at]));
+  /** @type {Map<number, boolean>} */
+  const moves = new Map();
+  for (const step of said[1].split(", then ")) {
+    const [verb, ...words] = step.split(" ");
+    for (const id of words.join(" ").split(/, | and /)) moves.set(places.get(id) ?? NONE, verb === "open");
+  }
+  return { order: said[1], fed: moves.has(NONE) ? null : network.fedAfter(moves) };
+}
