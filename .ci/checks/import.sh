@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Compares the import with OpenDSS and pandapower on seeded models. With LARKSPUR_GRIDS, it also imports the public
-# models, faults every section, and compares the power flows.
+# Compares the import with OpenDSS and pandapower on seeded models, and solves restorations in OpenDSS. With
+# LARKSPUR_GRIDS, it also imports the public models, faults every section, and compares the power flows.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 . .ci/python.sh
@@ -13,6 +13,7 @@ cargo build --release -p larkspur
 cargo build --release -p larkspur-import --example solve
 export OMP_NUM_THREADS=1
 "$venv/bin/python" -B "$scripts/oracles/compare.py" "$target/release" "$target/seeded-models" 0 500
+"$venv/bin/python" -B "$scripts/oracles/restorations.py" "$target/release" "$target/merged-models" 0 150
 if [ -z "${LARKSPUR_GRIDS:-}" ]; then
   echo "LARKSPUR_GRIDS is not set, so the public models are left out."
   exit 0

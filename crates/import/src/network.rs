@@ -17,10 +17,14 @@ pub struct Network {
     pub branches: Vec<Branch>,
     pub loads: Vec<Load>,
     pub supplies: Vec<Supply>,
+    pub shunts: Vec<Shunt>,
+    pub earths: Vec<Earth>,
     /// The nominal voltages that the model uses, for buses that give none.
     pub levels_kv: Vec<f64>,
     /// Its ratings of [`OPENDSS_AMPS`] may be a default that a program wrote out.
     pub may_hold_default_amps: bool,
+    /// Its ratings limit power, and not current, so they hold at any voltage.
+    pub rates_power: bool,
 }
 
 impl Network {
@@ -33,8 +37,11 @@ impl Network {
             branches: vec![],
             loads: vec![],
             supplies: vec![],
+            shunts: vec![],
+            earths: vec![],
             levels_kv: vec![],
             may_hold_default_amps: false,
+            rates_power: false,
         }
     }
 
@@ -54,6 +61,8 @@ pub fn level(rated_kv: f64, levels_kv: &[f64]) -> f64 {
 #[derive(Clone, Default)]
 pub struct Bus {
     pub id: String,
+    /// What tells it from another of the same name, in any export of the model.
+    pub key: String,
     /// Nominal, line to line. Where it isn't given it follows from the supplies and transformers.
     pub kv: Option<f64>,
     pub xy: Option<[f64; 2]>,
@@ -67,6 +76,8 @@ pub struct Bus {
 #[derive(Clone)]
 pub struct Branch {
     pub id: String,
+    /// As [`Bus::key`].
+    pub key: String,
     pub place: Place,
     pub ends: [usize; 2],
     pub phases: Phases,
@@ -75,6 +86,8 @@ pub struct Branch {
     pub ratings: Vec<Rating>,
     pub transformer: Option<Transformer>,
     pub switch: Option<Switch>,
+    /// The dead times of the protection that trips it.
+    pub reclose_ms: Vec<f64>,
     /// In the normal layout.
     pub closed: bool,
     /// False if the model says that it can't be used. Formats that mark their ties that way only open it.
@@ -88,6 +101,7 @@ impl Branch {
     pub fn new(id: impl Into<String>, place: Place, ends: [usize; 2]) -> Branch {
         Branch {
             id: id.into(),
+            key: String::new(),
             place,
             ends,
             phases: Phases::ABC,
@@ -95,6 +109,7 @@ impl Branch {
             ratings: vec![],
             transformer: None,
             switch: None,
+            reclose_ms: vec![],
             closed: true,
             available: true,
             named: false,
@@ -143,6 +158,30 @@ pub struct Transformer {
     /// How far the taps raise the second end.
     pub tap: f64,
     pub regulation: Option<Regulation>,
+    /// It is one unit of a bank, with a winding from one phase to another.
+    pub spans_phases: bool,
+    /// The kW and kvar that it draws with no load.
+    pub no_load: Complex64,
+    /// The rating of its first winding, if that also feeds a third.
+    pub shared_kva: Option<f64>,
+}
+
+impl Transformer {
+    pub fn new(rated_kv: [f64; 2], tap: f64) -> Transformer {
+        let no_load = Complex64::ZERO;
+        Transformer { rated_kv, tap, regulation: None, spans_phases: false, no_load, shared_kva: None }
+    }
+
+    /// For a single-phase unit: whether each winding lies between two phases, and not from one to neutral.
+    pub fn connected(mut self, between_phases: [bool; 2]) -> Transformer {
+        self.spans_phases = between_phases.contains(&true);
+        for (kv, is_between) in self.rated_kv.iter_mut().zip(between_phases) {
+            if self.spans_phases && !is_between {
+                *kv *= SQRT_3;
+            }
+        }
+        self
+    }
 }
 
 /// An automatic tap changer's setting, for the second end.
@@ -159,6 +198,8 @@ pub struct Regulation {
     pub reverse_pu: Option<f64>,
     /// The user lets it be fed from the second end.
     pub may_reverse: bool,
+    /// If not, it is taken to hold the end that it normally feeds.
+    pub side_is_known: bool,
 }
 
 impl Regulation {
@@ -171,6 +212,7 @@ impl Regulation {
             taps: [tap; 2],
             reverse_pu: None,
             may_reverse: false,
+            side_is_known: false,
         }
     }
 }
@@ -224,10 +266,30 @@ impl Load {
     }
 }
 
+/// A reactor or a resistor from the phases to earth.
+pub struct Shunt {
+    pub id: String,
+    pub place: Place,
+    pub bus: usize,
+    /// Of each phase of the balanced shunt that draws the same.
+    pub siemens: Complex64,
+}
+
+/// A bus whose phases are joined to earth.
+pub struct Earth {
+    pub id: String,
+    pub place: Place,
+    pub bus: usize,
+    /// Not only at present, or for a study.
+    pub is_normal: bool,
+}
+
 pub struct Supply {
     pub bus: usize,
     pub voltage_pu: f64,
     pub capacity_kw: Option<f64>,
+    /// The model's own limit. Infinite if it has none.
+    pub kva: f64,
     /// What lies between its set voltage and its bus.
     pub ohms: Complex64,
 }
@@ -235,6 +297,6 @@ pub struct Supply {
 impl Supply {
     /// With no limit and no impedance.
     pub fn new(bus: usize, voltage_pu: f64) -> Supply {
-        Supply { bus, voltage_pu, capacity_kw: None, ohms: Complex64::ZERO }
+        Supply { bus, voltage_pu, capacity_kw: None, kva: f64::INFINITY, ohms: Complex64::ZERO }
     }
 }

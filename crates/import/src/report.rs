@@ -26,6 +26,8 @@ pub struct Totals {
     pub substation_kw: f64,
     pub unfed_kw: f64,
     pub negative_kw: f64,
+    /// What transformers and secondaries lose. The sections' loads hold it besides `sections_kw`.
+    pub added_losses_kw: f64,
     pub losses_kw: f64,
     pub lowest_voltage_pu: f64,
 }
@@ -95,10 +97,18 @@ impl Report {
         self.assume("These draw power and hold no voltage, so they are loads:").about(place, id);
     }
 
-    pub(crate) fn shunts(&mut self, count: usize) {
+    pub(crate) fn capacitors(&mut self, count: usize) {
         if count > 0 {
-            self.assume(&format!("Capacitors and other shunts are off: {count} in all."));
+            self.assume(&format!("Capacitors are off: {count} in all."));
         }
+    }
+
+    pub(crate) fn neutral(&mut self, place: &Place, id: &str) {
+        self.leave_out("Conductors that carry no phase:").about(place, id);
+    }
+
+    pub(crate) fn open_poles(&mut self, place: &Place, id: &str) {
+        self.assume("These have some poles open, and carry only their other phases:").about(place, id);
     }
 
     pub(crate) fn out_of_service(&mut self, place: &Place, load: &str, kw: f64) {
@@ -137,6 +147,13 @@ impl fmt::Display for Report {
         ];
         for (part, kw) in apart.into_iter().filter(|&(_, kw)| kw != 0.0) {
             writeln!(f, "  {part}: {kw:.1} kW")?;
+        }
+        if totals.added_losses_kw >= 0.05 {
+            writeln!(
+                f,
+                "Added to sections, for what transformers and secondaries lose: {:.1} kW",
+                totals.added_losses_kw
+            )?;
         }
         writeln!(
             f,

@@ -165,10 +165,9 @@ fn a_limit_in_volt_amperes_rates_the_switch_beyond_it() {
     let feeder = with(
         "OperationalLimitSet s Terminal=#l1.1; ApparentPowerLimit l OperationalLimitSet=#s value=2000000",
     );
-    // Its own 600 kVA and the line's spare 470, at the power factor and voltage.
-    let feeder = feeder.unwrap();
-    let sending_pu = feeder.grid.normal_branch(0).voltage_pu;
-    assert_near(feeder.switch("middle").rating_kw.unwrap(), 1070.3 * 0.9806 * sending_pu, 0.3);
+    // Its own 600 kW, and what is spare of 2,000 kVA at 0.9 p.u. and the loads' power factor.
+    let spare_kw = 1800.0 * 1500.0 / 1500_f64.hypot(300.0) - 1500.0;
+    assert_near(feeder.unwrap().switch("middle").rating_kw.unwrap(), 600.0 + spare_kw, 0.1);
 }
 
 #[test]
@@ -180,7 +179,9 @@ fn a_matrix_may_be_numbered_down_its_columns() {
     let feeder = with(&format!(
         "ACLineSegment l1 PerLengthImpedance=#z length=1000; PerLengthPhaseImpedance z{entries}"
     ));
-    assert_near(feeder.unwrap().switch("head").r_ohm, 2.0, 1e-6);
+    let stated =
+        with("ACLineSegment l1 PerLengthImpedance=#z length=1000; PerLengthSequenceImpedance z r=2e-3");
+    assert_near(feeder.unwrap().switch("head").r_ohm, stated.unwrap().switch("head").r_ohm, 1e-6);
 }
 
 #[test]
@@ -188,7 +189,7 @@ fn a_line_with_a_loose_terminal_is_open_and_one_with_no_length_is_listed() {
     let line = "ACLineSegment x PerLengthImpedance=#z; PerLengthSequenceImpedance z r=1; \
         Terminal x.2 ConductingEquipment=#x ConnectivityNode=#n2 connected=false";
     let feeder = with(&format!("{line}; {AT_N3}")).unwrap();
-    assert_eq!(feeder.switch("x").normal, Position::Open);
+    feeder.noted("Open, with no controller", "x");
     feeder.noted("no impedance", "x");
 }
 
@@ -217,4 +218,148 @@ fn a_file_is_read_in_the_encoding_that_it_declares() {
     };
     assert!(saved("ISO-8859-1").unwrap().grid.switch_index("Süd").is_some());
     assert_refused(saved("utf-8"), "a.xml:21", "not UTF-8");
+}
+
+/// An object with a terminal at each of these nodes.
+fn at(object: &str, nodes: &[&str]) -> String {
+    let id = object.split_whitespace().nth(1).unwrap();
+    let terminal = |(node, n)| {
+        format!("; Terminal {id}.{n} ConductingEquipment=#{id} ConnectivityNode=#{node} sequenceNumber={n}")
+    };
+    object.to_string() + &nodes.iter().zip(1..).map(terminal).collect::<String>()
+}
+
+fn with_all(objects: &[String]) -> Result<Imported, Error> {
+    with(&objects.join(";"))
+}
+
+#[test]
+fn an_earthed_cable_is_no_tie_and_an_earth_on_a_live_line_is_refused() {
+    let earthed = |state: &str, node: &str| {
+        with_all(&[
+            "ConnectivityNode c; ConnectivityNode earth".into(),
+            at("LoadBreakSwitch near normalOpen=true", &["n2", "c"]),
+            at("LoadBreakSwitch far normalOpen=true", &["c", "n3"]),
+            at(&format!("GroundDisconnector e {state}"), &[node, "earth"]),
+            at("Ground g", &["earth"]),
+        ])
+    };
+    assert_eq!(earthed("normalOpen=true", "c").unwrap().report.totals.ties, 2);
+    for state in ["normalOpen=false", "normalOpen=true open=false", ""] {
+        let feeder = earthed(state, "c").unwrap();
+        assert_eq!([feeder.grid.switch_index("near"), feeder.grid.switch_index("far")], [None; 2], "{state}");
+        feeder.noted("earth a line", "e ");
+    }
+    assert_refused(earthed("normalOpen=false", "n2"), "a.xml:41", "e earths a line that is normally live");
+}
+
+#[test]
+fn an_open_pole_carries_no_phase() {
+    let pole = |phase: &str| {
+        format!("SwitchPhase p{phase} Switch=#middle phaseSide1=#K.{phase} normalOpen={}", phase == "C")
+    };
+    let feeder = with_all(&["A", "B", "C"].map(pole)).unwrap();
+    assert_eq!(feeder.switch("middle").phases.to_string(), "AB");
+    assert_refused(with("SwitchPhase tie.A normalOpen=false"), "a.xml:24", "one of its poles");
+}
+
+#[test]
+fn a_reclose_sequence_gives_dead_times() {
+    let steps = "RecloseSequence second ProtectedSwitch=#head recloseStep=2 recloseDelay=15; \
+        RecloseSequence first ProtectedSwitch=#head recloseStep=1 recloseDelay=0.3";
+    assert_eq!(with(steps).unwrap().switch("head").reclose_ms, [300.0, 15_000.0]);
+    import("feeder.xml").noted("no dead times", "head");
+}
+
+#[test]
+fn the_lowest_ampacity_counts_wherever_it_is_given() {
+    let rating = |objects: &str| with(objects).unwrap().switch("middle").rating_kw;
+    let limit = "OperationalLimitSet s Terminal=#l1.1; CurrentLimit l OperationalLimitSet=#s value=110";
+    for objects in [
+        &format!("{limit} normalValue=300"),
+        "OverheadWireInfo w ratedCurrent=110; Asset wire AssetInfo=#w PowerSystemResources=#l1",
+        "OverheadWireInfo w ratedCurrent=110; ACLineSegment l1 AssetDatasheet=#w",
+    ] {
+        assert_eq!(rating(objects), rating(limit), "{objects}");
+    }
+    assert!(rating(limit) < Some(1000.0));
+}
+
+#[test]
+fn a_motor_a_reactor_and_the_phases_of_a_load_with_no_total_draw_power() {
+    for (object, kw, kvar) in [
+        ("SynchronousMachine x operatingMode=#K.motor p=70000 q=10000", 670.0, 10.0),
+        ("SynchronousMachine x type=#K.motor p=-70000 q=-10000", 670.0, 10.0),
+        ("SynchronousMachine x operatingMode=#K.generator p=70000", 600.0, 0.0),
+        ("EnergyConsumer x p=0; EnergyConsumerPhase x.A EnergyConsumer=#x p=40000", 640.0, 0.0),
+        ("LinearShuntCompensator x bPerSection=-0.001 sections=2", 600.0, 200.0),
+        ("LinearShuntCompensator x bPerSection=0.001 sections=2", 600.0, 0.0),
+    ] {
+        let feeder = with(&format!("{object}; {AT_N3}")).unwrap();
+        assert_eq!((feeder.section("n3").load_kw, feeder.section("n3").load_kvar), (kw, kvar), "{object}");
+    }
+}
+
+#[test]
+fn a_field_with_two_values_is_refused_unless_it_is_not_read() {
+    assert_refused(with("EnergyConsumer b p=2000000"), "a.xml:33", "given twice");
+    with("EnergyConsumer b p=6e5 description=one; EnergyConsumer b description=two").unwrap();
+}
+
+#[test]
+fn a_regulator_holds_the_side_that_its_control_senses_however_its_ends_are_numbered() {
+    for (nodes, side, control) in [(["n3", "r"], 2, true), (["r", "n3"], 1, true), (["r", "n3"], 1, false)] {
+        let end = |n| {
+            format!(
+                "PowerTransformerEnd e{n} PowerTransformer=#reg Terminal=#reg.{n} endNumber={n} ratedU=10000"
+            )
+        };
+        let control = if control { "TapChangerControl=#c" } else { "" };
+        let feeder = with_all(&[
+            "ConnectivityNode r; ConnectivityNode n4".into(),
+            at("PowerTransformer reg", &nodes),
+            end(1),
+            end(2),
+            format!("TapChangerControl c Terminal=#reg.{side} targetValue=10200"),
+            format!(
+                "RatioTapChanger t TransformerEnd=#e{side} {control} stepVoltageIncrement=1 lowStep=-9 highStep=9"
+            ),
+            at("LoadBreakSwitch onward", &["r", "n4"]),
+        ]);
+        assert!(feeder.unwrap().switch("onward").one_way, "{nodes:?} {control}");
+    }
+}
+
+#[test]
+fn tanks_from_wye_to_delta_give_their_second_windings_voltage() {
+    let mut objects = vec![
+        "ConnectivityNode d1; ConnectivityNode d2; TransformerTankInfo unit".to_string(),
+        "TransformerEndInfo u1 TransformerTankInfo=#unit endNumber=1 ratedU=5773.5".into(),
+        "TransformerEndInfo u2 TransformerTankInfo=#unit endNumber=2 ratedU=4000".into(),
+        at("PowerTransformer step", &["n3", "d1"]),
+        at("LoadBreakSwitch low ratedCurrent=100", &["d1", "d2"]),
+    ];
+    for codes @ [tank, _] in [["AN", "AB"], ["BN", "BC"], ["CN", "CA"]] {
+        objects.push(format!("TransformerTank {tank} PowerTransformer=#step TransformerTankInfo=#unit"));
+        objects.extend(codes.iter().zip(1..).map(|(code, n)| {
+            format!("TransformerTankEnd {tank}{n} TransformerTank=#{tank} Terminal=#step.{n} endNumber={n} orderedPhases=#K.{code}")
+        }));
+    }
+    // 100 A at 4 kV is 693 kVA.
+    assert_near(with_all(&objects).unwrap().switch("low").rating_kw.unwrap(), 670.0, 23.0);
+}
+
+#[test]
+fn switches_of_one_name_keep_their_ids_in_any_order() {
+    let mut objects = vec![
+        "ConnectivityNode p; ConnectivityNode q".to_string(),
+        at("LoadBreakSwitch one name=SW7", &["n3", "p"]),
+        at("LoadBreakSwitch two name=SW7", &["n3", "q"]),
+    ];
+    for _ in 0..2 {
+        let feeder = with_all(&objects).unwrap();
+        assert_eq!(feeder.switch("SW7 (two)").ends, ["n3", "q"]);
+        feeder.noted("share a name", "SW7 (one)");
+        objects.reverse();
+    }
 }

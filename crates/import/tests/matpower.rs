@@ -25,7 +25,8 @@ fn a_breaker_with_no_rating_gets_one_and_a_half_times_its_flow_with_losses() {
     let flow_kw = case.grid.normal_flow(0).kw();
     assert!(flow_kw > 1500.0);
     assert_near(case.switch("1-2").rating_kw.unwrap(), 1.5 * flow_kw, 0.1);
-    assert_near(case.switch("1-4").rating_kw.unwrap(), 3000.0 * 2200.0 / 2200_f64.hypot(400.0), 0.1);
+    // Its own load has a worse power factor than the three together.
+    assert_near(case.switch("1-4").rating_kw.unwrap(), 3000.0 * 700.0 / 700_f64.hypot(200.0), 0.1);
     assert_eq!(case.switch("2-3").rating_kw, None);
 }
 
@@ -137,4 +138,24 @@ fn a_dispatchable_load_is_a_load() {
     let case = import_text("a.m", &text("two_feeders.m").replace("1.02 100 1 10 0]", gens)).unwrap();
     assert_eq!((case.section("4").load_kw, case.section("4").load_kvar), (950.0, 250.0));
     case.noted("so they are loads", "the generator at bus 4");
+}
+
+#[test]
+fn a_supply_keeps_its_limit_unless_the_normal_load_belies_it() {
+    let limited = |mw: &str| {
+        import_text("a.m", &text("two_feeders.m").replace("100 1 10 0]", &format!("100 1 {mw} 0]")))
+    };
+    assert_near(limited("3").unwrap().grid.sources()[0].capacity_kw.unwrap(), 2900.0, 100.0);
+    assert_eq!(limited("1").unwrap().grid.sources()[0].capacity_kw, None);
+}
+
+#[test]
+fn a_shunt_that_draws_power_is_a_load_and_a_capacitor_is_off() {
+    let with = |shunt: &str| {
+        let case =
+            import_text("a.m", &text("two_feeders.m").replace("700\t200\t0\t0", &format!("700 200 {shunt}")));
+        let section = case.as_ref().unwrap().section("4");
+        (section.load_kw, section.load_kvar)
+    };
+    assert_eq!([with("0.2 -0.1"), with("0 0.1")], [(900.0, 300.0), (700.0, 200.0)]);
 }

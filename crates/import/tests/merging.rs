@@ -10,7 +10,7 @@ const TRUNK: &str =
 #[test]
 fn power_passing_through_a_section_meets_its_whole_impedance() {
     let trunk = by_default(TRUNK).unwrap();
-    assert_near(trunk.switch("B").r_ohm, 1.0 + 0.5 * 0.5, 1e-9);
+    assert_near(trunk.switch("B").r_ohm, 1.0, 1e-9);
     assert_near(trunk.switch("B").r_ohm + trunk.switch("S").r_ohm, 2.0, 1e-9);
 }
 
@@ -18,8 +18,8 @@ fn power_passing_through_a_section_meets_its_whole_impedance() {
 fn the_thinnest_line_on_the_way_rates_a_switch() {
     let trunk = by_default(TRUNK).unwrap();
     let thin_kw = 100.0 * 10.0 * 3_f64.sqrt();
-    let sending_pu = trunk.grid.normal_branch(0).voltage_pu;
-    assert_near(trunk.switch("S").rating_kw.unwrap(), thin_kw * sending_pu, 0.1);
+    let thin_kw = thin_kw * trunk.grid.normal_branch(0).voltage_pu;
+    assert_near(trunk.switch("S").rating_kw.unwrap(), thin_kw, 0.1);
     assert_near(trunk.switch("B").rating_kw.unwrap(), thin_kw + 1000.0, 0.1);
 }
 
@@ -27,7 +27,7 @@ fn the_thinnest_line_on_the_way_rates_a_switch() {
 fn a_line_that_is_already_overloaded_is_named_and_given_next_to_nothing_spare() {
     let trunk = by_default(&TRUNK.replace("c 100", "c 10")).unwrap();
     trunk.noted("overloaded", "S: carries");
-    assert!(trunk.switch("S").rating_kw.unwrap() < 1030.0);
+    assert!(trunk.switch("S").rating_kw.unwrap() <= (trunk.grid.normal_branch(1).kw * 1.02).ceil());
 }
 
 #[test]
@@ -118,4 +118,41 @@ fn four_hundred_amps_everywhere_is_real_unless_the_normal_flow_is_more() {
 fn lines_in_parallel_are_full_when_the_first_of_them_is() {
     let double = by_default("switch B sub a; line l1 a b 100; line l2 a b 300; load b 100").unwrap();
     assert_near(double.switch("B").rating_kw.unwrap(), 2000.0 * 3_f64.sqrt(), 0.1);
+}
+
+#[test]
+fn a_closed_line_from_one_source_to_another_is_refused() {
+    let parts = format!("{TRUNK}; New Vsource.south bus1=south basekv=10; line express sub south 300");
+    assert_refused(by_default(&parts), "a.dss:9", "joins two sources");
+}
+
+#[test]
+fn naming_a_tie_gives_no_controller_to_a_fuse_or_to_what_the_controllers_leave_out() {
+    let ring = format!("{TRUNK}; switch C sub e; switch T d e");
+    let ties = Options { ties: vec!["T".into()], ..Options::default() };
+    let chosen = Options { controllers: ["B", "S", "C"].map(String::from).into(), ..ties.clone() };
+    for imported in [circuit(&ring, &chosen), circuit(&format!("{ring}; New Fuse.f Line.T"), &ties)] {
+        imported.unwrap().noted("Open, with no controller", "T");
+    }
+}
+
+#[test]
+fn a_recloser_with_no_controller_is_refused_if_a_controlled_switch_is_beyond_it() {
+    let parts = format!("{TRUNK}; New Recloser.r Line.l2");
+    let chosen = |names: &[&str]| {
+        circuit(
+            &parts,
+            &Options { controllers: names.iter().map(|&it| it.into()).collect(), ..Options::default() },
+        )
+    };
+    assert_refused(chosen(&["B", "S"]), "a.dss:5", "l2 recloses and has no controller");
+    chosen(&["B"]).unwrap();
+}
+
+#[test]
+fn switches_that_are_taken_as_breakers_have_the_dead_times_of_the_one_behind_them() {
+    let parts =
+        "New Transformer.t buses=[sub x] kvs=[10 10]; switch main x bar; New Recloser.r Line.main shots=2;
+        switch A bar a; switch B bar b; load a 10";
+    assert_eq!(by_default(parts).unwrap().switch("A").reclose_ms, [500.0]);
 }

@@ -24,7 +24,8 @@ fn a_redirect_to_a_missing_file_stops_the_import() {
 #[test]
 fn loads_given_by_kva_or_by_allocation_have_their_power() {
     let valley = import("opendss/master.dss");
-    assert_eq!(["n1", "n3", "s2", "t"].map(|id| valley.section(id).load_kw), [900.0, 600.0, 700.0, 20.0]);
+    assert_eq!(["n1", "n3", "s2"].map(|id| valley.section(id).load_kw), [900.0, 600.0, 700.0]);
+    assert_near(valley.section("t").load_kw - valley.report.totals.added_losses_kw, 20.0, 1e-6);
     assert_eq!((valley.section("s2").load_kvar, valley.section("n1").customers), (525.0, 200));
     assert_near(
         import_text("a.dss", &script("Set loadmult=0.5")).unwrap().report.totals.model_kw,
@@ -44,14 +45,19 @@ fn switches_have_their_kinds_phases_and_positive_sequence_impedances() {
         [valley.switch("tap").phases, valley.section("t").phases].map(|it| it.to_string()),
         ["B", "B"]
     );
-    assert_eq!((valley.switch("north").r_ohm, valley.switch("north").x_ohm), (0.5, 1.0));
+    // With no tie, the breaker takes on nothing of its source's impedance.
+    let radial = import_text("a.dss", &script("New Fuse.f Line.tie\nOpen Line.tie")).unwrap();
+    assert_eq!((radial.switch("north").r_ohm, radial.switch("north").x_ohm), (0.5, 1.0));
     // One phase carries three times the current of a balanced line.
-    assert_eq!(valley.switch("tap").r_ohm, 3.0);
+    assert_near(radial.switch("tap").r_ohm, 3.0, 1e-6);
 }
 
 #[test]
-fn the_last_open_or_close_counts_and_a_disabled_line_is_a_tie() {
-    let valley = import_text("a.dss", &script("close line.TIE 1\nLine.l2.enabled=no")).unwrap();
+fn the_last_open_or_close_counts_and_a_disabled_line_is_a_tie_only_if_named_as_one() {
+    let moved = script("close line.TIE 1\nLine.l2.enabled=no");
+    import_text("a.dss", &moved).unwrap().noted("Open, with no controller", "l2");
+    let named = Options { ties: vec!["l2".into()], ..Options::default() };
+    let valley = import_files(&[("a.dss", moved.as_bytes())], &named).unwrap();
     assert_eq!([valley.switch("tie").normal, valley.switch("l2").normal], [Position::Closed, Position::Open]);
     assert!(valley.switch("l2").r_ohm >= 1.0);
     assert_refused(import_text("a.dss", &script("open line.tye")), "a.dss:24", "names nothing");
@@ -112,7 +118,7 @@ fn a_disabled_load_is_left_out_and_named() {
     with("Disable Load.Extra").noted("out of service", "extra: 70.0 kW");
     let kw =
         ["Disable Load.Extra", "disable load.extra\nenable load.extra", "disable load.*\nenable load.extra"];
-    assert_eq!(kw.map(|more| with(more).report.totals.sections_kw), [2220.0, 2290.0, 70.0]);
+    assert_eq!(kw.map(|more| with(more).report.totals.model_kw), [2220.0, 2290.0, 70.0]);
 }
 
 #[test]
@@ -148,6 +154,12 @@ fn each_statement_changes_the_load_as_it_does_in_opendss() {
         ("Disable Load.a; New Load.b like=a bus1=a", 100.0),
         ("/* old; Open Line.B 1 */; New Load.b bus1=a kw=5", 105.0),
         ("New IndMach012.m bus1=a kw=50", 150.0),
+        ("New Generator.g bus1=a kw=-10; Set genmult=3", 130.0),
+        ("New Storage.s bus1=a kwrated=40 %charge=50 state=charging", 120.0),
+        ("switch S a b; load b 7; ? Load.a.kw; ~ kw=300", 307.0),
+        ("switch S a b; load b 7; Set object=Load.a; ~ kw=300", 307.0),
+        ("var @p=30; New Load.b bus1=a kw=(@p 2 *); var @P=1; New Load.c bus1=a kw=(@p 2 *)", 162.0),
+        ("var @m=2; Set loadmult=@m; var @m=0.1", 200.0),
         ("switch S a b; load b 7; New Relay.r Line.S state=closed; Edit Relay.r action=open", 100.0),
         ("switch S a b; load b 7; New Relay.r Line.S action=open; Close Line.S 1", 107.0),
     ] {
@@ -170,7 +182,7 @@ fn what_the_reader_does_not_know_is_listed_with_its_line() {
     for (more, note, item) in [
         ("New Load.b bus1=a kilowatts=5", "not read", "`kilowatts` of load.b"),
         ("New Isource.i bus1=a amps=5", "can't be imported", "isource.i"),
-        ("New Fuse.f Line.B ratedcurrent=65", "not read", "`ratedcurrent` of fuse.f"),
+        ("New Fuse.f Line.B ratedcurrent=1.5", "not read", "`ratedcurrent` of fuse.f"),
         ("Set mode=yearly", "not applied", "mode=yearly"),
         ("Reconductor Line1=B", "not run", "Reconductor"),
         ("Edit Load.missing kw=5", "could not use", ""),
@@ -225,4 +237,117 @@ fn a_source_is_set_against_its_own_base_and_not_the_nominal_voltage() {
     let low = by_default("switch B sub a; load a 100; Set voltagebases=[115 10.5]").unwrap();
     assert_eq!(low.grid.sources()[0].kv, 10.5);
     assert_near(low.grid.sources()[0].voltage_pu, 10.0 / 10.5, 1e-4);
+}
+
+#[test]
+fn a_statement_that_could_be_read_in_two_ways_is_refused() {
+    for (more, place, cause) in [
+        ("BatchEdit Load..* pf=1; ~ kw=5", "a.dss:5", "which object"),
+        ("var @a=1; var @b=(@a 2 *); var @a=5; Load.a.kw=@b", "a.dss:7", "@a, which has changed"),
+        ("New RegControl.c transformer=reg_1", "a.dss:4", "no transformer"),
+        ("New Recloser.r Line.B recloseintervals=(1 2) shots=4", "a.dss:4", "needs 3"),
+    ] {
+        assert_refused(by_default(&format!("{SPUR}; {more}")), place, cause);
+    }
+}
+
+#[test]
+fn a_relay_or_recloser_has_the_dead_times_that_opendss_gives_it() {
+    for (device, dead_ms) in [
+        ("Relay.r Line.S shots=3 recloseintervals=(0.3, 15)", &[300.0, 15_000.0][..]),
+        ("Recloser.r Line.S", &[500.0, 2000.0, 2000.0]),
+        ("Recloser.r Line.S recloseintervals=(1 2 3) shots=2", &[1000.0]),
+        ("Relay.r Line.S recloseintervals=none", &[]),
+        ("Relay.r Line.S shots=1 type=current", &[500.0, 2000.0, 2000.0]),
+    ] {
+        let imported = by_default(&format!("{SPUR}; switch S a b; New {device}")).unwrap();
+        assert_eq!(imported.switch("S").reclose_ms, dead_ms, "{device}");
+    }
+}
+
+#[test]
+fn a_relay_that_fault_current_does_not_trip_makes_no_recloser() {
+    for kind in ["voltage", "reversepower", "47"] {
+        let imported = by_default(&format!("{SPUR}; switch S a b; New Relay.r Line.S type={kind}")).unwrap();
+        assert_eq!(imported.switch("S").kind, Kind::Switch, "{kind}");
+    }
+}
+
+#[test]
+fn a_switch_control_keeps_its_own_state_as_the_normal_one() {
+    let moved = script("New SwtControl.c SwitchedObj=Line.tie state=open\nClose Line.tie 1");
+    let valley = import_text("a.dss", &moved).unwrap();
+    assert_eq!(valley.switch("tie").normal, Position::Open);
+    valley.noted("present state", "tie: normally open, closed");
+}
+
+#[test]
+fn an_open_pole_carries_no_phase() {
+    let imported = by_default(&format!("{SPUR}; switch S a b; Open Line.S 1 3")).unwrap();
+    assert_eq!(imported.switch("S").phases.to_string(), "AB");
+}
+
+#[test]
+fn a_spare_line_with_an_earth_or_a_fault_on_it_is_no_tie() {
+    let spare = "switch C sub e; switch T a c; switch U c e; open line.T; open line.U";
+    for (earth, ties) in [("", 1), ("switch E c c.0.0.0", 0), ("New Fault.f bus1=c phases=3", 0)] {
+        assert_eq!(
+            by_default(&format!("{SPUR}; {spare}; {earth}")).unwrap().report.totals.ties,
+            ties,
+            "{earth}"
+        );
+    }
+}
+
+#[test]
+fn a_neutral_of_its_own_leaves_the_line_as_it_is() {
+    let line = "switch B sub a; line l a b 200; load b 100";
+    let neutral = "New Line.n phases=1 bus1=a.4 bus2=b.4 r1=1 x1=1 length=1 normamps=90";
+    let with_neutral = by_default(&format!("{line}; {neutral}")).unwrap();
+    assert_eq!(with_neutral.grid.file(), by_default(line).unwrap().grid.file());
+}
+
+#[test]
+fn a_shunt_reactor_is_a_load() {
+    for size in ["kvar=500 kv=10", "x=200", "x=600 conn=delta"] {
+        let imported = by_default(&format!("{SPUR}; New Reactor.r bus1=a {size}")).unwrap();
+        assert_near(imported.section("a").load_kvar, 500.0, 1e-6);
+    }
+}
+
+#[test]
+fn four_hundred_amps_that_a_wire_states_and_a_fuses_current_are_ratings() {
+    let wire = "New WireData.w gmrac=0.006 diam=0.016 rac=0.2 runits=km radunits=m gmrunits=m normamps=400;
+        New LineGeometry.g nconds=3 nphases=3 cond=1 wire=w x=-1 h=10 units=m cond=2 wire=w x=0 h=10 cond=3 wire=w x=1 h=10;
+        New Line.l bus1=a bus2=b geometry=g length=0.1 units=km";
+    for line in [wire, "switch F a b; New Fuse.f Line.F ratedcurrent=400"] {
+        let imported = by_default(&format!("switch B sub a; {line}; load b 100")).unwrap();
+        assert_near(imported.switch("B").rating_kw.unwrap(), 4000.0 * 3_f64.sqrt(), 0.1);
+    }
+}
+
+#[test]
+fn a_source_keeps_its_three_phase_fault_level_when_only_another_figure_is_edited() {
+    let source_pu = |edits: &str| {
+        by_default(&format!("switch B sub a; load a 2000; {edits}")).unwrap().grid.sources()[0].voltage_pu
+    };
+    // Both have 5 ohms, with the default ratio of x to r.
+    assert_near(
+        source_pu("Edit Vsource.source r1=3 x1=4; ~ mvasc1=25"),
+        source_pu("Vsource.source.mvasc3=20"),
+        1e-5,
+    );
+}
+
+#[test]
+fn a_bank_from_wye_to_delta_gives_its_second_windings_voltage() {
+    let unit = |n: usize| {
+        format!(
+            "New Transformer.t{n} phases=1 buses=[a.{n}.0 b.{n}.{}] kvs=[5.7735 4] kvas=[900 900];",
+            n % 3 + 1
+        )
+    };
+    let bank: String = [1, 2, 3].map(unit).concat();
+    let imported = by_default(&format!("switch B sub a; {bank} line l b c 100; load c 1")).unwrap();
+    assert_near(imported.switch("B").rating_kw.unwrap(), 400.0 * 3_f64.sqrt(), 0.1);
 }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 fn transformers_in_parallel_are_one_source_with_both_ratings_less_the_busbars_load() {
     let ring = import("ring.json");
     let [source] = ring.grid.sources() else { panic!("{}", ring.report) };
-    assert_eq!((source.kv, source.capacity_kw), (20.0, Some(19_750.0)));
+    assert_eq!((source.kv, source.capacity_kw), (20.0, Some(20_000.0 * 0.9 - 250.0)));
     // 1.85 MW through 0.00025 + j0.005 p.u.
     assert_near(source.voltage_pu, 1.0195, 1e-4);
     ring.noted("on or above a substation bus", "bar 1: 250.0 kW");
@@ -27,7 +27,7 @@ fn a_line_with_two_switches_is_a_section_that_rates_both() {
     assert_eq!(ring.section("ring").load_kw, 0.0);
     assert_near(ring.switch("ring west").r_ohm + ring.switch("ring east").r_ohm, 1.0, 1e-9);
     for id in ["ring west", "ring east"] {
-        assert_near(ring.switch(id).rating_kw.unwrap(), 100.0 * 20.0 * 3_f64.sqrt(), 0.1);
+        assert_near(ring.switch(id).rating_kw.unwrap(), 100.0 * 20.0 * 3_f64.sqrt() * 0.9, 0.1);
     }
 }
 
@@ -116,7 +116,7 @@ fn a_breaker_may_have_a_disconnector_beside_it_a_number_for_a_name_and_400_amps(
         ("switch", json!(1), json!({"name": 11.0, "in_ka": 0.4})),
         ("switch", json!(9.0), json!({"bus": 3, "element": 5, "et": "l", "type": "DS"})),
     ]);
-    assert_near(ring.unwrap().switch("11").rating_kw.unwrap(), 8000.0 * 3_f64.sqrt(), 0.1);
+    assert_near(ring.unwrap().switch("11").rating_kw.unwrap(), 8000.0 * 3_f64.sqrt() * 0.9, 0.1);
 }
 
 #[test]
@@ -158,4 +158,52 @@ fn a_generator_that_draws_power_is_a_load() {
     let ring = with(&[("sgen", json!(9), pump)]).unwrap();
     assert_near(ring.report.totals.sections_kw, 1600.0 + 250.0, 1e-6);
     ring.noted("so they are loads", "pump");
+}
+
+#[test]
+fn a_switch_that_is_a_fuse_has_no_controller() {
+    let fuse = json!({"_class": "Fuse", "_object": r#"{"switch_index": 9, "rated_i_a": 100}"#});
+    let ring = with(&[
+        ("bus", json!(30), json!({"name": "spur", "vn_kv": 20})),
+        ("switch", json!(9), json!({"name": "F", "bus": 10, "element": 30, "et": "b"})),
+        ("protection", json!(0), json!({"object": fuse})),
+    ]);
+    assert_eq!(ring.unwrap().grid.switch_index("F"), None);
+}
+
+#[test]
+fn a_generator_that_is_a_supply_keeps_its_limit() {
+    let ring = with(&[
+        ("bus", json!(30), json!({"name": "standby", "vn_kv": 20})),
+        ("gen", json!(0), json!({"bus": 30, "slack": true, "max_p_mw": 0.3, "sn_mva": 0.4})),
+        ("switch", json!(9), json!({"bus": 30, "element": 10, "et": "b", "closed": false, "type": "CB"})),
+    ]);
+    assert_eq!(ring.unwrap().grid.sources()[1].capacity_kw, Some(270.0));
+}
+
+#[test]
+fn a_reactor_and_a_store_that_charges_are_loads() {
+    let ring = with(&[
+        ("shunt", json!(0), json!({"bus": 10, "p_mw": 0.01, "q_mvar": 0.2, "step": 2})),
+        ("storage", json!(0), json!({"bus": 10, "p_mw": 0.05})),
+    ]);
+    let ring = ring.unwrap();
+    assert_eq!((ring.section("west").load_kw, ring.section("west").load_kvar), (970.0, 400.0));
+}
+
+#[test]
+fn a_transformer_with_taps_and_no_ratio_is_a_regulator_whichever_side_is_called_high() {
+    for [high, low] in [[10, 30], [30, 10]] {
+        let unit = json!({
+            "hv_bus": high, "lv_bus": low, "vn_hv_kv": 20, "vn_lv_kv": 20, "sn_mva": 8, "vk_percent": 0.1,
+            "vkr_percent": 0, "tap_step_percent": 0.625,
+        });
+        let ring = with(&[
+            ("bus", json!(30), json!({"vn_kv": 20})),
+            ("bus", json!(31), json!({"vn_kv": 20})),
+            ("trafo", json!(9), unit),
+            ("switch", json!(9), json!({"name": "onward", "bus": 30, "element": 31, "et": "b"})),
+        ]);
+        assert!(ring.unwrap().switch("onward").one_way);
+    }
 }

@@ -1,6 +1,6 @@
 mod common;
 
-use common::{Imported, assert_near, by_default, circuit};
+use common::{Imported, assert_near, assert_refused, by_default, circuit};
 use larkspur_import::Options;
 
 /// It holds 1 p.u. at `c`.
@@ -86,4 +86,35 @@ fn an_open_switch_from_a_substation_to_the_far_end_of_a_line_is_a_backup() {
     let grid = by_default("switch B sub a; line l a b 300; load b 100; switch T sub b; open line.T").unwrap();
     assert_eq!(grid.report.totals.ties, 1);
     grid.noted("taken as breakers", "T");
+}
+
+#[test]
+fn a_tap_limit_is_that_of_the_winding_that_is_regulated() {
+    let limited = sagging("Edit Transformer.r wdg=2 maxtap=1.02 wdg=1 maxtap=1.1");
+    assert_near(voltage_pu(&by_default(&limited).unwrap(), "d"), 0.9472 * 1.02, 1e-4);
+}
+
+#[test]
+fn taps_that_are_frozen_after_a_solve_stay_where_it_left_them() {
+    let frozen = |more: &str| by_default(&sagging(&format!("RegControl.r.vreg=110; Solve; {more}")));
+    for more in
+        ["Set controlmode=off", "Disable RegControl.r; Solve", "BatchEdit RegControl..* maxtapchange=0"]
+    {
+        assert_near(voltage_pu(&frozen(more).unwrap(), "d"), 110.0 / 120.0, 1e-4);
+    }
+    assert_near(
+        voltage_pu(&frozen("Set controlmode=off; Transformer.r.taps=[1 1]").unwrap(), "d"),
+        0.9472,
+        1e-4,
+    );
+    assert_refused(frozen("Set controlmode=off; Set loadmult=2"), "a.dss:12", "solved and frozen");
+}
+
+#[test]
+fn a_regulator_on_one_phase_boosts_no_other() {
+    let bank = "New Transformer.r phases=1 buses=[a.1 b.1] kvs=[5.7735 5.7735] kvas=[3000 3000] xhl=0.001;
+        New RegControl.r transformer=r winding=2 vreg=126 band=0 ptratio=48.1125;
+        New Line.jumpers phases=2 bus1=a.2.3 bus2=b.2.3 r1=1e-4 r0=1e-4 x1=0 x0=0";
+    let imported = by_default(&format!("switch B sub a; {bank}; switch S b d; load d 100")).unwrap();
+    assert_near(voltage_pu(&imported, "d"), 1.0, 1e-4);
 }

@@ -96,3 +96,55 @@ fn a_switch_that_is_listed_twice_and_a_quote_that_takes_in_other_rows_are_refuse
     let two_open = resaved(|text| text.replace("N1,", "\"N1,").replace("T,Z", "\"T,Z").into());
     assert_refused(two_open, "b.CSV:3", "quote");
 }
+
+fn tables(sections: &str, switches: &str) -> Result<Imported, Error> {
+    import_files(&[("a.csv", sections.as_bytes()), ("b.csv", switches.as_bytes())], &Options::default())
+}
+
+const RING: &str = "id,from,to,normal,kind,rating_kw,reclose_ms
+BN,North,n,closed,breaker,5000,300 15000
+T,n,far,open,switch,5000,
+S,s,far,closed,switch,800,
+BS,South,s,closed,breaker,5000,";
+
+#[test]
+fn dead_times_reach_the_grid() {
+    let ring = tables("id,load_kw\nn,300\ns,200\nfar,400", RING).unwrap();
+    assert_eq!(ring.switch("BN").reclose_ms, [300.0, 15_000.0]);
+}
+
+#[test]
+fn a_switch_with_no_controller_keeps_its_rating() {
+    let ring =
+        tables("id,load_kw\nn,300\ns,200\nfar,400", &RING.replace("switch,800", "manual,800")).unwrap();
+    assert_eq!(ring.switch("BS").rating_kw, Some(1000.0));
+}
+
+#[test]
+fn a_single_phase_section_passes_on_one_phase_and_raises_the_floor() {
+    let ring = tables("id,load_kw,phases\nn,300,\ns,200,\nfar,500,A", RING).unwrap();
+    assert_eq!(ring.switch("T").phases.to_string(), "A");
+    assert_eq!(ring.grid.file().min_voltage_pu, 0.933);
+}
+
+#[test]
+fn a_row_that_is_longer_than_the_header_and_the_other_rows_is_refused() {
+    let sections = "id,load_kw,load_kvar,customers\nn,300,,\ns,2,250,,\nfar,400,,";
+    assert_refused(tables(sections, RING), "a.csv:3", "more cells");
+}
+
+#[test]
+fn a_text_file_in_a_folder_is_read_if_it_is_a_table_and_listed_if_not() {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in [
+        ("sections.csv", "id,load_kw\nn,300\ns,200\nfar,400"),
+        ("switches.csv", RING),
+        ("sources.txt", "id\tcapacity_kw\nNorth\t5000\nSouth\t1200"),
+        ("notes.txt", "Saved in May."),
+    ] {
+        std::fs::write(folder.path().join(name), text).unwrap();
+    }
+    let ring = common::import_with(&[folder.path().into()], &Options::default()).unwrap();
+    assert_eq!(ring.grid.sources()[1].capacity_kw, Some(1200.0));
+    assert!(ring.noted("else is in the folder", "").ends_with("notes.txt"));
+}

@@ -2,7 +2,8 @@
 
 use super::levels;
 use super::link::Link;
-use crate::network::{Branch, Bus, Network, Supply};
+use super::parallel;
+use crate::network::{Branch, Bus, Load, Network, Supply};
 use crate::{Error, Place, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
@@ -14,10 +15,8 @@ pub struct Circuit {
     pub nodes: Vec<Node>,
     pub links: Vec<Link>,
     pub supplies: Vec<Supply>,
-    /// Of all the load together. It turns ratings in kVA into kW.
-    pub power_factor: f64,
-    /// The share of the load that is not spread evenly over three phases.
-    pub unbalanced_share: f64,
+    /// As in [`Network`].
+    pub rates_power: bool,
     links_at: Vec<Vec<usize>>,
 }
 
@@ -26,6 +25,8 @@ pub struct Node {
     pub kv: f64,
     /// kW and kvar.
     pub load: Complex64,
+    /// The part that is not spread evenly over three phases.
+    pub unbalanced_kw: f64,
     pub customers: u32,
     /// Where its first load is defined.
     pub load_place: Option<Place>,
@@ -33,7 +34,14 @@ pub struct Node {
 
 impl Node {
     fn new(bus: Bus) -> Node {
-        Node { kv: bus.kv.unwrap_or(1.0), bus, load: Complex64::ZERO, customers: 0, load_place: None }
+        Node {
+            kv: bus.kv.unwrap_or(1.0),
+            bus,
+            load: Complex64::ZERO,
+            unbalanced_kw: 0.0,
+            customers: 0,
+            load_place: None,
+        }
     }
 
     pub fn point_beside(&self, id: &str) -> Node {
@@ -53,9 +61,13 @@ impl Circuit {
                 .error("the model has no source: no slack bus, external grid or substation"));
         }
         levels::spread(&mut network);
-        let Network { name, place, buses, branches, loads, supplies, .. } = network;
+        let Network { name, place, buses, branches, mut loads, supplies, shunts, rates_power, .. } = network;
         let mut nodes: Vec<Node> = buses.into_iter().map(Node::new).collect();
-        let mut unbalanced_kw = 0.0;
+        for shunt in shunts {
+            let power = shunt.siemens.conj() * nodes[shunt.bus].kv.powi(2) * 1e3;
+            report.taken_as_load(&shunt.place, &shunt.id);
+            loads.push(Load::new(shunt.id, shunt.place, shunt.bus, power));
+        }
         for load in loads {
             if !load.power.is_finite() {
                 return Err(load.place.error(format!("the load of {} is not a number", load.id)));
@@ -69,16 +81,12 @@ impl Circuit {
                 report.assume("A negative load is generation, and became 0:").about(&load.place, what);
             } else if load.power != Complex64::ZERO {
                 node.load += load.power;
-                unbalanced_kw += if load.balanced { 0.0 } else { load.power.re };
+                node.unbalanced_kw += if load.balanced { 0.0 } else { load.power.re };
                 node.load_place.get_or_insert(load.place);
             }
         }
-        let total: Complex64 = nodes.iter().map(|node| node.load).sum();
-        let (power_factor, unbalanced_share) =
-            if total.re > 0.0 { (total.re / total.norm(), unbalanced_kw / total.re) } else { (1.0, 0.0) };
         let links = links(branches, &nodes, report)?;
-        let mut circuit =
-            Circuit { name, place, nodes, links, supplies, power_factor, unbalanced_share, links_at: vec![] };
+        let mut circuit = Circuit { name, place, nodes, links, supplies, rates_power, links_at: vec![] };
         circuit.index();
         Ok(circuit)
     }
@@ -115,10 +123,22 @@ impl Circuit {
         }
         order
     }
+
+    /// The phases that reach each bus from `starts` in the normal layout.
+    pub fn phases_from(&self, starts: &[usize]) -> Vec<Phases> {
+        let mut phases = vec![Phases::NONE; self.nodes.len()];
+        for phase in [1, 2, 4].map(Phases) {
+            let has_it = |bus: usize| self.nodes[bus].bus.phases.is_none_or(|own| own.contains(phase));
+            let starts: Vec<usize> = starts.iter().copied().filter(|&bus| has_it(bus)).collect();
+            let reached = self.walk(&starts, |link, to| link.phases.contains(phase) && has_it(to));
+            reached.into_iter().for_each(|(bus, _)| phases[bus] = phases[bus].union(phase));
+        }
+        phases
+    }
 }
 
 fn links(branches: Vec<Branch>, nodes: &[Node], report: &mut Report) -> Result<Vec<Link>, Error> {
-    let mut links: Vec<Link> = vec![];
+    let mut groups: Vec<Vec<Link>> = vec![];
     let mut between: HashMap<[usize; 2], Vec<usize>> = HashMap::new();
     for branch in branches {
         let [a, b] = branch.ends;
@@ -132,17 +152,19 @@ fn links(branches: Vec<Branch>, nodes: &[Node], report: &mut Report) -> Result<V
             return Err(link.place.error(format!("the voltages and taps of {} must be above 0", link.id)));
         }
         let beside = between.entry([a.min(b), a.max(b)]).or_default();
-        let Some(&first) = beside.iter().find(|&&other| links[other].works_with(&link)) else {
-            beside.push(links.len());
-            links.push(link);
+        let fits = |&&group: &&usize| groups[group].iter().all(|member| member.works_with(&link));
+        let Some(&group) = beside.iter().find(fits) else {
+            beside.push(groups.len());
+            groups.push(vec![link]);
             continue;
         };
-        if link.is_controlled() || links[first].phases.intersection(link.phases) != Phases::NONE {
+        let overlaps = |member: &Link| member.phases.intersection(link.phases) != Phases::NONE;
+        if link.is_controlled() || groups[group].iter().any(overlaps) {
             report
                 .assume("These are in parallel, and count as one:")
-                .about(&link.place, format_args!("{} and {}", links[first].id, link.id));
+                .about(&link.place, format_args!("{} and {}", groups[group][0].id, link.id));
         }
-        links[first].absorb(&link);
+        groups[group].push(link);
     }
-    Ok(links)
+    Ok(groups.into_iter().map(parallel::combine).collect())
 }

@@ -1,7 +1,8 @@
 //! Which switches have controllers.
 
 use super::circuit::Circuit;
-use super::link::Link;
+use super::link::{Link, slowest};
+use super::sections::Tree;
 use super::sources::Stations;
 use crate::network::{Duty, Network, Switch};
 use crate::options::select;
@@ -51,7 +52,7 @@ pub fn choose(network: &mut Network, options: &Options, report: &mut Report) -> 
             report
                 .assume("Switches that the model has locked have no controllers:")
                 .about(&branch.place, &branch.id);
-        } else if controlled[index] || tied[index] {
+        } else if controlled[index] {
             let switch = branch.switch.get_or_insert_default();
             if switch.duty == Duty::Manual {
                 switch.duty = Duty::LoadBreak;
@@ -62,11 +63,8 @@ pub fn choose(network: &mut Network, options: &Options, report: &mut Report) -> 
             report
                 .assume("Fuses and disconnectors have no controllers (see --controllers):")
                 .about(&branch.place, &branch.id);
-        } else if branch.switch.is_none() && !branch.closed && branch.transformer.is_none() {
-            branch.switch = Switch::of(Duty::LoadBreak);
-            report
-                .assume("These lines are open or out of service, and are taken as ties:")
-                .about(&branch.place, &branch.id);
+        } else if tied[index] {
+            branch.switch.get_or_insert_default();
         }
     }
     network.branches.retain(|branch| branch.available);
@@ -106,6 +104,42 @@ pub fn fit_to_stations(circuit: &mut Circuit, stations: &Stations, report: &mut 
         }
     }
     circuit.index();
+    pass_on_dead_times(circuit, stations);
+}
+
+/// A switch that leaves a substation is taken as a breaker. If it is none, what really clears its faults is inside.
+fn pass_on_dead_times(circuit: &mut Circuit, stations: &Stations) {
+    for station in &stations.sources {
+        let links = station.buses.iter().flat_map(|&bus| circuit.links_at(bus));
+        let (inside, leaving): (Vec<_>, Vec<_>) =
+            links.partition(|(_, it)| it.ends.iter().all(|&bus| stations.holds(bus)));
+        let dead_ms = slowest(inside.into_iter().map(|(_, link)| link));
+        let is_bare =
+            |link: &Link| link.reclose_ms.is_empty() && link.is_controlled() && !link.breaks_faults();
+        let bare: Vec<usize> =
+            leaving.into_iter().filter(|(_, link)| is_bare(link)).map(|(index, _)| index).collect();
+        bare.into_iter().for_each(|index| circuit.links[index].reclose_ms.clone_from(&dead_ms));
+    }
+}
+
+/// Controllers wait only for the dead times of the grid's own switches. Those beyond any other recloser would move
+/// while it is still reclosing.
+pub fn check_reclosers(circuit: &Circuit, tree: &Tree) -> Result<(), Error> {
+    let mut recloser_above: Vec<Option<&Link>> = vec![None; circuit.nodes.len()];
+    for &(bus, by) in tree.parts.iter().flat_map(|part| &part.buses) {
+        let Some(line) = by.map(|index| &circuit.links[index]) else { continue };
+        recloser_above[bus] =
+            if line.reclose_ms.is_empty() { recloser_above[line.across(bus)] } else { Some(line) };
+        if let Some(recloser) = recloser_above[bus]
+            && let Some((_, switch)) = circuit.links_at(bus).find(|(_, link)| tree.ends_of(link).is_some())
+        {
+            return Err(recloser.place.error(format!(
+                "{} recloses and has no controller, so {} could move in its dead time: name it with --controllers, or take its dead times out of the model",
+                recloser.id, switch.id
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn add_breaker(circuit: &mut Circuit, line: usize, station_end: usize) {
@@ -117,8 +151,10 @@ fn add_breaker(circuit: &mut Circuit, line: usize, station_end: usize) {
         z: 0.0.into(),
         gain: 1.0,
         is_transformer: false,
+        no_load: 0.0.into(),
         regulator: None,
-        switch: Switch::of(Duty::FaultBreak),
+        switch: Switch::of(Duty::LoadBreak),
+        reclose_ms: std::mem::take(&mut link.reclose_ms),
         ..link.clone()
     };
     circuit.nodes.push(circuit.nodes[station].point_beside(&link.id));

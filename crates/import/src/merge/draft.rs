@@ -1,41 +1,23 @@
 //! Writes the sources, sections and switches of the grid.
 
 use super::circuit::Circuit;
+use super::ids::Ids;
 use super::link::Link;
+use super::parallel::larger;
 use super::sections::{Part, Tree};
-use super::sources::{Station, Stations};
-use super::{equivalent, regulators};
+use super::{Model, impedances, regulators};
 use crate::Report;
-use crate::network::Duty;
+use crate::network::{Bus, Duty};
 use larkspur_grid::{End, GridFile, Kind, MAX_MEMBERS, Phases, Position, Section, Source, Switch};
 use num_complex::Complex64;
-use std::collections::HashMap;
 
-/// A grid that has no ratings yet, with what the model says of them.
+/// A grid that has no ratings yet.
 pub struct Draft {
     pub file: GridFile,
-    pub switch_limits: Vec<Limit>,
-    pub source_limits: Vec<Limit>,
     /// The link behind each switch.
     pub links: Vec<usize>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Limit {
-    /// Infinite if the model has none.
-    pub derived_kw: f64,
-    pub stated_kw: Option<f64>,
-}
-
-/// How often each name has been asked for.
-#[derive(Default)]
-struct Ids(HashMap<String, usize>);
-
-impl Ids {
-    fn unique(&mut self, name: &str) -> String {
-        let count = *self.0.entry(name.into()).and_modify(|count| *count += 1).or_insert(1);
-        if count == 1 { name.into() } else { self.unique(&format!("{name} ({count})")) }
-    }
+    /// The station behind each source.
+    pub stations: Vec<usize>,
 }
 
 pub fn round(number: f64, places: i32) -> f64 {
@@ -45,70 +27,56 @@ pub fn round(number: f64, places: i32) -> f64 {
 }
 
 struct Writer<'a> {
+    model: &'a Model,
     circuit: &'a Circuit,
-    stations: &'a Stations,
     tree: &'a Tree,
     draft: Draft,
     end_ids: Ids,
-    /// The phases that reach each bus in the normal layout, and that each section is fed with.
-    bus_phases: Vec<Phases>,
+    /// The phases that each section is fed with.
     fed_with: Vec<Phases>,
     /// Each station's switches, each with its side that is at the station.
     breakers: Vec<Vec<(usize, usize)>>,
 }
 
-pub fn write(
-    circuit: &Circuit,
-    stations: &Stations,
-    tree: &Tree,
-    source_pu: &[f64],
-    report: &mut Report,
-) -> Draft {
+pub fn write(model: &Model, report: &mut Report) -> Draft {
+    let Model { circuit, stations, tree, .. } = model;
+    let sections = tree.parts.iter().map(|part| named_bus(circuit, part));
+    let sources = stations.sources.iter().map(|station| &circuit.nodes[station.buses[0]].bus);
     let mut writer = Writer {
+        model,
         circuit,
-        stations,
         tree,
-        draft: Draft {
-            file: GridFile::new(&circuit.name),
-            switch_limits: vec![],
-            source_limits: vec![],
-            links: vec![],
-        },
-        end_ids: Ids::default(),
-        bus_phases: phases_by_bus(circuit, stations),
+        draft: Draft { file: GridFile::new(&circuit.name), links: vec![], stations: vec![] },
+        end_ids: Ids::among(sections.chain(sources).map(|bus| bus.id.as_str())),
         fed_with: vec![],
         breakers: vec![vec![]; stations.sources.len()],
     };
     describe_merge(tree, report);
-    tree.parts.iter().for_each(|part| writer.add_section(part));
+    tree.parts.iter().for_each(|part| writer.add_section(part, report));
     writer.add_switches(report);
-    for (source, breakers) in std::mem::take(&mut writer.breakers).iter().enumerate() {
-        writer.add_source(&stations.sources[source], breakers, round(source_pu[source], 5), report);
+    for (station, breakers) in std::mem::take(&mut writer.breakers).iter().enumerate() {
+        writer.add_source(station, breakers, report);
     }
     writer.draft
 }
 
-fn phases_by_bus(circuit: &Circuit, stations: &Stations) -> Vec<Phases> {
-    let starts: Vec<usize> = stations.sources.iter().flat_map(|station| station.buses.clone()).collect();
-    let mut phases = vec![Phases::NONE; circuit.nodes.len()];
-    for phase in [1, 2, 4].map(Phases) {
-        let reached = circuit.walk(&starts, |link, _| link.phases.contains(phase));
-        reached.into_iter().for_each(|(bus, _)| phases[bus] = phases[bus].union(phase));
-    }
-    phases
+/// The bus that a section is named after.
+fn named_bus<'a>(circuit: &'a Circuit, part: &Part) -> &'a Bus {
+    let mut buses = part.buses.iter().map(|&(bus, _)| &circuit.nodes[bus].bus);
+    buses.find(|bus| !bus.auxiliary).unwrap_or(&circuit.nodes[part.buses[0].0].bus)
 }
 
 impl Writer<'_> {
-    fn add_section(&mut self, part: &Part) {
+    fn add_section(&mut self, part: &Part, report: &mut Report) {
         let first = part.buses[0].0;
         let above = part.parent.section().map_or(Phases::ABC, |parent| self.fed_with[parent]);
-        let arriving = self.bus_phases[first].intersection(above);
+        let arriving = self.model.phases[first].intersection(above);
         // A model may letter its phases afresh behind a transformer.
         let phases = if arriving == Phases::NONE { above } else { arriving };
         self.fed_with.push(phases);
 
         let nodes = || part.buses.iter().map(|&(bus, _)| &self.circuit.nodes[bus]);
-        let named = nodes().find(|node| !node.bus.auxiliary).unwrap_or(&self.circuit.nodes[first]);
+        let named = named_bus(self.circuit, part);
         let points: Vec<[f64; 2]> = nodes().filter_map(|node| node.bus.xy).collect();
         let mean =
             |axis: usize| round(points.iter().map(|xy| xy[axis]).sum::<f64>() / points.len() as f64, 7);
@@ -120,7 +88,7 @@ impl Writer<'_> {
             phases: nodes().map(|node| node.bus.phases.unwrap_or(phases)).fold(Phases::NONE, Phases::union),
             x,
             y,
-            ..Section::new(self.end_ids.unique(&named.bus.id), round(part.load.re, 6))
+            ..Section::new(self.end_ids.unique(&named.id, &named.key, report), round(part.load.re, 6))
         });
     }
 
@@ -129,21 +97,23 @@ impl Writer<'_> {
             End::Source(source) => source,
             End::Section(part) => self.tree.parts[part].source,
         };
-        round(self.circuit.nodes[self.stations.sources[source].buses[0]].kv, 3)
+        round(self.circuit.nodes[self.model.stations.sources[source].buses[0]].kv, 3)
     }
 
     fn add_switches(&mut self, report: &mut Report) {
-        let shares = equivalent::shares(self.circuit, self.stations, self.tree);
-        let behind = regulators::buses_behind(self.circuit, self.tree);
-        let mut ids = Ids::default();
+        let (legs, behind) = (impedances::legs(self.model), &self.model.is_behind_regulator);
+        let switches = self.circuit.links.iter().filter(|link| self.tree.ends_of(link).is_some());
+        let mut ids = Ids::among(switches.map(|link| link.id.as_str()));
         for (index, link) in self.circuit.links.iter().enumerate() {
             let Some(mut ends) = self.tree.ends_of(link) else { continue };
             let fed = ends
                 .iter()
                 .filter_map(|end| end.section())
                 .find(|&part| self.tree.parts[part].entry == index);
-            let shared =
-                link.ends.iter().fold(link.phases, |phases, &bus| phases.intersection(self.bus_phases[bus]));
+            let shared = link
+                .ends
+                .iter()
+                .fold(link.phases, |phases, &bus| phases.intersection(self.model.phases[bus]));
             let phases = fed.map_or(shared, |part| self.fed_with[part]);
             if phases == Phases::NONE || self.kv(ends[0]) != self.kv(ends[1]) {
                 report
@@ -168,7 +138,7 @@ impl Writer<'_> {
                     .assume("These feed one way only, so that no regulator is fed backwards (see --reverse):")
                     .about(&link.place, &link.id);
             }
-            let mut leg = shares[index].leg;
+            let mut leg = legs[index];
             if is_barred[1] {
                 (ends, leg) = ([ends[1], ends[0]], leg.reversed());
             }
@@ -177,7 +147,12 @@ impl Writer<'_> {
                 self.breakers[source].push((self.draft.links.len(), side));
             }
             // The grid has the impedance before the ratio, whichever way the switch feeds.
-            let z = if fed.map(End::Section) == Some(ends[0]) { leg.reversed().z } else { leg.z };
+            let z = match at_source.map(|(side, _)| side) {
+                Some(side) => [leg.z, leg.reversed().z][side],
+                None if self.model.routes[index] && !one_way => larger(leg.z, leg.reversed().z),
+                None if fed.map(End::Section) == Some(ends[0]) => leg.reversed().z,
+                None => leg.z,
+            };
             let ohms = z * self.kv(ends[0]).powi(2);
             if ohms.im < -1e-9 {
                 report.assume("A negative reactance became 0:").about(&link.place, &link.id);
@@ -186,61 +161,50 @@ impl Writer<'_> {
             let names = ends.map(|end| {
                 end.section().map(|part| draft.file.sections[part].id.clone()).unwrap_or_default()
             });
-            draft.file.switches.push(Switch {
-                phases,
-                one_way,
-                ratio: round(leg.gain, 5),
-                ..switch(ids.unique(&link.id), names, link, at_source.is_some(), ohms)
-            });
-            draft.switch_limits.push(Limit {
-                derived_kw: shares[index].kva * self.circuit.power_factor,
-                stated_kw: link.stated_kw,
-            });
+            let switch =
+                switch(ids.unique(&link.id, &link.key, report), names, link, at_source.is_some(), ohms);
+            if switch.kind.trips() && switch.reclose_ms.is_empty() {
+                report
+                    .assume("These have no dead times in the model, and are taken not to reclose. Give each that does its reclose_ms in the grid:")
+                    .about(&link.place, &switch.id);
+            }
+            draft.file.switches.push(Switch { phases, one_way, ratio: round(leg.gain, 5), ..switch });
             draft.links.push(index);
         }
     }
 
-    fn add_source(
-        &mut self,
-        station: &Station,
-        breakers: &[(usize, usize)],
-        voltage_pu: f64,
-        report: &mut Report,
-    ) {
-        let (nodes, draft) = (&self.circuit.nodes, &mut self.draft);
-        let (main, feed) = (&nodes[station.buses[0]], station.feed);
-        let own_kw: f64 = station.buses.iter().map(|&bus| nodes[bus].load.re).sum();
+    fn add_source(&mut self, number: usize, breakers: &[(usize, usize)], report: &mut Report) {
+        let (station, draft) = (&self.model.stations.sources[number], &mut self.draft);
+        let (main, feed) = (&self.circuit.nodes[station.buses[0]], &station.feed);
+        let voltage_pu = round(self.model.voltages[station.buses[0]], 5);
         if breakers.is_empty() {
             report.leave_out("Sources that no feeder leaves:").items.push(main.bus.id.clone());
         } else if feed.is_transformed {
-            let text = "A source behind a transformer keeps the voltage that it has under normal load, and has the transformer's rating:";
+            let text = "A source behind a transformer is at the voltage that it has under normal load, and has the transformer's rating:";
             report
                 .assume(text)
                 .items
                 .push(format!("{}: {voltage_pu} p.u., {:.0} kVA", main.bus.id, feed.kva));
-        } else if (feed.voltage_pu(Complex64::ZERO) - voltage_pu).abs() > 1e-4 {
+        } else if (feed.voltage_pu(Complex64::ZERO, |_| Complex64::ZERO) - voltage_pu).abs() > 1e-4 {
             report
                 .assume(
-                    "A source with an impedance of its own keeps the voltage that it has under normal load:",
+                    "A source with an impedance of its own is at the voltage that it has under normal load:",
                 )
                 .items
                 .push(format!("{}: {voltage_pu} p.u.", main.bus.id));
         }
         if breakers.len() > MAX_MEMBERS {
             let text = format!(
-                "A source may have {MAX_MEMBERS} breakers, so these were split, and their capacity shared by breakers:"
+                "A source may have {MAX_MEMBERS} breakers, so these were split, and their spare capacity shared:"
             );
             report.assume(&text).items.push(main.bus.id.clone());
         }
         for group in breakers.chunks(MAX_MEMBERS) {
-            let id = self.end_ids.unique(&main.bus.id);
+            let id = self.end_ids.unique(&main.bus.id, &main.bus.key, report);
             group.iter().for_each(|&(switch, side)| draft.file.switches[switch].ends[side].clone_from(&id));
             let [x, y] = [0, 1].map(|axis| main.bus.xy.map(|xy| xy[axis]));
             draft.file.sources.push(Source { kv: round(main.kv, 3), voltage_pu, x, y, ..Source::new(id) });
-            let for_feeders = |kw: f64| (kw - own_kw) * group.len() as f64 / breakers.len() as f64;
-            let derived_kw = for_feeders(feed.kva * self.circuit.power_factor);
-            let stated_kw = feed.stated_kw.map(for_feeders);
-            draft.source_limits.push(Limit { derived_kw, stated_kw });
+            draft.stations.push(number);
         }
     }
 }
@@ -257,6 +221,7 @@ fn switch(id: String, ends: [String; 2], link: &Link, at_source: bool, ohms: Com
         x_ohm: round(ohms.im.max(0.0), 9),
         operate_ms: gear.operate_ms,
         comms: gear.comms,
+        reclose_ms: link.reclose_ms.clone(),
         ..Switch::new(id, ends, kind, if link.closed { Position::Closed } else { Position::Open })
     }
 }
@@ -264,6 +229,6 @@ fn switch(id: String, ends: [String; 2], link: &Link, at_source: bool, ohms: Com
 fn describe_merge(tree: &Tree, report: &mut Report) {
     report.assume("A switch that leaves a substation bus is a breaker.");
     if tree.parts.iter().any(|part| part.buses.len() > 1) {
-        report.assume("Each section is one balanced point. Its lines' impedances and ratings are shared out among its switches.");
+        report.assume("Each section is one balanced point, no higher than its lowest load. Its lines' impedances and ratings are shared out among its switches.");
     }
 }

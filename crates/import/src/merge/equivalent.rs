@@ -1,115 +1,245 @@
-//! Shares out the impedances and ratings of a section's lines among the switches on its boundary.
+//! Turns a section's lines into a star, with one leg for each switch, that never reads higher than the real lines.
 //!
-//! The grid has one point for each section, so its lines become a star, with one leg for each switch. Say that
-//! line b has impedance z(b), and in the normal layout carries a share w(b) of all that enters the section.
+//! A leg has an impedance, for the flows that change, and a ratio, for taps and for the drop that the section's own
+//! load always causes. Whichever switch feeds the section, and whatever leaves by the others:
 //!
-//! - The entry's leg is Σ z(b) w(b)², which gives the same losses in the normal layout.
-//! - Another switch's leg is what is left of the path from the entry to it, so that power passing through meets
-//!   the whole path.
-//! - A tie's leg is at least Σ z(b) (p(b) - w(b))², where p(b) is 1 on that path and 0 off it, which gives the
-//!   same losses when the section is fed from there.
+//! 1. The two legs between any two switches have at least the impedance of the path between them.
+//! 2. The feeding leg has at least that of the path which a transfer shares with anything else that leaves.
+//! 3. With the ratios, the section's own load and its spurs lower each switch at least as far as they really do.
+//! 4. The centre is no higher than any load. A transfer can pull a load down further than it does the centre, if
+//!    that load lies beyond the feeding leg. Then the next section reads low enough to stand for it.
 //!
-//! Taps are shared out likewise: the entry has Π g(b)^w(b), the mean gain that the load sees, and each other switch
-//! has the rest of its path's.
-//!
-//! A switch may carry its normal flow, and as much more as the fullest line between it and the entry has spare.
+//! Within that, the entry's leg ends at the centre of the load on the main line, and keeps the normal losses.
 
 use super::circuit::Circuit;
-use super::link::{Leg, Link};
-use super::sections::Tree;
-use super::sources::Stations;
+use super::interior::{Interior, Step};
+use super::link::Leg;
+use super::parallel::larger;
 use num_complex::Complex64;
+use std::collections::HashMap;
 
-/// What a switch takes on from the sections at its ends, with its own impedance and rating.
-#[derive(Clone, Copy)]
-pub struct Share {
-    /// From the switch's first end to its second.
-    pub leg: Leg,
-    pub kva: f64,
+/// The higher the voltage, the less a load lowers it. No feeder runs above this.
+const HIGHEST_PU: f64 = 1.1;
+/// Impedances that differ by less are the same, but for rounding.
+const ROUNDING: f64 = 1e-12;
+
+pub struct Section<'a> {
+    pub interior: &'a Interior,
+    /// For each terminal, whether it can feed the section.
+    pub feeds: Vec<bool>,
+    /// The lowest voltage that the section can be left at.
+    pub lowest_pu: f64,
 }
 
-/// Sums along the lines from a section's entry to a bus.
-#[derive(Clone, Copy)]
-struct Path {
-    leg: Leg,
-    /// Σ z(b) w(b).
-    weighted_z: Complex64,
-    spare_kva: f64,
+/// For each link, the way from the centre of the section at its first end to that at its second.
+pub fn legs(circuit: &Circuit, sections: &[Section]) -> Vec<Leg> {
+    let stars: Vec<Star> = sections.iter().map(Star::new).collect();
+    let mut debts = HashMap::new();
+    for star in &stars {
+        for (index, terminal) in star.interior.terminals.iter().enumerate() {
+            let link = &circuit.links[terminal.link];
+            let raised = link.leg_from(terminal.bus).gain.ln();
+            debts.extend(
+                star.debt(index).map(|debt| ((terminal.link, link.across(terminal.bus)), debt + raised)),
+            );
+        }
+    }
+    let mut outwards = vec![[Leg::NONE; 2]; circuit.links.len()];
+    for star in &stars {
+        let centre = (-star.depth(&debts)).exp();
+        for (terminal, arm) in star.interior.terminals.iter().zip(&star.arms) {
+            let gain = star.interior.points[terminal.point].gain * arm.rise.exp() / centre;
+            let side = usize::from(circuit.links[terminal.link].ends[1] == terminal.bus);
+            outwards[terminal.link][side] = Leg { z: arm.z * centre.powi(2), gain };
+        }
+    }
+    let links = circuit.links.iter().zip(outwards);
+    links
+        .map(|(link, [first, second])| first.then(link.leg_from(link.ends[0])).then(second.reversed()))
+        .collect()
 }
 
-const AT_ENTRY: Path = Path { leg: Leg::NONE, weighted_z: Complex64::ZERO, spare_kva: f64::INFINITY };
+/// What a flow in kW and kvar takes from the square of a voltage in per unit, halved.
+fn drop_of(z: Complex64, flow: Complex64) -> f64 {
+    (z * flow.conj()).re / 1e3
+}
 
-/// One share for each link.
-pub fn shares(circuit: &Circuit, stations: &Stations, tree: &Tree) -> Vec<Share> {
-    let flows = normal_flows(circuit, tree);
-    let mut kva: Vec<f64> = circuit.links.iter().map(|link| link.kva).collect();
-    // For each end of each link, the way to it from its section's point.
-    let mut legs = vec![[Leg::NONE; 2]; circuit.links.len()];
-    let side = |link: usize, bus: usize| usize::from(circuit.links[link].ends[1] == bus);
-    let mut paths = vec![AT_ENTRY; circuit.nodes.len()];
-    let mut exits_beyond = vec![0_usize; circuit.nodes.len()];
-    for part in &tree.parts {
-        let first = part.buses[0].0;
-        let entering = flows[first].norm();
-        let exits = |bus| {
-            circuit.links_at(bus).filter(|&(index, link)| index != part.entry && tree.ends_of(link).is_some())
+/// A leg. Its `rise` is the logarithm of its ratio from the centre outwards, less the entry's, and without taps.
+#[derive(Clone, Copy, Default)]
+struct Arm {
+    z: Complex64,
+    rise: f64,
+}
+
+/// The section as one of its terminals feeds it. Each list has a value for each point.
+struct View {
+    terminal: usize,
+    steps: Vec<Step>,
+    paths: Vec<Complex64>,
+    own_loads: Vec<Complex64>,
+    /// How much further the real lines fall than the feeding leg does, at worst, with no transfer.
+    excess: Vec<f64>,
+}
+
+struct Star<'a> {
+    interior: &'a Interior,
+    load: Complex64,
+    lowest_pu: f64,
+    arms: Vec<Arm>,
+    views: Vec<View>,
+}
+
+impl<'a> Star<'a> {
+    fn new(section: &Section<'a>) -> Star<'a> {
+        let Section { interior, lowest_pu, .. } = *section;
+        let (load, count) = (interior.loads().map(|(_, load)| load).sum(), interior.terminals.len());
+        let mut star = Star { interior, load, lowest_pu, arms: vec![Arm::default(); count], views: vec![] };
+        (0..count).filter(|&terminal| section.feeds[terminal]).for_each(|terminal| star.add_feed(terminal));
+        for terminal in (0..count).filter(|&terminal| !section.feeds[terminal]) {
+            star.arms[terminal] = star.as_exit(terminal);
+        }
+        star
+    }
+
+    /// The most that a drop can lower the logarithm of a voltage. A negative drop raises it.
+    fn fall(&self, drop: f64) -> f64 {
+        drop / if drop > 0.0 { self.lowest_pu } else { HIGHEST_PU }.powi(2)
+    }
+
+    fn drop_for(&self, fall: f64) -> f64 {
+        fall * if fall > 0.0 { self.lowest_pu } else { HIGHEST_PU }.powi(2)
+    }
+
+    /// The least impedance, and the most rise, that hold with each of the feeds so far.
+    fn as_exit(&self, index: usize) -> Arm {
+        let terminal = &self.interior.terminals[index];
+        let mut arm = Arm { z: Complex64::ZERO, rise: f64::INFINITY };
+        for view in &self.views {
+            let feed = self.arms[view.terminal];
+            let rest = larger(view.paths[terminal.point] - feed.z, Complex64::ZERO);
+            // A spur's own flow meets its leg, and needs no place in its ratio.
+            let own =
+                if terminal.passes_on { 0.0 } else { drop_of(rest, larger(terminal.flow, Complex64::ZERO)) };
+            arm.z = larger(arm.z, rest);
+            arm.rise = arm.rise.min(feed.rise - self.fall(view.excess[terminal.point] - own));
+        }
+        arm
+    }
+
+    fn add_feed(&mut self, index: usize) {
+        let interior = self.interior;
+        let steps = interior.steps_from(interior.terminals[index].point);
+        let (paths, own_loads) =
+            (interior.along(&steps, |step| step.z), interior.beyond(&steps, interior.loads()));
+        let mut view = View { terminal: index, steps, paths, own_loads, excess: vec![] };
+        let mut arm =
+            if index == 0 { Arm { z: self.entry_z(&view), rise: 0.0 } } else { self.as_exit(index) };
+        arm.z = larger(arm.z, self.shared_z(&view));
+        arm.z = larger(arm.z, self.losses_z(&view, arm.z));
+        view.excess = self.excess(&view, arm.z);
+        // A rise on the way out is a fall on the way in, so it takes no more than the way in needs.
+        arm.rise = arm.rise.min(self.fall(view.excess.iter().copied().fold(0.0, f64::max)));
+
+        let mut short = 0.0_f64;
+        for earlier in self.views.iter().map(|it| it.terminal).filter(|&it| interior.terminals[it].passes_on)
+        {
+            let allowed = self.drop_for(arm.rise - self.arms[earlier].rise);
+            short = short.max(view.excess[interior.terminals[earlier].point] - allowed);
+        }
+        let drawn = larger(self.load, Complex64::ZERO);
+        if short > ROUNDING && drawn != Complex64::ZERO {
+            arm.z += drawn * short / drop_of(drawn, drawn);
+            view.excess = self.excess(&view, arm.z);
+        }
+        self.arms[index] = arm;
+        self.views.push(view);
+    }
+
+    /// As far as the centre of the load along the way to the first exit.
+    fn entry_z(&self, view: &View) -> Complex64 {
+        let is_main =
+            self.interior.beyond(&view.steps, self.interior.terminals.get(1).map(|exit| (exit.point, 1)));
+        let kva = self
+            .interior
+            .beyond(&view.steps, self.interior.loads().map(|(point, load)| (point, load.norm())));
+        let share = |step: &Step| if kva[0] > 0.0 { kva[step.to] / kva[0] } else { 0.0 };
+        view.steps.iter().filter(|step| is_main[step.to] > 0).map(|step| step.z * share(step)).sum()
+    }
+
+    /// What a feeding leg of at least `leg_z` needs, if the star is to lose as much as the lines do under normal load.
+    fn losses_z(&self, view: &View, leg_z: Complex64) -> Complex64 {
+        let exits =
+            || self.interior.terminals.iter().enumerate().filter(|&(index, _)| index != view.terminal);
+        let leaving = exits().map(|(_, exit)| (exit.point, exit.flow));
+        let flows = self.interior.beyond(&view.steps, self.interior.loads().chain(leaving));
+        let mut lost: Complex64 = view.steps.iter().map(|step| step.z * flows[step.to].norm_sqr()).sum();
+        for (_, exit) in exits() {
+            lost -= larger(view.paths[exit.point] - leg_z, Complex64::ZERO) * exit.flow.norm_sqr();
+        }
+        // A long branch with a light load must not stand in the way of a heavy flow.
+        let kva = self.interior.points[0].flow.norm();
+        if kva > 0.0 { lost / kva.powi(2) } else { Complex64::ZERO }
+    }
+
+    /// The longest path that a transfer shares with another flow that leaves.
+    fn shared_z(&self, view: &View) -> Complex64 {
+        let others =
+            || self.interior.terminals.iter().enumerate().filter(|&(index, _)| index != view.terminal);
+        let count = |spurs_count: bool| {
+            let leaving =
+                others().filter(|(_, it)| it.passes_on || (spurs_count && it.flow != Complex64::ZERO));
+            self.interior.beyond(&view.steps, leaving.map(|(_, it)| (it.point, 1)))
         };
-        let lines = part.buses.iter().filter_map(|&(bus, by)| Some((bus, &circuit.links[by?])));
-        part.buses.iter().for_each(|&(bus, _)| exits_beyond[bus] = exits(bus).count());
-        lines.clone().rev().for_each(|(bus, line)| exits_beyond[line.across(bus)] += exits_beyond[bus]);
+        let (transfers, flows) = (count(false), count(true));
+        let shared = view.steps.iter().filter(|step| transfers[step.to] > 0 && flows[step.to] > 1);
+        shared.map(|step| view.paths[step.to]).fold(Complex64::ZERO, larger)
+    }
 
-        let mut entry = Leg::NONE;
-        // A service transformer and its secondary carry nothing onward, and don't set the feeder's voltage.
-        for (bus, line) in lines.filter(|&(bus, _)| !stations.is_secondary(circuit, bus)) {
-            let share = if entering > 0.0 { flows[bus].norm() / entering } else { 0.0 };
-            let (before, spare_kva) = (paths[line.across(bus)], line.kva - flows[bus].norm());
-            let own = line.leg_from(line.across(bus));
-            let z = own.z / before.leg.gain.powi(2);
-            entry = Leg { z: entry.z + z * share * share, gain: entry.gain * own.gain.powf(share) };
-            paths[bus] = Path {
-                leg: before.leg.then(own),
-                weighted_z: before.weighted_z + z * share,
-                spare_kva: before.spare_kva.min(spare_kva),
-            };
-            let is_trunk = if exits_beyond[first] > 0 {
-                exits_beyond[bus] == exits_beyond[first]
-            } else {
-                share > 1.0 - 1e-9
-            };
-            if is_trunk {
-                kva[part.entry] = kva[part.entry].min(entering + spare_kva);
+    fn excess(&self, view: &View, leg_z: Complex64) -> Vec<f64> {
+        let spurs = self.interior.terminals.iter().filter(|it| !it.passes_on);
+        let spurs =
+            self.interior.beyond(&view.steps, spurs.map(|it| (it.point, larger(it.flow, Complex64::ZERO))));
+        let real = self.interior.along(&view.steps, |step| {
+            let past_leg =
+                larger(view.paths[step.to] - larger(view.paths[step.from], leg_z), Complex64::ZERO);
+            drop_of(step.z, view.own_loads[step.to]) + drop_of(past_leg, spurs[step.to])
+        });
+        real.into_iter().map(|drop| drop - drop_of(leg_z, self.load)).collect()
+    }
+
+    fn loaded(&self) -> impl Iterator<Item = usize> {
+        self.interior.loads().filter(|&(_, load)| load != Complex64::ZERO).map(|(point, _)| point)
+    }
+
+    /// How far below this terminal a load can be that the centre doesn't stand for, while a transfer leaves by it.
+    fn debt(&self, index: usize) -> Option<f64> {
+        let (points, exit) = (&self.interior.points, &self.interior.terminals[index]);
+        let mut debts = vec![];
+        for view in self.views.iter().filter(|view| exit.passes_on && view.terminal != index) {
+            let is_on_way = self.interior.beyond(&view.steps, [(exit.point, 1)]);
+            let shared = self.interior.along(&view.steps, |step| step.z * f64::from(is_on_way[step.to]));
+            for point in self.loaded() {
+                let past_leg = shared[point] - self.arms[view.terminal].z;
+                if past_leg.re.max(past_leg.im) > ROUNDING {
+                    let taps = (points[exit.point].gain / points[point].gain).ln();
+                    debts.push(self.fall(view.excess[point] - view.excess[exit.point]) + taps);
+                }
             }
         }
-        legs[part.entry][side(part.entry, first)] = entry.reversed();
+        debts.into_iter().reduce(f64::max)
+    }
 
-        for &(bus, _) in &part.buses {
-            let path = paths[bus];
-            for (index, link) in exits(bus) {
-                let (least_leg, normal_kva) = match link.closed {
-                    true => (Complex64::ZERO, flows[link.across(bus)].norm()),
-                    false => (path.leg.z - 2.0 * path.weighted_z + entry.z, 0.0),
-                };
-                let rest = path.leg.z - entry.z;
-                let z = Complex64::new(rest.re.max(least_leg.re), rest.im.max(least_leg.im));
-                legs[index][side(index, bus)] =
-                    Leg { z: z * entry.gain.powi(2), gain: path.leg.gain / entry.gain };
-                kva[index] = kva[index].min(normal_kva + path.spare_kva);
+    /// How far the entry's ratio lowers the centre, as a logarithm. `debts` are its neighbours', by link and bus.
+    fn depth(&self, debts: &HashMap<(usize, usize), f64>) -> f64 {
+        let mut depths = vec![];
+        for view in &self.views {
+            let feed = &self.interior.terminals[view.terminal];
+            let owed = debts.get(&(feed.link, feed.bus)).map(|&debt| (feed.point, debt));
+            for (point, debt) in self.loaded().map(|point| (point, 0.0)).chain(owed) {
+                let taps = self.interior.points[point].gain.ln();
+                depths.push(self.fall(view.excess[point]) + debt - taps - self.arms[view.terminal].rise);
             }
         }
+        depths.into_iter().reduce(f64::max).unwrap_or(0.0)
     }
-    let share = |((link, [first, second]), kva): ((&Link, [Leg; 2]), f64)| Share {
-        leg: first.then(link.leg_from(link.ends[0])).then(second.reversed()),
-        kva,
-    };
-    circuit.links.iter().zip(legs).zip(kva).map(share).collect()
-}
-
-/// For each bus, the load at and beyond it, without losses.
-pub fn normal_flows(circuit: &Circuit, tree: &Tree) -> Vec<Complex64> {
-    let mut flows: Vec<_> = circuit.nodes.iter().map(|node| node.load).collect();
-    for (bus, by) in tree.outwards().rev() {
-        let flow = flows[bus];
-        flows[circuit.links[by].across(bus)] += flow;
-    }
-    flows
 }

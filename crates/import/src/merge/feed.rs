@@ -1,16 +1,38 @@
 //! What a bus sees when it looks towards the supply.
 
-use super::link::{Link, in_parallel};
+use super::link::Link;
+use super::parallel::{Path, larger, side_by_side};
 use crate::network::Supply;
 use num_complex::Complex64;
 
-#[derive(Clone, Copy)]
+const LEAST_SAG_PU: f64 = 0.0005;
+
+#[derive(Clone)]
 pub struct Feed {
     /// With the last regulator at its lowest tap, at its setting and at its highest tap.
     voltages: [Thevenin; 3],
+    /// These two are of the part that serves this bus alone.
     pub kva: f64,
+    own_z: Complex64,
+    /// The parts before that, which may serve others too.
+    pub upstream: Vec<Upstream>,
     pub stated_kw: Option<f64>,
     pub is_transformed: bool,
+}
+
+#[derive(Clone)]
+pub struct Upstream {
+    pub part: Shared,
+    pub kva: f64,
+    pub z: Complex64,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Shared {
+    /// All that feeds a bus.
+    Bus(usize),
+    /// The first winding of a transformer that has three, by its id and key.
+    Winding(String, String),
 }
 
 #[derive(Clone, Copy)]
@@ -38,13 +60,15 @@ impl Feed {
         let voltage = Thevenin { no_load_pu: supply.voltage_pu, z: supply.ohms / (kv * kv) };
         Feed {
             voltages: [voltage; 3],
-            kva: f64::INFINITY,
+            kva: supply.kva,
+            own_z: voltage.z,
+            upstream: vec![],
             stated_kw: supply.capacity_kw,
             is_transformed: false,
         }
     }
 
-    pub fn through(self, link: &Link, from: usize) -> Feed {
+    pub fn through(&self, link: &Link, from: usize) -> Feed {
         let [lowest, _, highest] = self.voltages;
         let voltages = match link.regulator {
             Some(regulator) if from == link.ends[0] => [
@@ -57,31 +81,67 @@ impl Feed {
                 self.voltages.map(|voltage| voltage.through(leg.gain, leg.reversed().z))
             }
         };
-        let kva = if link.is_transformer { self.kva.min(link.kva) } else { self.kva };
-        Feed { voltages, kva, is_transformed: self.is_transformed || link.is_transformer, ..self }
+        let mut feed =
+            Feed { voltages, is_transformed: self.is_transformed || link.is_transformer, ..self.clone() };
+        feed.kva = self.kva.min(link.kva);
+        feed.own_z += link.z;
+        if let Some(kva) = link.shared_kva {
+            let part = Shared::Winding(link.id.clone(), link.key.clone());
+            // Most of the impedance from the first winding to either other can lie in the first.
+            feed.upstream.push(Upstream { part, kva, z: link.z });
+        }
+        feed
     }
 
-    /// Above a substation, a rating serves several and is no one's own.
-    pub fn shared(self) -> Feed {
-        Feed { kva: f64::INFINITY, ..self }
+    /// As each of several that leave `bus` sees it.
+    pub fn shared(mut self, bus: usize) -> Feed {
+        self.upstream.push(Upstream { part: Shared::Bus(bus), kva: self.kva, z: self.own_z });
+        self.unrated()
     }
 
-    pub fn beside(self, other: Feed) -> Feed {
-        let both = |a: Thevenin, b: Thevenin| Thevenin {
-            no_load_pu: a.no_load_pu.midpoint(b.no_load_pu),
-            z: in_parallel(a.z, b.z),
+    /// Without the rating of its own part.
+    pub fn unrated(self) -> Feed {
+        Feed { kva: f64::INFINITY, own_z: Complex64::ZERO, ..self }
+    }
+
+    pub fn beside(mut self, other: Feed) -> Feed {
+        let [own, others] = [&self, &other].map(|feed| Path { z: feed.own_z, pu: 0.0, kva: feed.kva });
+        let both = |tap: usize| {
+            let [a, b] = [self.voltages[tap], other.voltages[tap]];
+            let joined =
+                side_by_side(&[Path { pu: a.no_load_pu, ..own }, Path { pu: b.no_load_pu, ..others }]);
+            // What lies before their own parts carries the load of both.
+            let z = joined.z + larger(a.z - own.z, b.z - others.z);
+            (Thevenin { no_load_pu: joined.pu, z }, joined)
         };
+        let (voltages, joined) = ([0, 1, 2].map(|tap| both(tap).0), both(1).1);
+        for upstream in other.upstream {
+            if self.upstream.iter().all(|it| it.part != upstream.part) {
+                self.upstream.push(upstream);
+            }
+        }
         Feed {
-            voltages: [0, 1, 2].map(|tap| both(self.voltages[tap], other.voltages[tap])),
-            kva: self.kva + other.kva,
+            voltages,
+            kva: joined.kva,
+            own_z: joined.z,
+            upstream: self.upstream,
             stated_kw: self.stated_kw.zip(other.stated_kw).map(|(a, b)| a + b),
             is_transformed: self.is_transformed || other.is_transformed,
         }
     }
 
-    /// Under a load in kW and kvar.
-    pub fn voltage_pu(&self, load: Complex64) -> f64 {
-        let [lowest, set, highest] = self.voltages.map(|it| voltage_beyond(it.no_load_pu, it.z, load));
-        set.max(lowest).min(highest)
+    /// Under a load in kW and kvar. `whole_load` gives all that an upstream part carries.
+    pub fn voltage_pu(&self, load: Complex64, whole_load: impl Fn(&Shared) -> Complex64) -> f64 {
+        let fall = |sent_pu: f64, it: &Upstream| voltage_beyond(sent_pu, it.z, whole_load(&it.part) - load);
+        let left = self.upstream.iter().fold(1.0, fall);
+        let [lowest, set, highest] = self.voltages;
+        let [lowest, highest] = [lowest, highest].map(|it| voltage_beyond(it.no_load_pu * left, it.z, load));
+        voltage_beyond(set.no_load_pu, set.z, load).max(lowest).min(highest)
+    }
+
+    /// The impedance that more load would meet, up to `most`. None if a regulator makes up for it all.
+    pub fn sag_z(&self, load: Complex64, most: Complex64) -> Option<Complex64> {
+        let [now, then] = [load, most].map(|load| self.voltage_pu(load, |_| load));
+        (now - then > LEAST_SAG_PU).then_some(self.voltages[2].z)
     }
 }

@@ -13,6 +13,23 @@ pub fn incidence(buses: usize, ends: impl Iterator<Item = [usize; 2]>) -> Vec<Ve
     at
 }
 
+/// For each bus, the first of those that closed branches join it to.
+pub fn islands(network: &Network) -> Vec<usize> {
+    let closed: Vec<[usize; 2]> = network.branches.iter().filter(|it| it.closed).map(|it| it.ends).collect();
+    let branches_at = incidence(network.buses.len(), closed.iter().copied());
+    let mut islands = vec![usize::MAX; network.buses.len()];
+    for first in 0..islands.len() {
+        let mut waiting = vec![first];
+        while let Some(bus) = waiting.pop() {
+            if islands[bus] == usize::MAX {
+                islands[bus] = first;
+                waiting.extend(branches_at[bus].iter().flat_map(|&branch| closed[branch]));
+            }
+        }
+    }
+    islands
+}
+
 /// What turns a winding's rated voltage into one from line to line, on a bus of this nominal voltage.
 pub fn to_line(rated_kv: f64, bus_kv: f64) -> f64 {
     if bus_kv / rated_kv > SQRT_3.sqrt() { SQRT_3 } else { 1.0 }

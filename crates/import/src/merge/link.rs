@@ -9,6 +9,7 @@ use num_complex::Complex64;
 #[derive(Clone)]
 pub struct Link {
     pub id: String,
+    pub key: String,
     pub place: Place,
     pub ends: [usize; 2],
     pub phases: Phases,
@@ -17,6 +18,10 @@ pub struct Link {
     /// The second end's voltage over the first's, with no load.
     pub gain: f64,
     pub is_transformer: bool,
+    /// These three are as in [`crate::network::Transformer`].
+    pub spans_phases: bool,
+    pub no_load: Complex64,
+    pub shared_kva: Option<f64>,
     pub regulator: Option<Regulator>,
     /// Infinite if it has no rating.
     pub kva: f64,
@@ -24,6 +29,7 @@ pub struct Link {
     pub ratings: Vec<Rating>,
     pub stated_kw: Option<f64>,
     pub switch: Option<Switch>,
+    pub reclose_ms: Vec<f64>,
     pub closed: bool,
     /// The user named it as a tie.
     pub named: bool,
@@ -40,6 +46,7 @@ pub struct Regulator {
     pub gains: [f64; 2],
     pub reverse_pu: Option<f64>,
     pub may_reverse: bool,
+    pub side_is_known: bool,
 }
 
 /// A gain, with the impedance that lies before it.
@@ -64,7 +71,19 @@ impl Leg {
 impl Link {
     pub fn new(branch: Branch, kv: [f64; 2]) -> Link {
         let Branch {
-            id, place, ends, phases, impedance, ratings, transformer, switch, closed, named, ..
+            id,
+            key,
+            place,
+            ends,
+            phases,
+            impedance,
+            ratings,
+            transformer,
+            switch,
+            reclose_ms,
+            closed,
+            named,
+            ..
         } = branch;
         let wound_pu = |side: usize| {
             transformer.map_or(1.0, |it| it.rated_kv[side] * to_line(it.rated_kv[side], kv[side]) / kv[side])
@@ -81,6 +100,7 @@ impl Link {
             gains: setting.taps.map(|tap| tap * untapped),
             reverse_pu: setting.reverse_pu.map(|pu| pu * wound_pu(0)),
             may_reverse: setting.may_reverse,
+            side_is_known: setting.side_is_known,
         });
         let (mut kva, mut stated_kw) = (f64::INFINITY, None);
         for &rating in &ratings {
@@ -93,17 +113,22 @@ impl Link {
         let (gain, is_transformer) = (transformer.map_or(1.0, |it| it.tap) * untapped, transformer.is_some());
         Link {
             id,
+            key,
             place,
             ends,
             phases,
             z,
             gain,
             is_transformer,
+            spans_phases: transformer.is_some_and(|it| it.spans_phases),
+            no_load: transformer.map_or(Complex64::ZERO, |it| it.no_load),
+            shared_kva: transformer.and_then(|it| it.shared_kva),
             regulator,
             kva,
             ratings,
             stated_kw,
             switch,
+            reclose_ms,
             closed,
             named,
         }
@@ -139,56 +164,32 @@ impl Link {
         }
     }
 
-    /// Describes a reversible regulator as it works when it is fed from its second end.
+    /// Describes a regulator as it works when it is fed from its second end, if it then holds its first.
     pub fn turn_round(&mut self) {
-        let Some((regulator, target_pu)) = self.regulator.and_then(|it| Some((it, it.reverse_pu?))) else {
+        let Some(mut regulator) = self.regulator else { return };
+        if let Some(target_pu) = regulator.reverse_pu {
+            // What is now its second end is the one that it was built to be fed from.
+            regulator =
+                Regulator { target_pu, compensation: Complex64::ZERO, may_reverse: true, ..regulator };
+        } else if regulator.side_is_known {
             return;
-        };
+        }
         (self.ends, self.z, self.gain) =
             ([self.ends[1], self.ends[0]], self.z / self.gain.powi(2), 1.0 / self.gain);
-        let (gains, compensation) = ([1.0 / regulator.gains[1], 1.0 / regulator.gains[0]], Complex64::ZERO);
-        // What is now its second end is the one that it was built to be fed from.
-        self.regulator = Some(Regulator { target_pu, compensation, gains, may_reverse: true, ..regulator });
-    }
-
-    pub fn absorb(&mut self, other: &Link) {
-        if other.is_transformer && !self.is_transformer {
-            self.ends = other.ends;
-        }
-        let z = in_parallel(self.z, other.z);
-        let is_bank = self.phases.intersection(other.phases) == Phases::NONE;
-        self.kva = match is_bank || z == Complex64::ZERO {
-            true => self.kva + other.kva,
-            // The flow divides by impedance, and not by rating.
-            false => (self.kva * self.z.norm()).min(other.kva * other.z.norm()) / z.norm(),
-        };
-        let share = phase_count(other.phases) / (phase_count(self.phases) + phase_count(other.phases));
-        let mean = |own: f64, others: f64| own + (others - own) * share;
-        if other.is_transformer {
-            let gain = if self.ends == other.ends { other.gain } else { 1.0 / other.gain };
-            self.gain = if self.is_transformer { mean(self.gain, gain) } else { gain };
-        }
-        self.regulator = match (self.regulator, other.regulator) {
-            (Some(own), Some(others)) => Some(Regulator {
-                target_pu: mean(own.target_pu, others.target_pu),
-                compensation: own.compensation + (others.compensation - own.compensation) * share,
-                gains: [0, 1].map(|end| mean(own.gains[end], others.gains[end])),
-                may_reverse: own.may_reverse && others.may_reverse,
-                ..own
-            }),
-            (own, others) => own.or(others),
-        };
-        self.z = z;
-        self.stated_kw = self.stated_kw.zip(other.stated_kw).map(|(a, b)| a + b);
-        self.phases = self.phases.union(other.phases);
-        self.is_transformer |= other.is_transformer;
+        regulator.gains = [1.0 / regulator.gains[1], 1.0 / regulator.gains[0]];
+        self.regulator = Some(regulator);
     }
 }
 
-fn phase_count(phases: Phases) -> f64 {
+pub fn phase_count(phases: Phases) -> f64 {
     f64::from(phases.0.count_ones().max(1))
 }
 
-pub fn in_parallel(a: Complex64, b: Complex64) -> Complex64 {
-    if a + b == Complex64::ZERO { Complex64::ZERO } else { a * b / (a + b) }
+/// The dead times of the one that takes longest to lock out.
+pub fn slowest<'a>(links: impl Iterator<Item = &'a Link>) -> Vec<f64> {
+    let total_ms = |link: &Link| link.reclose_ms.iter().sum::<f64>();
+    links
+        .max_by(|a, b| total_ms(a).total_cmp(&total_ms(b)))
+        .map(|link| link.reclose_ms.clone())
+        .unwrap_or_default()
 }

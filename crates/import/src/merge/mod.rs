@@ -4,10 +4,19 @@ mod bypasses;
 mod circuit;
 mod controls;
 mod draft;
+mod earths;
 mod equivalent;
 mod feed;
+mod heating;
+mod ids;
+mod impedances;
+mod interior;
 mod levels;
+mod limits;
 mod link;
+mod losses;
+mod parallel;
+mod placeholders;
 mod ratings;
 mod regulators;
 mod sections;
@@ -17,25 +26,75 @@ mod voltage;
 use crate::network::Network;
 use crate::{Error, Options, Report};
 use circuit::Circuit;
-use larkspur_grid::{Grid, Kind, Position};
+use interior::Interior;
+use larkspur_grid::{Grid, GridFile, Kind, Phases, Position};
+use num_complex::Complex64;
+use sections::Tree;
+use sources::Stations;
+
+/// The network in sections, with its normal layout solved.
+struct Model {
+    circuit: Circuit,
+    stations: Stations,
+    tree: Tree,
+    /// One for each section.
+    interiors: Vec<Interior>,
+    /// For each link: [`Tree::transfer_routes`].
+    routes: Vec<bool>,
+    /// These five have a value for each bus.
+    flows: Vec<Complex64>,
+    flows_with_losses: Vec<Complex64>,
+    voltages: Vec<f64>,
+    phases: Vec<Phases>,
+    is_behind_regulator: Vec<bool>,
+    /// The lowest that a close may leave any phase at.
+    floor_pu: f64,
+}
 
 pub fn into_grid(mut network: Network, options: &Options, report: &mut Report) -> Result<Grid, Error> {
-    ratings::drop_placeholders(&mut network, report);
+    placeholders::drop_from_branches(&mut network, report);
     controls::rejoin_ties(&mut network, report);
     controls::choose(&mut network, options, report)?;
+    earths::take_out(&mut network, report)?;
+    placeholders::drop_from_supplies(&mut network, report);
     let may_hold_default_amps = network.may_hold_default_amps;
     let mut circuit = Circuit::new(network, report)?;
     let stations = sources::find(&circuit, report);
+    sources::check_apart(&circuit, &stations)?;
     bypasses::take_out(&mut circuit, &stations, report);
     controls::fit_to_stations(&mut circuit, &stations, report);
-    let tree = sections::find(&mut circuit, &stations, report)?;
+    let mut tree = sections::find(&mut circuit, &stations, report)?;
+    controls::check_reclosers(&circuit, &tree)?;
     if may_hold_default_amps {
-        ratings::drop_default_amps(&mut circuit, &tree, report);
+        placeholders::drop_default_amps(&mut circuit, &tree, report);
     }
-    let source_pu = regulators::settle(&mut circuit, &stations, &tree, report);
-    let mut draft = draft::write(&circuit, &stations, &tree, &source_pu, report);
-    voltage::set_floor(&mut draft.file, &circuit, options, report);
-    let grid = ratings::settle(draft, &circuit, options, report)?;
+    let unbalanced_share = voltage::unbalanced_share(&circuit, &stations);
+    let floor_pu =
+        options.min_voltage_pu.unwrap_or(GridFile::new("").min_voltage_pu).max(regulators::LEAST_PU);
+    losses::add_to_loads(&mut circuit, &stations, &mut tree, floor_pu, report);
+    let (voltages, flows_with_losses) = regulators::settle(&mut circuit, &stations, &tree, report);
+
+    let (flows, routes) = (tree.flows(&circuit), tree.transfer_routes(&circuit));
+    let interiors =
+        tree.parts.iter().map(|part| Interior::new(&circuit, &tree, part, &flows, &routes)).collect();
+    let (phases, is_behind_regulator) =
+        (circuit.phases_from(&stations.busbars()), regulators::buses_behind(&circuit, &tree));
+    let model = Model {
+        circuit,
+        stations,
+        tree,
+        interiors,
+        routes,
+        flows,
+        flows_with_losses,
+        voltages,
+        phases,
+        is_behind_regulator,
+        floor_pu,
+    };
+    let mut draft = draft::write(&model, report);
+    voltage::set_floor(&mut draft.file, unbalanced_share, options, report);
+    let grid = ratings::settle(draft, &model, options, report)?;
     count(&grid, report);
     Ok(grid)
 }
@@ -48,7 +107,8 @@ fn count(grid: &Grid, report: &mut Report) {
     totals.switches = grid.switches().len();
     totals.ties = totals.switches - closed.clone().count();
     totals.feeders = closed.filter(|switch| switch.kind == Kind::Breaker).count();
-    totals.sections_kw = grid.sections().iter().map(|section| section.load_kw).sum();
+    totals.sections_kw =
+        grid.sections().iter().map(|section| section.load_kw).sum::<f64>() - totals.added_losses_kw;
     totals.losses_kw = (0..grid.feeders().len()).map(|feeder| grid.normal_flow(feeder).losses_kw(grid)).sum();
     let voltages = (0..totals.sections).map(|section| grid.normal_branch(section).voltage_pu);
     totals.lowest_voltage_pu = voltages.fold(f64::INFINITY, f64::min);

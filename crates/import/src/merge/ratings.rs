@@ -1,106 +1,59 @@
-//! Tells real ratings from placeholders, and fills in those that a grid must have.
+//! Gives the grid its ratings, and fills in those that it must have.
 
+use super::Model;
 use super::circuit::Circuit;
-use super::draft::{Draft, Limit, round};
-use super::equivalent::normal_flows;
-use super::link::Link;
-use super::sections::Tree;
-use crate::network::{Network, OPENDSS_AMPS, Rating};
+use super::draft::{Draft, round};
+use super::limits::{self, Limit};
 use crate::options::select;
 use crate::{Error, Options, Place, Report};
 use larkspur_grid::{End, Grid, GridFile, InputError, Kind};
 
-/// No distribution line or switch carries this much.
-const ABSURD_AMPS: f64 = 9_000.0;
 /// Stands in for a breaker's rating while the normal flow is found.
 const UNLIMITED_KW: f64 = 1e9;
 /// What is already overloaded is rated this far above its normal flow, so that the normal layout is valid.
 const OVERLOAD_MARGIN: f64 = 1.02;
 
-pub fn drop_placeholders(network: &mut Network, report: &mut Report) {
-    let total_kva = network.loads.iter().map(|load| load.power.norm()).sum::<f64>();
-    for (are_switches, things) in [(true, "switches"), (false, "lines")] {
-        let branches = network
-            .branches
-            .iter_mut()
-            .filter(|it| it.transformer.is_none() && it.switch.is_some() == are_switches);
-        let mut lists: Vec<&mut Vec<Rating>> =
-            branches.map(|it| &mut it.ratings).filter(|it| !it.is_empty()).collect();
-        let is_uniform = lists.iter().all(|ratings| *ratings == lists[0]);
-        let mut is_real = |rating: &Rating| {
-            let value = match *rating {
-                Rating::Amps(amps) if amps >= ABSURD_AMPS => format!("{amps} A"),
-                Rating::Kva(kva) if is_uniform && kva > 4.0 * total_kva => format!("{kva} kVA"),
-                _ => return true,
-            };
-            report.assume(&format!("The rating of {value} on {things} is a placeholder, and is not used."));
-            false
-        };
-        lists.iter_mut().for_each(|ratings| ratings.retain(&mut is_real));
-    }
-}
-
-/// A rating that every switch, or every line, shares with OpenDSS's default is real unless the normal flow belies it.
-pub fn drop_default_amps(circuit: &mut Circuit, tree: &Tree, report: &mut Report) {
-    let flows = normal_flows(circuit, tree);
-    for (are_switches, things) in [(true, "switches"), (false, "lines")] {
-        let is_rated = |link: &Link| {
-            !link.is_transformer && link.switch.is_some() == are_switches && !link.ratings.is_empty()
-        };
-        let mut rated = circuit.links.iter().filter(|link| is_rated(link));
-        let mut fed = tree.outwards().map(|(bus, by)| (flows[bus].norm(), &circuit.links[by]));
-        if rated.all(|link| link.ratings.contains(&Rating::Amps(OPENDSS_AMPS)))
-            && fed.any(|(kva, link)| is_rated(link) && kva > link.kva)
-        {
-            report.assume(&format!(
-                "The rating of {OPENDSS_AMPS} A on {things} is a placeholder, and is not used."
-            ));
-            circuit.links.iter_mut().filter(|link| is_rated(link)).for_each(|link| link.kva = f64::INFINITY);
-        }
-    }
-}
-
 pub fn settle(
-    draft: Draft,
-    circuit: &Circuit,
+    mut draft: Draft,
+    model: &Model,
     options: &Options,
     report: &mut Report,
 ) -> Result<Grid, Error> {
-    let Draft { mut file, mut switch_limits, source_limits, links } = draft;
+    let (circuit, links) = (&model.circuit, draft.links.clone());
     let validate = |file: GridFile| Grid::new(file).map_err(|error| in_model(error, circuit, &links));
-    state_ratings(&file, &mut switch_limits, options).map_err(|cause| circuit.place.error(cause))?;
-    if switch_limits.iter().chain(&source_limits).any(|limit| limit.derived_kw.is_finite()) {
-        let factor = circuit.power_factor;
-        report.assume(&format!(
-            "Ratings in A or kVA became kW at the normal voltage, if that is below 1 p.u., and at the power factor of the whole load, {factor:.3}."
-        ));
-    }
-
-    file.switches.iter_mut().for_each(|switch| switch.rating_kw = Some(UNLIMITED_KW));
-    let unrated = validate(file)?;
+    draft.file.switches.iter_mut().for_each(|switch| switch.rating_kw = Some(UNLIMITED_KW));
+    let unrated = validate(draft.file.clone())?;
     let (switch_kw, source_kw) = normal_kw(&unrated);
-    // What heats a line is current, and the same current carries less power at a lower voltage.
-    for (switch, limit) in switch_limits.iter_mut().enumerate() {
-        let voltages = unrated.ends(switch).map(|end| match end {
-            End::Source(source) => unrated.sources()[source].voltage_pu,
-            End::Section(section) => unrated.normal_branch(section).voltage_pu,
-        });
-        limit.derived_kw *= voltages[0].max(voltages[1]).min(1.0);
-    }
+    let limits = limits::find(model, &draft, &unrated);
     let mut file = unrated.into_file();
+    if circuit.links.iter().any(|link| link.kva.is_finite()) {
+        report.assume(&match circuit.rates_power {
+            true => "On the way to a tie, ratings in kVA became kW at the worst power factor that the loads can make.".into(),
+            false => format!(
+                "On the way to a tie, ratings in A or kVA became kW at {} p.u., and at the worst power factor that the loads can make.",
+                model.floor_pu
+            ),
+        });
+    }
 
+    let ruled = rules(&file, options).map_err(|cause| circuit.place.error(cause))?;
     let breakers = file
         .switches
         .iter()
         .zip(&switch_kw)
         .filter(|(switch, kw)| switch.kind == Kind::Breaker && **kw > 0.0);
     let lightest_feeder_kw = breakers.map(|(_, &kw)| kw).reduce(f64::min).unwrap_or(1.0);
+    let for_unrated = options.ratings.iter().find(|rule| rule.name.is_none()).map(|rule| rule.kw);
     for (index, switch) in file.switches.iter_mut().enumerate() {
-        let (normal_kw, place) = (switch_kw[index], &circuit.links[links[index]].place);
-        switch.rating_kw = rating(switch_limits[index], normal_kw, &switch.id, place, report);
-        let limit = switch_limits[index];
-        switch.rating_assumed =
-            limit.stated_kw.is_none() && switch.rating_kw > Some(round(limit.derived_kw, 1).max(0.0));
+        let (link, limit) = (&circuit.links[links[index]], limits.links[links[index]]);
+        let (normal_kw, place) = (switch_kw[index], &link.place);
+        if ruled[index].is_some() {
+            switch.rating_kw = ruled[index];
+            continue;
+        }
+        let derived = rating(limit, model.routes[links[index]], normal_kw, &switch.id, place, report);
+        switch.rating_kw = derived.into_iter().chain(link.stated_kw).reduce(f64::min).or(for_unrated);
+        switch.rating_assumed = switch.rating_kw == derived && is_overloaded(limit, normal_kw);
         if switch.rating_kw.is_none() && switch.kind == Kind::Breaker {
             let (basis_kw, basis) = match normal_kw > 0.0 {
                 true => (normal_kw, "its normal flow"),
@@ -116,25 +69,27 @@ pub fn settle(
         }
     }
     for (index, source) in file.sources.iter_mut().enumerate() {
-        source.capacity_kw =
-            rating(source_limits[index], source_kw[index], &source.id, &circuit.place, report);
+        let (station, limit) = (&model.stations.sources[draft.stations[index]], limits.sources[index]);
+        let mut links = station.buses.iter().flat_map(|&bus| circuit.links_at(bus));
+        let takes_transfers = links.any(|(link, _)| model.routes[link]);
+        // A capacity that the user stated is never raised.
+        source.capacity_kw = match station.feed.stated_kw {
+            Some(_) if is_overloaded(limit, source_kw[index]) => Some(limit.normal_kw.max(0.0)),
+            _ => rating(limit, takes_transfers, source_kw[index], &source.id, &circuit.place, report),
+        };
     }
     validate(file)
 }
 
-fn state_ratings(file: &GridFile, limits: &mut [Limit], options: &Options) -> Result<(), String> {
+/// What `--rating` gives each switch by name.
+fn rules(file: &GridFile, options: &Options) -> Result<Vec<Option<f64>>, String> {
     let ids: Vec<&str> = file.switches.iter().map(|switch| switch.id.as_str()).collect();
+    let mut ruled = vec![None; ids.len()];
     for rule in &options.ratings {
         let named = select("--rating", rule.name.as_slice(), &ids)?;
-        for (limit, is_named) in limits.iter_mut().zip(named) {
-            if is_named {
-                limit.stated_kw = Some(rule.kw);
-            } else if rule.name.is_none() && limit.derived_kw.is_infinite() {
-                limit.stated_kw.get_or_insert(rule.kw);
-            }
-        }
+        ruled.iter_mut().zip(named).filter(|(_, is_named)| *is_named).for_each(|(kw, _)| *kw = Some(rule.kw));
     }
-    Ok(())
+    Ok(ruled)
 }
 
 /// The flow through each switch, and out of each source.
@@ -150,18 +105,39 @@ fn normal_kw(grid: &Grid) -> (Vec<f64>, Vec<f64>) {
     (switch_kw, source_kw)
 }
 
-fn rating(limit: Limit, normal_kw: f64, id: &str, place: &Place, report: &mut Report) -> Option<f64> {
-    if limit.stated_kw.is_some() || limit.derived_kw >= UNLIMITED_KW {
-        return limit.stated_kw;
+fn is_overloaded(limit: Limit, normal_kw: f64) -> bool {
+    limit.normal_kw + 1e-6 < normal_kw
+}
+
+fn rating(
+    limit: Limit,
+    takes_transfers: bool,
+    normal_kw: f64,
+    id: &str,
+    place: &Place,
+    report: &mut Report,
+) -> Option<f64> {
+    if limit.normal_kw >= UNLIMITED_KW {
+        return None;
     }
-    let kw = round(limit.derived_kw, 1).max(0.0);
-    if limit.derived_kw >= 0.0 && kw >= normal_kw {
-        return Some(kw);
+    let just_above_kw = (normal_kw * OVERLOAD_MARGIN).ceil();
+    if is_overloaded(limit, normal_kw) {
+        report
+            .assume("These, or lines next to them, are overloaded in the normal layout. Each is rated just above its flow:")
+            .about(place, format_args!("{id}: carries {normal_kw:.1} kW, rated {:.1} kW", limit.normal_kw.max(0.0)));
+        return Some(just_above_kw);
     }
-    report
-        .assume("These, or lines next to them, are overloaded in the normal layout. Each is rated just above its flow:")
-        .about(place, format_args!("{id}: carries {normal_kw:.1} kW, rated {kw:.1} kW"));
-    Some((normal_kw * OVERLOAD_MARGIN).ceil())
+    if normal_kw > 0.0 && limit.worst_kw + 1e-6 < normal_kw {
+        report
+            .assume("These, or lines next to them, are nearly full. They take no more load, but a lower voltage could overload them:")
+            .about(place, id);
+    }
+    let kw = if takes_transfers {
+        limit.worst_kw.max(just_above_kw).min(limit.normal_kw)
+    } else {
+        limit.normal_kw
+    };
+    Some(round(kw, 1).max((normal_kw * 10.0).ceil() / 10.0))
 }
 
 /// Points a fault in the grid at the switch's place in the model.

@@ -10,26 +10,39 @@ use num_complex::Complex64;
 
 const SWEEPS: usize = 12;
 /// Keeps the sweeps finite on a feeder that collapses, which is refused later.
-const LEAST_PU: f64 = 0.5;
+pub const LEAST_PU: f64 = 0.5;
 
-/// Solves the normal layout bus by bus, and leaves each regulator with its gain. Returns each source's voltage.
-pub fn settle(circuit: &mut Circuit, stations: &Stations, tree: &Tree, report: &mut Report) -> Vec<f64> {
+/// Solves the normal layout bus by bus, and leaves each regulator with its gain. Returns each bus's voltage,
+/// and all that it takes, with the losses beyond it.
+pub fn settle(
+    circuit: &mut Circuit,
+    stations: &Stations,
+    tree: &Tree,
+    report: &mut Report,
+) -> (Vec<f64>, Vec<Complex64>) {
     for (bus, by) in tree.outwards() {
         if bus == circuit.links[by].ends[0] {
             circuit.links[by].turn_round();
         }
     }
     let mut voltages = vec![1.0_f64; circuit.nodes.len()];
+    let mut flows: Vec<Complex64> = vec![];
     for _ in 0..SWEEPS {
-        let mut flows: Vec<Complex64> = circuit.nodes.iter().map(|node| node.load).collect();
+        flows = circuit.nodes.iter().map(|node| node.load).collect();
         for (bus, by) in tree.outwards().rev() {
             let (link, flow) = (&circuit.links[by], flows[bus]);
             let from = link.across(bus);
             flows[from] +=
                 flow + link.leg_from(from).reversed().z * flow.norm_sqr() / voltages[bus].powi(2) / 1e3;
         }
-        for station in &stations.sources {
-            let voltage_pu = station.feed.voltage_pu(station.buses.iter().map(|&bus| flows[bus]).sum());
+        let loads: Vec<Complex64> = stations
+            .sources
+            .iter()
+            .map(|station| station.buses.iter().map(|&bus| flows[bus]).sum())
+            .collect();
+        let shared = stations.shared_loads(&loads);
+        for (station, load) in stations.sources.iter().zip(loads) {
+            let voltage_pu = station.feed.voltage_pu(load, |part| shared[part]);
             station.buses.iter().for_each(|&bus| voltages[bus] = voltage_pu);
         }
         for (bus, by) in tree.outwards() {
@@ -48,7 +61,7 @@ pub fn settle(circuit: &mut Circuit, stations: &Stations, tree: &Tree, report: &
         }
     }
     describe(circuit, stations, tree, report);
-    stations.sources.iter().map(|station| voltages[station.buses[0]]).collect()
+    (voltages, flows)
 }
 
 fn describe(circuit: &Circuit, stations: &Stations, tree: &Tree, report: &mut Report) {

@@ -42,6 +42,28 @@ impl Tree {
         self.parts.iter().flat_map(|part| part.buses.iter().map(|&(bus, by)| (bus, by.unwrap_or(part.entry))))
     }
 
+    /// For each bus, the load at and beyond it, without losses.
+    pub fn flows(&self, circuit: &Circuit) -> Vec<Complex64> {
+        let mut flows: Vec<_> = circuit.nodes.iter().map(|node| node.load).collect();
+        for (bus, by) in self.outwards().rev() {
+            let flow = flows[bus];
+            flows[circuit.links[by].across(bus)] += flow;
+        }
+        flows
+    }
+
+    /// For each link, whether it is a tie or leads to one. Any other switch is a spur's: it feeds one way only, and
+    /// never more than its normal load.
+    pub fn transfer_routes(&self, circuit: &Circuit) -> Vec<bool> {
+        let mut routes: Vec<bool> =
+            circuit.links.iter().map(|it| !it.closed && self.ends_of(it).is_some()).collect();
+        for part in self.parts.iter().rev() {
+            let mut links = part.buses.iter().flat_map(|&(bus, _)| circuit.links_at(bus));
+            routes[part.entry] = links.any(|(index, _)| routes[index]);
+        }
+        routes
+    }
+
     /// The switches that feed a part, nearest first.
     fn entries_above(&self, end: End) -> Vec<usize> {
         let part = |end: End| end.section().map(|part| &self.parts[part]);
@@ -216,7 +238,7 @@ fn account_for_links(circuit: &Circuit, stations: &Stations, tree: &Tree, report
         } else if !link.closed && link.ends.iter().all(|&bus| stations.holds(bus)) {
             report.leave_out("Open couplers and lines inside or above a substation:")
         } else if !link.closed && !link.is_controlled() {
-            report.leave_out("Open, with no controller to close it:")
+            report.leave_out("Open, with no controller to close it (see --controllers, --ties):")
         } else if link.is_controlled() && (a.is_none() || b.is_none()) {
             report.leave_out("Switches that lead to what nothing feeds:")
         } else if link.is_controlled() {

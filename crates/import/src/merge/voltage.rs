@@ -2,24 +2,36 @@
 
 use super::circuit::Circuit;
 use super::draft::round;
+use super::sources::Stations;
 use crate::{Options, Report};
-use larkspur_grid::GridFile;
+use larkspur_grid::{GridFile, Phases};
+
+/// The share of the load that is not spread evenly over three phases, or that three phases don't reach.
+pub fn unbalanced_share(circuit: &Circuit, stations: &Stations) -> f64 {
+    let (mut total_kw, mut unbalanced_kw) = (0.0, 0.0);
+    for (node, phases) in circuit.nodes.iter().zip(circuit.phases_from(&stations.busbars())) {
+        let lacks_a_phase = phases != Phases::ABC && phases != Phases::NONE;
+        total_kw += node.load.re;
+        unbalanced_kw += if lacks_a_phase { node.load.re } else { node.unbalanced_kw };
+    }
+    if total_kw > 0.0 { unbalanced_kw / total_kw } else { 0.0 }
+}
 
 /// Sets the grid's `min_voltage_pu`, which comes in as the lowest that any phase should have.
 ///
 /// The grid is solved as if balanced. With single-phase loads the worst phase falls up to about twice as far
 /// from the source's voltage, so a model with only such loads is allowed half the fall.
-pub fn set_floor(file: &mut GridFile, circuit: &Circuit, options: &Options, report: &mut Report) {
+pub fn set_floor(file: &mut GridFile, unbalanced_share: f64, options: &Options, report: &mut Report) {
     let lowest_pu = file.min_voltage_pu;
     let source_pu = file.sources.iter().map(|source| source.voltage_pu).fold(lowest_pu, f64::max);
-    let with_margin = round(source_pu - (source_pu - lowest_pu) / (1.0 + circuit.unbalanced_share), 3);
+    let with_margin = round(source_pu - (source_pu - lowest_pu) / (1.0 + unbalanced_share), 3);
     let floor_pu = options.min_voltage_pu.unwrap_or(with_margin);
     file.min_voltage_pu = floor_pu;
     report.assume(&format!("No close may take a section below {floor_pu} p.u. (see --min-voltage)."));
-    if circuit.unbalanced_share > 0.0 {
+    if unbalanced_share > 0.0 {
         report.assume(&format!(
             "{:.0}% of the load is on single phases, so {with_margin} p.u. in the grid may be {lowest_pu} p.u. on the worst phase.",
-            100.0 * circuit.unbalanced_share
+            100.0 * unbalanced_share
         ));
     }
 }

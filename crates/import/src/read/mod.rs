@@ -40,7 +40,7 @@ pub fn model(paths: &[PathBuf], report: &mut Report) -> Result<Network, Error> {
             .map_err(|error| Place::file(path).error(format!("can't be read: {error}")))?;
     }
     let files = match paths {
-        [folder] if folder.is_dir() => files_in(folder)?,
+        [folder] if folder.is_dir() => files_in(folder, report)?,
         _ => paths.to_vec(),
     };
     let Some(first) = files.first() else {
@@ -61,20 +61,26 @@ pub fn model(paths: &[PathBuf], report: &mut Report) -> Result<Network, Error> {
         Format::Pandapower => pandapower::read(first, &mut Allowance::mib(128), report),
         Format::OpenDss => opendss::read(first, &mut Allowance::mib(32), report),
         Format::Cim => cim::read(&files, &mut Allowance::mib(128), report),
-        Format::Tables => tables::read(&files, &mut Allowance::mib(8), report),
+        Format::Tables => tables::read(&files, &mut Allowance::mib(tables::MOST_MIB), report),
     }
 }
 
 /// A folder's model files. It may hold a grid from an earlier import, and notes.
-fn files_in(folder: &Path) -> Result<Vec<PathBuf>, Error> {
+fn files_in(folder: &Path, report: &mut Report) -> Result<Vec<PathBuf>, Error> {
     let entries = std::fs::read_dir(folder).map_err(|error| Place::file(folder).error(error))?;
-    let is_aside = |path: &Path| {
-        path.extension()
-            .is_some_and(|ending| ["json", "txt"].iter().any(|it| ending.eq_ignore_ascii_case(it)))
+    let mut paths: Vec<PathBuf> = entries.flatten().map(|entry| entry.path()).collect();
+    paths.sort();
+    let is_read = |path: &PathBuf| match format_of(path) {
+        None | Some(Format::Pandapower) => false,
+        Some(_) if path.extension().is_some_and(|it| it.eq_ignore_ascii_case("txt")) => {
+            tables::is_table(path)
+        }
+        Some(_) => true,
     };
-    let paths = entries.flatten().map(|entry| entry.path());
-    let mut files: Vec<_> = paths.filter(|path| format_of(path).is_some() && !is_aside(path)).collect();
-    files.sort();
+    let (files, others): (Vec<_>, Vec<_>) = paths.into_iter().partition(is_read);
+    for other in others {
+        report.leave_out("What else is in the folder:").items.push(other.display().to_string());
+    }
     Ok(files)
 }
 

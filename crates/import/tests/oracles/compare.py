@@ -14,12 +14,24 @@ from random import Random
 
 import opendss_models
 import pandapower_models
-from truth import Truth
+from truth import Section, Truth
 
 TARGET, OUT = map(Path, sys.argv[1:3])
 MAKERS = {"dss": opendss_models.make, "json": pandapower_models.make}
 MOST_VOLTAGE_ERROR_PU = 0.002
 MOST_RELATIVE_ERROR = 0.002
+FLOOR_PU = 0.9
+
+
+def rating_range_kw(real: Section, truth: Truth, is_breaker: bool) -> tuple[float, float]:
+    """Both breakers lead to the tie, so their ratings hold at the floor. No other switch does."""
+    if not is_breaker:
+        # Further out, a switch also takes on the lines before it.
+        return 0, real.limit_kva
+    floor_pu = min(FLOOR_PU, *(it.voltage_pu - it.band_pu for it in truth.sections.values()))
+    loads = [complex(it.power.real, abs(it.power.imag)) for it in truth.sections.values()]
+    factors = [load.real / abs(load) for load in loads]
+    return real.limit_kva * floor_pu * min(factors) * 0.99, real.limit_kva * FLOOR_PU * sum(loads).real / abs(sum(loads))
 
 
 def differences(grid_path: Path, truth: Truth) -> list[str]:
@@ -38,14 +50,11 @@ def differences(grid_path: Path, truth: Truth) -> list[str]:
             found.append(f"{id} draws {power:.1f}, not {real.power:.1f}")
         if not -MOST_VOLTAGE_ERROR_PU - real.band_pu <= voltages[id] - real.voltage_pu <= MOST_VOLTAGE_ERROR_PU:
             found.append(f"{id} is at {voltages[id]:.4f} p.u., not {real.voltage_pu:.4f}")
-        # A rating is turned into kW at the whole load's power factor, and at no more than 1 p.u.
         switch = switches[real.switch]
-        kva = switch.get("rating_kw", math.inf) / truth.power_factor
-        least_kva = real.limit_kva * min(1, real.voltage_pu - real.band_pu, real.sent_pu - real.band_pu) * 0.99
-        # Further out, a switch also takes on the lines before it.
-        least_kva = least_kva if switch["kind"] == "breaker" else 0
-        if not switch.get("rating_assumed") and not least_kva <= kva <= real.limit_kva * (1 + MOST_RELATIVE_ERROR):
-            found.append(f"{real.switch} is rated {kva:.0f} kVA, not {real.limit_kva:.0f}")
+        least_kw, most_kw = rating_range_kw(real, truth, is_breaker=switch["kind"] == "breaker")
+        kw = switch.get("rating_kw", math.inf)
+        if not switch.get("rating_assumed") and not least_kw <= kw <= most_kw * (1 + MOST_RELATIVE_ERROR):
+            found.append(f"{real.switch} is rated {kw:.0f} kW, not {least_kw:.0f} to {most_kw:.0f}")
     return found
 
 

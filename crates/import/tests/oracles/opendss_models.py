@@ -1,11 +1,12 @@
 """Seeded OpenDSS scripts, which say each thing in each of the ways that OpenDSS allows."""
 
 import math
+import re
 from pathlib import Path
 from random import Random
 
 import opendssdirect as dss
-from truth import Section, Truth, power_factor
+from truth import Section, Truth
 
 KV = 12.47
 BAND_PU = 1 / 120
@@ -84,6 +85,16 @@ def is_closed(element: str) -> bool:
     return bool(dss.CktElement.Enabled() and not dss.CktElement.IsOpen(1, 0) and not dss.CktElement.IsOpen(2, 0))
 
 
+def return_to_normal(control: str, script: str) -> None:
+    """A switch control that was given a state has a normal one, whatever has moved its line since."""
+    if re.search(rf"SwtControl\.{control} .*(state|action)=", script):
+        dss.Text.Command(f"? SwtControl.{control}.normal")
+        verb = "Open" if dss.Text.Result() == "open" else "Close"
+        dss.Circuit.SetActiveElement(f"Line.{control}")
+        if dss.CktElement.Enabled():
+            dss.Text.Commands(f"{verb} Line.{control} 1\n{verb} Line.{control} 2")
+
+
 def voltage_pu(bus: str) -> float:
     if dss.Circuit.SetActiveBus(bus) < 0:
         return 0.0
@@ -105,6 +116,9 @@ def make(dice: Random, path: Path) -> Truth:
 
     dss.Basic.AllowChangeDir(False)
     dss.Text.Command(f'Redirect "{path}"')
+    for name in filter(lambda name: name != "NONE", dss.SwtControls.AllNames()):
+        return_to_normal(name, "\n".join(lines))
+    dss.Text.Command("Solve")
     live = {0}
     for n, parent in parents.items():
         live |= {n} if parent in live and is_closed(f"Line.w{n}") else set()
@@ -124,4 +138,4 @@ def make(dice: Random, path: Path) -> Truth:
         kva = 9000 if "Transformer" in parts[n] else dss.CktElement.NormalAmps() * KV * math.sqrt(3)
         bands[n] = BAND_PU if "RegControl" in parts[n] else bands[parents[n]]
         sections[f"s{n}"] = Section(f"w{n}", powers[n], voltages[parents[n]], voltages[n], kva, bands[n])
-    return Truth(sections, {"tie"}, power_factor(list(powers.values())))
+    return Truth(sections, {"tie"})

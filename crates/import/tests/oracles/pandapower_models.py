@@ -5,7 +5,7 @@ from pathlib import Path
 from random import Random
 
 import pandapower as pp
-from truth import Section, Truth, power_factor
+from truth import Section, Truth
 
 KV = 20.0
 
@@ -112,4 +112,4 @@ def make(dice: Random, path: Path) -> Truth:
         powers[row.bus] += 1e3 * row.scaling * sum(by_phase) if net.bus.in_service[row.bus] else 0
     live = [n for n in parents if not math.isnan(voltages[n])]
     sections = {f"n{n}": Section(f"{100 + n}", powers[n], voltages[parents[n]], voltages[n], limits[n]) for n in live}
-    return Truth(sections, {"tie"}, power_factor(list(powers.values())))
+    return Truth(sections, {"tie"})

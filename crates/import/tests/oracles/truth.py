@@ -21,8 +21,3 @@ class Truth:
 
     sections: dict[str, Section]
     ties: set[str]
-    power_factor: float
-
-
-def power_factor(loads: list[complex]) -> float:
-    return sum(loads).real / abs(sum(loads))

@@ -22,6 +22,8 @@ STORM_NETWORK = {"loss": 0.05, "late_share": 0.02, "late_ms": 800}
 MOST_LOSS_ERROR = 0.001
 MOST_VOLTAGE_ERROR_PU = 0.0005
 LOWEST_TRUE_PU = 0.9
+# The two batteries of IEEE 9500 are set to charge.
+CHARGING_KW = 300.0
 # Each model, with its published load in kW.
 MODELS = {
     "matpower/case16ci.m": 28700.0,
@@ -35,8 +37,8 @@ MODELS = {
     "pandapower/simbench_1-MV-urban--0-sw.json": 49707.0,
     "opendss/ieee123/123Bus/IEEE123Switches.dss": 3490.0,
     "opendss/ieee123/123Bus/IEEE123Master.dss": 3490.0,
-    "opendss/ieee9500/Master-bal-initial-config.dss": 13669.0,
-    "opendss/ieee9500/Master-unbal-initial-config.dss": 13669.0,
+    "opendss/ieee9500/Master-bal-initial-config.dss": 13669.0 + CHARGING_KW,
+    "opendss/ieee9500/Master-unbal-initial-config.dss": 13669.0 + CHARGING_KW,
     "cim/IEEE123.xml": 3490.0,
 }
 # The same feeders again, in files that the reference programs aren't given.
@@ -72,6 +74,7 @@ def check_import(model: Model, published_kw: float) -> list[str]:
         sys.exit(run.stderr)
     apart = re.findall(r"^  (?:on or above a substation bus|negative): (\S+) kW", run.stdout, re.MULTILINE)
     kw = sum(section["load_kw"] for section in json.loads(model.grid.read_text())["sections"]) + sum(map(float, apart))
+    kw -= sum(map(float, re.findall(r"^Added to sections.*: (\S+) kW", run.stdout, re.MULTILINE)))
     return [f"{model.name} has {kw:.1f} kW, and not {published_kw}"] if abs(kw - published_kw) > 0.15 else []
 
 

@@ -2,7 +2,7 @@
 
 use super::rdf::Object;
 use super::{Reader, ohms, phases_named};
-use crate::network::{Load, Supply};
+use crate::network::{Load, Shunt, Supply};
 use crate::{Error, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
@@ -34,11 +34,13 @@ impl<'a> Reader<'a> {
         let own = stated_power(object)?;
         // `pfixed` is only the part that doesn't vary.
         let power = if object.text("p").or(object.text("activePower")).is_some() {
-            own
+            // Some exports write a total of 0 beside the phases' figures.
+            by_phase.filter(|sum| own.is_some_and(|own| own.re >= 0.0 && sum.re > own.re)).or(own)
         } else {
             by_phase.or(solved).or(own)
         };
-        Ok(power.map(|power| power * self.kw_per_unit()))
+        let drawn = |power: Complex64| if power.re < 0.0 && is_motor(object) { -power } else { power };
+        Ok(power.map(|power| drawn(power) * self.kw_per_unit()))
     }
 
     pub(super) fn read_load(&mut self, object: &Object, report: &mut Report) -> Result<(), Error> {
@@ -63,6 +65,33 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
+    /// Returns whether the shunt draws power. If not, it is a capacitor.
+    pub(super) fn read_reactor(&mut self, object: &Object, report: &mut Report) -> Result<bool, Error> {
+        let admittance = |holder: &Object, [g, b]: [&str; 2]| -> Result<Complex64, Error> {
+            Ok(Complex64::new(holder.number(g)?.unwrap_or(0.0), holder.number(b)?.unwrap_or(0.0)))
+        };
+        let stated = [object.number("sections")?, object.number("normalSections")?];
+        let sections = stated.into_iter().flatten().reduce(f64::max).or(object.number("maximumSections")?);
+        let mut siemens = admittance(object, ["gPerSection", "bPerSection"])? * sections.unwrap_or(1.0);
+        for point in self.graph.parts(object, "NonlinearShuntCompensatorPoint") {
+            if point.number("sectionNumber")? <= sections.or(Some(f64::INFINITY)) {
+                siemens += admittance(point, ["g", "b"])?;
+            }
+        }
+        let siemens = Complex64::new(siemens.re.max(0.0), siemens.im.min(0.0));
+        if siemens == Complex64::ZERO || !(self.is_available(object, report)? & self.is_connected(object)?) {
+            return Ok(false);
+        }
+        let [bus] = self.ends(object)?;
+        self.network.shunts.push(Shunt {
+            id: object.name().into(),
+            place: object.place.clone(),
+            bus,
+            siemens,
+        });
+        Ok(true)
+    }
+
     pub(super) fn read_injections(&mut self, all: &[&'a Object], report: &mut Report) -> Result<(), Error> {
         let mut holds = all.iter().map(|it| holds_voltage(it)).collect::<Result<Vec<_>, _>>()?;
         if !holds.contains(&true)
@@ -82,6 +111,10 @@ impl<'a> Reader<'a> {
             match holds {
                 true if is_live => self.read_supply(object)?,
                 true => report.dead_supply(&object.place, object.name()),
+                false if is_motor(object) => {
+                    report.taken_as_load(&object.place, object.name());
+                    self.read_load(object, report)?
+                }
                 // Exports differ on the sign of a machine's or an inverter's output.
                 false if kw > 0.0 && !crate::read::lists(super::known::OFF, &object.class) => {
                     report.taken_as_load(&object.place, object.name());
@@ -142,7 +175,10 @@ impl<'a> Reader<'a> {
                 .error(format!("{} is set to {voltage_pu:.3} times its nominal voltage", object.name())));
         }
         let ohms = if object.class == "EnergySource" { ohms(object)? } else { Complex64::ZERO };
-        self.network.supplies.push(Supply { ohms, ..Supply::new(bus, voltage_pu) });
+        let unit = graph.follow(object, "GeneratingUnit").map(|it| it.number("maxOperatingP")).transpose()?;
+        let limits = [object.number("maxP")?, object.number("ratedS")?, unit.flatten()].into_iter().flatten();
+        let kva = limits.filter(|&limit| limit > 0.0).fold(f64::INFINITY, f64::min) * self.kw_per_unit();
+        self.network.supplies.push(Supply { ohms, kva, ..Supply::new(bus, voltage_pu) });
         Ok(())
     }
 
@@ -177,6 +213,11 @@ impl<'a> Reader<'a> {
         };
         Ok(control.number(field)?.map(|value| value * scale))
     }
+}
+
+fn is_motor(object: &Object) -> bool {
+    object.class == "SynchronousMachine"
+        && object.choice("operatingMode").or(object.choice("type")) == Some("motor")
 }
 
 fn holds_voltage(object: &Object) -> Result<bool, Error> {

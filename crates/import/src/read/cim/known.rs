@@ -8,7 +8,7 @@ use crate::read::lists;
 const LABELS: &str = "name mRID description aliasName shortName localName energyIdentCodeEic aggregate Location \
     EquipmentContainer BaseVoltage PSRType Names Substation TopologicalNode ConnectivityNode ConductingEquipment Terminal \
     Terminals Equipment OperationalLimitSet OperationalLimitType sequenceNumber endNumber PhaseImpedance \
-    ACLineSegment Switch EnergyConsumer PowerTransformer TransformerTank TransformerEnd TransformerTankInfo \
+    ACLineSegment Switch ProtectedSwitch EnergyConsumer PowerTransformer TransformerTank TransformerEnd TransformerTankInfo \
     FromTransformerEnd ToTransformerEnd EnergisedEnd GroundedEnds TapChanger RatioTapChangerTable LoadGroup \
     LoadResponse EnergySchedulingType GeneratingUnit PowerSystemResources zPosition networkAnalysisEnabled";
 
@@ -16,12 +16,13 @@ const LABELS: &str = "name mRID description aliasName shortName localName energy
 const SETTINGS: &str = "b g bch gch b0 g0 b0ch g0ch r0 x0 r2 x2 rn xn rground xground grounded phaseAngleClock \
     connectionKind phaseConnection vectorGroup voltageAngle angle shortCircuitEndTemperature temperature retained \
     breakingCapacity inTransitTime switchOnCount switchOnDate phaseSide2 closed phase conductorCount length \
-    emergencyS shortTermS insulationU leakageImpedanceZero lossZero loss basePower energisedEndStep groundedEndStep \
+    emergencyS shortTermS insulationU leakageImpedanceZero lossZero loss basePower excitingCurrentZero energisedEndVoltage energisedEndStep groundedEndStep \
     isPartOfGeneratorUnit operationalValuesConsidered initialDelay subsequentDelay ltcFlag lowStep highStep ctRatio neutralU \
     tculControlMode discrete monitoredPhase reversible orderedPhases phases maxLimitVoltage minLimitVoltage pfixedPct qfixedPct \
     governorSCD minP minQ maxQ referencePriority ikSecond voltageFactor maxInitialSymShCCurrent \
     minInitialSymShCCurrent maxR0ToX0Ratio minR0ToX0Ratio maxR1ToX1Ratio minR1ToX1Ratio maxZ0ToZ1Ratio minZ0ToZ1Ratio \
-    direction acceptableDuration isInfiniteDuration limitType kind";
+    gmr radius coreRadius coreStrandCount strandCount material insulated insulationMaterial insulationThickness \
+    sizeDescription rAC25 rAC50 rAC75 rDC20 direction acceptableDuration isInfiniteDuration limitType kind";
 
 /// Equipment that is off, whatever its settings.
 pub const OFF: &str = "SynchronousMachine PowerElectronicsConnection LinearShuntCompensator NonlinearShuntCompensator \

@@ -12,6 +12,12 @@ const MOST_CONDUCTORS: usize = 12;
 impl Reader<'_> {
     pub(super) fn read_line(&mut self, object: &Object, report: &mut Report) -> Result<(), Error> {
         let mut line = self.branch(object, "ACLineSegmentPhase", "phase", report)?;
+        let mut wires =
+            self.graph.parts(object, "ACLineSegmentPhase").map(|wire| wire.choice("phase")).peekable();
+        if wires.peek().is_some() && wires.all(|phase| phase == Some("N")) || self.is_on_neutral(object) {
+            report.neutral(&line.place, &line.id);
+            return Ok(());
+        }
         let phases = line.phases.0.count_ones() as usize;
         let own = object.text("r").or(object.text("x")).is_some().then_some(ohms(object)?);
         let codes = ["PerLengthImpedance", "PhaseImpedance", "SequenceImpedance"];
@@ -65,20 +71,38 @@ impl Reader<'_> {
     pub(super) fn limits(&self, object: &Object, terminals: &[&Object]) -> Result<Vec<Rating>, Error> {
         let graph = self.graph;
         let holders = terminals.iter().copied().chain([object]);
-        let sets = holders.flat_map(|it| {
-            graph.parts(it, "OperationalLimitSet").chain(graph.follow(it, "OperationalLimitSet"))
-        });
-        let mut limits =
-            Vec::from_iter(object.number("ratedCurrent")?.filter(|&amps| amps > 0.0).map(Rating::Amps));
+        let sets = holders.flat_map(|it| graph.related(it, "OperationalLimitSet", "OperationalLimitSet"));
+        let mut limits = vec![];
+        for rated in self.datasheets(object).into_iter().chain([object]) {
+            limits.extend(rated.number("ratedCurrent")?.filter(|&amps| amps > 0.0).map(Rating::Amps));
+        }
         for limit in sets.flat_map(|set| graph.referrers(set)) {
             let rating: fn(f64, f64) -> Rating = match limit.class.as_str() {
                 "CurrentLimit" => |amps, _| Rating::Amps(amps),
                 "ApparentPowerLimit" | "ActivePowerLimit" => |power, scale| Rating::Kva(power * scale),
                 _ => continue,
             };
-            let value = limit.number("normalValue")?.or(limit.number("value")?).filter(|&value| value > 0.0);
-            limits.extend(value.map(|value| rating(value, self.kw_per_unit())));
+            for field in ["normalValue", "value"] {
+                let value = limit.number(field)?.filter(|&value| value > 0.0);
+                limits.extend(value.map(|value| rating(value, self.kw_per_unit())));
+            }
         }
         Ok(limits)
+    }
+
+    /// The catalogue entries of the equipment, and of the wires of its phases.
+    fn datasheets<'a>(&'a self, object: &'a Object) -> Vec<&'a Object> {
+        let graph = self.graph;
+        let wires =
+            graph.parts(object, "ACLineSegmentPhase").filter(|wire| wire.choice("phase") != Some("N"));
+        let mut sheets = vec![];
+        for holder in wires.chain([object]) {
+            sheets.extend(
+                ["AssetDatasheet", "WireInfo"].iter().filter_map(|field| graph.follow(holder, field)),
+            );
+            let assets = graph.related(holder, "Assets", "Asset");
+            sheets.extend(assets.into_iter().filter_map(|asset| graph.follow(asset, "AssetInfo")));
+        }
+        sheets
     }
 }

@@ -4,10 +4,11 @@ mod injection;
 mod known;
 mod line;
 mod rdf;
+mod switch;
 mod transformer;
 
 use super::files::Allowance;
-use crate::network::{Branch, Bus, Duty, Network, Switch};
+use crate::network::{Branch, Bus, Duty, Network};
 use crate::{Error, Place, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
@@ -43,7 +44,7 @@ pub fn read(paths: &[PathBuf], allowance: &mut Allowance, report: &mut Report) -
         buses: HashMap::new(),
         kv_per_unit: if in_volts { 1e-3 } else { 1.0 },
     };
-    let (mut injections, mut shunts) = (vec![], 0);
+    let (mut injections, mut capacitors) = (vec![], 0);
     for object in graph.objects() {
         match object.class.as_str() {
             "ACLineSegment" | "SeriesCompensator" | "EquivalentBranch" => reader.read_line(object, report)?,
@@ -61,9 +62,11 @@ pub fn read(paths: &[PathBuf], allowance: &mut Allowance, report: &mut Report) -
             | "EquivalentInjection"
             | "SynchronousMachine"
             | "PowerElectronicsConnection" => injections.push(object),
-            "LinearShuntCompensator" | "NonlinearShuntCompensator" | "StaticVarCompensator" => shunts += 1,
-            "ConnectivityNode" | "TopologicalNode" | "BusbarSection" | "Junction" | "Ground"
-            | "GroundDisconnector" => {}
+            "LinearShuntCompensator" | "NonlinearShuntCompensator" | "StaticVarCompensator" => {
+                capacitors += usize::from(!reader.read_reactor(object, report)?)
+            }
+            "Ground" | "GroundDisconnector" => reader.read_earth(object)?,
+            "ConnectivityNode" | "TopologicalNode" | "BusbarSection" | "Junction" => {}
             class
                 if graph
                     .parts(object, "Terminal")
@@ -75,8 +78,9 @@ pub fn read(paths: &[PathBuf], allowance: &mut Allowance, report: &mut Report) -
         }
     }
     reader.read_injections(&injections, report)?;
+    graph.check_repeats()?;
     known::audit(&graph, report);
-    report.shunts(shunts);
+    report.capacitors(capacitors);
     Ok(reader.network)
 }
 
@@ -102,7 +106,8 @@ impl<'a> Reader<'a> {
         let node = node.ok_or_else(|| {
             terminal.place.error(format!("terminal {} is joined to no node in the model", terminal.name()))
         })?;
-        let new = || self.network.add_bus(Bus { id: node.name().into(), ..Bus::default() });
+        let new =
+            || self.network.add_bus(Bus { id: node.name().into(), key: node.id.clone(), ..Bus::default() });
         Ok(*self.buses.entry(&node.id).or_insert_with(new))
     }
 
@@ -140,12 +145,17 @@ impl<'a> Reader<'a> {
                 .collect();
         }
         Ok(Branch {
+            key: object.id.clone(),
             phases: if codes.is_empty() { Phases::ABC } else { phases_named(&codes) },
             ratings: self.limits(object, &self.graph.parts(object, "Terminal").collect::<Vec<_>>())?,
             available: self.is_available(object, report)?,
             closed: self.is_connected(object)?,
             ..Branch::new(object.name(), object.place.clone(), self.ends(object)?)
         })
+    }
+
+    fn is_on_neutral(&self, object: &Object) -> bool {
+        self.graph.parts(object, "Terminal").any(|terminal| terminal.choice("phases") == Some("N"))
     }
 
     fn is_connected(&self, object: &Object) -> Result<bool, Error> {
@@ -169,19 +179,5 @@ impl<'a> Reader<'a> {
                 .about(&object.place, object.name());
         }
         Ok(normally)
-    }
-
-    fn read_switch(&mut self, object: &Object, duty: Duty, report: &mut Report) -> Result<(), Error> {
-        let branch = self.branch(object, "SwitchPhase", "phaseSide1", report)?;
-        let poles = self.graph.parts(object, "SwitchPhase").map(|pole| pole.flag("normalOpen"));
-        let by_pole = poles.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().reduce(|a, b| a && b);
-        let open_now = object.flag("open")?;
-        let closed = !object.flag("normalOpen")?.or(by_pole).or(open_now).unwrap_or(false) && branch.closed;
-        if open_now == Some(closed) {
-            report.not_in_normal_state(&object.place, object.name(), closed);
-        }
-        let switch = Switch { duty, locked: object.flag("locked")? == Some(true), ..Switch::default() };
-        self.network.branches.push(Branch { switch: Some(switch), closed, ..branch });
-        Ok(())
     }
 }

@@ -21,6 +21,8 @@ struct Field {
     name: Box<str>,
     /// For a reference, its target's id.
     value: Box<str>,
+    /// The number of its file.
+    file: usize,
     is_read: Cell<bool>,
 }
 
@@ -76,12 +78,22 @@ pub struct Graph {
     by_id: HashMap<String, usize>,
     /// The objects that refer to each id.
     referrers: HashMap<String, Vec<usize>>,
+    files: Vec<Place>,
+    /// Each field that was given again with another value: its object, its own number there, and the second place.
+    repeats: Vec<(usize, usize, Place)>,
 }
 
 /// One object may be `_X`, `#_X` and `urn:uuid:X` in different places.
 fn bare_id(reference: &str) -> &str {
     let id = reference.rsplit('#').next().unwrap_or_default();
     id.trim_start_matches("urn:uuid:").trim_start_matches('_')
+}
+
+fn differ(a: &str, b: &str) -> bool {
+    match (a.parse::<f64>(), b.parse::<f64>()) {
+        (Ok(a), Ok(b)) => a != b,
+        _ => !a.eq_ignore_ascii_case(b),
+    }
 }
 
 /// The file's text, in the encoding that it declares.
@@ -111,6 +123,7 @@ impl Graph {
         let mut tags = 0;
         for path in paths {
             let (file, text) = (Place::file(path), declared_text(path, allowance)?);
+            graph.files.push(file.clone());
             tags += text.matches('<').count();
             if tags > MAX_TAGS {
                 return Err(file.error(format!(
@@ -143,7 +156,12 @@ impl Graph {
         };
         let class = element.tag_name().name();
         let index = *self.by_id.entry(id.into()).or_insert_with(|| {
-            self.objects.push(Object { class: class.into(), place, id: id.into(), fields: vec![] });
+            self.objects.push(Object {
+                class: class.into(),
+                place: place.clone(),
+                id: id.into(),
+                fields: vec![],
+            });
             self.objects.len() - 1
         });
         let object = &mut self.objects[index];
@@ -161,9 +179,38 @@ impl Graph {
                 referrers.push(index);
             }
             let name = field.tag_name().name().rsplit('.').next().unwrap_or_default();
-            let value = target.or(field.text()).unwrap_or_default().trim().into();
-            object.fields.push(Field { name: name.into(), value, is_read: Cell::new(false) });
+            let (value, file) = (target.or(field.text()).unwrap_or_default().trim(), self.files.len() - 1);
+            if let Some(first) = object.fields.iter().position(|it| &*it.name == name) {
+                let earlier = &object.fields[first];
+                // One file may refer to many objects under one name.
+                if differ(&earlier.value, value) && (target.is_none() || earlier.file != file) {
+                    self.repeats.push((index, first, place.clone()));
+                }
+            }
+            object.fields.push(Field {
+                name: name.into(),
+                value: value.into(),
+                file,
+                is_read: Cell::new(false),
+            });
         }
+    }
+
+    /// Refuses a field that has been read, and that has two values. Nothing says which holds.
+    pub fn check_repeats(&self) -> Result<(), Error> {
+        for (object, field, place) in &self.repeats {
+            let (object, first) = (&self.objects[*object], &self.objects[*object].fields[*field]);
+            if first.is_read.get() && &*first.name != "name" {
+                return Err(place.error(format!(
+                    "`{}` of {} is given twice, and is {} in {}: name the files of one snapshot, at peak load",
+                    first.name,
+                    object.name(),
+                    first.value,
+                    self.files[first.file]
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
@@ -172,6 +219,13 @@ impl Graph {
 
     pub fn follow(&self, object: &Object, field: &str) -> Option<&Object> {
         self.by_id.get(object.text(field)?).map(|&index| &self.objects[index])
+    }
+
+    /// The objects that it refers to under this name, and those of this class that refer to it.
+    pub fn related<'a>(&'a self, object: &Object, field: &str, class: &'a str) -> Vec<&'a Object> {
+        let named = object.fields.iter().filter(|it| &*it.name == field).inspect(|it| it.is_read.set(true));
+        let targets = named.filter_map(|it| self.by_id.get(&*it.value)).map(|&index| &self.objects[index]);
+        targets.chain(self.parts(object, class)).collect()
     }
 
     pub fn referrers<'a>(&'a self, object: &Object) -> impl Iterator<Item = &'a Object> + use<'a> {

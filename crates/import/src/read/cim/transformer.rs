@@ -13,6 +13,20 @@ struct Winding<'a> {
     data: &'a Object,
 }
 
+impl Winding<'_> {
+    fn code(&self) -> Option<&str> {
+        self.end.choice("orderedPhases").or(self.end.choice("phases"))
+    }
+
+    fn is_between_phases(&self) -> bool {
+        self.code().is_some_and(|code| code.len() == 2 && phases_named(code).0.count_ones() == 2)
+    }
+
+    fn kva(&self, kw_per_unit: f64) -> Result<Option<f64>, Error> {
+        Ok(self.data.number("ratedS")?.filter(|&power| power > 0.0).map(|power| power * kw_per_unit))
+    }
+}
+
 impl<'a> Reader<'a> {
     pub(super) fn read_transformer(
         &mut self,
@@ -61,11 +75,7 @@ impl<'a> Reader<'a> {
             let volts = winding.data.number("ratedU")?.filter(|&volts| volts > 0.0);
             volts.ok_or_else(|| winding.data.place.error(format!("{} has no ratedU", winding.data.name())))
         };
-        let phases = first
-            .end
-            .choice("orderedPhases")
-            .or(first.end.choice("phases"))
-            .map_or(Phases::ABC, phases_named);
+        let phases = first.code().map_or(Phases::ABC, phases_named);
         let bank = self.graph.follow(unit, "PowerTransformer");
         let available =
             self.is_available(unit, report)? & bank.map_or(Ok(true), |it| self.is_available(it, report))?;
@@ -77,16 +87,10 @@ impl<'a> Reader<'a> {
                 continue;
             }
             reached.push(ends);
-            let mut ratings = vec![];
-            for winding in [first, other] {
-                let kva = winding
-                    .data
-                    .number("ratedS")?
-                    .filter(|&power| power > 0.0)
-                    .map(|power| power * self.kw_per_unit());
-                ratings.extend(kva.map(Rating::Kva));
-            }
-            if let (2, Some(&Rating::Kva(kva))) = (reached.len(), ratings.first()) {
+            let first_kva = first.kva(self.kw_per_unit())?;
+            let kva = [first_kva, other.kva(self.kw_per_unit())?];
+            let mut ratings: Vec<Rating> = kva.into_iter().flatten().map(Rating::Kva).collect();
+            if let (2, Some(kva)) = (reached.len(), first_kva) {
                 report.shared_winding(&unit.place, unit.name(), kva);
             }
             let rated_kv = [rated(first)? * self.kv_per_unit, rated(other)? * self.kv_per_unit];
@@ -101,17 +105,55 @@ impl<'a> Reader<'a> {
                 }));
             }
             let ohms = self.leakage_ohms(first, other, rated_kv[0] / rated_kv[1])?;
+            // A regulator holds the second end of its branch.
+            let order = if self.is_sensed(first.end, other.end)? { [1, 0] } else { [0, 1] };
+            let sides = order.map(|side| [first, other][side]);
+            let transformer = Transformer {
+                no_load: if reached.len() == 1 { self.no_load(&windings)? } else { Complex64::ZERO },
+                shared_kva: first_kva.filter(|_| others.len() > 1),
+                ..self.taps(sides.map(|it| it.end), order.map(|side| rated_kv[side]), report)?
+            };
             self.network.branches.push(Branch {
+                key: unit.id.clone(),
                 phases,
                 impedance: Impedance::PerUnit(ohms / rated_kv[0].powi(2)),
                 ratings,
-                transformer: Some(self.taps([first.end, other.end], rated_kv, report)?),
+                transformer: Some(transformer.connected(sides.map(Winding::is_between_phases))),
                 available,
                 closed,
-                ..Branch::new(unit.name(), unit.place.clone(), ends)
+                ..Branch::new(unit.name(), unit.place.clone(), order.map(|side| ends[side]))
             });
         }
         Ok(())
+    }
+
+    /// Whether a tap changer on either of these ends is controlled by the voltage at the bus of the first.
+    fn is_sensed(&mut self, end: &Object, other: &Object) -> Result<bool, Error> {
+        let graph = self.graph;
+        let changers = [end, other].into_iter().flat_map(|it| graph.parts(it, "RatioTapChanger"));
+        let controls = changers.filter_map(|changer| graph.follow(changer, "TapChangerControl"));
+        let bus = self.bus_of_end(end)?;
+        let mut terminals = controls.filter_map(|control| graph.follow(control, "Terminal"));
+        Ok(terminals.any(|terminal| self.bus_at(terminal).is_ok_and(|sensed| sensed == bus)))
+    }
+
+    /// The kW and kvar that the core draws.
+    fn no_load(&self, windings: &[Winding]) -> Result<Complex64, Error> {
+        let mut power = Complex64::ZERO;
+        for winding in windings {
+            let kv = winding.data.number("ratedU")?.unwrap_or(0.0) * self.kv_per_unit;
+            let cores = self.graph.related(winding.end, "CoreAdmittance", "TransformerCoreAdmittance");
+            let core = cores.first().copied().unwrap_or(winding.end);
+            let [g, b] = [core.number("g")?, core.number("b")?].map(|it| it.unwrap_or(0.0).abs());
+            power += Complex64::new(g, b) * kv * kv * 1e3;
+            if let Some(test) = self.graph.parts(winding.data, "NoLoadTest").next() {
+                let kw = test.number("loss")?.unwrap_or(0.0).abs();
+                let share = test.number("excitingCurrent")?.unwrap_or(0.0) / 100.0;
+                let kva = share * winding.kva(self.kw_per_unit())?.unwrap_or(0.0);
+                power += Complex64::new(kw, (kva * kva - kw * kw).max(0.0).sqrt());
+            }
+        }
+        Ok(power)
     }
 
     fn bus_of_end(&mut self, end: &Object) -> Result<usize, Error> {
@@ -173,7 +215,7 @@ impl<'a> Reader<'a> {
                 None => report.assume("These keep their saved taps, since their targets aren't voltages of the second winding:").about(&changer.place, changer.name()),
             }
         }
-        Ok(Transformer { rated_kv, tap, regulation })
+        Ok(Transformer { regulation, ..Transformer::new(rated_kv, tap) })
     }
 
     fn step(&self, changer: &Object) -> Result<Option<f64>, Error> {
@@ -224,6 +266,15 @@ impl<'a> Reader<'a> {
         let reverse_pu = per_unit("reverseTargetValue")?.or(Some(target_pu));
         let reverse_pu = if control.flag("reversible")? == Some(true) { reverse_pu } else { None };
         let band_pu = per_unit("targetDeadband")?.unwrap_or(0.0);
-        Ok(Some(Regulation { target_pu, band_pu, compensation_ohms, taps, reverse_pu, may_reverse: false }))
+        let (may_reverse, side_is_known) = (false, control.text("Terminal").is_some());
+        Ok(Some(Regulation {
+            target_pu,
+            band_pu,
+            compensation_ohms,
+            taps,
+            reverse_pu,
+            may_reverse,
+            side_is_known,
+        }))
     }
 }

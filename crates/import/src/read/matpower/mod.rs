@@ -15,6 +15,8 @@ use table::{Row, Table, as_scalar};
 
 const SLACK: f64 = 3.0;
 const ISOLATED: f64 = 4.0;
+/// The column of `mpc.gen`, from 0.
+const PMAX: usize = 8;
 
 pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Result<Network, Error> {
     let file = Place::file(path);
@@ -31,9 +33,9 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     }
     report.assume("Every branch is a switch, and one with status 0 is a tie.");
 
-    let mut network = Network::new(&super::stem(path), &file);
+    let mut network = Network { rates_power: true, ..Network::new(&super::stem(path), &file) };
     let mut by_number = HashMap::new();
-    for (place, [number, kind, mw, mvar, _, _, _, _, _, kv]) in buses.iter().cloned() {
+    for (place, [number, kind, mw, mvar, shunt_mw, shunt_mvar, _, _, _, kv]) in buses.iter().cloned() {
         if kv <= 0.0 {
             return Err(
                 place.error(format!("bus {number} has no baseKV, so its impedances can't be put in ohms"))
@@ -44,13 +46,20 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
             return Err(place.error(format!("bus {number} is listed twice")));
         }
         let power = Complex64::new(mw, mvar) * 1e3 * mw_scale;
+        // `Gs` is drawn, and `Bs` is given.
+        let shunt = Complex64::new(shunt_mw.max(0.0), (-shunt_mvar).max(0.0)) * 1e3 * mw_scale;
+        if shunt != Complex64::ZERO && kind != ISOLATED {
+            let id = format!("the shunt at bus {number}");
+            report.taken_as_load(&place, &id);
+            network.loads.push(Load::new(id, place.clone(), bus, shunt));
+        }
         if kind == ISOLATED {
             report.out_of_service(&place, &format!("bus {number}"), power.re);
         } else {
             network.loads.push(Load::new(format!("bus {number}"), place, bus, power));
         }
     }
-    report.shunts(buses.iter().filter(|(_, bus)| bus[4] != 0.0 || bus[5] != 0.0).count());
+    report.capacitors(buses.iter().filter(|(_, bus)| bus[4] < 0.0 || bus[5] > 0.0).count());
     let bus_numbered = |number: f64, place: &Place| {
         by_number
             .get(&number.to_bits())
@@ -65,10 +74,15 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
         report.assume("The case lists no generators, so each reference bus is a supply.");
         set_pu.extend(buses.iter().map(|(_, bus)| bus[7]).enumerate());
     }
-    for (place, [number, mw, mvar, _, _, voltage_pu, _, status]) in generators {
+    let most_mw = variables[".gen"].iter().map(|row| row.cells.get(PMAX).copied().filter(|&mw| mw > 0.0));
+    let mut limits_kva = HashMap::new();
+    for ((place, [number, mw, mvar, _, _, voltage_pu, _, status]), most_mw) in
+        generators.into_iter().zip(most_mw)
+    {
         let bus = bus_numbered(number, &place)?;
         if status > 0.0 && kind(bus) == SLACK {
             set_pu.insert(bus, voltage_pu);
+            *limits_kva.entry(bus).or_insert(0.0) += most_mw.unwrap_or(f64::INFINITY) * 1e3 * mw_scale;
         } else if status > 0.0 && mw < 0.0 && kind(bus) != ISOLATED {
             let id = format!("the generator at bus {number}");
             report.taken_as_load(&place, &id);
@@ -80,7 +94,10 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     // As in MATPOWER, a reference bus with no generator in service supplies nothing.
     for bus in (0..buses.len()).filter(|&bus| kind(bus) == SLACK) {
         match set_pu.get(&bus) {
-            Some(&voltage_pu) => network.supplies.push(Supply::new(bus, voltage_pu)),
+            Some(&voltage_pu) => {
+                let kva = limits_kva.get(&bus).copied().unwrap_or(f64::INFINITY);
+                network.supplies.push(Supply { kva, ..Supply::new(bus, voltage_pu) });
+            }
             None => report.dead_supply(&buses[bus].0, &format!("bus {}", network.buses[bus].id)),
         }
     }
@@ -96,11 +113,8 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
             ratings: Vec::from_iter(
                 (mva > 0.0 && mva.is_finite()).then_some(Rating::Kva(mva * 1e3 * mw_scale)),
             ),
-            transformer: (rated_kv[0] != rated_kv[1] || tap != 1.0).then_some(Transformer {
-                rated_kv,
-                tap,
-                regulation: None,
-            }),
+            transformer: (rated_kv[0] != rated_kv[1] || tap != 1.0)
+                .then_some(Transformer::new(rated_kv, tap)),
             switch: Switch::implied(),
             closed: status > 0.0,
             available: ends.iter().all(|&bus| kind(bus) != ISOLATED),

@@ -9,10 +9,13 @@ use powerio_dist::dss::{Scanner, Value, VarMap};
 use std::collections::HashMap;
 
 const OPTIONS_READ: &str = "year mode loadmodel loadmult %growth allocationfactors voltagebases controlmode \
-    defaultbasefrequency cfactors";
+    defaultbasefrequency cfactors genmult";
 
 /// The value of `enabled` that follows what `like` copied.
 pub const COPIED: &str = "yes_copied";
+
+/// Stands for the active object after a statement that edits many.
+const UNKNOWN: &str = "<unknown>";
 
 /// Objects go by `class.name`, in lower case.
 #[derive(Default)]
@@ -24,6 +27,13 @@ pub struct History {
     pub options: Options,
     /// The object that each statement edits, if any.
     pub subjects: Vec<String>,
+    /// The number of the statement that makes each object, and of the last that may edit each object or class.
+    made: HashMap<String, usize>,
+    touched: HashMap<String, usize>,
+    /// The statements that solve the circuit with its controls at work.
+    solves: Vec<usize>,
+    /// The last statement that changes a flow, other than by a regulator.
+    last_change: Option<(usize, Place)>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +48,7 @@ pub struct Move {
 
 pub struct Options {
     pub load_multiplier: f64,
+    pub generator_multiplier: f64,
     pub year: f64,
     pub growth_percent: f64,
     pub hertz: f64,
@@ -50,6 +61,7 @@ impl Default for Options {
         let voltage_bases_kv = vec![];
         Options {
             load_multiplier: 1.0,
+            generator_multiplier: 1.0,
             year: 0.0,
             growth_percent: 2.5,
             hertz: 60.0,
@@ -64,7 +76,14 @@ impl History {
         let (mut history, mut active) = (History::default(), String::new());
         let vars = &statements.vars;
         for (when, statement) in statements.list.iter_mut().enumerate() {
-            let subject = subject(statement, &active, vars);
+            let mut subject = subject(statement, &active, vars);
+            if lists("? dump set", &statement.verb) && !history.places.contains_key(&subject) {
+                subject.clear();
+            } else if subject.starts_with(UNKNOWN) {
+                let cause = "it isn't clear which object this goes on with: name it with `Edit`";
+                return Err(statement.place.error(cause));
+            }
+            let loading = history.options.loading();
             match statement.verb.as_str() {
                 "new" => _ = history.places.entry(subject.clone()).or_insert(statement.place.clone()),
                 "edit" | "more" | "m" | "~" | "" | "select" | "batchedit" | "var" | "buscoords"
@@ -80,6 +99,7 @@ impl History {
                         None => format!("edit \"{subject}\" enabled={}", verb == "enable"),
                     }
                 }
+                "?" | "dump" if !subject.is_empty() => statement.text = format!("select \"{subject}\""),
                 "set" | "solve" => history.options.set(statement, vars, report)?,
                 verb if lists(known::COMMANDS, verb) => {}
                 _ => {
@@ -95,12 +115,57 @@ impl History {
                     enable_copy(&mut statement.text);
                 }
             }
-            if !subject.is_empty() {
+            history.note_order(statement, &subject, when, vars);
+            if loading != history.options.loading() {
+                history.last_change = Some((when, statement.place.clone()));
+            }
+            if statement.verb == "batchedit" || subject.ends_with(".*") {
+                active = UNKNOWN.into();
+            } else if !subject.is_empty() {
                 active.clone_from(&subject);
             }
             history.subjects.push(subject);
         }
         Ok(history)
+    }
+
+    fn note_order(&mut self, statement: &Statement, subject: &str, when: usize, vars: &VarMap) {
+        let batch = params(&statement.text, vars).nth(1).map(|it| it.value.text.to_lowercase());
+        let edited = match statement.verb.as_str() {
+            "solve" if !self.options.controls_are_off => return self.solves.push(when),
+            "batchedit" => class_of(batch.as_deref().unwrap_or_default()),
+            "new" | "edit" | "more" | "m" | "~" | "" | "open" | "close" | "enable" | "disable" => {
+                subject.trim_end_matches(".*")
+            }
+            _ => return,
+        };
+        self.made.entry(edited.into()).or_insert(when);
+        self.touched.insert(edited.into(), when);
+        if lists(known::ELEMENTS, class_of(edited)) && !lists("transformer regcontrol", class_of(edited)) {
+            self.last_change = Some((when, statement.place.clone()));
+        }
+    }
+
+    fn last_touched(&self, object: &str) -> usize {
+        [object, class_of(object)].iter().filter_map(|&it| self.touched.get(it).copied()).max().unwrap_or(0)
+    }
+
+    /// For a regulator that ends up idle: whether a `Solve` set its taps before that, and nothing has set them since.
+    pub fn has_frozen_taps(&self, control: &str, is_stopped: bool, transformer: &str) -> Result<bool, Error> {
+        let made = self.made.get(control).copied().unwrap_or(0);
+        let stopped = if is_stopped { self.last_touched(control) } else { usize::MAX };
+        let Some(&solved) = self.solves.iter().rfind(|&&when| made < when && when < stopped) else {
+            return Ok(false);
+        };
+        if self.last_touched(transformer) > solved {
+            return Ok(false);
+        }
+        match self.last_change.as_ref().filter(|(when, _)| *when > solved) {
+            Some((_, place)) => Err(place.error(format!(
+                "this changes the circuit after the taps of {transformer} were solved and frozen: set its taps here, or leave its control on"
+            ))),
+            None => Ok(true),
+        }
     }
 
     fn switch(
@@ -132,6 +197,10 @@ impl History {
 }
 
 impl Options {
+    fn loading(&self) -> [f64; 4] {
+        [self.load_multiplier, self.generator_multiplier, self.year, self.growth_percent]
+    }
+
     fn set(&mut self, statement: &mut Statement, vars: &VarMap, report: &mut Report) -> Result<(), Error> {
         let mut edits = String::new();
         for option in params(&statement.text, vars).skip(1) {
@@ -140,6 +209,8 @@ impl Options {
             let starts = |start: &str| option.value.text.to_lowercase().starts_with(start);
             match in_full(&written, OPTIONS_READ) {
                 "loadmult" => self.load_multiplier = number()?,
+                "genmult" => self.generator_multiplier = number()?,
+                "object" | "element" => edits += &format!("\nselect \"{}\"", option.value.text),
                 "year" => self.year = number()?.round(),
                 "%growth" => self.growth_percent = number()?,
                 "defaultbasefrequency" => self.hertz = number()?,
@@ -183,6 +254,20 @@ fn subject(statement: &Statement, active: &str, vars: &VarMap) -> String {
         "" => words.next().and_then(|word| Some(word.name?.rsplit_once('.')?.0.into())),
         "new" | "edit" | "select" | "open" | "close" | "enable" | "disable" => {
             words.nth(1).map(|it| it.value.text)
+        }
+        // These make an object the active one, as they do in OpenDSS.
+        "?" => Some(
+            words.nth(1).and_then(|it| Some(it.value.text.rsplit_once('.')?.0.into())).unwrap_or_default(),
+        ),
+        "dump" => Some(words.nth(1).map(|it| it.value.text).unwrap_or_default()),
+        "set" => {
+            let selects = |name: &String| lists("object element", &name.to_lowercase());
+            Some(
+                words
+                    .find(|it| it.name.as_ref().is_some_and(selects))
+                    .map(|it| it.value.text)
+                    .unwrap_or_default(),
+            )
         }
         _ => return String::new(),
     };

@@ -3,39 +3,79 @@
 use super::script::Script;
 use crate::network::{Impedance, SQRT_3};
 use num_complex::Complex64;
-use powerio_dist::dss::RawObject;
+use powerio_dist::dss::{RawObject, Value};
 
 fn last_of<'a>(object: &'a RawObject, names: &[&str]) -> Option<&'a str> {
     object.props.iter().filter_map(|it| it.name.as_deref()).rfind(|name| names.contains(name))
 }
 
-fn complex(script: &Script, object: &RawObject, name: &str) -> Option<Complex64> {
-    let parts = object.get(name)?.to_vector(Some(&script.raw.vars)).ok()?;
+fn pair(script: &Script, value: &Value) -> Option<Complex64> {
+    let parts = value.to_vector(Some(&script.raw.vars)).ok()?;
     Some(Complex64::new(*parts.first()?, *parts.get(1)?))
 }
 
-/// In the positive sequence, at `kv` from line to line.
-pub fn of_source(script: &Script, source: &RawObject, kv: f64) -> Complex64 {
-    let number = |name, default| script.number(source, name).unwrap_or(default);
-    let of_fault = |mva: f64| Complex64::from_polar(kv * kv / mva, number("x1r1", 4.0).atan());
-    let given = |name| complex(script, source, name).unwrap_or_default();
-    match last_of(source, &["mvasc3", "mvasc1", "isc3", "isc1", "r1", "x1", "r0", "x0", "z1", "puz1"]) {
-        Some("isc3" | "isc1") => of_fault(SQRT_3 * kv * number("isc3", 10_041.0) / 1e3),
-        Some("r1" | "x1" | "r0" | "x0") => Complex64::new(number("r1", 1.65), number("x1", 6.6)),
-        Some("z1") => given("z1"),
-        Some("puz1") => given("puz1") * kv * kv / number("basemva", 100.0),
-        _ => of_fault(number("mvasc3", 2000.0)),
+/// Which of a source's figures the others follow from.
+#[derive(Clone, Copy, PartialEq)]
+enum Basis {
+    FaultMva,
+    FaultAmps,
+    Ohms,
+    PerUnit(Complex64),
+}
+
+/// In the positive sequence. OpenDSS works out the other figures after each statement, and a later one may make any of
+/// them the basis, so the statements are replayed. `to_line` turns `basekv` into kV from line to line.
+pub fn of_source(script: &Script, source: &RawObject, to_line: f64) -> Complex64 {
+    let vars = Some(&script.raw.vars);
+    let (mut kv, mut x_over_r, mut base_mva) = (115.0 * to_line, 4.0_f64, 100.0);
+    let (mut mva, mut amps, mut basis) = (2000.0, 10_041.0, Basis::FaultMva);
+    let mut ohms = Complex64::from_polar(115.0 * 115.0 / mva, x_over_r.atan());
+    let mut start = 0;
+    for end in source.edit_bounds() {
+        for property in source.props.get(start..end).unwrap_or_default() {
+            let number = property.value.to_f64(vars).unwrap_or_default();
+            match property.name.as_deref().unwrap_or_default() {
+                "basekv" => kv = number * to_line,
+                "x1r1" => x_over_r = number,
+                "basemva" => base_mva = number,
+                "mvasc3" => (mva, basis) = (number, Basis::FaultMva),
+                "mvasc1" => basis = Basis::FaultMva,
+                "isc3" => (amps, basis) = (number, Basis::FaultAmps),
+                "isc1" => basis = Basis::FaultAmps,
+                "r1" => (ohms.re, basis) = (number, Basis::Ohms),
+                "x1" => (ohms.im, basis) = (number, Basis::Ohms),
+                "z1" => (ohms, basis) = (pair(script, &property.value).unwrap_or_default(), Basis::Ohms),
+                "puz1" => basis = Basis::PerUnit(pair(script, &property.value).unwrap_or_default()),
+                "r0" | "x0" | "z0" | "z2" if !matches!(basis, Basis::PerUnit(_)) => basis = Basis::Ohms,
+                _ => {}
+            }
+        }
+        ohms = match basis {
+            Basis::FaultMva => Complex64::from_polar(kv * kv / mva, x_over_r.atan()),
+            Basis::FaultAmps => Complex64::from_polar(kv * 1e3 / SQRT_3 / amps, x_over_r.atan()),
+            Basis::Ohms => ohms,
+            Basis::PerUnit(z) => z * kv * kv / base_mva,
+        };
+        (mva, amps) = (kv * kv / ohms.norm(), kv * 1e3 / SQRT_3 / ohms.norm());
+        start = end;
     }
+    ohms
+}
+
+const REACTOR_SIZES: [&str; 7] = ["x", "lmh", "kvar", "z", "z1", "rmatrix", "xmatrix"];
+
+pub fn is_given_in_kvar(reactor: &RawObject) -> bool {
+    last_of(reactor, &REACTOR_SIZES).is_none_or(|size| size == "kvar")
 }
 
 pub fn of_reactor(script: &Script, reactor: &RawObject, phases: usize) -> Option<Impedance> {
     let number = |name, default| script.number(reactor, name).unwrap_or(default);
     let with = |x: f64| Complex64::new(number("r", 0.0), x);
-    let own = match last_of(reactor, &["x", "lmh", "kvar", "z", "z1", "rmatrix", "xmatrix"]) {
+    let own = match last_of(reactor, &REACTOR_SIZES) {
         Some("x") => with(number("x", 0.0)),
         Some("lmh") => with(number("lmh", 0.0) / 1e3 * std::f64::consts::TAU * script.history.options.hertz),
         Some("kvar") => with(number("kv", 12.47).powi(2) * 1e3 / number("kvar", 100.0)),
-        Some(name @ ("z" | "z1")) => complex(script, reactor, name)?,
+        Some(name @ ("z" | "z1")) => pair(script, reactor.get(name)?)?,
         Some(_) => {
             let rows = |name| {
                 reactor.get(name).and_then(|it| it.to_rows(Some(&script.raw.vars)).ok()).unwrap_or_default()

@@ -15,17 +15,17 @@ pub const COMMANDS: &str = "save show plot reset dump help quit ? panel sample a
 const OPTIONS: &str = "maxiterations maxiter maxcontroliter miniterations tolerance algorithm loadmodel earthmodel \
     editor datapath casename demandinterval diverbose overloadreport voltexceptionreport showexport showreports log \
     tracecontrol trapezoidal normvminpu normvmaxpu emergvminpu emergvmaxpu hour sec time number stepsize h random \
-    genmult genkw genpf capkvar addtype zonelock ueweight lossweight ueregs lossregs keeplist reduceoption \
+    genkw genpf capkvar addtype zonelock ueweight lossweight ueregs lossregs keeplist reduceoption \
     pricesignal pricecurve daisysize nodewidth bus harmonics defaultdaily defaultyearly recorder eventlogdefault";
 
 /// Classes that can be disabled, and whose state is read.
 pub const ELEMENTS: &str = "line load transformer autotrans reactor capacitor vsource generator pvsystem storage \
-    indmach012 regcontrol swtcontrol relay recloser fuse";
+    indmach012 fault regcontrol swtcontrol relay recloser fuse";
 
 /// Meters, catalogues, curves, protection settings, and what is off with its controls.
 const OTHER_CLASSES: &str = "monitor energymeter sensor spectrum tcc_curve xycurve loadshape tshape priceshape \
     growthshape wiredata cndata tsdata linespacing linegeometry relay recloser fuse capacitor capcontrol generator \
-    windgen pvsystem storage storagecontroller invcontrol expcontrol gendispatcher";
+    windgen pvsystem storage storagecontroller fault invcontrol expcontrol gendispatcher";
 
 const ON_ANY: &str = "enabled basefreq spectrum faultrate pctperm repair emergamps seasons ratings linetype";
 
@@ -44,8 +44,8 @@ fn properties(class: &str) -> Option<[&'static str; 2]> {
         ],
         "transformer" | "autotrans" | "xfmrcode" => [
             "phases windings wdg kv kva tap %r kvs kvas taps %rs xhl xht xlt xhx xxt x12 x13 x23 xscarray %loadloss \
-            maxtap mintap normhkva",
-            "bus buses conn conns rneut xneut thermal n m flrise hsrise %noloadloss %imag emerghkva sub subname numtaps \
+            maxtap mintap normhkva %noloadloss %imag",
+            "bus buses conn conns rneut xneut thermal n m flrise hsrise emerghkva sub subname numtaps \
             ppm_antifloat ppm bank xfmrcode xrconst leadlag wdgcurrents core rdcohms normamps",
         ],
         "vsource" => [

@@ -82,6 +82,17 @@ fn has_actual_shape(load: &RawObject, script: &Script) -> bool {
         .any(|flag| flag.to_bool())
 }
 
+/// What a store draws, if it is set to charge.
+fn charging_kw(unit: &RawObject, script: &Script) -> Option<f64> {
+    let setting = unit.props.iter().rfind(|it| matches!(it.name.as_deref(), Some("kw" | "state")));
+    let setting = setting.filter(|_| unit.class == "storage")?;
+    if setting.name.as_deref() == Some("kw") {
+        return script.number(unit, "kw").filter(|&kw| kw < 0.0).map(f64::abs);
+    }
+    let share = script.number(unit, "%charge").unwrap_or(100.0) / 100.0;
+    setting.value.text.starts_with(['c', 'C']).then(|| script.number(unit, "kwrated").unwrap_or(25.0) * share)
+}
+
 impl Reader<'_> {
     pub(super) fn read_loads(&mut self, report: &mut Report) {
         let (script, options) = (self.script, &self.script.history.options);
@@ -136,11 +147,16 @@ impl Reader<'_> {
                 .into_iter()
                 .find_map(|name| script.number(unit, name))
                 .unwrap_or(0.0);
-            if kw < 0.0 && unit.class == "generator" {
+            if let Some(kw) = charging_kw(unit, script) {
+                report.taken_as_load(&script.place(unit), &unit.name);
+                self.add_load(unit, Complex64::new(kw, 0.0), report);
+            } else if kw < 0.0 && unit.class == "generator" {
                 report.taken_as_load(&script.place(unit), &unit.name);
                 let at_factor = || kvar_at(kw, script.number(unit, "pf").unwrap_or(0.88));
                 let kvar = script.number(unit, "kvar").unwrap_or_else(at_factor);
-                self.add_load(unit, -Complex64::new(kw, kvar), report);
+                let is_fixed = unit.get("status").is_some_and(|status| status.text.starts_with(['f', 'F']));
+                let multiplier = if is_fixed { 1.0 } else { script.history.options.generator_multiplier };
+                self.add_load(unit, -Complex64::new(kw, kvar) * multiplier, report);
             } else {
                 generated_kw.push(kw.abs());
             }

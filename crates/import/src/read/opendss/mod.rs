@@ -5,12 +5,16 @@ mod impedance;
 mod known;
 mod kron;
 mod load;
+mod protection;
 mod script;
+mod shunt;
 mod statements;
 mod switching;
 mod transformer;
+mod variables;
 
 use super::files::Allowance;
+use super::lists;
 use crate::network::{
     Branch, Bus, Duty, Impedance, Network, OPENDSS_AMPS, Rating, SQRT_3, Supply, Switch, level,
 };
@@ -26,6 +30,7 @@ use switching::Switching;
 
 /// `switch=yes` sets a token impedance below this, which only keeps OpenDSS's matrix regular.
 const TOKEN_OHMS: f64 = 0.005;
+const WIRES: &str = "wire wires cncable cncables tscable tscables";
 
 struct Reader<'a> {
     script: &'a Script,
@@ -45,7 +50,7 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     let network = Network { levels_kv, may_hold_default_amps: true, ..Network::new(name, &file) };
     let mut reader = Reader {
         script: &script,
-        switching: Switching::read(&script, report),
+        switching: Switching::read(&script, report)?,
         network,
         buses: HashMap::new(),
     };
@@ -57,6 +62,7 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     reader.read_lines(report);
     reader.read_transformers(report)?;
     reader.read_series_devices(report);
+    reader.read_faults();
     reader.read_loads(report);
     reader.read_generation(report);
     Ok(reader.network)
@@ -66,8 +72,8 @@ fn phases_of(nodes: impl IntoIterator<Item = i32>) -> Phases {
     Phases(nodes.into_iter().filter(|node| (1..=3).contains(node)).fold(0, |set, node| set | 1 << (node - 1)))
 }
 
-fn phases_at(terminals: &[String]) -> Phases {
-    phases_of(terminals.iter().filter_map(|node| node.parse().ok()))
+fn nodes_at(terminals: &[String]) -> Vec<i32> {
+    terminals.iter().map(|node| node.parse().unwrap_or(0)).collect()
 }
 
 impl Reader<'_> {
@@ -80,10 +86,20 @@ impl Reader<'_> {
         !self.switching.open.contains(&key(object))
     }
 
-    fn branch(&mut self, object: &RawObject, buses: [&str; 2], phases: Phases) -> Branch {
-        let ends = buses.map(|name| self.bus(name));
+    /// Of an object's conductors, each given by its node, those that carry a phase and are closed.
+    fn live_conductors(&self, object: &RawObject, nodes: &[i32]) -> Vec<usize> {
+        let open = self.switching.open_poles.get(&key(object));
+        let is_open = |index: usize| open.is_some_and(|poles| poles.contains(&(index + 1)));
+        (0..nodes.len()).filter(|&index| (1..=3).contains(&nodes[index]) && !is_open(index)).collect()
+    }
+
+    fn branch(&mut self, object: &RawObject, buses: [&str; 2], nodes: &[i32]) -> Branch {
+        let (ends, key) = (buses.map(|name| self.bus(name)), key(object));
         Branch {
-            phases,
+            key: object.class.clone(),
+            phases: phases_of(self.live_conductors(object, nodes).into_iter().map(|index| nodes[index])),
+            ratings: self.switching.amps.get(&key).into_iter().flatten().copied().map(Rating::Amps).collect(),
+            reclose_ms: self.switching.reclose_ms.get(&key).cloned().unwrap_or_default(),
             closed: self.is_closed(object),
             ..Branch::new(&object.name, self.script.place(object), ends)
         }
@@ -103,7 +119,9 @@ impl Reader<'_> {
             let nominal_kv = level(kv, &self.network.levels_kv);
             self.network.buses[bus].kv = Some(nominal_kv);
             let supply = Supply::new(bus, script.number(source, "pu").unwrap_or(1.0) * kv / nominal_kv);
-            self.network.supplies.push(Supply { ohms: impedance::of_source(script, source, kv), ..supply });
+            self.network
+                .supplies
+                .push(Supply { ohms: impedance::of_source(script, source, to_line), ..supply });
         }
     }
 
@@ -112,6 +130,9 @@ impl Reader<'_> {
         let codes: HashMap<_, _> = circuit.line_codes().iter().map(|code| (&code.name, code)).collect();
         let lines: HashMap<_, _> = circuit.lines().iter().map(|line| (&line.name, line)).collect();
         for object in self.script.raw.of_class("line") {
+            if self.read_earth_switch(object) {
+                continue;
+            }
             let line = lines.get(&object.name).and_then(|&line| Some((line, *codes.get(&line.linecode)?)));
             let Some(mut branch) =
                 line.map(|(line, code)| self.line(object, line, code)).or_else(|| self.bare(object, report))
@@ -128,26 +149,56 @@ impl Reader<'_> {
                 }
             }
             branch.switch = self.switching.switches.get(&key(object)).copied().or(branch.switch);
+            self.add_conductor(branch, report);
+        }
+    }
+
+    fn add_conductor(&mut self, branch: Branch, report: &mut Report) {
+        if branch.phases == Phases::NONE {
+            report.neutral(&branch.place, &branch.id);
+        } else {
             self.network.branches.push(branch);
         }
     }
 
     fn line(&mut self, object: &RawObject, line: &DistLine, code: &DistLineCode) -> Branch {
-        let phases = phases_at(&line.terminal_map_from);
-        let conductors = code.n_conductors.min(phases.0.count_ones() as usize);
-        let entry =
-            |i: usize, j: usize| Complex64::new(code.r_series[i][j], code.x_series[i][j]) * line.length;
-        let library =
-            ["linecode", "geometry"].map(|class| self.script.raw.find(class, &object.get(class)?.text));
-        let is_stated = library.into_iter().flatten().chain([object]).any(|it| it.get("normamps").is_some());
+        let nodes = nodes_at(&line.terminal_map_from);
+        let mut live = self.live_conductors(object, &nodes);
+        live.retain(|&conductor| conductor < code.n_conductors);
+        let entry = |i: usize, j: usize| {
+            Complex64::new(code.r_series[live[i]][live[j]], code.x_series[live[i]][live[j]]) * line.length
+        };
+        let mut branch = self.branch(object, [&line.bus_from, &line.bus_to], &nodes);
+        branch.impedance = Impedance::of_line(live.len(), entry);
         let amps = line.extras.get("normamps").and_then(|amps| amps.as_f64());
-        Branch {
-            impedance: Impedance::of_line(conductors, entry),
-            ratings: Vec::from_iter(
-                amps.filter(|&amps| amps > 0.0 && (is_stated || amps != OPENDSS_AMPS)).map(Rating::Amps),
-            ),
-            ..self.branch(object, [&line.bus_from, &line.bus_to], phases)
+        let is_real = |&amps: &f64| amps > 0.0 && (amps != OPENDSS_AMPS || self.states_amps(object));
+        branch.ratings.extend(amps.filter(is_real).map(Rating::Amps));
+        branch
+    }
+
+    /// Whether a line gives its ampacity, or its code, its geometry or any of their wires does.
+    fn states_amps(&self, line: &RawObject) -> bool {
+        let raw = &self.script.raw;
+        let library = ["linecode", "geometry"].map(|class| {
+            raw.find(if class == "geometry" { "linegeometry" } else { class }, &line.get(class)?.text)
+        });
+        let mut holders: Vec<&RawObject> = library.into_iter().flatten().chain([line]).collect();
+        let properties = holders.clone().into_iter().flat_map(|holder| &holder.props);
+        for property in properties.filter(|it| it.name.as_deref().is_some_and(|name| lists(WIRES, name))) {
+            for name in property.value.to_string_list(Some(&raw.vars)) {
+                holders.extend(
+                    ["wiredata", "cndata", "tsdata"].iter().filter_map(|class| raw.find(class, &name)),
+                );
+            }
         }
+        holders.iter().any(|holder| holder.get("normamps").is_some())
+    }
+
+    /// The node of each of its phases at one terminal.
+    fn nodes(&self, object: &RawObject, terminal: &str) -> Vec<i32> {
+        let count = self.script.number(object, "phases").unwrap_or(3.0).clamp(1.0, 3.0) as usize;
+        let written = object.get(terminal).map(|bus| bus.to_bus_spec().nodes).unwrap_or_default();
+        (0..count).map(|i| written.get(i).copied().unwrap_or(i as i32 + 1)).collect()
     }
 
     /// An object between two buses, from its script alone.
@@ -156,12 +207,11 @@ impl Reader<'_> {
         if from.name.eq_ignore_ascii_case(&to.name) {
             return None;
         }
-        let count = self.script.number(object, "phases").unwrap_or(3.0).clamp(1.0, 3.0) as usize;
-        let phases = phases_of((0..count).map(|i| from.nodes.get(i).copied().unwrap_or(i as i32 + 1)));
-        let mut branch = self.branch(object, [&from.name, &to.name], phases);
+        let mut branch = self.branch(object, [&from.name, &to.name], &self.nodes(object, "bus1"));
         branch
             .ratings
             .extend(self.script.number(object, "normamps").filter(|&amps| amps > 0.0).map(Rating::Amps));
+        let count = branch.phases.0.count_ones() as usize;
         match impedance::of_reactor(self.script, object, count).filter(|_| object.class == "reactor") {
             Some(impedance) => branch.impedance = impedance,
             None => report.no_impedance(&branch.place, &branch.id),
@@ -170,13 +220,15 @@ impl Reader<'_> {
     }
 
     fn read_series_devices(&mut self, report: &mut Report) {
-        let mut shunts = 0;
+        let mut capacitors = 0;
         for object in self.script.raw.of_class("reactor").chain(self.script.raw.of_class("capacitor")) {
-            match self.bare(object, report) {
-                Some(branch) => self.network.branches.push(branch),
-                None => shunts += 1,
+            let is_series = !self.ends_on_earth(object, "bus2");
+            match is_series.then(|| self.bare(object, report)).flatten() {
+                Some(branch) => self.add_conductor(branch, report),
+                None if object.class == "reactor" => self.read_shunt_reactor(object),
+                None => capacitors += 1,
             }
         }
-        report.shunts(shunts);
+        report.capacitors(capacitors);
     }
 }

@@ -1,5 +1,6 @@
 //! A script's statements in the order that they run, with its redirects followed and its comments gone.
 
+use super::variables::Variables;
 use crate::read::files::Allowance;
 use crate::{Error, Place};
 use powerio_dist::dss::{Param, Scanner, VarMap};
@@ -26,6 +27,7 @@ pub struct Statement {
 pub struct Statements {
     pub list: Vec<Statement>,
     pub vars: VarMap,
+    variables: Variables,
     redirects: usize,
 }
 
@@ -60,8 +62,16 @@ impl Statements {
                 in_comment = !line.contains("*/");
                 continue;
             }
-            let (place, words) = (file.line(number), params(line, &self.vars).take(100).collect::<Vec<_>>());
+            let line = self.variables.settle(line);
+            let (place, words) = (file.line(number), params(&line, &self.vars).take(100).collect::<Vec<_>>());
             let Some(first) = words.first() else { continue };
+            if let Some(name) = words.iter().find_map(|word| self.variables.outdated_in(&word.value.text))
+                && !first.value.text.eq_ignore_ascii_case("var")
+            {
+                return Err(place.error(format!(
+                    "a variable here is worked out from {name}, which has changed since: give each value its own name"
+                )));
+            }
             let written = first.value.text.to_lowercase();
             let verb = if first.name.is_some() { "" } else { in_full(&written, FIRST_COMMANDS) };
             let named =
@@ -99,7 +109,7 @@ impl Statements {
             if self.list.len() == MAX_STATEMENTS {
                 return Err(place.error(format!("a script may have at most {MAX_STATEMENTS} statements")));
             }
-            self.list.push(Statement { place, folder: folder.clone(), verb: verb.into(), text: line.into() });
+            self.list.push(Statement { place, folder: folder.clone(), verb: verb.into(), text: line });
         }
         Ok(folder)
     }

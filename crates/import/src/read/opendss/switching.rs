@@ -1,9 +1,10 @@
 //! What `Open`, `Close` and the controls leave open, and which lines the controls make switches of.
 
 use super::history::Move;
+use super::protection;
 use super::script::{Script, key};
-use crate::Report;
 use crate::network::{Duty, Switch};
+use crate::{Error, Report};
 use powerio_dist::dss::{RawObject, Value};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -21,7 +22,15 @@ pub struct Switching {
     pub switches: HashMap<String, Switch>,
     /// In the normal layout.
     pub open: HashSet<String>,
+    /// Of what is closed, the conductors that are not, from 1.
+    pub open_poles: HashMap<String, BTreeSet<usize>>,
+    pub reclose_ms: HashMap<String, Vec<f64>>,
+    /// The current that blows its fuse or trips its relay.
+    pub amps: HashMap<String, Vec<f64>>,
 }
+
+/// A fuse's or relay's setting is a current, or else a multiple of a curve that is drawn in amperes.
+const LEAST_AMPS: f64 = 5.0;
 
 /// The last value of any of these properties. The library doesn't know most controls, so it leaves names shortened.
 fn last<'a>(control: &'a RawObject, names: &[&str]) -> Option<&'a Value> {
@@ -35,9 +44,9 @@ fn closes(value: &Value) -> bool {
 }
 
 impl Switching {
-    pub fn read(script: &Script, report: &mut Report) -> Switching {
-        let (mut switching, mut moves, mut normals) =
-            (Switching::default(), script.history.moves.clone(), HashMap::new());
+    pub fn read(script: &Script, report: &mut Report) -> Result<Switching, Error> {
+        let (mut switching, mut moves) = (Switching::default(), script.history.moves.clone());
+        let (mut normals, mut implied_normals) = (HashMap::new(), HashMap::new());
         for (class, duty) in CONTROLS {
             for control in script.raw.of_class(class) {
                 let unnamed = control.props.first().filter(|it| it.name.is_none()).map(|it| &it.value);
@@ -58,35 +67,68 @@ impl Switching {
                         .about(&script.place(control), key(control));
                     continue;
                 }
-                for setting in
-                    ["ratedcurrent", "phasetrip"].into_iter().filter(|it| control.get(it).is_some())
-                {
-                    report.not_read(&script.place(control), format!("`{setting}`"), &key(control));
-                }
-                let switch = switching.switches.entry(worked.clone()).or_default();
-                switch.duty = duty;
-                switch.locked |= class == "swtcontrol" && control.get("lock").is_some_and(Value::to_bool);
+                switching.fit(control, duty, &worked, script, report)?;
+                implied_normals.extend(implied_normal(control).map(|closed| (worked.clone(), closed)));
                 normals.extend(last(control, &["normal"]).map(|normal| (worked, closes(normal))));
             }
         }
         for object in &script.raw.objects {
             let key = key(object);
             let phases = script.number(object, "phases").unwrap_or(3.0).clamp(1.0, 3.0) as usize;
-            let open_poles = moves.remove(&key).map_or(0, |moves| open_poles(moves, phases));
-            let present = open_poles < phases && script.is_enabled(object);
-            let normal = normals.get(&key).copied().unwrap_or(present);
-            if present && open_poles > 0 {
-                report
-                    .assume("These have only some poles open, and are taken as closed:")
-                    .about(&script.place(object), &object.name);
+            let open_poles = open_poles(moves.remove(&key).unwrap_or_default(), phases);
+            let present = open_poles.len() < phases && script.is_enabled(object);
+            let implied = implied_normals.get(&key).filter(|_| script.is_enabled(object));
+            let normal = normals.get(&key).or(implied).copied().unwrap_or(present);
+            if normal && present && !open_poles.is_empty() {
+                report.open_poles(&script.place(object), &object.name);
+                switching.open_poles.insert(key.clone(), open_poles);
             }
             if normal != present {
                 report.not_in_normal_state(&script.place(object), &object.name, normal);
             }
             switching.open.extend((!normal).then_some(key));
         }
-        switching
+        Ok(switching)
     }
+
+    /// Gives what a control works its duty, its dead times and its limit.
+    fn fit(
+        &mut self,
+        control: &RawObject,
+        duty: Duty,
+        worked: &str,
+        script: &Script,
+        report: &mut Report,
+    ) -> Result<(), Error> {
+        for setting in ["ratedcurrent", "phasetrip"].into_iter().filter(|it| control.get(it).is_some()) {
+            match script.number(control, setting).filter(|&amps| amps >= LEAST_AMPS) {
+                Some(amps) => self.amps.entry(worked.into()).or_default().push(amps),
+                None => report.not_read(&script.place(control), format!("`{setting}`"), &key(control)),
+            }
+        }
+        let switch = self.switches.entry(worked.into()).or_default();
+        switch.locked |= is_locked(control);
+        if duty == Duty::FaultBreak {
+            let Some(dead_ms) = protection::dead_times_ms(control, script, report)? else { return Ok(()) };
+            let longest = self.reclose_ms.entry(worked.into()).or_default();
+            if dead_ms.iter().sum::<f64>() > longest.iter().sum() {
+                *longest = dead_ms;
+            }
+        }
+        switch.duty = duty;
+        Ok(())
+    }
+}
+
+fn is_locked(control: &RawObject) -> bool {
+    control.class == "swtcontrol" && control.get("lock").is_some_and(Value::to_bool)
+}
+
+/// A switch control that gives no `Normal` has the state that it was last given as its normal one.
+fn implied_normal(control: &RawObject) -> Option<bool> {
+    last(control, &["state", "action"])
+        .filter(|_| control.class == "swtcontrol" && !is_locked(control))
+        .map(closes)
 }
 
 fn moves_by(control: &RawObject, script: &Script) -> Vec<Move> {
@@ -105,13 +147,13 @@ fn moves_by(control: &RawObject, script: &Script) -> Vec<Move> {
             .collect();
     }
     // An action waits for the solution.
-    let runs = script.is_enabled(control) && !control.get("lock").is_some_and(Value::to_bool);
+    let runs = script.is_enabled(control) && !is_locked(control);
     let action = last(control, &["state", "action"]).filter(|_| runs && control.get("action").is_some());
     let state = control.get("state").map(|state| at(edited, closes(state)));
     state.into_iter().chain(action.map(|action| at(usize::MAX, closes(action)))).collect()
 }
 
-fn open_poles(mut moves: Vec<Move>, phases: usize) -> usize {
+fn open_poles(mut moves: Vec<Move>, phases: usize) -> BTreeSet<usize> {
     moves.sort_by_key(|it| it.when);
     let mut open = BTreeSet::new();
     for Move { terminal, conductor, closed, .. } in moves {
@@ -119,5 +161,5 @@ fn open_poles(mut moves: Vec<Move>, phases: usize) -> usize {
             _ = if closed { open.remove(&(pole, terminal)) } else { open.insert((pole, terminal)) };
         }
     }
-    open.into_iter().map(|(pole, _)| pole).collect::<BTreeSet<_>>().len()
+    open.into_iter().map(|(pole, _)| pole).collect()
 }

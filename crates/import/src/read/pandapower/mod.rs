@@ -4,9 +4,12 @@ mod known;
 mod tables;
 
 use super::files::Allowance;
-use crate::network::{Branch, Bus, Duty, Impedance, Load, Network, Rating, Supply, Switch, Transformer};
+use crate::network::{
+    Branch, Bus, Duty, Impedance, Load, Network, Rating, Regulation, Supply, Switch, Transformer,
+};
 use crate::{Error, Place, Report};
 use num_complex::Complex64;
+use serde_json::Value;
 use std::collections::HashMap;
 use std::path::Path;
 use tables::{Row, Tables};
@@ -47,7 +50,12 @@ impl<'a> Reader<'a> {
     fn branch(&self, row: &Row, columns: [&str; 2]) -> Result<Branch, Error> {
         let [(from, from_live), (to, to_live)] = [self.bus(row, columns[0])?, self.bus(row, columns[1])?];
         let (closed, available) = (row.is("in_service") && row.is("closed"), from_live && to_live);
-        Ok(Branch { closed, available, ..Branch::new(row.id(), row.place.clone(), [from, to]) })
+        Ok(Branch {
+            key: row.key(),
+            closed,
+            available,
+            ..Branch::new(row.id(), row.place.clone(), [from, to])
+        })
     }
 
     fn add_element(&mut self, kind: &'a str, row: &Row, branch: Branch) {
@@ -59,7 +67,13 @@ impl<'a> Reader<'a> {
 
     fn read_buses(&mut self, report: &mut Report) -> Result<(), Error> {
         for row in self.tables.rows("bus") {
-            let bus = Bus { id: row.id(), kv: Some(row.number("vn_kv")?), xy: row.xy(), ..Bus::default() };
+            let bus = Bus {
+                id: row.id(),
+                key: row.key(),
+                kv: Some(row.number("vn_kv")?),
+                xy: row.xy(),
+                ..Bus::default()
+            };
             self.buses.insert(row.index, (self.network.add_bus(bus), row.is("in_service")));
             if !row.is("in_service") {
                 report
@@ -119,15 +133,52 @@ impl<'a> Reader<'a> {
         let per_unit = Complex64::new(r, (z * z - r * r).max(0.0).sqrt()) / (mva * row.factor("parallel"));
         let rated_kv = [row.number("vn_hv_kv")?, row.number(&format!("vn_{side}_kv"))?];
         let tap = raised(row, side) / raised(row, "hv");
+        // With no ratio of its own, a transformer with a tap changer is a regulator, whatever it is set to.
+        let has_taps = row.optional("tap_step_percent").is_some_and(|percent| percent != 0.0);
+        let regulates =
+            row.says("oltc") || (has_taps && rated_kv[0] == rated_kv[1]) || self.has_tap_control(row);
+        let first_kva = row.optional("sn_hv_mva").map(|mva| mva * 1e3);
+        let kw = row.optional("pfe_kw").unwrap_or(0.0).max(0.0);
+        let kva = row.optional("i0_percent").unwrap_or(0.0) / 100.0 * first_kva.unwrap_or(mva * 1e3);
+        let no_load = Complex64::new(kw, (kva * kva - kw * kw).max(0.0).sqrt()) * row.factor("parallel");
+        let transformer = Transformer {
+            regulation: regulates.then_some(Regulation::held_at(tap)),
+            no_load: if side == "mv" { Complex64::ZERO } else { no_load },
+            shared_kva: first_kva,
+            ..Transformer::new(rated_kv, tap)
+        };
         Ok(Branch {
             impedance: Impedance::PerUnit(per_unit * raised(row, side).powi(2)),
             ratings: vec![Rating::Kva(mva * 1e3 * usable(row))],
-            transformer: Some(Transformer { rated_kv, tap, regulation: None }),
+            transformer: Some(transformer),
             ..self.branch(row, ["hv_bus", &format!("{side}_bus")])?
         })
     }
 
+    fn has_tap_control(&self, transformer: &Row) -> bool {
+        let controllers = self.tables.rows("controller").iter().filter_map(Row::object);
+        controllers.filter(|(class, _)| class.contains("Tap")).any(|(_, control)| {
+            let mut indices = ["element_index", "tid"].iter().map(|name| &control[name]);
+            indices.any(|index| whole(index) == Some(transformer.index))
+        })
+    }
+
+    /// The switches that are fuses, each with its amperes.
+    fn fuses(&self) -> Result<HashMap<i64, Option<f64>>, Error> {
+        let mut fuses = HashMap::new();
+        for row in self.tables.rows("protection") {
+            let unreadable = || row.place.error("this protection's `object` names no switch");
+            let (class, device) = row.object().ok_or_else(unreadable)?;
+            if class == "Fuse" {
+                let switch = whole(&device["switch_index"]).ok_or_else(unreadable)?;
+                fuses.insert(switch, device["rated_i_a"].as_f64());
+            }
+        }
+        Ok(fuses)
+    }
+
     fn read_switches(&mut self, report: &mut Report) -> Result<(), Error> {
+        let fuses = self.fuses()?;
         let rows = self.tables.rows("switch");
         if rows.is_empty() {
             report
@@ -146,6 +197,7 @@ impl<'a> Reader<'a> {
                 _ => self.cut_in(row)?,
             };
             let duty = match row.text("type") {
+                _ if fuses.contains_key(&row.index) => Duty::Manual,
                 "CB" => Duty::FaultBreak,
                 "DS" => Duty::Manual,
                 "LBS" | "LS" | "" => Duty::LoadBreak,
@@ -158,10 +210,11 @@ impl<'a> Reader<'a> {
                     Duty::LoadBreak
                 }
             };
-            let rating = row.optional("in_ka").filter(|&ka| ka > 0.0).map(|ka| Rating::Amps(ka * 1e3));
+            let amps = [row.optional("in_ka").map(|ka| ka * 1e3), fuses.get(&row.index).copied().flatten()];
             self.network.branches.push(Branch {
                 switch: Switch::of(duty),
-                ratings: Vec::from_iter(rating),
+                key: row.key(),
+                ratings: amps.into_iter().flatten().filter(|&amps| amps > 0.0).map(Rating::Amps).collect(),
                 ..branch
             });
         }
@@ -175,8 +228,8 @@ impl<'a> Reader<'a> {
         let ends = ends
             .ok_or_else(|| row.place.error(format!("element {element} doesn't end at this switch's bus")))?;
         let (first, side) = ends[0];
-        let Branch { id, ends: was, available, .. } = self.network.branches[first].clone();
-        let point = self.network.add_bus(Bus { id, auxiliary: true, ..self.network.buses[bus].clone() });
+        let Branch { id, key, ends: was, available, .. } = self.network.branches[first].clone();
+        let point = self.network.add_bus(Bus { id, key, auxiliary: true, ..self.network.buses[bus].clone() });
         ends.iter().for_each(|&(branch, side)| self.network.branches[branch].ends[side] = point);
         let available = available || ends.iter().any(|&(branch, _)| self.network.branches[branch].available);
         Ok(Branch {
@@ -197,7 +250,25 @@ impl<'a> Reader<'a> {
                 }
             }
         }
-        report.shunts(self.tables.rows("shunt").iter().filter(|row| row.is("in_service")).count());
+        self.read_shunts(report)
+    }
+
+    fn read_shunts(&mut self, report: &mut Report) -> Result<(), Error> {
+        let mut capacitors = 0;
+        for row in self.tables.rows("shunt").iter().filter(|row| row.is("in_service")) {
+            let (bus, is_live) = self.bus(row, "bus")?;
+            let [mw, mvar] = ["p_mw", "q_mvar"].map(|column| row.optional(column).unwrap_or(0.0));
+            let rated_pu =
+                row.optional("vn_kv").zip(self.network.buses[bus].kv).map_or(1.0, |(own, kv)| own / kv);
+            let power =
+                Complex64::new(mw.max(0.0), mvar.max(0.0)) * 1e3 * row.factor("step") / rated_pu.powi(2);
+            capacitors += usize::from(mvar < 0.0);
+            if is_live && power != Complex64::ZERO {
+                report.taken_as_load(&row.place, &row.id());
+                self.add_load(row, bus, power);
+            }
+        }
+        report.capacitors(capacitors);
         Ok(())
     }
 
@@ -214,12 +285,19 @@ impl<'a> Reader<'a> {
                 let columns: &[&str] =
                     if table == "asymmetric_sgen" { &["p_a_mw", "p_b_mw", "p_c_mw"] } else { &["p_mw"] };
                 let kw = columns.iter().filter_map(|column| row.optional(column)).sum::<f64>() * 1e3;
+                // Storage counts what it draws, and the others what they give.
+                let drawn = if table == "storage" { 1.0 } else { -1.0 };
                 match (table == "ext_grid" || row.says("slack"), row.is("in_service") && bus_is_live) {
-                    (true, true) => self.network.supplies.push(Supply::new(bus, row.factor("vm_pu"))),
+                    (true, true) => {
+                        let limits =
+                            ["max_p_mw", "sn_mva"].into_iter().filter_map(|column| row.optional(column));
+                        let kva = limits.filter(|&mva| mva > 0.0).fold(f64::INFINITY, f64::min) * 1e3;
+                        self.network.supplies.push(Supply { kva, ..Supply::new(bus, row.factor("vm_pu")) });
+                    }
                     (true, false) => report.dead_supply(&row.place, &row.id()),
-                    (false, true) if kw < 0.0 && table != "storage" => {
+                    (false, true) if kw * drawn > 0.0 => {
                         report.taken_as_load(&row.place, &row.id());
-                        self.add_load(row, bus, -power_kva(row)?);
+                        self.add_load(row, bus, power_kva(row)? * drawn);
                     }
                     (false, true) => generated_kw.push(kw.abs()),
                     (false, false) => {}
@@ -229,6 +307,12 @@ impl<'a> Reader<'a> {
         report.generation(&generated_kw);
         Ok(())
     }
+}
+
+/// A Python or a NumPy integer.
+fn whole(value: &Value) -> Option<i64> {
+    let value = value.get("_object").unwrap_or(value);
+    value.as_i64().or_else(|| value.as_str()?.parse().ok())
 }
 
 /// How many times one circuit's rating the branch may carry.

@@ -206,7 +206,6 @@ impl Row {
                 .iter()
                 .any(|known| lists(known, column))
                 || lists(known::TABLES_OFF, &self.table)
-                || (column == "max_p_mw" && &*self.table == "load")
                 || (column == "max_loading_percent" && self.optional(column) >= Some(100.0))
         };
         for (column, _) in
@@ -248,7 +247,22 @@ impl Row {
 
     pub fn id(&self) -> String {
         let name = self.cell("name").map(label).filter(|name| !name.is_empty());
-        name.unwrap_or_else(|| format!("{} {}", self.table, self.index))
+        name.unwrap_or_else(|| self.key())
+    }
+
+    /// What tells it from a row of the same name.
+    pub fn key(&self) -> String {
+        format!("{} {}", self.table, self.index)
+    }
+
+    /// The class and the attributes of the Python object that a controller's or a protection's row holds.
+    pub fn object(&self) -> Option<(&str, Value)> {
+        let cell = self.cell("object")?;
+        let attributes = match &cell["_object"] {
+            Value::String(json) => serde_json::from_str(&without_nan(json.clone())).ok()?,
+            attributes => attributes.clone(),
+        };
+        Some((cell["_class"].as_str()?, attributes))
     }
 
     pub fn xy(&self) -> Option<[f64; 2]> {

@@ -10,9 +10,10 @@ use larkspur_grid::{Comms, Phases};
 use num_complex::Complex64;
 use sheet::{Row, Sheet};
 use std::collections::{HashMap, HashSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use unicode_normalization::UnicodeNormalization;
 
+pub const MOST_MIB: u64 = 8;
 const DEFAULT_KV: f64 = 12.47;
 const IS_SOURCE: [(&str, bool); 3] = [("section", false), ("source", true), ("substation", true)];
 const IS_CLOSED: [(&str, bool); 4] = [("closed", true), ("open", false), ("NC", true), ("NO", false)];
@@ -49,7 +50,7 @@ pub fn read(paths: &[PathBuf], allowance: &mut Allowance, report: &mut Report) -
     };
     for sheet in nodes {
         sheet.require(&["id"])?;
-        sheet.pass_over("rating_kw r_ohm x_ohm operate_ms comms", report);
+        sheet.pass_over("rating_kw r_ohm x_ohm operate_ms reclose_ms comms", report);
         sheet.rows().try_for_each(|row| reader.read_node(&row, !sheet.has("load_kw"), report))?;
     }
     let sources_are_listed = !reader.network.supplies.is_empty();
@@ -59,6 +60,11 @@ pub fn read(paths: &[PathBuf], allowance: &mut Allowance, report: &mut Report) -
         sheet.rows().try_for_each(|row| reader.read_switch(&row, sources_are_listed, report))?;
     }
     Ok(reader.network)
+}
+
+/// Whether a text file has a table's headings, and so is no mere note.
+pub fn is_table(path: &Path) -> bool {
+    Allowance::mib(MOST_MIB).text(path).is_ok_and(|text| sheet::find_header(&text).is_some())
 }
 
 /// Two tables may spell one id with other capitals, spaces or forms of an accent.
@@ -155,6 +161,7 @@ impl Reader {
                 comms: row.choice("comms", &COMMS)?,
                 ..Switch::default()
             }),
+            reclose_ms: row.list("reclose_ms")?,
             closed: row.choice("normal", &IS_CLOSED)? == Some(true),
             ..Branch::new(id, row.place.clone(), ends)
         });

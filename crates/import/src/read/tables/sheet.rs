@@ -6,7 +6,7 @@ use crate::{Error, Place, Report};
 use std::path::Path;
 
 /// Each column, with the other headings that mean it. Case, spaces and punctuation don't count.
-const COLUMNS: [(&str, &[&str]); 20] = [
+const COLUMNS: [(&str, &[&str]); 21] = [
     ("id", &["name"]),
     ("kind", &["type"]),
     ("load_kw", &["kw"]),
@@ -26,6 +26,7 @@ const COLUMNS: [(&str, &[&str]); 20] = [
     ("r_ohm", &[]),
     ("x_ohm", &[]),
     ("operate_ms", &[]),
+    ("reclose_ms", &[]),
     ("comms", &[]),
 ];
 const MAX_TITLE_ROWS: usize = 50;
@@ -91,6 +92,14 @@ fn is_header(record: &csv::StringRecord) -> bool {
     record.iter().filter_map(column_for).count() >= 2
 }
 
+/// The separator, and the number of rows above the header.
+pub fn find_header(text: &str) -> Option<(u8, usize)> {
+    let header_row = |separator| {
+        Some((separator, records(text, separator).take(MAX_TITLE_ROWS).position(|row| is_header(&row))?))
+    };
+    b",;\t|".iter().copied().find_map(header_row)
+}
+
 impl Sheet {
     pub fn load(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Result<Sheet, Error> {
         let file = Place::file(path);
@@ -98,10 +107,7 @@ impl Sheet {
         if let Some(line) = text.lines().position(|line| line.contains(['\u{fffd}', '\0'])) {
             return Err(file.line(line + 1).error("this is not UTF-8 text: save the table as CSV UTF-8"));
         }
-        let header_row = |separator| {
-            Some((separator, records(&text, separator).take(MAX_TITLE_ROWS).position(|row| is_header(&row))?))
-        };
-        let (separator, titles) = b",;\t|".iter().copied().find_map(header_row).ok_or_else(|| {
+        let (separator, titles) = find_header(&text).ok_or_else(|| {
             file.error("no row has headings such as `id` and `load_kw` (sections), or `id`, `from` and `to` (switches)")
         })?;
         let line_of = |record: &csv::StringRecord| {
@@ -123,9 +129,12 @@ impl Sheet {
         if records.len() > MAX_ROWS {
             return Err(file.error(format!("a table may have at most {MAX_ROWS} rows")));
         }
-        if let Some((line, _)) =
-            records.iter().find(|(_, record)| record.iter().skip(columns.len()).any(|cell| !cell.is_empty()))
-        {
+        // Some programs end every row with a separator. In one row alone, it shows that cells have shifted.
+        let usual = records.iter().map(|(_, record)| record.len()).min().unwrap_or(0).max(columns.len());
+        let is_too_long = |record: &csv::StringRecord| {
+            record.len() > usual || record.iter().skip(columns.len()).any(|cell| !cell.is_empty())
+        };
+        if let Some((line, _)) = records.iter().find(|(_, record)| is_too_long(record)) {
             return Err(file
                 .line(*line)
                 .error("this row has more cells than the header: quote any that hold the separator"));
@@ -136,8 +145,9 @@ impl Sheet {
         if let Some((line, _)) = records.iter().find(|(_, record)| record.iter().any(holds_row)) {
             return Err(file.line(*line).error(RUNAWAY_QUOTE));
         }
-        let is_numeric =
-            |column: &Option<&str>| column.is_some_and(|name| !["id", "from", "to"].contains(&name));
+        let is_numeric = |column: &Option<&str>| {
+            column.is_some_and(|name| !["id", "from", "to", "reclose_ms"].contains(&name))
+        };
         let cells = records
             .iter()
             .flat_map(|(_, record)| record.iter().zip(&columns))
@@ -238,6 +248,16 @@ impl Row<'_> {
         }
         let number = plain.replace(thousands, "").replace(decimal, ".").parse::<f64>().ok();
         number.filter(|number| number.is_finite()).map(Some).ok_or_else(|| wrong("which is not a number"))
+    }
+
+    /// Whole numbers set apart by spaces or slashes. A comma or a point could be read in two ways.
+    pub fn list(&self, column: &str) -> Result<Vec<f64>, Error> {
+        let cell = self.text(column).unwrap_or_default();
+        let wrong = || {
+            self.place.error(format!("`{column}` is {cell:?}, and must be whole numbers such as `500 2000`"))
+        };
+        let items = cell.split([' ', '/', ';']).filter(|item| !item.is_empty());
+        items.map(|item| item.parse::<u32>().map(f64::from).map_err(|_| wrong())).collect()
     }
 
     pub fn whole<T: TryFrom<i64> + Default>(&self, column: &str) -> Result<T, Error> {

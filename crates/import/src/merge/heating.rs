@@ -1,0 +1,52 @@
+//! Turns a rating in kVA at nominal voltage into kW. What heats a line is current, and the same current carries less
+//! power at a lower voltage or power factor.
+
+use super::Model;
+use num_complex::Complex64;
+
+pub struct Heating {
+    /// None if the model's ratings hold at any voltage.
+    lowest_pu: Option<f64>,
+    /// Running totals of the loads, from the worst power factor to the best. The first is 0.
+    worst_first: Vec<Complex64>,
+    total: Complex64,
+}
+
+fn power_factor(load: Complex64) -> Option<f64> {
+    (load.re > 0.0).then(|| load.re / load.norm())
+}
+
+impl Heating {
+    pub fn new(model: &Model) -> Heating {
+        let buses = || model.tree.outwards().map(|(bus, _)| bus);
+        let loaded = || buses().filter(|&bus| model.circuit.nodes[bus].load != Complex64::ZERO);
+        let mut loads: Vec<Complex64> = loaded().map(|bus| model.circuit.nodes[bus].load).collect();
+        let total = loads.iter().sum();
+        loads.iter_mut().for_each(|load| load.im = load.im.abs());
+        loads.sort_by(|a, b| b.arg().total_cmp(&a.arg()));
+        let mut worst_first = vec![Complex64::ZERO];
+        loads.into_iter().for_each(|load| worst_first.push(worst_first[worst_first.len() - 1] + load));
+        let lowest_pu = loaded().map(|bus| model.voltages[bus]).fold(model.floor_pu, f64::min);
+        Heating { lowest_pu: (!model.circuit.rates_power).then_some(lowest_pu), worst_first, total }
+    }
+
+    /// At this voltage, and at the power factor of `flow`.
+    pub fn normal_kw(&self, kva: f64, voltage_pu: f64, flow: Complex64) -> f64 {
+        kva * voltage_pu.min(1.0) * power_factor(flow).or(power_factor(self.total)).unwrap_or(1.0)
+    }
+
+    /// With the loads of the worst power factor, each at the lowest voltage. Losses then add no current.
+    pub fn worst_kw(&self, kva: f64, voltage_pu: f64) -> f64 {
+        let kva = kva * self.lowest_pu.unwrap_or(voltage_pu).min(1.0);
+        let fitting = self.worst_first.partition_point(|sum| sum.norm() <= kva).max(1);
+        let sum = self.worst_first[fitting - 1];
+        let Some(&next) = self.worst_first.get(fitting) else {
+            return kva * power_factor(sum).unwrap_or(1.0);
+        };
+        // The part of the next load that fills the rating.
+        let (load, along) = (next - sum, (sum * (next - sum).conj()).re);
+        let part = ((along * along + load.norm_sqr() * (kva * kva - sum.norm_sqr())).sqrt() - along)
+            / load.norm_sqr();
+        sum.re + part * load.re
+    }
+}

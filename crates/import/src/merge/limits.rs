@@ -1,0 +1,286 @@
+//! Finds the most kW that each switch and each source may carry, so that nothing in the model passes its rating.
+//!
+//! A switch or source may carry its normal flow, and its part of what each thing in its way has spare. Where several
+//! could use the same spare, they share it equally, since a grid has no limit on their sum.
+
+use super::Model;
+use super::draft::Draft;
+use super::feed::{Feed, Shared};
+use super::heating::Heating;
+use super::interior::Interior;
+use super::link::Link;
+use larkspur_grid::{End, Grid};
+use num_complex::Complex64;
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+/// Both are infinite if the model has no limit.
+#[derive(Clone, Copy)]
+pub struct Limit {
+    /// At the voltage and the power factor of the normal layout.
+    pub normal_kw: f64,
+    /// At the worst of each that a restoration can bring.
+    pub worst_kw: f64,
+}
+
+impl Limit {
+    const NONE: Limit = Limit { normal_kw: f64::INFINITY, worst_kw: f64::INFINITY };
+
+    /// Of something that carries `used_kw`, for one of `ways` users, which carries `own_kw`.
+    fn part(self, used_kw: f64, own_kw: f64, ways: usize) -> Limit {
+        let part = |kw: f64| own_kw + (kw - used_kw) / ways.max(1) as f64;
+        Limit { normal_kw: part(self.normal_kw), worst_kw: part(self.worst_kw) }
+    }
+
+    fn lower_to(&mut self, other: Limit) {
+        *self = Limit {
+            normal_kw: self.normal_kw.min(other.normal_kw),
+            worst_kw: self.worst_kw.min(other.worst_kw),
+        };
+    }
+
+    fn within(mut self, kw: Option<f64>) -> Limit {
+        self.lower_to(kw.map_or(Limit::NONE, |kw| Limit { normal_kw: kw, worst_kw: kw }));
+        self
+    }
+}
+
+pub struct Limits {
+    /// By link.
+    pub links: Vec<Limit>,
+    pub sources: Vec<Limit>,
+}
+
+/// A breaker, or a source.
+struct User {
+    breakers: Vec<usize>,
+    flow: Complex64,
+}
+
+struct Finder<'a> {
+    model: &'a Model,
+    draft: &'a Draft,
+    grid: &'a Grid,
+    heating: Heating,
+    /// For each breaker, those that its feeder is tied to. All go by their links.
+    tied_to: HashMap<usize, Vec<usize>>,
+    limits: Limits,
+}
+
+/// `grid` is the draft's, with no ratings.
+pub fn find(model: &Model, draft: &Draft, grid: &Grid) -> Limits {
+    let limits = Limits {
+        links: vec![Limit::NONE; model.circuit.links.len()],
+        sources: vec![Limit::NONE; grid.sources().len()],
+    };
+    let mut finder =
+        Finder { model, draft, grid, heating: Heating::new(model), tied_to: ties(draft, grid), limits };
+    for &index in &draft.links {
+        let link = &model.circuit.links[index];
+        let fed = link.ends.map(|bus| model.flows[bus]).into_iter().min_by(|a, b| a.re.total_cmp(&b.re));
+        let flow = fed.filter(|_| link.closed).unwrap_or_default();
+        finder.limits.links[index] = finder.limit(link.kva, link.ends, flow);
+    }
+    model.interiors.iter().for_each(|interior| finder.share_lines(interior));
+    (0..model.stations.sources.len()).for_each(|station| finder.share_station(station));
+    finder.share_upstream();
+    finder.limits
+}
+
+fn ties(draft: &Draft, grid: &Grid) -> HashMap<usize, Vec<usize>> {
+    let mut tied_to: HashMap<usize, Vec<usize>> = HashMap::new();
+    for tie in (0..grid.switches().len()).filter(|&switch| !grid.is_normally_closed(switch)) {
+        let breaker = |end: End| match end.section().and_then(|section| grid.ancestry(section).last()) {
+            Some(first) => draft.links[grid.normal_branch(first).switch],
+            None => draft.links[tie],
+        };
+        let [a, b] = grid.ends(tie).map(breaker);
+        tied_to.entry(a).or_default().push(b);
+        tied_to.entry(b).or_default().push(a);
+    }
+    tied_to
+}
+
+impl Finder<'_> {
+    /// Of something between these buses, which normally carries `flow`.
+    fn limit(&self, kva: f64, ends: [usize; 2], flow: Complex64) -> Limit {
+        let voltage_pu = self.model.voltages[ends[0]].max(self.model.voltages[ends[1]]);
+        let normal_kw = self.heating.normal_kw(kva, voltage_pu, flow);
+        Limit { normal_kw, worst_kw: self.heating.worst_kw(kva, voltage_pu).min(normal_kw) }
+    }
+
+    fn of_line(&self, line: &Link, flow: Complex64) -> Limit {
+        self.limit(line.kva, line.ends, flow).within(line.stated_kw)
+    }
+
+    fn share_lines(&mut self, interior: &Interior) {
+        let (steps, entry, exits) =
+            (interior.steps_from(0), &interior.terminals[0], &interior.terminals[1..]);
+        let (own, entering_kw) = (interior.beyond(&steps, interior.loads()), interior.points[0].flow.re);
+        let ways: Vec<Vec<usize>> =
+            exits.iter().map(|exit| interior.beyond(&steps, [(exit.point, 1)])).collect();
+        let mut crowded = vec![];
+        for (at, point) in interior.points.iter().enumerate() {
+            let Some((_, line)) = point.line else { continue };
+            let limit = self.of_line(&self.model.circuit.links[line], point.flow);
+            let (beyond, before): (Vec<_>, Vec<_>) =
+                exits.iter().zip(&ways).partition(|(_, way)| way[at] > 0);
+            let [beyond, before] = [beyond, before].map(|side| side.into_iter().map(|(exit, _)| exit));
+            let (beyond, before): (Vec<_>, Vec<_>) = (beyond.collect(), before.collect());
+            let is_trunk =
+                before.is_empty() && (!beyond.is_empty() || point.flow.re >= entering_kw * (1.0 - 1e-9));
+            for exit in &beyond {
+                // The entry limits what a trunk carries outwards, which leaves only what comes the other way.
+                let (used_kw, own_kw) =
+                    if is_trunk { (0.0, own[at].re) } else { (point.flow.re, exit.flow.re) };
+                self.limits.links[exit.link].lower_to(limit.part(used_kw, own_kw, 1));
+            }
+            if is_trunk {
+                self.limits.links[entry.link].lower_to(limit.part(point.flow.re, entering_kw, 1));
+            } else if beyond.iter().filter(|exit| exit.passes_on).count() > 1 {
+                crowded.push((at, limit, beyond, before));
+            }
+        }
+        // Several transfers could use these lines at once. Either they share the spare, or whatever can feed them is
+        // held to what the line can carry.
+        for (at, limit, mut beyond, mut before) in crowded {
+            beyond.retain(|exit| exit.passes_on);
+            before.retain(|exit| self.model.routes[exit.link]);
+            let used_kw = interior.points[at].flow.re;
+            let feeding = limit.part(0.0, (own[0] - own[at]).re, 1);
+            let is_held = |link: usize| self.limits.links[link].worst_kw <= feeding.worst_kw;
+            if is_held(entry.link) && before.iter().all(|exit| is_held(exit.link)) {
+                continue;
+            }
+            let shared_kw = limit.part(used_kw, 0.0, beyond.len()).worst_kw;
+            if before.is_empty() && feeding.worst_kw - entering_kw >= shared_kw.max(0.0) {
+                self.limits.links[entry.link].lower_to(feeding);
+                continue;
+            }
+            for exit in &beyond {
+                self.limits.links[exit.link].lower_to(limit.part(used_kw, exit.flow.re, beyond.len()));
+            }
+        }
+    }
+
+    /// Each user's part of a limit that they share with `other` load.
+    fn share(&self, users: &[User], other: Complex64, limit: impl Fn(Complex64) -> Limit) -> Vec<Limit> {
+        let flow = other + users.iter().map(|user| user.flow).sum::<Complex64>();
+        let inside: HashSet<usize> = users.iter().flat_map(|user| user.breakers.clone()).collect();
+        let tied = |user: &User| -> Vec<usize> {
+            user.breakers.iter().filter_map(|breaker| self.tied_to.get(breaker)).flatten().copied().collect()
+        };
+        // Load that only moves among them leaves their sum as it is.
+        if users.len() > 1 && users.iter().flat_map(tied).all(|breaker| inside.contains(&breaker)) {
+            return vec![Limit::NONE; users.len()];
+        }
+        let ways = users.iter().filter(|user| !tied(user).is_empty()).count();
+        let part = |user: &User| {
+            let is_idle = ways > 0 && tied(user).is_empty();
+            let own_kw = user.flow.re;
+            if is_idle { Limit::NONE.within(Some(own_kw)) } else { limit(flow).part(flow.re, own_kw, ways) }
+        };
+        if limit(flow).normal_kw.is_finite() {
+            users.iter().map(part).collect()
+        } else {
+            vec![Limit::NONE; users.len()]
+        }
+    }
+
+    /// These switches of the grid as one user.
+    fn user(&self, switches: &[usize]) -> User {
+        let flow = |&switch: &usize| {
+            let fed = self
+                .grid
+                .ends(switch)
+                .into_iter()
+                .find_map(End::section)
+                .map(|it| self.grid.normal_branch(it));
+            fed.filter(|branch| branch.switch == switch)
+                .map_or(Complex64::ZERO, |it| Complex64::new(it.kw, it.kvar))
+        };
+        User {
+            breakers: switches.iter().map(|&it| self.draft.links[it]).collect(),
+            flow: switches.iter().map(flow).sum(),
+        }
+    }
+
+    fn busbar_load(&self, buses: &[usize]) -> Complex64 {
+        buses.iter().map(|&bus| self.model.circuit.nodes[bus].load).sum()
+    }
+
+    /// Shares a limit among the grid's sources at these stations, which carries their busbars' load and `other` too.
+    fn share_among_sources(&mut self, stations: &[usize], other: Complex64, kva: f64, kw: Option<f64>) {
+        let at_stations = |&source: &usize| stations.contains(&self.draft.stations[source]);
+        let sources: Vec<usize> = (0..self.limits.sources.len()).filter(at_stations).collect();
+        let users: Vec<User> =
+            sources.iter().map(|&it| self.user(self.grid.members(End::Source(it)))).collect();
+        let buses: Vec<usize> =
+            stations.iter().flat_map(|&it| self.model.stations.sources[it].buses.clone()).collect();
+        let limit = |flow| self.limit(kva, [buses[0]; 2], flow).within(kw);
+        let parts = self.share(&users, other + self.busbar_load(&buses), limit);
+        sources.into_iter().zip(parts).for_each(|(source, part)| self.limits.sources[source].lower_to(part));
+    }
+
+    /// The transformers of a station, and the switchgear between them and its breakers.
+    fn share_station(&mut self, number: usize) {
+        let Model { circuit, stations, .. } = self.model;
+        let (station, mut heads) = (&stations.sources[number], stations.sources[number].heads.clone());
+        let sources = (0..self.draft.stations.len()).filter(|&source| self.draft.stations[source] == number);
+        let breakers: Vec<usize> =
+            sources.flat_map(|it| self.grid.members(End::Source(it)).to_vec()).collect();
+        let yard = circuit.walk(&station.buses[..1], |_, to| station.buses.contains(&to));
+        for (bus, link) in yard.into_iter().filter_map(|(bus, by)| Some((bus, &circuit.links[by?]))) {
+            let far =
+                circuit.walk(&[bus], |other, to| station.buses.contains(&to) && !std::ptr::eq(other, link));
+            let far: Vec<usize> = far.into_iter().map(|(bus, _)| bus).collect();
+            let near: Vec<usize> = station.buses.iter().copied().filter(|bus| !far.contains(bus)).collect();
+            let on = |side: &[usize]| -> Vec<usize> {
+                let is_on = |&it: &usize| {
+                    circuit.links[self.draft.links[it]].ends.iter().any(|bus| side.contains(bus))
+                };
+                breakers.iter().copied().filter(is_on).collect()
+            };
+            // In a ring, either side may be fed through any one link.
+            let near = if near.is_empty() { far.clone() } else { near };
+            for (feeding, fed) in [(&near, &far), (&far, &near)] {
+                // The way in of one transformer limits that transformer, and so the source as a whole.
+                let is_way_in = on(feeding).is_empty()
+                    && link.stated_kw.is_none()
+                    && (heads.len() > 1 || breakers.len() > 1);
+                let mut incoming: Vec<_> =
+                    heads.iter_mut().filter(|(head, _)| feeding.contains(head)).collect();
+                if incoming.is_empty() {
+                    continue;
+                } else if is_way_in && incoming.len() == 1 {
+                    incoming[0].1.kva = incoming[0].1.kva.min(link.kva);
+                    continue;
+                }
+                let users: Vec<User> = on(fed).into_iter().map(|breaker| self.user(&[breaker])).collect();
+                let parts = self.share(&users, self.busbar_load(fed), |flow| self.of_line(link, flow));
+                users
+                    .iter()
+                    .zip(parts)
+                    .for_each(|(user, part)| self.limits.links[user.breakers[0]].lower_to(part));
+            }
+        }
+        let kva = heads
+            .into_iter()
+            .map(|(_, feed)| feed)
+            .reduce(Feed::beside)
+            .map_or(f64::INFINITY, |feed| feed.kva);
+        self.share_among_sources(&[number], Complex64::ZERO, kva, station.feed.stated_kw);
+    }
+
+    fn share_upstream(&mut self) {
+        let mut shared: BTreeMap<&Shared, (f64, Vec<usize>)> = BTreeMap::new();
+        for (number, station) in self.model.stations.sources.iter().enumerate() {
+            for upstream in station.feed.upstream.iter().filter(|it| it.kva.is_finite()) {
+                shared.entry(&upstream.part).or_insert((upstream.kva, vec![])).1.push(number);
+            }
+        }
+        for (part, (kva, stations)) in shared {
+            let above = self.model.stations.load_above.get(part).copied().unwrap_or_default();
+            self.share_among_sources(&stations, above, kva, None);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! A limit counts once, at its weakest part.
+
+mod common;
+
+use common::{Imported, assert_near, by_default};
+
+/// 1 A at 10 kV and the floor of 0.9 p.u.
+const KW_PER_AMP: f64 = 15.588_457;
+/// Another source, whose feeder can be tied to at `n`.
+const NORTH: &str = "New Vsource.north bus1=north basekv=10 r1=0 x1=1e-6; switch BN north n; load n 100";
+
+fn tied_at(bus: &str) -> String {
+    format!("switch T{bus} {bus} n; open line.T{bus}")
+}
+
+fn rating_kw(imported: &Imported, switch: &str) -> f64 {
+    imported.switch(switch).rating_kw.unwrap()
+}
+
+/// Of all the sources but the northern one.
+fn capacity_kw(imported: &Imported) -> f64 {
+    let sources = imported.grid.sources().iter().filter(|source| source.id != "north");
+    sources.map(|source| source.capacity_kw.unwrap()).sum()
+}
+
+/// `parts` below a supply at 69 kV on `sub`.
+fn substation(parts: &str) -> Imported {
+    by_default(&format!("Vsource.source.basekv=69; {NORTH}; {parts}")).unwrap()
+}
+
+fn transformer(name: &str, to: &str, kva: u32, percent: u32) -> String {
+    format!(
+        "New Transformer.{name} buses=[sub {to}] kvs=[69 10] kvas=[{kva} {kva}] xhl={percent} %loadloss=0"
+    )
+}
+
+#[test]
+fn a_rating_on_the_way_to_a_tie_holds_at_the_floor_and_for_the_worst_load() {
+    let feeder = |more: &str| {
+        by_default(&format!("{NORTH}; switch B sub a; line l a b 100; load b 100; {more}")).unwrap()
+    };
+    assert_near(rating_kw(&feeder(&tied_at("b")), "B"), 100.0 * KW_PER_AMP, 0.1);
+    let poor = feeder(&format!(
+        "{}; Edit Load.n kw=5000 pf=0.8; Load.b.kw=9000; Edit Line.l normamps=700 length=0.1",
+        tied_at("b")
+    ));
+    let kvar = 3750_f64;
+    assert_near(rating_kw(&poor, "B"), ((700.0 * KW_PER_AMP).powi(2) - kvar.powi(2)).sqrt(), 0.1);
+}
+
+#[test]
+fn a_bank_is_as_weak_as_its_weakest_phase() {
+    let span =
+        |n: u32| format!("New Line.l{n} phases=1 bus1=a.{n} bus2=b.{n} r1=1 r0=1 normamps={};", 100 * n);
+    let imported =
+        by_default(&format!("switch B sub a; {} load b 100", [1, 2, 3].map(span).concat())).unwrap();
+    assert_near(rating_kw(&imported, "B"), 1000.0 * 3_f64.sqrt(), 0.1);
+}
+
+#[test]
+fn an_open_delta_carries_root_three_times_one_unit() {
+    let unit = |n: u32| {
+        format!("New Transformer.t{n} phases=1 buses=[a.{n}.2 b.{n}.2] kvs=[10 10] kvas=[1000 1000];")
+    };
+    let jumper = "New Line.common phases=1 bus1=a.2 bus2=b.2 r1=1e-3 r0=1e-3 x1=0 x0=0";
+    let imported =
+        by_default(&format!("switch B sub a; {} {jumper}; load b 100", [1, 3].map(unit).concat())).unwrap();
+    assert_near(rating_kw(&imported, "B"), 1000.0 * 3_f64.sqrt(), 0.1);
+}
+
+#[test]
+fn transformers_with_switches_of_their_own_are_full_when_the_first_is() {
+    let pair = [transformer("old", "x", 5000, 5), transformer("new", "y", 10_000, 10)].join(";");
+    let parts =
+        format!("{pair}; switch X x bar; switch Y y bar; switch B bar a; load a 100; {}", tied_at("a"));
+    assert_near(capacity_kw(&substation(&parts)), 9000.0, 0.1);
+    assert_near(capacity_kw(&substation(&format!("{parts}; Line.Y.normamps=100"))), 200.0 * KW_PER_AMP, 0.1);
+}
+
+#[test]
+fn the_stiffer_of_two_transformers_sets_the_voltage() {
+    let pair = [transformer("small", "bar", 5000, 8), transformer("large", "bar", 25_000, 8)].join(";");
+    let imported = substation(&format!("{pair} taps=[1 0.97]; switch B bar a; load a 1"));
+    let source = imported.grid.sources().iter().find(|source| source.id == "bar").unwrap();
+    assert_near(source.voltage_pu, 0.975, 5e-4);
+}
+
+#[test]
+fn feeders_behind_regulators_of_their_own_share_their_transformer() {
+    let feeder = |x: &str| {
+        let regulator = format!(
+            "New Transformer.r{x} buses=[bar r{x}] kvs=[10 10] kvas=[7500 7500] xhl=0.01 %loadloss=0"
+        );
+        format!("{regulator}; switch B{x} r{x} {x}; load {x} 1000; {}", tied_at(x))
+    };
+    let imported = substation(&[transformer("main", "bar", 5000, 6), feeder("a"), feeder("b")].join(";"));
+    assert_near(capacity_kw(&imported), 4500.0, 0.2);
+}
+
+#[test]
+fn the_parts_of_a_split_source_have_no_more_than_its_rating_together() {
+    let light: String = (0..64).map(|n| format!("switch B{n} bar f{n}; load f{n} 10;")).collect();
+    let heavy = format!("switch B bar a; load a 3000; {}; {}", tied_at("a"), tied_at("f0"));
+    assert_near(
+        capacity_kw(&substation(&format!("{}; {light} {heavy}", transformer("t", "bar", 5000, 1)))),
+        4500.0,
+        0.2,
+    );
+}
+
+#[test]
+fn a_disconnector_before_a_breaker_rates_it() {
+    let bay = "switch D sub bay; Line.D.normamps=100; New Fuse.d Line.D; switch B bay a; load a 100";
+    let imported = by_default(&format!("{NORTH}; {bay}; {}", tied_at("a"))).unwrap();
+    assert_near(rating_kw(&imported, "B"), 100.0 * KW_PER_AMP, 0.1);
+}
+
+#[test]
+fn two_ties_on_one_branch_can_not_pass_its_rating_together() {
+    let ties = "switch TA b n; switch TB b n; open line.TA; open line.TB";
+    for onward in ["load e 50", &format!("load e 50; {}", tied_at("e"))] {
+        let parts =
+            format!("{NORTH}; switch B sub a; line l a b 100; load b 200; {ties}; switch S a e; {onward}");
+        let imported = by_default(&parts).unwrap();
+        let by_ties_kw = 200.0 + rating_kw(&imported, "TA") + rating_kw(&imported, "TB");
+        let breaker = imported.switch("B");
+        let by_breaker_kw = breaker.rating_kw.filter(|_| !breaker.rating_assumed).unwrap_or(f64::INFINITY);
+        assert_near(by_ties_kw.min(by_breaker_kw), 100.0 * KW_PER_AMP, 0.2);
+    }
+}
