@@ -173,7 +173,9 @@ impl<'a> Star<'a> {
         let leaving = exits().map(|(_, exit)| (exit.point, exit.flow));
         let flows = self.interior.beyond(&view.steps, self.interior.loads().chain(leaving));
         let mut lost: Complex64 = view.steps.iter().map(|step| step.z * flows[step.to].norm_sqr()).sum();
-        for (_, exit) in exits() {
+        // A tie takes on the way to each spur, so that the spur's leg and the normal layout need not.
+        let is_tie = self.interior.terminals[view.terminal].is_tie;
+        for (_, exit) in exits().filter(|(_, exit)| exit.passes_on || !is_tie) {
             lost -= larger(view.paths[exit.point] - leg_z, Complex64::ZERO) * exit.flow.norm_sqr();
         }
         // A long branch with a light load must not stand in the way of a heavy flow.

@@ -33,6 +33,7 @@ pub struct Terminal {
     pub point: usize,
     /// What leaves by it in the normal layout.
     pub flow: Complex64,
+    pub is_tie: bool,
     /// A transfer can leave by it.
     pub passes_on: bool,
 }
@@ -62,6 +63,7 @@ impl Interior {
                     bus,
                     point: points.len(),
                     flow: if is_exit { flows[link.across(bus)] } else { Complex64::ZERO },
+                    is_tie: !link.closed,
                     passes_on: routes[index] && leads_to_section,
                 });
             }
@@ -72,7 +74,7 @@ impl Interior {
             let (z, gain) = (leg.z / before.powi(2), before * leg.gain);
             points.push(Point { line, z, gain, load: circuit.nodes[bus].load, flow: flows[bus] });
         }
-        let rank = |it: &Terminal| (it.link != part.entry, !circuit.links[it.link].closed);
+        let rank = |it: &Terminal| (it.link != part.entry, it.is_tie);
         terminals.sort_by(|a, b| rank(a).cmp(&rank(b)).then(b.flow.re.total_cmp(&a.flow.re)));
         Interior { points, terminals }
     }
