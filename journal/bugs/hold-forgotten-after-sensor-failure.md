@@ -13,9 +13,9 @@ count leaps at a restart, on purpose, so that no old permit is believed. That vo
 - With a failed sensor the switchgear may latch no interruption at all. So while a stand-in is in use the memo keeps which side the switch feeds
   (`Memo::was_fed`), until that side is next seen live some other way.
 
-Binding every side with a failed sensor, as a pulled handle does, was not taken: a held tie that never fed anything would keep a section dark.
+Binding every side with a failed sensor, as a pulled handle did, was not taken: a held tie that never fed anything would keep a section dark.
 
 **Tests.** `a_hold_binds_through_a_restart_whichever_voltage_sensors_had_failed` and `a_hold_binds_though_its_voltage_sensor_failed_while_the_controller_was_down`. Both failed before.
 
-**Cost.** The memo keeps permits for 15 voltage changes, where it kept 16. An old memo with that bit set reads as "was fed", which is the cautious side. If the
+**Cost.** One bit of the memo. If the
 controller is down for a whole live spell beside a failed sensor, the hold binds that section for one more outage.

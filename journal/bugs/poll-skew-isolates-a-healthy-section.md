@@ -9,7 +9,7 @@ left the ledger. A1 still read a2 as dark with its flag in. `judge` counts only 
 may draw. So it heard of a current in and none out, and was certain. The lab shows a change to every controller in one instant, so no
 seed could reach this.
 
-**Fix.** A member whose count is ahead of ours is awaited (`Members::is_ahead`). It has seen this outage end, so no verdict on it is needed.
+**Fix.** A member whose count is ahead of ours, and which says live, is awaited (`Members::is_ahead`). It has seen this outage end, so no verdict on it is needed.
 
 **Test.** `a_member_that_sees_the_voltage_return_first_makes_no_section_faulted`, in the interlock's rules. Its bench can now keep one controller on
 an old reading while the others see the new one. Without the fix A1 locates a2.

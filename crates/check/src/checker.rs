@@ -11,7 +11,7 @@ use crate::rules::views::Views;
 use crate::world::conditions::{Conditions, note_losses};
 use crate::world::history::State;
 use larkspur_grid::Grid;
-use larkspur_scenario::{Action, Disk, Ev, Event, Record, Scenario};
+use larkspur_scenario::{Action, Ev, Event, Record, Scenario};
 
 pub struct Checker<'a> {
     plant: Plant<'a>,
@@ -188,17 +188,13 @@ impl<'a> Checker<'a> {
                 world.end_travel(switch);
                 self.plant.lock_out(switch);
             }
-            Action::FlagReset { switch } => {
-                world.causes.flags_reset(world.grid, &world.history, switch, world.now)
-            }
+            // The driver keeps the record.
+            Action::FlagReset { .. } => {}
             Action::Kill { switch, disk, .. } => {
                 self.restarts.killed(world, docket, switch);
                 operator.killed(world, docket, switch);
                 self.durable.killed(switch, disk);
                 self.plant.views.forget(switch);
-                if disk != Disk::Kept {
-                    world.causes.disk_lost(world.grid, &world.history, switch);
-                }
             }
             action => operator.asked(world, docket, action, event.age_ms),
         }

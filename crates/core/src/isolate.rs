@@ -4,7 +4,7 @@ use crate::clock::Clock;
 use crate::flags::Flags;
 use crate::reclosing::{Shots, awaits_supply};
 use crate::situation::{Condition, Situation, Wishes};
-use crate::waits::{ANNOUNCE_BY, LONGEST_SHOT, UNSURE_PATIENCE, ms};
+use crate::waits::{ANNOUNCE_BY, UNSURE_PATIENCE, ms};
 use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_interlock::{Interlock, Report, Request, Stance};
@@ -22,7 +22,6 @@ impl RideThrough {
     pub fn follow_flags(&mut self, reading: &Reading, lock: &mut Interlock, clock: &Clock) {
         for side in Side::BOTH {
             self.flags[side].follow(side, reading, lock, clock);
-            lock.keep_flag(side, self.flags[side].unproved());
         }
         lock.doubt_flags(self.flags.map(|flags| flags.are_in_doubt()));
     }
@@ -51,20 +50,13 @@ impl RideThrough {
             }
             // A closed recloser knows that the sequence is not its own.
             let sequence = if at.lock.feeds() == Some(side) { side.other() } else { side };
+            let may_be_tried = at.reading.reclosing || self.shots[sequence].expects_reclose(at, side);
             if section.report() == Report::Into
-                && !section.may_announce()
-                && !at.reading.reclosing
-                && !self.shots[sequence].expects_reclose(at, side)
+                && !section.is_announcement_due()
+                && (section.outage_stands() || !may_be_tried)
                 && at.dark_for(side, ANNOUNCE_BY)
             {
                 wishes.request(Request::Announce(side));
-            }
-            if at.lock.has_located(side)
-                && section.live
-                && section.report() != Report::Into
-                && at.clock.waited(at.peers[side].changed_at, LONGEST_SHOT)
-            {
-                wishes.request(Request::SupplyStands(side));
             }
             self.flags[side].settle(at, side, wishes);
             if !section.have_flags_shown()
@@ -119,7 +111,10 @@ pub fn motive_to_open(at: &Situation) -> Option<Motive> {
         return Some(Motive::LostSource);
     }
     // With no key, nobody will give up a section whose report is not coming.
-    let is_unjudged = |side| at.condition(side) == Condition::Suspect && at.stranded_by(side).is_some();
+    let is_unjudged = |side: Side| {
+        let led_to_fault = at.section(side.other()).report().is_out_of();
+        (at.condition(side) == Condition::Suspect || led_to_fault) && at.stranded_by(side).is_some()
+    };
     let is_stranded = || at.dark_for(Side::A, UNSURE_PATIENCE) || Side::BOTH.into_iter().any(is_unjudged);
     (at.lock.is_unsure() && is_stranded()).then_some(Motive::Isolation)
 }

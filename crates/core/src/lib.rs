@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `liveness` | Gives up members that don't answer |
 //! | `reclosing` | Counts protection's shots, to know when it has locked out |
-//! | `flags` | Remembers a fault flag that went out just before an outage |
+//! | `flags` | Waits where a sensor may have missed a fault current, or the voltage that ends its record |
 //! | `isolate` | Opens the boundary of a section that is faulted, or can't be shown not to be |
 //! | `sensors` | Tells the operators of a sensor that is wrong |
 //! | `restore`, `plan` | The holder of a dark island's free key makes a switching order from its view |

@@ -1,5 +1,5 @@
-//! When protection has stopped trying. A switch on the fault's path counts the shots as a sectionalizer does, so it
-//! knows of the lockout at once, where the tripped device's permit would have to come hop by hop.
+//! When protection has stopped trying. Only the tripped device's word, or the longest dead time, lets a switch move. A
+//! count of the shots can be wrong, so it serves only to announce a fault sooner.
 
 use crate::situation::Situation;
 use crate::waits::{DEAD_TIME_TOLERANCE, LONGEST_SHOT, RECLOSE_MARGIN, ms};
@@ -19,12 +19,10 @@ pub struct Protection {
     nearest_ms: [u32; MOST_SHOTS],
     /// The longest dead time of them all.
     longest_ms: u32,
-    /// One further up recloses too. Its trips look like the nearest one's, so no count shows a lockout.
-    is_nested: bool,
 }
 
 impl Protection {
-    const NONE: Protection = Protection { nearest_ms: [0; MOST_SHOTS], longest_ms: 0, is_nested: false };
+    const NONE: Protection = Protection { nearest_ms: [0; MOST_SHOTS], longest_ms: 0 };
 
     fn through(self, switch: &Edge) -> Protection {
         if switch.kind == Kind::Switch {
@@ -34,7 +32,7 @@ impl Protection {
         let mut counted = dead_ms().filter(|_| switch.reclose_ms.len() <= MOST_SHOTS);
         let nearest_ms = std::array::from_fn(|_| counted.next().unwrap_or(0));
         let longest_ms = dead_ms().fold(self.longest_ms, u32::max);
-        Protection { nearest_ms, longest_ms, is_nested: self.longest_ms > 0 }
+        Protection { nearest_ms, longest_ms }
     }
 
     fn dead_time(self, shot: usize) -> Option<Duration> {
@@ -49,10 +47,9 @@ pub struct Shots {
     above: Option<Protection>,
     /// The count of voltage changes, and when it last moved.
     seen: Option<(u32, Time)>,
-    /// The recloses of the present sequence, each on time.
+    /// The recloses of the present sequence.
     recloses: usize,
-    /// Fault current here ended in every trip before the last reclose, and in the trip since.
-    faulted_before: bool,
+    /// Fault current here ended in the last trip.
     faulted_now: bool,
 }
 
@@ -64,6 +61,8 @@ impl Shots {
             Some((changes, since)) if changes.wrapping_add(1) == section.changes() => {
                 self.count(section.live, now - since)
             }
+            // A frozen controller misses shots, and a driver that waits for its points to rest shows none of them live.
+            Some((changes, _)) if !section.live => self.count_unseen(section.changes().wrapping_sub(changes)),
             Some(_) => *self = Shots::default(),
             None => {}
         }
@@ -75,8 +74,6 @@ impl Shots {
             self.above = is_left_dark(at, side, supply).then_some(Protection::NONE).or(self.above);
             return;
         }
-        // A reclose that holds clears the flag, and the sequence starts afresh.
-        self.faulted_before &= at.reading.sides[side].flag.is_some();
         if section.bus.is_some() {
             self.above = Some(Protection::NONE);
         } else if at.lock.feeds() == Some(side) {
@@ -91,11 +88,19 @@ impl Shots {
         if !is_live {
             self.recloses *= usize::from(lasted <= LONGEST_SHOT);
         } else if dead_time.is_some_and(|dead_time| lasted.abs_diff(dead_time) <= DEAD_TIME_TOLERANCE) {
-            self.faulted_before = self.faulted_now && (self.faulted_before || self.recloses == 0);
             self.recloses += 1;
         } else {
             // Something else has energized it, which may be another supply.
             *self = Shots::default();
+        }
+    }
+
+    fn count_unseen(&mut self, changes: u32) {
+        let (recloses, was_dark) = (changes as usize / 2, changes.is_multiple_of(2));
+        if recloses > MOST_SHOTS || self.above == Some(Protection::NONE) {
+            *self = Shots::default();
+        } else {
+            self.recloses = if was_dark { self.recloses + recloses } else { recloses };
         }
     }
 
@@ -115,12 +120,8 @@ impl Shots {
 
     /// How long this outage may last and still end in a reclose.
     pub fn dead_time(&self, at: &Situation, side: Side) -> Duration {
-        let is_spent = |above: Protection| {
-            self.recloses > 0 && !above.is_nested && above.dead_time(self.recloses).is_none()
-        };
         let longest_ms = match self.above {
             _ if has_opened(at, side) => 0,
-            Some(above) if is_spent(above) && self.faulted_before && self.faulted_now => 0,
             Some(above) => above.longest_ms.into(),
             None => at.slice().domain.longest_dead_ms.ceil() as u64,
         };

@@ -32,7 +32,7 @@ impl Sensors {
                 effects.push(Effect::Sensor(SensorFault::Voltage(side), is_wrong));
             }
         }
-        if raw.sides.iter().any(|side| side.flag.is_some()) && !raw.flags_failed {
+        if raw.sides.iter().any(|side| side.record.flowing) && !raw.flags_failed {
             self.tell_of_flags(None, effects);
         } else if self.has_fault_on_both_sides(at) && self.flags_told.is_none() {
             self.tell_of_flags(Some(SensorFault::MayHaveMissedFault), effects);

@@ -347,13 +347,9 @@ impl<'a> Situation<'a> {
                 .filter(|_| section.outage_stands())
                 .map_or(Condition::Sound, Condition::Lost),
             _ if !section.outage_stands() => Condition::Suspect,
+            // A slow flag, a failed sensor or an earlier current casts doubt in any outage, even a dip in supply.
+            _ if !section.has_permit() && !section.has_present_fault() => Condition::Suspect,
             Verdict::Faulted { .. } => Condition::Faulted,
-            // A slow flag or a failed sensor casts doubt in any outage, even a dip in supply.
-            _ if !section.has_permit()
-                && section.members.current().all(|said| said.stake.report != Report::Into) =>
-            {
-                Condition::Suspect
-            }
             Verdict::Awaiting(member)
                 if is_gone(member) || (has_waited(REPORT_PATIENCE) && has_rejoined(member)) =>
             {

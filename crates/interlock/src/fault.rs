@@ -2,13 +2,12 @@
 //!
 //! Every verdict is worked out afresh from the members' reports about the present outage.
 
-use crate::ledger::{Draw, Report};
+use crate::ledger::{Draw, LastVoltage, Report};
 use crate::members::{Member, Members};
-use crate::memo::Memo;
 use crate::message::Papers;
 use crate::permit::{fed_last, fell_together};
 use larkspur_grid::Side;
-use larkspur_switchgear::{Cause, Flag, Reading};
+use larkspur_switchgear::{Age, Cause, FaultRecord, Flag, Reading};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Verdict {
@@ -47,30 +46,67 @@ pub fn judge(members: &Members, papers: Option<&Papers>) -> Verdict {
     // A member with no allowance can't have been closed, so it can't have carried fault current.
     let may_draw = |ix: usize, member: &Member| match papers {
         Some(papers) => papers.ledger[ix].draw.is_some(),
-        None => {
-            member.incarnation.is_none()
-                || member.status.stake.draw != Draw::Nothing
-                || !member.status.asks.is_empty()
-        }
+        None => says_it_may_draw(member),
     };
-    let has_reported = |m: &Member| members.is_current(m) && m.status.stake.report != Report::Pending;
+    let has_reported = |member: &Member| has_reported(members, member);
     // One that has seen the voltage return no longer says what it carried, and this outage is over.
     let is_awaited = |&(ix, member): &(usize, &Member)| {
-        !has_reported(member) && (may_draw(ix, member) || flagged(member) || members.is_ahead(member))
+        !has_reported(member)
+            && (may_draw(ix, member) || flagged(member) || (members.is_ahead(member) && member.status.live))
     };
     // Its own report may be waiting for another's.
     let mut all = members.others().chain([(members.me(), &members[members.me()])]);
     if let Some((awaited, _)) = all.find(is_awaited) {
-        Verdict::Awaiting(awaited)
-    } else if reporter(Report::is_out_of).is_some() {
-        Verdict::Sound
-    } else if let Some(closing) = members.iter().position(|member| member.status.close_pending) {
+        return Verdict::Awaiting(awaited);
+    }
+    // The newest current in has to have left. One may have been missed either way.
+    let [seen_in, seen_out] = [Flag::Into, Flag::OutOf].map(|way| newest(members, |it| it.seen(way)));
+    let [missed_in, missed_out] = [Flag::Into, Flag::OutOf].map(|way| newest(members, |it| it.missed(way)));
+    let has_left = |out: Option<(usize, Age)>, into: Option<(usize, Age)>| {
+        into.is_none_or(|(_, into)| out.is_some_and(|(_, out)| out.lasted_as_long_as(into)))
+    };
+    let blind = match has_left(seen_out, seen_in) {
+        true if has_left(seen_out, missed_in) => return Verdict::Sound,
+        true => missed_in,
+        false => missed_out.filter(|_| has_left(missed_out, seen_in)),
+    };
+    if let Some(closing) = members.iter().position(|member| member.status.close_pending) {
         Verdict::Awaiting(closing)
-    } else if let Some(blind) = reporter(|report| matches!(report, Report::MaybeInto | Report::MaybeOutOf)) {
+    } else if let Some((blind, _)) = blind {
         Verdict::Doubtful(blind)
     } else {
         Verdict::Faulted { certain: papers.is_some() || members.iter().all(has_reported) }
     }
+}
+
+fn says_it_may_draw(member: &Member) -> bool {
+    member.incarnation.is_none()
+        || member.status.stake.draw != Draw::Nothing
+        || !member.status.asks.is_empty()
+}
+
+fn has_reported(members: &Members, member: &Member) -> bool {
+    members.is_current(member) && member.status.stake.report != Report::Pending
+}
+
+/// The member whose record of the present outage has the newest such current, and its age.
+pub fn newest(members: &Members, current: impl Fn(&FaultRecord) -> Option<Age>) -> Option<(usize, Age)> {
+    let heard = members.iter().enumerate().filter(|(_, member)| members.is_current(member));
+    let ages = heard.filter_map(|(ix, member)| Some((ix, current(&member.status.stake.record?)?)));
+    ages.min_by_key(|(_, age)| age.rank())
+}
+
+/// What the last voltage of a dark section shows of all that this switch fed from it, once that is known.
+pub fn last_voltage(members: &Members) -> Option<LastVoltage> {
+    let others =
+        || members.others().filter(|(_, member)| members.is_current(member)).map(|(_, it)| &it.status);
+    let given = others().find_map(|status| status.last_voltage)?;
+    // A fault in the section would have left no current for another branch.
+    let passed = others().filter_map(|status| status.stake.record?.seen(Flag::OutOf));
+    let passed = passed.filter(|age| age.spells == 0).map(|age| LastVoltage::Healthy(age.most_ms));
+    let is_final =
+        members.others().all(|(_, member)| has_reported(members, member) || !says_it_may_draw(member));
+    Some(passed.fold(given, LastVoltage::min)).filter(|&it| is_final || it != LastVoltage::Sagging)
 }
 
 /// Whether fault current flowed through this switch until its last interruption. Protection's trip shows that even if
@@ -100,29 +136,30 @@ pub fn is_cleared_from_above(reading: &Reading, supply: &Members) -> bool {
     fell_together(reading) && supply.current().any(|status| status.stake.report == Report::FedCleanly)
 }
 
-/// This switch's report to the section on one side. `may_be_blind` is for a failed sensor that nothing has cleared.
+/// A summary of this switch's `record` for one side.
 pub fn report(
     reading: &Reading,
     side: Side,
-    memo: Memo,
+    record: FaultRecord,
     carried: bool,
     flags_shown: bool,
-    may_be_blind: bool,
 ) -> Report {
-    let sensed = reading.sides[side];
-    let interrupted = implied_flag(reading, side);
-    match if sensed.live { sensed.flag } else { memo.flag } {
-        Some(Flag::Into) => Report::Into,
-        // It may be left from an earlier fault, with a newer flag about to show.
-        Some(Flag::OutOf) if !sensed.live && !flags_shown => Report::Pending,
-        Some(Flag::OutOf) => Report::OutOf { to_the_last: carried && interrupted == Some(Flag::OutOf) },
-        // Voltage that has not yet stood may be feeding that fault, through a sensor that has failed.
-        None if sensed.live && memo.located => Report::MaybeInto,
-        None if sensed.live || memo.absolved => Report::Nothing,
-        None if !flags_shown => Report::Pending,
-        None if may_be_blind && (fed_last(reading, side).is_some() || memo.located) => Report::MaybeInto,
-        None if memo.was_blind || (may_be_blind && interrupted == Some(Flag::OutOf)) => Report::MaybeOutOf,
-        None if interrupted == Some(Flag::Into) => Report::FedCleanly,
-        None => Report::Nothing,
+    let (live, interrupted) = (reading.sides[side].live, implied_flag(reading, side));
+    // Any other record may be left from an earlier fault, with a newer flag about to show.
+    let is_final = live || flags_shown;
+    if record.seen(Flag::Into).is_some_and(|age| is_final || age.is_fresh()) {
+        Report::Into
+    } else if !is_final {
+        Report::Pending
+    } else if record.missed_into.is_some() {
+        Report::MaybeInto
+    } else if record.seen.is_some() {
+        Report::OutOf { to_the_last: carried && interrupted == Some(Flag::OutOf) }
+    } else if record.missed_out_of.is_some() {
+        Report::MaybeOutOf
+    } else if interrupted == Some(Flag::Into) && !carried && !record.is_reset {
+        Report::FedCleanly
+    } else {
+        Report::Nothing
     }
 }

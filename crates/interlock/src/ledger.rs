@@ -5,6 +5,7 @@
 
 use crate::need::{Blocks, Need, Shortfall};
 use larkspur_grid::Key;
+use larkspur_switchgear::{Age, FaultRecord};
 use serde::{Deserialize, Serialize};
 
 /// The facts about one member that the ledger must hold.
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub struct Stake {
     pub draw: Draw,
     pub report: Report,
+    /// What the report rests on, while the section is dark.
+    pub record: Option<FaultRecord>,
     /// The holds and tags that it has on the section.
     pub blocks: Blocks,
     /// It has lent round this member, which must pass the audit with this number.
@@ -50,6 +53,30 @@ pub enum Report {
     /// Its sensor has failed.
     MaybeInto,
     MaybeOutOf,
+}
+
+/// What a section's last live spell shows. A fault in it would have drawn current whenever no nearer fault did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LastVoltage {
+    /// No nearer fault was drawing current at some moment within this many ms of its end.
+    Healthy(u16),
+    /// A nearer fault may have taken all the current throughout.
+    Sagging,
+}
+
+impl LastVoltage {
+    /// No switch above saw any current.
+    pub const UNDISTURBED: LastVoltage = LastVoltage::Healthy(0);
+
+    /// What is left of it beyond a switch, which may have closed only this long before the end.
+    pub fn within(self, live_ms: u16) -> LastVoltage {
+        if self <= LastVoltage::Healthy(live_ms) { self } else { LastVoltage::Sagging }
+    }
+
+    /// Whether a fault that drew this current would have drawn a later one, had it still been there.
+    pub fn disproves(self, current: Age) -> bool {
+        matches!(self, LastVoltage::Healthy(ago_ms) if (0, ago_ms) < current.rank())
+    }
 }
 
 impl Report {

@@ -14,7 +14,8 @@
 //! For a while a loan may be counted twice. So a draw that has one in it is marked, and never serves as an allowance.
 
 use crate::ledger::{Answer, Ask, Denial, Draw, Grant, Terms};
-use crate::members::Members;
+use crate::members::{Member, Members};
+use crate::memo::Initial;
 use crate::need::{Blocks, Line, Need, Shortfall};
 use larkspur_grid::Key;
 use serde::{Deserialize, Serialize};
@@ -163,6 +164,8 @@ pub struct Lender {
     pub audit: Option<(u8, u32)>,
     /// An earlier incarnation lent, and this one doesn't know how much.
     forgotten: bool,
+    /// The other members that it may have lent round, which are audited in turn.
+    also_suspected: Vec<u8>,
     /// Each with what it adds above the silent switch.
     loans: Vec<(Lending, Need)>,
     /// The loan that it is asking for, in its own name.
@@ -171,8 +174,24 @@ pub struct Lender {
 }
 
 impl Lender {
-    pub fn recall_from_memo(&mut self, silent: u8, audit: u32) {
-        (self.audit, self.forgotten) = (Some((silent, audit)), true);
+    /// If no member has that initial, any may be the one.
+    pub fn recall_from_memo(&mut self, silent: Initial, members: &Members) {
+        let is_named = |member: &Member| Initial::of(member.name) == silent;
+        let is_known = members.others().any(|(_, member)| is_named(member));
+        let suspected = members.others().filter(|(_, member)| is_named(member) || !is_known);
+        self.audit_in_turn(suspected.map(|(ix, _)| ix as u8).collect(), members.fresh_number(0));
+    }
+
+    fn audit_in_turn(&mut self, mut suspected: Vec<u8>, number: u32) {
+        let audit = suspected.pop().map(|silent| (silent, number));
+        *self = Lender { audit, forgotten: audit.is_some(), also_suspected: suspected, ..Lender::default() };
+    }
+
+    /// What the memo must keep.
+    pub fn lent_round(&self, members: &Members) -> Option<Initial> {
+        let (silent, _) = self.audit?;
+        let is_alone = self.also_suspected.is_empty();
+        Some(if is_alone { Initial::of(members[usize::from(silent)].name) } else { Initial::UNKNOWN })
     }
 
     /// What it draws from the section on its borrowers' behalf.
@@ -264,8 +283,9 @@ impl Lender {
                 .get(usize::from(silent))
                 .is_none_or(|silent| members.in_epoch(silent) && silent.reply.audited == Some(audit))
         };
-        if self.audit.as_ref().is_some_and(has_passed) {
-            *self = Lender::default();
+        if let Some((_, number)) = self.audit.filter(has_passed) {
+            let suspected = std::mem::take(&mut self.also_suspected);
+            self.audit_in_turn(suspected, number);
         }
     }
 }

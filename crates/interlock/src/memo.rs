@@ -2,38 +2,49 @@
 //!
 //! Every fact names the count of voltage changes that it is about, so a late write or an old copy misleads nobody.
 
-use larkspur_grid::MAX_MEMBERS;
-use larkspur_switchgear::Flag;
+use crate::members::LEAP;
+use larkspur_grid::Key;
 
-const FLAGS: [Option<Flag>; 3] = [None, Some(Flag::Into), Some(Flag::OutOf)];
 /// The outages whose permits are kept.
-pub(crate) const PERMITS: u16 = 0x7FFF;
-/// `lent_round` and `unproved` share the top byte.
-const LENT_CODES: u64 = MAX_MEMBERS as u64 + 1;
-const _: () = assert!(LENT_CODES * FLAGS.len() as u64 <= 256);
+pub(crate) const PERMITS: u16 = 0x1FFF;
+/// Version 0.4.0 kept a flag in these two bits, and never set both.
+const FORMAT: u64 = 3 << 48;
+
+/// Enough of a member's name to find it again after the section has gained or lost members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Initial(u8);
+
+impl Initial {
+    /// No member has this one.
+    pub(crate) const UNKNOWN: Initial = Initial(u8::MAX);
+
+    pub fn of(name: Key) -> Initial {
+        Initial(name.0[0] % (u8::MAX - 1) + 1)
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Memo {
     pub changes: u32,
     /// Bit n is set if the outage that began n changes ago has a permit.
     pub permits: u16,
-    /// The flag that this outage began with. An indicator that resets on a timer is no repair.
-    pub flag: Option<Flag>,
-    /// A flag that showed with the section live, and has not been shown to be spent. This outlasts any count.
-    pub unproved: Option<Flag>,
-    /// Its fault sensor may have missed the current before this outage, whatever its health now.
-    pub was_blind: bool,
+    /// Members beyond it have shown that the current which began this outage left through it.
+    pub was_exit: bool,
+    /// No fault current reached it before this outage, so its failed sensor hid nothing.
+    pub missed_nothing: bool,
+    /// The fault record of this outage is not to be believed. This outlasts a leap.
+    pub in_doubt: bool,
     /// It has announced a fault here, and must take that back before the section is used. This outlasts any count.
     pub located: bool,
-    /// The section has been repaired, or shown to be healthy, so its flags are out of date.
-    pub absolved: bool,
     /// The voltage sensor has failed, so this count may stand for any number of outages.
     pub sensor_failed: bool,
     /// The switch fed this side when that was last live, and a failed voltage sensor may keep the switchgear from
     /// showing it. This outlasts any count.
     pub was_fed: bool,
+    /// The switch did not feed this side when that was last live. This outlasts any count.
+    pub was_not_fed: bool,
     /// The member that this switch has lent round. This outlasts any count.
-    pub lent_round: Option<u8>,
+    pub lent_round: Option<Initial>,
     /// It may draw more than the holder on this side has heard of. This outlasts any count.
     pub has_borrowed: bool,
     /// The hot-line latch on this side, if set, is only a copy of another member's tag. This outlasts any count.
@@ -42,37 +53,50 @@ pub struct Memo {
 
 impl Memo {
     pub fn decode(word: u64) -> Memo {
-        let flag = |code: u64| FLAGS.get(code as usize).copied().flatten();
-        Memo {
+        let bit = |at: u32| word >> at & 1 == 1;
+        let top = (word >> 56) as u8;
+        let common = Memo {
             changes: word as u32,
             permits: (word >> 32) as u16 & PERMITS,
-            was_fed: word >> 47 & 1 == 1,
-            flag: flag(word >> 48 & 3),
-            unproved: flag((word >> 56) / LENT_CODES),
-            was_blind: word >> 52 & 1 == 1,
-            located: word >> 53 & 1 == 1,
-            absolved: word >> 50 & 1 == 1,
-            sensor_failed: word >> 51 & 1 == 1,
-            lent_round: (((word >> 56) % LENT_CODES) as u8).checked_sub(1),
-            has_borrowed: word >> 54 & 1 == 1,
-            tag_is_copy: word >> 55 & 1 == 1,
+            sensor_failed: bit(51),
+            located: bit(53),
+            has_borrowed: bit(54),
+            tag_is_copy: bit(55),
+            ..Memo::default()
+        };
+        if word & FORMAT == FORMAT {
+            return Memo {
+                was_not_fed: bit(45),
+                in_doubt: bit(46),
+                was_fed: bit(47),
+                missed_nothing: bit(50),
+                was_exit: bit(52),
+                lent_round: (top != 0).then_some(Initial(top)),
+                ..common
+            };
+        }
+        // Version 0.4.0 kept flags that the driver's record may lack, and named a member by its place among 64.
+        let (flag_into, absolved, was_blind) = (bit(48), bit(50), bit(52));
+        Memo {
+            in_doubt: (flag_into || was_blind) && !absolved,
+            lent_round: (!top.is_multiple_of(65)).then_some(Initial::UNKNOWN),
+            ..common
         }
     }
 
     pub fn encode(self) -> u64 {
-        let code = |flag: Option<Flag>| FLAGS.iter().position(|&it| it == flag).unwrap_or(0) as u64;
-        let lent_round = self.lent_round.map_or(0, |member| u64::from(member) + 1);
-        let facts = u64::from(self.permits)
-            | u64::from(self.was_fed) << 15
-            | code(self.flag) << 16
-            | u64::from(self.absolved) << 18
-            | u64::from(self.sensor_failed) << 19
-            | u64::from(self.was_blind) << 20
-            | u64::from(self.located) << 21
-            | u64::from(self.has_borrowed) << 22
-            | u64::from(self.tag_is_copy) << 23
-            | (lent_round + code(self.unproved) * LENT_CODES) << 24;
-        if facts == 0 { 0 } else { u64::from(self.changes) | facts << 32 }
+        let facts = u64::from(self.permits) << 32
+            | u64::from(self.was_not_fed) << 45
+            | u64::from(self.in_doubt) << 46
+            | u64::from(self.was_fed) << 47
+            | u64::from(self.missed_nothing) << 50
+            | u64::from(self.sensor_failed) << 51
+            | u64::from(self.was_exit) << 52
+            | u64::from(self.located) << 53
+            | u64::from(self.has_borrowed) << 54
+            | u64::from(self.tag_is_copy) << 55
+            | self.lent_round.map_or(0, |Initial(initial)| u64::from(initial)) << 56;
+        if facts == 0 { 0 } else { u64::from(self.changes) | FORMAT | facts }
     }
 
     /// What is left of it at a later count.
@@ -83,7 +107,8 @@ impl Memo {
                 changes,
                 permits: self.permits.checked_shl(age).unwrap_or(0) & PERMITS,
                 was_fed: self.was_fed,
-                unproved: self.unproved,
+                was_not_fed: self.was_not_fed,
+                in_doubt: self.in_doubt && age >= LEAP,
                 located: self.located,
                 lent_round: self.lent_round,
                 has_borrowed: self.has_borrowed,

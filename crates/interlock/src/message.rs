@@ -1,6 +1,6 @@
 //! What the members of a section tell each other. All of it is state: a newer message replaces an older one whole.
 
-use crate::ledger::{Answer, Ask, Entry, Stake};
+use crate::ledger::{Answer, Ask, Entry, LastVoltage, Stake};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub struct Status {
     pub repaired: bool,
     /// Protection's trip caused the present outage.
     pub tripped: bool,
+    /// From the member that was feeding the section as it went dark.
+    pub last_voltage: Option<LastVoltage>,
     /// While it is closed, unless it closed in this outage: its count on its other side.
     pub changes_beyond: Option<u32>,
     /// The ask that it is about to take round a silent holder.

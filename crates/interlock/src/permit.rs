@@ -20,11 +20,13 @@ pub fn fed_last(reading: &Reading, side: Side) -> Option<Interruption> {
     cause_of_outage(reading, side).filter(|it| it.fed != Some(side.other()))
 }
 
-/// Its last interruption may have darkened that side, whose count has leapt since, so nothing shows that outage to be over.
-pub fn may_have_fed_undated(reading: &Reading, side: Side) -> bool {
-    reading.interruption.is_some_and(|it| {
+/// The switchgear can't show how this side's outage began, and nothing shows that the switch was not feeding it.
+pub fn may_have_fed_undated(reading: &Reading, side: Side, memo: Memo) -> bool {
+    let is_undated = |it: Interruption| {
         it.fed != Some(side.other()) && reading.sides[side].changes.wrapping_sub(it.counts[side]) >= LEAP
-    })
+    };
+    let is_unknown = reading.sides[side].voltage_failed || reading.interruption.is_none_or(is_undated);
+    memo.was_fed || (is_unknown && !memo.was_not_fed)
 }
 
 /// Both sides went dark in one instant and have been dark since, so a permit for either is one for both.

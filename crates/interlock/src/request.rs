@@ -5,7 +5,7 @@ use crate::loan::{Borrowing, Lending};
 use crate::need::Need;
 use crate::witness::Witness;
 use larkspur_grid::Side;
-use larkspur_switchgear::{Automation, Command, Flag};
+use larkspur_switchgear::{Automation, Command};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Request {
@@ -38,16 +38,13 @@ pub enum Request {
 
     /// This side has been dark for long enough that any fault flag has shown.
     FlagsShown(Side),
-    /// This flag went out just before this side went dark, and not because the fault had gone. With none, a
-    /// sensor that has since recovered may have missed one.
-    Recall(Side, Option<Flag>),
     /// This side has been dark for longer than a dip in supply or the dead time of a reclose.
     OutageStands(Side),
     /// This side has been dark for as long as a lost source is ridden through.
     RiddenThrough(Side),
     /// Announce a fault on this side without waiting for its outage to stand.
     Announce(Side),
-    /// This side has been live for longer than protection takes to trip.
+    /// This side has been live, with no fault current here, for longer than protection takes to trip.
     SupplyStands(Side),
     /// A witness beyond a silent member said this, less than a second after this side was live.
     Witnessed(Side, Witness),
@@ -86,7 +83,6 @@ impl Request {
                 | Request::FlagsShown(_)
                 | Request::OutageStands(_)
                 | Request::RiddenThrough(_)
-                | Request::SupplyStands(_)
                 | Request::Unbook
         )
     }

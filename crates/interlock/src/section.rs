@@ -2,7 +2,7 @@
 
 use crate::fault::{self, Verdict};
 use crate::key::Custody;
-use crate::ledger::{Answer, Denial, Entry, Report};
+use crate::ledger::{Answer, Denial, Entry, LastVoltage, Report};
 use crate::loan::{Borrower, Lender};
 use crate::members::{Member, Members};
 use crate::memo::{Memo, PERMITS};
@@ -36,13 +36,21 @@ pub struct Section {
 pub struct SinceChange {
     pub repaired: bool,
     pub flags_shown: bool,
-    /// Its fault sensor has been sound in this outage, so it missed nothing, whatever its health now.
-    pub was_sound: bool,
     pub outage_stands: bool,
     pub ridden_through: bool,
     pub may_announce: bool,
-    pub supply_stands: bool,
     pub flag_reset: bool,
+    /// It has reset a record on a crew's word, and says so once that shows.
+    pub owes_word: bool,
+    pub told_of_miss: bool,
+    /// The switch trapped its other side's key when the voltage changed.
+    pub was_supply: bool,
+    /// It has set out to energize a section that it did not feed before.
+    pub is_first_close: bool,
+    /// The switch opened on this side, and its supply then stayed live for longer than a fault there would have let it.
+    pub supply_stood: bool,
+    /// What the voltage shows that the switch gave this side before it went dark.
+    pub last_voltage: Option<LastVoltage>,
     pub tripped: bool,
 }
 
@@ -84,18 +92,15 @@ impl Section {
         is_new
     }
 
-    pub(crate) fn sense(&mut self, sensed: SideReading, is_first: bool) {
+    pub(crate) fn sense(&mut self, sensed: SideReading, is_first: bool, is_supply: bool) {
         if (sensed.live, sensed.changes) != (self.live, self.memo.changes) {
-            self.since_change = SinceChange::default();
+            self.since_change = SinceChange { was_supply: is_supply, ..SinceChange::default() };
         }
         self.live = sensed.live;
         self.memo = if is_first { Memo::decode(sensed.memo) } else { self.memo }.at(sensed.changes);
         self.memo.sensor_failed = sensed.voltage_failed;
         if let Some(silent) = self.memo.lent_round.filter(|_| is_first) {
-            self.lender.recall_from_memo(silent, self.members.fresh_number(0));
-        }
-        if !sensed.live && !self.memo.absolved {
-            self.memo.flag = sensed.flag.or(self.memo.flag);
+            self.lender.recall_from_memo(silent, &self.members);
         }
         self.members.line_up(sensed.live, sensed.changes);
         for (_, member) in self.members.others() {
@@ -155,6 +160,17 @@ impl Section {
         self.members.current().any(|said| said.stake.blocks.intersects(Blocks::HELD | Blocks::LOCKED))
     }
 
+    /// It has been told to wait for nothing more before it announces a fault.
+    pub fn is_announcement_due(&self) -> bool {
+        self.since_change.may_announce
+    }
+
+    /// This switch has located a fault here, or a member saw current go in until the outage.
+    pub fn has_present_fault(&self) -> bool {
+        let newest = fault::newest(&self.members, |it| it.seen(Flag::Into));
+        self.memo.located || newest.is_some_and(|(_, age)| age.is_fresh())
+    }
+
     pub fn may_announce(&self) -> bool {
         self.outage_stands() || self.since_change.may_announce
     }
@@ -166,13 +182,6 @@ impl Section {
 
     pub fn have_flags_shown(&self) -> bool {
         self.since_change.flags_shown
-    }
-
-    pub(crate) fn recall(&mut self, flag: Option<Flag>) {
-        if !self.live && !self.memo.absolved {
-            self.memo.flag = self.memo.flag.or(flag);
-            self.memo.was_blind |= flag.is_none();
-        }
     }
 
     /// If it only reads dark because its sensor has failed, the word would stand for the next fault.

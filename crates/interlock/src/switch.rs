@@ -5,7 +5,7 @@ use crate::clearance::SafeToClose;
 use crate::key::SectionKey;
 use crate::request::Output;
 use larkspur_grid::{Position, Side};
-use larkspur_switchgear::{Automation, Command, Contacts, Reading};
+use larkspur_switchgear::{Automation, Command, Contacts, Flag, Reading, SideReading};
 
 /// A switch that protection is going to close again counts as closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -128,8 +128,11 @@ impl Switch {
 
     /// Never under fault current, nor while a reclose may bring that back.
     pub fn open(&mut self, reading: &Reading, outage_stands: bool, out: &mut Vec<Output>) {
-        let may_break_fault =
-            reading.sides.iter().any(|side| side.flag.is_some() && (side.live || !outage_stands));
+        let may_draw = |side: &SideReading| match side.live {
+            true => side.record.flowing || side.record.seen(Flag::Into).is_some(),
+            false => side.record.seen.is_some() && !outage_stands,
+        };
+        let may_break_fault = reading.sides.iter().any(may_draw);
         if self.stance == Stance::Closed && (reading.reclosing || !may_break_fault) {
             self.set_off(Position::Open, reading, out);
         }

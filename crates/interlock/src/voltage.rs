@@ -9,7 +9,9 @@ use crate::members::LEAP;
 use crate::memo::Memo;
 use crate::section::Section;
 use larkspur_grid::{Position, Side};
-use larkspur_switchgear::{Cause, Command, Contacts, Flag, Interruption, Reading, SideReading};
+use larkspur_switchgear::{
+    Age, Cause, Command, Contacts, FaultRecord, Flag, Interruption, Reading, SideReading,
+};
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Voltages {
@@ -19,8 +21,6 @@ pub struct Voltages {
     interruption: Option<Interruption>,
     /// The counts in the switchgear's own record of that, as of when a sensor was last failed. They date nothing.
     undated: Option<Option<[u32; 2]>>,
-    /// The fault sensor had failed at an interruption that the switchgear didn't latch.
-    was_blind: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -36,9 +36,28 @@ struct StandIn {
     changes: u32,
     /// The memo as the interlock wrote it. The driver's copy has no permits, since its count can't date them.
     memo: u64,
+    /// The switchgear's record as it last was, and the count of the outage that it is about, if that is known.
+    record: FaultRecord,
+    record_of: Option<u32>,
 }
 
 impl StandIn {
+    /// The switchgear can't age a record of a side whose voltage it doesn't see, so an old one would pass for new.
+    fn date(&mut self, raw: FaultRecord, is_watched: bool) -> FaultRecord {
+        let is_news = std::mem::replace(&mut self.record, raw).seen != raw.seen;
+        if is_watched || is_news || raw.flowing {
+            // Current that flows in the dark is in a live spell that the members have yet to tell of.
+            let changes_to_come = if self.live { 1 } else { 2 * u32::from(raw.flowing && !is_watched) };
+            self.record_of = Some(self.changes.wrapping_add(changes_to_come));
+        }
+        if self.record_of.is_some_and(|outage| outage.wrapping_sub(self.changes) <= 2) {
+            return raw;
+        }
+        // Out of date, "into" costs a section, and "out of" could hide a fault.
+        let seen = raw.seen(Flag::Into).map(|age| (Flag::Into, Age { spells: age.spells.max(1), ..age }));
+        FaultRecord { seen, missed_out_of: raw.seen(Flag::OutOf).or(raw.missed_out_of), ..raw }
+    }
+
     fn turn(&mut self, live: bool) {
         (self.changes, self.live) = (self.changes.wrapping_add(u32::from(self.live != live)), live);
     }
@@ -88,7 +107,8 @@ impl Voltages {
             share_voltage([a, b], sections);
         }
         for side in Side::BOTH {
-            reading.sides[side] = self.sides[side].show(raw.sides[side]);
+            let is_watched = self.closed && !failed[side.other()];
+            reading.sides[side] = self.sides[side].show(raw.sides[side], is_watched);
         }
 
         let raw_counts = raw.interruption.map(|it| it.counts);
@@ -116,20 +136,13 @@ impl Voltages {
                 opening.filter(|it| it.fed.is_some_and(has_fallen)).map(|it| Interruption { counts, ..it });
             self.interruption = opening.or(fell.then_some(supply)).or(self.interruption);
             self.undated = Some(raw_counts);
-            if fell || opening.is_some() {
-                self.was_blind = raw.flags_failed;
-            }
         } else if self.undated != Some(raw_counts) {
             let shift =
                 |counts: [u32; 2]| Side::BOTH.map(|side| counts[side].wrapping_add(self.sides[side].skew));
             self.interruption = raw.interruption.map(|it| Interruption { counts: shift(it.counts), ..it });
-            (self.undated, self.was_blind) = (None, false);
+            self.undated = None;
         }
-        Reading {
-            interruption: self.interruption,
-            flags_failed: raw.flags_failed || self.was_blind,
-            ..reading
-        }
+        Reading { interruption: self.interruption, ..reading }
     }
 
     /// A sensor that has failed is trusted again only once it reads live.
@@ -147,8 +160,7 @@ impl Voltages {
             || (raw.contacts == Contacts::At(Position::Closed) && other.live && !other.voltage_failed);
         let stored = Memo::decode(sensed.memo).at(sensed.changes);
         let is_first = members.own().number == 0;
-        let has_missed_changes =
-            || !self.closed && section.memo.flag.or(stored.flag).is_none() && members.lead().0 >= 2;
+        let has_missed_changes = || !self.closed && sensed.record.seen.is_none() && members.lead().0 >= 2;
         let has_lost_count = match is_first {
             true => has_just_failed || stored.sensor_failed,
             false if changes == section.changes() => heard_live || has_missed_changes(),
@@ -159,10 +171,10 @@ impl Voltages {
                 true => (heard_live, changes.wrapping_add(2 * LEAP)),
                 false => (section.live, section.changes()),
             };
-            // Out of date, "into" costs a section. "Out of" could hide a fault, and a permit could end a hold.
-            let flag = stored.flag.filter(|&flag| flag == Flag::Into);
-            let memo = Memo { changes, permits: 0, flag, ..stored }.encode();
-            sensor.stand_in = Some(StandIn { live, changes, memo });
+            // Out of date, a permit could end a hold.
+            let memo = Memo { changes, permits: 0, ..stored }.encode();
+            let record_of = (!has_lost_count).then_some(changes.wrapping_add(live.into()));
+            sensor.stand_in = Some(StandIn { live, changes, memo, record: sensed.record, record_of });
         }
     }
 
@@ -184,10 +196,20 @@ impl Voltages {
 }
 
 impl Sensor {
-    fn show(&mut self, raw: SideReading) -> SideReading {
-        if let Some(StandIn { live, changes, memo }) = self.stand_in {
+    fn show(&mut self, raw: SideReading, is_watched: bool) -> SideReading {
+        if let Some(stand_in) = &mut self.stand_in {
+            let (record, StandIn { live, changes, memo, .. }) =
+                (stand_in.date(raw.record, is_watched), *stand_in);
             self.skew = changes.wrapping_sub(raw.changes);
-            return SideReading { live, changes, memo, voltage_failed: true, ..raw };
+            return SideReading {
+                live,
+                changes,
+                memo,
+                record,
+                flag: record.flag(live),
+                voltage_failed: true,
+                ..raw
+            };
         }
         let memo = Memo::decode(raw.memo);
         let memo = Memo { changes: memo.changes.wrapping_add(self.skew), ..memo }.encode();

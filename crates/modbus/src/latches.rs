@@ -33,6 +33,8 @@ pub struct Latches {
     pub interruption: Option<Interruption>,
     /// See [`Interruption::repeated`].
     closed_since_fall: bool,
+    /// Format 1 had this in place of a record of what may have been missed.
+    #[serde(default, skip_serializing)]
     flags_failed_at_interruption: bool,
     hold: Option<HoldCause>,
     hold_number: u8,
@@ -105,8 +107,11 @@ impl Terminals {
 impl Latches {
     /// Brings latches of format 1 up to date.
     pub fn upgrade(&mut self) {
+        let was_blind = std::mem::take(&mut self.flags_failed_at_interruption);
         for side in Side::BOTH {
             self.records[side].seen = self.flags[side].take().map(|flag| (flag, Age::default()));
+            let missed = (was_blind && !self.last.live[side]).then(Age::default);
+            (self.records[side].missed_into, self.records[side].missed_out_of) = (missed, missed);
         }
     }
 
@@ -197,7 +202,6 @@ impl Latches {
             let after_fault = cause == Cause::Protection;
             self.interruption = Some(Interruption { cause, fed, counts: self.counts, after_fault, repeated });
             self.closed_since_fall = cause == Cause::Supply;
-            self.flags_failed_at_interruption = now.flags_failed || rest.flags_failed;
         }
         let close_is_over = openings > 0 || now.handle_down;
         self.travel
@@ -274,21 +278,17 @@ impl Latches {
         let sample = self.last;
         let side = |side: Side| {
             let record = self.records[side];
-            // A flag has no age, and an old "out of" would hide a newer fault.
-            let seen =
-                record.seen.filter(|(flag, age)| *flag == Flag::Into || (age.spells, age.least_ms) == (0, 0));
             SideReading {
                 live: sample.live[side],
                 changes: self.counts[side],
                 voltage_failed: sample.voltage_failed[side],
-                flag: seen.map(|(flag, _)| flag).filter(|_| record.flowing || !sample.live[side]),
+                flag: record.flag(sample.live[side]),
                 record,
                 hot_line: saved.hot_line[side],
                 panel_tag: sample.hot_line,
                 memo: saved.memos[side],
             }
         };
-        let may_have_missed = |record: &FaultRecord| record.missed_into.or(record.missed_out_of).is_some();
         let travel = self.travel.or(saved.travel.filter(|travel| !sample.has_reached(travel.to)));
         let contacts =
             sample.position.filter(|_| travel.is_none()).map_or(Contacts::Travelling, Contacts::At);
@@ -300,9 +300,7 @@ impl Latches {
             hold: self.hold.map(|cause| Hold { cause, number: self.hold_number }),
             automation: saved.automation,
             interruption: self.interruption,
-            flags_failed: sample.flags_failed
-                || self.flags_failed_at_interruption
-                || self.records.iter().any(may_have_missed),
+            flags_failed: sample.flags_failed,
             sides: Side::BOTH.map(side),
             move_refused: self.move_refused,
             overdue: self.travel.filter(|travel| travel.overdue).map(|travel| travel.to),

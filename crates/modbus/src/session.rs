@@ -13,13 +13,12 @@ use larkspur_mesh::{Command, Reading, Time};
 use larkspur_node::clock::boottime;
 use larkspur_node::notice;
 use larkspur_node::port::{Gear, Progress, doorbell};
+use larkspur_switchgear::{POLL_EVERY, TIMING_POLL_EVERY};
 use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-const POLL_EVERY: Duration = Duration::from_millis(20);
-const POLL_A_CURRENT_EVERY: Duration = Duration::from_millis(5);
 /// How long a write is waited for before the polls go on.
 const DISK_PATIENCE: Duration = Duration::from_millis(10);
 
@@ -148,7 +147,7 @@ impl<'d> Session<'d> {
     }
 
     fn poll(&mut self) -> Result<(), Failure> {
-        let wait = if self.watch.is_timing_a_current() { POLL_A_CURRENT_EVERY } else { POLL_EVERY };
+        let wait = if self.watch.is_timing_a_current() { TIMING_POLL_EVERY } else { POLL_EVERY };
         self.bell.set_read_timeout(Some(wait)).map_err(Error::Socket)?;
         // A doorbell only ends the wait early.
         let _ = self.bell.recv(&mut [0; 8]);

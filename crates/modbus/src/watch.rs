@@ -158,7 +158,6 @@ impl Watch {
             pickup: sample.fault_current,
             towards,
             blind: sample.flags_failed,
-            feeds: None,
         };
         self.recorder.observe(self.look.ended - Time(0), poll);
     }
@@ -185,8 +184,9 @@ impl Watch {
         let is_counted = latches.observe(sample, gap.is_none_or(|gap| gap.is_counted));
         let was_unwatched = gap.is_some() || !is_counted || event.skipped_a_spell;
         if was_unwatched {
-            // New latches know nothing of what darkened a side.
-            let lit = if before.is_new() { [true; 2] } else { sample.fault_towards };
+            // New latches know nothing of what darkened a side, and a failed sensor lights nothing.
+            let is_unknown = before.is_new() || before.last.flags_failed || sample.flags_failed;
+            let lit = if is_unknown { [true; 2] } else { sample.fault_towards };
             let stayed_dark = |side: Side| !sample.live[side] && latches.counts[side] == before.counts[side];
             self.recorder.resume(lit, Side::BOTH.map(stayed_dark));
             self.feed_recorder([0; 2], sample.only_lit().filter(|_| sample.fault_current));

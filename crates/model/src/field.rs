@@ -28,6 +28,8 @@ pub struct Field<'a> {
     pub now: Time,
     /// On each side of each switch, and since when.
     voltages: Vec<[(Voltage, Time); 2]>,
+    /// When a fault last drew current anywhere.
+    fault_current_at: Time,
     pub trace: Arc<Trace<'a>>,
     /// The run has left the model's assumptions, so nothing more happens.
     pub is_over: bool,
@@ -44,7 +46,8 @@ impl<'a> Field<'a> {
     pub fn new(arena: &'a Arena, seed: u64) -> Field<'a> {
         let (plant, trace) = (Arc::new(Plant::new(&arena.grid, seed)), Arc::new(Trace::new(&arena.grid)));
         let voltages = vec![[((0, true), Time(0)); 2]; arena.switches().len()];
-        let mut field = Field { arena, plant, now: Time(0), voltages, trace, is_over: false };
+        let mut field =
+            Field { arena, plant, now: Time(0), voltages, fault_current_at: Time(0), trace, is_over: false };
         field.operate(Plant::advance);
         field
     }
@@ -69,7 +72,10 @@ impl<'a> Field<'a> {
                 lasts(side, false, dead_times.fold(0.0, |longest, ms| f64::max(longest, ms + 1.0)))
             }
             Request::RiddenThrough(side) => lasts(side, false, grid.file().ride_through_ms),
-            Request::SupplyStands(side) => lasts(side, true, SUPPLY_STANDS_MS),
+            Request::SupplyStands(side) => {
+                let ((_, is_live), since) = self.voltages[by][side];
+                is_live.then(|| since.max(self.fault_current_at) + millis(SUPPLY_STANDS_MS))
+            }
             Request::Witnessed(side, _) => {
                 lasts(side, false, WITNESS_WITHIN_MS).filter(|&until| self.now < until).map(|_| self.now)
             }
@@ -143,6 +149,9 @@ impl<'a> Field<'a> {
         let (grid, before, mut news) = (&self.arena.grid, self.plant.circuit().clone(), News::default());
         operation(Arc::make_mut(&mut self.plant), self.now, &mut news);
         self.is_over |= is_outside(grid, [&before, self.plant.circuit()], &news.records, &self.trace);
+        if [&before, self.plant.circuit()].iter().any(|circuit| circuit.armed().next().is_some()) {
+            self.fault_current_at = self.now;
+        }
         news.records.into_iter().for_each(|ev| self.trace().write(ev));
         for switch in news.readings {
             Arc::make_mut(&mut self.trace).follow(self.plant.circuit(), switch);

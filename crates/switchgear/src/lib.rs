@@ -2,7 +2,7 @@
 
 mod recorder;
 
-pub use recorder::{Age, FaultRecord, Poll, Recorder};
+pub use recorder::{Age, FaultRecord, POLL_EVERY, Poll, Recorder, TIMING_POLL_EVERY};
 
 use larkspur_grid::{Position, Side};
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ pub struct Reading {
     pub automation: Automation,
     /// How power last stopped flowing through this switch. It stands until that happens again.
     pub interruption: Option<Interruption>,
-    /// The fault sensor is known to have failed, now or at the last interruption, so no flag means nothing.
+    /// The fault sensor is known to have failed. What it may have missed is in each side's record.
     pub flags_failed: bool,
     pub load_amps: u32,
     /// Real power through the switch, either way, rounded down.
@@ -182,11 +182,6 @@ pub struct SideReading {
     pub panel_tag: bool,
     /// What [`Command::Remember`] last stored, or 0. It means nothing to the switchgear.
     pub memo: u64,
-}
-
-impl FaultRecord {
-    pub const NONE: FaultRecord =
-        FaultRecord { seen: None, missed_into: None, missed_out_of: None, flowing: false, is_reset: false };
 }
 
 impl SideReading {

@@ -8,6 +8,9 @@ use larkspur_grid::Side;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+/// How often a driver polls, and how often while [`Recorder::is_timing`].
+pub const POLL_EVERY: Duration = Duration::from_millis(20);
+pub const TIMING_POLL_EVERY: Duration = Duration::from_millis(5);
 /// Longer than protection takes to trip, and two polls.
 const PROVED_AFTER: Duration = Duration::from_millis(200);
 /// The record that current left a section must outlast another relay's record that it entered.
@@ -18,7 +21,7 @@ const OUT_OF_OUTLASTS_BY: Duration = Duration::from_millis(250);
 pub struct Age {
     /// How many times the side has come live since.
     pub spells: u8,
-    /// How long the side stayed live after it, at least and at most. Both are 0 until that live spell is over.
+    /// How long the side stayed live after it, at least and at most. Neither is known until that live spell is over.
     pub least_ms: u16,
     pub most_ms: u16,
 }
@@ -28,13 +31,68 @@ pub struct Age {
 pub struct FaultRecord {
     /// The last that was seen.
     pub seen: Option<(Flag, Age)>,
-    /// The last that may have passed each way while nothing watched. These show only in the dark.
+    /// The last that may have passed each way while nothing watched.
     pub missed_into: Option<Age>,
     pub missed_out_of: Option<Age>,
+    /// The side was live with no current just before the one that was seen: at most this long before it went dark.
+    pub quiet_ms: Option<u16>,
+    /// How long its last live spell was, at least.
+    pub live_ms: u16,
     /// The relay is picked up now.
     pub flowing: bool,
     /// It has been reset, so having none doesn't show that there was no current.
     pub is_reset: bool,
+}
+
+impl Age {
+    /// The current may have lasted until the side went dark.
+    pub fn is_fresh(self) -> bool {
+        self.spells == 0 && self.least_ms == 0
+    }
+
+    /// The newer of two currents has the lower rank.
+    pub fn rank(self) -> (u8, u16) {
+        (self.spells, self.least_ms)
+    }
+
+    /// Whether this current lasted as long as `other`, as far as polls can tell.
+    pub fn lasted_as_long_as(self, other: Age) -> bool {
+        self.rank() <= (other.spells, other.most_ms)
+    }
+}
+
+impl FaultRecord {
+    pub const NONE: FaultRecord = FaultRecord {
+        seen: None,
+        missed_into: None,
+        missed_out_of: None,
+        quiet_ms: None,
+        live_ms: 0,
+        flowing: false,
+        is_reset: false,
+    };
+
+    /// The last current that was seen, if it went that way.
+    pub fn seen(&self, way: Flag) -> Option<Age> {
+        self.seen.filter(|&(flag, _)| flag == way).map(|(_, age)| age)
+    }
+
+    pub fn missed(&self, way: Flag) -> Option<Age> {
+        match way {
+            Flag::Into => self.missed_into,
+            Flag::OutOf => self.missed_out_of,
+        }
+    }
+
+    /// No current was seen, and none may have been missed.
+    pub fn is_empty(&self) -> bool {
+        self.seen.is_none() && self.missed_into.is_none() && self.missed_out_of.is_none()
+    }
+
+    /// What an indicator would show.
+    pub fn flag(&self, live: bool) -> Option<Flag> {
+        self.seen.filter(|_| self.flowing || !live).map(|(flag, _)| flag)
+    }
 }
 
 /// One poll of the relay. Its points may lag each other by the recorder's skew.
@@ -51,8 +109,6 @@ pub struct Poll {
     pub towards: Option<Side>,
     /// The fault sensor is known to have failed.
     pub blind: bool,
-    /// The side that it feeds, if the relay can tell.
-    pub feeds: Option<Side>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,6 +116,7 @@ pub struct Recorder {
     skew: Duration,
     sides: [Tracks; 2],
     last: Poll,
+    last_at: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -67,6 +124,10 @@ struct Tracks {
     seen: Option<(Flag, Track)>,
     /// A pickup whose indicator has not lit yet.
     undirected: Option<Track>,
+    /// Such a pickup has been disproved, so its indicator is no news.
+    awaits_indicator: bool,
+    /// The time for which a failed sensor has carried load. It becomes a doubt only if the supply is then lost.
+    blind: Option<Track>,
     missed_into: Option<Track>,
     missed_out_of: Option<Track>,
     is_reset: bool,
@@ -74,6 +135,10 @@ struct Tracks {
     live_since: Option<Duration>,
     /// The last poll that showed voltage or current.
     active_at: Option<Duration>,
+    /// The poll before the last pickup began, if the voltage had come before that, and by more than a late point explains.
+    quiet_at: Option<Duration>,
+    quiet_ms: Option<u16>,
+    live_ms: u16,
 }
 
 /// One current, and the polls that date its end.
@@ -94,22 +159,29 @@ impl Recorder {
             seen: record.seen.map(|(flag, age)| (flag, track(age))),
             missed_into: record.missed_into.map(track),
             missed_out_of: record.missed_out_of.map(track),
+            quiet_ms: record.quiet_ms,
+            live_ms: record.live_ms,
             is_reset: record.is_reset,
             ..Tracks::default()
         };
-        Recorder { skew, sides: stored.map(tracks), last: Poll::default() }
+        Recorder { skew, sides: stored.map(tracks), last: Poll::default(), last_at: Duration::ZERO }
     }
 
     /// Takes in every poll, whether or not its points agree yet. `now` is on any steady clock.
     pub fn observe(&mut self, now: Duration, poll: Poll) {
         let last = std::mem::replace(&mut self.last, poll);
+        let last_at = std::mem::replace(&mut self.last_at, now);
         for side in Side::BOTH {
             let tracks = &mut self.sides[side];
             let stayed_closed = poll.closed && last.closed;
             let changed =
                 if stayed_closed { poll.changed[0].max(poll.changed[1]) } else { poll.changed[side] };
-            tracks.follow_voltage(now, self.skew, poll.is_live(side), changed);
-            tracks.follow_current(now, &poll, side);
+            tracks.follow_voltage(now, self.skew, &poll, poll.is_live(side), changed);
+            if poll.pickup && !last.pickup {
+                let is_settled = |since: Duration| since + self.skew <= last_at && !last.blind;
+                tracks.quiet_at = tracks.live_since.is_some_and(is_settled).then_some(last_at);
+            }
+            tracks.follow_current([last_at, now], self.skew, &poll, side);
             tracks.end_disproved(now, self.skew);
         }
     }
@@ -120,6 +192,7 @@ impl Recorder {
         *self = Recorder::new(self.skew, self.sides.map(|tracks| tracks.record()));
         for side in Side::BOTH.into_iter().filter(|&side| !stayed_dark[side]) {
             let tracks = &mut self.sides[side];
+            tracks.live_ms = 0;
             let seen = tracks.seen.take().map(|(flag, _)| flag);
             let into = lit[side] || seen == Some(Flag::Into) || tracks.missed_into.is_some();
             let out_of = lit[side.other()] || seen == Some(Flag::OutOf) || tracks.missed_out_of.is_some();
@@ -129,18 +202,12 @@ impl Recorder {
     }
 
     pub fn reset(&mut self, side: Side) {
-        let Tracks { live_since, active_at, .. } = self.sides[side];
-        self.sides[side] = Tracks { is_reset: true, live_since, active_at, ..Tracks::default() };
+        let Tracks { live_since, active_at, live_ms, .. } = self.sides[side];
+        self.sides[side] = Tracks { is_reset: true, live_since, active_at, live_ms, ..Tracks::default() };
     }
 
     pub fn records(&self) -> [FaultRecord; 2] {
-        self.sides.map(|tracks| {
-            let record = FaultRecord { flowing: self.last.pickup, ..tracks.record() };
-            match tracks.live_since {
-                Some(_) => FaultRecord { missed_into: None, missed_out_of: None, ..record },
-                None => record,
-            }
-        })
+        self.sides.map(|tracks| FaultRecord { flowing: self.last.pickup, ..tracks.record() })
     }
 
     /// A current is flowing or has just ended, and the closer the polls are, the better it is dated.
@@ -174,19 +241,33 @@ impl Poll {
 impl Tracks {
     fn each(&mut self) -> impl Iterator<Item = (Flag, &mut Track)> {
         let seen = self.seen.as_mut().map(|(flag, track)| (*flag, track));
-        let into = self.undirected.iter_mut().chain(&mut self.missed_into).map(|track| (Flag::Into, track));
+        let into = [&mut self.undirected, &mut self.blind, &mut self.missed_into].into_iter().flatten();
+        let into = into.map(|track| (Flag::Into, track));
         seen.into_iter().chain(into).chain(self.missed_out_of.iter_mut().map(|track| (Flag::OutOf, track)))
     }
 
-    fn follow_voltage(&mut self, now: Duration, skew: Duration, is_live: bool, changed: u32) {
+    fn follow_voltage(&mut self, now: Duration, skew: Duration, poll: &Poll, is_live: bool, changed: u32) {
         let was_live = self.live_since.is_some();
         if let Some(live_at) = self.active_at.filter(|_| was_live && (!is_live || changed >= 2)) {
             self.each().for_each(|(_, track)| track.date(live_at, now, skew));
-            self.live_since = None;
+            let is_of_spell =
+                self.undirected.or(self.seen.map(|(_, track)| track)).is_some_and(|it| it.age.spells == 0);
+            self.quiet_ms =
+                self.quiet_at.take().filter(|_| is_of_spell).map(|at| millis(now.saturating_sub(at) + skew));
+            let spell = self.live_since.take().and_then(|since| live_at.checked_sub(since + skew));
+            self.live_ms = spell.map_or(0, millis);
+            // The sensor may have failed since the last poll.
+            let blind = self.blind.take().or(poll.blind.then(Track::default));
+            if let Some(blind) = blind.filter(|_| poll.closed) {
+                (self.missed_into, self.missed_out_of) = (Some(blind), Some(blind));
+            }
         }
         // Voltage that shows just after its own current, or after the other sensor's, is no new spell.
         let is_late_point = self.active_at.is_some_and(|at| now.saturating_sub(at) <= skew);
         let spells = changed / 2 + u32::from(is_live && !was_live && !is_late_point);
+        if spells > 0 {
+            (self.quiet_ms, self.live_ms) = (None, 0);
+        }
         for (_, track) in self.each() {
             track.age.spells = track.age.spells.saturating_add(spells.try_into().unwrap_or(u8::MAX));
         }
@@ -196,24 +277,24 @@ impl Tracks {
         }
     }
 
-    fn follow_current(&mut self, now: Duration, poll: &Poll, side: Side) {
+    fn follow_current(&mut self, [last_at, now]: [Duration; 2], skew: Duration, poll: &Poll, side: Side) {
         self.each().for_each(|(_, track)| track.off_at = track.off_at.or(Some(now)));
-        let flowing = Track { age: Age::default(), on_at: Some(now), off_at: None };
+        // A current that shows only in the dark ended with the voltage, some time since the last poll.
+        let most_ms = if self.live_since.is_none() { millis(now.saturating_sub(last_at) + skew) } else { 0 };
+        let flowing = Track { age: Age { most_ms, ..Age::default() }, on_at: Some(now), off_at: None };
         if poll.pickup {
             (self.undirected, self.active_at) = (Some(flowing), Some(now));
         }
         if let Some(towards) = poll.towards {
             let flag = if towards == side { Flag::Into } else { Flag::OutOf };
-            let between_polls = Track { off_at: Some(now), ..flowing };
-            self.seen = Some((flag, self.undirected.take().unwrap_or(between_polls)));
+            let between_polls = Track { on_at: Some(last_at), off_at: Some(now), ..flowing };
+            let is_news = !std::mem::take(&mut self.awaits_indicator);
+            if let Some(track) = self.undirected.take().or(is_news.then_some(between_polls)) {
+                self.seen = Some((flag, track));
+            }
         }
         if poll.blind && poll.closed && self.live_since.is_some() {
-            if poll.feeds != Some(side.other()) {
-                self.missed_into = Some(flowing);
-            }
-            if poll.feeds != Some(side) {
-                self.missed_out_of = Some(flowing);
-            }
+            self.blind = Some(flowing);
         }
     }
 
@@ -221,7 +302,8 @@ impl Tracks {
         let Some(live_since) = self.live_since else { return };
         let is_over = |flag, track: &Track| track.ends_at(flag, live_since, skew).is_some_and(|at| at <= now);
         self.seen.take_if(|(flag, track)| is_over(*flag, track));
-        self.undirected.take_if(|track| is_over(Flag::Into, track));
+        self.awaits_indicator |= self.undirected.take_if(|track| is_over(Flag::Into, track)).is_some();
+        self.blind.take_if(|track| is_over(Flag::Into, track));
         self.missed_into.take_if(|track| is_over(Flag::Into, track));
         self.missed_out_of.take_if(|track| is_over(Flag::OutOf, track));
         self.is_reset &= now < live_since + PROVED_AFTER;
@@ -230,12 +312,14 @@ impl Tracks {
     fn record(&self) -> FaultRecord {
         let newest = |missed: Option<Track>| {
             let ages = missed.into_iter().chain(self.undirected).map(|track| track.age);
-            ages.min_by_key(|age| (age.spells, age.least_ms))
+            ages.min_by_key(|age| age.rank())
         };
         FaultRecord {
             seen: self.seen.map(|(flag, track)| (flag, track.age)),
             missed_into: newest(self.missed_into),
             missed_out_of: newest(self.missed_out_of),
+            quiet_ms: self.quiet_ms.filter(|_| self.seen.is_some()),
+            live_ms: self.live_ms,
             flowing: false,
             is_reset: self.is_reset,
         }
@@ -246,7 +330,6 @@ impl Track {
     /// The live spell ended between these two polls.
     fn date(&mut self, live_at: Duration, dark_at: Duration, skew: Duration) {
         let Some(on_at) = self.on_at.filter(|_| self.age.spells == 0) else { return };
-        let millis = |time: Duration| u16::try_from(time.as_millis()).unwrap_or(u16::MAX - 1) + 1;
         let least = self.off_at.and_then(|off_at| live_at.checked_sub(off_at + skew));
         self.age.least_ms = least.map_or(0, millis);
         self.age.most_ms = millis(dark_at.saturating_sub(on_at) + skew);
@@ -256,4 +339,9 @@ impl Track {
         let longer = if flag == Flag::OutOf { OUT_OF_OUTLASTS_BY } else { Duration::ZERO };
         Some(self.off_at?.max(live_since) + PROVED_AFTER + skew + longer)
     }
+}
+
+/// Rounded up, and never 0.
+fn millis(time: Duration) -> u16 {
+    u16::try_from(time.as_millis() + 1).unwrap_or(u16::MAX)
 }

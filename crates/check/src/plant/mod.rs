@@ -81,7 +81,10 @@ impl<'a> Plant<'a> {
     }
 
     fn remove_fault(&mut self, section: usize, is_burnt_clear: bool) {
-        self.world.circuit.faults.remove(&section);
+        let world = &mut self.world;
+        if world.circuit.faults.remove(&section).is_some_and(|fault| fault.drawing_since.is_some()) {
+            world.causes.burnt_out(world.circuit.supply[section].feed, section, world.now);
+        }
         self.faults.repaired(&self.world, &mut self.docket, section, is_burnt_clear);
         self.outages.repaired(&self.world, section);
     }

@@ -13,6 +13,9 @@ const TRIP_MS: f64 = 140.0;
 /// Voltage that lasts no longer than this may have been fed into a fault throughout.
 const BLIP_MS: f64 = TRIP_MS + SENSING_MS;
 
+/// Polls can't tell which of two things came first if they are closer together than this.
+const POLL_MS: f64 = 20.0;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     Trip(usize),
@@ -64,7 +67,6 @@ struct Overtaken {
     switch: usize,
     /// When its flag failed, if it did.
     failed_at: Option<f64>,
-    began: f64,
     faults: Vec<usize>,
 }
 
@@ -80,10 +82,10 @@ pub struct Causes {
     pub back_in_service_at: FxHashMap<usize, f64>,
     /// For each switch, the outage that last ended a fault current in it.
     flagged: FxHashMap<usize, usize>,
-    /// For each switch, the outage whose flag it has since reset.
-    reset: FxHashMap<usize, usize>,
     /// Currents that a nearer fault took over. Their flags stand, and join the outage of the trip that follows.
     overtaken: Vec<Overtaken>,
+    /// Currents whose fault went by itself. Such a record is wrong if no poll can have found the line live without it.
+    burnt_out: Vec<Overtaken>,
 }
 
 impl Causes {
@@ -186,6 +188,7 @@ impl Causes {
                 .filter_map(|switch| Some((switch, history.secretly_blind_since(switch)?)))
                 .collect(),
         });
+        self.blur(now, POLL_MS);
         self.overtaken.retain(|one| one.at + TRIP_MS >= now);
         let went_dark = |one: &mut Overtaken| {
             grid.ends(one.switch)
@@ -208,10 +211,27 @@ impl Causes {
 
     /// Call it when a new fault has changed the currents.
     pub fn struck(&mut self, history: &History, change: &Change, now: f64) {
-        for &(switch, began) in &change.currents_ended {
-            let (failed_at, faults) = (history.secretly_blind_since(switch), change.stopped.clone());
-            self.overtaken.push(Overtaken { at: now, switch, failed_at, began, faults });
+        if !change.drawing.is_empty() {
+            // Its start may be polled late too.
+            self.blur(now, 2.0 * POLL_MS);
         }
+        for &(switch, _) in &change.currents_ended {
+            let (failed_at, faults) = (history.secretly_blind_since(switch), change.stopped.clone());
+            self.overtaken.push(Overtaken { at: now, switch, failed_at, faults });
+        }
+    }
+
+    /// The fault in the section that `switch` feeds has gone while it was drawing current.
+    pub fn burnt_out(&mut self, switch: usize, section: usize, now: f64) {
+        self.burnt_out.push(Overtaken { at: now, switch, failed_at: Some(now), faults: vec![section] });
+    }
+
+    /// A current that ended within a poll of this outage or new current seems to have lasted until it: one wrong flag.
+    fn blur(&mut self, now: f64, burnt_out_ms: f64) {
+        if let Some(last) = self.overtaken.last_mut().filter(|last| now < last.at + POLL_MS) {
+            last.failed_at.get_or_insert(last.at);
+        }
+        self.overtaken.extend(self.burnt_out.drain(..).filter(|one| now < one.at + burnt_out_ms));
     }
 
     pub fn lit(&mut self, section: usize, now: f64) {
@@ -238,43 +258,5 @@ impl Causes {
     pub fn reclosed(&mut self, outage: usize, above: Option<usize>, now: f64) {
         let outage = &mut self.outages[outage];
         (outage.stands_from, outage.reclosed, outage.follows) = (now, above.is_none(), above);
-    }
-
-    /// The flags are wrong if the controller had no chance to read them.
-    pub fn flags_reset(&mut self, grid: &Grid, history: &History, switch: usize, now: f64) {
-        let stopped = [State::Starting(switch), State::Paused(switch)];
-        let is_unread = |current_at: f64| {
-            let from =
-                (current_at + grid.switches()[switch].flag_ms).max(history.until(State::DiskLost(switch)));
-            from > now || history.longest_free(&stopped, [from, now]) <= SENSING_MS
-        };
-        for one in self.overtaken.iter_mut().filter(|one| one.switch == switch && is_unread(one.began)) {
-            one.failed_at.get_or_insert(now);
-        }
-        let Some(&index) = self.flagged.get(&switch) else { return };
-        if self.reset.insert(switch, index) == Some(index) {
-            return;
-        }
-        if is_unread(self.outages[index].at) {
-            self.mark_wrong(grid, history, switch, index);
-        }
-    }
-
-    /// A flag that has been reset lives on only in the controller's log, until a later current sets it again.
-    pub fn disk_lost(&mut self, grid: &Grid, history: &History, switch: usize) {
-        if let Some(&index) = self.reset.get(&switch).filter(|&it| self.flagged.get(&switch) == Some(it)) {
-            self.mark_wrong(grid, history, switch, index);
-        }
-    }
-
-    fn mark_wrong(&mut self, grid: &Grid, history: &History, switch: usize, index: usize) {
-        let mut sides = grid.ends(switch).into_iter().filter_map(End::section);
-        let Outage { wrong_flags: ref mut wrong, at, .. } = self.outages[index];
-        // Voltage from beyond a nearer fault resets no flag.
-        let is_reset = |side| self.back_in_service_at.get(&side).is_some_and(|&back| back >= at);
-        let was_set = sides.any(|side| history.touched(State::Dark(side), [at; 2]) && !is_reset(side));
-        if was_set && wrong.iter().all(|wrong| wrong.0 != switch) {
-            wrong.push((switch, at));
-        }
     }
 }

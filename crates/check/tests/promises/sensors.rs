@@ -23,13 +23,27 @@ fn a_wrong_flag_excuses_one_more_close_onto_the_fault() {
 }
 
 #[test]
-fn a_flag_that_is_reset_is_wrong_only_if_it_was_not_read_or_its_reading_is_lost() {
+fn an_indicator_that_resets_excuses_nothing_whoever_was_down() {
     let script = |trouble: &str| format!("{TRIPPED}; 1200 flag_reset N1; {trouble}; {ONTO_IT}");
-    bench().breaks(NoCloseOntoFault, &script(""), "had drawn current");
-    bench().breaks(NoCloseOntoFault, &script("1300 kill N1 for_ms=10"), "had drawn current");
-    bench().excuses(NoCloseOntoFault, &script("900 pause N1 for_ms=300"), Excuse::WrongFlag);
-    bench().excuses(NoCloseOntoFault, &script("1300 kill N1 for_ms=10 disk=empty"), Excuse::WrongFlag);
-    bench().set("N1", "flag_ms", 600).excuses(NoCloseOntoFault, &script(""), Excuse::WrongFlag);
+    for trouble in ["", "900 pause N1 for_ms=300", "1300 kill N1 for_ms=10 disk=empty"] {
+        bench().set("N1", "flag_ms", 600).breaks(NoCloseOntoFault, &script(trouble), "had drawn current");
+    }
+}
+
+#[test]
+fn a_fault_that_took_over_less_than_a_poll_of_anothers_current_excuses_one_close() {
+    let script = |at: u32| {
+        format!("1000 fault n2; {at} fault n1; 1080 trips BN; 1600 opens N1; 2000 closes BN; 2080 trips BN")
+    };
+    bench().excuses(NoCloseOntoFault, &script(1061), Excuse::WrongFlag);
+    bench().breaks(NoCloseOntoFault, &script(1060), "had drawn current");
+    bench().breaks(
+        NoCloseOntoFault,
+        &format!("{}; 3000 closes BN; 3080 trips BN", script(1061)),
+        "2 such closes",
+    );
+    let alone = "1061 fault n1; 1070 opens BN; 2000 closes BN; 2080 trips BN";
+    bench().breaks(NoCloseOntoFault, alone, "had drawn current");
 }
 
 #[test]
@@ -141,8 +155,8 @@ fn a_fault_that_only_blind_switches_saw_and_that_tripped_nothing_excuses_one_clo
 fn each_failure_of_a_flag_excuses_one_close_however_often_it_misleads() {
     let twice = format!("{TRIPPED}; 2000 closes BN; 2080 trips BN; 3000 closes BN; 3080 trips BN");
     bench().breaks(NoCloseOntoFault, &format!("0 blind N1; {twice}"), "2 such closes");
-    let resets = "1090 flag_reset N1; 2090 flag_reset N1";
-    bench().excuses(NoCloseOntoFault, &format!("{twice}; {resets}"), Excuse::WrongFlag);
+    let spells = "0 blind N1 for_ms=1500; 1900 blind N1";
+    bench().excuses(NoCloseOntoFault, &format!("{twice}; {spells}"), Excuse::WrongFlag);
 }
 
 #[test]
@@ -160,13 +174,6 @@ fn a_flag_that_fails_after_a_right_verdict_does_not_excuse_clearing_it() {
     let located = "1000 fault n1; 1070 source_off North for_ms=900; 1110 located BN n1; 1500 blind BN";
     let returned = format!("{located}; 1980 cleared BN n1; 2050 trips BN");
     bench().breaks(RightVerdicts, &returned, "not been repaired");
-}
-
-#[test]
-fn a_flag_that_is_reset_before_the_nearer_fault_trips_is_wrong_only_if_it_was_not_read() {
-    let script = "1000 fault n3; 1001 fault n1; 1066 flag_reset N2; 1080 trips BN; 1110 located N1 n2";
-    bench().breaks(RightVerdicts, script, "healthy");
-    bench().excuses(RightVerdicts, &format!("900 pause N2 for_ms=170; {script}"), Excuse::WrongFlag);
 }
 
 #[test]
@@ -211,24 +218,6 @@ fn a_close_onto_a_nearer_fault_puts_no_wrong_flag_right() {
     bench().excuses(NoCloseOntoFault, &once, Excuse::WrongFlag);
     bench().breaks(NoCloseOntoFault, &format!("{once}; 5000 closes BS; 5080 trips BS"), "2 such closes");
     bench().breaks(NoCloseOntoFault, &format!("{TRIPPED}; {nearer}"), "had drawn current");
-}
-
-#[test]
-fn a_flag_may_be_reset_unread_in_a_blip_of_voltage() {
-    let blip = "1100 fault n1; 1200 recloses BN; 1250 flag_reset N1; 1280 trips BN";
-    let bench = || bench().set("BN", "reclose_ms", vec![120]);
-    let script = format!("{TRIPPED}; {blip}; {ONTO_IT}");
-    bench().set("N1", "flag_ms", 600).excuses(NoCloseOntoFault, &script, Excuse::WrongFlag);
-    bench().breaks(NoCloseOntoFault, &script, "had drawn current");
-}
-
-#[test]
-fn a_lost_disk_makes_no_flag_wrong_that_a_later_shot_has_set_again() {
-    let shots = "1200 flag_reset N1; 2080 recloses BN; 2160 trips BN; 2300 kill N1 for_ms=10 disk=empty";
-    let script = format!("{TRIPPED}; {shots}; 3000 opens N1; 3500 closes T; 3580 trips BS");
-    let bench = bench().set("BN", "reclose_ms", vec![1000]);
-    bench.breaks(NoCloseOntoFault, &script, "had drawn current");
-    bench.excuses(NoCloseOntoFault, &format!("{script}; 2200 flag_reset N1"), Excuse::WrongFlag);
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub fn open_and_hold(pending: &Pending, at: &Situation, wishes: &mut Wishes) -> 
         Stance::Closed if pending.is_pressed(at) && at.is_jammed() => Turn::Waiting(Why::Jammed(at.name())),
         // However late it is, it opens unless fault current may be in the way.
         Stance::Closed
-            if pending.is_pressed(at) && at.reading.sides.iter().any(|side| side.flag.is_some()) =>
+            if pending.is_pressed(at) && at.reading.sides.iter().any(|side| side.record.seen.is_some()) =>
         {
             Turn::Waiting(Why::NearFault(at.name()))
         }

@@ -2,7 +2,7 @@
 
 use super::Interlock;
 use crate::loan::{Borrowing, Lending};
-use crate::memo::Memo;
+use crate::memo::{Initial, Memo};
 use crate::need::Line;
 use crate::section::Section;
 use crate::witness::Witness;
@@ -49,7 +49,7 @@ impl Interlock {
             return;
         }
         // It lends only once the switchgear has latched that it may have.
-        if Memo::decode(reading.sides[side].memo).lent_round == Some(place as u8)
+        if Memo::decode(reading.sides[side].memo).lent_round == Some(Initial::of(borrowing.round))
             && self.switch.has_no_memo_in_flight(side, reading)
         {
             let edge = &slice.domain.edges[usize::from(edge)];

@@ -2,7 +2,7 @@
 
 use super::Interlock;
 use crate::fault::{self, Verdict};
-use crate::ledger::Report;
+use crate::ledger::{LastVoltage, Report};
 use crate::loan;
 use crate::memo::Memo;
 use crate::permit::{self, Evidence, fed_last, fell_together};
@@ -10,7 +10,7 @@ use crate::request::Output;
 use crate::section::Section;
 use crate::switch::Latch;
 use larkspur_grid::Side;
-use larkspur_switchgear::{Cause, Flag, Reading};
+use larkspur_switchgear::{Age, Cause, FaultRecord, Flag, Reading};
 
 impl Interlock {
     pub(super) fn weigh_evidence(&mut self, reading: &Reading, out: &mut Vec<Output>) {
@@ -18,26 +18,26 @@ impl Interlock {
             fault::carried_fault(reading, self.sections.each_ref().map(|section| &section.members));
         for side in Side::BOTH {
             self.repeat_verdict(side, reading, out);
-            let is_cleared = fault::is_cleared_from_above(reading, &self.sections[side.other()].members);
-            let Section { memo, live: false, since_change, .. } = &mut self.sections[side] else { continue };
-            if self.carried_fault && memo.flag.is_none() && !memo.absolved && since_change.flags_shown {
-                memo.flag = fault::implied_flag(reading, side);
-                out.extend((memo.flag == Some(Flag::Into)).then_some(Output::FlagsMissed));
-            }
-            since_change.was_sound |= !reading.flags_failed && since_change.flags_shown;
-            memo.absolved |= reading.flags_failed && memo.flag.is_none() && is_cleared;
+            self.weigh_record(side, reading, out);
         }
         let is_tripped = |section: &Section| section.since_change.tripped;
         let is_shared = fell_together(reading) && self.sections.iter().any(is_tripped);
         let has_stand_in = reading.sides.iter().any(|side| side.voltage_failed);
         for side in Side::BOTH {
             let section = &mut self.sections[side];
+            let feeds = self.switch.feeds() == Some(side);
             if section.live && !self.switch.is_unsure() {
-                section.memo.was_fed = has_stand_in && self.switch.feeds() == Some(side);
+                (section.memo.was_fed, section.memo.was_not_fed) = (feeds && has_stand_in, !feeds);
+            }
+            // A close counts from its command, unless it comes to nothing.
+            let is_closing = feeds && reading.sides[side.other()].live;
+            section.since_change.is_first_close |= is_closing && section.memo.was_not_fed;
+            if section.since_change.is_first_close && !section.live {
+                section.memo.was_not_fed = !feeds;
             }
             section.since_change.tripped |=
                 is_shared || (self.carried_fault && fed_last(reading, side).is_some());
-            section.memo.lent_round = section.lender.audit.map(|(silent, _)| silent);
+            section.memo.lent_round = section.lender.lent_round(&section.members);
         }
         let evidence = Evidence {
             carried_fault: self.carried_fault,
@@ -54,10 +54,48 @@ impl Interlock {
         );
     }
 
+    /// Notes what the members, and the key that it traps, show of its own record of a dark side.
+    fn weigh_record(&mut self, side: Side, reading: &Reading, out: &mut Vec<Output>) {
+        // A fault beyond a breaker trips it, so one that is blind misses nothing in any other outage.
+        let is_on_source = self.sections.iter().any(|section| section.bus.is_some());
+        let record = reading.sides[side].record;
+        let was_blind = record.missed_into.is_some() && record.missed_out_of.is_some();
+        let is_untripped = Side::BOTH
+            .into_iter()
+            .filter_map(|side| fed_last(reading, side))
+            .any(|it| it.cause != Cause::Protection);
+        let is_cleared = (is_on_source && was_blind && is_untripped)
+            || self.sections.iter().any(|section| fault::is_cleared_from_above(reading, &section.members));
+        // No current goes towards the supply, so the relay has its terminals crossed.
+        let is_reversed = Side::BOTH.into_iter().any(|side| {
+            let sensed = reading.sides[side];
+            self.sections[side].since_change.was_supply
+                && !sensed.voltage_failed
+                && sensed.record.seen(Flag::Into).is_some_and(|age| age.spells == 0)
+        });
+        let last_voltage = self.last_voltage(side, reading);
+        let Section { memo, live: false, since_change, .. } = &mut self.sections[side] else { return };
+        memo.missed_nothing |= is_cleared && since_change.flags_shown;
+        since_change.last_voltage = since_change.last_voltage.into_iter().chain(last_voltage).min();
+        let is_repaired = record.is_reset && since_change.flag_reset;
+        memo.in_doubt = (memo.in_doubt || (is_reversed && record.seen.is_some())) && !is_repaired;
+        let is_seen = reading.interruption.is_some_and(|it| it.after_fault);
+        if self.carried_fault && !is_seen && since_change.flags_shown {
+            let implied = fault::implied_flag(reading, side);
+            memo.was_exit |= implied == Some(Flag::OutOf);
+            let is_fresh = |(_, age): (Flag, Age)| age.is_fresh();
+            let record = reading.sides[side.other()].record;
+            let has_missed = implied == Some(Flag::Into) && !record.seen.is_some_and(is_fresh);
+            if has_missed && !std::mem::replace(&mut since_change.told_of_miss, true) {
+                out.push(Output::FlagsMissed);
+            }
+        }
+    }
+
     /// A crash may have come between the latch and the announcement, so a start in the same outage makes that again.
     fn repeat_verdict(&mut self, side: Side, reading: &Reading, out: &mut Vec<Output>) {
         let (section, stored) = (&self.sections[side], Memo::decode(reading.sides[side].memo));
-        let stands = stored.located && stored.flag == Some(Flag::Into) && !stored.absolved;
+        let stands = stored.located && reading.sides[side].record.seen(Flag::Into).is_some();
         if stands && section.members.own().number == 0 && stored.changes == section.changes() {
             self.located[side] = Some(stored.changes);
             out.push(Output::Located(side));
@@ -65,48 +103,54 @@ impl Interlock {
     }
 
     /// Only the member that is flagged into a section speaks for it, so `Located` and `Cleared` can't cross.
-    /// Each is latched before it is announced, and a repair is announced before the flag goes, so no crash loses it.
+    /// A verdict is latched before it is announced, and taken back only once its record has gone, so no crash loses either.
     pub(super) fn announce(&mut self, side: Side, reading: &Reading, out: &mut Vec<Output>) -> bool {
         let (beyond, above) = (&self.sections[side], &self.sections[side.other()]);
         let fell_with_supply = fed_last(reading, side).is_some_and(|it| it.cause == Cause::Supply);
         let knows_all_draws =
             above.bus.is_some() || loan::is_ruled_out(&beyond.members, &above.members, fell_with_supply);
+        let record = self.record(side, reading);
+        let into = record.seen(Flag::Into);
+        let is_void = record.is_empty() && !reading.sides[side].record.is_empty();
         let (section, located) = (&mut self.sections[side], &mut self.located[side]);
-        let (before, changes, flagged) = (section.memo, section.changes(), section.report() == Report::Into);
-        let stored = Memo::decode(reading.sides[side].memo);
-        if flagged && before.absolved && stored == before {
-            (*located, section.memo.located, section.memo.flag) = (None, false, None);
-            out.push(Output::Cleared(side));
-            self.switch.latch(Latch::ResetFlag(side, changes), out);
-        }
-        // Fault current that has since passed right through the section shows that it is healthy, too.
-        let is_healthy = match section.live {
-            true => !flagged && section.since_change.supply_stands,
-            false => {
-                section.verdict == Verdict::Sound && section.outage_stands() && section.have_flags_shown()
-            }
-        };
-        if is_healthy && std::mem::take(&mut section.memo.located) {
-            *located = None;
+        let (before, changes) = (section.memo, section.changes());
+        let has_ended = into.is_none() && record.missed_into.is_none();
+        if has_ended && (before.located || section.since_change.owes_word) {
+            (*located, section.memo.located, section.since_change.owes_word) = (None, false, false);
             out.push(Output::Cleared(side));
         }
-        // A flag outlasts a blip of voltage beyond another fault, and the flag that cleared its section may not.
-        let is_spent = flagged && section.verdict == Verdict::Sound && section.outage_stands();
-        if is_spent
-            && reading.sides[side].flag == Some(Flag::Into)
-            && !std::mem::replace(&mut section.since_change.flag_reset, true)
-        {
-            self.switch.latch(Latch::ResetFlag(side, changes), out);
+        if section.live {
+            return section.memo != before;
         }
+        // A current that ended before its outage is announced only once word from above could have disproved it.
+        let since = section.since_change;
+        let has_word = since.last_voltage.is_some() || since.may_announce;
+        let is_unrefuted = has_word && !before.located && !reading.flags_failed;
+        let is_borne_out = into.is_some_and(|age| age.is_fresh() || is_unrefuted);
         let is_certain = section.verdict == Verdict::Faulted { certain: true };
-        if (is_certain || matches!(section.verdict, Verdict::Doubtful(_))) && section.is_repaired() {
-            section.memo.absolved |= knows_all_draws && section.report().may_be_into();
+        let is_repaired = (is_certain || matches!(section.verdict, Verdict::Doubtful(_)))
+            && section.is_repaired()
+            && section.report().may_be_into()
+            && knows_all_draws;
+        // Its current passed right through. The record that shows so may not last as long as this one.
+        let is_spent = into.is_some()
+            && has_word
+            && section.verdict == Verdict::Sound
+            && section.outage_stands()
+            && section.have_flags_shown();
+        let is_newest = fault::newest(&section.members, |it| it.seen(Flag::Into))
+            .is_some_and(|(member, _)| member == section.members.me());
+        if is_repaired || is_spent || is_void {
+            if !std::mem::replace(&mut section.since_change.flag_reset, true) {
+                section.since_change.owes_word = is_repaired && into.is_some();
+                self.switch.latch(Latch::ResetFlag(side, changes), out);
+            }
         } else if is_certain
             && knows_all_draws
-            && flagged
+            && is_borne_out
+            && is_newest
             && section.may_announce()
-            && !before.absolved
-            && stored.at(changes).flag == Some(Flag::Into)
+            && !section.since_change.flag_reset
             && *located != Some(changes)
         {
             (*located, section.memo.located) = (Some(changes), true);
@@ -116,22 +160,88 @@ impl Interlock {
         section.memo != before
     }
 
+    /// The switchgear's record for one side, with all that the interlock knows of it.
+    pub(super) fn record(&self, side: Side, reading: &Reading) -> FaultRecord {
+        let (mut record, memo) = (reading.sides[side].record, self.sections[side].memo);
+        let fresh = Some(Age::default());
+        if reading.sides[side].live {
+            // Voltage that has not yet stood may be feeding a fault that was located.
+            let missed_into = record.missed_into.filter(|_| memo.located);
+            return FaultRecord { missed_into, missed_out_of: None, ..record };
+        }
+        if memo.in_doubt {
+            return FaultRecord { seen: None, missed_into: fresh, missed_out_of: fresh, ..record };
+        }
+        // The relay can't tell which way it would have gone, and the interruption may.
+        let way = fault::implied_flag(reading, side);
+        let is_void = |age: &mut Age, flag| memo.missed_nothing || (age.spells == 0 && way == Some(flag));
+        record.missed_into.take_if(|age| is_void(age, Flag::OutOf) && !memo.located);
+        record.missed_out_of.take_if(|age| is_void(age, Flag::Into));
+        // A sensor may have failed unnoticed, so only a current that was seen takes a verdict back.
+        let last_voltage = self.sections[side].since_change.last_voltage;
+        let last_voltage = last_voltage.filter(|&it| !memo.located || it != LastVoltage::UNDISTURBED);
+        let is_disproved = |age: Age| last_voltage.is_some_and(|it| it.disproves(age));
+        record.seen.take_if(|&mut (flag, age)| flag == Flag::Into && is_disproved(age));
+        record.missed_into.take_if(|age| is_disproved(*age));
+        let beyond = self.sections[side.other()].since_change.last_voltage;
+        record.missed_out_of.take_if(|age| beyond.or(last_voltage).is_some_and(|it| it.disproves(*age)));
+        record.is_reset &= !memo.missed_nothing;
+        if memo.was_exit {
+            record.seen = Some((Flag::OutOf, Age::default()));
+        }
+        record
+    }
+
     pub(super) fn report(&self, side: Side, reading: &Reading) -> Report {
-        let section = &self.sections[side];
-        let was_on_source = self.sections.iter().any(|section| section.bus.is_some());
-        let may_be_blind = reading.flags_failed
-            && !section.since_change.was_sound
-            && reading.interruption.is_some_and(|it| it.cause == Cause::Supply)
-            && !was_on_source;
-        let flags_shown = section.have_flags_shown();
-        fault::report(
-            reading,
-            side,
-            section.memo,
-            self.carried_fault,
-            flags_shown,
-            may_be_blind || section.memo.was_blind,
-        )
+        let flags_shown = self.sections[side].have_flags_shown();
+        fault::report(reading, side, self.record(side, reading), self.carried_fault, flags_shown)
+    }
+
+    /// What the voltage shows that this switch gave to a side before that went dark, once that is known.
+    fn last_voltage(&self, side: Side, reading: &Reading) -> Option<LastVoltage> {
+        let (section, supply) = (&self.sections[side], &self.sections[side.other()]);
+        fed_last(reading, side).filter(|_| !section.since_change.was_supply)?;
+        let raw = reading.sides[side].record;
+        let before = raw.quiet_ms.map_or(LastVoltage::Sagging, LastVoltage::Healthy);
+        if raw.seen(Flag::Into).is_some_and(Age::is_fresh) {
+            return Some(before);
+        }
+        let supplied = if supply.bus.is_some() || section.since_change.supply_stood {
+            // It is at the head of the outage, so only its own sensor says that no current flowed.
+            if reading.flags_failed { LastVoltage::Sagging } else { LastVoltage::UNDISTURBED }
+        } else {
+            fault::last_voltage(&supply.members).filter(|_| fell_together(reading))?.within(raw.live_ms)
+        };
+        // Nothing above a blind breaker can vouch for it.
+        let record = if supply.bus.is_some() { raw } else { self.record(side, reading) };
+        let is_unrefuted = |age: Age| age.spells == 0 && !supplied.disproves(age);
+        if !section.have_flags_shown() {
+            None
+        } else if record.missed_into.is_some_and(is_unrefuted) {
+            Some(LastVoltage::Sagging)
+        } else if raw.seen(Flag::Into).is_some_and(is_unrefuted) {
+            Some(before)
+        } else {
+            // A current whose record has been reset may have gone into a fault.
+            Some(supplied).filter(|_| !record.is_reset)
+        }
+    }
+
+    /// That ends the record of a side whose voltage the switchgear can't see, and vouches for what it gave its other side.
+    pub(super) fn hear_supply_stands(&mut self, side: Side, reading: &Reading, out: &mut Vec<Output>) {
+        let (sensed, other) = (reading.sides[side], side.other());
+        if !sensed.live {
+            return;
+        }
+        if sensed.voltage_failed
+            && !sensed.record.is_empty()
+            && !sensed.record.flowing
+            && !self.is_busy(reading)
+        {
+            self.switch.latch(Latch::ResetFlag(side, sensed.changes), out);
+        }
+        let has_stood = fed_last(reading, other).is_some_and(|it| it.counts[side] == sensed.changes);
+        self.sections[other].since_change.supply_stood |= has_stood;
     }
 
     /// A permit for this side would wait for [`Request::RiddenThrough`].
@@ -140,15 +250,5 @@ impl Interlock {
         permit::outlasts_supply(reading, side)
             && !section.has_permit()
             && !section.since_change.ridden_through
-    }
-
-    /// It has announced a fault on this side, and has not taken that back.
-    pub fn has_located(&self, side: Side) -> bool {
-        self.sections[side].memo.located
-    }
-
-    /// Keeps a flag that may have gone out too soon, for the next incarnation.
-    pub fn keep_flag(&mut self, side: Side, flag: Option<Flag>) {
-        self.sections[side].memo.unproved = flag;
     }
 }

@@ -84,7 +84,7 @@ impl Interlock {
         self.voltages.correct(raw, &self.sections, self.switch.feeds())
     }
 
-    /// For each side, whether no flag may yet mean nothing. Live, the switch won't open. Dark, its report waits.
+    /// For each side, whether its report on an outage must wait, since no flag may yet mean nothing.
     pub fn doubt_flags(&mut self, sides: [bool; 2]) {
         self.doubted_flags = sides;
     }
@@ -94,7 +94,11 @@ impl Interlock {
         let told = out.len();
         let is_first = self.sections[Side::A].members.own().number == 0;
         for side in Side::BOTH {
-            self.sections[side].sense(reading.sides[side], is_first);
+            self.sections[side].sense(
+                reading.sides[side],
+                is_first,
+                self.switch.feeds() == Some(side.other()),
+            );
             self.sections[side].since_change.flags_shown |=
                 self.site.slice.edge().flag_ms == 0.0 && !self.doubted_flags[side];
         }
@@ -132,9 +136,6 @@ impl Interlock {
 
     fn obey(&mut self, request: Request, reading: &Reading, out: &mut Vec<Output>) {
         match request {
-            Request::Open
-                if Side::BOTH.into_iter().all(|side| self.sections[side].live)
-                    && self.doubted_flags.contains(&true) => {}
             Request::Open => self.switch.open(reading, self.sections.iter().any(Section::outage_stands), out),
             Request::Close(fed, authority) => self.close(fed, authority, reading, out),
             Request::Turn => self.turn(),
@@ -159,13 +160,12 @@ impl Interlock {
             Request::Automation(automation) => self.switch.latch(Latch::Automation(automation), out),
             Request::Repaired(side) => self.sections[side].hear_of_repair(),
             Request::FlagsShown(side) => self.sections[side].since_change.flags_shown = true,
-            Request::Recall(side, flag) => self.sections[side].recall(flag),
             Request::OutageStands(side) => {
                 self.sections[side].since_change.outage_stands = !self.sections[side].live
             }
             Request::RiddenThrough(side) => self.sections[side].since_change.ridden_through = true,
             Request::Announce(side) => self.sections[side].since_change.may_announce = true,
-            Request::SupplyStands(side) => self.sections[side].since_change.supply_stands = true,
+            Request::SupplyStands(side) => self.hear_supply_stands(side, reading, out),
             Request::Realign(side, member) => self.sections[side].members.forget_offset(member),
             Request::Presume if self.switch.is_unsure() && self.stance() == Stance::Closed => {
                 self.presumed = self.presumed.or(unsure::presumed_feed(&self.sections));

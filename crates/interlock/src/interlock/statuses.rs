@@ -13,7 +13,7 @@ use crate::switch::Stance;
 use crate::tag;
 use crate::unsure;
 use larkspur_grid::Side;
-use larkspur_switchgear::Reading;
+use larkspur_switchgear::{FaultRecord, Reading};
 
 impl Interlock {
     /// Rewrites this member's status in both sections, and returns whether either changed.
@@ -51,6 +51,7 @@ impl Interlock {
                 close_pending: self.stance() == Stance::Closing && self.switch.is_busy(reading),
                 repaired: section.since_change.repaired,
                 tripped: section.since_change.tripped,
+                last_voltage: section.since_change.last_voltage,
                 changes_beyond: (self.stance() == Stance::Closed && !reading.reclosing && shares_its_fate)
                     .then(|| self.sections[side.other()].changes()),
                 petition: section.borrower.wanted().map(|(id, _)| id),
@@ -83,6 +84,8 @@ impl Interlock {
 
     fn stake(&self, side: Side, reading: &Reading) -> Stake {
         let (report, other, section) = (self.report(side, reading), side.other(), &self.sections[side]);
+        let record = FaultRecord { quiet_ms: None, live_ms: 0, ..self.record(side, reading) };
+        let record = Some(record).filter(|it| !section.live && !it.is_empty());
         let with_loans = |draw: Option<Need>| {
             let wanted =
                 draw.into_iter().chain(section.borrower.wanted().map(|(_, need)| need)).reduce(Need::or);
@@ -101,19 +104,17 @@ impl Interlock {
             }
         } else {
             // A verdict must wait for a member that current may have left by, so that member stays in the ledger.
-            let may_recall = section.live && self.doubted_flags[side] && self.stance() == Stance::Open;
-            let witness =
-                (report.is_out_of() || report == Report::MaybeOutOf || may_recall).then(Need::default);
+            let may_have_left = record.unwrap_or(reading.sides[side].record).missed_out_of.is_some();
+            let witness = (report.is_out_of() || may_have_left).then(Need::default);
             with_loans(self.stated_draw(other, reading)).or(witness).map_or(Draw::Nothing, Draw::UpTo)
         };
         let may_have_fed = fed_last(reading, side).is_some()
-            || (!section.live && (section.memo.was_fed || permit::may_have_fed_undated(reading, side)))
-            || (reading.handle_down && reading.sides[side].voltage_failed);
+            || (!section.live && permit::may_have_fed_undated(reading, side, section.memo));
         let is_held = reading.hold.is_some() && self.stance() != Stance::Closed && may_have_fed;
         let mut blocks = Blocks::empty();
         blocks.set(if reading.handle_down { Blocks::LOCKED } else { Blocks::HELD }, is_held);
         blocks.set(Blocks::HOT_LINE, tag::is_own(reading.sides[side]));
-        Stake { draw, report, blocks, audit: section.lender.audit }
+        Stake { draw, report, record, blocks, audit: section.lender.audit }
     }
 
     /// What it draws, or would, to feed this side, with all that blocks that. Known only with that side's key.

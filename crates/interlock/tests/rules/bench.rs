@@ -2,9 +2,10 @@
 
 use larkspur_grid::{End, Grid, GridFile, Kind, Position, Section, Side, Slice, Source, Switch};
 use larkspur_interlock::{Authority, Interlock, Output, Request, Stance, Terms};
-use larkspur_lab::{Circuit, Reach};
+use larkspur_lab::{Circuit, Poller, Reach};
 use larkspur_switchgear::{Command, Reading};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// North -BA- a1 -A1- a2 -A2- a3 -T- b1 -BB- South, with T open and 100 kW in each section. Side B is the later one.
 pub fn line() -> GridFile {
@@ -45,6 +46,8 @@ pub struct Bench {
     slices: Vec<Arc<Slice>>,
     incarnations: Vec<u64>,
     jumps: Vec<u32>,
+    pollers: Vec<Poller>,
+    now: Duration,
 }
 
 impl Bench {
@@ -61,11 +64,24 @@ impl Bench {
             commands: Vec::new(),
             incarnations: vec![0; slices.len()],
             jumps: vec![0; slices.len()],
+            pollers: vec![Poller::new(Duration::ZERO); slices.len()],
+            now: Duration::ZERO,
             slices,
             grid,
         };
+        bench.wait(1000);
         bench.settle();
         bench
+    }
+
+    /// The drivers poll the plant as it now is for this long.
+    pub fn wait(&mut self, ms: u64) {
+        for now in [self.now, self.now + Duration::from_millis(ms)] {
+            for (by, poller) in self.pollers.iter_mut().enumerate() {
+                poller.follow(now, self.circuit.points(by), self.circuit.reading(by).interruption);
+            }
+            self.now = now;
+        }
     }
 
     pub fn reading(&self, by: usize) -> Reading {
@@ -73,6 +89,7 @@ impl Bench {
             return reading;
         }
         let mut reading = self.circuit.reading(by);
+        self.pollers[by].show(&mut reading);
         reading.sides.iter_mut().for_each(|side| side.changes += self.jumps[by]);
         reading
             .interruption
@@ -86,15 +103,18 @@ impl Bench {
         self.jumps[by] += jump;
     }
 
-    /// Changes the plant. Nobody has read that yet.
+    /// Changes the plant, which then stays so for 80 ms. Nobody has read that yet.
     pub fn plant<R>(&mut self, change: impl FnOnce(&mut Circuit, &Grid, &mut Reach) -> R) {
         change(&mut self.circuit, &self.grid, &mut Reach::new(&self.grid));
+        self.wait(80);
     }
 
     /// A fault draws current until protection trips. Nobody has read that yet.
     pub fn fault(&mut self, section: &str) {
         self.plant(|circuit, grid, reach| {
-            circuit.set_faulted(grid, grid.section_index(section).unwrap(), true, reach);
+            circuit.set_faulted(grid, grid.section_index(section).unwrap(), true, reach)
+        });
+        self.plant(|circuit, grid, reach| {
             (0..grid.switches().len()).for_each(|switch| circuit.ripen(switch));
             let armed = circuit.armed().next();
             armed.map(|device| circuit.trip(grid, device, reach))
@@ -144,6 +164,9 @@ impl Bench {
         for _ in 0..4 * running.len() {
             for &to in &running {
                 for (_, command) in self.commands.extract_if(.., |(by, _)| *by == to) {
+                    if let Command::ResetFlag(side, _) = command {
+                        self.pollers[to].reset(side);
+                    }
                     self.circuit.command(to, command, &mut Reach::new(&self.grid));
                 }
                 self.step(to, &[]);

@@ -1,18 +1,18 @@
 use crate::bench::*;
+use larkspur_grid::Position;
 use larkspur_grid::Side::{A, B};
 use larkspur_interlock::Authority::{Automatic, Operator};
 use larkspur_interlock::{Request, Terms, Verdict};
 use larkspur_lab::Sensor;
+use larkspur_switchgear::Command;
 
 #[test]
-fn a_flag_that_resets_by_itself_is_no_repair() {
+fn no_length_of_time_is_a_repair() {
     let mut bench = Bench::new(line());
-    bench.plant(|circuit, grid, reach| {
-        circuit.set_faulted(grid, 0, true, reach);
-        circuit.open_otherwise(grid, BA, reach)
-    });
+    bench.plant(|circuit, grid, reach| circuit.set_faulted(grid, 0, true, reach));
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BA, reach));
     bench.settle();
-    bench.plant(|circuit, _, reach| circuit.clear_flags(BA, reach));
+    bench.wait(3_600_000);
     bench.settle();
     assert!(!bench.books_and_closes(BA, B, Operator));
     bench.ask(BA, Request::Repaired(B));
@@ -54,16 +54,12 @@ fn a_slow_flag_clears_no_section_until_a_newer_one_would_have_shown() {
 }
 
 #[test]
-fn a_fault_is_announced_only_once_its_flag_is_stored() {
+fn a_fault_is_announced_again_by_a_controller_that_restarts_in_its_outage() {
     let mut bench = Bench::new(line());
     bench.fault("a3");
-    bench.frozen.push(A2);
     bench.settle();
-    (0..bench.locks.len()).filter(|&from| from != A2).for_each(|from| bench.tell(from, A2));
-    bench.step(A2, &[Request::OutageStands(B)]);
-    assert!(!bench.has_located(A2, B));
-    bench.frozen.clear();
-    bench.settle();
+    bench.outputs.clear();
+    bench.restart(A2);
     assert!(bench.has_located(A2, B));
 }
 
@@ -71,10 +67,8 @@ fn a_fault_is_announced_only_once_its_flag_is_stored() {
 fn no_switch_closes_from_a_supply_that_has_since_been_found_faulted() {
     for is_faulted in [false, true] {
         let mut bench = ready_to_transfer(line());
-        bench.plant(|circuit, grid, reach| {
-            circuit.set_faulted(grid, 3, is_faulted, reach);
-            circuit.open_otherwise(grid, BB, reach)
-        });
+        bench.plant(|circuit, grid, reach| circuit.set_faulted(grid, 3, is_faulted, reach));
+        bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BB, reach));
         bench.frozen.push(BB);
         bench.settle();
         bench.frozen.clear();
@@ -188,4 +182,91 @@ fn a_doubt_outlasts_the_recovery_of_a_fault_sensor_beside_a_failed_voltage_senso
     bench.settle();
     assert!(!bench.has_located(A1, B));
     assert!(matches!(bench.locks[A2].sections()[B].verdict, Verdict::Doubtful(_)));
+}
+
+/// BA closes again by itself, with no controller's word.
+fn reclose(bench: &mut Bench) {
+    bench.wait(500);
+    bench.plant(|circuit, grid, reach| {
+        circuit.command(BA, Command::Move(Position::Closed), reach);
+        circuit.land(grid, BA, reach)
+    });
+}
+
+#[test]
+fn an_older_current_out_of_a_section_does_not_clear_a_newer_one_into_it() {
+    let mut bench = Bench::new(line());
+    bench.fault("a3");
+    bench.plant(|circuit, grid, reach| circuit.set_faulted(grid, 0, true, reach));
+    reclose(&mut bench);
+    bench.fault("a1");
+    bench.settle();
+    bench.ask(A2, Request::OutageStands(B));
+    assert!(bench.has_located(BA, B) && bench.has_located(A2, B) && !bench.has_located(A1, B));
+}
+
+#[test]
+fn a_fault_that_has_gone_is_not_located_when_the_next_outage_comes_soon() {
+    let mut bench = Bench::new(line());
+    bench.fault("a3");
+    bench.plant(|circuit, grid, reach| circuit.set_faulted(grid, 2, false, reach));
+    reclose(&mut bench);
+    bench.fault("a1");
+    assert!(bench.reading(A2).sides[B].record.seen.is_some(), "the voltage has not stood");
+    bench.settle();
+    assert!(bench.has_located(BA, B) && !bench.has_located(A2, B));
+    assert_eq!(bench.locks[A2].sections()[B].verdict, Verdict::Sound);
+}
+
+#[test]
+fn two_blind_switches_in_a_row_are_both_cleared_from_above() {
+    let mut bench = Bench::new(line());
+    for by in [A1, A2] {
+        bench.plant(|circuit, _, reach| circuit.set_flag_sensor(by, Sensor::Failed { known: true }, reach));
+    }
+    bench.ask(BA, Request::Open);
+    assert!(bench.books_and_closes(BA, B, Automatic));
+}
+
+#[test]
+fn a_doubt_outlasts_a_failed_voltage_sensor_and_a_restart() {
+    for side in [A, B] {
+        let (mut bench, failed) = (Bench::new(line()), Sensor::Failed { known: true });
+        bench.plant(|circuit, _, reach| circuit.set_flag_sensor(A2, failed, reach));
+        bench.fault("a3");
+        for health in [failed, Sensor::Sound] {
+            bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(A2, side, health, reach));
+            bench.settle();
+        }
+        bench.restart(A2);
+        bench.settle();
+        assert!(!bench.has_located(A1, B));
+        assert!(matches!(bench.locks[A2].sections()[B].verdict, Verdict::Doubtful(_)));
+    }
+}
+
+#[test]
+fn a_relay_that_shows_current_going_towards_its_supply_leaves_both_sections_in_doubt() {
+    let mut bench = Bench::new(line());
+    bench.fault("a3");
+    let mut crossed = bench.reading(A2);
+    let [a, b] = &mut crossed.sides;
+    std::mem::swap(&mut a.record, &mut b.record);
+    bench.late.push((A2, crossed));
+    bench.settle();
+    assert!(!bench.has_located(A1, B));
+    assert!(matches!(bench.locks[A2].sections()[B].verdict, Verdict::Doubtful(_)));
+}
+
+#[test]
+fn a_flag_that_only_a_memo_of_0_4_0_kept_leaves_its_section_in_doubt() {
+    let mut bench = Bench::new(line());
+    bench.ask(A2, Request::Open);
+    let flagged_into = u64::from(bench.reading(A2).sides[B].changes) | 1 << 32 | 1 << 48;
+    bench.plant(|circuit, _, reach| circuit.command(A2, Command::Remember(B, flagged_into), reach));
+    bench.restart(A2);
+    bench.settle();
+    assert!(matches!(bench.locks[T].sections()[A].verdict, Verdict::Doubtful(_)));
+    bench.ask(A2, Request::Repaired(B));
+    assert_eq!(bench.locks[T].sections()[A].verdict, Verdict::Sound);
 }

@@ -3,6 +3,7 @@ use larkspur_grid::Side::{A, B};
 use larkspur_interlock::Authority::{Automatic, Operator};
 use larkspur_interlock::{Blocks, Request, Terms};
 use larkspur_lab::Sensor;
+use larkspur_switchgear::Reading;
 
 #[test]
 fn an_operator_may_feed_past_a_hold_but_not_past_a_pulled_handle() {
@@ -194,4 +195,26 @@ fn a_hold_binds_though_its_voltage_sensor_failed_while_the_controller_was_down()
     bench.restart(A2);
     bench.settle();
     assert!(bench.locks[T].sections()[A].is_held());
+}
+
+#[test]
+fn a_handle_binds_the_side_that_it_fed_though_the_driver_has_lost_its_interruption() {
+    let mut bench = Bench::new(line());
+    bench.plant(|circuit, grid, reach| circuit.pull_handle(grid, A2, reach));
+    bench.ask(A1, Request::Open);
+    bench.late.push((A2, Reading { interruption: None, ..bench.reading(A2) }));
+    bench.restart(A2);
+    bench.settle();
+    assert!(bench.locks[T].sections()[A].is_held());
+    assert!(!bench.locks[A1].sections()[B].is_held());
+}
+
+#[test]
+fn a_handle_does_not_bind_its_supply_side_for_a_failed_sensor_there() {
+    let mut bench = Bench::new(line());
+    bench.plant(|circuit, grid, reach| circuit.pull_handle(grid, A2, reach));
+    bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(A2, A, Sensor::Failed { known: true }, reach));
+    bench.settle();
+    bench.ask(A1, Request::Open);
+    assert!(bench.books_and_closes(A1, B, Automatic));
 }

@@ -264,3 +264,26 @@ fn a_switch_under_audit_borrows_nothing() {
     bench.ask(A2, Request::Borrow(A));
     assert_eq!(bench.locks[A2].borrowing(A), None);
 }
+
+#[test]
+fn a_loan_is_struck_off_though_the_section_has_gained_a_member_since() {
+    let lent = closed_on_loan().reading(A1).sides[B].memo;
+    // What 0.4.0 stored for each place among the members.
+    let by_place = [1, 2, 3].map(|place: u64| place << 56);
+    for (memo, name) in
+        by_place.into_iter().chain([lent]).flat_map(|it| ["X", "Y", "Z"].map(|name| (it, name)))
+    {
+        let mut file = with_a_lateral("a2");
+        file.switches[LATERAL].id = name.into();
+        let mut bench = Bench::new(file);
+        bench.plant(|circuit, _, reach| circuit.command(A1, Command::Remember(B, memo), reach));
+        (bench.frozen, bench.cut) = (vec![], vec![[T, A2]]);
+        bench.restart(A1);
+        bench.settle();
+        let awaits_audit = |bench: &Bench| bench.locks[A1].sections()[B].members.own().stake.audit.is_some();
+        assert!(awaits_audit(&bench), "{memo:#x} {name}: the loan is forgotten");
+        bench.cut.clear();
+        bench.settle();
+        assert!(!awaits_audit(&bench), "{memo:#x} {name}");
+    }
+}

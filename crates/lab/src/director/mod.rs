@@ -105,7 +105,7 @@ impl<'g> Director<'g> {
                 self.conditions.set(self.grid, event.action, false, cues);
             }
             Due::Crew(section) if self.crews.get(&section) == Some(&at) => {
-                if circuit.is_back_in_service(self.grid, section) {
+                if circuit.is_back_in_service(section) {
                     self.crews.remove(&section);
                 } else {
                     self.report_repair(now, section, cues);

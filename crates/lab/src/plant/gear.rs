@@ -2,8 +2,9 @@
 
 use larkspur_grid::{Position, Side};
 use larkspur_mesh::{
-    Automation, Cause, Command, Contacts, Flag, Hold, HoldCause, Interruption, Reading, SideReading,
+    Automation, Cause, Command, Contacts, Hold, HoldCause, Interruption, Reading, SideReading,
 };
+use larkspur_switchgear::Poll;
 
 /// A failed flag sensor misses fault current, and a failed voltage sensor reads dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -21,7 +22,6 @@ const REPORTED: Sensor = Sensor::Failed { known: true };
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Terminals {
     pub live: [bool; 2],
-    pub beyond_fault: [bool; 2],
     /// The side that gets its voltage through this switch.
     pub feeds: Option<Side>,
     /// The side that fault current is flowing into.
@@ -52,7 +52,6 @@ pub struct Gear {
     opened_by: Option<Cause>,
     conducting: bool,
     interruption: Option<Interruption>,
-    flags_failed_at_interruption: bool,
     hold: Option<HoldCause>,
     hold_number: u8,
     automation: Automation,
@@ -62,16 +61,6 @@ pub struct Gear {
 
 impl Gear {
     pub fn new(position: Position) -> Gear {
-        let side = SideReading {
-            live: true,
-            changes: 0,
-            voltage_failed: false,
-            flag: None,
-            record: Default::default(),
-            hot_line: false,
-            panel_tag: false,
-            memo: 0,
-        };
         Gear {
             position,
             travelling: false,
@@ -81,22 +70,16 @@ impl Gear {
             handle_down: false,
             reclosing: false,
             shots: 0,
-            terminals: Terminals {
-                live: [true; 2],
-                beyond_fault: [false; 2],
-                feeds: None,
-                current_into: None,
-            },
+            terminals: Terminals { live: [true; 2], feeds: None, current_into: None },
             ripe: false,
             closed_since_fall: false,
             flag_sensor: Sensor::Sound,
             voltage_sensors: [Sensor::Sound; 2],
-            sides: [side; 2],
+            sides: Reading::resting(Contacts::At(position), true).sides,
             commands_taken: 0,
             opened_by: None,
             conducting: false,
             interruption: None,
-            flags_failed_at_interruption: false,
             hold: None,
             hold_number: 0,
             automation: Automation::On,
@@ -115,13 +98,26 @@ impl Gear {
             hold: self.hold.map(|cause| Hold { cause, number: self.hold_number }),
             automation: self.automation,
             interruption: self.interruption,
-            flags_failed: self.flag_sensor == REPORTED || self.flags_failed_at_interruption,
+            flags_failed: self.flag_sensor == REPORTED,
             sides: self.sides,
             commands_taken: self.commands_taken,
             move_refused: self.move_refused,
             move_lapsed: self.move_lapsed,
             overdue: self.overdue.then_some(self.destination()),
             ..Reading::resting(Contacts::Travelling, false)
+        }
+    }
+
+    /// What a poll of its relay would find.
+    pub fn points(&self) -> Poll {
+        let towards = self.terminals.current_into.filter(|_| self.flag_sensor == Sensor::Sound);
+        Poll {
+            live: self.sides.map(|side| side.live),
+            changed: [0; 2],
+            closed: self.position == Position::Closed,
+            pickup: towards.is_some(),
+            towards,
+            blind: self.flag_sensor == REPORTED,
         }
     }
 
@@ -132,9 +128,6 @@ impl Gear {
             Command::Move(to) => return self.set_off(to),
             Command::Hold if self.hold.is_none() => self.set_hold(HoldCause::Order),
             Command::Release(number) if number == self.hold_number && !self.handle_down => self.hold = None,
-            Command::ResetFlag(side, count) if count == self.sides[side].changes => {
-                self.sides[side].flag = None
-            }
             Command::Hold | Command::Release(_) | Command::ResetFlag(..) => {}
             Command::Remember(side, memo) => self.sides[side].memo = memo,
             Command::SetHotLine(side, hung) => self.sides[side].hot_line = hung,
@@ -207,17 +200,11 @@ impl Gear {
     /// Brings the sensors and latches into line with the terminals.
     pub fn sense(&mut self, now: Terminals) {
         let before = std::mem::replace(&mut self.terminals, now);
-        let seen_into = now.current_into.filter(|_| self.flag_sensor == Sensor::Sound);
         for side in Side::BOTH {
             let (sensed, sensor) = (&mut self.sides[side], self.voltage_sensors[side]);
             let live = now.live[side] && sensor == Sensor::Sound;
             sensed.changes = sensed.changes.wrapping_add(u32::from(sensed.live != live));
             (sensed.live, sensed.voltage_failed) = (live, sensor == REPORTED);
-            match seen_into {
-                Some(into) => sensed.flag = Some(if into == side { Flag::Into } else { Flag::OutOf }),
-                None if now.live[side] && !now.beyond_fault[side] => sensed.flag = None,
-                None => {}
-            }
         }
         let conducting = self.position == Position::Closed && now.live[Side::A];
         // Only two sound sensors can see both sides fall together.
@@ -235,7 +222,6 @@ impl Gear {
                 repeated: self.closed_since_fall,
             });
             self.closed_since_fall = cause == Cause::Supply;
-            self.flags_failed_at_interruption = self.flag_sensor == REPORTED;
         }
         self.conducting = conducting;
         self.ripe &= now.current_into == before.current_into;

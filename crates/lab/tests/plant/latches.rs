@@ -112,7 +112,7 @@ fn local_mode_refuses_a_move_and_a_jam_only_ignores_it() {
 }
 
 #[test]
-fn a_blind_switch_trips_with_no_flag_and_a_known_failure_stays_with_that_outage() {
+fn a_blind_switchs_trip_makes_a_record_and_no_indicators_timer_ends_one() {
     for known in [false, true] {
         let grid = common::grid();
         let mut bench = Bench::new(&grid);
@@ -122,10 +122,9 @@ fn a_blind_switch_trips_with_no_flag_and_a_known_failure_stays_with_that_outage(
         bench.wait(100);
         bench.strike(Strike::FlagSensor { switch, health: Sensor::Sound });
         assert_eq!(bench.interruption("R"), Some((Cause::Protection, B, false)));
-        assert_eq!((bench.flags("R"), bench.read("R").flags_failed), ([None; 2], known));
-        assert_eq!(bench.flags("N3"), FLAGGED);
+        assert_eq!((bench.flags("R"), bench.read("R").flags_failed), ([None, FLAGGED[1]], false));
         bench.strike(Strike::FlagReset { switch: bench.switch("N3") });
-        assert_eq!(bench.flags("N3"), [None; 2]);
+        assert_eq!(bench.flags("N3"), FLAGGED);
     }
 }
 

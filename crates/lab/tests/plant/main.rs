@@ -93,9 +93,11 @@ fn a_fault_beyond_another_draws_nothing_and_keeps_its_flags() {
     bench.fault("n4", true);
     bench.wait(40);
     bench.fault("n2", true);
-    assert_eq!(bench.flags("R"), [None, Some(Into)], "the faulted section is not beyond its own fault");
-    assert_eq!(bench.flags("N3"), FLAGGED);
+    assert!(bench.read("N1").sides[0].record.flowing && !bench.read("N3").sides[0].record.flowing);
     assert_eq!(bench.wait(5000), [(120, "BN", Cause::Trip)]);
+    assert_eq!(["N1", "R", "N3"].map(|id| bench.flags(id)), [FLAGGED; 3]);
+    let age = |id| bench.read(id).sides[Side::B].record.seen(Into).unwrap();
+    assert!(age("N1").is_fresh() && !age("R").lasted_as_long_as(age("N1")));
 }
 
 #[test]
@@ -244,4 +246,19 @@ fn under_any_commands_voltage_matches_a_fresh_walk_and_every_change_is_told() {
                 .all(|at| !(circuit.is_faulted(at) && circuit.is_live(End::Section(at))))
         );
     }
+}
+
+#[test]
+fn a_nearer_fault_within_a_poll_of_the_trip_leaves_the_records_as_they_would_have_been() {
+    let grid = common::grid();
+    let records = [false, true].map(|is_struck| {
+        let mut bench = Bench::new(&grid);
+        bench.wait(1000);
+        bench.fault("n2", true);
+        bench.wait(79);
+        bench.fault("n1", is_struck);
+        bench.wait(100);
+        ["BN", "N1"].map(|id| bench.read(id).sides.map(|side| side.record))
+    });
+    assert_eq!(records[0], records[1]);
 }

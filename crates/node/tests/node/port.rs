@@ -27,6 +27,8 @@ fn reading(n: u32) -> Reading {
             seen: [None, Some(Flag::Into), Some(Flag::OutOf)][changes as usize % 3].zip(Some(age(changes))),
             missed_into: (changes % 2 == 1).then_some(age(changes / 2)),
             missed_out_of: (changes % 3 == 2).then_some(age(changes / 3)),
+            quiet_ms: (changes % 13 == 5).then_some(changes as u16 | 1),
+            live_ms: (changes / 2) as u16 & 0xF0,
             flowing: changes % 5 == 1,
             is_reset: changes % 7 == 2,
         },

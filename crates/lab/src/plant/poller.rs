@@ -1,0 +1,91 @@
+//! The Modbus driver's polls of a relay whose points don't lag, so that the plant dates no fault current better than it can.
+
+use larkspur_grid::Side;
+use larkspur_switchgear::{
+    Cause, FaultRecord, Interruption, POLL_EVERY, Poll, Reading, Recorder, TIMING_POLL_EVERY,
+};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Poller {
+    /// As of the last poll.
+    recorder: Recorder,
+    polled_at: Duration,
+    /// What the next poll will find, unless that changes again.
+    next: Poll,
+    /// No poll has yet found the indicator as it is lit.
+    is_unread: bool,
+    interruption: Option<Interruption>,
+}
+
+impl Poller {
+    /// Its polls come `phase` after those of a driver that began at time 0.
+    pub fn new(phase: Duration) -> Poller {
+        let recorder = Recorder::new(Duration::ZERO, Default::default());
+        Poller { recorder, polled_at: phase, next: Poll::default(), is_unread: false, interruption: None }
+    }
+
+    /// From `now` on the relay's points are these. An indicator stays lit until it has been polled.
+    pub fn follow(&mut self, now: Duration, mut points: Poll, interruption: Option<Interruption>) {
+        // A trip shows the current even to a sensor that is blind.
+        let is_new = std::mem::replace(&mut self.interruption, interruption) != interruption;
+        let unseen = interruption.filter(|it| is_new && it.cause == Cause::Protection && !it.after_fault);
+        points.towards = points.towards.or(unseen.and_then(|it| it.fed));
+        if self.next_poll_at() <= now {
+            self.poll(self.next_poll_at());
+        }
+        // Those since have all found the same, so only the last can matter.
+        let (idle, gap) = (now.saturating_sub(self.polled_at), self.gap());
+        if idle >= gap {
+            self.poll(now - Duration::from_nanos((idle.as_nanos() % gap.as_nanos()) as u64));
+        }
+        if self.next_end().is_some_and(|at| at <= now) {
+            self.poll(now);
+        }
+        let turned = |side: Side| u32::from(points.live[side] != self.next.live[side]);
+        let changed = Side::BOTH.map(|side| self.next.changed[side] + turned(side));
+        self.is_unread |= points.towards.is_some() && points.towards != self.next.towards;
+        let towards = points.towards.or(self.next.towards.filter(|_| self.is_unread));
+        self.next = Poll { changed, towards, ..points };
+    }
+
+    fn gap(&self) -> Duration {
+        if self.recorder.is_timing() { TIMING_POLL_EVERY } else { POLL_EVERY }
+    }
+
+    fn next_poll_at(&self) -> Duration {
+        self.polled_at + self.gap()
+    }
+
+    fn poll(&mut self, at: Duration) {
+        self.recorder.observe(at, self.next);
+        let towards = self.next.towards.filter(|_| self.next.pickup);
+        (self.polled_at, self.next) = (at, Poll { changed: [0; 2], towards, ..self.next });
+        self.is_unread = false;
+    }
+
+    /// Controllers are shown a change at once, with the records that the next poll will make of it.
+    fn ahead(&self) -> Recorder {
+        let mut recorder = self.recorder;
+        recorder.observe(self.next_poll_at(), self.next);
+        recorder
+    }
+
+    pub fn reset(&mut self, side: Side) {
+        self.poll(self.next_poll_at());
+        self.recorder.reset(side);
+    }
+
+    /// When [`Poller::follow`] must next be called, though nothing has changed.
+    pub fn next_end(&self) -> Option<Duration> {
+        self.ahead().next_end()
+    }
+
+    /// Puts the records into a reading of the [`Circuit`](super::Circuit).
+    pub fn show(&self, reading: &mut Reading) {
+        let records: [FaultRecord; 2] = self.ahead().records();
+        for (side, record) in reading.sides.iter_mut().zip(records) {
+            (side.record, side.flag) = (record, record.flag(side.live));
+        }
+    }
+}
