@@ -22,6 +22,6 @@ early and operated late would have yielded to a lift selected in between. Only l
 **Left.** A repair and raising a handle are lab events with no date, so only checks 1 and 2 guard them. A fault or hold within the
 trace's delay before the press, usually about 0.1 s, can still be ended.
 
-**Tests.** `selections.test.js`, with a relay that holds the order up; `a_press_acts_once_and_on_what_was_seen.rs`.
+**Tests.** `selections.test.js`, with a relay that holds the order up, and a press that only check 3 can stop; `a_press_acts_once_and_on_what_was_seen.rs`.
 
 **Cost.** A lift may have to be selected again while switches nearby are moving.

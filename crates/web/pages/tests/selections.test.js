@@ -104,9 +104,42 @@ test("a close that is sent twice acts once", async () => {
   await release("N2");
 });
 
+test("the controller itself refuses a lift that was selected before the hold, whatever the picture says", async () => {
+  const { origin, hash } = new URL(url);
+  const headers = { authorization: `Bearer ${hash.slice(1)}`, "content-type": "application/json" };
+  const picture = async () => (await fetch(`${origin}/api/changes/0`, { headers })).json();
+  const selectedMs = (await picture()).pictureMs;
+  ask("open", "N2");
+  await quiet();
+  const press = JSON.stringify({ id: 1, selectedMs, cursor: (await picture()).cursor });
+  const body = JSON.stringify({ do: "release", switch: "N2" });
+  const reply = await fetch(`${origin}/api/orders`, {
+    method: "POST",
+    headers: { ...headers, "larkspur-press": press },
+    body,
+  });
+  assert.equal((await reply.json()).outcome, "refused");
+  assert.ok(isHeld("N2"));
+  await release("N2");
+});
+
+test("an order that is not answered as done says what was lifted or moved", async () => {
+  const losingTheReply = async (pass) => {
+    await pass();
+    return { reply: { statusCode: 502, headers: {} }, body: "" };
+  };
+  ask("open", "N2");
+  ask("tag", "n1", "--at", "N1");
+  await select("n1", "Lift the tag");
+  await operateThrough(losingTheReply, /Outcome unknown\..* Lifted at .*N1\.$/);
+  await select("N2", "Close");
+  await operateThrough(losingTheReply, /Outcome unknown\..* Meanwhile: N2 closes, restoring/);
+  await isNormal();
+});
+
 test("a receipt outlasts a reload", async () => {
   await page.reload();
-  await shows(page, ".receipt", "N2: Release. Done.");
+  await shows(page, ".receipt", "N2: Close. Outcome unknown.");
 });
 
 test("a tag can be lifted beside a dead controller that has none", async () => {
