@@ -178,7 +178,7 @@ impl Latches {
         let mut interrupted =
             rise.is_some_and(|rise| now.lost_supply(&rest, rise)).then_some((Cause::Supply, None));
         if is_open && may_have_opened {
-            let cause = self.cause_of_opening(shown);
+            let cause = self.cause_of_opening(&rest, shown);
             if cause == Cause::Other {
                 self.set_hold(HoldCause::Other);
             }
@@ -186,10 +186,8 @@ impl Latches {
                 rise.and_then(|rise| now.darkened_by_opening(&rest, rise)).map(|fed| (cause, Some(fed)));
         } else if is_open && rest.reclosing && !now.reclosing {
             // A dead time has ended with no reclose.
-            let is_told_to_open = self.travel.is_some_and(|travel| travel.to == Position::Open);
-            let is_explained = is_told_to_open || self.blocks_reclosing() || now.hot_line || rest.hot_line;
-            if !is_explained {
-                self.set_hold(HoldCause::Other);
+            if !rest.hot_line {
+                self.hold_unless_told_to_lock_out(self.travel);
             }
         }
         let openings = rise.map_or(0, |rise| rise.openings);
@@ -209,14 +207,26 @@ impl Latches {
         (self.lost_count, self.saw_current) = (false, now.fault_current);
     }
 
+    /// Holds a switch that stands locked out, unless `travel`, a hold or a tag explains that.
+    pub fn hold_unless_told_to_lock_out(&mut self, travel: Option<Travel>) {
+        let is_told_to_open = travel.is_some_and(|travel| travel.to == Position::Open);
+        let is_explained = is_told_to_open || self.blocks_reclosing() || self.last.hot_line;
+        if self.last.has_reached(Position::Open) && !is_explained {
+            self.set_hold(HoldCause::Other);
+        }
+    }
+
     /// `shown` is how far the counters have risen, if they make sense.
-    fn cause_of_opening(&self, shown: Option<Counters>) -> Cause {
+    fn cause_of_opening(&self, rest: &Sample, shown: Option<Counters>) -> Cause {
         let Counters { openings, trips, .. } = shown.unwrap_or_default();
         // Once an open is overdue, a person may as well have finished it.
         let is_awaited = self.travel.is_some_and(|travel| travel.to == Position::Open && !travel.overdue);
+        // Some relays count a person's trip too, so the counter needs a second witness wherever there can be one.
+        let was_in_dead_time = rest.reclosing && rest.position == Some(Position::Open);
+        let is_borne_out = self.saw_current || was_in_dead_time || self.last.flags_failed;
         if self.last.handle_down {
             Cause::Handle
-        } else if trips == openings.max(1) && self.saw_current && !self.lost_count {
+        } else if trips == openings.max(1) && is_borne_out && !self.lost_count {
             Cause::Protection
         } else if is_awaited && !self.last.local && openings <= 1 {
             Cause::Command

@@ -123,9 +123,16 @@ impl Sample {
         };
         let stood = |side: Side| !is_blind(side) && self.live[side] && rise.changes[side] == 0;
         let fell = |side: Side| !is_blind(side) && !self.live[side] && rise.changes[side] == moves;
+        // The supply came back, and protection tripped at once.
+        let tripped_on_return = |fed: Side| {
+            let has_returned = was_closed && earlier.live == [false; 2] && rise.changes[fed.other()] == 1;
+            has_returned && rise.trips == rise.openings && rise.changes[fed] == moves + 1
+        };
         Side::BOTH.into_iter().filter(|_| moves > 0).find(|&fed| {
             let supply = fed.other();
-            (stood(supply) && (fell(fed) || is_blind(fed))) || (is_blind(supply) && fell(fed))
+            tripped_on_return(fed)
+                || (stood(supply) && (fell(fed) || is_blind(fed)))
+                || (is_blind(supply) && fell(fed))
         })
     }
 }

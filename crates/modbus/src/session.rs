@@ -5,6 +5,7 @@ use crate::error::{Error, Failure};
 use crate::latches::{Latches, Reply, Travel};
 use crate::map::Control;
 use crate::relay::{Answer, Relay};
+use crate::sample::Sample;
 use crate::saver::Saver;
 use crate::setup::{Settings, Setup, Site};
 use crate::watch::Watch;
@@ -34,7 +35,8 @@ pub struct Session<'d> {
     /// Until the latches have been brought up to date, the watch that came before this one is the last.
     has_taken_stock: bool,
     unsent: Option<Unsent>,
-    reset_at: Time,
+    /// What the relay showed when its indicator was last reset, and when that was.
+    last_reset: Option<(Sample, Time)>,
     lock_out_at: Time,
     read_back_at: Time,
     published: Option<(Reading, Progress)>,
@@ -69,7 +71,7 @@ impl<'d> Session<'d> {
             bell: UdpSocket::bind((loopback(setup.site.listen), 0)).map_err(Error::Socket)?,
             has_taken_stock: false,
             unsent: None,
-            reset_at: Time(0),
+            last_reset: None,
             lock_out_at: Time(0),
             read_back_at: Time(0),
             published: None,
@@ -84,7 +86,7 @@ impl<'d> Session<'d> {
         }
         self.tend_block()?;
         if self.watch.is_at_rest() && !self.latches.last.fault_current {
-            self.send(Control::ResetFlags)?;
+            self.reset_indicator()?;
         }
         Ok(())
     }
@@ -270,12 +272,18 @@ impl<'d> Session<'d> {
     /// The records are kept here, so the indicator is put out, for the next current to light it afresh.
     fn tend_indicator(&mut self) -> Result<(), Failure> {
         let sample = self.latches.last;
-        if sample.fault_towards == [false; 2] {
-            self.reset_at = Time(0);
-        } else if self.watch.is_at_rest() && !sample.fault_current && boottime() >= self.reset_at {
-            self.send(Control::ResetFlags)?;
-            self.reset_at = boottime() + RETRY_EVERY;
+        let is_due =
+            self.last_reset.is_none_or(|(then, at)| then != sample || boottime() >= at + RETRY_EVERY);
+        if sample.fault_towards != [false; 2] && !sample.fault_current && self.watch.is_at_rest() && is_due {
+            self.reset_indicator()?;
         }
+        Ok(())
+    }
+
+    fn reset_indicator(&mut self) -> Result<(), Failure> {
+        self.send(Control::ResetFlags)?;
+        self.watch.note_reset(boottime());
+        self.last_reset = Some((self.latches.last, boottime()));
         Ok(())
     }
 

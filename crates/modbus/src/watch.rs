@@ -6,7 +6,7 @@ use crate::map::Polled;
 use crate::sample::Sample;
 use larkspur_grid::{Position, Side};
 use larkspur_mesh::Time;
-use larkspur_switchgear::{Cause, Command, Contacts, Poll, Reading, Recorder};
+use larkspur_switchgear::{Cause, Command, Contacts, Flag, Poll, Reading, Recorder};
 use std::time::Duration;
 
 /// The most that one of a relay's points may lag another.
@@ -17,6 +17,9 @@ const MAX_CHANGES_IN_AN_EVENT: u32 = 24;
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(1500);
 /// A relay that goes unwatched for longer may have been down, and one that is down counts nothing.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// Protection ends a fault current within this, and after no less than the second.
+const LONGEST_CURRENT: Duration = Duration::from_millis(140);
+const SHORTEST_CURRENT: Duration = Duration::from_millis(65);
 
 /// One poll, and when its first request was sent and its last answered.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +34,8 @@ pub struct Timing {
     /// The most that one of this relay's points lags another.
     pub skew: Duration,
     pub move_due_in: Duration,
+    /// The grid gives it dead times.
+    pub recloses: bool,
 }
 
 /// The points of one connection.
@@ -45,6 +50,8 @@ pub struct Watch {
     recorder: Recorder,
     /// The last poll whose counters agreed with its voltages.
     agreed: Sample,
+    /// A current that ends before then may have had its indicator wiped or hidden by a reset.
+    masked_until: Time,
     timing: Timing,
     /// Since when the contacts have been travelling, or since the relay was last told to move them.
     travel_since: Option<Time>,
@@ -55,7 +62,7 @@ struct Gap {
     is_counted: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Event {
     /// The end of the last poll that showed a change.
     changed_at: Time,
@@ -63,11 +70,15 @@ struct Event {
     saw_indicator: bool,
     /// A whole live spell passed between two polls, as when the points stand still.
     skipped_a_spell: bool,
+    /// The voltage changed just after a reset of the indicator, between polls that a pickup could have slipped through.
+    was_masked: bool,
+    saw_pickup: bool,
+    saw_reclosing: bool,
 }
 
 impl Event {
     fn new(changed_at: Time) -> Event {
-        Event { changed_at, changes: 0, saw_indicator: false, skipped_a_spell: false }
+        Event { changed_at, ..Event::default() }
     }
 }
 
@@ -84,6 +95,7 @@ impl Watch {
             gap: Some(Gap { is_counted }),
             recorder: Recorder::new(timing.skew, latches.records),
             agreed: look.polled.sample,
+            masked_until: Time(0),
             timing,
             travel_since: None,
         }
@@ -116,6 +128,13 @@ impl Watch {
             (latches.last.local, latches.last.hot_line) = (sample.local, sample.hot_line);
         }
         latches.saw_current |= sample.fault_current;
+        if last.began < self.masked_until
+            && before.only_lit().is_some()
+            && sample.only_lit() == before.only_lit()
+        {
+            // It has yet to be seen out, so it can't be seen to light.
+            self.masked_until = self.masked_until.max(look.ended);
+        }
         if !sample.tells_the_same(&before) {
             let event = self.event.get_or_insert(Event::new(look.ended));
             (event.changed_at, event.changes) = (look.ended, event.changes + 1);
@@ -123,6 +142,11 @@ impl Watch {
             let rise = |side: Side| sample.counters.changes[side].wrapping_sub(before.counters.changes[side]);
             event.skipped_a_spell |=
                 Side::BOTH.into_iter().any(|side| rise(side) > 2 && !sample.voltage_failed[side]);
+            let is_slow = look.ended - last.began > SHORTEST_CURRENT;
+            event.was_masked |=
+                is_slow && last.began < self.masked_until && sample.counters != before.counters;
+            event.saw_pickup |= sample.fault_current;
+            event.saw_reclosing |= sample.reclosing && !before.reclosing;
             if event.changes > MAX_CHANGES_IN_AN_EVENT {
                 return Err("its points never come to rest");
             }
@@ -182,12 +206,28 @@ impl Watch {
         (self.event, self.agreed) = (None, sample);
         latches.saw_current |= event.saw_indicator || sample.newly_lit(&before.last).is_some();
         let is_counted = latches.observe(sample, gap.is_none_or(|gap| gap.is_counted));
-        let was_unwatched = gap.is_some() || !is_counted || event.skipped_a_spell;
+        let opened_once = sample.counters.openings == before.last.counters.openings.wrapping_add(1);
+        let has_opened = sample.counters.openings != before.last.counters.openings && !before.is_new();
+        // A lockout that came too soon, or that nobody watched, may be a person's trip in a dead time.
+        if self.timing.recloses && ((event.saw_reclosing && opened_once) || (gap.is_some() && has_opened)) {
+            latches.hold_unless_told_to_lock_out(before.travel);
+        }
+        let may_have_conducted =
+            has_opened || [before.last, sample].iter().any(|it| it.position != Some(Position::Open));
+        let was_masked = event.was_masked && may_have_conducted && !event.saw_pickup && !event.saw_indicator;
+        let was_unwatched = gap.is_some() || !is_counted || event.skipped_a_spell || was_masked;
         if was_unwatched {
             // New latches know nothing of what darkened a side, and a failed sensor lights nothing.
-            let is_unknown = before.is_new() || before.last.flags_failed || sample.flags_failed;
+            let is_unknown = before.is_new() || was_masked || before.last.flags_failed || sample.flags_failed;
             let lit = if is_unknown { [true; 2] } else { sample.fault_towards };
-            let stayed_dark = |side: Side| !sample.live[side] && latches.counts[side] == before.counts[side];
+            // Even counters that may have missed something are no reason to doubt a fault that is known.
+            let is_faulted = |side: Side| {
+                before.records[side].seen.is_some_and(|(flag, _)| flag == Flag::Into)
+                    && sample.since(&before.last).is_some_and(|rise| rise.changes[side] == 0)
+            };
+            let stayed_dark = |side: Side| {
+                !sample.live[side] && (latches.counts[side] == before.counts[side] || is_faulted(side))
+            };
             self.recorder.resume(lit, Side::BOTH.map(stayed_dark));
             self.feed_recorder([0; 2], sample.only_lit().filter(|_| sample.fault_current));
         }
@@ -217,6 +257,11 @@ impl Watch {
     /// Points that stand still show nothing, so the heartbeat must have changed since the time ran out.
     fn is_overdue(&self) -> bool {
         self.travel_since.is_some_and(|since| self.fresh_since >= Some(since + self.timing.move_due_in))
+    }
+
+    /// The relay has been told to put its indicator out, and has answered by `now`.
+    pub fn note_reset(&mut self, now: Time) {
+        self.masked_until = now + LONGEST_CURRENT + self.timing.skew;
     }
 
     /// The move's time starts with the next poll.

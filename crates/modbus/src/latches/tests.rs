@@ -46,6 +46,7 @@ impl Truth {
             Event::Supply(on) => self.supply = on,
             Event::Backfeed(on) => self.backfeed = on && !was_closed,
             Event::Close if !self.backfeed => sample.position = Some(Closed),
+            Event::Opening(Cause::Protection) if !self.supply => {}
             Event::Opening(by) if was_closed => {
                 (sample.position, cause) = (Some(Open), by);
                 sample.counters.openings += 1;

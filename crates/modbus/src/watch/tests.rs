@@ -3,11 +3,11 @@
 use super::*;
 use crate::latches::{Reply, Travel};
 use Position::{Closed, Open};
-use larkspur_switchgear::{Flag, HoldCause};
+use larkspur_switchgear::HoldCause;
 
 const POLL_MS: u64 = 20;
 const LAGGING_POINTS: u32 = 8;
-const TIMING: Timing = Timing { skew: MOST_SKEW, move_due_in: Duration::from_millis(620) };
+const TIMING: Timing = Timing { skew: MOST_SKEW, move_due_in: Duration::from_millis(620), recloses: true };
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -64,6 +64,7 @@ struct Bench {
     failed: Option<Side>,
     /// The points and the heartbeat stand still between these times.
     frozen_ms: [u64; 2],
+    poll_ms: u64,
     now_ms: u64,
     reset_ms: u64,
     latches: Latches,
@@ -79,6 +80,7 @@ impl Bench {
             lags_ms: Default::default(),
             failed: None,
             frozen_ms: [0; 2],
+            poll_ms: POLL_MS,
             now_ms: 0,
             reset_ms: 0,
             latches: Latches::default(),
@@ -100,6 +102,7 @@ impl Bench {
             fault_current: late(3).fault_current,
             fault_towards: [false, self.history.iter().any(lights)],
             reclosing: late(5).reclosing,
+            flags_failed: late(3).flags_failed,
             counters: late(2).counters,
             ..Sample::default()
         };
@@ -117,8 +120,8 @@ impl Bench {
     fn run_until(&mut self, ms: u64) -> Reading {
         self.watch =
             self.watch.take().or_else(|| Some(Watch::begin(&self.latches, self.look(), None, TIMING)));
-        while self.now_ms + POLL_MS <= ms {
-            self.now_ms += POLL_MS;
+        while self.now_ms + self.poll_ms <= ms {
+            self.now_ms += self.poll_ms;
             let (look, watch) = (self.look(), self.watch.as_mut().unwrap());
             assert_eq!(watch.observe(&mut self.latches, look), Ok(()), "with lags of {:?}", self.lags_ms);
             let reading = watch.reading(&self.latches, &self.latches);
@@ -130,6 +133,7 @@ impl Bench {
                 && !look.polled.sample.fault_current
             {
                 self.reset_ms = self.now_ms;
+                watch.note_reset(look.ended);
             }
         }
         *self.shown.last().unwrap()
@@ -338,4 +342,50 @@ fn an_open_in_a_dead_time_is_under_way_until_the_relay_has_locked_out() {
     assert_eq!(bench.run_until(2050).contacts, Contacts::Travelling);
     let reading = bench.run_until(3000);
     assert_eq!((reading.contacts, reading.reclosing, reading.hold), (Contacts::At(Open), false, None));
+}
+
+#[test]
+fn a_trip_as_the_supply_returns_is_protection_s() {
+    let steps = [(500, Supply(false)), (1000, Supply(true)), (1000, Current(true)), (1080, LOCKOUT)];
+    with_every_lag(&steps, |bench| cause(&bench.run_until(2000)) == Some(Cause::Protection));
+}
+
+#[test]
+fn a_current_whose_indicator_a_reset_may_have_wiped_is_a_doubt() {
+    let mut bench = Bench { poll_ms: 100, ..Bench::new(&[(1010, Current(true)), (1090, Supply(false))]) };
+    bench.run_until(1000);
+    bench.reset_ms = 1050;
+    bench.watch.as_mut().unwrap().note_reset(Time(1_050_000));
+    assert!(bench.run_until(2000).sides[1].record.missed_into.is_some());
+}
+
+#[test]
+fn a_trip_after_a_dead_time_or_with_a_failed_fault_sensor_needs_no_other_witness() {
+    let mut bench = Bench::new(&[&FIRST_TRIP[..], &[(2000, Reclose), (2080, LOCKOUT)]].concat());
+    let reading = bench.run_until(3000);
+    assert_eq!((cause(&reading), reading.hold), (Some(Cause::Protection), None));
+    let mut bench = Bench::new(&[(1000, LOCKOUT)]);
+    bench.history.iter_mut().for_each(|(_, sample)| sample.flags_failed = true);
+    assert_eq!(cause(&bench.run_until(2000)), Some(Cause::Protection));
+}
+
+#[test]
+fn a_lockout_that_comes_too_soon_or_unwatched_is_held() {
+    for is_away in [false, true] {
+        let mut bench = Bench::new(&[&FIRST_TRIP[..], &[(1140, Panel)]].concat());
+        bench.run_until(900);
+        if is_away {
+            bench.away_until(1500, true);
+        }
+        assert!(is_held(&bench.run_until(3000)), "{is_away}");
+    }
+}
+
+#[test]
+fn a_known_fault_outlasts_a_long_gap() {
+    let mut bench = Bench::new(&[(1000, Current(true)), (1080, LOCKOUT)]);
+    bench.run_until(2000);
+    bench.away_until(60_000, true);
+    let reading = bench.run_until(61_000);
+    assert_eq!((flag(&reading), reading.hold), (Some(Flag::Into), None));
 }
