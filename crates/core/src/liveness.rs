@@ -88,7 +88,7 @@ impl Peers {
             peer.gone = clock.lasted(missing, &mut peer.missing_since, GONE_AFTER)
                 || (urgent && (missing || silent[neighbour]));
             // It reads voltage where this switch reads none, and its answer to a probe will show a failed sensor.
-            let contradicts = member.status.live && !section.live;
+            let contradicts = (member.status.live || section.is_behind()) && !section.live;
             let patience = if contradicts { CONTRADICTED_FOR } else { ESTRANGED_AFTER + GONE_AFTER };
             if clock.lasted(lagging && !silent[neighbour], &mut peer.lagging_since, patience) {
                 out_of_line = Some(ix);

@@ -49,6 +49,7 @@ impl<'a> SafeToClose<'a> {
             // Word of the supply's voltage may be out of date, and a fault found there since.
             && (supply.bus.is_some() || !reading.sides[fed.other()].voltage_failed)
             && !section.live
+            && !section.is_behind()
             && !reading.handle_down
             && sections.iter().all(|section| section.tagger().is_none());
         is_safe.then_some(SafeToClose { reading, fed, draw })

@@ -45,6 +45,8 @@ pub struct SinceChange {
     pub told_of_miss: bool,
     /// The switch trapped its other side's key when the voltage changed.
     pub was_supply: bool,
+    /// A member has been a whole outage ahead for longer than one driver lags another.
+    pub is_left_behind: bool,
     /// It has set out to energize a section that it did not feed before.
     pub is_first_close: bool,
     /// The switch opened on this side, and its supply then stayed live for longer than a fault there would have let it.
@@ -145,6 +147,11 @@ impl Section {
         self.live && self.members.current().all(|said| !said.stake.report.may_be_into())
     }
 
+    /// A member has seen a later outage than this switch has, so what this one knows may be about an earlier.
+    pub fn is_behind(&self) -> bool {
+        self.members.lead().0 >= 2
+    }
+
     /// It is dark, and its outage has a permit.
     pub fn has_permit(&self) -> bool {
         !self.live && self.memo.has_permit(self.changes())
@@ -182,6 +189,14 @@ impl Section {
 
     pub fn have_flags_shown(&self) -> bool {
         self.since_change.flags_shown
+    }
+
+    pub(crate) fn realign(&mut self, member: usize) {
+        if self.is_behind() && !self.live && !self.since_change.is_left_behind {
+            self.since_change.is_left_behind = true;
+        } else {
+            self.members.forget_offset(member);
+        }
     }
 
     /// If it only reads dark because its sensor has failed, the word would stand for the next fault.

@@ -21,12 +21,16 @@ pub struct Voltages {
     interruption: Option<Interruption>,
     /// The counts in the switchgear's own record of that, as of when a sensor was last failed. They date nothing.
     undated: Option<Option<[u32; 2]>>,
+    /// The side whose key it trapped when it first read the interruption with these counts.
+    fed: Option<([u32; 2], Option<Side>)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 struct Sensor {
     /// The count that is shown, less the sensor's own.
     skew: u32,
+    /// The switchgear's record in the last reading with the contacts at rest.
+    record: FaultRecord,
     stand_in: Option<StandIn>,
 }
 
@@ -53,9 +57,16 @@ impl StandIn {
         if self.record_of.is_some_and(|outage| outage.wrapping_sub(self.changes) <= 2) {
             return raw;
         }
-        // Out of date, "into" costs a section, and "out of" could hide a fault.
-        let seen = raw.seen(Flag::Into).map(|age| (Flag::Into, Age { spells: age.spells.max(1), ..age }));
-        FaultRecord { seen, missed_out_of: raw.seen(Flag::OutOf).or(raw.missed_out_of), ..raw }
+        // One that can't be dated is only a doubt, which is as new as any other record.
+        let doubt = |way: Flag| raw.seen(way).or(raw.missed(way)).map(|_| Age::default());
+        FaultRecord { seen: None, missed_into: doubt(Flag::Into), missed_out_of: doubt(Flag::OutOf), ..raw }
+    }
+
+    /// The switch energized the side and darkened it again between two readings, which its own record has followed.
+    fn add_shots(&mut self, changes: u32) {
+        let was_dated = self.record_of == Some(self.changes);
+        self.changes = self.changes.wrapping_add(changes);
+        self.record_of = if was_dated { Some(self.changes) } else { self.record_of };
     }
 
     fn turn(&mut self, live: bool) {
@@ -64,20 +75,34 @@ impl StandIn {
 }
 
 impl Voltages {
-    /// `feeds` is the side whose key the switch traps.
-    pub fn correct(&mut self, raw: &Reading, sections: &[Section; 2], feeds: Option<Side>) -> Reading {
+    /// `feeds` is the side whose key the switch traps, and `is_closing` that it has yet to see its close land.
+    pub fn correct(
+        &mut self,
+        raw: &Reading,
+        sections: &[Section; 2],
+        feeds: Option<Side>,
+        is_closing: bool,
+    ) -> Reading {
         let was_closed = self.closed;
+        let may_have_fed =
+            |fed: Side| is_closing || (was_closed && raw.sides[fed.other()].live && !sections[fed].live);
+        let tripped_unseen =
+            feeds.filter(|&fed| may_have_fed(fed) && self.has_drawn_current_unseen(raw, fed, &sections[fed]));
         if let Contacts::At(position) = raw.contacts {
             self.closed = position == Position::Closed;
+            Side::BOTH.into_iter().for_each(|side| self.sides[side].record = raw.sides[side].record);
         }
-        Side::BOTH.into_iter().for_each(|side| self.judge_sensor(side, raw, &sections[side]));
+        for side in Side::BOTH {
+            self.judge_sensor(side, raw, &sections[side], tripped_unseen == Some(side));
+        }
+        let mut has_opened = was_closed && !self.closed;
         let failed = self.sides.map(|sensor| sensor.stand_in.is_some());
         // An opening is latched whatever the sensors, and a sound one dates it.
         let is_dated = |it: &Interruption| {
             let agrees = |side: Side| failed[side] || it.counts[side] == raw.sides[side].changes;
             it.cause != Cause::Supply && failed.contains(&false) && Side::BOTH.into_iter().all(agrees)
         };
-        let opening = raw.interruption.filter(|it| was_closed && !self.closed && is_dated(it));
+        let opening = raw.interruption.filter(is_dated);
         let mut reading = *raw;
         for side in Side::BOTH {
             let (other, section) = (raw.sides[side.other()], &sections[side]);
@@ -89,11 +114,18 @@ impl Voltages {
                     if was_closed && missed < LEAP {
                         stand_in.changes = stand_in.changes.wrapping_add(missed & !1);
                     }
-                } else if !self.closed
-                    && (feeds == Some(side)
-                        || section.has_free_key()
-                        || opening.is_some_and(|it| it.fed == Some(side)))
-                {
+                } else if !self.closed && (feeds == Some(side) || section.has_free_key()) {
+                    // With the key here, only this switch can have energized it. A driver may show no shot at all.
+                    let shots = match section.members.lead() {
+                        _ if tripped_unseen == Some(side) => 2,
+                        _ if is_closing => 0,
+                        (lead, false) if !stand_in.live && stand_in.changes == section.changes() => lead & !1,
+                        _ => 0,
+                    };
+                    stand_in.turn(false);
+                    stand_in.add_shots(shots);
+                    has_opened |= shots > 0;
+                } else if has_opened && opening.is_some_and(|it| it.fed == Some(side)) {
                     stand_in.turn(false);
                 } else if stand_in.changes == section.changes() {
                     follow_members(stand_in, section);
@@ -132,8 +164,9 @@ impl Voltages {
                 after_fault: false,
                 repeated: false,
             };
-            let opening =
-                opening.filter(|it| it.fed.is_some_and(has_fallen)).map(|it| Interruption { counts, ..it });
+            let opening = opening
+                .filter(|it| has_opened && it.fed.is_some_and(has_fallen))
+                .map(|it| Interruption { counts, ..it });
             self.interruption = opening.or(fell.then_some(supply)).or(self.interruption);
             self.undated = Some(raw_counts);
         } else if self.undated != Some(raw_counts) {
@@ -142,11 +175,28 @@ impl Voltages {
             self.interruption = raw.interruption.map(|it| Interruption { counts: shift(it.counts), ..it });
             self.undated = None;
         }
-        Reading { interruption: self.interruption, ..reading }
+        Reading { interruption: self.directed(feeds), ..reading }
+    }
+
+    /// A relay can't tell which way it was feeding when its supply went. The key that it then trapped can.
+    fn directed(&mut self, feeds: Option<Side>) -> Option<Interruption> {
+        let interruption = self.interruption?;
+        let known = self.fed.filter(|&(counts, _)| counts == interruption.counts);
+        let (_, fed) = *self.fed.insert(known.unwrap_or((interruption.counts, feeds)));
+        Some(Interruption { fed: interruption.fed.or(fed), ..interruption })
+    }
+
+    /// The contacts are open again with a new record, though that side's count has not moved.
+    fn has_drawn_current_unseen(&self, raw: &Reading, side: Side, section: &Section) -> bool {
+        let (sensed, sensor) = (raw.sides[side], self.sides[side]);
+        let is_news = sensed.record != sensor.record && !sensed.record.is_empty();
+        let is_uncounted =
+            sensor.stand_in.is_some() || sensed.changes.wrapping_add(sensor.skew) == section.changes();
+        raw.contacts == Contacts::At(Position::Open) && is_news && is_uncounted
     }
 
     /// A sensor that has failed is trusted again only once it reads live.
-    fn judge_sensor(&mut self, side: Side, raw: &Reading, section: &Section) {
+    fn judge_sensor(&mut self, side: Side, raw: &Reading, section: &Section, missed_a_shot: bool) {
         let (sensed, other, sensor) = (raw.sides[side], raw.sides[side.other()], &mut self.sides[side]);
         if sensed.live && !sensed.voltage_failed {
             if let Some(stand_in) = sensor.stand_in.take() {
@@ -157,10 +207,12 @@ impl Voltages {
         let changes = sensed.changes.wrapping_add(sensor.skew);
         let (members, heard_live) = (&section.members, section.members.heard_live() == Some(true));
         let has_just_failed = sensed.voltage_failed
+            || missed_a_shot
             || (raw.contacts == Contacts::At(Position::Closed) && other.live && !other.voltage_failed);
         let stored = Memo::decode(sensed.memo).at(sensed.changes);
         let is_first = members.own().number == 0;
-        let has_missed_changes = || !self.closed && sensed.record.seen.is_none() && members.lead().0 >= 2;
+        let has_missed_changes =
+            || !self.closed && sensed.record.seen.is_none() && section.since_change.is_left_behind;
         let has_lost_count = match is_first {
             true => has_just_failed || stored.sensor_failed,
             false if changes == section.changes() => heard_live || has_missed_changes(),

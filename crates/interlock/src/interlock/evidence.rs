@@ -8,7 +8,7 @@ use crate::memo::Memo;
 use crate::permit::{self, Evidence, fed_last, fell_together};
 use crate::request::Output;
 use crate::section::Section;
-use crate::switch::Latch;
+use crate::switch::{Latch, Stance};
 use larkspur_grid::Side;
 use larkspur_switchgear::{Age, Cause, FaultRecord, Flag, Reading};
 
@@ -138,9 +138,15 @@ impl Interlock {
             && section.verdict == Verdict::Sound
             && section.outage_stands()
             && section.have_flags_shown();
+        // Left standing, this would clear the next fault there, should the voltage sensor die unnoticed.
+        let members = &section.members;
+        let has_cleared = section.report().is_out_of()
+            && self.switch.stance() == Stance::Open
+            && section.outage_stands()
+            && members.iter().all(|it| members.is_current(it) && !it.status.stake.report.may_be_into());
         let is_newest = fault::newest(&section.members, |it| it.seen(Flag::Into))
             .is_some_and(|(member, _)| member == section.members.me());
-        if is_repaired || is_spent || is_void {
+        if is_repaired || is_spent || has_cleared || is_void {
             if !std::mem::replace(&mut section.since_change.flag_reset, true) {
                 section.since_change.owes_word = is_repaired && into.is_some();
                 self.switch.latch(Latch::ResetFlag(side, changes), out);
@@ -172,6 +178,10 @@ impl Interlock {
         if memo.in_doubt {
             return FaultRecord { seen: None, missed_into: fresh, missed_out_of: fresh, ..record };
         }
+        if let Some(age) = record.missed_into.filter(|_| memo.located && record.seen.is_none()) {
+            // A record that can no longer be dated is no repair.
+            record.seen = Some((Flag::Into, age));
+        }
         // The relay can't tell which way it would have gone, and the interruption may.
         let way = fault::implied_flag(reading, side);
         let is_void = |age: &mut Age, flag| memo.missed_nothing || (age.spells == 0 && way == Some(flag));
@@ -200,10 +210,10 @@ impl Interlock {
     /// What the voltage shows that this switch gave to a side before that went dark, once that is known.
     fn last_voltage(&self, side: Side, reading: &Reading) -> Option<LastVoltage> {
         let (section, supply) = (&self.sections[side], &self.sections[side.other()]);
-        fed_last(reading, side).filter(|_| !section.since_change.was_supply)?;
+        let interruption = fed_last(reading, side).filter(|_| !section.since_change.was_supply)?;
         let raw = reading.sides[side].record;
         let before = raw.quiet_ms.map_or(LastVoltage::Sagging, LastVoltage::Healthy);
-        if raw.seen(Flag::Into).is_some_and(Age::is_fresh) {
+        if interruption.cause == Cause::Protection || raw.seen(Flag::Into).is_some_and(Age::is_fresh) {
             return Some(before);
         }
         let supplied = if supply.bus.is_some() || section.since_change.supply_stood {

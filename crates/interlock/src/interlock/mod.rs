@@ -81,7 +81,8 @@ impl Interlock {
 
     /// The reading to step on: `raw`, with a stand-in for any voltage sensor that has failed.
     pub fn correct(&mut self, raw: &Reading) -> Reading {
-        self.voltages.correct(raw, &self.sections, self.switch.feeds())
+        let is_closing = self.stance() == Stance::Closing;
+        self.voltages.correct(raw, &self.sections, self.switch.feeds(), is_closing)
     }
 
     /// For each side, whether its report on an outage must wait, since no flag may yet mean nothing.
@@ -166,7 +167,7 @@ impl Interlock {
             Request::RiddenThrough(side) => self.sections[side].since_change.ridden_through = true,
             Request::Announce(side) => self.sections[side].since_change.may_announce = true,
             Request::SupplyStands(side) => self.hear_supply_stands(side, reading, out),
-            Request::Realign(side, member) => self.sections[side].members.forget_offset(member),
+            Request::Realign(side, member) => self.sections[side].realign(member),
             Request::Presume if self.switch.is_unsure() && self.stance() == Stance::Closed => {
                 self.presumed = self.presumed.or(unsure::presumed_feed(&self.sections));
             }

@@ -270,3 +270,82 @@ fn a_flag_that_only_a_memo_of_0_4_0_kept_leaves_its_section_in_doubt() {
     bench.ask(A2, Request::Repaired(B));
     assert_eq!(bench.locks[T].sections()[A].verdict, Verdict::Sound);
 }
+
+#[test]
+fn a_close_and_its_trip_in_one_reading_are_an_outage_even_with_no_voltage_sensor() {
+    for known in [true, false] {
+        let mut bench = Bench::new(line());
+        bench.fault("a2");
+        bench.settle();
+        bench.ask(A1, Request::Open);
+        bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(BA, B, Sensor::Failed { known }, reach));
+        bench.plant(|circuit, grid, reach| circuit.set_faulted(grid, 0, true, reach));
+        bench.settle();
+        assert!(bench.books_and_closes(BA, B, Automatic));
+        bench.settle();
+        bench.plant(|circuit, grid, reach| circuit.land(grid, BA, reach));
+        bench.fault("a1");
+        bench.step(BA, &[]);
+        assert!(!bench.closes(BA, B, Automatic), "{known}");
+        bench.settle();
+        assert!(bench.has_located(BA, B), "{known}");
+    }
+}
+
+#[test]
+fn a_recloser_with_no_voltage_sensor_gives_its_permit_though_it_never_read_itself_closed() {
+    let mut file = line();
+    file.switches[BA].reclose_ms = vec![500.0];
+    let mut bench = Bench::new(file);
+    bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(BA, B, Sensor::Failed { known: true }, reach));
+    bench.settle();
+    bench.fault("a1");
+    bench.settle();
+    bench.plant(|circuit, grid, reach| circuit.reclose(grid, BA, reach));
+    bench.fault("a1");
+    bench.settle();
+    assert!(bench.locks[A1].sections()[A].has_permit() && bench.has_located(BA, B));
+}
+
+#[test]
+fn a_member_that_tells_of_a_shot_first_makes_no_voltage_sensor_failed() {
+    let mut bench = Bench::new(line());
+    bench.fault("a1");
+    bench.settle();
+    bench.late.push((T, bench.reading(T)));
+    bench.plant(|circuit, grid, reach| circuit.set_faulted(grid, 0, false, reach));
+    reclose(&mut bench);
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, A1, reach));
+    bench.settle();
+    bench.late.clear();
+    bench.settle();
+    assert!(!bench.locks[T].sections()[A].members.own().sensor_failed);
+}
+
+#[test]
+fn a_blind_switch_is_cleared_though_no_relay_can_tell_which_way_it_fed() {
+    let mut bench = Bench::new(line());
+    bench.plant(|circuit, _, reach| circuit.set_flag_sensor(A2, Sensor::Failed { known: true }, reach));
+    bench.fault("a1");
+    for by in [A1, A2] {
+        let mut reading = bench.reading(by);
+        reading.interruption.iter_mut().for_each(|it| it.fed = None);
+        bench.late.push((by, reading));
+    }
+    bench.settle();
+    assert_eq!(bench.locks[A1].sections()[B].verdict, Verdict::Sound);
+    assert_eq!(bench.locks[A2].sections()[B].verdict, Verdict::Sound);
+}
+
+#[test]
+fn a_verdict_outlasts_a_gap_that_leaves_its_record_only_a_doubt() {
+    let mut bench = Bench::new(line());
+    bench.fault("a3");
+    bench.settle();
+    let mut reading = bench.reading(A2);
+    let record = &mut reading.sides[B].record;
+    record.missed_into = record.seen.take().map(|(_, age)| age);
+    bench.late.push((A2, reading));
+    bench.settle();
+    assert_eq!(bench.locks[A2].sections()[B].verdict, Verdict::Faulted { certain: true });
+}
