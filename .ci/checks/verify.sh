@@ -9,6 +9,5 @@ failures="${CARGO_TARGET_DIR:-target}/failures"
 
 "$larkspur" verify cases --seeds 100 --out "$failures"
 "$larkspur" verify sweep --out "$failures"
-"$larkspur" verify swarm --seeds 20000 --out "$failures"
-"$larkspur" verify swarm --profile holds --seeds 1000 --out "$failures"
+known-issues/swarms.py "$larkspur"
 cargo test -p larkspur-verify --test storm -- --ignored
