@@ -48,5 +48,5 @@ pub use request::{Authority, Forecast, Output, Request};
 pub use section::Section;
 pub use site::Site;
 pub use switch::Stance;
-pub use tag::is_ordered as has_ordered_tag;
+pub use tag::{commands as tag_commands, is_ordered as has_ordered_tag};
 pub use witness::Witness;

@@ -6,7 +6,7 @@ use crate::memo::Memo;
 use crate::need::Blocks;
 use crate::section::Section;
 use larkspur_grid::Side;
-use larkspur_switchgear::SideReading;
+use larkspur_switchgear::{Command, SideReading};
 
 pub fn is_own(sensed: SideReading) -> bool {
     sensed.panel_tag || is_ordered(sensed)
@@ -15,6 +15,12 @@ pub fn is_own(sensed: SideReading) -> bool {
 /// It was hung here by an order, and an order can lift it.
 pub fn is_ordered(sensed: SideReading) -> bool {
     sensed.hot_line && !Memo::decode(sensed.memo).tag_is_copy
+}
+
+/// Latches such a tag, where there is none or only a copy.
+pub fn commands(side: Side, sensed: SideReading) -> [Command; 2] {
+    let memo = Memo { tag_is_copy: false, ..Memo::decode(sensed.memo) };
+    [Command::Remember(side, memo.encode()), Command::SetHotLine(side, true)]
 }
 
 fn is_anothers(section: &Section) -> bool {

@@ -28,7 +28,7 @@ pub struct Settings {
     pub page: PathBuf,
 }
 
-/// Makes a new switch's latches: no hold, no tag, automation on.
+/// Makes a new switch's latches: no hold, no tag, and no automation setting until it hears its feeder's.
 pub fn commission(folder: &Path, state: &Path) -> Result<(), Error> {
     Ok(Store::create(state, &Folder::read(folder)?.links.id)?)
 }

@@ -2,6 +2,7 @@
 
 use crate::latches::Latches;
 use larkspur_grid::{InputError, json};
+use larkspur_switchgear::{Automation, Command};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -35,8 +36,9 @@ impl Store {
         if path.exists() {
             return Err(error(&path, "this switch is commissioned already"));
         }
-        let saved = Saved { format: FORMAT, switch: switch.into(), latches: Latches::default() };
-        write(&folder, &path, &saved)
+        let mut latches = Latches::default();
+        latches.obey(Command::SetAutomation(Automation::Unset));
+        write(&folder, &path, &Saved { format: FORMAT, switch: switch.into(), latches })
     }
 
     pub fn open(folder: &Path, switch: &str) -> Result<Store, InputError> {

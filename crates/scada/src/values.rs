@@ -19,7 +19,7 @@ pub fn of_switch(kind: Kind, status: &Status) -> Option<u32> {
         Kind::OpenedElsewhere => held_by(HoldCause::Other),
         Kind::Reclosing => reading.reclosing,
         Kind::Local => reading.local,
-        Kind::AutomationOff => reading.automation == Automation::Off,
+        Kind::AutomationOff => matches!(reading.automation, Automation::Off | Automation::Unset),
         Kind::AdviseOnly => reading.automation == Automation::AdviseOnly,
         Kind::SensorFailed => {
             let reported = reading.flags_failed || reading.sides.iter().any(|side| side.voltage_failed);

@@ -82,7 +82,7 @@ impl Approvals {
                 Some(feeder) => {
                     let notice = &at.peers[side].all[feeder].notice;
                     self.0[side].inherit(at, side, notice.approved, feeder);
-                    (notice.automation, notice.approved.map(|word| word.wave))
+                    (notice.automation.unwrap_or(Automation::Off), notice.approved.map(|word| word.wave))
                 }
                 None if at.heads_feeder() => (Automation::AdviseOnly, own),
                 None => (Automation::On, None),

@@ -8,7 +8,9 @@ mod advice;
 mod approval;
 mod aside;
 mod close;
+mod heir;
 mod latches;
+pub mod mode;
 mod normal;
 mod pending;
 mod protections;
@@ -19,6 +21,7 @@ mod wave;
 
 pub use advice::Advisor;
 pub use approval::{Approvals, Consent, Word};
+pub use heir::Heir;
 pub use repair::judge_repair;
 pub use stall::Stall;
 pub use wave::Waves;

@@ -1,13 +1,14 @@
 //! Orders for a whole feeder. A wave runs down the normal layout from the breaker, and the replies run back up.
 
+use super::mode;
 use super::normal::Return;
 use crate::execute::Executor;
-use crate::signal::{Notice, Purpose, Wave, WaveKind};
-use crate::situation::{Situation, Wishes};
+use crate::signal::{Purpose, Wave, WaveKind};
+use crate::situation::Situation;
 use crate::waits::{BRANCH_PATIENCE, NEWS_PATIENCE, ROOM_PATIENCE};
 use crate::why::Why;
 use larkspur_grid::{Reason, Side};
-use larkspur_interlock::{Request, Stance};
+use larkspur_interlock::Stance;
 use larkspur_mesh::{Automation, Time};
 
 /// For each side, the wave that has come from there.
@@ -55,9 +56,7 @@ impl Waves {
         led: Option<Wave>,
         why_dark: [Option<Why>; 2],
         executor: &mut Executor,
-        wishes: &mut Wishes,
     ) {
-        copy_automation(at, wishes);
         let normal_feed = at.lock.site().normal_feed();
         for side in Side::BOTH.into_iter().filter(|&side| normal_feed != Some(side)) {
             let incoming = match normal_feeder(at, side) {
@@ -77,7 +76,7 @@ impl Waves {
                 (WaveKind::Automation(Automation::On) | WaveKind::Approve(_), _) => Ok(true),
                 (WaveKind::Automation(setting), _) => {
                     let at_rest = matches!(at.stance(), Stance::Open | Stance::Closed) && !at.is_busy();
-                    Ok(at.reading.automation as u8 >= setting as u8 && at_rest)
+                    Ok(mode::own(at).is_some_and(|own| own as u8 >= setting as u8) && at_rest)
                 }
                 (WaveKind::Normalize, Some(fed)) => followed.normal.has_closed(at, fed, why_dark[fed]),
                 (WaveKind::Normalize, None) => followed.normal.has_opened(at, side, executor),
@@ -105,20 +104,6 @@ impl Waves {
 pub fn normal_feeder(at: &Situation, side: Side) -> Option<usize> {
     let feeder = at.lock.site().normal_feeders[side];
     at.others(side).find(|(_, member, _)| Some(member.name) == feeder).map(|(ix, ..)| ix)
-}
-
-/// Each switch keeps the breaker's setting in a latch of its own, so that it holds whoever else is down.
-fn copy_automation(at: &Situation, wishes: &mut Wishes) {
-    let above = || Side::BOTH.into_iter().filter_map(|side| Some((side, normal_feeder(at, side)?)));
-    let notices = above().map(|(side, feeder)| -> &Notice { &at.peers[side].all[feeder].notice });
-    let Some(strictest) = notices.map(|notice| notice.automation).max_by_key(|&setting| setting as u8) else {
-        return;
-    };
-    let has_heard_all = above().all(|(side, feeder)| at.section(side).members[feeder].incarnation.is_some());
-    let is_stricter = strictest as u8 > at.reading.automation as u8;
-    if at.reading.automation != strictest && (is_stricter || has_heard_all) && !at.is_busy() {
-        wishes.request(Request::Automation(strictest));
-    }
 }
 
 /// None until every switch below has replied, or one has failed.

@@ -1,6 +1,8 @@
 //! The switchgear's hot-line latches: its own tags, and copies of the other members'.
 
 use super::Interlock;
+use crate::fault::Verdict;
+use crate::need::Blocks;
 use crate::request::Output;
 use crate::switch::{Latch, Stance};
 use crate::tag::{self, Tags};
@@ -37,6 +39,22 @@ impl Interlock {
 
     pub(super) fn recloses(&self) -> bool {
         !self.site.slice.edge().reclose_ms.is_empty()
+    }
+
+    /// Whether a tag, a hold or a fault stands on the section, at any member. None until it can tell.
+    pub fn is_guarded(&self, side: Side) -> Option<bool> {
+        let section = &self.sections[side];
+        let blocks = Blocks::HOT_LINE | Blocks::HELD | Blocks::LOCKED;
+        if section.members.iter().any(|member| member.status.stake.blocks.intersects(blocks)) {
+            return Some(true);
+        }
+        match section.verdict {
+            Verdict::Faulted { .. } | Verdict::Doubtful(_) => Some(true),
+            Verdict::Sound if section.members.iter().all(|member| section.members.is_current(member)) => {
+                Some(false)
+            }
+            Verdict::Sound | Verdict::Awaiting(_) => None,
+        }
     }
 
     /// No close anywhere can get past this switch's hot-line tag on that side.

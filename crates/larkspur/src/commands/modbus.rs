@@ -14,7 +14,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make a new switch's latches: no hold, no tag, automation on
+    /// Make a new switch's latches: no hold, no tag, and automation as it finds it on its feeder
     Commission(Place),
     /// With the driver stopped and the mechanism made safe, forget a move that it never finished, and hold the switch
     EndMove(Place),

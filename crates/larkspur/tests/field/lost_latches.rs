@@ -1,12 +1,17 @@
 //! A store that is old or new, or a change of grid, loses no protection that anything else remembers.
 
-use crate::rack::{Rack, eventually};
+use crate::rack::{Rack, eventually, two_feeders};
+use larkspur_grid::{GridFile, Kind, Position, Section, Side, Switch};
 use larkspur_mesh::{Automation, Command};
 use std::fs;
 
 /// Gives the order, and waits until each of these controllers has noted what came of it.
 fn protect(rack: &Rack, order: &str, noted_by: &[&str]) {
     assert_eq!(rack.order(order), "done");
+    await_notes(rack, noted_by);
+}
+
+fn await_notes(rack: &Rack, noted_by: &[&str]) {
     let note = |id: &str| fs::read(rack.folder(id).join("disk/guards.last")).unwrap_or_default();
     eventually(|| noted_by.iter().all(|id| !note(id).is_empty()));
 }
@@ -32,4 +37,153 @@ fn a_hold_and_a_mode_that_an_old_store_lacks_are_set_again() {
     assert_eq!([rack.order("release T"), rack.order("automation on BN")], ["done"; 2]);
     ["T", "BN"].into_iter().for_each(|id| rack.restart(id));
     assert!(rack.ask("switch T")["held"] == false && rack.ask("switch BN")["automation_off"] == false);
+}
+
+/// Their latches and their disks are new.
+fn replace_computers(rack: &mut Rack, ids: &[&str]) {
+    for id in ids {
+        rack.kill(id);
+        fs::remove_dir_all(rack.folder(id).join("disk")).unwrap();
+        rack.set_latch(id, Command::SetAutomation(Automation::Unset));
+        Side::BOTH.into_iter().for_each(|side| rack.set_latch(id, Command::SetHotLine(side, false)));
+    }
+    ids.iter().for_each(|id| rack.start(id));
+}
+
+/// X cuts the near end off n2, as n2a.
+fn split() -> GridFile {
+    let mut file = two_feeders();
+    file.sections[1].load_kw = 400.0;
+    file.sections.push(Section::new("n2a", 200.0));
+    file.switches[1].ends[1] = "n2a".into();
+    file.switches.push(Switch::new("X", ["n2a", "n2"], Kind::Switch, Position::Closed));
+    file
+}
+
+fn before_split() -> Rack {
+    let mut rack = Rack::install(split());
+    rack.provision(&two_feeders());
+    rack.set_latch("X", Command::SetAutomation(Automation::Unset));
+    rack.start_all();
+    rack
+}
+
+/// A fault above n2 leaves it dark for its tag, and it comes back once that is lifted.
+fn assert_tag_binds_n2(rack: &Rack, fault: &str) {
+    rack.fault(fault, true);
+    eventually(|| rack.ask("why n2")["reason"] == "held_open" || rack.position("T") == "closed");
+    assert_eq!(rack.position("T"), "open");
+    assert_eq!(rack.ask("untag n2")["done"], true);
+    eventually(|| rack.position("T") == "closed");
+}
+
+/// Waits until the switch has had its neighbour's signals, and has had time to latch what they say.
+fn await_word(rack: &Rack, id: &str, neighbour: &str) {
+    let is_up = |link: &serde_json::Value| link["switch"] == neighbour && link["link"] == "up";
+    eventually(|| {
+        rack.ask(&format!("switch {id}"))["neighbours"].as_array().is_some_and(|all| all.iter().any(is_up))
+    });
+    rack.await_ready(id);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+}
+
+#[test]
+fn a_tag_that_an_old_store_lacks_is_hung_again() {
+    let mut rack = Rack::up();
+    protect(&rack, "tag n2 --at T", &["T"]);
+    restart_with(&mut rack, "T", [Command::SetHotLine(Side::A, false)]);
+    assert_tag_binds_n2(&rack, "n1");
+}
+
+#[test]
+fn the_tag_of_a_computer_that_is_replaced_is_hung_again_by_its_neighbours() {
+    let mut rack = Rack::up();
+    assert_eq!(rack.order("tag n2 --at N1"), "done");
+    replace_computers(&mut rack, &["N1"]);
+    await_word(&rack, "N1", "T");
+    assert_tag_binds_n2(&rack, "n1");
+}
+
+#[test]
+fn a_tag_binds_both_parts_of_a_section_that_is_split() {
+    let mut rack = before_split();
+    protect(&rack, "tag n2 --at N1", &["N1", "T"]);
+    rack.provision(&split());
+    for id in ["N1", "T", "BN", "BS"] {
+        rack.kill(id);
+    }
+    rack.start_all();
+    assert!(rack.stderr("T").contains("the boundary of \"n2\" has changed"));
+    assert_tag_binds_n2(&rack, "n2a");
+}
+
+#[test]
+fn a_fault_keeps_both_parts_of_a_section_that_is_split_dark() {
+    let mut rack = before_split();
+    rack.fault("n2", true);
+    eventually(|| rack.ask("why n2")["state"] == "faulted" && rack.ask("why n1")["state"] == "live");
+    await_notes(&rack, &["N1", "T"]);
+    ["N1", "T", "BN", "BS"].into_iter().for_each(|id| rack.kill(id));
+    // X was not there for the fault, so it shows nothing of it.
+    for (side, changes) in Side::BOTH.into_iter().flat_map(|side| (0..8).map(move |changes| (side, changes)))
+    {
+        rack.set_latch("X", Command::ResetFlag(side, changes));
+    }
+    rack.provision(&split());
+    rack.commands();
+    rack.start_all();
+    await_word(&rack, "T", "X");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!rack.commands().contains(&("T", Position::Closed)));
+    assert!(["N1", "T"].iter().all(|id| rack.stderr(id).contains("a tag now hangs")));
+}
+
+#[test]
+fn a_new_fleet_turns_automation_on_and_a_new_computer_takes_its_feeders_setting() {
+    let (mut rack, all) = (Rack::provisioned(), ["BN", "N1", "T", "BS"]);
+    all.into_iter().for_each(|id| rack.set_latch(id, Command::SetAutomation(Automation::Unset)));
+    rack.start_all();
+    eventually(|| all.iter().all(|id| rack.ask(&format!("switch {id}"))["automation_off"] == false));
+
+    assert_eq!(rack.order("automation advise BN"), "done");
+    // The last leaves only the tie to remember.
+    for replaced in [&["BN"][..], &["N1"], &["BN", "N1"]] {
+        replace_computers(&mut rack, replaced);
+        eventually(|| all[..3].iter().all(|id| rack.ask(&format!("switch {id}"))["advise_only"] == true));
+    }
+    assert_eq!(rack.ask("switch BS")["automation_off"], false);
+}
+
+#[test]
+fn a_new_switch_that_cannot_hear_its_feeder_hands_no_setting_down() {
+    let mut rack = before_split();
+    assert_eq!([rack.order("automation off BN"), rack.order("automation on BS")], ["done"; 2]);
+    rack.provision(&split());
+    rack.start("X");
+    rack.restart("T");
+    await_word(&rack, "T", "X");
+    assert_eq!(rack.ask("switch T")["automation_off"], true);
+    rack.restart("N1");
+    rack.restart("BN");
+    assert_eq!(rack.order("automation on BN"), "done");
+    eventually(|| rack.ask("switch T")["automation_off"] == false);
+}
+
+#[test]
+fn neighbours_that_each_take_the_other_for_their_feeder_keep_their_setting() {
+    let mut file = two_feeders();
+    file.switches[3].rating_kw = Some(4000.0);
+    file.sections.extend(["n3", "n4"].map(|id| Section::new(id, 10.0)));
+    file.switches[2].ends[0] = "n4".into();
+    file.switches.push(Switch::new("N2", ["n2", "n3"], Kind::Switch, Position::Closed));
+    file.switches.push(Switch::new("N3", ["n3", "n4"], Kind::Switch, Position::Closed));
+    let mut rack = Rack::install(file.clone());
+    rack.provision(&file);
+    rack.start_all();
+    assert_eq!([rack.order("automation off BN"), rack.order("automation off BS")], ["done"; 2]);
+    (file.switches[1].normal, file.switches[2].normal) = (Position::Open, Position::Closed);
+    rack.provision(&file);
+    rack.restart("N2");
+    await_word(&rack, "N2", "N3");
+    assert_eq!(["N2", "N3"].map(|id| rack.ask(&format!("switch {id}"))["automation_off"] == true), [true; 2]);
 }

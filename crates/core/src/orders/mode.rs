@@ -1,0 +1,86 @@
+//! Each switch keeps its feeder's automation setting in a latch of its own, so that it holds whoever else is down.
+//!
+//! The setting runs down the normal layout from the breaker. New latches have none, move nothing, and pass none on. A
+//! breaker with new latches asks the switches below it, which only a new feeder can't answer.
+
+use super::wave::normal_feeder;
+use crate::situation::{Situation, Wishes};
+use larkspur_grid::Side;
+use larkspur_interlock::Request;
+use larkspur_mesh::Automation;
+use serde::{Deserialize, Serialize};
+
+/// What a switch, and those below it, remember of the setting. A later variant is the better witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Remembered {
+    Nothing,
+    /// A tie's may be that of its other feeder.
+    ByTie(Automation),
+    OnFeeder(Automation),
+}
+
+impl Remembered {
+    fn rank(self) -> (u8, u8) {
+        match self {
+            Remembered::Nothing => (0, 0),
+            Remembered::ByTie(setting) => (1, setting as u8),
+            Remembered::OnFeeder(setting) => (2, setting as u8),
+        }
+    }
+}
+
+pub fn own(at: &Situation) -> Option<Automation> {
+    Some(at.reading.automation).filter(|&setting| setting != Automation::Unset)
+}
+
+/// For the section on this side. Neighbours on different revisions of the grid may each take the other for its feeder.
+pub fn handed_down(at: &Situation, side: Side) -> Option<Automation> {
+    own(at).filter(|_| at.lock.site().normal_feed() == Some(side))
+}
+
+/// For the feeder of the section on this side, while that has no setting. None until all below have answered.
+pub fn remembered(at: &Situation, side: Side) -> Option<Remembered> {
+    let feeder = normal_feeder(at, side)?;
+    if at.section(side).members[feeder].incarnation.is_none() || word_from(at, side, feeder).is_some() {
+        return None;
+    }
+    match (own(at), at.lock.site().normal_feed()) {
+        (Some(setting), Some(_)) => Some(Remembered::OnFeeder(setting)),
+        (Some(setting), None) => Some(Remembered::ByTie(setting)),
+        (None, _) => remembered_below(at),
+    }
+}
+
+fn remembered_below(at: &Situation) -> Option<Remembered> {
+    let mut best = Remembered::Nothing;
+    for (.., peer) in at.lock.site().normal_feed().into_iter().flat_map(|fed| at.others(fed)) {
+        best = std::cmp::max_by_key(best, peer.notice.remembered?, |it| it.rank());
+    }
+    Some(best)
+}
+
+fn word_from(at: &Situation, side: Side, feeder: usize) -> Option<Automation> {
+    at.peers[side].all[feeder].notice.automation
+}
+
+pub fn follow(at: &Situation, wishes: &mut Wishes) {
+    let is_ordered = wishes.requests.iter().any(|request| matches!(request, Request::Automation(_)));
+    if let Some(setting) = due(at).filter(|&due| due != at.reading.automation && !at.is_busy() && !is_ordered)
+    {
+        wishes.request(Request::Automation(setting));
+    }
+}
+
+fn due(at: &Situation) -> Option<Automation> {
+    let above =
+        || Side::BOTH.into_iter().filter_map(|side| Some(word_from(at, side, normal_feeder(at, side)?)));
+    if above().next().is_none() {
+        return own(at).or_else(|| match remembered_below(at)? {
+            Remembered::Nothing => Some(Automation::On),
+            Remembered::ByTie(setting) | Remembered::OnFeeder(setting) => Some(setting),
+        });
+    }
+    let strictest = above().flatten().max_by_key(|&setting| setting as u8)?;
+    let is_stricter = own(at).is_some_and(|own| strictest as u8 > own as u8);
+    (is_stricter || above().all(|word| word.is_some())).then_some(strictest)
+}
