@@ -152,6 +152,9 @@ async def an_unseen_trip_feeds_nothing_if_the_relay_may_have_lost_count(site: Si
     await site.answers("switch BN", "held", True)
     await asyncio.sleep(QUIET_S)
     assert "n2" not in site.circuit.paths, site.moves()
+    # The indicator's age is unknown, so n1 is only in doubt, and it is for the operator to cut it off.
+    assert await site.order("close T") == "refused"
+    assert await site.order("open N1") == "done"
     assert await site.order("close T") == "done" and "n2" in site.circuit.paths
 
 
