@@ -83,13 +83,13 @@ function forSection(network, at) {
   const boundary = network.boundary[at];
   const asked = boundary.find((member) => network.isUp(member)) ?? boundary[0];
   return [
-    network.is("tagged", at)
-      ? liftTags(network, at)
-      : {
-          label: "Hang a hot-line tag",
-          effect: () => effects.tag(network, at),
-          operate: (press) => order(network, press, { do: "tag", section }, [asked]),
-        },
+    network.is("tagged", at) && liftTags(network, at),
+    // Only a new order can confirm a tag.
+    (!network.is("tagged", at) || network.is("unconfirmed", at)) && {
+      label: "Hang a hot-line tag",
+      effect: () => effects.tag(network, at),
+      operate: (press) => order(network, press, { do: "tag", section }, [asked]),
+    },
     isFaulted() && {
       label: "Report the repair",
       effect: () => effects.repair(network, at),

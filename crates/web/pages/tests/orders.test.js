@@ -9,7 +9,7 @@ const { page, quiet, select, operate, strike, ask } = await cluster();
 const isNormal = () => shows(page, "#off-normal", "Everything is normal.");
 
 async function whileDead(id, steps) {
-  strike({ do: "kill", switch: id, for_ms: 12_000 });
+  strike({ do: "kill", switch: id, for_ms: 30_000 });
   await shows(page, "#off-normal .row", new RegExp(`^${id}.*controller dead`));
   await steps();
   await lacks(page, "#off-normal", "controller dead");
@@ -71,11 +71,14 @@ test("an order to a dead controller ends visibly, and a section's goes to one th
   await whileDead("BS", async () => {
     await operate("BS", "Open and hold", "", "Not sent. The controller of BS is dead.");
     await shows(page, "#answer .why", /^The controller of BS does not answer\.$/);
-    // Whether a tag can hang while one of the section's controllers is dead is for the others to say.
-    await operate("s1", "Hang a hot-line tag", "", /Done\.|Refused\./);
+    await operate("s1", "Hang a hot-line tag", "", "Outcome unknown.");
+    await shows(page, "#facts .chip", "tag not confirmed");
     await shows(page, "#lines", "asks T to hang a hot-line tag on s1");
   });
+  await operate("s1", "Hang a hot-line tag");
+  await shows(page, "#facts .chip", "hot-line tag");
   ask("untag", "s1");
+  await isNormal();
 });
 
 test("automation follows the latches, and can be partly off", async () => {
@@ -83,7 +86,7 @@ test("automation follows the latches, and can be partly off", async () => {
   await shows(page, "#off-normal .row", /^BNautomation off$/);
   assert.equal((await texts(page, "#off-normal .row")).length, 1, "the feeder across the tie is not off");
   await whileDead("N2", async () => {
-    await operate("BN", "Automation on", "", "Refused.");
+    await operate("BN", "Automation on", "", "Outcome unknown. The controller of N2 does not answer.");
     await shows(page, "#facts dd", /^partly off, at .*N2/);
   });
   ask("automation", "on", "BN");

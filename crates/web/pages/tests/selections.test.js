@@ -144,7 +144,7 @@ test("a receipt outlasts a reload", async () => {
 
 test("a tag can be lifted beside a dead controller that has none", async () => {
   ask("tag", "n2", "--at", "N1");
-  strike({ do: "kill", switch: "N2", for_ms: 12_000 });
+  strike({ do: "kill", switch: "N2", for_ms: 20_000 });
   await shows(page, "#off-normal", "controller dead");
   await operate("n2", "Lift the tag", "", "Done. Lifted at N1");
   await lacks(page, "#off-normal", "controller dead");
