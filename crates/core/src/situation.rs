@@ -3,7 +3,7 @@
 use crate::clock::Clock;
 use crate::liveness::{Peer, Peers};
 use crate::plan::Layout;
-use crate::record::{Detail, Room};
+use crate::record::{Detail, Room, State};
 use crate::signal::Notice;
 use crate::waits::{
     CENSUS_PATIENCE, DOUBT_PATIENCE, FIRST_READING_WITHIN, JAM_RETRY, REJOINS_IN, REPORT_PATIENCE, ms,
@@ -390,8 +390,20 @@ impl<'a> Situation<'a> {
             |&ix: &usize| ledger[ix].draw.is_some_and(|draw| draw.blocks.contains(Blocks::FAULT));
         (0..ledger.len()).filter(leads_to_fault).find_map(|ix| {
             let (peer, name) = (&self.peers[side].all[ix], self.name_of(side, ix));
-            if peer.gone { Some(Why::Silent(name)) } else { peer.notice.stuck.then_some(Why::Jammed(name)) }
+            let is_stuck = peer.notice.stuck || self.is_kept_waiting_by(side, ix);
+            if peer.gone { Some(Why::Silent(name)) } else { is_stuck.then_some(Why::Jammed(name)) }
         })
+    }
+
+    /// That member waits for an approval. This switch needs none, and its own feeder is not to wait too.
+    fn is_kept_waiting_by(&self, side: Side, member: usize) -> bool {
+        let edge =
+            self.section(side).members[member].neighbour.and_then(|ix| self.slice().neighbours[ix].edge);
+        let awaits_approval = State::ADVISES | State::AUTOMATION_OFF;
+        self.reading.automation == Automation::On
+            && edge.and_then(|edge| self.view.get(edge)).is_some_and(|known| {
+                known.position == Position::Closed && known.detail.state.contains(awaits_approval)
+            })
     }
 
     /// The holder, which may be another member, has found it faulted or lost, or it is a source that is off.

@@ -28,6 +28,8 @@ pub enum Asking {
     Ahead(Need),
     /// The same, where from this section up the room may be what that load takes up now.
     Handover(Need, Key),
+    /// The same by a switch further up, whose own island is dark, and has to have room for that load too.
+    HandoverBeyond(Need, Key),
     /// For the whole island, once the key has come.
     Island,
     /// The same, but it waits for room that is only booked.
@@ -122,7 +124,7 @@ impl Closer {
         // What lies beyond a switch that is on its way open would only blink.
         let is_cut_to_size = |draw: Need| match ask {
             Asking::Never => false,
-            Asking::Planned(estimate) => draw.is_about(estimate),
+            Asking::Planned(estimate) | Asking::HandoverBeyond(estimate, _) => draw.is_about(estimate),
             Asking::Ahead(_) | Asking::Handover(..) | Asking::Island | Asking::InTurn => true,
         };
         at.condition(fed) == Condition::Sound
@@ -160,6 +162,7 @@ impl Closer {
                 let will_fall = is_settling && !is_final;
                 Some(if will_fall || draw.blocks.contains(Blocks::FAULT) { estimate } else { draw })
             }
+            (Asking::HandoverBeyond(estimate, _), draw) => Some(estimate.or(draw.unwrap_or_default())),
             (Asking::Island | Asking::InTurn, draw) => draw,
         };
         // A denial stands until there is clearly more room, or what is wanted would have fitted.
@@ -224,7 +227,9 @@ impl Closer {
             }
             Asking::Island | Asking::InTurn if !at.is_live(fed.other()) => Terms::InTheDark,
             Asking::InTurn => Terms::InTurn,
-            Asking::Handover(_, meets) => Terms::Handover { meets: Some(meets) },
+            Asking::Handover(_, meets) | Asking::HandoverBeyond(_, meets) => {
+                Terms::Handover { meets: Some(meets) }
+            }
             _ => Terms::Whole,
         }
     }

@@ -189,7 +189,7 @@ impl Executor {
         if waits || is_too_soon || self.heard[near][from].replace(heading.plan) == Some(heading.plan) {
             return;
         }
-        let is_able = at.is_live(near) == heading.preparing
+        let is_able = at.is_live(near) == (heading.preparing && !task.role.is_for_dark())
             && !(heading.preparing
                 && self.jobs().any(|job| job.from.is_none() || job.heading.purpose == Purpose::Cession))
             && match (task.role, at.stance()) {
@@ -363,8 +363,11 @@ impl Executor {
             .or(self.jobs[side.other()].as_ref().filter(|job| !job.tasks[side].is_empty()))
     }
 
+    /// No plan routes the key to this close.
     fn wants_key(&self, side: Side) -> bool {
-        self.closer.is_some_and(|closer| closer.intent.fed == side && closer.intent.is_ordered())
+        let is_unrouted =
+            |intent: Intent| intent.is_ordered() || matches!(intent.ask, Asking::HandoverBeyond(..));
+        self.closer.is_some_and(|closer| closer.intent.fed == side && is_unrouted(closer.intent))
     }
 
     /// The request climbs the dark island to its free key.
@@ -449,9 +452,10 @@ fn intent_of(at: &Situation, job: &Job) -> Option<Intent> {
     let is_waiting = job.heading.purpose.moves_live_load() && at.is_live(job.side);
     let ask = match booking {
         _ if job.heading.purpose == Purpose::Reclose => Asking::Never,
+        Booking::ForDark(meets) => Asking::HandoverBeyond(estimate, meets),
         _ if !is_waiting => Asking::Planned(estimate),
         Booking::OnceDark => Asking::Never,
-        Booking::Ahead => Asking::Ahead(estimate),
+        Booking::Ahead | Booking::BehindDark => Asking::Ahead(estimate),
         Booking::AheadIfItFits(meets) => Asking::Handover(estimate, meets),
     };
     Some(Intent { fed: job.side, motive: job.motive(), ask })
@@ -460,7 +464,7 @@ fn intent_of(at: &Situation, job: &Job) -> Option<Intent> {
 /// No close among these tasks may need the room that the island takes up now.
 fn books_all_ahead(tasks: &Tasks) -> bool {
     tasks.iter().all(|(_, task)| {
-        !matches!(task.role, Role::Close { booking: Booking::AheadIfItFits(_), .. })
+        !matches!(task.role, Role::Close { booking: Booking::AheadIfItFits(_) | Booking::ForDark(_), .. })
             && books_all_ahead(&task.onward)
     })
 }

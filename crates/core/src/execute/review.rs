@@ -111,10 +111,14 @@ impl Review<'_, '_> {
             return Ok(false);
         };
         match (closer.failure, booking) {
+            (None, Booking::BehindDark) => Ok(true),
             _ if !at.is_live(job.side.other()) => Err(Why::NoSupply),
             (_, Booking::OnceDark) => Ok(true),
             (Some((_, why)), _) => Err(why),
-            (None, Booking::AheadIfItFits(_)) if let Some(ask) = closer.booking(at).and_then(|it| it.ask) => {
+            (None, Booking::ForDark(_)) if !at.leads(job.side) || at.must_stay_dark(job.side) => Ok(false),
+            (None, Booking::AheadIfItFits(_) | Booking::ForDark(_))
+                if let Some(ask) = closer.booking(at).and_then(|it| it.ask) =>
+            {
                 let supply = job.side.other();
                 Stall::at(at, supply).and_then(Stall::cause).map_or(Ok(()), Err)?;
                 Ok(own_reserved(at, supply).contains(&ask.id))
@@ -155,7 +159,7 @@ impl Review<'_, '_> {
             || (key_to_come && at.is_unusable(side))
             || (key_to_come && job.heading.purpose == Purpose::Cession && self.has_lost_its_way(job))
             || (is_close && at.why_held().is_some())
-            || ((key_to_come || job.role == Role::Pass) && self.is_withdrawn(job))
+            || ((key_to_come || job.role == Role::Pass || job.role.is_for_dark()) && self.is_withdrawn(job))
             || Side::BOTH.into_iter().any(|key| at.leads(key) && self.is_stalled(job, key))
             || self.has_outlasted(job, if is_asking { GRANT_PATIENCE } else { JOB_PATIENCE })
     }

@@ -136,6 +136,7 @@ impl Return {
             // A part whose normal supply is still dark blinks twice, but only if it must.
             if plan.is_err() && at.clock.waited(self.since, NEWS_PATIENCE) {
                 plan = at.layout().plan_whole(Goal { keeps_ties: true, ..goal });
+                plan = plan.or_else(|why| at.layout().plan_whole_with_dark(goal).ok_or(why));
             }
             match plan {
                 Ok(order) => executor.begin(at, fed, order, Purpose::ReturnToNormal),

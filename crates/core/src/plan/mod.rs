@@ -26,6 +26,8 @@ pub use tasks::SwitchingOrder;
 use crate::record::State;
 use crate::signal::Role;
 use crate::why::Why;
+use larkspur_grid::Side;
+use larkspur_grid::walk::side_at;
 use region::Region;
 
 impl Layout<'_> {
@@ -42,6 +44,33 @@ impl Layout<'_> {
         let region = Region::new(&layout, goal);
         let order = tasks::of(&region, &search::best(&region));
         (order.role != Role::Pass || order.tasks.iter().any(|tasks| !tasks.is_empty())).then_some(order)
+    }
+
+    /// The same, where the island's normal supply is a dark section that has no room while the island is fed as it is.
+    pub fn plan_whole_with_dark(mut self, goal: Goal) -> Option<SwitchingOrder> {
+        // The ledgers take a handover to add nothing where both ways join. This one does, so the view must show all load.
+        if self.is_above_plan() || self.details.iter().any(|detail| detail.other_feeders_watts > 0) {
+            return None;
+        }
+        let (dark, inlet) = self.dark_above(goal.root)?;
+        self.closed[inlet] = true;
+        for member in self.members(dark) {
+            self.details[member].state -= State::dark(side_at(&self.domain.edges[member], dark));
+            self.details[member].room = None;
+        }
+        self.plan_whole(Goal { with_dark: Some(dark), ..goal }).ok()
+    }
+
+    /// A dark section that normally feeds the live island on this side, and the open switch that normally feeds it.
+    fn dark_above(&self, side: Side) -> Option<(usize, usize)> {
+        let open_feeder =
+            |cell: usize| self.normal_feeders[cell].map(usize::from).filter(|&edge| !self.closed[edge]);
+        self.island(side).into_iter().find_map(|visit| {
+            let dark = self.across(open_feeder(visit.cell)?, visit.cell);
+            let inlet = open_feeder(dark)?;
+            let has_supply = !self.reads_dark(inlet, self.across(inlet, dark));
+            (self.reads_dark(inlet, dark) && has_supply).then_some((dark, inlet))
+        })
     }
 
     /// For all of the island or none of it, as live load needs.

@@ -33,6 +33,8 @@ pub struct Goal {
     pub keeps_ties: bool,
     /// What a live island is measured to draw beyond its plan. It may be anywhere, so each new supply must have room for it.
     pub unplanned_watts: u32,
+    /// A dark section above a live island, which is to be fed as normal in the same move.
+    pub with_dark: Option<usize>,
 }
 
 impl Goal {
@@ -45,6 +47,7 @@ impl Goal {
             normal: None,
             keeps_ties: false,
             unplanned_watts: 0,
+            with_dark: None,
         }
     }
 }

@@ -15,6 +15,9 @@ const CLOSE_BYTES: usize = 32;
 /// How long the plan's asks take to set out, for each hop to its furthest close.
 const ROUND_TRIP_HOP_MS: u32 = 70;
 
+/// How long a dark section that is fed in the same move may take to come live, besides the two moves.
+const DARK_SUPPLY_MS: f64 = 1500.0;
+
 /// The planner's own part in a switching order, and the tasks that it hands out on each side.
 #[derive(Debug)]
 pub struct SwitchingOrder {
@@ -37,7 +40,8 @@ pub fn of(region: &Region, solution: &Solution) -> SwitchingOrder {
     let yield_tenths = deepest.map_or(1, |hops| ((ROUND_TRIP_HOP_MS * hops).clamp(900, 2500) / 100) as u8);
     let stays = region.staying(&solution.loading);
     let stays_closed = region.is_live && stays[region.root];
-    let mut writer = Writer { region, solution, stays, yield_tenths, bytes: 0, whole: true };
+    let mut writer =
+        Writer { region, solution, stays, yield_tenths, bytes: 0, whole: true, has_fed_dark: false };
     let mut near = writer.tasks_in(Visit { cell: region.root, edge: own, from: None });
     let own_place = region.layout.members(region.root).position(|edge| edge == own);
     let own_task =
@@ -56,6 +60,7 @@ struct Writer<'a, 'r> {
     bytes: usize,
     yield_tenths: u8,
     whole: bool,
+    has_fed_dark: bool,
 }
 
 impl Writer<'_, '_> {
@@ -89,6 +94,9 @@ impl Writer<'_, '_> {
             Some(below) if is_cut(loading, edge, [here.cell, far]) => (Role::Cut, self.tasks_in(below)),
             Some(below) => (Role::Pass, self.tasks_in(below)),
             None if region.is_live && edge == layout.own => (Role::Pass, Vec::new()),
+            None if feeds_here && region.goal.with_dark == Some(far) => {
+                self.close_behind_dark(here.cell, far)
+            }
             None if feeds_here => (self.close(here.cell), Vec::new()),
             // What lies in another domain gets a planner of its own.
             None if leaves_domain
@@ -123,6 +131,33 @@ impl Writer<'_, '_> {
         let unplanned = if booking == Booking::OnceDark { 0 } else { region.goal.unplanned_watts };
         let estimate = self.solution.loading.draw(cell).plus(Need::of_watts(unplanned));
         Role::Close { estimate, supply_wait_ms: wait_ms as u16, booking }
+    }
+
+    /// The first such close hands on the task of feeding the dark section.
+    fn close_behind_dark(&mut self, cell: usize, dark: usize) -> (Role, Tasks) {
+        let (region, loading) = (self.region, &self.solution.loading);
+        let moves = [Some(region.layout.own), loading.feeder_of(dark)].into_iter().flatten();
+        let moves_ms: f64 = moves.map(|edge| region.layout.domain.edges[edge].operate_ms).sum();
+        let supply_wait_ms = (moves_ms + DARK_SUPPLY_MS) as u16;
+        let close = |estimate, booking| Role::Close { estimate, supply_wait_ms, booking };
+        let own = close(loading.draw(cell), Booking::BehindDark);
+        if std::mem::replace(&mut self.has_fed_dark, true) {
+            return (own, Vec::new());
+        }
+        let inlet = region.layout.members(dark).position(|edge| loading.feeder_of(dark) == Some(edge));
+        // With no limit in common, the island is not what keeps that section dark.
+        let Some((inlet, meets)) = inlet.zip(self.meeting(dark)) else {
+            self.whole = false;
+            return (own, Vec::new());
+        };
+        self.bytes += CLOSE_BYTES;
+        let estimate = loading.draw(dark);
+        let task = Task {
+            role: close(estimate, Booking::ForDark(meets)),
+            yield_tenths: self.yield_tenths,
+            onward: Vec::new(),
+        };
+        (own, vec![(inlet as u8, Arc::new(task))])
     }
 
     /// Where the way up from `supply` joins the way that feeds the island now, if they share any limit.

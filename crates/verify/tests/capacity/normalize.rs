@@ -140,3 +140,18 @@ fn a_handover_below_a_source_that_is_full_is_refused_for_room() {
         assert_refused_with_no_move(&run, 12_000, Reason::NoCapacity);
     }
 }
+
+#[test]
+fn a_repaired_section_that_fits_only_once_the_tie_has_let_go_is_fed_in_the_same_move() {
+    let mut grid = grid(
+        "North",
+        "a1 500 load_kvar=150; p1 1000 load_kvar=300; p2 500 load_kvar=150; q1 1000 load_kvar=300",
+        "BA North a1 6000 r_ohm=1 x_ohm=2; P1 a1 p1 r_ohm=0.2 x_ohm=0.4; P2 p1 p2 r_ohm=0.2 x_ohm=0.4;
+         Q1 a1 q1 r_ohm=1 x_ohm=2; T q1 p2 r_ohm=1 x_ohm=2",
+    );
+    grid["min_voltage_pu"] = 0.945.into();
+    for run in play(&grid, "500 fault section=p1; 3500 repair section=p1; 8000 normalize switch=BA", 39_000) {
+        assert_eq!(run.moves_since(3500), ["opens T", "closes P1", "closes P2"]);
+        assert!(run.refusals().is_empty());
+    }
+}

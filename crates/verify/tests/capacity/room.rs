@@ -101,3 +101,17 @@ fn a_breaker_whose_capacitor_is_cut_off_is_refused_for_voltage() {
         assert_eq!(run.refusals()[0].reason, larkspur_grid::Reason::LowVoltage);
     }
 }
+
+#[test]
+fn a_tie_that_waits_for_an_approval_keeps_only_its_own_section_dark() {
+    let grid = grid(
+        "North; South",
+        "a1 300; a2 500; b1 3000; b2 500",
+        "BA North a1 4000; A1 a1 a2; T a2 b2; B1 b1 b2; BB South b1 6000",
+    );
+    let events =
+        "500 fault section=a1; 4000 advise_only switch=BA; 7000 fault section=a2; 20000 approve switch=BA";
+    for run in play(&grid, events, 30_000) {
+        assert_eq!((run.dark_at(12_000), run.dark_at(25_000)), (vec!["a1", "a2", "b2"], vec!["a1", "a2"]));
+    }
+}
