@@ -72,7 +72,8 @@ struct Event {
     skipped_a_spell: bool,
     /// The voltage changed just after a reset of the indicator, between polls that a pickup could have slipped through.
     was_masked: bool,
-    saw_pickup: bool,
+    /// How many separate pickups the polls caught.
+    pickups: u16,
     saw_reclosing: bool,
 }
 
@@ -145,7 +146,8 @@ impl Watch {
             let is_slow = look.ended - last.began > SHORTEST_CURRENT;
             event.was_masked |=
                 is_slow && last.began < self.masked_until && sample.counters != before.counters;
-            event.saw_pickup |= sample.fault_current;
+            event.pickups += u16::from(sample.fault_current && !before.fault_current);
+            event.pickups = event.pickups.max(before.fault_current.into());
             event.saw_reclosing |= sample.reclosing && !before.reclosing;
             if event.changes > MAX_CHANGES_IN_AN_EVENT {
                 return Err("its points never come to rest");
@@ -214,7 +216,7 @@ impl Watch {
         }
         let may_have_conducted =
             has_opened || [before.last, sample].iter().any(|it| it.position != Some(Position::Open));
-        let was_masked = event.was_masked && may_have_conducted && !event.saw_pickup && !event.saw_indicator;
+        let was_masked = event.was_masked && may_have_conducted && event.pickups == 0 && !event.saw_indicator;
         let was_unwatched = gap.is_some() || !is_counted || event.skipped_a_spell || was_masked;
         if was_unwatched {
             // New latches know nothing of what darkened a side, and a failed sensor lights nothing.
@@ -231,6 +233,9 @@ impl Watch {
             self.recorder.resume(lit, Side::BOTH.map(stayed_dark));
             self.feed_recorder([0; 2], sample.only_lit().filter(|_| sample.fault_current));
         }
+        if !was_unwatched {
+            self.date_to_last_shot(event, &before.last);
+        }
         let trip = latches.interruption.filter(|it| it.cause == Cause::Protection);
         if trip.is_some() && trip != before.interruption && (was_unwatched || !event.saw_indicator) {
             self.feed_recorder([0; 2], trip.and_then(|it| it.fed));
@@ -241,6 +246,23 @@ impl Watch {
             return Err("its counters contradict its voltages, or have been reset");
         }
         Ok(())
+    }
+
+    /// A voltage or its counter that shows after its own current looks like a later live spell, and so ages the record.
+    /// The whole event shows whether every spell in it had a current.
+    fn date_to_last_shot(&mut self, event: Event, before: &Sample) {
+        let sample = self.look.polled.sample;
+        let Some(rise) = sample.since(before) else { return };
+        let currents = event.pickups.max(event.saw_indicator.into());
+        let spells = rise.changes[Side::A].max(rise.changes[Side::B]).div_ceil(2);
+        let records = self.recorder.records();
+        let aged = Side::BOTH.into_iter().filter(|&side| !sample.live[side]).find_map(|side| {
+            let (flag, age) = records[side].seen?;
+            (age.spells > 0).then_some(if flag == Flag::Into { side } else { side.other() })
+        });
+        if aged.is_some() && (1..=currents).contains(&spells) {
+            self.feed_recorder([0; 2], aged);
+        }
     }
 
     fn time_travel(&mut self, latches: &mut Latches) {

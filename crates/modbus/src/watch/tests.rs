@@ -3,10 +3,10 @@
 use super::*;
 use crate::latches::{Reply, Travel};
 use Position::{Closed, Open};
-use larkspur_switchgear::HoldCause;
+use larkspur_switchgear::{Age, HoldCause};
 
 const POLL_MS: u64 = 20;
-const LAGGING_POINTS: u32 = 8;
+const LAGGING_POINTS: u32 = 10;
 const TIMING: Timing = Timing { skew: MOST_SKEW, move_due_in: Duration::from_millis(620), recloses: true };
 
 #[derive(Clone, Copy)]
@@ -59,7 +59,7 @@ fn truth(steps: &[(u64, Step)]) -> Vec<(u64, Sample)> {
 
 struct Bench {
     history: Vec<(u64, Sample)>,
-    lags_ms: [u64; LAGGING_POINTS as usize],
+    lags_ms: [u64; 10],
     /// The side whose voltage sensor has failed and says so.
     failed: Option<Side>,
     /// The points and the heartbeat stand still between these times.
@@ -98,7 +98,7 @@ impl Bench {
             |&(at, then): &(u64, Sample)| then.fault_current && (self.reset_ms..=seen_at(4)).contains(&at);
         let mut sample = Sample {
             position: late(0).position,
-            live: late(1).live,
+            live: [late(1).live[0], late(8).live[1]],
             fault_current: late(3).fault_current,
             fault_towards: [false, self.history.iter().any(lights)],
             reclosing: late(5).reclosing,
@@ -108,6 +108,7 @@ impl Bench {
         };
         (sample.counters.openings, sample.counters.trips) =
             (late(6).counters.openings, late(7).counters.trips);
+        sample.counters.changes[1] = late(9).counters.changes[1];
         if let Some(side) = self.failed {
             (sample.voltage_failed[side], sample.live[side], sample.counters.changes[side]) =
                 (true, false, 0);
@@ -158,7 +159,7 @@ fn with_every_lag(steps: &[(u64, Step)], check: impl Fn(&mut Bench) -> bool) {
         let mut bench = Bench { lags_ms, now_ms: mix * 7 % POLL_MS, ..Bench::new(steps) };
         bench.run_until(900);
         bench.shown.drain(..bench.shown.len() - 1);
-        assert!(check(&mut bench), "with lags of {lags_ms:?}: {:#?}", bench.shown);
+        assert!(check(&mut bench), "with lags of {lags_ms:?}: {:?}", bench.shown.last());
     }
 }
 
@@ -313,7 +314,7 @@ fn new_latches_doubt_every_dark_side() {
 #[test]
 fn points_that_lag_too_far_are_waited_for_while_they_disagree() {
     let mut bench = Bench {
-        lags_ms: [0, 150, 150, 0, 0, 0, 0, 0],
+        lags_ms: [0, 150, 150, 0, 0, 0, 0, 0, 150, 150],
         ..Bench::new(&[(1000, Current(true)), (1080, LOCKOUT)])
     };
     assert_eq!(cause(&bench.run_until(2000)), Some(Cause::Protection));
@@ -388,4 +389,33 @@ fn a_known_fault_outlasts_a_long_gap() {
     bench.away_until(60_000, true);
     let reading = bench.run_until(61_000);
     assert_eq!((flag(&reading), reading.hold), (Some(Flag::Into), None));
+}
+
+/// Whether the record says that the current lasted until the outage.
+fn is_fresh(reading: &Reading) -> bool {
+    let is_fresh = |(_, age): (Flag, Age)| age.is_fresh();
+    reading.sides.iter().all(|side| side.record.seen.is_some_and(is_fresh))
+}
+
+#[test]
+fn a_current_in_the_last_shot_is_dated_to_that_shot() {
+    let shot = |at: u64| [(at, Supply(true)), (at, Current(true)), (at + 80, Supply(false))];
+    for poll_ms in [20, 60] {
+        for dead_ms in [150, 300] {
+            let steps = [&[(1000, Current(true)), (1080, Supply(false))][..], &shot(1080 + dead_ms)].concat();
+            with_every_lag(&steps, |bench| {
+                bench.poll_ms = poll_ms;
+                is_fresh(&bench.run_until(1800 + dead_ms))
+            });
+        }
+    }
+}
+
+#[test]
+fn a_current_that_the_last_shot_lacked_is_dated_earlier() {
+    for dead_ms in [300, 1000] {
+        let shot = [(1080 + dead_ms, Supply(true)), (1160 + dead_ms, Supply(false))];
+        let steps = [[(1000, Current(true)), (1080, Supply(false))], shot].concat();
+        with_every_lag(&steps, |bench| !is_fresh(&bench.run_until(1800 + dead_ms)));
+    }
 }
