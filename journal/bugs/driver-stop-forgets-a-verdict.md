@@ -5,3 +5,10 @@
 **Fix.** The memo keeps the verdict, and a doubt on a located side counts as the current itself. The test is `a_verdict_outlasts_a_gap_that_leaves_its_record_only_a_doubt`.
 
 The gap also voids the outage's permit, since the relay may have been down. That part is the driver's.
+
+**The driver's part.** After a gap of over 2 s a record of "into" is kept if that side's counter has not moved: it can only keep a section dark
+(`a_known_fault_outlasts_a_long_gap`).
+
+**Still open: the permit.** After the repair report the section needs an operator's `close`, and so does a line behind a released hold. Two worlds give the driver the same bytes: the relay ran
+and nothing happened; or it was down as well, while the line came live and a person switched it off ([relay-restart-keeps-an-old-permit](relay-restart-keeps-an-old-permit.md)). A pole whose battery
+runs out is the second. The driver takes the dark one. A point that counts the relay's own starts would tell them apart.

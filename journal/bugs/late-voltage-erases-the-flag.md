@@ -10,7 +10,7 @@ seen. That also covers a poll of several requests, so the rereading went. The li
 No command is taken in the wait: a reset of a flag would match the old count and erase the new record. Every poll still goes to the fault recorder, so a pickup of
 80 ms is not lost. A whole shot is now one event, which the counters prove.
 
-**Tests.** `watch/tests.rs` drives the real latches in virtual time, with eight groups of points each 0, 50 or 100 ms late (6,561 mixes) and the polls in every phase,
-through trips, reclosing sequences, travel and panel trips. It uses the new interface, so it could not be run on the old driver; the bench cases failed there.
+**Tests.** `watch/tests.rs` drives the real latches in virtual time, with ten groups of points each 0, 50 or 100 ms late and the polls in every phase,
+through trips, reclosing sequences, travel and panel trips. It uses the new interface, so it could not be run on the old driver. Three of its tests fail with the wait taken out.
 
 **Cost.** Each event reaches the controller about 120 ms later. On the bench a fault is healed in 0.8 s, from 0.6. A map may state a lower `skew_ms`.

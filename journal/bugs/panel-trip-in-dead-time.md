@@ -4,6 +4,6 @@
 
 **Cause and fix.** The driver looked for a cause only if the contacts had moved. A dead time that ends with no reclose now holds, unless the driver's own open, a hold or a tag ended it.
 
-**Left.** A panel trip after the lockout, or within the skew of the trip, changes no point. **Cost.** A relay that gives up a cycle for its own reasons is held.
+**Left.** A panel trip after the lockout changes no point. **Cost.** A relay that gives up a cycle for its own reasons is held.
 
 **Test.** `a_trip_at_the_panel_is_held_from_the_moment_that_it_shows`.

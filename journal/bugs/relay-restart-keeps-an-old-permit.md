@@ -13,6 +13,7 @@ the page's lease says so, and is lost exactly when the computer is. The study pr
 **Left.** A relay that restarts within 2 s, while the line comes live and goes dark again.
 
 **Tests.** `after_a_long_gap_nothing_names_the_present_outage`. The end-to-end test of a hold through a loss of supply expected `release` to feed the line
-afterwards. It now asserts that nothing moves, and that `close` feeds it.
+afterwards. It now asserts that nothing moves, and that `close` feeds it. The test of an unseen trip expected the section to be located and isolated. It now asserts that a
+close towards it is refused until an operator has opened the switch between.
 
 **Cost.** A line that is dark through such a gap may wait for an operator's `close`.

@@ -4,6 +4,6 @@
 
 **Cause and fix.** `trips` alone was believed. A trip now needs a pickup or a newly lit indicator as well, and any other opening holds.
 
-**Cost.** A real trip is held if the indicator has failed and no poll caught the pickup.
+**Cost.** A real trip is held if the indicator has failed unreported and no poll caught the pickup.
 
 **Test.** `a_trip_at_the_panel_is_held_from_the_moment_that_it_shows`.
