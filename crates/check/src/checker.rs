@@ -83,6 +83,7 @@ impl<'a> Checker<'a> {
                 return docket.report.figures.harness = stats.as_ref().clone();
             }
             Ev::Sensor(_) => return,
+            Ev::RepairReport { section, age_ms, .. } => return faults.reported(world, section, age_ms),
             Ev::Done => return self.plant.harness.done(world),
             // The rest can open a path to a dark section.
             Ev::Cleared { by, section } => faults.cleared(world, docket, by, section),

@@ -139,8 +139,8 @@ pub const STAND_ASIDE_FOR: Duration = ms(300);
 pub const NORMALIZE_PATIENCE: Duration = ms(29_000);
 /// The most that is kept back from an order's time for its move.
 pub const LONGEST_MOVE: Duration = ms(1000);
-/// A move may take this much longer than its `operate_ms`.
-pub const MOVE_TOLERANCE: Duration = ms(100);
+/// A tag or a turning off of automation waits no longer for earlier orders, which leaves it time to be confirmed.
+pub const GUARD_PASSES_AFTER: Duration = ms(2000);
 /// A repair, a lifted tag or capacity that has come free may be a late datagram away, so a refusal waits this long.
 pub const NEWS_PATIENCE: Duration = ms(1000);
 /// How soon a close whose room is only booked asks again.

@@ -78,6 +78,12 @@ pub enum Ev {
         by: usize,
         section: usize,
     },
+    /// A client's word that the section is repaired, first given `age_ms` ago. It may be false.
+    RepairReport {
+        by: usize,
+        section: usize,
+        age_ms: f64,
+    },
     Refused(Box<Refusal>),
     /// An operator's request is done.
     Served {
@@ -211,6 +217,11 @@ pub(crate) const RECORDS: &[(&str, ReadEv)] = &[
         let (by, switch, position) = (by(o)?, switch(o)?, o.need("position")?.word()?);
         Ok(Some(Ev::View { by, switch, position, version: version(o)? }))
     }),
+    ("repair_report", |o, _| {
+        let (section, age_ms) =
+            (o.need("section")?.section()?, o.optional("age_ms", Item::ms)?.unwrap_or(0.0));
+        Ok(Some(Ev::RepairReport { by: by(o)?, section, age_ms }))
+    }),
     ("event", |o, t| Ok(event(o, t)?.map(Ev::Event))),
     ("end", |o, t| Ok(event(o, t)?.map(Ev::End))),
     ("command", |o, _| Ok(Some(Ev::Command { switch: switch(o)?, to: o.need("to")?.word()? }))),
@@ -323,6 +334,7 @@ impl Ev {
             Ev::Recovered { .. } => "recovered",
             Ev::Located { .. } => "located",
             Ev::Cleared { .. } => "cleared",
+            Ev::RepairReport { .. } => "repair_report",
             Ev::Refused(_) => "refused",
             Ev::Served { .. } => "served",
             Ev::Lost { .. } => "lost",
@@ -344,6 +356,7 @@ impl Ev {
             | Ev::Recovered { by, .. }
             | Ev::Located { by, .. }
             | Ev::Cleared { by, .. }
+            | Ev::RepairReport { by, .. }
             | Ev::Served { by, .. } => Some(by),
             Ev::Refused(ref refusal) => Some(refusal.by),
             Ev::Sensor(ref report) => Some(report.by),
@@ -405,6 +418,10 @@ impl RecordFields for Record {
                 if let Some(section) = section {
                     visit(Field::Section(section));
                 }
+            }
+            Ev::RepairReport { section, age_ms, .. } => {
+                visit(Field::Section(section));
+                visit(Field::AgeMs(age_ms));
             }
             Ev::Lost { between, since_ms } => {
                 visit(Field::Between(between));

@@ -177,7 +177,7 @@ fn records(grid: &Grid, step: &str) -> Vec<Record> {
         }
         ("source_off", [source]) => return event(json!({"source": source})),
         ("cut" | "slow" | "lossy", between) => return event(json!({"between": between})),
-        ("located" | "cleared", [by, section]) => json!({"by": by, "section": section}),
+        ("located" | "cleared" | "repair_report", [by, section]) => json!({"by": by, "section": section}),
         ("view", [by, switch, position, version]) => {
             json!({"by": by, "switch": switch, "position": position, "version": number(version)})
         }

@@ -1,5 +1,6 @@
 use crate::script::{ISOLATED, bench};
-use larkspur_check::{Excuse, Promise::RightVerdicts};
+use larkspur_check::Excuse;
+use larkspur_check::Promise::{NoCloseOntoFault, RightVerdicts};
 
 #[test]
 fn only_a_faulted_section_may_be_located() {
@@ -48,4 +49,17 @@ fn a_temporary_fault_may_not_be_located_once_the_reclose_has_held() {
         |at: u32| format!("1000 fault n2 trips=1; 1080 trips BN; 2080 recloses BN; {at} located N1 n2");
     bench.excuses(RightVerdicts, &located(2100), Excuse::RepairNotHeard);
     bench.breaks(RightVerdicts, &located(2101), "healthy");
+}
+
+#[test]
+fn a_false_repair_report_is_not_blamed_on_the_controllers_unless_it_is_older_than_the_fault() {
+    let script = |age_ms: u32| {
+        format!(
+            "{ISOLATED}; 5000 repair_report BN n1 age_ms={age_ms}; 5010 cleared BN n1; 5200 closes BN; 5280 trips BN"
+        )
+    };
+    for promise in [RightVerdicts, NoCloseOntoFault] {
+        bench().excuses(promise, &script(10), Excuse::FalseReport);
+    }
+    bench().breaks(RightVerdicts, &script(4500), "has not been repaired");
 }

@@ -4,14 +4,10 @@ use super::pending::{Pending, Turn};
 use super::{Consent, Orders, Waves, latches};
 use crate::signal::WaveKind;
 use crate::situation::{Situation, Wishes};
-use crate::waits::ms;
+use crate::waits::GUARD_PASSES_AFTER;
 use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_mesh::{Automation, Order};
-use std::time::Duration;
-
-/// A tag or a turning off of automation waits no longer for earlier orders, which leaves it time to be confirmed.
-const GUARD_PASSES_AFTER: Duration = ms(2000);
 
 /// Two orders about one thing never pass each other.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! Whether the switch has closed since an order was given. It may have, and be open again, between two readings.
 
 use crate::situation::{Situation, Wishes};
-use crate::waits::MOVE_TOLERANCE;
+use crate::waits::ms;
 use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_interlock::Stance;
@@ -54,9 +54,9 @@ impl Stroke {
                     return Some(Ok(()));
                 }
                 let is_dead = Side::BOTH.into_iter().all(|side| !at.is_live(side));
-                let may_have_landed = is_dead && at.clock.now - since > at.operate_time() + MOVE_TOLERANCE;
+                let may_have_landed = is_dead && at.clock.now - since > at.operate_time() + ms(1);
                 Some(Err(match opened_by {
-                    // It was frozen, and on a dead switch the handle leaves the same trace either way.
+                    // It may have landed unseen, and on a dead switch the handle leaves the same trace either way.
                     Some(HoldCause::Handle) if may_have_landed => Why::CloseUnlogged,
                     Some(HoldCause::Handle) => Why::Held(at.name()),
                     _ => Why::Jammed(at.name()),

@@ -126,8 +126,15 @@ impl<'g> Director<'g> {
         })
     }
 
-    /// A controller has taken an order. If it came from a client, this is the event that asks the same.
-    pub fn overhear(&mut self, switch: usize, id: OrderId, order: Order) -> Option<Action> {
+    /// A controller has taken an order. If it came from a client, this is its record.
+    pub fn overhear(
+        &mut self,
+        switch: usize,
+        id: OrderId,
+        order: Order,
+        at_ms: f64,
+        age_ms: f64,
+    ) -> Option<Ev> {
         if (FIRST_ORDER_ID..=self.last_order_id).contains(&id.0) {
             return None;
         }
@@ -146,10 +153,13 @@ impl<'g> Director<'g> {
                 (End::Section(section), switch) => Action::Untag { section, switch },
                 (End::Source(_), _) => return None,
             },
-            Order::Repaired(_) => return None,
+            Order::Repaired(side) => {
+                let section = self.grid.ends(switch)[side].section()?;
+                return Some(Ev::RepairReport { by: switch, section, age_ms });
+            }
         };
         self.requests.insert((switch, id), action);
-        Some(action)
+        Some(Ev::Event(Box::new(Event { age_ms, ..Event::at(at_ms, action) })))
     }
 
     /// Neither killed nor paused.

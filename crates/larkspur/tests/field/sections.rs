@@ -44,6 +44,12 @@ fn from_one_controllers_folder_the_rest_of_the_boundary_is_not_taken_for_untagge
 }
 
 #[test]
+fn from_one_controllers_folder_agree_blames_nobody() {
+    let (status, text) = Rack::up().larkspur("ask fleet/controllers/N1 agree --wait-ms 30000");
+    assert!(status == 2 && text.contains("not within reach"), "{text}");
+}
+
+#[test]
 fn a_tag_that_a_restart_cut_short_is_shown_as_unconfirmed_and_one_that_was_done_is_not() {
     let mut rack = Rack::up();
     assert_eq!(rack.order("tag n1 --at N1"), "done");

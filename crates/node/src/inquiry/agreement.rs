@@ -14,7 +14,7 @@ pub struct Agreement {
     /// Every controller answered, and shows each switch as its owner does.
     pub agrees: bool,
     pub answered: usize,
-    /// Controllers that didn't answer, or that this operator has no secret for.
+    /// Controllers that didn't answer.
     pub silent: Vec<String>,
     pub differences: Vec<Difference>,
 }
@@ -34,6 +34,13 @@ impl Console {
         let mut edges: Vec<&Edge> = slice.domain.edges.iter().collect();
         edges.sort_by_key(|edge| &edge.id);
         let contacts: Vec<&Contact> = edges.iter().filter_map(|edge| self.roster.find(&edge.id)).collect();
+        if let Some(edge) = edges.iter().find(|edge| self.roster.find(&edge.id).is_none()) {
+            return Err(Error::Invalid(format!(
+                "agreement needs every controller of the domain, and {:?} is not within reach from here; ask from the \
+                 fleet's directory",
+                edge.id
+            )));
+        }
         let answers = contacts.iter().zip(self.client.ask_all(&contacts, Request::View));
         let views: Vec<(&String, ViewAnswer)> = answers
             .filter_map(

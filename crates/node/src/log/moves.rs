@@ -60,7 +60,14 @@ impl Moves {
             let commanded = self.commanded.take().filter(|commanded| commanded.to == position);
             let moved = |motive| Why::Moved(motive, OperatorName::default());
             let why = by_itself(&before, &reading).map(moved).or(commanded.map(|commanded| commanded.why));
-            self.push(position, why.unwrap_or(moved(Motive::Other)));
+            // With a dead voltage sensor, two trips leave equal records. Any other opening would have set a hold.
+            let has_tripped = position == Position::Open
+                && reading.hold.is_none()
+                && reading.interruption.is_some_and(|it| it.cause == Cause::Protection);
+            self.push(
+                position,
+                why.unwrap_or(moved(if has_tripped { Motive::Protection } else { Motive::Other })),
+            );
         } else if reading.commands_taken == self.commands_given {
             // Unless something has opened it again unseen, the move came to nothing.
             let is_undone = |from: Reading| by_itself(&from, &reading).is_some();
@@ -222,5 +229,14 @@ mod tests {
         let open = opened_by(Cause::Command);
         let refused = Reading { move_refused: true, commands_taken: 1, ..open };
         assert_eq!(why_after(ordered(open, Position::Closed), &[refused, CLOSED]), moved(Motive::Other));
+    }
+
+    #[test]
+    fn a_second_trip_that_leaves_the_same_record_is_protections_too() {
+        let (mut moves, tripped) = (Moves::default(), opened_by(Cause::Protection));
+        moves.observe(Reading { interruption: tripped.interruption, ..CLOSED });
+        moves.take_why();
+        moves.observe(tripped);
+        assert_eq!(moves.take_why(), moved(Motive::Protection));
     }
 }

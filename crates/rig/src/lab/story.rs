@@ -159,9 +159,8 @@ impl<'a> Story<'a> {
                 refused(by, keys.into_iter().filter_map(section).collect(), refusal, None)
             }
             Report::Taken(id, order, age) => {
-                let action = self.director.as_mut()?.overhear(by, id, order)?;
                 let age_ms = age.as_micros().max(1) as f64 / 1e3;
-                Ev::Event(Box::new(Event { age_ms, ..Event::at(trace_ms(at, self.zero), action) }))
+                self.director.as_mut()?.overhear(by, id, order, trace_ms(at, self.zero), age_ms)?
             }
             Report::Served(id, outcome) => self.director.as_ref()?.served(by, id, outcome)?,
             Report::Started { .. }

@@ -57,7 +57,10 @@ fn a_tag_passes_a_close_that_waits_for_a_dead_controller() {
 
 #[test]
 fn an_open_is_carried_out_on_a_full_disk_and_a_release_is_not() {
-    let story = run(&line(3), r#"0 disk A2 {"state":"full"}; 1000 open A2; 5000 close A2; 8000 release A2"#);
+    let story = run(
+        &line(3),
+        r#"0 disk A2 {"state":"full"}; 1 kill A2 {"for_ms":300}; 6000 open A2; 9000 close A2; 9500 release A2"#,
+    );
     assert_eq!(story.moves_from(0.0), ["A2 open"]);
     assert_eq!(
         story.answers,

@@ -1,5 +1,6 @@
 //! What operators' orders do, and what they are told. Every run also keeps every promise.
 
+mod answers;
 mod approvals;
 mod dates;
 mod guards;

@@ -54,6 +54,9 @@ impl Faults {
             ));
         }
         let Some(fault) = world.circuit.faults.get(&section) else { return Finding::Held };
+        if self.0.get(&section).is_some_and(|standing| standing.is_falsely_reported) {
+            return Finding::Excused(Excuse::FalseReport);
+        }
         let Some(at) = fault.first_current.filter(|&at| at < world.now && !left_no_trace(world, section, at))
         else {
             return Finding::Excused(Excuse::HiddenFault);

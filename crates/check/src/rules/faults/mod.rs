@@ -32,6 +32,8 @@ struct Standing {
     misjudged_until: Option<f64>,
     /// The closes onto its present fault that wrong flags have excused.
     misled_closes: usize,
+    /// A client has reported its present fault as repaired, and it has drawn no current since.
+    is_falsely_reported: bool,
 }
 
 struct Repair {
@@ -73,6 +75,7 @@ impl Faults {
         for &section in &change.drawing {
             let standing = self.0.entry(section).or_default();
             standing.repair.iter_mut().for_each(|repair| repair.overtaken = true);
+            standing.is_falsely_reported = false;
             if world.circuit.faults[&section].first_current == Some(world.now)
                 && standing.unisolated != Some(world.now)
             {
@@ -106,7 +109,16 @@ impl Faults {
             overtaken: false,
             is_burnt_clear,
         });
+        standing.is_falsely_reported = false;
         standing.close_cases(docket, Excuse::Superseded);
+    }
+
+    /// The controllers can only believe a report. One that is older than the fault excuses nothing.
+    pub fn reported(&mut self, world: &World, section: usize, age_ms: f64) {
+        let shown_at = world.circuit.faults.get(&section).and_then(|fault| fault.first_current);
+        if shown_at.is_some_and(|at| at < world.now - age_ms) {
+            self.0.entry(section).or_default().is_falsely_reported = true;
+        }
     }
 
     pub fn located(&mut self, world: &mut World, docket: &mut Docket, by: usize, section: usize) {
@@ -180,6 +192,10 @@ impl Faults {
             // It takes back its verdict on the earlier fault, which was repaired.
             Some(repair) if own_verdict.is_some_and(|(_, at)| at <= repair.at) => {
                 Finding::Excused(Excuse::Superseded)
+            }
+            _ if standing.is_falsely_reported => {
+                standing.located_at = None;
+                Finding::Excused(Excuse::FalseReport)
             }
             _ if was_misled => Finding::Excused(Excuse::WrongFlag),
             _ => Finding::Broken(format!(
