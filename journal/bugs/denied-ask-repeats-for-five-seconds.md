@@ -5,9 +5,12 @@
 **Cause.** A denial was ignored if the plan's estimate would have fitted, though the closer was asking for the island's real
 draw and no cut was coming.
 
-**Fix.** Once the cuts have opened, a denial is weighed against the real draw. A plan also ends only on the ledger's answer, and
-no longer on news of room: rivals' bookings made that dip for a moment, and each dip cut the island again.
+**Fix.** Once the cuts have opened, a denial is weighed against the real draw.
+
+**What failed.** The prototype also stopped a closer from planning again on news of too little room, before the ledger's answer.
+That was landed and taken back. On the imported mv_oberrhein it put a close off from 4.5 to 5.1 s, and Restore broke on 3 of 30
+network seeds and not 1.
 
 **Tests.** The regression of this name.
 
-**Cost.** The study of capacity measured no change in load on time, within its noise.
+**Cost.** None was measured.

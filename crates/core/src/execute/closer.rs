@@ -174,7 +174,8 @@ impl Closer {
         });
         let Some(wanted) = wanted.filter(|_| self.failure.is_none()) else { return };
         self.room_at_denial = None;
-        self.failure = self.obstacle(at, wanted).map(|why| (wanted, why));
+        let obstacle = self.obstacle(at, wanted).or_else(|| self.foreseen_denial(at, wanted));
+        self.failure = obstacle.map(|why| (wanted, why));
         let terms = self.terms(at);
         let asked = self.booking(at).and_then(|booking| booking.ask);
         // A join's ask may be half way to the source when its supply comes live, and is as good as a new one.
@@ -207,6 +208,14 @@ impl Closer {
         let room = room_beside(at, self.intent.fed, at.room_watts().unwrap_or(0), kept_back_watts);
         // No room is too little even for an island with no planned load.
         within(draw.watts.max(1), room).err().map(|lack| Why::Short(at.name(), lack))
+    }
+
+    /// With the key in hand it can plan again at once, and have the cuts open while its ask is still on its way.
+    fn foreseen_denial(&self, at: &Situation, wanted: Need) -> Option<Why> {
+        let is_planned = matches!(self.terms(at), Terms::Part(_)) && self.booking(at).is_some();
+        let may_replan = is_planned && at.draw(self.intent.fed).is_some() && !self.covers(at, wanted);
+        let lack = within(wanted.watts, at.room_watts().filter(|_| may_replan)?).err()?;
+        Some(Why::Short(at.name(), lack))
     }
 
     fn terms(&self, at: &Situation) -> Terms {
