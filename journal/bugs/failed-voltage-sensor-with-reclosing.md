@@ -14,7 +14,7 @@ The same walks showed three more holes in the first landing of dated records:
 | hole | now |
 | --- | --- |
 | A stand-in made an undatable "into" one spell older, so an older "out of" cleared a located section | A record that can't be dated is a doubt, as new as any |
-| An isolator kept its "out of" for good, and its voltage sensor then died unnoticed | It resets that record once no member shows current in |
+| An isolator kept its "out of" for good, and its voltage sensor then died unnoticed | It resets that record once the feeder has reset its own. Only the flagged member may then call the section faulted, since another may still have the old word that current went in |
 | A blind breaker's second trip left no new record, and its sound supply disproved the first | A trip never vouches for the voltage |
 
 **Cost.** One more reset for each fault.

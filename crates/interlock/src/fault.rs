@@ -72,11 +72,23 @@ pub fn judge(members: &Members, papers: Option<&Papers>) -> Verdict {
     };
     if let Some(closing) = members.iter().position(|member| member.status.close_pending) {
         Verdict::Awaiting(closing)
+    } else if let Some(exit) =
+        resetter(members).filter(|_| papers.is_none() && !flagged(&members[members.me()]))
+    {
+        // The current may have left by that member, and the report that it went in be out of date.
+        Verdict::Awaiting(exit)
     } else if let Some((blind, _)) = blind {
         Verdict::Doubtful(blind)
     } else {
         Verdict::Faulted { certain: papers.is_some() || members.iter().all(has_reported) }
     }
+}
+
+/// Another member that has reset its record in this outage.
+pub fn resetter(members: &Members) -> Option<usize> {
+    let has_reset =
+        |member: &Member| member.status.stake.record.is_some_and(|it| it.is_reset && it.is_empty());
+    members.others().find(|(_, member)| members.is_current(member) && has_reset(member)).map(|(ix, _)| ix)
 }
 
 fn says_it_may_draw(member: &Member) -> bool {

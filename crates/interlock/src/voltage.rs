@@ -84,8 +84,10 @@ impl Voltages {
         is_closing: bool,
     ) -> Reading {
         let was_closed = self.closed;
-        let may_have_fed =
-            |fed: Side| is_closing || (was_closed && raw.sides[fed.other()].live && !sections[fed].live);
+        let may_have_fed = |fed: Side| {
+            let read_dark = self.sides[fed].stand_in.is_some_and(|stand_in| !stand_in.live);
+            is_closing || (was_closed && read_dark && raw.sides[fed.other()].live)
+        };
         let tripped_unseen =
             feeds.filter(|&fed| may_have_fed(fed) && self.has_drawn_current_unseen(raw, fed, &sections[fed]));
         if let Contacts::At(position) = raw.contacts {

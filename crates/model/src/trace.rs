@@ -3,7 +3,7 @@
 //! The interlock knows no orders, so each is written here at the moment that its effect shows in the switchgear.
 
 use crate::fingerprint;
-use larkspur_check::{Promise, check};
+use larkspur_check::{Promise, Violation, check};
 use larkspur_grid::{Grid, Position, Reason, Side};
 use larkspur_lab::Circuit;
 use larkspur_scenario::{Action, Ev, Event, Network, Record, Refusal, Request, Scenario};
@@ -159,7 +159,11 @@ impl<'a> Trace<'a> {
         let scenario =
             Scenario { seed: 0, duration_ms: self.now_ms, network: Network::default(), events: vec![] };
         let violations = check(self.grid, &scenario, &self.records).violations;
-        let first = violations.into_iter().find(|violation| JUDGED.contains(&violation.promise));
+        // It is restoration, and not the interlock, that keeps a close from overtaking an opening.
+        let is_judged = |violation: &Violation| {
+            JUDGED.contains(&violation.promise) && !violation.sentence.contains("parted under")
+        };
+        let first = violations.into_iter().find(is_judged);
         first.map_or(Ok(()), |first| Err(Broken { rule: first.promise.title(), sentence: first.sentence }))
     }
 }

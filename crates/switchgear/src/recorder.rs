@@ -271,6 +271,10 @@ impl Tracks {
         for (_, track) in self.each() {
             track.age.spells = track.age.spells.saturating_add(spells.try_into().unwrap_or(u8::MAX));
         }
+        if changed >= 2 && !is_live && poll.blind && poll.closed {
+            // A whole live spell has fallen between two polls.
+            (self.missed_into, self.missed_out_of) = (Some(Track::default()), Some(Track::default()));
+        }
         if is_live {
             self.live_since.get_or_insert(now);
             self.active_at = Some(now);

@@ -128,3 +128,10 @@ fn either_voltage_sensor_of_a_closed_switch_ends_both_records() {
     }
     assert_eq!(recorder.records(), [FaultRecord::default(); 2]);
 }
+
+#[test]
+fn a_failed_sensor_may_have_missed_a_current_in_a_live_spell_that_no_poll_saw() {
+    let mut recorder = Recorder::new(SKEW, Default::default());
+    recorder.observe(Duration::ZERO, Poll { changed: [2; 2], closed: true, blind: true, ..Poll::default() });
+    assert!(recorder.records().iter().all(|record| record.missed_into.is_some_and(Age::is_fresh)));
+}

@@ -21,6 +21,7 @@ use crate::world::circuit::{Change, Fault};
 use crate::world::history::State;
 use larkspur_grid::{End, Grid, Position};
 use larkspur_scenario::{Cause, Scenario};
+use rustc_hash::FxHashMap;
 
 pub struct Plant<'a> {
     pub world: World<'a>,
@@ -37,6 +38,8 @@ pub struct Plant<'a> {
     pub outages: Outages,
     /// Sections whose temporary faults have gone, and that have not been live since.
     unproven: Vec<usize>,
+    /// When each switch last closed on command.
+    closes: FxHashMap<usize, f64>,
 }
 
 impl<'a> Plant<'a> {
@@ -55,6 +58,7 @@ impl<'a> Plant<'a> {
             operator: Operator::default(),
             outages: Outages::default(),
             unproven: Vec::new(),
+            closes: FxHashMap::default(),
         }
     }
 
@@ -175,6 +179,11 @@ impl<'a> Plant<'a> {
             self.hunting.disturbed(world, switch);
         } else if to == Position::Closed && !asked {
             self.hunting.closed(world, docket, switch);
+        }
+        match commanded_at {
+            Some(_) if to == Position::Closed => _ = self.closes.insert(switch, world.now),
+            Some(at) if !asked => electrical::judge_parting(world, docket, switch, at, &self.closes),
+            _ => {}
         }
 
         let change = match (cause, to) {

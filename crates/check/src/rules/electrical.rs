@@ -1,13 +1,15 @@
 //! One source, Capacity, Voltage and phases, and Switchgear.
 
+use super::HEARING_MS;
 use super::overload::overload;
 use crate::docket::{Docket, Finding, ROUNDING_MS};
 use crate::report::{Excuse, Promise};
 use crate::world::World;
 use crate::world::causes::SENSING_MS;
 use crate::world::circuit::{Change, Island};
-use crate::world::history::State;
-use larkspur_grid::{Flow, Kind};
+use crate::world::history::{Obstacle, State};
+use larkspur_grid::{End, Flow, Kind};
+use rustc_hash::FxHashMap;
 
 /// Judges the islands that a close or a returning source has made or changed. Returns whether all are radial.
 pub fn judge_layout(world: &World, docket: &mut Docket, change: &Change, cause: impl Fn() -> String) -> bool {
@@ -96,6 +98,34 @@ pub fn judge_open_command(world: &World, docket: &mut Docket, switch: usize) {
                 world.switch_id(switch)
             )
         })
+    });
+    docket.record(Promise::Switchgear, world.now, finding);
+}
+
+/// Call it before the contacts part, for an opening that the controllers chose. `closes` is when each switch last closed on command.
+pub fn judge_parting(
+    world: &World,
+    docket: &mut Docket,
+    switch: usize,
+    commanded_at: f64,
+    closes: &FxHashMap<usize, f64>,
+) {
+    let Some(&since) = world.circuit.current_since.get(&switch) else { return };
+    let fed = world.sections_at(switch).find(|&section| world.circuit.supply[section].feed == switch);
+    let Some(fed) = fed.filter(|_| world.grid.switches()[switch].kind == Kind::Switch) else { return };
+    let above: Vec<usize> = world.circuit.upstream(fed).skip(1).collect();
+    let feed = |section: usize| world.circuit.supply[section].feed;
+    let Some(last) = above.iter().position(|&section| closes.get(&feed(section)) == Some(&since)) else {
+        return;
+    };
+    let between = above[..=last].iter().map(|&section| world.cut_off(End::Section(section)));
+    let excuse = Obstacle::latest(between).after(commanded_at - HEARING_MS).or(world.harsh_network());
+    let finding = Finding::miss(excuse, || {
+        let (id, closer) = (world.switch_id(switch), world.switch_id(feed(above[last])));
+        format!(
+            "{id:?} parted under a fault current that the close of {closer:?} began {:.0} ms before.",
+            world.now - since
+        )
     });
     docket.record(Promise::Switchgear, world.now, finding);
 }

@@ -67,6 +67,8 @@ struct Overtaken {
     switch: usize,
     /// When its flag failed, if it did.
     failed_at: Option<f64>,
+    /// The faults that took the current over.
+    nearer: Vec<usize>,
     faults: Vec<usize>,
 }
 
@@ -217,19 +219,32 @@ impl Causes {
         }
         for &(switch, _) in &change.currents_ended {
             let (failed_at, faults) = (history.secretly_blind_since(switch), change.stopped.clone());
-            self.overtaken.push(Overtaken { at: now, switch, failed_at, faults });
+            self.overtaken.push(Overtaken {
+                at: now,
+                switch,
+                failed_at,
+                nearer: change.drawing.clone(),
+                faults,
+            });
         }
     }
 
     /// The fault in the section that `switch` feeds has gone while it was drawing current.
     pub fn burnt_out(&mut self, switch: usize, section: usize, now: f64) {
-        self.burnt_out.push(Overtaken { at: now, switch, failed_at: Some(now), faults: vec![section] });
+        self.burnt_out.push(Overtaken {
+            at: now,
+            switch,
+            failed_at: Some(now),
+            nearer: Vec::new(),
+            faults: vec![section],
+        });
     }
 
     /// A current that ended within a poll of this outage or new current seems to have lasted until it: one wrong flag.
     fn blur(&mut self, now: f64, burnt_out_ms: f64) {
         if let Some(last) = self.overtaken.last_mut().filter(|last| now < last.at + POLL_MS) {
             last.failed_at.get_or_insert(last.at);
+            last.faults.append(&mut last.nearer);
         }
         self.overtaken.extend(self.burnt_out.drain(..).filter(|one| now < one.at + burnt_out_ms));
     }

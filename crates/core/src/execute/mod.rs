@@ -6,6 +6,7 @@
 //! 3. **Move the key.** Each closed switch on the way takes the free key, turns round and hands on the one that it had.
 //! 4. **Close.** See `closer`. An operator's close has no plan: it requests the key, and then takes this same step.
 
+mod break_away;
 mod closer;
 mod handover;
 mod job;
@@ -36,6 +37,8 @@ pub struct Executor {
     lingers: bool,
     /// It has resolved to cut a dark island, and keeps trying until it does or is live again.
     bound_to_open: bool,
+    /// Its own plan cuts it off from the dark section on this side.
+    breaks_from: Option<Side>,
     /// Its booking is what was left of the allowance for its close, and no escrow.
     has_spare: bool,
     reservation: Reservation,
@@ -61,6 +64,7 @@ impl Executor {
             closer: None,
             lingers: false,
             bound_to_open: false,
+            breaks_from: None,
             has_spare: false,
             reservation: Reservation::default(),
             failure: None,
@@ -97,6 +101,9 @@ impl Executor {
             Role::Cut => Role::Pass,
             role => role,
         };
+        if role == Role::Cut && purpose == Purpose::Restoration && !at.leads(side) {
+            self.breaks_from = Some(side.other());
+        }
         self.failure = None;
         let keeps_allowance = purpose.moves_live_load() && books_all_ahead(&tasks[side]);
         self.take_up(at, Job { keeps_allowance, ..job(role, side, tasks) });
@@ -273,6 +280,10 @@ impl Executor {
         let is_dark = !Side::BOTH.into_iter().any(|side| at.is_live(side));
         self.bound_to_open =
             (self.bound_to_open || cut.is_some()) && is_dark && at.stance() != Stance::Open && at.may_cut();
+        self.breaks_from.take_if(|_| !self.bound_to_open);
+        if self.breaks_from.is_some_and(|supply| !break_away::is_answered(at, supply)) {
+            return;
+        }
         let fed = at.lock.feeds().filter(|_| is_dark);
         let ring =
             fed.and_then(|fed| at.notices(fed).find_map(|notice| notice.requests_cut)).map(Motive::Order);
@@ -283,6 +294,11 @@ impl Executor {
 
     fn cut(&self) -> Option<&Job> {
         self.jobs().find(|job| job.role == Role::Cut && !job.heading.preparing && !job.has_opened)
+    }
+
+    /// Closes into the section on this side are to wait.
+    pub fn breaks_away(&self, at: &Situation, side: Side) -> bool {
+        (self.breaks_from == Some(side) && !at.is_jammed()) || break_away::relays(at, side)
     }
 
     pub fn is_cutting(&self, at: &Situation) -> bool {
@@ -420,6 +436,7 @@ impl Executor {
         Brief {
             room: at.room_for(side, to),
             reserved: handover::reserved_for(at, side, to),
+            stands_back: at.peers[side].all[to].notice.breaks_away && break_away::stands_back(at, side),
             order: teller.map(|(job, _)| job.heading),
             task: teller.filter(|(job, _)| is_unanswered(job)).map(|(_, task)| task.clone()),
             reply: self.heard[side][to].map(|plan| (plan, progress(plan))),

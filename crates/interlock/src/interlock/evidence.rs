@@ -143,7 +143,8 @@ impl Interlock {
         let has_cleared = section.report().is_out_of()
             && self.switch.stance() == Stance::Open
             && section.outage_stands()
-            && members.iter().all(|it| members.is_current(it) && !it.status.stake.report.may_be_into());
+            && members.current().all(|said| !said.stake.report.may_be_into())
+            && fault::resetter(members).is_some();
         let is_newest = fault::newest(&section.members, |it| it.seen(Flag::Into))
             .is_some_and(|(member, _)| member == section.members.me());
         if is_repaired || is_spent || has_cleared || is_void {

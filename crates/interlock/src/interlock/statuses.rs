@@ -84,8 +84,10 @@ impl Interlock {
 
     fn stake(&self, side: Side, reading: &Reading) -> Stake {
         let (report, other, section) = (self.report(side, reading), side.other(), &self.sections[side]);
-        let record = FaultRecord { quiet_ms: None, live_ms: 0, ..self.record(side, reading) };
-        let record = Some(record).filter(|it| !section.live && !it.is_empty());
+        let record = self.record(side, reading);
+        let is_reset = record.is_reset && section.since_change.flag_reset;
+        let record = FaultRecord { quiet_ms: None, live_ms: 0, is_reset, ..record };
+        let record = Some(record).filter(|it| !section.live && (it.is_reset || !it.is_empty()));
         let with_loans = |draw: Option<Need>| {
             let wanted =
                 draw.into_iter().chain(section.borrower.wanted().map(|(_, need)| need)).reduce(Need::or);

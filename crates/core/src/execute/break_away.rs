@@ -1,0 +1,38 @@
+//! A switch that breaks away from a dark supply holds none of its keys, so a close there could bring a hidden fault's
+//! current through contacts that are parting. It first tells the members above, and they hold their closes back.
+
+use crate::situation::Situation;
+use larkspur_grid::Side;
+use larkspur_interlock::Stance;
+
+/// A member of the section on this side is about to open, or feeds one that is.
+pub fn is_announced(at: &Situation, side: Side) -> bool {
+    let members = &at.section(side).members;
+    !at.is_live(side)
+        && at
+            .others(side)
+            .any(|(_, member, peer)| peer.notice.breaks_away && members.is_current(member) && !peer.gone)
+}
+
+/// It passes that word on to the section on this side, which feeds the other.
+pub fn relays(at: &Situation, supply: Side) -> bool {
+    (at.lock.feeds(), at.stance()) == (Some(supply.other()), Stance::Closed)
+        && is_announced(at, supply.other())
+}
+
+/// Its answer: no close here or further up is about to energize the section on this side.
+pub fn stands_back(at: &Situation, side: Side) -> bool {
+    let is_fed_here = at.lock.feeds() == Some(side);
+    is_announced(at, side)
+        && match at.stance() {
+            Stance::Closing => !is_fed_here,
+            Stance::Closed if is_fed_here && !at.reading.reclosing => is_answered(at, side.other()),
+            _ => true,
+        }
+}
+
+/// Every member on this side that can be reached stands back. No switch closes into a source.
+pub fn is_answered(at: &Situation, supply: Side) -> bool {
+    at.section(supply).bus.is_some()
+        || at.others(supply).all(|(.., peer)| peer.brief.stands_back || peer.gone || peer.is_missing())
+}
