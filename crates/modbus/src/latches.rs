@@ -182,8 +182,9 @@ impl Latches {
             if cause == Cause::Other {
                 self.set_hold(HoldCause::Other);
             }
-            interrupted =
-                rise.and_then(|rise| now.darkened_by_opening(&rest, rise)).map(|fed| (cause, Some(fed)));
+            interrupted = rise
+                .and_then(|rise| now.darkened_by_opening(&rest, rise, cause))
+                .map(|fed| (cause, Some(fed)));
         } else if is_open && rest.reclosing && !now.reclosing {
             // A dead time has ended with no reclose.
             if !rest.hot_line {

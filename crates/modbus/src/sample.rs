@@ -1,6 +1,7 @@
 //! What the relay showed at one poll, and what two polls prove about the time between them.
 
 use larkspur_grid::{Position, Side};
+use larkspur_switchgear::Cause;
 use serde::{Deserialize, Serialize};
 
 /// A counter that seems to have risen further than this has been reset.
@@ -113,7 +114,7 @@ impl Sample {
 
     /// The side whose every change is explained by this switch's own moves, of which the last left it dark. One sensor
     /// is enough: the switch fed the side that fell, or else the side opposite the one that stood.
-    pub fn darkened_by_opening(&self, earlier: &Sample, rise: Counters) -> Option<Side> {
+    pub fn darkened_by_opening(&self, earlier: &Sample, rise: Counters, cause: Cause) -> Option<Side> {
         let moves = (2 * rise.openings).checked_sub((earlier.position == Some(Position::Closed)).into())?;
         let was_closed = earlier.position == Some(Position::Closed);
         // A closed switch has one voltage, which shows up a sensor that reads dead and reports nothing.
@@ -123,14 +124,16 @@ impl Sample {
         };
         let stood = |side: Side| !is_blind(side) && self.live[side] && rise.changes[side] == 0;
         let fell = |side: Side| !is_blind(side) && !self.live[side] && rise.changes[side] == moves;
-        // The supply came back, and protection tripped at once.
-        let tripped_on_return = |fed: Side| {
+        // The supply came back just before a trip, or before an open that was under way.
+        let opened_on_return = |fed: Side| {
             let has_returned = was_closed && earlier.live == [false; 2] && rise.changes[fed.other()] == 1;
-            has_returned && rise.trips == rise.openings && rise.changes[fed] == moves + 1
+            has_returned
+                && matches!(cause, Cause::Protection | Cause::Command)
+                && rise.changes[fed] == moves + 1
         };
         Side::BOTH.into_iter().filter(|_| moves > 0).find(|&fed| {
             let supply = fed.other();
-            tripped_on_return(fed)
+            opened_on_return(fed)
                 || (stood(supply) && (fell(fed) || is_blind(fed)))
                 || (is_blind(supply) && fell(fed))
         })

@@ -419,3 +419,11 @@ fn a_current_that_the_last_shot_lacked_is_dated_earlier() {
         with_every_lag(&steps, |bench| !is_fresh(&bench.run_until(1800 + dead_ms)));
     }
 }
+
+#[test]
+fn an_open_that_lands_as_the_supply_returns_is_the_command_s() {
+    with_every_lag(&[(500, Supply(false)), (1000, Supply(true)), (1060, Land(Open))], |bench| {
+        bench.command(Open);
+        cause(&bench.run_until(2000)) == Some(Cause::Command)
+    });
+}
