@@ -11,7 +11,7 @@ already it changes no latch either. The order then counted from its arrival at t
 1. The trace's record of each hold, tag, mode or fault sets a `protected` mark anew. A selection keeps the marks of what it would
    end, and lapses when one differs. Lapsing is a latch.
 2. The press carries the cursor of the picture on which it was operated. The server sends no lift if that feeder, or one tied to it,
-   has changed since, so a delayed order can't outlive its preview.
+   has changed since, so a delayed order can't outlive its preview. It first waits for the picture to reach the press's arrival.
 3. It also carries the server's own time for the picture on which it was selected, which becomes the order's
    [first asking](older-close-ends-a-later-open.md). That is the time up to which the picture was complete, so a hold that
    the page had not yet shown is newer, and the controller refuses.
@@ -19,9 +19,9 @@ already it changes no latch either. The order then counted from its arrival at t
 **A trap.** Dating *every* order at its select is wrong. Orders of one process compare by their stamps, so a tag that was selected
 early and operated late would have yielded to a lift selected in between. Only lifts are dated.
 
-**Left.** A repair and raising a handle are lab events with no date, so only checks 1 and 2 guard them. A fault or hold within the
-trace's delay before the press, usually about 0.1 s, can still be ended.
+**Left.** A repair and raising a handle are lab events with no date, so only checks 1 and 2 guard them. A fault or hold that comes
+after the press has arrived, within the trace's delay of about 0.1 s, can still be ended. Only a date in the lab's own events would end that.
 
 **Tests.** `selections.test.js`, with a relay that holds the order up, and a press that only check 3 can stop; `a_press_acts_once_and_on_what_was_seen.rs`.
 
-**Cost.** A lift may have to be selected again while switches nearby are moving.
+**Cost.** A lift may have to be selected again while switches nearby are moving, and waits about 0.1 s for the picture.

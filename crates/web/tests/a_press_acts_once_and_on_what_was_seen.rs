@@ -48,3 +48,23 @@ fn a_picture_that_has_fallen_behind_is_not_live_and_takes_no_orders() {
     assert_eq!(served.send("POST /api/events", &press(&served, 1), REPAIR).0, 503);
     assert!(served.struck.try_recv().is_err());
 }
+
+#[test]
+fn a_repair_ends_no_fault_that_the_picture_has_yet_to_show() {
+    let served = Served::start();
+    served.page.caught_up(Duration::ZERO);
+    let headers = press(&served, 1);
+    std::thread::sleep(Duration::from_millis(5));
+    std::thread::scope(|scope| {
+        let page = &served.page;
+        let fault =
+            common::record(&served.grid, json!({"t": 1, "ev": "event", "do": "fault", "section": "0.1"}));
+        scope.spawn(move || {
+            std::thread::sleep(Duration::from_millis(300));
+            page.observe(&fault);
+            page.caught_up(Duration::ZERO);
+        });
+        assert_ne!(served.send("POST /api/events", &headers, REPAIR).0, 200);
+    });
+    assert!(served.struck.try_recv().is_err());
+}

@@ -68,7 +68,7 @@ impl Board {
         self.complete_ms = Some(self.began.elapsed().saturating_sub(age).as_millis() as u64);
     }
 
-    fn picture_ms(&self) -> u64 {
+    pub fn picture_ms(&self) -> u64 {
         self.complete_ms.unwrap_or_else(|| self.clock_ms())
     }
 

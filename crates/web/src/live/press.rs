@@ -13,6 +13,7 @@ use std::time::Duration;
 
 const HEADER: &str = "larkspur-press";
 const REMEMBERED: usize = 4096;
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// `Press` in pages/js/types.d.ts.
 #[derive(Clone, Copy, Deserialize)]
@@ -39,6 +40,12 @@ impl Press {
 
     /// For an order that may energize something at `item`. Gives its date, unless the grid there has moved on.
     pub fn date_lift(self, cluster: &Cluster, item: Item) -> Reply<FirstAsked> {
+        // What has just happened is not yet in the picture.
+        let arrived_ms = cluster.board().clock_ms();
+        while cluster.board().picture_ms() < arrived_ms {
+            require_live(cluster)?;
+            std::thread::sleep(LOOK_EVERY);
+        }
         let board = cluster.board();
         if board.has_changed_near(&cluster.grid, item, self.cursor) {
             let sentence = "The grid changed while the order was on its way. Select again.";
@@ -46,6 +53,11 @@ impl Press {
         }
         Ok(FirstAsked::ago(Duration::from_millis(board.clock_ms().saturating_sub(self.selected_ms) + 1)))
     }
+}
+
+pub fn require_live(cluster: &Cluster) -> Reply<()> {
+    let not_live = || (StatusCode::SERVICE_UNAVAILABLE, "The picture is not live.".to_owned());
+    cluster.board().is_live().then_some(()).ok_or_else(not_live)
 }
 
 type Outcome = Arc<OnceLock<Reply<Value>>>;

@@ -4,7 +4,7 @@ use super::Cluster;
 use super::board::Update;
 use super::controllers::{self, OrderRequest, Reply};
 use super::guard::{self, Guard};
-use super::press::Press;
+use super::press::{Press, require_live};
 use crate::chart::Chart;
 use crate::page;
 use crate::sequence::subject;
@@ -88,9 +88,7 @@ async fn operate<T: Serialize>(
     blocking(move || {
         let press = Press::of(&cluster, &headers)?;
         cluster.presses.once(press, || {
-            if !cluster.board().is_live() {
-                return Err((StatusCode::SERVICE_UNAVAILABLE, "The picture is not live.".to_owned()));
-            }
+            require_live(&cluster)?;
             act(&cluster, press)
         })
     })
