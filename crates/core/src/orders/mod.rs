@@ -33,7 +33,7 @@ use crate::waits::ms;
 use crate::why::Why;
 use larkspur_grid::{Position, Reason, Side};
 use larkspur_interlock::{Request, Stance};
-use larkspur_mesh::{Asked, Contacts, Motive, Order, OrderId, Time};
+use larkspur_mesh::{Asked, Contacts, Effect, Motive, Order, OrderId, Time};
 use pending::{Pending, Turn};
 use protections::Protections;
 use std::collections::VecDeque;
@@ -45,6 +45,8 @@ pub struct Orders {
     /// The orders about a tag or the feeder's automation whose turn has come.
     aside: Vec<Pending>,
     normalizing: VecDeque<Pending>,
+    /// Which switches the view showed closed when the first of those had its turn.
+    closed_before: Option<Vec<bool>>,
     taken: u64,
     stroke: Stroke,
     protections: Protections,
@@ -91,6 +93,7 @@ impl Orders {
         let intent = self.serve_queue(at, around, wishes);
         let is_displaced = self.aside.iter().any(|pending| pending.wave.is_some());
         if let Some(pending) = self.normalizing.front_mut() {
+            let closed_before = self.closed_before.get_or_insert_with(|| at.layout().closed);
             pending.wave.take_if(|_| is_displaced);
             let turn = match (!is_displaced).then(|| pending.lead(WaveKind::Normalize, at, around.waves)) {
                 None => Turn::Waiting(Why::NoAnswerThrough(at.name())),
@@ -105,6 +108,10 @@ impl Orders {
             };
             if let Some(outcome) = pending.outcome(at, turn, false) {
                 answer_first(&mut self.normalizing, outcome, at, wishes);
+                if let Some(Effect::Served(_, Err(refusal))) = wishes.effects.last_mut() {
+                    refusal.detail += &normal::tell_moves(at, closed_before);
+                }
+                self.closed_before = None;
             }
         }
         intent

@@ -15,6 +15,7 @@ use larkspur_mesh::{Contacts, Time};
 use std::time::Duration;
 
 const MOST_BLINKS: u8 = 2;
+const MOST_MOVES_TOLD: usize = 4;
 
 /// At a breaker: whether the view shows every switch of its feeder in its normal position.
 pub fn is_normal(at: &Situation) -> bool {
@@ -24,6 +25,24 @@ pub fn is_normal(at: &Situation) -> bool {
         !edge.feeders.iter().any(|feeder| feeders.contains(feeder))
             || closed == (edge.normal == Position::Closed)
     })
+}
+
+/// At a breaker, for a refusal: the part of its feeder that has been returned all the same.
+pub fn tell_moves(at: &Situation, closed_before: &[bool]) -> String {
+    let (layout, feeders) = (at.layout(), &at.slice().edge().feeders);
+    let mut moves = Vec::new();
+    for (ix, edge) in layout.domain.edges.iter().enumerate() {
+        let is_closed = layout.closed[ix];
+        let is_returned = is_closed != closed_before[ix] && is_closed == (edge.normal == Position::Closed);
+        if is_returned && !layout.unheard[ix] && edge.feeders.iter().any(|feeder| feeders.contains(feeder)) {
+            moves.push(format!("{} has {}", edge.id, if is_closed { "closed" } else { "opened" }));
+        }
+    }
+    match moves.len() {
+        0 => String::new(),
+        1..=MOST_MOVES_TOLD => format!(" Part of the feeder is back to normal: {}.", moves.join(", ")),
+        count => format!(" Part of the feeder is back to normal: {count} switches have moved."),
+    }
 }
 
 /// At a breaker. A silent controller stops the order anyway, and what others last heard through it may be stale.

@@ -51,3 +51,22 @@ fn a_return_to_normal_on_advise_only_does_not_ask_for_an_approval() {
         );
     }
 }
+
+#[test]
+fn a_return_to_normal_that_is_refused_half_way_says_what_has_moved() {
+    let grid = grid(
+        "North; South",
+        "a1 100; a2 100; a3 100; a4 100; b1 100",
+        "BA North a1 4000; A1 a1 a2; A2 a2 a3; A3 a3 a4; T1 a2 b1; T2 a4 b1; BB South b1 4000",
+    );
+    let events =
+        "500 fault section=a1; 4000 fault section=a3; 8000 repair section=a1; 12000 normalize switch=BA";
+    for run in play(&grid, events, 44_000) {
+        assert_eq!(run.moves_since(12_000), ["opens T1", "closes A1"]);
+        let detail = &run.refusals()[0].detail;
+        assert!(
+            detail.ends_with("Part of the feeder is back to normal: A1 has closed, T1 has opened."),
+            "{detail}"
+        );
+    }
+}
