@@ -81,7 +81,7 @@ impl Report {
     }
 
     pub(crate) fn shared_winding(&mut self, place: &Place, id: &str, kva: f64) {
-        self.assume("These transformers have three windings. Each output has its own rating and drop, though both share the first winding's:")
+        self.assume("These transformers have three windings. In a substation their outputs share the first winding's rating. Along a feeder each has its own:")
             .about(place, format_args!("{id}: {kva:.0} kVA together"));
     }
 

@@ -58,6 +58,31 @@ fn a_busbar_sags_under_the_load_that_it_picks_up() {
     assert_near(lowest_pu(&imported, &["C"]), 0.8985, 0.0015);
 }
 
+#[test]
+fn a_section_that_reads_below_the_floor_does_not_lower_its_own() {
+    // The two spurs put the whole line in the breaker's leg, so `v` reads lower than it is.
+    let parts =
+        "switch B sub a; switch S a s; load s 3000; line l a b 390; load b 10; switch U b u; load u 10;
+        switch V b v; line w v x 390; Line.w.length=7; load x 1000; switch T v n; open line.T;
+        switch C sub m; line k m n 390; Line.k.length=2.3; load n 10";
+    let imported = by_default(parts).unwrap();
+    let floor_pu = imported.grid.floor_pu(imported.grid.section_index("v").unwrap());
+    let [merged, real] = both_pu(parts, &["V"]);
+    assert!(floor_pu < real && real < 0.9, "{floor_pu}, {real}");
+    assert!(merged < floor_pu, "{merged}");
+}
+
+#[test]
+fn a_line_that_is_nearly_full_reaches_the_floor_before_its_rating() {
+    // The branch is at 95% of its rating, which it passes below 0.95 p.u.
+    let parts =
+        "switch B sub a; line main a b 390; line branch b v 10; load v 165; switch C sub n; load n 5500;
+        switch T b n; open line.T";
+    let [merged, real] =
+        [lowest_pu(&by_default(parts).unwrap(), &["C"]), both_pu(&parts.replace(" 10;", " 99;"), &["C"])[1]];
+    assert!(merged < 0.9 && (0.93..0.95).contains(&real), "{merged} for {real}");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 

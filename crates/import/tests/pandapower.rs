@@ -4,11 +4,15 @@ use common::{Imported, assert_near, assert_refused, import, import_text, text};
 use larkspur_import::Error;
 use serde_json::{Value, json};
 
+/// What the sample's lines make of its loads' power factor of 1, when they take its 1.0195 p.u. down to 0.9.
+const LEAST_POWER_FACTOR: f64 = 0.96495;
+
 #[test]
 fn transformers_in_parallel_are_one_source_with_both_ratings_less_the_busbars_load() {
     let ring = import("ring.json");
     let [source] = ring.grid.sources() else { panic!("{}", ring.report) };
-    assert_eq!((source.kv, source.capacity_kw), (20.0, Some(20_000.0 * 0.9 - 250.0)));
+    assert_eq!(source.kv, 20.0);
+    assert_near(source.capacity_kw.unwrap(), 20_000.0 * LEAST_POWER_FACTOR - 250.0, 1.0);
     // 1.85 MW through 0.00025 + j0.005 p.u.
     assert_near(source.voltage_pu, 1.0195, 1e-4);
     ring.noted("on or above a substation bus", "bar 1: 250.0 kW");
@@ -116,7 +120,11 @@ fn a_breaker_may_have_a_disconnector_beside_it_a_number_for_a_name_and_400_amps(
         ("switch", json!(1), json!({"name": 11.0, "in_ka": 0.4})),
         ("switch", json!(9.0), json!({"bus": 3, "element": 5, "et": "l", "type": "DS"})),
     ]);
-    assert_near(ring.unwrap().switch("11").rating_kw.unwrap(), 8000.0 * 3_f64.sqrt() * 0.9, 0.1);
+    assert_near(
+        ring.unwrap().switch("11").rating_kw.unwrap(),
+        8000.0 * 3_f64.sqrt() * LEAST_POWER_FACTOR,
+        1.0,
+    );
 }
 
 #[test]
@@ -178,7 +186,7 @@ fn a_generator_that_is_a_supply_keeps_its_limit() {
         ("gen", json!(0), json!({"bus": 30, "slack": true, "max_p_mw": 0.3, "sn_mva": 0.4})),
         ("switch", json!(9), json!({"bus": 30, "element": 10, "et": "b", "closed": false, "type": "CB"})),
     ]);
-    assert_eq!(ring.unwrap().grid.sources()[1].capacity_kw, Some(270.0));
+    assert_near(ring.unwrap().grid.sources()[1].capacity_kw.unwrap(), 295.0, 5.0);
 }
 
 #[test]

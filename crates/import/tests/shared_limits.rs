@@ -4,8 +4,8 @@ mod common;
 
 use common::{Imported, assert_near, by_default};
 
-/// 1 A at 10 kV and the floor of 0.9 p.u.
-const KW_PER_AMP: f64 = 15.588_457;
+/// At 10 kV.
+const KW_PER_AMP: f64 = 17.320_508;
 /// Another source, whose feeder can be tied to at `n`.
 const NORTH: &str = "New Vsource.north bus1=north basekv=10 r1=0 x1=1e-6; switch BN north n; load n 100";
 
@@ -36,16 +36,16 @@ fn transformer(name: &str, to: &str, kva: u32, percent: u32) -> String {
 
 #[test]
 fn a_rating_on_the_way_to_a_tie_holds_at_the_floor_and_for_the_worst_load() {
-    let feeder = |more: &str| {
-        by_default(&format!("{NORTH}; switch B sub a; line l a b 100; load b 100; {more}")).unwrap()
+    let switch_kw = |more: &str| {
+        let parts =
+            format!("{NORTH}; switch B sub a; switch S a b; Line.S.normamps=700; load b 9000; {more}");
+        rating_kw(&by_default(&parts).unwrap(), "S")
     };
-    assert_near(rating_kw(&feeder(&tied_at("b")), "B"), 100.0 * KW_PER_AMP, 0.1);
-    let poor = feeder(&format!(
-        "{}; Edit Load.n kw=5000 pf=0.8; Load.b.kw=9000; Edit Line.l normamps=700 length=0.1",
-        tied_at("b")
-    ));
-    let kvar = 3750_f64;
-    assert_near(rating_kw(&poor, "B"), ((700.0 * KW_PER_AMP).powi(2) - kvar.powi(2)).sqrt(), 0.1);
+    let at_floor_kva = 0.9 * 700.0 * KW_PER_AMP;
+    assert_near(switch_kw(""), 700.0 * KW_PER_AMP, 0.1);
+    assert_near(switch_kw(&tied_at("b")), at_floor_kva, 0.1);
+    let poor = format!("{}; Edit Load.n kw=4000 kvar=3000", tied_at("b"));
+    assert_near(switch_kw(&poor), (at_floor_kva.powi(2) - 3000_f64.powi(2)).sqrt(), 0.1);
 }
 
 #[test]
@@ -73,8 +73,8 @@ fn transformers_with_switches_of_their_own_are_full_when_the_first_is() {
     let pair = [transformer("old", "x", 5000, 5), transformer("new", "y", 10_000, 10)].join(";");
     let parts =
         format!("{pair}; switch X x bar; switch Y y bar; switch B bar a; load a 100; {}", tied_at("a"));
-    assert_near(capacity_kw(&substation(&parts)), 9000.0, 0.1);
-    assert_near(capacity_kw(&substation(&format!("{parts}; Line.Y.normamps=100"))), 200.0 * KW_PER_AMP, 0.1);
+    assert_near(capacity_kw(&substation(&parts)), 10_000.0, 0.1);
+    assert_near(capacity_kw(&substation(&format!("{parts}; Line.Y.normamps=100"))), 200.0 * KW_PER_AMP, 1.0);
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn feeders_behind_regulators_of_their_own_share_their_transformer() {
         format!("{regulator}; switch B{x} r{x} {x}; load {x} 1000; {}", tied_at(x))
     };
     let imported = substation(&[transformer("main", "bar", 5000, 6), feeder("a"), feeder("b")].join(";"));
-    assert_near(capacity_kw(&imported), 4500.0, 0.2);
+    assert_near(capacity_kw(&imported), 0.9 * 5000.0, 0.2);
 }
 
 #[test]
@@ -103,7 +103,7 @@ fn the_parts_of_a_split_source_have_no_more_than_its_rating_together() {
     let heavy = format!("switch B bar a; load a 3000; {}; {}", tied_at("a"), tied_at("f0"));
     assert_near(
         capacity_kw(&substation(&format!("{}; {light} {heavy}", transformer("t", "bar", 5000, 1)))),
-        4500.0,
+        5000.0,
         0.2,
     );
 }
@@ -125,6 +125,6 @@ fn two_ties_on_one_branch_can_not_pass_its_rating_together() {
         let by_ties_kw = 200.0 + rating_kw(&imported, "TA") + rating_kw(&imported, "TB");
         let breaker = imported.switch("B");
         let by_breaker_kw = breaker.rating_kw.filter(|_| !breaker.rating_assumed).unwrap_or(f64::INFINITY);
-        assert_near(by_ties_kw.min(by_breaker_kw), 100.0 * KW_PER_AMP, 0.2);
+        assert_near(by_ties_kw.min(by_breaker_kw), 0.9 * 100.0 * KW_PER_AMP, 0.2);
     }
 }

@@ -165,7 +165,7 @@ impl Writer<'_> {
                 switch(ids.unique(&link.id, &link.key, report), names, link, at_source.is_some(), ohms);
             if switch.kind.trips() && switch.reclose_ms.is_empty() {
                 report
-                    .assume("These have no dead times in the model, and are taken not to reclose. Give each that does its reclose_ms in the grid:")
+                    .assume("These have no dead times in the model, and are taken not to reclose. Give each that should its reclose_ms in the grid:")
                     .about(&link.place, &switch.id);
             }
             draft.file.switches.push(Switch { phases, one_way, ratio: round(leg.gain, 5), ..switch });

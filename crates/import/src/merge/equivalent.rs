@@ -7,7 +7,8 @@
 //! 2. The feeding leg has at least that of the path which a transfer shares with anything else that leaves.
 //! 3. With the ratios, the section's own load and its spurs lower each switch at least as far as they really do.
 //! 4. The centre is no higher than any load. A transfer can pull a load down further than it does the centre, if
-//!    that load lies beyond the feeding leg. Then the next section reads low enough to stand for it.
+//!    that load lies beyond the feeding leg. Then the next section reads low enough to stand for it, or, if that
+//!    would take much, the leg is made to reach it.
 //!
 //! Within that, the entry's leg ends at the centre of the load on the main line, and keeps the normal losses.
 
@@ -19,7 +20,9 @@ use num_complex::Complex64;
 use std::collections::HashMap;
 
 /// The higher the voltage, the less a load lowers it. No feeder runs above this.
-const HIGHEST_PU: f64 = 1.1;
+pub const HIGHEST_PU: f64 = 1.1;
+/// The furthest that a section may be made to read low for a load in the next.
+const MOST_DEBT: f64 = 0.03;
 /// Impedances that differ by less are the same, but for rounding.
 const ROUNDING: f64 = 1e-12;
 
@@ -29,6 +32,8 @@ pub struct Section<'a> {
     pub feeds: Vec<bool>,
     /// The lowest voltage that the section can be left at.
     pub lowest_pu: f64,
+    /// What its voltage is multiplied by, so that the floor stops it sooner.
+    pub margin: f64,
 }
 
 /// For each link, the way from the centre of the section at its first end to that at its second.
@@ -45,8 +50,8 @@ pub fn legs(circuit: &Circuit, sections: &[Section]) -> Vec<Leg> {
         }
     }
     let mut outwards = vec![[Leg::NONE; 2]; circuit.links.len()];
-    for star in &stars {
-        let centre = (-star.depth(&debts)).exp();
+    for (star, section) in stars.iter().zip(sections) {
+        let centre = (-star.depth(&debts)).exp() * section.margin;
         for (terminal, arm) in star.interior.terminals.iter().zip(&star.arms) {
             let gain = star.interior.points[terminal.point].gain * arm.rise.exp() / centre;
             let side = usize::from(circuit.links[terminal.link].ends[1] == terminal.bus);
@@ -62,6 +67,12 @@ pub fn legs(circuit: &Circuit, sections: &[Section]) -> Vec<Leg> {
 /// What a flow in kW and kvar takes from the square of a voltage in per unit, halved.
 fn drop_of(z: Complex64, flow: Complex64) -> f64 {
     (z * flow.conj()).re / 1e3
+}
+
+/// The least impedance in which a load makes this drop. Zero if it draws nothing.
+pub fn z_for_drop(drop: f64, load: Complex64) -> Complex64 {
+    let drawn = larger(load, Complex64::ZERO);
+    if drawn == Complex64::ZERO { drawn } else { drawn * drop / drop_of(drawn, drawn) }
 }
 
 /// A leg. Its `rise` is the logarithm of its ratio from the centre outwards, less the entry's, and without taps.
@@ -135,10 +146,24 @@ impl<'a> Star<'a> {
         let mut arm =
             if index == 0 { Arm { z: self.entry_z(&view), rise: 0.0 } } else { self.as_exit(index) };
         arm.z = larger(arm.z, self.shared_z(&view));
+        view.excess = self.excess(&view, arm.z);
+        let dips = (0..interior.terminals.len()).flat_map(|exit| self.dips(&view, exit));
+        arm.z = dips.filter(|&(dip, _)| dip > MOST_DEBT).map(|(_, shared)| shared).fold(arm.z, larger);
         arm.z = larger(arm.z, self.losses_z(&view, arm.z));
         view.excess = self.excess(&view, arm.z);
         // A rise on the way out is a fall on the way in, so it takes no more than the way in needs.
-        arm.rise = arm.rise.min(self.fall(view.excess.iter().copied().fold(0.0, f64::max)));
+        let depth =
+            self.views.iter().filter_map(|it| Some(self.own_depth(it)? - self.arms[it.terminal].rise));
+        let depth = depth.reduce(f64::max);
+        let needed = self.own_depth(&view).zip(depth).map_or(0.0, |(own, depth)| own - depth);
+        arm.rise = arm.rise.min(needed.max(self.fall(view.excess.iter().copied().fold(0.0, f64::max))));
+        if interior.terminals[index].is_tie && needed > arm.rise {
+            // The rest would lower the centre in the normal layout too. A tie's impedance does not.
+            let farthest = self.loaded().map(|point| view.paths[point]).fold(Complex64::ZERO, larger);
+            let z = arm.z + z_for_drop(self.drop_for(needed - arm.rise), self.load);
+            arm.z = larger(arm.z, Complex64::new(z.re.min(farthest.re), z.im.min(farthest.im)));
+            view.excess = self.excess(&view, arm.z);
+        }
 
         let mut short = 0.0_f64;
         for earlier in self.views.iter().map(|it| it.terminal).filter(|&it| interior.terminals[it].passes_on)
@@ -146,9 +171,8 @@ impl<'a> Star<'a> {
             let allowed = self.drop_for(arm.rise - self.arms[earlier].rise);
             short = short.max(view.excess[interior.terminals[earlier].point] - allowed);
         }
-        let drawn = larger(self.load, Complex64::ZERO);
-        if short > ROUNDING && drawn != Complex64::ZERO {
-            arm.z += drawn * short / drop_of(drawn, drawn);
+        if short > ROUNDING {
+            arm.z += z_for_drop(short, self.load);
             view.excess = self.excess(&view, arm.z);
         }
         self.arms[index] = arm;
@@ -213,34 +237,50 @@ impl<'a> Star<'a> {
         self.interior.loads().filter(|&(_, load)| load != Complex64::ZERO).map(|(point, _)| point)
     }
 
-    /// How far below this terminal a load can be that the centre doesn't stand for, while a transfer leaves by it.
-    fn debt(&self, index: usize) -> Option<f64> {
+    /// For each load, if a transfer can leave by this terminal: how far below the terminal the load can be, and the
+    /// path that it shares with the transfer.
+    fn dips(&self, view: &View, index: usize) -> Vec<(f64, Complex64)> {
         let (points, exit) = (&self.interior.points, &self.interior.terminals[index]);
+        if !exit.passes_on || index == view.terminal {
+            return vec![];
+        }
+        let is_on_way = self.interior.beyond(&view.steps, [(exit.point, 1)]);
+        let shared = self.interior.along(&view.steps, |step| step.z * f64::from(is_on_way[step.to]));
+        let dip = |point: usize| {
+            let taps = (points[exit.point].gain / points[point].gain).ln();
+            (self.fall(view.excess[point] - view.excess[exit.point]) + taps, shared[point])
+        };
+        self.loaded().map(dip).collect()
+    }
+
+    /// The deepest of those dips that the centre doesn't stand for.
+    fn debt(&self, index: usize) -> Option<f64> {
         let mut debts = vec![];
-        for view in self.views.iter().filter(|view| exit.passes_on && view.terminal != index) {
-            let is_on_way = self.interior.beyond(&view.steps, [(exit.point, 1)]);
-            let shared = self.interior.along(&view.steps, |step| step.z * f64::from(is_on_way[step.to]));
-            for point in self.loaded() {
-                let past_leg = shared[point] - self.arms[view.terminal].z;
-                if past_leg.re.max(past_leg.im) > ROUNDING {
-                    let taps = (points[exit.point].gain / points[point].gain).ln();
-                    debts.push(self.fall(view.excess[point] - view.excess[exit.point]) + taps);
-                }
+        for view in &self.views {
+            for (dip, shared) in self.dips(view, index) {
+                let past_leg = shared - self.arms[view.terminal].z;
+                debts.extend((past_leg.re.max(past_leg.im) > ROUNDING).then_some(dip));
             }
         }
         debts.into_iter().reduce(f64::max)
+    }
+
+    /// How far below the end of its leg, as a logarithm, a feed leaves a point.
+    fn depth_at(&self, view: &View, point: usize) -> f64 {
+        self.fall(view.excess[point]) - self.interior.points[point].gain.ln()
+    }
+
+    fn own_depth(&self, view: &View) -> Option<f64> {
+        self.loaded().map(|point| self.depth_at(view, point)).reduce(f64::max)
     }
 
     /// How far the entry's ratio lowers the centre, as a logarithm. `debts` are its neighbours', by link and bus.
     fn depth(&self, debts: &HashMap<(usize, usize), f64>) -> f64 {
         let mut depths = vec![];
         for view in &self.views {
-            let feed = &self.interior.terminals[view.terminal];
-            let owed = debts.get(&(feed.link, feed.bus)).map(|&debt| (feed.point, debt));
-            for (point, debt) in self.loaded().map(|point| (point, 0.0)).chain(owed) {
-                let taps = self.interior.points[point].gain.ln();
-                depths.push(self.fall(view.excess[point]) + debt - taps - self.arms[view.terminal].rise);
-            }
+            let (feed, rise) = (&self.interior.terminals[view.terminal], self.arms[view.terminal].rise);
+            let owed = debts.get(&(feed.link, feed.bus)).map(|debt| self.depth_at(view, feed.point) + debt);
+            depths.extend(self.own_depth(view).into_iter().chain(owed).map(|depth| depth - rise));
         }
         depths.into_iter().reduce(f64::max).unwrap_or(0.0)
     }

@@ -5,8 +5,6 @@ use super::parallel::{Path, larger, side_by_side};
 use crate::network::Supply;
 use num_complex::Complex64;
 
-const LEAST_SAG_PU: f64 = 0.0005;
-
 #[derive(Clone)]
 pub struct Feed {
     /// With the last regulator at its lowest tap, at its setting and at its highest tap.
@@ -139,9 +137,15 @@ impl Feed {
         voltage_beyond(set.no_load_pu, set.z, load).max(lowest).min(highest)
     }
 
-    /// The impedance that more load would meet, up to `most`. None if a regulator makes up for it all.
-    pub fn sag_z(&self, load: Complex64, most: Complex64) -> Option<Complex64> {
+    /// How far its voltage falls if it goes from `load` to taking as much of `more` as its rating allows.
+    pub fn sag_pu(&self, load: Complex64, more: Complex64) -> f64 {
+        let most = load + more * ((self.kva - load.norm()).max(0.0) / more.norm()).min(1.0);
         let [now, then] = [load, most].map(|load| self.voltage_pu(load, |_| load));
-        (now - then > LEAST_SAG_PU).then_some(self.voltages[2].z)
+        now - then
+    }
+
+    /// What more load meets, once any regulator has run out of taps.
+    pub fn z(&self) -> Complex64 {
+        self.voltages[2].z
     }
 }

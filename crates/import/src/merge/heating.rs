@@ -10,7 +10,12 @@ pub struct Heating {
     /// Running totals of the loads, from the worst power factor to the best. The first is 0.
     worst_first: Vec<Complex64>,
     total: Complex64,
+    /// The angle of the impedance of all the feeders' lines together.
+    line_angle: f64,
 }
+
+/// Losses turn a feeder's current by no more than this many radians before it collapses or reaches its floor.
+const MOST_TURN: f64 = 0.3;
 
 fn power_factor(load: Complex64) -> Option<f64> {
     (load.re > 0.0).then(|| load.re / load.norm())
@@ -27,7 +32,15 @@ impl Heating {
         let mut worst_first = vec![Complex64::ZERO];
         loads.into_iter().for_each(|load| worst_first.push(worst_first[worst_first.len() - 1] + load));
         let lowest_pu = loaded().map(|bus| model.voltages[bus]).fold(model.floor_pu, f64::min);
-        Heating { lowest_pu: (!model.circuit.rates_power).then_some(lowest_pu), worst_first, total }
+        let lines = model.interiors.iter().flat_map(|it| &it.points).map(|point| point.z);
+        let entries = model.tree.parts.iter().map(|part| model.circuit.links[part.entry].z);
+        let line_angle = lines.chain(entries).sum::<Complex64>().arg();
+        Heating {
+            line_angle,
+            lowest_pu: (!model.circuit.rates_power).then_some(lowest_pu),
+            worst_first,
+            total,
+        }
     }
 
     /// At this voltage, and at the power factor of `flow`.
@@ -37,7 +50,25 @@ impl Heating {
 
     /// With the loads of the worst power factor, each at the lowest voltage. Losses then add no current.
     pub fn worst_kw(&self, kva: f64, voltage_pu: f64) -> f64 {
-        let kva = kva * self.lowest_pu.unwrap_or(voltage_pu).min(1.0);
+        self.fill_kw(kva * self.lowest_pu.unwrap_or(voltage_pu).min(1.0))
+    }
+
+    /// The same, for a flow that is measured at a busbar, whose voltage is known. There the flow holds the lines'
+    /// losses, which worsen its power factor.
+    pub fn worst_at_busbar_kw(&self, kva: f64, voltage_pu: f64, sag_pu: f64) -> f64 {
+        let (at_floor_kw, busbar_kva) =
+            (self.worst_kw(kva, voltage_pu), kva * (voltage_pu - sag_pu).min(1.0));
+        let Some(lowest_pu) = self.lowest_pu.filter(|_| busbar_kva.is_finite() && busbar_kva > 0.0) else {
+            return at_floor_kw;
+        };
+        let angle = (self.fill_kw(busbar_kva) / busbar_kva).min(1.0).acos();
+        let fall = (voltage_pu / lowest_pu - 1.0).max(0.0);
+        let turn = (fall * (self.line_angle - angle).tan()).clamp(0.0, MOST_TURN);
+        (busbar_kva * (angle + turn).cos()).max(at_floor_kw)
+    }
+
+    /// The least kW that the loads can make this many kVA with.
+    fn fill_kw(&self, kva: f64) -> f64 {
         let fitting = self.worst_first.partition_point(|sum| sum.norm() <= kva).max(1);
         let sum = self.worst_first[fitting - 1];
         let Some(&next) = self.worst_first.get(fitting) else {

@@ -61,6 +61,7 @@ struct Finder<'a> {
     draft: &'a Draft,
     grid: &'a Grid,
     heating: Heating,
+    sags_pu: Vec<f64>,
     /// For each breaker, those that its feeder is tied to. All go by their links.
     tied_to: HashMap<usize, Vec<usize>>,
     limits: Limits,
@@ -72,13 +73,20 @@ pub fn find(model: &Model, draft: &Draft, grid: &Grid) -> Limits {
         links: vec![Limit::NONE; model.circuit.links.len()],
         sources: vec![Limit::NONE; grid.sources().len()],
     };
-    let mut finder =
-        Finder { model, draft, grid, heating: Heating::new(model), tied_to: ties(draft, grid), limits };
+    let mut finder = Finder {
+        model,
+        draft,
+        grid,
+        heating: Heating::new(model),
+        sags_pu: model.sags_pu(),
+        tied_to: ties(draft, grid),
+        limits,
+    };
     for &index in &draft.links {
         let link = &model.circuit.links[index];
         let fed = link.ends.map(|bus| model.flows[bus]).into_iter().min_by(|a, b| a.re.total_cmp(&b.re));
         let flow = fed.filter(|_| link.closed).unwrap_or_default();
-        finder.limits.links[index] = finder.limit(link.kva, link.ends, flow);
+        finder.limits.links[index] = finder.limit(link.kva, link.ends, flow, finder.station_of(index));
     }
     model.interiors.iter().for_each(|interior| finder.share_lines(interior));
     (0..model.stations.sources.len()).for_each(|station| finder.share_station(station));
@@ -101,15 +109,28 @@ fn ties(draft: &Draft, grid: &Grid) -> HashMap<usize, Vec<usize>> {
 }
 
 impl Finder<'_> {
-    /// Of something between these buses, which normally carries `flow`.
-    fn limit(&self, kva: f64, ends: [usize; 2], flow: Complex64) -> Limit {
+    /// Of something between these buses, which normally carries `flow`. `station` has the busbar that its user's flow
+    /// is measured at, if there is one.
+    fn limit(&self, kva: f64, ends: [usize; 2], flow: Complex64, station: Option<usize>) -> Limit {
         let voltage_pu = self.model.voltages[ends[0]].max(self.model.voltages[ends[1]]);
         let normal_kw = self.heating.normal_kw(kva, voltage_pu, flow);
-        Limit { normal_kw, worst_kw: self.heating.worst_kw(kva, voltage_pu).min(normal_kw) }
+        let worst_kw = match station {
+            Some(station) => {
+                let busbar_pu = self.model.voltages[self.model.stations.sources[station].buses[0]];
+                self.heating.worst_at_busbar_kw(kva, busbar_pu, self.sags_pu[station])
+            }
+            None => self.heating.worst_kw(kva, voltage_pu),
+        };
+        Limit { normal_kw, worst_kw: worst_kw.min(normal_kw) }
     }
 
-    fn of_line(&self, line: &Link, flow: Complex64) -> Limit {
-        self.limit(line.kva, line.ends, flow).within(line.stated_kw)
+    fn of_line(&self, line: &Link, flow: Complex64, station: Option<usize>) -> Limit {
+        self.limit(line.kva, line.ends, flow, station).within(line.stated_kw)
+    }
+
+    /// Where this link is a breaker.
+    fn station_of(&self, link: usize) -> Option<usize> {
+        self.model.circuit.links[link].ends.iter().find_map(|&bus| self.model.tree.home[bus]?.source())
     }
 
     fn share_lines(&mut self, interior: &Interior) {
@@ -121,7 +142,8 @@ impl Finder<'_> {
         let mut crowded = vec![];
         for (at, point) in interior.points.iter().enumerate() {
             let Some((_, line)) = point.line else { continue };
-            let limit = self.of_line(&self.model.circuit.links[line], point.flow);
+            let line = &self.model.circuit.links[line];
+            let limit = self.of_line(line, point.flow, None);
             let (beyond, before): (Vec<_>, Vec<_>) =
                 exits.iter().zip(&ways).partition(|(_, way)| way[at] > 0);
             let [beyond, before] = [beyond, before].map(|side| side.into_iter().map(|(exit, _)| exit));
@@ -135,6 +157,7 @@ impl Finder<'_> {
                 self.limits.links[exit.link].lower_to(limit.part(used_kw, own_kw, 1));
             }
             if is_trunk {
+                let limit = self.of_line(line, point.flow, self.station_of(entry.link));
                 self.limits.links[entry.link].lower_to(limit.part(point.flow.re, entering_kw, 1));
             } else if beyond.iter().filter(|exit| exit.passes_on).count() > 1 {
                 crowded.push((at, limit, beyond, before));
@@ -208,16 +231,25 @@ impl Finder<'_> {
         buses.iter().map(|&bus| self.model.circuit.nodes[bus].load).sum()
     }
 
-    /// Shares a limit among the grid's sources at these stations, which carries their busbars' load and `other` too.
-    fn share_among_sources(&mut self, stations: &[usize], other: Complex64, kva: f64, kw: Option<f64>) {
+    /// Shares a limit among the grid's sources at these stations, which carries their busbars' load too. One further up
+    /// also carries `other`.
+    fn share_among_sources(
+        &mut self,
+        stations: &[usize],
+        other: Option<Complex64>,
+        kva: f64,
+        kw: Option<f64>,
+    ) {
         let at_stations = |&source: &usize| stations.contains(&self.draft.stations[source]);
         let sources: Vec<usize> = (0..self.limits.sources.len()).filter(at_stations).collect();
         let users: Vec<User> =
             sources.iter().map(|&it| self.user(self.grid.members(End::Source(it)))).collect();
         let buses: Vec<usize> =
             stations.iter().flat_map(|&it| self.model.stations.sources[it].buses.clone()).collect();
-        let limit = |flow| self.limit(kva, [buses[0]; 2], flow).within(kw);
-        let parts = self.share(&users, other + self.busbar_load(&buses), limit);
+        // What lies further up carries the transformers' losses too, so the busbar's figures don't hold there.
+        let station = other.is_none().then_some(stations[0]);
+        let limit = |flow| self.limit(kva, [buses[0]; 2], flow, station).within(kw);
+        let parts = self.share(&users, other.unwrap_or_default() + self.busbar_load(&buses), limit);
         sources.into_iter().zip(parts).for_each(|(source, part)| self.limits.sources[source].lower_to(part));
     }
 
@@ -256,7 +288,8 @@ impl Finder<'_> {
                     continue;
                 }
                 let users: Vec<User> = on(fed).into_iter().map(|breaker| self.user(&[breaker])).collect();
-                let parts = self.share(&users, self.busbar_load(fed), |flow| self.of_line(link, flow));
+                let parts =
+                    self.share(&users, self.busbar_load(fed), |flow| self.of_line(link, flow, Some(number)));
                 users
                     .iter()
                     .zip(parts)
@@ -268,7 +301,7 @@ impl Finder<'_> {
             .map(|(_, feed)| feed)
             .reduce(Feed::beside)
             .map_or(f64::INFINITY, |feed| feed.kva);
-        self.share_among_sources(&[number], Complex64::ZERO, kva, station.feed.stated_kw);
+        self.share_among_sources(&[number], None, kva, station.feed.stated_kw);
     }
 
     fn share_upstream(&mut self) {
@@ -280,7 +313,7 @@ impl Finder<'_> {
         }
         for (part, (kva, stations)) in shared {
             let above = self.model.stations.load_above.get(part).copied().unwrap_or_default();
-            self.share_among_sources(&stations, above, kva, None);
+            self.share_among_sources(&stations, Some(above), kva, None);
         }
     }
 }

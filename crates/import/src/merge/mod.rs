@@ -7,6 +7,7 @@ mod draft;
 mod earths;
 mod equivalent;
 mod feed;
+mod floors;
 mod heating;
 mod ids;
 mod impedances;
@@ -49,6 +50,15 @@ struct Model {
     is_behind_regulator: Vec<bool>,
     /// The lowest that a close may leave any phase at.
     floor_pu: f64,
+}
+
+impl Model {
+    /// For each station, how far its busbar can fall under the load that it picks up.
+    fn sags_pu(&self) -> Vec<f64> {
+        let total: Complex64 = self.tree.parts.iter().map(|part| part.load).sum();
+        let load = |buses: &[usize]| buses.iter().map(|&bus| self.flows_with_losses[bus]).sum();
+        self.stations.sources.iter().map(|station| station.feed.sag_pu(load(&station.buses), total)).collect()
+    }
 }
 
 pub fn into_grid(mut network: Network, options: &Options, report: &mut Report) -> Result<Grid, Error> {

@@ -3,6 +3,7 @@
 use super::Model;
 use super::circuit::Circuit;
 use super::draft::{Draft, round};
+use super::floors;
 use super::limits::{self, Limit};
 use crate::options::select;
 use crate::{Error, Options, Place, Report};
@@ -11,7 +12,7 @@ use larkspur_grid::{End, Grid, GridFile, InputError, Kind};
 /// Stands in for a breaker's rating while the normal flow is found.
 const UNLIMITED_KW: f64 = 1e9;
 /// What is already overloaded is rated this far above its normal flow, so that the normal layout is valid.
-const OVERLOAD_MARGIN: f64 = 1.02;
+pub const OVERLOAD_MARGIN: f64 = 1.02;
 
 pub fn settle(
     mut draft: Draft,
@@ -25,12 +26,12 @@ pub fn settle(
     let unrated = validate(draft.file.clone())?;
     let (switch_kw, source_kw) = normal_kw(&unrated);
     let limits = limits::find(model, &draft, &unrated);
-    let mut file = unrated.into_file();
+    let mut file = floors::make_up(unrated, model, report);
     if circuit.links.iter().any(|link| link.kva.is_finite()) {
         report.assume(&match circuit.rates_power {
             true => "On the way to a tie, ratings in kVA became kW at the worst power factor that the loads can make.".into(),
             false => format!(
-                "On the way to a tie, ratings in A or kVA became kW at {} p.u., and at the worst power factor that the loads can make.",
+                "On the way to a tie, ratings in A or kVA became kW at {} p.u. (at a busbar, at its own voltage), and at the worst power factor that the loads can make.",
                 model.floor_pu
             ),
         });
@@ -129,7 +130,7 @@ fn rating(
     }
     if normal_kw > 0.0 && limit.worst_kw + 1e-6 < normal_kw {
         report
-            .assume("These, or lines next to them, are nearly full. They take no more load, but a lower voltage could overload them:")
+            .assume("These, or lines next to them, are nearly full. They take no more load, and where a transfer could lower their voltage their sections read low:")
             .about(place, id);
     }
     let kw = if takes_transfers {

@@ -68,6 +68,11 @@ fn describe(circuit: &Circuit, stations: &Stations, tree: &Tree, report: &mut Re
     for (bus, by) in tree.outwards().filter(|&(bus, _)| !stations.is_secondary(circuit, bus)) {
         let link = &circuit.links[by];
         let gain = link.leg_from(link.across(bus)).gain;
+        if link.regulator.is_some_and(|it| it.may_reverse) {
+            report
+                .assume("These regulators can be fed backwards. Below their reverse threshold they run their taps the wrong way, which the grid doesn't show:")
+                .about(&link.place, &link.id);
+        }
         let text = match link.regulator {
             Some(_) if bus == link.ends[0] => {
                 "These regulators sense their supply's side, and keep their saved taps:"

@@ -24,14 +24,15 @@ FLOOR_PU = 0.9
 
 
 def rating_range_kw(real: Section, truth: Truth, is_breaker: bool) -> tuple[float, float]:
-    """Both breakers lead to the tie, so their ratings hold at the floor. No other switch does."""
+    """Both breakers lead to the tie, so their ratings must hold for the worst load, down to the floor."""
     if not is_breaker:
         # Further out, a switch also takes on the lines before it.
         return 0, real.limit_kva
     floor_pu = min(FLOOR_PU, *(it.voltage_pu - it.band_pu for it in truth.sections.values()))
     loads = [complex(it.power.real, abs(it.power.imag)) for it in truth.sections.values()]
     factors = [load.real / abs(load) for load in loads]
-    return real.limit_kva * floor_pu * min(factors) * 0.99, real.limit_kva * FLOOR_PU * sum(loads).real / abs(sum(loads))
+    most_kw = real.limit_kva * min(1, real.sent_pu) * sum(loads).real / abs(sum(loads))
+    return real.limit_kva * floor_pu * min(factors) * 0.99, most_kw
 
 
 def differences(grid_path: Path, truth: Truth) -> list[str]:

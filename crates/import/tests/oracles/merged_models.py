@@ -45,9 +45,11 @@ class Model:
         dice, depths = self.dice, {f"{name}n0": 0}
         self.switch(name, bar, f"{name}n0")
         for number in range(1, dice.randint(8, 18)):
-            bus, parent = f"{name}n{number}", dice.choice([list(depths)[-1]] * 2 + [dice.choice(list(depths))])
-            depths[bus], way = depths[parent] + 1, dice.random()
-            if way < 0.25 and number > 1:
+            # One line leaves the breaker. Switches that fanned out from it would be taken for a busbar's.
+            earlier = list(depths)[1:] or list(depths)
+            bus, parent = f"{name}n{number}", dice.choice([earlier[-1], earlier[-1], dice.choice(earlier)])
+            depths[bus], way = depths[parent] + 1, dice.random() if number > 1 else 1
+            if way < 0.25:
                 self.switch(bus, parent, bus)
             elif way < 0.28:
                 self.transformer(bus, f"{parent} {bus}", f"{KV} {KV}", 7000, "xhl=1 %loadloss=.2 taps=[1 1.025]")

@@ -21,8 +21,8 @@ from merged_models import make
 TARGET, OUT = map(Path, sys.argv[1:3])
 FLOOR_PU = 0.9
 # The normal layout is loaded until it reaches one of these, so that the limits bind in a restoration.
-NORMAL_LOWEST_PU = (0.92, 0.97)
-NORMAL_FULLEST = (0.45, 0.85)
+NORMAL_LOWEST_PU = (0.905, 0.97)
+NORMAL_FULLEST = (0.5, 0.99)
 
 
 @dataclass
@@ -38,7 +38,7 @@ def solve(script: str, moved: dict[str, bool]) -> tuple[tuple[float, str], tuple
     """The lowest loaded bus on the primary, and the fullest element, each with its name."""
     dss.Text.Commands(script)
     for name, closed in moved.items():
-        dss.Text.Command(f"{'close' if closed else 'open'} line.{name.removeprefix('breaker ')} 1")
+        dss.Text.Command(f"{'close' if closed else 'open'} line.{name} 1")
     dss.Solution.Solve()
     if not dss.Solution.Converged():
         return (0.0, "no solution"), (0.0, "")
