@@ -83,6 +83,13 @@ fn a_line_that_is_nearly_full_reaches_the_floor_before_its_rating() {
     assert!(merged < 0.9 && (0.93..0.95).contains(&real), "{merged} for {real}");
 }
 
+#[test]
+fn a_busbar_sags_under_what_its_other_feeders_pick_up_too() {
+    let parts = "Edit Vsource.source r1=1 x1=0; New Vsource.north bus1=north basekv=10; switch A sub a; switch B sub b;
+        switch C north n; switch D north m; load n 4500; load m 4500; switch T a n; switch U b m; open line.T; open line.U";
+    assert_near(lowest_pu(&by_default(parts).unwrap(), &["C", "D"]), 0.9, 0.01);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 

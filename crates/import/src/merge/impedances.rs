@@ -7,7 +7,9 @@ use super::link::Leg;
 use super::ratings::OVERLOAD_MARGIN;
 use super::regulators::LEAST_PU;
 use super::sections::Part;
+use larkspur_grid::End;
 use num_complex::Complex64;
+use std::collections::{BTreeSet, HashMap};
 
 const LEAST_SAG_PU: f64 = 0.0005;
 
@@ -37,38 +39,72 @@ pub fn legs(model: &Model) -> Vec<Leg> {
 /// A load draws more current as its voltage falls, so a line that is nearly full passes its rating before its section
 /// reaches the floor. Such a section reads lower, so that it reaches the floor first.
 fn margin(model: &Model, part: &Part) -> f64 {
-    let mut margin = 1.0_f64;
+    let (mut lowest_pu, mut fullest) = (f64::INFINITY, 0.0_f64);
     for &(bus, by) in &part.buses {
         let (link, voltage_pu) = (&model.circuit.links[by.unwrap_or(part.entry)], model.voltages[bus]);
         let loading = model.flows_with_losses[bus].norm() / voltage_pu / link.kva;
         if loading <= 1.0 {
-            margin = margin.min(model.floor_pu / (voltage_pu * (loading * OVERLOAD_MARGIN).min(1.0)));
+            fullest = fullest.max(loading * OVERLOAD_MARGIN).min(1.0);
+        }
+        if model.circuit.nodes[bus].load != Complex64::ZERO {
+            lowest_pu = lowest_pu.min(voltage_pu);
         }
     }
-    margin
+    let reading_pu = if lowest_pu.is_finite() { lowest_pu } else { model.voltages[part.buses[0].0] };
+    (model.floor_pu / (reading_pu * fullest)).min(1.0)
 }
 
-/// A source in the grid keeps its voltage. So each breaker that can pick up load takes the impedance behind its
-/// busbar, with a ratio that undoes it under normal load.
+/// A source in the grid keeps its voltage, and a real busbar sags under the load that it picks up. So each breaker
+/// on the way to a tie takes the impedance behind its busbar, with a ratio that undoes that under normal load. The
+/// ratio also takes off the most that the other breakers' transfers can.
 fn add_sags(model: &Model, legs: &mut [Leg]) {
     let Model { circuit, stations, flows_with_losses: flows, .. } = model;
-    for (station, _) in stations.sources.iter().zip(model.sags_pu()).filter(|&(_, sag)| sag > LEAST_SAG_PU) {
-        let z = station.feed.z();
-        for &bus in &station.buses {
-            for (index, link) in circuit.links_at(bus).filter(|&(index, _)| model.routes[index]) {
-                let far = link.across(bus);
-                let lost = link.leg_from(bus).reversed().z * flows[far].norm_sqr()
-                    / model.voltages[far].powi(2)
-                    / 1e3;
-                let flow = if link.closed { flows[far] + lost } else { Complex64::ZERO };
-                let sent_pu = model.voltages[bus];
-                let sag = Leg { z, gain: sent_pu / voltage_beyond(sent_pu, z, flow).max(LEAST_PU) };
-                legs[index] = if bus == link.ends[0] {
-                    sag.then(legs[index])
-                } else {
-                    legs[index].then(sag.reversed())
-                };
-            }
+    let within_reach = within_reach(model);
+    for (station, most_pu) in
+        stations.sources.iter().zip(model.sags_pu()).filter(|&(_, sag)| sag > LEAST_SAG_PU)
+    {
+        let load: Complex64 = station.buses.iter().map(|&bus| flows[bus]).sum();
+        let links =
+            station.buses.iter().flat_map(|&bus| circuit.links_at(bus).map(move |(index, _)| (bus, index)));
+        let breakers: Vec<(usize, usize)> = links.filter(|&(_, index)| model.routes[index]).collect();
+        for &(bus, index) in &breakers {
+            let (link, sent_pu) = (&circuit.links[index], model.voltages[bus]);
+            let others = breakers.iter().filter(|it| it.1 != index).filter_map(|it| within_reach.get(&it.1));
+            let feeders: BTreeSet<usize> = others.flatten().copied().collect();
+            let more: Complex64 = feeders.into_iter().map(|first| flows[first]).sum();
+            let others_pu = if more == Complex64::ZERO { 0.0 } else { station.feed.sag_pu(load, more) };
+            // If the others can fill the station, this one can add nothing.
+            let z = if most_pu - others_pu > LEAST_SAG_PU { station.feed.z() } else { Complex64::ZERO };
+            let far = link.across(bus);
+            let lost =
+                link.leg_from(bus).reversed().z * flows[far].norm_sqr() / model.voltages[far].powi(2) / 1e3;
+            let flow = if link.closed { flows[far] + lost } else { Complex64::ZERO };
+            let gain = (sent_pu - others_pu).max(LEAST_PU) / voltage_beyond(sent_pu, z, flow).max(LEAST_PU);
+            let sag = Leg { z, gain };
+            legs[index] =
+                if bus == link.ends[0] { sag.then(legs[index]) } else { legs[index].then(sag.reversed()) };
         }
     }
+}
+
+/// For each breaker's link, the feeders of other stations that it is tied to, each by its first bus.
+fn within_reach(model: &Model) -> HashMap<usize, Vec<usize>> {
+    let Model { circuit, tree, .. } = model;
+    let mut heads: Vec<&Part> = vec![];
+    for part in &tree.parts {
+        heads.push(part.parent.section().map_or(part, |parent| heads[parent]));
+    }
+    let mut within_reach: HashMap<usize, Vec<usize>> = HashMap::new();
+    for (tie, link) in circuit.links.iter().enumerate().filter(|(_, link)| !link.closed) {
+        let Some([a, b]) = tree.ends_of(link) else { continue };
+        for (near, far) in [(a, b), (b, a)] {
+            let (station, breaker) = match near {
+                End::Source(station) => (station, tie),
+                End::Section(part) => (heads[part].source, heads[part].entry),
+            };
+            let feeder = far.section().map(|part| heads[part]).filter(|head| head.source != station);
+            within_reach.entry(breaker).or_default().extend(feeder.map(|head| head.buses[0].0));
+        }
+    }
+    within_reach
 }
