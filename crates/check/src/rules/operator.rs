@@ -217,7 +217,7 @@ impl Operator {
         let (bar, guards): (State, &[Request]) = match (asked.kind, asked.section) {
             (Request::Close | Request::Release, _) => (State::Held(by), &[Request::Open]),
             (Request::Untag, Some(section)) => (State::Tagged(section), &[Request::Tag]),
-            (Request::AutomationOn | Request::Approve, _) => (
+            (Request::AutomationOn | Request::AutomationOff | Request::AdviseOnly | Request::Approve, _) => (
                 State::AutomationOff(world.circuit.feeder(by)),
                 &[Request::AutomationOff, Request::AdviseOnly],
             ),

@@ -10,6 +10,7 @@ use crate::signal::WaveKind;
 use crate::situation::{Approval, Situation};
 use crate::waits::{APPROVAL_LASTS, NEWS_PATIENCE, ms};
 use larkspur_grid::{EdgeIx, Side};
+use larkspur_interlock::Stance;
 use larkspur_mesh::{Automation, OrderId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -185,7 +186,9 @@ impl Readied {
 
     /// A side is still dark as it was then, and neither has gone dark or been repaired since.
     fn covers(&self, at: &Situation) -> bool {
-        let mut dark = Side::BOTH.into_iter().filter(|&side| !at.is_live(side)).peekable();
+        // Until it has opened, a switch has one voltage, so either sensor serves for both sides.
+        let counts = |side: Side| at.stance() == Stance::Open || !at.reading.sides[side].voltage_failed;
+        let mut dark = Side::BOTH.into_iter().filter(|&side| !at.is_live(side) && counts(side)).peekable();
         dark.peek().is_some() && dark.all(|side| self.is_as_it_was(at, side))
     }
 

@@ -80,6 +80,13 @@ impl Protections {
                 Automation::AdviseOnly => (self.mode, Why::AdviseOnly(at.name())),
                 _ => (self.mode, Why::AutomationOff(at.name())),
             },
+            // Each of these allows something that the other forbids.
+            Order::Automation(false) if at.reading.automation == Automation::AdviseOnly => {
+                (self.mode, Why::AdviseOnly(at.name()))
+            }
+            Order::AdviseOnly if at.reading.automation == Automation::Off => {
+                (self.mode, Why::AutomationOff(at.name()))
+            }
             _ => return None,
         };
         last_set.may_be_after(asked).then_some(why)

@@ -205,15 +205,20 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(S
         Instruction::Automation { mode: Mode::Off, of } => to_switch(of, Order::Automation(false)),
         Instruction::Automation { mode: Mode::Advise, of } => to_switch(of, Order::AdviseOnly),
         Instruction::Approve(of) => to_switch(of, Order::Approve),
-        Instruction::Tag(of) => of.give(&mut console, |side| Order::HotLine(side, true)),
-        Instruction::Untag(of) => of.give(&mut console, |side| Order::HotLine(side, false)),
-        Instruction::Repaired { of, .. } => of.give(&mut console, Order::Repaired),
+        Instruction::Tag(of) => of.give(console, |side| Order::HotLine(side, true)),
+        Instruction::Untag(of) => of.give(console, |side| Order::HotLine(side, false)),
+        Instruction::Repaired { of, .. } => of.give(console, Order::Repaired),
     }?;
     Ok((text_or_json(&report, json), report.done))
 }
 
 impl SectionOrder {
-    fn give(&self, console: &mut Console, order: fn(Side) -> Order) -> Result<OrdersReport, Error> {
-        console.order_for_section(&self.section, self.at.as_deref(), self.id.or_fresh(), order)
+    fn give(&self, console: Console, order: fn(Side) -> Order) -> Result<OrdersReport, Error> {
+        console.repeating(self.id.id.is_some()).order_for_section(
+            &self.section,
+            self.at.as_deref(),
+            self.id.or_fresh(),
+            order,
+        )
     }
 }

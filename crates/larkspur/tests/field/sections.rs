@@ -5,6 +5,7 @@ use larkspur_grid::Side;
 use larkspur_lab::{Sensor, Strike};
 use larkspur_node::inquiry::Testimony;
 use larkspur_node::operator::{Client, Roster};
+use larkspur_node::port::DiskFault;
 use serde_json::json;
 use std::time::Duration;
 
@@ -102,4 +103,44 @@ fn any_voltage_beats_none_and_no_tag_needs_every_member() {
     assert_eq!((whole.live(), whole.faulted(), whole.tagged()), (Some(true), Some(false), Some(false)));
     let part = Testimony::new("n2", [("N1", None), ("T", Some(&tie))]);
     assert_eq!((part.live(), part.faulted(), part.tagged()), (Some(false), None, None));
+}
+
+#[test]
+fn a_report_with_a_given_id_is_not_sent_while_a_member_that_may_know_it_is_unheard() {
+    let mut rack = Rack::up();
+    assert_eq!(rack.order("repaired n2 --id 7 --at N1"), "done");
+    rack.kill("N1");
+    let (status, text) = rack.larkspur("ask fleet repaired n2 --id 7");
+    assert!(status == 2 && text.contains("nothing was sent"), "{text}");
+    assert_eq!(rack.order("repaired n2"), "done");
+}
+
+#[test]
+fn a_repeated_tag_waits_for_the_slow_member_that_took_it() {
+    let rack = Rack::up();
+    assert_eq!([rack.order("tag n2 --id 7"), rack.order("untag n2")], ["done"; 2]);
+    rack.signal("N1", "STOP");
+    let mut repeat = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"));
+    let repeat = repeat.arg("ask").arg(rack.fleet()).args(["tag", "n2", "--id", "7"]);
+    let repeat = repeat.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    rack.signal("N1", "CONT");
+    assert_eq!(String::from_utf8(repeat.wait_with_output().unwrap().stdout).unwrap(), "N1: done.\n");
+}
+
+#[test]
+fn untag_waits_for_no_disk_of_a_member_without_a_tag() {
+    let rack = Rack::up();
+    assert_eq!(rack.order("tag n2 --at N1"), "done");
+    rack.set_disk("T", DiskFault { delay: Duration::from_secs(600), ..DiskFault::default() });
+    assert_eq!(rack.order("untag n2"), "done");
+}
+
+#[test]
+fn on_a_slow_disk_a_tag_is_not_told_done_before_its_id_is_logged() {
+    let rack = Rack::up();
+    rack.set_disk("N1", DiskFault { delay: Duration::from_secs(2), ..DiskFault::default() });
+    let began = std::time::Instant::now();
+    assert_eq!(rack.order("tag n2 --at N1"), "done");
+    assert!(began.elapsed() >= Duration::from_secs(2));
 }

@@ -63,3 +63,14 @@ fn untag_is_not_done_while_a_recloser_keeps_its_copy() {
     let text = String::from_utf8(untag.stdout).unwrap();
     assert!(untag.status.code() == Some(1) && text.contains("keeps its copy"), "{text}");
 }
+
+#[test]
+fn a_batchs_open_waits_for_no_dead_controller_that_it_is_not_for() {
+    let cluster = Cluster::up(&["--no-web"]);
+    cluster.strike(json!({"do": "kill", "switch": "T"}));
+    let at_ms = soon(&cluster);
+    let mut calls = [call(at_ms, "open", "T", 1), call(at_ms, "untag", "", 2), call(at_ms, "open", "N1", 3)];
+    calls.iter_mut().for_each(|call| call["wait_ms"] = json!(5000));
+    batch(&cluster, &calls, Stdio::null());
+    cluster.await_records(1, json!({"ev": "served", "by": "N1", "do": "open"}));
+}

@@ -32,6 +32,7 @@ use std::time::Duration;
 pub struct Console {
     roster: Arc<Roster>,
     client: Client,
+    may_repeat: bool,
 }
 
 impl Console {
@@ -41,7 +42,7 @@ impl Console {
     }
 
     pub fn new(roster: Arc<Roster>, patience: Duration) -> Result<Self, Error> {
-        Ok(Self { client: Client::new(roster.contacts(), patience)?, roster })
+        Ok(Self { client: Client::new(roster.contacts(), patience)?, roster, may_repeat: false })
     }
 
     /// Names whoever gives its orders, for the operations log.
@@ -59,6 +60,12 @@ impl Console {
     /// These are dropped once its order has its place in the queue, so that another console's can follow.
     pub fn holding(mut self, turns: Vec<Sender<()>>) -> Self {
         self.client.hold_turns(turns);
+        self
+    }
+
+    /// Says that its orders' ids may have been given before, by a caller whose first asking is not known.
+    pub fn repeating(mut self, may_repeat: bool) -> Self {
+        self.may_repeat = may_repeat;
         self
     }
 

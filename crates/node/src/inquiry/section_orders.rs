@@ -10,6 +10,10 @@ use larkspur_grid::{Reason, Side};
 use larkspur_mesh::{Order, OrderId, Refusal, Tag};
 use std::time::{Duration, Instant};
 
+/// How long the others are waited for once the answers in hand would do. It allows for one repeat.
+const STRAGGLERS_WAIT: Duration = Duration::from_millis(250);
+/// The same where one of them may know the id. It outlasts the latest datagram that the promises allow for.
+const REPEAT_WAIT: Duration = Duration::from_millis(1500);
 /// How long a recloser has to hear that the tags are gone, and to lift its copy.
 const COPY_LIFTS_IN: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -88,12 +92,24 @@ impl Console {
             .iter()
             .min_by_key(|witness| !witness.status.ready)
             .ok_or_else(|| self.unheard(&canvass.round, section, &canvass.round.contacts[0].id))?;
+        let is_known = testimony.witnesses.iter().any(|witness| canvass.is_repeat_at(witness) == Some(true));
+        let unheard = testimony.silent.iter().chain(&testimony.unasked).next();
+        if let Some(unheard) =
+            unheard.filter(|_| self.may_repeat && !is_known && !order(first.side).is_guard())
+        {
+            return Err(Error::Invalid(format!(
+                "nothing was sent: {unheard:?} was not heard, and may have taken id {} before. If this is a new order, \
+                 leave out --id or use --at",
+                id.0
+            )));
+        }
         let recipients = canvass.recipients(&testimony, |witness| match order(witness.side) {
             // One whose sensor reads dark by mistake would keep the word for the next fault.
             Order::Repaired(_) => testimony.live() != Some(true) || witness.voltage() == Some(true),
             _ => witness.id == first.id,
         });
-        let outcomes = self.give(&canvass, &recipients, |answer| *answer == Answer::Order(Outcome::Done));
+        let outcomes =
+            self.give(&canvass, &recipients, |answers| answers.contains(&Some(Answer::Order(Outcome::Done))));
         let rank = |(_, outcome): &(&Witness, Option<Outcome>)| match outcome {
             Some(Outcome::Done) => 0,
             None => 1,
@@ -122,7 +138,13 @@ impl Console {
             )));
         }
         let recipients = canvass.recipients(&before, |_| true);
-        let outcomes = self.give(&canvass, &recipients, |_| false);
+        // A member with no tag only has to remember the id.
+        let outcomes = self.give(&canvass, &recipients, |answers| {
+            recipients
+                .iter()
+                .zip(answers)
+                .all(|(witness, answer)| answer.is_some() || !is_own(witness.says().tag))
+        });
         let round = self.await_copies(section)?;
         let after = round.testimony(section);
         let mut reports = Vec::new();
@@ -133,7 +155,7 @@ impl Console {
                 recipients.iter().position(|it| it.id == witness.id).map(|place| outcomes[place].clone());
             let has_had_own = is_own(witness.says().tag) || is_own(tag);
             reports.push(match answer {
-                Some(None) => return Err(self.lost_at(&canvass, witness)),
+                Some(None) if has_had_own => return Err(self.lost_at(&canvass, witness)),
                 Some(Some(Outcome::Done)) if is_own(tag) => {
                     let detail = Some("A tag that was hung after this order still hangs here.".to_owned());
                     OrderReport { detail, ..canvass.report(witness, Outcome::Done) }
@@ -165,8 +187,9 @@ impl Console {
     ) -> Result<Canvass<'a>, Error> {
         let (asked, contacts) = (self.client.first_asked(), self.boundary(section)?);
         let calls: Vec<_> = contacts.iter().map(|contact| (contact, Request::Canvass(id))).collect();
+        let rest_within = (!needs_all).then_some(if self.may_repeat { REPEAT_WAIT } else { STRAGGLERS_WAIT });
         let (mut statuses, mut taken) = (Vec::new(), Vec::new());
-        for (contact, answer) in contacts.iter().zip(self.client.ask_each(&calls, asked, |_| !needs_all)) {
+        for (contact, answer) in contacts.iter().zip(self.client.ask_each(&calls, asked, |_| rest_within)) {
             let Some(Answer::Canvass(status, known)) = answer else {
                 statuses.push(None);
                 continue;
@@ -181,14 +204,17 @@ impl Console {
         &mut self,
         canvass: &Canvass,
         to: &[Witness],
-        would_do: fn(&Answer) -> bool,
+        would_do: impl Fn(&[Option<Answer>]) -> bool,
     ) -> Vec<Option<Outcome>> {
         let call = |witness| {
             let contact = canvass.contact(witness);
             let side = contact.side_at(canvass.section).expect("the roster has it on the boundary");
             (contact, Request::Order(canvass.id, (canvass.order)(side)))
         };
-        let answers = self.client.ask_each(&to.iter().map(call).collect::<Vec<_>>(), canvass.asked, would_do);
+        let answers =
+            self.client.ask_each(&to.iter().map(call).collect::<Vec<_>>(), canvass.asked, |answers| {
+                would_do(answers).then_some(STRAGGLERS_WAIT)
+            });
         let outcome = |answer| if let Some(Answer::Order(outcome)) = answer { Some(outcome) } else { None };
         answers.into_iter().map(outcome).collect()
     }

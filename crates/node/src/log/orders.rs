@@ -27,6 +27,8 @@ pub struct OrderLog {
     unwritten: VecDeque<OrderRecord>,
     /// Orders whose `Taken` has yet to be synced, and since when.
     waiting: VecDeque<(OrderId, Order, Time)>,
+    /// Guards that have gone ahead of a record which is only slow.
+    ahead: Vec<OrderId>,
     turns: VecDeque<Turn>,
     retry_at: Time,
 }
@@ -39,8 +41,8 @@ impl OrderLog {
         bell: Option<Bell>,
     ) -> Result<(Self, Vec<OrderRecord>), Error> {
         let (log, earlier) = Log::open(directory, owner, usize::MAX, bell)?;
-        let (unwritten, waiting, turns) = Default::default();
-        Ok((Self { log, unwritten, waiting, turns, retry_at: Time(0) }, earlier))
+        let (unwritten, waiting, ahead, turns) = Default::default();
+        Ok((Self { log, unwritten, waiting, ahead, turns, retry_at: Time(0) }, earlier))
     }
 
     pub fn push(&mut self, record: OrderRecord, now: Time) {
@@ -49,6 +51,7 @@ impl OrderLog {
             self.unwritten.pop_front();
         }
         self.unwritten.push_back(record);
+        self.ahead.retain(|&id| !matches!(record, OrderRecord::Served(served, _) if served == id));
         let OrderRecord::Taken(id, order) = record else { return };
         self.retry_at = now;
         if self.log.is_read() || order.is_guard() {
@@ -74,6 +77,7 @@ impl OrderLog {
             self.turns.extend(self.log.take_read_late().map(Turn::Recall));
             match (ended.is_synced, ended.record) {
                 (true, Some(OrderRecord::Taken(id, order))) => {
+                    self.ahead.retain(|&other| other != id);
                     if self.waiting.pop_front_if(|(first, ..)| *first == id).is_some() {
                         self.turns.push_back(Turn::Act(id, order));
                     }
@@ -82,6 +86,7 @@ impl OrderLog {
                 (false, record) => {
                     record.into_iter().for_each(|record| self.unwritten.push_front(record));
                     self.retry_at = now + RETRY_GAP;
+                    self.ahead.clear();
                     self.turns.extend(self.waiting.drain(..).map(|(id, order, _)| without_log(id, order)));
                 }
             }
@@ -90,9 +95,15 @@ impl OrderLog {
         self.waiting.retain(|&(id, order, since)| {
             let is_overdue = order.is_guard() && since + GUARD_PATIENCE <= now;
             self.turns.extend(is_overdue.then_some(Turn::Act(id, order)));
+            self.ahead.extend(is_overdue.then_some(id));
             !is_overdue
         });
         self.turns.pop_front()
+    }
+
+    /// The order has been acted on, and a restart would still forget its id.
+    pub fn is_ahead(&self, id: OrderId) -> bool {
+        self.ahead.contains(&id)
     }
 
     fn has_job(&self) -> bool {

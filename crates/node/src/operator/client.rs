@@ -15,8 +15,6 @@ use std::time::Duration;
 
 /// How many controllers are asked at once, so that their answers fit in the socket's buffer.
 const CALLS_AT_ONCE: usize = 64;
-/// How long the others are waited for once an answer has come that would do. It allows for one repeat.
-const STRAGGLERS_WAIT: Duration = Duration::from_millis(250);
 
 pub struct Client {
     socket: UdpSocket,
@@ -80,17 +78,17 @@ impl Client {
         patience: Duration,
     ) -> Vec<Option<Answer>> {
         let calls: Vec<_> = contacts.iter().map(|&contact| (contact, request)).collect();
-        self.exchange(&calls, self.first_asked(), patience, |_| false)
+        self.exchange(&calls, self.first_asked(), patience, |_| None)
     }
 
-    /// Makes the calls at once. It doesn't wait long for the rest once it has an answer that `would_do`.
+    /// Makes the calls at once. Given the answers so far, `rest_within` may say how much longer to wait for the others.
     pub(crate) fn ask_each(
         &mut self,
         calls: &[(&Contact, Request)],
         asked: FirstAsked,
-        would_do: impl Fn(&Answer) -> bool,
+        rest_within: impl Fn(&[Option<Answer>]) -> Option<Duration>,
     ) -> Vec<Option<Answer>> {
-        self.exchange(calls, asked, self.patience, would_do)
+        self.exchange(calls, asked, self.patience, rest_within)
     }
 
     fn exchange(
@@ -98,7 +96,7 @@ impl Client {
         calls: &[(&Contact, Request)],
         asked: FirstAsked,
         patience: Duration,
-        would_do: impl Fn(&Answer) -> bool,
+        rest_within: impl Fn(&[Option<Answer>]) -> Option<Duration>,
     ) -> Vec<Option<Answer>> {
         let mut answers = vec![None; calls.len()];
         let mut unasked = calls.iter().enumerate();
@@ -129,12 +127,10 @@ impl Client {
             let Ok(length) = self.socket.recv(&mut datagram) else { continue };
             let (answered, now) = (self.switchboard.receive(&datagram[..length]), clock::steady());
             if let Some((call, answer)) = answered {
-                if would_do(&answer) {
-                    ends_at = ends_at.min(now + STRAGGLERS_WAIT);
-                }
                 if let Some(it) = waiting.remove(&call) {
                     answers[it.place] = Some(answer);
                 }
+                ends_at = rest_within(&answers).map_or(ends_at, |wait| ends_at.min(now + wait));
                 continue;
             }
             for (&call, it) in &mut waiting {

@@ -89,6 +89,10 @@ impl Disk {
         })
     }
 
+    pub fn is_order_ahead(&self, id: OrderId) -> bool {
+        self.orders.is_ahead(id)
+    }
+
     pub fn wall_clock_us(&self) -> u64 {
         self.moves.wall_clock_us()
     }

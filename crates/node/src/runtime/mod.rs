@@ -17,7 +17,7 @@ use crate::{Error, Launch, clock, random};
 use disk::{Disk, Logged};
 use larkspur_grid::{CellIx, Key};
 use larkspur_mesh::{
-    Action, Boot, Controller, Entry, Event, Incarnation, MAX_DATAGRAM, Protocol, Reading, Secret,
+    Action, Boot, Controller, Entry, Event, Incarnation, MAX_DATAGRAM, OrderId, Protocol, Reading, Secret,
     SensorFault, Time,
 };
 use relatch::Boundaries;
@@ -34,6 +34,8 @@ const BATCH: usize = 64;
 const RING_AGAIN: Duration = Duration::from_millis(25);
 /// The sensors are read at least this often, whatever becomes of the gear's doorbells.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+/// The longest that an answer waits for its order's record. With one more sleep it is still within 5 s.
+const RECORD_PATIENCE: Duration = Duration::from_millis(3500);
 /// A step that is later than this has followed a pause.
 const PAUSE: Duration = Duration::from_millis(250);
 
@@ -66,6 +68,8 @@ struct Node<P: Protocol> {
     disk: Disk,
     boundaries: Boundaries,
     desk: Desk,
+    /// Orders that are done, and whose answers wait for their records.
+    untold: Vec<OrderId>,
     reporter: Reporter,
     faulted: BTreeSet<CellIx>,
     wrong_sensors: Vec<SensorFault>,
@@ -133,6 +137,7 @@ impl<P: Protocol> Node<P> {
             boundaries,
             desk: Desk::new(key, sections, links.operator_secret, incarnation, orders),
             reporter,
+            untold: Vec::new(),
             faulted: BTreeSet::new(),
             wrong_sensors: Vec::new(),
             ignored_datagrams: 0,
@@ -269,6 +274,7 @@ impl<P: Protocol> Node<P> {
             Event::Cleared(cell) => drop(self.faulted.remove(cell)),
             Event::Sensor(fault, true) => self.wrong_sensors.push(*fault),
             Event::Sensor(fault, false) => self.wrong_sensors.retain(|wrong| wrong != fault),
+            Event::Served(id, Ok(())) if self.disk.is_order_ahead(*id) => self.untold.push(*id),
             Event::Served(id, result) => self.desk.handle_served(now, *id, result),
             _ => {}
         }
@@ -276,6 +282,13 @@ impl<P: Protocol> Node<P> {
     }
 
     fn serve_operators(&mut self, now: Time, reading: Reading) {
+        for id in std::mem::take(&mut self.untold) {
+            if self.disk.is_order_ahead(id) && now - self.desk.asked(id).latest < RECORD_PATIENCE {
+                self.untold.push(id);
+            } else {
+                self.desk.handle_served(now, id, &Ok(()));
+            }
+        }
         self.disk.log_orders(&mut self.desk.unlogged, now);
         for (caller, question) in std::mem::take(&mut self.desk.questions) {
             self.answer(now, reading, caller, question);

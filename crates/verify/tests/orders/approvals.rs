@@ -60,3 +60,15 @@ fn an_approval_with_automation_off_is_refused() {
     let story = run(&line(3), "0 automation_off A1; 1000 fault a1; 5000 approve A1");
     assert_eq!(story.answers[1], "A1 approve: held_open");
 }
+
+#[test]
+fn a_switch_with_one_failed_voltage_sensor_opens_on_an_approval() {
+    for (section, fault, restored) in
+        [("a2", "a2", "A1 closed"), ("a1", "a2", "A1 closed"), ("a2", "a1", "T closed")]
+    {
+        let sensor = format!(r#"500 dead_voltage_sensor A2 {{"section":"{section}","known":true}}"#);
+        let story =
+            run(&line(2), &format!("0 advise_only A1; {sensor}; 2000 fault {fault}; 6000 approve A1"));
+        assert_eq!(story.moves_from(0.0), ["A2 open", restored]);
+    }
+}

@@ -51,3 +51,14 @@ fn a_delayed_approval_covers_no_later_outage() {
     let story = run(&line(3), r#"0 advise_only A1; 3000 fault a2; 5000 approve A1 {"age_ms":3000}"#);
     assert_eq!(story.moves_from(0.0), NONE);
 }
+
+#[test]
+fn automation_off_and_advise_only_replace_each_other_only_in_the_order_of_their_asking() {
+    for [first, second] in [["automation_off", "advise_only"], ["advise_only", "automation_off"]] {
+        let story = run(
+            &line(3),
+            &format!(r#"2000 {second} A1; 4000 {first} A1 {{"age_ms":3000}}; 6000 {first} A1"#),
+        );
+        assert_eq!(story.answers[1..], [format!("A1 {first}: held_open"), format!("A1 {first}: done")]);
+    }
+}

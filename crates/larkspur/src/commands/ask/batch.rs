@@ -23,6 +23,9 @@ const CLOCK_SAMPLES: usize = 30;
 /// A call that is later than this is not made, so that an overloaded machine can't draw the run out.
 const LATEST_CALL_MS: f64 = 5000.0;
 
+/// After this an order goes out of turn. Its date still keeps it from undoing a later one.
+const SHARED_TURN_WAIT: Duration = Duration::from_millis(500);
+
 #[derive(Deserialize, Serialize)]
 struct Call {
     at_ms: f64,
@@ -69,20 +72,28 @@ impl Call {
 
 /// Keeps the orders to each controller in the order of the calls, though each has a thread of its own.
 #[derive(Default)]
-struct Turns<'a>(HashMap<&'a str, Receiver<()>>);
+struct Turns<'a>(HashMap<&'a str, Earlier>);
+
+struct Earlier {
+    /// It ends when that order has been queued or given up.
+    is_over: Receiver<()>,
+    /// One of the two orders is for other controllers too, so it may be waiting for a dead one.
+    is_shared: bool,
+}
 
 struct Turn {
-    /// Each ends when an earlier order has been queued or given up.
-    after: Vec<Receiver<()>>,
+    after: Vec<Earlier>,
     held: Vec<Sender<()>>,
 }
 
 impl<'a> Turns<'a> {
     fn next(&mut self, controllers: Vec<&'a str>) -> Turn {
         let mut turn = Turn { after: Vec::new(), held: Vec::new() };
+        let is_shared = controllers.len() > 1;
         for controller in controllers {
-            let (held, awaited) = channel();
-            turn.after.extend(self.0.insert(controller, awaited));
+            let (held, is_over) = channel();
+            let earlier = self.0.insert(controller, Earlier { is_over, is_shared });
+            turn.after.extend(earlier.map(|it| Earlier { is_shared: it.is_shared || is_shared, ..it }));
             turn.held.push(held);
         }
         turn
@@ -133,11 +144,18 @@ pub fn run(cluster: &Path, name: OperatorName) -> miette::Result<ExitCode> {
     let (made, output_error) = (AtomicUsize::new(0), OnceLock::new());
     let make = |call: &Call, asked: FirstAsked, turn: Turn| {
         let (sent, began) = (clock.earliest(), Instant::now());
-        turn.after.iter().for_each(|earlier| _ = earlier.recv());
+        for Earlier { is_over, is_shared } in &turn.after {
+            let most = if *is_shared { SHARED_TURN_WAIT } else { Duration::from_millis(call.wait_ms) };
+            let _ = is_over.recv_timeout(most.saturating_sub(began.elapsed()));
+        }
         let patience = Duration::from_millis(call.wait_ms).saturating_sub(began.elapsed());
         let Ok(console) = Console::new(roster.clone(), patience) else { return };
         made.fetch_add(1, Relaxed);
-        let (reply, error) = match put(console.signed(name).dated(asked).holding(turn.held), call) {
+        let answer = match patience.is_zero() && !turn.after.is_empty() {
+            true => Err(Error::Invalid("not sent: its time ran out behind an earlier order".into())),
+            false => put(console.signed(name).dated(asked).repeating(true).holding(turn.held), call),
+        };
+        let (reply, error) = match answer {
             Ok(reply) => (Some(reply), None),
             Err(error) => (None, Some(error.to_string())),
         };
