@@ -21,7 +21,7 @@ sound=(--without blind,flag_reset,dead_voltage_sensor)
 "$model" search "${sound[@]}" --choices 3 --grid one-tie
 "$model" search "${sound[@]}" --choices 1 --deviations 1 --after 150 --seeds 6 --grid one-tie
 "$model" walk "${sound[@]}" --seeds 20000
-# docs/model-check.md says what is known to break outside this.
 "$model" walk --without second_fault,reclose,source_off,dead_voltage_sensor --seeds 5000
+"$model" walk --seeds 3000
 
 scripts/mutate.py

@@ -17,7 +17,8 @@ The same holds for a fault that goes by itself just before an outage, or just be
 fault in 6 of 2,000 `sensors` runs.
 
 **What the checker allows.** One wrong flag, so one more close and that outage's deadlines, if a current ended within 20 ms before its outage or before the
-end of the current that took it over. A fault that goes by itself has 40 ms before another's begins, since each can be polled late. A short current that took over no
+end of the current that took it over. A current that has only just begun is polled late, so it counts as lasting 20 ms, and a fault that goes by itself has 40 ms before another's begins.
+The model check added that, and a whole new current within 20 ms of an opening that ended another: 5 walks in 112,000. A short current that took over no
 other is excused nothing: the indicator latches it. The withdrawn wording excused any current under 20 ms, or under twice the driver's precision.
 
 A first draft gave this an excuse of its own, on the fault. It then needed a branch in five rules, and still missed some. A wrong flag already had them all.

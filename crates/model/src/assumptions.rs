@@ -17,10 +17,8 @@ pub struct UnderWay {
 pub fn may_happen(action: Action, circuit: &Circuit, trace: &Trace, under_way: &UnderWay) -> bool {
     let has_fault_current = circuit.armed().next().is_some();
     let has_reset_a_flag = |switch| {
-        trace.has_event(|event| event == Action::FlagReset { switch })
-            || trace.records.iter().any(|record| matches!(record.ev, Ev::Cleared { by, .. } if by == switch))
+        trace.records.iter().any(|record| matches!(record.ev, Ev::Cleared { by, .. } if by == switch))
     };
-    let has_lost_memos = |by| trace.has_event(|event| loses_memos(event) && event.subject() == by);
     match action {
         // In the contract this ends the hold, so a close from before the pull would be no wrong.
         Action::Release { switch } => !under_way.closes.contains(&switch),
@@ -32,7 +30,6 @@ pub fn may_happen(action: Action, circuit: &Circuit, trace: &Trace, under_way: &
         Action::Kill { switch, .. } if loses_memos(action) => {
             !has_reset_a_flag(switch) && !under_way.has_loans
         }
-        Action::FlagReset { switch } => !has_lost_memos(switch) && !has_fault_current,
         Action::Blind { .. } => !has_fault_current,
         _ => true,
     }

@@ -67,6 +67,8 @@ struct Overtaken {
     switch: usize,
     /// When its flag failed, if it did.
     failed_at: Option<f64>,
+    /// The latest that a poll can have dated its end. One that had only just begun is found late.
+    seen_until: f64,
     /// The faults that took the current over.
     nearer: Vec<usize>,
     faults: Vec<usize>,
@@ -88,6 +90,8 @@ pub struct Causes {
     overtaken: Vec<Overtaken>,
     /// Currents whose fault went by itself. Such a record is wrong if no poll can have found the line live without it.
     burnt_out: Vec<Overtaken>,
+    /// A switch whose current the last outage ended, and when.
+    last_cut: Option<(usize, f64)>,
 }
 
 impl Causes {
@@ -191,6 +195,13 @@ impl Causes {
                 .collect(),
         });
         self.blur(now, POLL_MS);
+        // A new fault's whole current has followed within a poll of that one's end.
+        let is_new = |since: f64| {
+            change.stopped.iter().any(|fault| circuit.faults[fault].first_current >= Some(since))
+        };
+        let hidden_by = self.last_cut.filter(|&(_, at)| now < at + POLL_MS && is_new(at));
+        self.outages[outage].wrong_flags.extend(hidden_by);
+        self.last_cut = change.currents_ended.first().map(|&(switch, _)| (switch, now)).or(self.last_cut);
         self.overtaken.retain(|one| one.at + TRIP_MS >= now);
         let went_dark = |one: &mut Overtaken| {
             grid.ends(one.switch)
@@ -217,12 +228,14 @@ impl Causes {
             // Its start may be polled late too.
             self.blur(now, 2.0 * POLL_MS);
         }
-        for &(switch, _) in &change.currents_ended {
+        for &(switch, began) in &change.currents_ended {
+            let seen_until = now.max(began + POLL_MS);
             let (failed_at, faults) = (history.secretly_blind_since(switch), change.stopped.clone());
             self.overtaken.push(Overtaken {
                 at: now,
                 switch,
                 failed_at,
+                seen_until,
                 nearer: change.drawing.clone(),
                 faults,
             });
@@ -235,6 +248,7 @@ impl Causes {
             at: now,
             switch,
             failed_at: Some(now),
+            seen_until: now,
             nearer: Vec::new(),
             faults: vec![section],
         });
@@ -242,7 +256,7 @@ impl Causes {
 
     /// A current that ended within a poll of this outage or new current seems to have lasted until it: one wrong flag.
     fn blur(&mut self, now: f64, burnt_out_ms: f64) {
-        if let Some(last) = self.overtaken.last_mut().filter(|last| now < last.at + POLL_MS) {
+        if let Some(last) = self.overtaken.last_mut().filter(|last| now < last.seen_until + POLL_MS) {
             last.failed_at.get_or_insert(last.at);
             last.faults.append(&mut last.nearer);
         }

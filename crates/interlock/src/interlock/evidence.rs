@@ -192,7 +192,10 @@ impl Interlock {
         let last_voltage = self.sections[side].since_change.last_voltage;
         let last_voltage = last_voltage.filter(|&it| !memo.located || it != LastVoltage::UNDISTURBED);
         let is_disproved = |age: Age| last_voltage.is_some_and(|it| it.disproves(age));
-        record.seen.take_if(|&mut (flag, age)| flag == Flag::Into && is_disproved(age));
+        let has_been_live_since = |age: Age| !memo.located || age.spells > 0;
+        record
+            .seen
+            .take_if(|&mut (flag, age)| flag == Flag::Into && is_disproved(age) && has_been_live_since(age));
         record.missed_into.take_if(|age| is_disproved(*age));
         let beyond = self.sections[side.other()].since_change.last_voltage;
         record.missed_out_of.take_if(|age| beyond.or(last_voltage).is_some_and(|it| it.disproves(*age)));
