@@ -7,6 +7,9 @@ beside its neighbour's. My tests of every mix of lags had asserted each record's
 
 **Fix.** When the event is whole, the counters say how many live spells it had, and the polls how many currents. If every spell had one, the record is dated to the last.
 
+That was not all. With every round at 90 ms, 2 in 90 still located a healthy section. Where the reset of the indicator met the reclose, the pickup had no direction, was aged in the same way,
+and my correction inherited its age. And with slow polls a second shot can hide wholly behind an indicator that is still lit. That is now a doubt beside the older record.
+
 **Not proved.** The wrong verdicts came back when I took the fix out. The close onto the fault did not, in six tries, so I have not shown that this was its cause.
 
 **Tests.** `a_current_in_the_last_shot_is_dated_to_that_shot`, which failed before, and its converse. The sides now lag apart: 59,049 mixes.

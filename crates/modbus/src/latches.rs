@@ -175,8 +175,10 @@ impl Latches {
         let may_have_opened = rest.position == Some(Position::Closed)
             || shown.is_some_and(|shown| shown.openings > 0)
             || (rest.reclosing && rise.is_none());
-        let mut interrupted =
-            rise.is_some_and(|rise| now.lost_supply(&rest, rise)).then_some((Cause::Supply, None));
+        let traps_key = rest.reclosing || self.travel.is_some_and(|travel| travel.to == Position::Closed);
+        let lost_supply =
+            |rise| now.lost_supply(&rest, rise) || (traps_key && now.closed_and_lost_supply(&rest, rise));
+        let mut interrupted = rise.is_some_and(lost_supply).then_some((Cause::Supply, None));
         if is_open && may_have_opened {
             let cause = self.cause_of_opening(&rest, shown);
             if cause == Cause::Other {

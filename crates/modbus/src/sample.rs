@@ -112,6 +112,16 @@ impl Sample {
             && a > 0
     }
 
+    /// The switch has closed, and both sides have since fallen together. This holds only if nothing else can have fed
+    /// the side that it closed into, as while it traps that section's key.
+    pub fn closed_and_lost_supply(&self, earlier: &Sample, rise: Counters) -> bool {
+        [earlier.position, self.position] == [Some(Position::Open), Some(Position::Closed)]
+            && Side::BOTH.into_iter().all(|side| self.is_sound(earlier, side) && rise.changes[side] > 0)
+            && rise.openings == 0
+            && earlier.live != [true; 2]
+            && self.live == [false; 2]
+    }
+
     /// The side whose every change is explained by this switch's own moves, of which the last left it dark. One sensor
     /// is enough: the switch fed the side that fell, or else the side opposite the one that stood.
     pub fn darkened_by_opening(&self, earlier: &Sample, rise: Counters, cause: Cause) -> Option<Side> {

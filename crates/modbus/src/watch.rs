@@ -70,7 +70,7 @@ struct Event {
     saw_indicator: bool,
     /// A whole live spell passed between two polls, as when the points stand still.
     skipped_a_spell: bool,
-    /// The voltage changed just after a reset of the indicator, between polls that a pickup could have slipped through.
+    /// The voltage changed with the indicator lit or just reset, between polls that a pickup could have slipped through.
     was_masked: bool,
     /// How many separate pickups the polls caught.
     pickups: u16,
@@ -124,18 +124,12 @@ impl Watch {
             return Err("its heartbeat has stopped, so its points are stale");
         }
         let (sample, before) = (look.polled.sample, last.polled.sample);
+        let is_slow = look.ended - last.began > SHORTEST_CURRENT;
         if self.gap.is_none() {
-            self.record(&before);
+            self.record(&before, is_slow);
             (latches.last.local, latches.last.hot_line) = (sample.local, sample.hot_line);
         }
         latches.saw_current |= sample.fault_current;
-        if last.began < self.masked_until
-            && before.only_lit().is_some()
-            && sample.only_lit() == before.only_lit()
-        {
-            // It has yet to be seen out, so it can't be seen to light.
-            self.masked_until = self.masked_until.max(look.ended);
-        }
         if !sample.tells_the_same(&before) {
             let event = self.event.get_or_insert(Event::new(look.ended));
             (event.changed_at, event.changes) = (look.ended, event.changes + 1);
@@ -143,9 +137,8 @@ impl Watch {
             let rise = |side: Side| sample.counters.changes[side].wrapping_sub(before.counters.changes[side]);
             event.skipped_a_spell |=
                 Side::BOTH.into_iter().any(|side| rise(side) > 2 && !sample.voltage_failed[side]);
-            let is_slow = look.ended - last.began > SHORTEST_CURRENT;
-            event.was_masked |=
-                is_slow && last.began < self.masked_until && sample.counters != before.counters;
+            let is_masked = last.began < self.masked_until || before.fault_towards != [false; 2];
+            event.was_masked |= is_slow && is_masked && sample.counters != before.counters;
             event.pickups += u16::from(sample.fault_current && !before.fault_current);
             event.pickups = event.pickups.max(before.fault_current.into());
             event.saw_reclosing |= sample.reclosing && !before.reclosing;
@@ -164,7 +157,7 @@ impl Watch {
         Ok(())
     }
 
-    fn record(&mut self, before: &Sample) {
+    fn record(&mut self, before: &Sample, is_slow: bool) {
         let sample = self.look.polled.sample;
         // A counter and its voltage may change in either order.
         let rise = sample.since(&self.agreed);
@@ -172,20 +165,26 @@ impl Watch {
             self.agreed = sample;
         }
         let towards = sample.newly_lit(before).or(sample.only_lit().filter(|_| sample.fault_current));
-        self.feed_recorder(rise.unwrap_or_default().changes.map(u32::from), towards);
+        let mut poll = self.poll(rise.unwrap_or_default().changes.map(u32::from), towards);
+        // Its pickup may have slipped between the polls.
+        poll.pickup |= is_slow && towards.is_some();
+        self.recorder.observe(self.look.ended - Time(0), poll);
     }
 
     fn feed_recorder(&mut self, changed: [u32; 2], towards: Option<Side>) {
+        self.recorder.observe(self.look.ended - Time(0), self.poll(changed, towards));
+    }
+
+    fn poll(&self, changed: [u32; 2], towards: Option<Side>) -> Poll {
         let sample = self.look.polled.sample;
-        let poll = Poll {
+        Poll {
             live: Side::BOTH.map(|side| sample.live[side] && !sample.voltage_failed[side]),
             changed,
             closed: sample.position == Some(Position::Closed),
             pickup: sample.fault_current,
             towards,
             blind: sample.flags_failed,
-        };
-        self.recorder.observe(self.look.ended - Time(0), poll);
+        }
     }
 
     fn is_whole(&self, event: Event, latches: &Latches) -> bool {
@@ -214,13 +213,10 @@ impl Watch {
         if self.timing.recloses && ((event.saw_reclosing && opened_once) || (gap.is_some() && has_opened)) {
             latches.hold_unless_told_to_lock_out(before.travel);
         }
-        let may_have_conducted =
-            has_opened || [before.last, sample].iter().any(|it| it.position != Some(Position::Open));
-        let was_masked = event.was_masked && may_have_conducted && event.pickups == 0 && !event.saw_indicator;
-        let was_unwatched = gap.is_some() || !is_counted || event.skipped_a_spell || was_masked;
+        let was_unwatched = gap.is_some() || !is_counted || event.skipped_a_spell;
         if was_unwatched {
             // New latches know nothing of what darkened a side, and a failed sensor lights nothing.
-            let is_unknown = before.is_new() || was_masked || before.last.flags_failed || sample.flags_failed;
+            let is_unknown = before.is_new() || before.last.flags_failed || sample.flags_failed;
             let lit = if is_unknown { [true; 2] } else { sample.fault_towards };
             // Even counters that may have missed something are no reason to doubt a fault that is known.
             let is_faulted = |side: Side| {
@@ -249,20 +245,39 @@ impl Watch {
     }
 
     /// A voltage or its counter that shows after its own current looks like a later live spell, and so ages the record.
-    /// The whole event shows whether every spell in it had a current.
+    /// The whole event shows whether every spell in it had a current, or may have had one that nothing could show.
     fn date_to_last_shot(&mut self, event: Event, before: &Sample) {
         let sample = self.look.polled.sample;
         let Some(rise) = sample.since(before) else { return };
-        let currents = event.pickups.max(event.saw_indicator.into());
+        let stayed_open =
+            rise.openings == 0 && [before, &sample].iter().all(|it| it.position == Some(Position::Open));
         let spells = rise.changes[Side::A].max(rise.changes[Side::B]).div_ceil(2);
+        if stayed_open || spells == 0 || sample.fault_current {
+            return;
+        }
         let records = self.recorder.records();
         let aged = Side::BOTH.into_iter().filter(|&side| !sample.live[side]).find_map(|side| {
             let (flag, age) = records[side].seen?;
-            (age.spells > 0).then_some(if flag == Flag::Into { side } else { side.other() })
+            let has_lost_its_indicator = !age.is_fresh() && records[side].missed_into.is_some();
+            (age.spells > 0 || has_lost_its_indicator).then_some(if flag == Flag::Into {
+                side
+            } else {
+                side.other()
+            })
         });
-        if aged.is_some() && (1..=currents).contains(&spells) {
-            self.feed_recorder([0; 2], aged);
+        let each_had_a_current = event.pickups.max(event.saw_indicator.into()) >= spells;
+        if each_had_a_current && aged.is_some() {
+            self.record_a_current(aged);
+        } else if !each_had_a_current && event.was_masked {
+            self.record_a_current(None);
         }
+    }
+
+    /// One that has only just ended. With no direction it is a doubt both ways.
+    fn record_a_current(&mut self, towards: Option<Side>) {
+        let (now, poll) = (self.look.ended - Time(0), self.poll([0; 2], None));
+        self.recorder.observe(now, Poll { pickup: true, towards, ..poll });
+        self.recorder.observe(now, poll);
     }
 
     fn time_travel(&mut self, latches: &mut Latches) {

@@ -401,7 +401,7 @@ fn is_fresh(reading: &Reading) -> bool {
 fn a_current_in_the_last_shot_is_dated_to_that_shot() {
     let shot = |at: u64| [(at, Supply(true)), (at, Current(true)), (at + 80, Supply(false))];
     for poll_ms in [20, 60] {
-        for dead_ms in [150, 300] {
+        for dead_ms in [150, 180, 300] {
             let steps = [&[(1000, Current(true)), (1080, Supply(false))][..], &shot(1080 + dead_ms)].concat();
             with_every_lag(&steps, |bench| {
                 bench.poll_ms = poll_ms;
@@ -425,5 +425,23 @@ fn an_open_that_lands_as_the_supply_returns_is_the_command_s() {
     with_every_lag(&[(500, Supply(false)), (1000, Supply(true)), (1060, Land(Open))], |bench| {
         bench.command(Open);
         cause(&bench.run_until(2000)) == Some(Cause::Command)
+    });
+}
+
+#[test]
+fn a_shot_that_a_lit_indicator_and_slow_polls_hid_is_a_doubt_beside_the_record() {
+    let shot = [(1210, Supply(true)), (1210, Current(true)), (1290, Supply(false))];
+    let steps = [&[(1010, Current(true)), (1090, Supply(false))][..], &shot].concat();
+    let record = Bench { poll_ms: 100, ..Bench::new(&steps) }.run_until(2000).sides[0].record;
+    assert!(record.seen.is_some() && record.missed_out_of.is_some_and(Age::is_fresh), "{record:?}");
+}
+
+#[test]
+fn a_close_that_trips_the_supply_above_is_latched_as_a_loss_of_supply() {
+    let steps = [(0, Panel), (1000, Land(Closed)), (1000, Current(true)), (1080, Supply(false))];
+    with_every_lag(&steps, |bench| {
+        bench.run_until(980);
+        bench.command(Closed);
+        cause(&bench.run_until(2000)) == Some(Cause::Supply)
     });
 }
