@@ -161,3 +161,51 @@ written as a generator with negative output was added into the total of generati
 and not 0.960. MATPOWER's dispatchable loads went the same way, and pandapower's were listed but left out. All are now loads, as
 CIM's were: listing alone leaves the backup's spare capacity too high. And a source with `basekv=12` on a 12.47 kV system was
 taken as nominal, 0.037 p.u. too high. It is now set against `voltagebases`, as transformers' windings were.
+
+## A limit counts once
+
+This and the next section replace what is said above of ratings, of the star's legs and of a busbar that doesn't sag. Testers found 46 misreads,
+each in `bugs/`. They were then hunted as a kind: `tests/oracles/restorations.py` loads seeded, balanced models until a limit is near, faults
+every section, and solves what the controllers leave in OpenDSS.
+
+| import | models | restorations | past a rating or the floor | lowest | fullest | kW through ties |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0's | 900 | 3,305 | 97 | 0.858 | 122% | 2,840,274 |
+| The rules below, before the last three of the next section | 900 | 3,076 | 1 | 0.898 | 92% | 2,410,766 |
+| All of them, with normal loadings up to 99% in place of 90% | 450 | 1,529 | 0 | 0.913 | 96% | 1,204,974 |
+
+So the fixes cost about 15% of the load that ties pick up, on models that are built to be tight. Some of that had been over a limit.
+
+Every limit is now one thing: what an element has spare, given to whichever switches or sources can use it, in equal parts. Lines in a section,
+a substation's switchgear, a transformer behind several sources and a split source all go that way. A limit that only load from within its own
+group can reach isn't divided, which keeps `case533mt_hi.m`'s two busbars from halving a supply that no transfer can load further.
+
+A line's current is at most the sum of its loads' kVA over the lowest voltage, whatever the losses. So kVA times the floor, times the worst
+power factor that the loads can add up to, is a bound in kW. That was first used everywhere, and no restoration then passed 86% of a rating.
+At a busbar the voltage is known, so breakers and sources use that, with an allowance for the lines' reactive losses that is an estimate and no
+bound. A trunk's spare was also taken from every tie beyond it, which rated all of CIGRE's ties at 0: the entry already limits that direction.
+
+## A star that errs low
+
+A section now reads as its lowest load, not its mean. `merge/equivalent.rs` has the four conditions.
+
+The first design had impedances alone, and was dropped on paper: a light load on a long lateral needs a large leg, which every flow through the
+section would then meet. A section's own load is constant, so its drop can be a `ratio`, which cancels on the way through. But a ratio is the same
+both ways, so what it takes going out it gives coming in, and the leg of each switch that can feed the section must make that up.
+
+A star can't show two flows that share part of a line, so the feeding leg takes all that they share. This is the main cost. On 150 models the
+lowest section reads 0.006 p.u. too low at the median, 0.019 at the ninth decile and 0.056 at worst. One of 750 read so low that it
+was refused. Reaching the leg out to every load that the next section would otherwise stand for gained nothing at 0.005, 0.01 or 0.02 p.u., and is
+kept only from 0.03, for a tie behind a regulator.
+
+Three more things were then needed:
+
+- **Reading low is not always safe.** A grid's floor for a section is its normal voltage, where that is lower. One section read 0.862 and was
+  really above 0.905, so a tie left it at 0.898. The ties that can feed such a section now make up the gap. The raised floor of an unbalanced model
+  is not made up in this way.
+- **A nearly full line** passes its rating when another transfer lowers its voltage, and no switch's rating can stop that. Its section reads lower,
+  so that the floor does. The first try used the line's voltage in place of the section's, and put CIGRE at 0.83.
+- **A busbar's sag** went into each breaker's leg, which is exact for one transfer. Two at once left 0.859 p.u. on a weak source. Each breaker's
+  ratio now also takes off what the others can pick up. That was expected to be dear, and cost 0.5% of the kW moved.
+
+Fed from a tie, the legs can lose a little less than the branches do. In 5,000 random sections that read up to 0.0008 p.u. high.

@@ -76,7 +76,7 @@ fn a_section_that_reads_below_the_floor_does_not_lower_its_own() {
 fn a_line_that_is_nearly_full_reaches_the_floor_before_its_rating() {
     // The branch is at 95% of its rating, which it passes below 0.95 p.u.
     let parts =
-        "switch B sub a; line main a b 390; line branch b v 10; load v 165; switch C sub n; load n 5500;
+        "switch B sub a; line main a b 390; line branch b v 10; Line.branch.length=0.01; load v 165; switch C sub n; load n 5500;
         switch T b n; open line.T";
     let [merged, real] =
         [lowest_pu(&by_default(parts).unwrap(), &["C"]), both_pu(&parts.replace(" 10;", " 99;"), &["C"])[1]];

@@ -5,6 +5,7 @@ use super::circuit::Circuit;
 use super::draft::{Draft, round};
 use super::floors;
 use super::limits::{self, Limit};
+use super::regulators::LEAST_PU;
 use crate::options::select;
 use crate::{Error, Options, Place, Report};
 use larkspur_grid::{End, Grid, GridFile, InputError, Kind};
@@ -23,7 +24,12 @@ pub fn settle(
     let (circuit, links) = (&model.circuit, draft.links.clone());
     let validate = |file: GridFile| Grid::new(file).map_err(|error| in_model(error, circuit, &links));
     draft.file.switches.iter_mut().for_each(|switch| switch.rating_kw = Some(UNLIMITED_KW));
-    let unrated = validate(draft.file.clone())?;
+    let unrated = validate(draft.file.clone()).map_err(|mut error| {
+        if error.cause.contains("collapses") && model.voltages.iter().all(|&pu| pu > LEAST_PU) {
+            error.cause += ". The model's own lines hold, but its long sections read too low as one point each: split them with --controllers";
+        }
+        error
+    })?;
     let (switch_kw, source_kw) = normal_kw(&unrated);
     let limits = limits::find(model, &draft, &unrated);
     let mut file = floors::make_up(unrated, model, report);
