@@ -19,6 +19,9 @@ loads change no boundary.
 Having `provision` ask the field misses a tag that is hung between the provisioning and the restart. A copy of each tag in every
 member's latch would block more reclosing, and leave more behind after an `untag`.
 
+**A wrong turn.** A tie whose two boundaries both changed first tagged both sides, though only one had been guarded. A side that
+keeps the name of a free section is now left free.
+
 **Cost.** A hold or a fault also becomes a tag, since that is the one protection that an operator can see and lift on any section.
 So after such a change `repaired` or `release` alone doesn't bring the line back.
 

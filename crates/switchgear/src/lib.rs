@@ -138,7 +138,7 @@ pub enum Automation {
     Off,
     /// It makes no move that an operator has not approved.
     AdviseOnly,
-    /// The latches are new, and have yet to be given the feeder's setting. It acts as `Off`.
+    /// The latches are new, and have yet to be given the feeder's setting. It makes no move by itself.
     Unset,
 }
 

@@ -135,7 +135,8 @@ fn a_fault_keeps_both_parts_of_a_section_that_is_split_dark() {
     await_word(&rack, "T", "X");
     std::thread::sleep(std::time::Duration::from_secs(3));
     assert!(!rack.commands().contains(&("T", Position::Closed)));
-    assert!(["N1", "T"].iter().all(|id| rack.stderr(id).contains("a tag now hangs")));
+    assert_eq!(rack.ask("switch N1")["sides"][1]["hot_line_tag"], true);
+    assert_eq!(rack.ask("switch T")["sides"][0]["hot_line_tag"], true);
 }
 
 #[test]
@@ -186,4 +187,28 @@ fn neighbours_that_each_take_the_other_for_their_feeder_keep_their_setting() {
     rack.restart("N2");
     await_word(&rack, "N2", "N3");
     assert_eq!(["N2", "N3"].map(|id| rack.ask(&format!("switch {id}"))["automation_off"] == true), [true; 2]);
+}
+
+#[test]
+fn a_close_that_was_refused_does_not_keep_a_lost_hold_from_being_set_again() {
+    let mut rack = Rack::up();
+    protect(&rack, "open T", &["T"]);
+    assert_eq!(rack.order("open N1"), "done");
+    rack.kill("BS");
+    assert_eq!(rack.order("close T"), "refused unreachable");
+    restart_with(&mut rack, "T", (0..4).map(Command::Release));
+    assert_eq!(rack.ask("switch T")["held"], true);
+}
+
+#[test]
+fn an_old_disk_brings_back_no_hold_that_was_released() {
+    let mut rack = Rack::up();
+    protect(&rack, "open T", &["T"]);
+    let files = fs::read_dir(rack.folder("T").join("disk")).unwrap().map(|entry| entry.unwrap().path());
+    let backup = Vec::from_iter(files.map(|path| (fs::read(&path).unwrap(), path)));
+    assert_eq!(rack.order("release T"), "done");
+    rack.kill("T");
+    backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    rack.start_all();
+    assert_eq!(rack.ask("switch T")["held"], false);
 }

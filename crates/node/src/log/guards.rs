@@ -15,22 +15,28 @@ pub struct Guards {
     pub is_held: bool,
     /// Automation off or advise only.
     pub mode: Option<Automation>,
+    /// The switchgear's, which rises after each lift. So latches that have a higher one are newer than this note.
+    pub watermark: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SideGuards {
     /// A digest of the switches round the section. Names and loads may change, and leave it the same line.
     pub boundary: [u8; 8],
+    pub section: Key,
     /// A tag, a hold or a fault stands on it, at any member.
     pub is_guarded: bool,
     pub has_tag: bool,
 }
 
 impl Guards {
+    /// What the switch's own latches hold.
+    pub fn latched(&self) -> [bool; 4] {
+        [self.sides[0].has_tag, self.sides[1].has_tag, self.is_held, self.mode.is_some()]
+    }
+
     fn is_empty(&self) -> bool {
-        !self.is_held
-            && self.mode.is_none()
-            && self.sides.iter().all(|side| !side.is_guarded && !side.has_tag)
+        !self.latched().contains(&true) && self.sides.iter().all(|side| !side.is_guarded)
     }
 }
 
@@ -39,7 +45,7 @@ impl Record for Guards {
     const FORMAT: u8 = 1;
     /// Only the newest counts.
     const SLOTS: u64 = 64;
-    const SLOT_BYTES: usize = 64;
+    const SLOT_BYTES: usize = 128;
 }
 
 pub struct GuardLog {

@@ -108,7 +108,7 @@ impl<P: Protocol> Node<P> {
         socket.wake_for(disk.descriptor())?;
         let (reading, boundaries) = (await_gear(&mut port, &mut socket, key)?, Boundaries::of(&slice));
         if let Some(noted) = disk.guards.newest() {
-            for loss in boundaries.losses(noted, &reading, reading.sides.map(P::has_tag), &orders) {
+            for loss in boundaries.losses(noted, &reading, reading.sides.map(P::has_tag), port.watermark()) {
                 reporter.warn(loss.warning(&slice));
                 loss.commands::<P>(&reading)
                     .into_iter()
@@ -196,10 +196,7 @@ impl<P: Protocol> Node<P> {
         // A cause is reported before any of its effects can be seen.
         for action in &actions {
             match action {
-                &Action::Watermark(watermark) => {
-                    self.port.set_watermark(watermark)?;
-                    self.reporter.add(Report::Watermark(watermark));
-                }
+                &Action::Watermark(watermark) => self.raise_watermark(watermark)?,
                 Action::Event(event) => self.note(now, event),
                 _ => {}
             }
@@ -229,8 +226,7 @@ impl<P: Protocol> Node<P> {
             self.ring();
             self.next_ring = now + RING_AGAIN;
         }
-        let guards = self.boundaries.guards(self.controller.protocol(), &reading, self.disk.guards.newest());
-        self.disk.guards.set(guards);
+        self.note_guards(&reading)?;
         self.serve_operators(now, reading);
         Ok(())
     }

@@ -3,10 +3,13 @@
 //! A tag hangs on one side of one switch. Once a section's boundary has changed, nobody can tell which part of the old
 //! line it was for. So every switch that was on that boundary hangs a tag of its own, and the same for a hold or a fault.
 
+use super::Node;
+use crate::Error;
 use crate::codec::{digest, encode_onto};
-use crate::log::{Guards, OrderRecord, SideGuards};
-use larkspur_grid::{CellKind, Key, Position, Reason, Side, Slice};
-use larkspur_mesh::{Automation, Command, Contacts, Order, Protocol, Reading};
+use crate::events::Report;
+use crate::log::{Guards, SideGuards};
+use larkspur_grid::{CellKind, Key, Position, Side, Slice};
+use larkspur_mesh::{Automation, Command, Contacts, Protocol, Reading};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
@@ -16,32 +19,39 @@ pub enum Loss {
     Mode(Automation),
 }
 
-/// For each side. None for a source, which takes no tag.
 #[derive(Clone, Copy)]
-pub struct Boundaries([Option<[u8; 8]>; 2]);
+pub struct Boundaries {
+    /// For each side. None for a source, which takes no tag.
+    digests: [Option<[u8; 8]>; 2],
+    sections: [Key; 2],
+}
 
 impl Boundaries {
     pub fn of(slice: &Slice) -> Self {
-        Self(slice.edge().ends.map(|cell| {
-            let members = slice.domain.edges.iter().filter(|edge| edge.ends.contains(&cell));
+        let cells = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)]);
+        let digests = Side::BOTH.map(|side| {
+            let members =
+                slice.domain.edges.iter().filter(|edge| edge.ends.contains(&slice.edge().ends[side]));
             let keys: Vec<Key> = members.map(|edge| edge.key).collect();
-            let is_source = matches!(slice.domain.cells[usize::from(cell)].kind, CellKind::Source { .. });
+            let is_source = matches!(cells[side].kind, CellKind::Source { .. });
             (!is_source).then(|| digest(&encode_onto(Vec::new(), &keys)))
-        }))
+        });
+        Self { digests, sections: cells.map(|cell| cell.key) }
     }
 
     /// What was noted of the section that is now on this side, if it is still the same line.
     fn noted(self, side: Side, noted: Option<Guards>) -> Option<SideGuards> {
-        noted?.sides.into_iter().find(|old| Some(old.boundary) == self.0[side])
+        noted?.sides.into_iter().find(|old| Some(old.boundary) == self.digests[side])
     }
 
-    /// What to note now. A section keeps its `last` note while the protocol can't tell.
-    pub fn guards<P: Protocol>(self, protocol: &P, reading: &Reading, last: Option<Guards>) -> Guards {
+    /// What to note now, with no watermark. A section keeps its `last` note while the protocol can't tell.
+    fn guards<P: Protocol>(self, protocol: &P, reading: &Reading, last: Option<Guards>) -> Guards {
         let side = |side: Side| {
             let was_guarded = self.noted(side, last).is_some_and(|last| last.is_guarded);
             SideGuards {
-                boundary: self.0[side].unwrap_or_default(),
-                is_guarded: self.0[side].is_some() && protocol.is_guarded(side).unwrap_or(was_guarded),
+                boundary: self.digests[side].unwrap_or_default(),
+                section: self.sections[side],
+                is_guarded: self.digests[side].is_some() && protocol.is_guarded(side).unwrap_or(was_guarded),
                 has_tag: P::has_tag(reading.sides[side]),
             }
         };
@@ -49,40 +59,32 @@ impl Boundaries {
             sides: Side::BOTH.map(side),
             is_held: reading.hold.is_some() && reading.contacts == Contacts::At(Position::Open),
             mode: Some(reading.automation).filter(|&mode| is_restrictive(mode)),
+            watermark: 0,
         }
     }
 
-    /// `now` is what the latches hold, and `orders` are those of earlier lives.
-    pub fn losses(
-        self,
-        noted: Guards,
-        now: &Reading,
-        has_tag: [bool; 2],
-        orders: &[OrderRecord],
-    ) -> Vec<Loss> {
-        let is_gone = |old: &SideGuards| !self.0.contains(&Some(old.boundary));
-        let has_left_guard = noted.sides.iter().any(|old| is_gone(old) && (old.is_guarded || old.has_tag));
+    /// All but `noted` is what the switchgear holds now.
+    pub fn losses(self, noted: Guards, now: &Reading, has_tag: [bool; 2], watermark: u64) -> Vec<Loss> {
+        let may_be_old = watermark <= noted.watermark;
+        let was_guarded = |old: &SideGuards| old.is_guarded || old.has_tag;
+        let has_left_guard =
+            noted.sides.iter().any(|old| was_guarded(old) && !self.digests.contains(&Some(old.boundary)));
         let mut losses = Vec::new();
-        for side in Side::BOTH.into_iter().filter(|&side| self.0[side].is_some() && !has_tag[side]) {
-            let is_about_tag = |order| matches!(order, Order::HotLine(of, _) if of == side);
+        for side in Side::BOTH.into_iter().filter(|&side| self.digests[side].is_some() && !has_tag[side]) {
+            // Both boundaries may have changed. Then only its name tells the free side from the guarded one.
+            let was_free =
+                noted.sides.iter().any(|old| old.section == self.sections[side] && !was_guarded(old));
             match self.noted(side, Some(noted)) {
-                None if has_left_guard => losses.push(Loss::Boundary(side)),
-                Some(old) if old.has_tag && !was_lifted(orders, is_about_tag) => losses.push(Loss::Tag(side)),
+                None if has_left_guard && !was_free => losses.push(Loss::Boundary(side)),
+                Some(old) if old.has_tag && may_be_old => losses.push(Loss::Tag(side)),
                 _ => {}
             }
         }
-        let is_about_hold = |order| matches!(order, Order::Open | Order::Close | Order::Release);
         let is_free = now.hold.is_none() && now.contacts != Contacts::At(Position::Closed);
-        if noted.is_held && is_free && !was_lifted(orders, is_about_hold) {
+        if noted.is_held && is_free && may_be_old {
             losses.push(Loss::Hold);
         }
-        let is_about_mode = |order| matches!(order, Order::Automation(_) | Order::AdviseOnly);
-        if let Some(mode) = noted.mode
-            && !is_restrictive(now.automation)
-            && !was_lifted(orders, is_about_mode)
-        {
-            losses.push(Loss::Mode(mode));
-        }
+        losses.extend(noted.mode.filter(|_| may_be_old && !is_restrictive(now.automation)).map(Loss::Mode));
         losses
     }
 }
@@ -91,19 +93,30 @@ fn is_restrictive(mode: Automation) -> bool {
     matches!(mode, Automation::Off | Automation::AdviseOnly)
 }
 
-/// The note follows the latches by one sync. An order is logged before it acts, so it shows a lift that the note missed.
-fn was_lifted(orders: &[OrderRecord], is_about: impl Fn(Order) -> bool) -> bool {
-    let mut refused = Vec::new();
-    for &record in orders.iter().rev() {
-        match record {
-            OrderRecord::Served(id, Err(reason)) if reason != Reason::Unreachable => refused.push(id),
-            OrderRecord::Taken(id, order) if is_about(order) && !refused.contains(&id) => {
-                return !order.is_guard();
-            }
-            _ => {}
+impl<P: Protocol> Node<P> {
+    /// Call it before any answer goes out, so that no restart takes back a lift that was told "done".
+    pub(super) fn note_guards(&mut self, reading: &Reading) -> Result<(), Error> {
+        let last = self.disk.guards.newest();
+        let guards = self.boundaries.guards(self.controller.protocol(), reading, last);
+        // A watermark of 0 says that the switchgear has none, and a low one would pass for the truth.
+        if last.is_some_and(|last| last.latched() != guards.latched()) && self.port.watermark() > 0 {
+            self.raise_watermark(self.port.watermark())?;
+            self.reporter.flush()?;
+            self.ring();
         }
+        let watermark = if guards.latched().contains(&true) { self.port.watermark() } else { 0 };
+        self.disk.guards.set(Guards { watermark, ..guards });
+        Ok(())
     }
-    false
+
+    /// To at least this, and always above what it was. The lowest bit is the controller's flag.
+    pub(super) fn raise_watermark(&mut self, at_least: u64) -> Result<(), Error> {
+        let next = (self.port.watermark() | 1).saturating_add(1) | (at_least & 1);
+        let watermark = at_least.max(next);
+        self.port.set_watermark(watermark)?;
+        self.reporter.add(Report::Watermark(watermark));
+        Ok(())
+    }
 }
 
 impl Loss {
@@ -136,43 +149,39 @@ impl Loss {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use larkspur_mesh::OrderId;
 
-    const SAME: Boundaries = Boundaries([Some([1; 8]), Some([2; 8])]);
     const BLANK: Reading = Reading::resting(Contacts::At(Position::Open), true);
 
+    fn boundaries(digests: [u8; 2], names: [&str; 2]) -> Boundaries {
+        Boundaries { digests: digests.map(|it| Some([it; 8])), sections: names.map(Key::of) }
+    }
+
     fn noted(is_guarded: bool, has_tag: bool) -> Guards {
-        let free = SideGuards { boundary: [1; 8], is_guarded: false, has_tag: false };
-        Guards {
-            sides: [free, SideGuards { boundary: [2; 8], is_guarded, has_tag }],
-            is_held: false,
-            mode: None,
-        }
+        let free = SideGuards { boundary: [1; 8], section: Key::of("a"), is_guarded: false, has_tag: false };
+        let other = SideGuards { boundary: [2; 8], section: Key::of("b"), is_guarded, has_tag };
+        Guards { sides: [free, other], is_held: false, mode: None, watermark: 100 }
     }
 
     #[test]
     fn a_guard_follows_its_section_when_the_ends_are_swapped_and_becomes_a_tag_when_its_boundary_changes() {
-        let losses = |boundaries: [u8; 2], noted| {
-            Boundaries(boundaries.map(|it| Some([it; 8]))).losses(noted, &BLANK, [false; 2], &[])
-        };
-        assert_eq!(losses([2, 1], noted(true, true)), [Loss::Tag(Side::A)]);
-        assert_eq!(losses([2, 1], noted(true, false)), []);
-        assert_eq!(losses([1, 3], noted(true, false)), [Loss::Boundary(Side::B)]);
-        assert_eq!(losses([3, 2], noted(true, false)), []);
-        assert_eq!(losses([1, 3], noted(false, false)), []);
+        let losses =
+            |digests, names, noted| boundaries(digests, names).losses(noted, &BLANK, [false; 2], 100);
+        assert_eq!(losses([2, 1], ["b", "a"], noted(true, true)), [Loss::Tag(Side::A)]);
+        assert_eq!(losses([2, 1], ["b", "a"], noted(true, false)), []);
+        assert_eq!(losses([1, 3], ["a", "c"], noted(true, false)), [Loss::Boundary(Side::B)]);
+        assert_eq!(losses([3, 2], ["c", "b"], noted(true, false)), []);
+        assert_eq!(losses([1, 3], ["a", "b"], noted(false, false)), []);
+        assert_eq!(losses([3, 4], ["a", "c"], noted(true, false)), [Loss::Boundary(Side::B)]);
+        assert_eq!(losses([3, 4], ["c", "d"], noted(true, false)), Side::BOTH.map(Loss::Boundary));
     }
 
     #[test]
-    fn nothing_is_set_again_that_an_order_may_have_lifted_just_before_the_restart() {
+    fn latches_are_believed_only_if_they_are_newer_than_the_note() {
         let all = Guards { is_held: true, mode: Some(Automation::Off), ..noted(true, true) };
-        let lifts = [Order::HotLine(Side::B, false), Order::Release, Order::Automation(true)];
-        let taken =
-            Vec::from_iter((0..).zip(lifts).map(|(id, order)| OrderRecord::Taken(OrderId(id), order)));
-        assert_eq!(SAME.losses(all, &BLANK, [false; 2], &taken), []);
-        let refusals = (0..3).map(|id| OrderRecord::Served(OrderId(id), Err(Reason::HeldOpen)));
-        assert_eq!(
-            SAME.losses(all, &BLANK, [false; 2], &Vec::from_iter(taken.into_iter().chain(refusals))),
-            [Loss::Tag(Side::B), Loss::Hold, Loss::Mode(Automation::Off)]
-        );
+        let losses = |watermark| boundaries([1, 2], ["a", "b"]).losses(all, &BLANK, [false; 2], watermark);
+        assert_eq!(losses(102), []);
+        for old in [0, 98, 100] {
+            assert_eq!(losses(old), [Loss::Tag(Side::B), Loss::Hold, Loss::Mode(Automation::Off)]);
+        }
     }
 }
