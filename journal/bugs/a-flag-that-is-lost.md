@@ -35,6 +35,7 @@ The swarm found each of these within a few thousand `sensors` or `switchgear` se
 | A record of current passing through was reset at once | Its switch could no longer pass the word on | It waits for that word |
 | "Is every member heard?" asked the verdict | That is Sound as soon as the feeder's record is reset | It asks the members |
 | A trip always made a record | A late indicator then looked like a second current | Only if none was seen |
+| The plant gave every current a late indicator of its own | One that was still lit lit again, as a current that never flowed | It can't light twice within a poll, since the driver has not reset it |
 | A blind switch's own opening left a doubt | Nothing could be moved beside a blind sensor | Only a loss of supply does |
 | Any member that is ahead was awaited | A sensor's blink put a member ahead by two, and a verdict took 2.5 s | Only while it says live |
 
