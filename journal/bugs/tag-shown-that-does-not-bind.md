@@ -10,6 +10,6 @@ the section.
 a member has restarted, which would unconfirm a tag that was done. So a tag whose last order the log shows as done counts as
 in force too. Lifting an unconfirmed tag at a start was rejected, since it may have been done.
 
-**Tests.** `a_tag_that_a_restart_cut_short_is_shown_as_unconfirmed_and_one_that_was_done_is_not`.
+**Tests.** `after_a_restart_an_unconfirmed_tag_is_shown_as_such_and_one_that_was_done_is_not`.
 
 **Cost.** A good tag is shown as unconfirmed if only its copy answers, or if its disk was lost and a member is silent.

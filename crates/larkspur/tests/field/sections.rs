@@ -51,11 +51,11 @@ fn from_one_controllers_folder_agree_blames_nobody() {
 }
 
 #[test]
-fn a_tag_that_a_restart_cut_short_is_shown_as_unconfirmed_and_one_that_was_done_is_not() {
+fn after_a_restart_an_unconfirmed_tag_is_shown_as_such_and_one_that_was_done_is_not() {
     let mut rack = Rack::up();
     assert_eq!(rack.order("tag n1 --at N1"), "done");
     rack.kill("T");
-    rack.larkspur("ask fleet tag n2 --at N1 --wait-ms 1000");
+    assert_eq!(rack.order("tag n2 --at N1"), "refused unreachable");
     eventually(|| rack.ask("switch N1")["sides"][1]["hot_line_tag"] == true);
     rack.kill("BN");
     rack.restart("N1");

@@ -207,15 +207,15 @@ impl Desk {
         self.find(id).map(|taken| taken.order)
     }
 
-    /// Whether the last order about this side's tag, of those that were not refused, was a `tag` that was done.
+    /// Whether a `tag` on this side was done, and no `untag` may have acted since.
     pub fn has_done_tag(&self, side: Side) -> bool {
-        let mut orders = self.orders.iter().rev().filter(|taken| {
-            matches!(taken.order, Order::HotLine(about, _) if about == side)
-                && !matches!(taken.progress, Progress::Over(Outcome::Refused(_)))
-        });
-        orders.next().is_some_and(|last| {
-            matches!((last.order, &last.progress), (Order::HotLine(_, true), Progress::Over(Outcome::Done)))
-        })
+        let says = |taken: &Taken| match (taken.order, &taken.progress) {
+            (Order::HotLine(about, true), Progress::Over(Outcome::Done)) if about == side => Some(true),
+            (_, Progress::Over(Outcome::Refused(_))) => None,
+            (Order::HotLine(about, false), _) if about == side => Some(false),
+            _ => None,
+        };
+        self.orders.iter().rev().find_map(says).unwrap_or(false)
     }
 
     /// When an order that is under way was first asked. Any other is older than everything.
