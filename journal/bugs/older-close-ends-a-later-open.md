@@ -27,3 +27,8 @@ so an order too late.
 a round trip after a guard may be refused. So is one that is asked while its controller is down or starting, if a protection
 stands at the start: a hold from before and a hold from that spell look the same to it. The checker accepts those refusals.
 It allows a client's order 250 ms against another order, since the trace has only the earliest bound.
+
+**Corrected.** At first a refusal for a restart was `held_open`, and I had let the checker accept that. The audit did not: the
+promises allow `held_open` only if a handle or trip came in that spell. It is now `unreachable`, and names the restart. The log
+can't prove the hold older, since a handle that is pulled on an open switch leaves no record. The test of a burst from 60 racing
+clients also had to change: a close that a later `open` overtakes is now rightly refused.

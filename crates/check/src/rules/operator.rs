@@ -191,6 +191,8 @@ impl Operator {
         self.answers.refused(world, docket, &order, refusal);
         let mut grounds = order.way.grounds(world, asked.at);
         grounds.add_bars(world, self.may_be_newer(world, &asked), asked.first_at);
+        let has_restarted = world.history.until(State::Starting(by)) > asked.first_at - SENSING_MS;
+        grounds.add_if(has_restarted && refusal.detail.contains("has restarted"), Reason::Unreachable);
         // The answer may be to a repeat of a request that was lost, and that has waited longer.
         grounds.add_if(number.is_some() || order.may_be_lost, Reason::Busy);
         let finding = grounds.flaw(world, refusal.reason, &refusal.detail).map_or(Finding::Held, |flaw| {
@@ -233,9 +235,7 @@ impl Operator {
         // A frozen controller sees what came meanwhile only when it wakes.
         let froze_at = world.history.within(State::Paused(by), [since, asked.at]).map(|span| span[0]);
         let is_forced = self.holds.is_forced_since(by, froze_at.fold(asked.first_at, f64::min) - SENSING_MS);
-        let has_restarted = world.history.until(State::Starting(by)) > since;
-        let is_in_doubt = has_restarted
-            || (bar == State::Held(by) && is_forced)
+        let is_in_doubt = (bar == State::Held(by) && is_forced)
             || self.orders.finished.iter().any(|(_, other)| is_later_guard(other));
         is_in_doubt.then_some(bar)
     }

@@ -122,8 +122,8 @@ impl Orders {
 }
 
 fn advance(pending: &mut Pending, at: &Situation, waves: &Waves, wishes: &mut Wishes) -> Turn {
-    if let Some(why) = pending.newer {
-        return Turn::Over(Err(why));
+    if let Some(newer) = pending.newer {
+        return Turn::Over(Err(newer.why));
     }
     match pending.order {
         Order::HotLine(side, _) if at.section(side).bus.is_some() => Turn::Over(Err(Why::NotForThisSwitch)),

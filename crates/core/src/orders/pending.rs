@@ -1,5 +1,6 @@
 //! One order in a switch's queue, and what a turn at it can come to.
 
+use super::protections::Newer;
 use super::travel::Travel;
 use super::wave::Waves;
 use crate::execute::Intent;
@@ -10,7 +11,7 @@ use crate::waits::{
 };
 use crate::why::Why;
 use larkspur_grid::Reason;
-use larkspur_mesh::{Asked, Effect, Order, OrderId, Time};
+use larkspur_mesh::{Asked, Effect, Order, OrderId, Refusal, Time};
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,7 +39,7 @@ pub struct Pending {
     /// No step has seen it yet.
     pub is_new: bool,
     /// The protection that it would end, if that may be newer than its first asking.
-    pub newer: Option<Why>,
+    pub newer: Option<Newer>,
     /// It has commanded its latch, or has found it set. Nothing takes that back.
     pub has_latched: bool,
 }
@@ -120,11 +121,20 @@ impl Pending {
     pub fn answer(&self, outcome: Result<(), Why>, at: &Situation, wishes: &mut Wishes) {
         let refusal = |why: Why| {
             let mut refusal = at.refusal(why);
+            let newer = self.newer.filter(|newer| newer.why == why);
+            if newer.is_some_and(|newer| newer.is_for_restart) && !at.reading.handle_down {
+                let detail = format!(
+                    "The controller of {} has restarted since this order was first asked, so it can't tell whether what the \
+                     order would end is newer. Nothing was changed. Look at the switch, and order again.",
+                    at.slice().edge().id
+                );
+                return Refusal { reason: Reason::Unreachable, detail };
+            }
             if self.has_latched && self.order != Order::Release {
                 refusal.reason = Reason::Unreachable;
             }
             refusal.detail += match self.order {
-                _ if self.newer == Some(why) => {
+                _ if newer.is_some() => {
                     " That may be newer than this order, so find out who set it before you order again."
                 }
                 Order::HotLine(_, true) if self.has_latched => {

@@ -10,6 +10,8 @@ pub struct Protections {
     hold: LastSet,
     tags: [LastSet; 2],
     mode: LastSet,
+    /// What stood at the first reading may have been set at any time before it.
+    first_read_at: Time,
     /// The hold in the last reading. None before the first.
     hold_seen: Option<Option<Hold>>,
 }
@@ -20,6 +22,14 @@ struct LastSet {
     order: Option<Asked>,
     /// Everything else that set it came by then.
     others_by: Time,
+}
+
+/// A protection that an order would end, and that may be newer than the order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Newer {
+    pub why: Why,
+    /// Nothing is known to have set it since. The controller has only restarted, and so can't tell.
+    pub is_for_restart: bool,
 }
 
 impl LastSet {
@@ -46,10 +56,7 @@ impl Protections {
     pub fn watch(&mut self, at: &Situation) {
         let (now, hold) = (at.clock.now, at.reading.hold);
         match self.hold_seen.replace(hold) {
-            None => {
-                let [a, b] = &mut self.tags;
-                [&mut self.hold, a, b, &mut self.mode].into_iter().for_each(|set| set.others_by = now);
-            }
+            None => self.first_read_at = now,
             Some(before) if before != hold && hold.is_some_and(|hold| hold.cause != HoldCause::Order) => {
                 self.hold.others_by = now;
             }
@@ -68,7 +75,7 @@ impl Protections {
     }
 
     /// The protection that this order would end, if that may be newer than the order.
-    pub fn newer_than(&self, order: Order, asked: Asked, at: &Situation) -> Option<Why> {
+    pub fn newer_than(&self, order: Order, asked: Asked, at: &Situation) -> Option<Newer> {
         let is_tagged = |side: Side| at.section(side).has_own_tag();
         let (last_set, why) = match order {
             Order::Close | Order::Release if at.reading.hold.is_some() => (self.hold, Why::Held(at.name())),
@@ -89,6 +96,8 @@ impl Protections {
             }
             _ => return None,
         };
-        last_set.may_be_after(asked).then_some(why)
+        let is_set_since = last_set.may_be_after(asked);
+        (is_set_since || asked.earliest < self.first_read_at)
+            .then_some(Newer { why, is_for_restart: !is_set_since })
     }
 }

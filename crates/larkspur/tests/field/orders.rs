@@ -119,15 +119,21 @@ fn a_feeder_on_advise_only_shows_its_moves_and_logs_each_under_the_approval() {
 
 #[test]
 #[ignore = "slow: .ci/checks/field.sh"]
-fn every_order_of_a_burst_is_done_or_told_that_the_switch_is_busy() {
+fn every_order_of_a_burst_is_done_or_busy_or_a_close_that_an_open_overtook() {
     let rack = Rack::up();
     let program = |n: usize| {
         let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"));
         command.arg("ask").arg(rack.fleet()).args([["open", "close"][n % 2], "N1", "--wait-ms", "30000"]);
         command.stdout(std::process::Stdio::piped()).spawn().unwrap()
     };
-    for client in (0..60).map(program).collect::<Vec<_>>() {
+    for (n, client) in (0..60).map(program).collect::<Vec<_>>().into_iter().enumerate() {
         let text = String::from_utf8(client.wait_with_output().unwrap().stdout).unwrap();
-        assert!(text.starts_with("N1: done") || text.starts_with("N1: refused (busy)"), "{text}");
+        // The clients race, and a close that an open has overtaken must not end that open's hold.
+        let is_overtaken =
+            n % 2 == 1 && text.starts_with("N1: refused (held_open)") && text.contains("may be newer");
+        assert!(
+            text.starts_with("N1: done") || text.starts_with("N1: refused (busy)") || is_overtaken,
+            "{text}"
+        );
     }
 }

@@ -33,7 +33,9 @@ fn a_delayed_order_ends_an_older_hold() {
 #[test]
 fn an_order_that_spans_a_restart_ends_no_hold_that_stood_at_the_start() {
     let story = run(&line(3), r#"1500 open A2; 3000 kill A2 {"for_ms":500}; 6000 close A2 {"age_ms":5000}"#);
-    assert_eq!(story.answers[1], "A2 close: held_open");
+    assert_eq!(story.answers[1], "A2 close: unreachable");
+    assert!(story.has_said("The controller of A2 has restarted"));
+    assert_eq!(story.moves_from(3000.0), NONE);
 }
 
 #[test]
