@@ -159,6 +159,9 @@ fn each_statement_changes_the_load_as_it_does_in_opendss() {
         ("switch S a b; load b 7; ? Load.a.kw; ~ kw=300", 307.0),
         ("switch S a b; load b 7; Set object=Load.a; ~ kw=300", 307.0),
         ("var @p=30; New Load.b bus1=a kw=(@p 2 *); var @P=1; New Load.c bus1=a kw=(@p 2 *)", 162.0),
+        ("var @p=1; var @p=20; New Load.b bus1=a kw=@p// the peak", 120.0),
+        ("var @p=20 ! was @p=5; New Load.b bus1=a kw=@p", 120.0),
+        ("New Capacitor.f bus1=a bus2=f kvar=900; New Reactor.f bus1=f x=5.9 r=0.1", 100.0),
         ("var @m=2; Set loadmult=@m; var @m=0.1", 200.0),
         ("switch S a b; load b 7; New Relay.r Line.S state=closed; Edit Relay.r action=open", 100.0),
         ("switch S a b; load b 7; New Relay.r Line.S action=open; Close Line.S 1", 107.0),
@@ -320,7 +323,11 @@ fn four_hundred_amps_that_a_wire_states_and_a_fuses_current_are_ratings() {
     let wire = "New WireData.w gmrac=0.006 diam=0.016 rac=0.2 runits=km radunits=m gmrunits=m normamps=400;
         New LineGeometry.g nconds=3 nphases=3 cond=1 wire=w x=-1 h=10 units=m cond=2 wire=w x=0 h=10 cond=3 wire=w x=1 h=10;
         New Line.l bus1=a bus2=b geometry=g length=0.1 units=km";
-    for line in [wire, "switch F a b; New Fuse.f Line.F ratedcurrent=400"] {
+    for line in [
+        wire,
+        "switch F a b; New Fuse.f Line.F ratedcurrent=400",
+        "switch F a b; New Fuse.f Line.F rated=400",
+    ] {
         let imported = by_default(&format!("switch B sub a; {line}; load b 100")).unwrap();
         assert_near(imported.switch("B").rating_kw.unwrap(), 4000.0 * 3_f64.sqrt(), 0.1);
     }

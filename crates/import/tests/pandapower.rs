@@ -215,3 +215,19 @@ fn a_transformer_with_taps_and_no_ratio_is_a_regulator_whichever_side_is_called_
         assert!(ring.unwrap().switch("onward").one_way);
     }
 }
+
+#[test]
+fn a_transformer_in_a_tap_controllers_list_is_a_regulator() {
+    let unit = json!({
+        "hv_bus": 10, "lv_bus": 30, "vn_hv_kv": 20, "vn_lv_kv": 20.4, "sn_mva": 8, "vk_percent": 0.1, "vkr_percent": 0,
+    });
+    let settings = json!({"element_index": {"_class": "array", "_object": [7, 9]}}).to_string();
+    let ring = with(&[
+        ("bus", json!(30), json!({"vn_kv": 20})),
+        ("bus", json!(31), json!({"vn_kv": 20})),
+        ("trafo", json!(9), unit),
+        ("controller", json!(0), json!({"object": {"_class": "DiscreteTapControl", "_object": settings}})),
+        ("switch", json!(9), json!({"name": "onward", "bus": 30, "element": 31, "et": "b"})),
+    ]);
+    assert!(ring.unwrap().switch("onward").one_way);
+}

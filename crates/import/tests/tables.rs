@@ -140,7 +140,7 @@ fn a_text_file_in_a_folder_is_read_if_it_is_a_table_and_listed_if_not() {
         ("sections.csv", "id,load_kw\nn,300\ns,200\nfar,400"),
         ("switches.csv", RING),
         ("sources.txt", "id\tcapacity_kw\nNorth\t5000\nSouth\t1200"),
-        ("notes.txt", "Saved in May."),
+        ("notes.txt", "The columns:\nid, from, to, normal\nSaved in May."),
     ] {
         std::fs::write(folder.path().join(name), text).unwrap();
     }

@@ -24,7 +24,7 @@ use num_complex::Complex64;
 use powerio_dist::dss::RawObject;
 use powerio_dist::{DistLine, DistLineCode};
 use script::{Script, key};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use switching::Switching;
 
@@ -61,10 +61,10 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     reader.read_sources(report);
     reader.read_lines(report);
     reader.read_transformers(report)?;
-    reader.read_series_devices(report);
     reader.read_faults();
     reader.read_loads(report);
     reader.read_generation(report);
+    reader.read_series_devices(report);
     Ok(reader.network)
 }
 
@@ -220,15 +220,29 @@ impl Reader<'_> {
     }
 
     fn read_series_devices(&mut self, report: &mut Report) {
-        let mut capacitors = 0;
+        let network = &self.network;
+        let mut in_use: HashSet<usize> = network.branches.iter().flat_map(|branch| branch.ends).collect();
+        in_use.extend(network.loads.iter().map(|it| it.bus).chain(network.supplies.iter().map(|it| it.bus)));
+        let (mut capacitors, mut series_reactors) = (0, vec![]);
         for object in self.script.raw.of_class("reactor").chain(self.script.raw.of_class("capacitor")) {
             let is_series = !self.ends_on_earth(object, "bus2");
             match is_series.then(|| self.bare(object, report)).flatten() {
-                Some(branch) => self.add_conductor(branch, report),
+                Some(branch) => {
+                    series_reactors.extend((object.class == "reactor").then_some(branch.ends));
+                    self.add_conductor(branch, report);
+                }
                 None if object.class == "reactor" => self.read_shunt_reactor(object),
                 None => capacitors += 1,
             }
         }
-        report.capacitors(capacitors);
+        // A reactor that is reached only through a capacitor tunes or earths that bank, and is off with it.
+        while let Some(at) =
+            series_reactors.iter().position(|ends| ends.iter().any(|bus| in_use.contains(bus)))
+        {
+            in_use.extend(series_reactors.swap_remove(at));
+        }
+        let shunts = self.network.shunts.len();
+        self.network.shunts.retain(|shunt| in_use.contains(&shunt.bus));
+        report.capacitors(capacitors + shunts - self.network.shunts.len());
     }
 }

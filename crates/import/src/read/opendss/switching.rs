@@ -100,8 +100,9 @@ impl Switching {
         script: &Script,
         report: &mut Report,
     ) -> Result<(), Error> {
-        for setting in ["ratedcurrent", "phasetrip"].into_iter().filter(|it| control.get(it).is_some()) {
-            match script.number(control, setting).filter(|&amps| amps >= LEAST_AMPS) {
+        for setting in ["ratedcurrent", "phasetrip"] {
+            let Some(value) = last(control, &[setting]) else { continue };
+            match value.to_f64(Some(&script.raw.vars)).ok().filter(|&amps| amps >= LEAST_AMPS) {
                 Some(amps) => self.amps.entry(worked.into()).or_default().push(amps),
                 None => report.not_read(&script.place(control), format!("`{setting}`"), &key(control)),
             }

@@ -13,12 +13,29 @@ fn ends_a_name(c: char) -> bool {
     c.is_whitespace() || ",=|.^()[]{}\"'!".contains(c)
 }
 
+/// `!` and `//` start one, outside a quoted value.
+fn without_comment(statement: &str) -> &str {
+    let (mut closer, mut starts_word) = (None, true);
+    for (at, c) in statement.char_indices() {
+        if closer.is_some() {
+            closer = closer.filter(|&closer| closer != c);
+            starts_word = closer.is_none();
+            continue;
+        } else if c == '!' || statement[at..].starts_with("//") {
+            return &statement[..at];
+        }
+        closer = "([{\"'".find(c).filter(|_| starts_word).and_then(|kind| ")]}\"'".chars().nth(kind));
+        starts_word = c.is_whitespace() || c == '=' || c == ',';
+    }
+    statement
+}
+
 impl Variables {
-    /// The statement, with each variable named for the value that it has there.
+    /// The statement without its comment, and with each variable named for the value that it has there.
     pub fn settle(&mut self, statement: &str) -> String {
         let defines =
             statement.split_whitespace().next().is_some_and(|verb| verb.eq_ignore_ascii_case("var"));
-        let (mut settled, mut rest) = (String::new(), statement);
+        let (mut settled, mut rest) = (String::new(), without_comment(statement));
         // A new value holds only after its own definition.
         let mut defined: Option<String> = None;
         while let Some(at) = rest.find('@') {

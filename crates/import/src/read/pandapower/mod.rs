@@ -159,7 +159,7 @@ impl<'a> Reader<'a> {
         let controllers = self.tables.rows("controller").iter().filter_map(Row::object);
         controllers.filter(|(class, _)| class.contains("Tap")).any(|(_, control)| {
             let mut indices = ["element_index", "tid"].iter().map(|name| &control[name]);
-            indices.any(|index| whole(index) == Some(transformer.index))
+            indices.any(|index| wholes(index).contains(&transformer.index))
         })
     }
 
@@ -170,7 +170,7 @@ impl<'a> Reader<'a> {
             let unreadable = || row.place.error("this protection's `object` names no switch");
             let (class, device) = row.object().ok_or_else(unreadable)?;
             if class == "Fuse" {
-                let switch = whole(&device["switch_index"]).ok_or_else(unreadable)?;
+                let switch = wholes(&device["switch_index"]).pop().ok_or_else(unreadable)?;
                 fuses.insert(switch, device["rated_i_a"].as_f64());
             }
         }
@@ -309,10 +309,14 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// A Python or a NumPy integer.
-fn whole(value: &Value) -> Option<i64> {
-    let value = value.get("_object").unwrap_or(value);
-    value.as_i64().or_else(|| value.as_str()?.parse().ok())
+/// A Python or a NumPy integer, or a list, array or index of them.
+fn wholes(value: &Value) -> Vec<i64> {
+    match value {
+        Value::Object(wrapped) => wrapped.get("_object").map(wholes).unwrap_or_default(),
+        Value::Array(items) => items.iter().flat_map(wholes).collect(),
+        Value::String(text) => serde_json::from_str(text).map(|inner| wholes(&inner)).unwrap_or_default(),
+        number => Vec::from_iter(number.as_i64()),
+    }
 }
 
 /// How many times one circuit's rating the branch may carry.

@@ -62,9 +62,9 @@ pub fn read(paths: &[PathBuf], allowance: &mut Allowance, report: &mut Report) -
     Ok(reader.network)
 }
 
-/// Whether a text file has a table's headings, and so is no mere note.
+/// Whether a text file has a table's headings and rows, and so is no mere note.
 pub fn is_table(path: &Path) -> bool {
-    Allowance::mib(MOST_MIB).text(path).is_ok_and(|text| sheet::find_header(&text).is_some())
+    Allowance::mib(MOST_MIB).text(path).is_ok_and(|text| sheet::has_data(&text))
 }
 
 /// Two tables may spell one id with other capitals, spaces or forms of an accent.

@@ -93,11 +93,21 @@ fn is_header(record: &csv::StringRecord) -> bool {
 }
 
 /// The separator, and the number of rows above the header.
-pub fn find_header(text: &str) -> Option<(u8, usize)> {
+fn find_header(text: &str) -> Option<(u8, usize)> {
     let header_row = |separator| {
         Some((separator, records(text, separator).take(MAX_TITLE_ROWS).position(|row| is_header(&row))?))
     };
     b",;\t|".iter().copied().find_map(header_row)
+}
+
+/// Whether the text has the headings of sections, sources or switches, with a row of cells below them.
+pub fn has_data(text: &str) -> bool {
+    let Some((separator, titles)) = find_header(text) else { return false };
+    let mut rows = records(text, separator).skip(titles);
+    let columns: Vec<&str> = rows.next().unwrap_or_default().iter().filter_map(column_for).collect();
+    let is_telling =
+        |column: &&str| ["load_kw", "capacity_kw", "kv", "voltage_pu", "normal"].contains(column);
+    columns.iter().any(is_telling) && rows.next().is_some_and(|row| row.len() > 1)
 }
 
 impl Sheet {
