@@ -36,6 +36,7 @@ The swarm found each of these within a few thousand `sensors` or `switchgear` se
 | "Is every member heard?" asked the verdict | That is Sound as soon as the feeder's record is reset | It asks the members |
 | A trip always made a record | A late indicator then looked like a second current | Only if none was seen |
 | The plant gave every current a late indicator of its own | One that was still lit lit again, as a current that never flowed | It can't light twice within a poll, since the driver has not reset it |
+| The plant's first poll could come 40 ms after time 0 | The model's first faults fell between polls, and a late indicator was dated as new | It comes within 20 ms |
 | A blind switch's own opening left a doubt | Nothing could be moved beside a blind sensor | Only a loss of supply does |
 | Any member that is ahead was awaited | A sensor's blink put a member ahead by two, and a verdict took 2.5 s | Only while it says live |
 

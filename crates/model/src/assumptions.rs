@@ -16,8 +16,12 @@ pub struct UnderWay {
 
 pub fn may_happen(action: Action, circuit: &Circuit, trace: &Trace, under_way: &UnderWay) -> bool {
     let has_fault_current = circuit.armed().next().is_some();
+    // It says `cleared` only once the reset shows, and by its memo.
     let has_reset_a_flag = |switch| {
-        trace.records.iter().any(|record| matches!(record.ev, Ev::Cleared { by, .. } if by == switch))
+        let is_own_verdict =
+            |ev: &Ev| matches!(*ev, Ev::Located { by, .. } | Ev::Cleared { by, .. } if by == switch);
+        trace.has_event(|event| matches!(event, Action::Repair { .. }))
+            && trace.records.iter().any(|record| is_own_verdict(&record.ev))
     };
     match action {
         // In the contract this ends the hold, so a close from before the pull would be no wrong.

@@ -16,6 +16,7 @@ use std::time::Duration;
 const INSTANT: Duration = Duration::from_micros(100);
 /// The latest trip, and the time to sense it.
 const SUPPLY_STANDS_MS: f64 = 160.0;
+const POLL: Duration = Duration::from_millis(20);
 const WITNESS_WITHIN_MS: f64 = 1000.0;
 
 /// A sensor's count, and the truth, which a sensor that has failed doesn't follow.
@@ -161,6 +162,9 @@ impl<'a> Field<'a> {
                 let is_live = self.plant.circuit().is_live(grid.ends(switch)[side]);
                 let voltage = (self.plant.reading(switch).sides[side].changes, is_live);
                 if voltages[side].0 != voltage {
+                    // No poll can date a current against a spell that it never saw.
+                    let is_recent = |at: Time| at > Time(0) && self.now < at + POLL;
+                    self.is_over |= is_recent(voltages[side].1) && is_recent(self.fault_current_at);
                     voltages[side] = (voltage, self.now);
                 }
             }

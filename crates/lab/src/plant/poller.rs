@@ -10,6 +10,8 @@ use std::time::Duration;
 pub struct Poller {
     /// As of the last poll.
     recorder: Recorder,
+    /// How far its clock is ahead of the plant's.
+    ahead_by: Duration,
     polled_at: Duration,
     /// What the next poll will find, unless that changes again.
     next: Poll,
@@ -19,14 +21,22 @@ pub struct Poller {
 }
 
 impl Poller {
-    /// Its polls come `phase` after those of a driver that began at time 0.
+    /// Its first poll comes at `phase`, which is within one poll of time 0.
     pub fn new(phase: Duration) -> Poller {
         let recorder = Recorder::new(Duration::ZERO, Default::default());
-        Poller { recorder, polled_at: phase, next: Poll::default(), is_unread: false, interruption: None }
+        Poller {
+            recorder,
+            ahead_by: POLL_EVERY.saturating_sub(phase),
+            polled_at: Duration::ZERO,
+            next: Poll::default(),
+            is_unread: false,
+            interruption: None,
+        }
     }
 
     /// From `now` on the relay's points are these. An indicator stays lit until it has been polled.
     pub fn follow(&mut self, now: Duration, mut points: Poll, interruption: Option<Interruption>) {
+        let now = now + self.ahead_by;
         // A trip shows the current even to a sensor that is blind.
         let is_new = std::mem::replace(&mut self.interruption, interruption) != interruption;
         let unseen = interruption.filter(|it| is_new && it.cause == Cause::Protection && !it.after_fault);
@@ -39,7 +49,7 @@ impl Poller {
         if idle >= gap {
             self.poll(now - Duration::from_nanos((idle.as_nanos() % gap.as_nanos()) as u64));
         }
-        if self.next_end().is_some_and(|at| at <= now) {
+        if self.ahead().next_end().is_some_and(|at| at <= now) {
             self.poll(now);
         }
         let turned = |side: Side| u32::from(points.live[side] != self.next.live[side]);
@@ -78,7 +88,7 @@ impl Poller {
 
     /// When [`Poller::follow`] must next be called, though nothing has changed.
     pub fn next_end(&self) -> Option<Duration> {
-        self.ahead().next_end()
+        self.ahead().next_end().map(|at| at.saturating_sub(self.ahead_by))
     }
 
     /// Puts the records into a reading of the [`Circuit`](super::Circuit).
