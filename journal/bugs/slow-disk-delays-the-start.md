@@ -18,3 +18,8 @@ threads now, and still require the sync to end before anyone is told.
 **Cost.** A thread's start for each record, and its few pages of stack. On such a disk the position is unknown for four syncs.
 
 **What stays.** Reading the logs, at the start and for `ask log`, is still done in place.
+
+**What the threads broke.** The hundred storms' test then failed: private memory rose by 4.7 KiB between storms 50 and 100, where
+4 are allowed. glibc keeps the stacks of threads that have ended, 8 KiB each, and a controller gained one when two of its logs
+were first written at once. Threads are now joined, and that cache is off in `GLIBC_TUNABLES`. One run then rose by 2.8 KiB, from
+10 KiB lower. Both runs were of the dev profile, on a busy machine.

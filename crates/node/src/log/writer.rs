@@ -14,6 +14,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
 
 const STACK_BYTES: usize = 128 * 1024;
 
@@ -39,6 +40,8 @@ pub struct Log<R> {
     /// Without one, each job is done at once.
     bell: Option<Bell>,
     job: Job<R>,
+    /// The last job's. Joining it frees its stack.
+    thread: Option<JoinHandle<()>>,
     /// None until the file has settled.
     synced: Option<u64>,
     is_read: bool,
@@ -87,6 +90,7 @@ impl<R: Record> Log<R> {
             work: Arc::new(Mutex::new(Work { file, outcome: None, read_late: None })),
             bell,
             job: Job::None,
+            thread: None,
             synced: None,
             is_read: records.is_some(),
             read_late: None,
@@ -130,6 +134,7 @@ impl<R: Record> Log<R> {
 
     /// Returns the job if it is over.
     pub fn advance(&mut self, now: Time, fault: DiskFault, warnings: &mut Vec<String>) -> Option<Ended<R>> {
+        self.thread.take_if(|thread| thread.is_finished()).map(JoinHandle::join);
         if let Job::Due(record, due) = self.job
             && due <= now
         {
@@ -152,7 +157,7 @@ impl<R: Record> Log<R> {
         Some(Ended { record, is_synced: outcome.is_ok() })
     }
 
-    fn run(&self, record: Option<R>, fault: DiskFault) {
+    fn run(&mut self, record: Option<R>, fault: DiskFault) {
         let (work, bell, is_read) = (self.work.clone(), self.bell.clone(), self.is_read);
         let job = move || {
             work.lock().expect("no job panics").carry_out(record, is_read, fault);
@@ -161,7 +166,8 @@ impl<R: Record> Log<R> {
             }
         };
         let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
-        if self.bell.is_none() || thread.spawn(job.clone()).is_err() {
+        self.thread = self.bell.as_ref().and_then(|_| thread.spawn(job.clone()).ok());
+        if self.thread.is_none() {
             job();
         }
     }

@@ -4,9 +4,9 @@ use larkspur_mesh::Time;
 use std::ffi::CStr;
 use std::time::Duration;
 
-/// The field program's environment. glibc's cache of freed blocks would pin pages all over the heap, and it can
-/// only be turned off before a program starts.
-pub const ENVIRONMENT: &CStr = c"GLIBC_TUNABLES=glibc.malloc.tcache_count=0";
+/// The field program's environment. glibc's cache of freed blocks would pin pages all over the heap, and its
+/// cache of stacks would keep those of the logs' threads. They can only be turned off before a program starts.
+pub const ENVIRONMENT: &CStr = c"GLIBC_TUNABLES=glibc.malloc.tcache_count=0:glibc.pthread.stack_cache_size=0";
 
 const TRIM_EVERY: Duration = Duration::from_secs(1);
 
