@@ -31,6 +31,8 @@ pub struct Goal {
     pub normal: Option<FeederIx>,
     /// But for what hangs on the island by another tie, which is returned later.
     pub keeps_ties: bool,
+    /// The planner's switch has an allowance for some of the island.
+    pub has_grant: bool,
     /// What a live island is measured to draw beyond its plan. It may be anywhere, so each new supply must have room for it.
     pub unplanned_watts: u32,
     /// A dark section above a live island, which is to be fed as normal in the same move.
@@ -46,6 +48,7 @@ impl Goal {
             urgent: false,
             normal: None,
             keeps_ties: false,
+            has_grant: false,
             unplanned_watts: 0,
             with_dark: None,
         }

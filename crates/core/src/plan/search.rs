@@ -19,6 +19,8 @@ const MOST_WORK: usize = 300_000;
 /// What load is worth on a backup beyond the view that has not told its room, and may well have too little.
 const UNKNOWN_ROOM_PERCENT: u64 = 75;
 const CUT_MS: u32 = 150;
+/// A grant in hand is sure, and another tie's room may be gone by the time that it asks.
+const DROPPED_GRANT_MS: u32 = 10_000;
 /// Moving this much load to another supply counts as a millisecond.
 const MOVED_WATTS_PER_MS: u32 = 1000;
 
@@ -55,8 +57,10 @@ pub fn best<'a>(region: &Region<'a>) -> Solution<'a> {
     let mut polishing = 0;
     for _ in 0..TRIES.min(12 * region.cells.len() * region.inlets) {
         polishing += usize::from(best.picks.len() == region.cells.len());
-        let ideal =
-            polishing > 0 && cuts(region, &best.loading) == 0 && region.moved_watts(&best.loading) == 0;
+        let ideal = polishing > 0
+            && !region.goal.has_grant
+            && cuts(region, &best.loading) == 0
+            && region.moved_watts(&best.loading) == 0;
         if ideal || polishing > POLISHING_TRIES || search.work > MOST_WORK {
             break;
         }
@@ -141,6 +145,9 @@ impl<'a, 'r> Search<'a, 'r> {
             self.take(way, &mut solution, &mut frontier);
         }
         solution.cost_ms += CUT_MS * cuts(region, &solution.loading);
+        if region.goal.has_grant && solution.loading.feeder_of(region.root) != Some(region.layout.own) {
+            solution.cost_ms += DROPPED_GRANT_MS;
+        }
         if region.own_cells > 0 {
             solution.cost_ms += region.moved_watts(&solution.loading) / MOVED_WATTS_PER_MS;
         }
