@@ -87,8 +87,8 @@ struct GivenUp {
     /// What it drew beyond its plan.
     watts: u32,
     at: Time,
-    /// It had only just been picked up again, so that figure is not all that keeps it from fitting.
-    is_repeat: bool,
+    /// How often running it was given up as soon as it was picked up. Twice shows that the figure is wrong.
+    prompt_times: u8,
 }
 
 fn sum(watts: impl Iterator<Item = u32>) -> u32 {
@@ -235,13 +235,19 @@ impl Overload {
     }
 
     fn note_given_up(&mut self, at: &Situation, fed: Side) {
-        let is_repeat =
-            self.given_up.is_some_and(|last| last.is_repeat || last.at < at.peers[fed].changed_at);
+        let changed_at = at.peers[fed].changed_at;
+        // An overload that began later is not the close's doing.
+        let is_prompt = at.clock.now - changed_at < LOAD_STANDS_IN + LOAD_FALLS_IN;
+        let prompt_times = match self.given_up {
+            Some(last) if last.at >= changed_at => last.prompt_times,
+            last if is_prompt => last.map_or(0, |last| last.prompt_times).saturating_add(1),
+            _ => 0,
+        };
         // The reading leaves out a fraction of a kW, and that load adds to the losses above.
         let hidden_watts =
             if has_losses(at) && self.own.watts > 0 { 999 + self.own.watts / MARGIN_IS_ONE_IN } else { 0 };
         let watts = self.own.watts.saturating_add(hidden_watts);
-        self.given_up = Some(GivenUp { fed, watts, at: at.clock.now, is_repeat });
+        self.given_up = Some(GivenUp { fed, watts, at: at.clock.now, prompt_times });
     }
 
     /// Whether it has slept on a booking, and so may have missed word that the room has gone.
@@ -348,7 +354,9 @@ impl Overload {
     /// What to keep back from the room that it offers, so that load which was given up is not picked up again.
     pub fn kept_back_watts(&self, at: &Situation) -> u32 {
         match self.given_up.filter(|given_up| !at.is_live(given_up.fed)) {
-            Some(given_up) if given_up.is_repeat && !at.clock.waited(given_up.at, GIVEN_UP_TWICE_FOR) => {
+            Some(given_up)
+                if given_up.prompt_times >= 2 && !at.clock.waited(given_up.at, GIVEN_UP_TWICE_FOR) =>
+            {
                 u32::MAX
             }
             Some(given_up) => given_up.watts,

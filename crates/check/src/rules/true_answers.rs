@@ -153,11 +153,20 @@ impl TrueAnswers {
             let losses = world.history.spans(State::SourceOff(world.grid.feeders()[feeder].source));
             losses.last().is_some_and(|&[from, _]| from >= asked.at)
         };
+        // The section may be fed from outside the domain.
+        let is_opened_by = |switch: usize| {
+            world
+                .causes
+                .of(dark)
+                .is_some_and(|outage| matches!(outage.origin, Origin::Opening(by) if by == switch))
+        };
         let has_other_cause = sections().any(has_failed)
             || faults.any(|&fault| feeders.contains(&world.grid.feeder_of(fault)))
             || feeders.iter().any(has_gone_off)
             || others.any(|other| {
-                other.number != number && world.grid.in_domain(asked.controller, other.controller)
+                other.number != number
+                    && (world.grid.in_domain(asked.controller, other.controller)
+                        || is_opened_by(other.controller))
             })
             || world.harsh_network().is_some()
             || (world.was_above_plan(asked.controller, asked.at)

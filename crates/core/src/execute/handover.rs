@@ -21,6 +21,10 @@ impl Reservation {
             }
             return;
         };
+        // Load that has left for another feeder takes its room with it.
+        if self.asked.take_if(|asked| at.draw(fed).is_some_and(|draw| draw.watts < asked.watts)).is_some() {
+            return wishes.request(Request::Unbook);
+        }
         // It books again if its draw grows, but not if an overload above has taken the booking away.
         let has_answer = at.lock.booking().is_some_and(|own| {
             own.ask.is_none() && own.allowed().zip(self.asked).is_some_and(|(has, asked)| has.covers(asked))

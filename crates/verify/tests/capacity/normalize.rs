@@ -155,3 +155,33 @@ fn a_repaired_section_that_fits_only_once_the_tie_has_let_go_is_fed_in_the_same_
         assert!(run.refusals().is_empty());
     }
 }
+
+#[test]
+fn a_loop_tie_is_returned_behind_another_feeder_s_handover() {
+    let grid = grid(
+        "South capacity_kw=2000",
+        "a1 100; a2 500; b1 200; b2 800; b3 200",
+        "BA South a1 1000; A1 a1 a2 comms=fiber; BB South b1 2000; B1 b1 b2; B2 b2 b3; T a2 b1 comms=fiber; TL b2 b1",
+    );
+    let events = "500 open switch=B1; 2000 close switch=TL; 4000 release switch=B1; 4500 open switch=A1;
+                  6000 close switch=T; 8000 release switch=A1; 10000 normalize switch=BB";
+    for run in play(&grid, events, 41_000) {
+        assert!(run.refusals().is_empty() && run.dark_at(14_000).is_empty());
+    }
+}
+
+#[test]
+fn a_return_to_normal_is_not_blamed_for_an_open_two_feeders_away() {
+    let grid = grid(
+        "S0; S1; S2",
+        "b1 100; c1 100; c2 100; d1 100; d2 100",
+        "BB S1 b1 2000; BC S2 c1 2000; C1 c1 c2; BD S0 d1 2000; D1 d1 d2; TD c2 d2; TB c2 b1",
+    );
+    for run in play(
+        &grid,
+        "500 open switch=C1; 2000 close switch=TD; 5000 normalize switch=BB; 6200 open switch=D1",
+        19_000,
+    ) {
+        assert_eq!(run.dark_at(19_000), ["c2", "d2"]);
+    }
+}
