@@ -70,7 +70,7 @@ impl Station {
         let told = old.and_then(|old| old.told).filter(|&told| !is_change(point.kind, told, present));
         let known = match old {
             Some(old) if told.is_some() => Known { present, ..old },
-            Some(old) if old.told.is_some() && moment.at < old.newest_tag => {
+            Some(old) if old.present != present && moment.at < old.newest_tag => {
                 Known { present, told: None, ..old }
             }
             _ => Known { present, told: Some(present), newest_tag: moment.at },

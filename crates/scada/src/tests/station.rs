@@ -92,14 +92,14 @@ fn the_event_with_the_newest_time_tag_has_the_present_value() {
     let (mut station, position) = (station(0), point("B", Kind::Position));
     let at =
         |second: i64| Moment { at: Timestamp::from_second(1_800_000_000 + second).unwrap(), valid: true };
-    // A poll finds the trip not yet in the log. The next one dates it, and those after it find no change.
-    let steps = [(Some(2), 0), (None, 2), (Some(1), 1), (Some(1), 3), (Some(1), 4)];
+    // A poll finds two moves not yet in the log. The next one dates them, and those after it find no change.
+    let steps = [(Some(2), 0), (None, 5), (Some(1), 1), (Some(2), 2), (Some(2), 6), (Some(2), 7)];
     let told = steps
         .into_iter()
         .filter_map(|(code, second)| Some((second, station.set(position, code, at(second))?)));
     assert_eq!(
         told.map(|(second, unit)| (second, unit.bytes()[9])).collect::<Vec<_>>(),
-        [(2, 0x82), (1, 1), (3, 1)]
+        [(5, 0x82), (1, 1), (2, 2), (6, 2)]
     );
 }
 
