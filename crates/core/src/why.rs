@@ -52,7 +52,7 @@ pub enum Why {
     BothSidesLive,
     NoSupply,
     NearFault(Key),
-    /// The fault sensor of this switch has failed.
+    /// This switch may have missed a fault current.
     Blind(Key),
     /// The voltage sensor of this switch has failed, and the evidence of why the section went dark with it.
     VoltageSensor(Key),
@@ -262,7 +262,7 @@ impl Why {
             Why::NoSupply => "There is no live supply to close from.".into(),
             Why::NearFault(at) => format!("There is a fault at or beyond {}, or there may be.", name(at)),
             Why::Blind(at) => format!(
-                "The fault sensor of {} has failed, so the fault may be here. It stays dark until a crew reports it repaired.",
+                "{} may have missed fault current, through a failed fault sensor or a gap in reading its relay, so the fault may be here. It stays dark until a crew reports it repaired.",
                 name(at)
             ),
             Why::VoltageSensor(at) => format!(
