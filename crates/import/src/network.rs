@@ -90,6 +90,8 @@ pub struct Branch {
     pub reclose_ms: Vec<f64>,
     /// In the normal layout.
     pub closed: bool,
+    /// The model says that it is closed at present, whatever is normal.
+    pub closed_now: bool,
     /// False if the model says that it can't be used. Formats that mark their ties that way only open it.
     pub available: bool,
     /// The user named it as a tie.
@@ -111,6 +113,7 @@ impl Branch {
             switch: None,
             reclose_ms: vec![],
             closed: true,
+            closed_now: false,
             available: true,
             named: false,
         }

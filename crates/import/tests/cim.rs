@@ -254,6 +254,18 @@ fn an_earthed_cable_is_no_tie_and_an_earth_on_a_live_line_is_refused() {
 }
 
 #[test]
+fn a_cable_that_a_disconnector_joins_to_earth_at_present_is_no_tie() {
+    let feeder = with_all(&[
+        "ConnectivityNode c; ConnectivityNode earth".into(),
+        at("LoadBreakSwitch near normalOpen=true", &["n2", "c"]),
+        at("LoadBreakSwitch far normalOpen=true", &["c", "n3"]),
+        at("Disconnector e normalOpen=true open=false", &["c", "earth"]),
+        at("Ground g", &["earth"]),
+    ]);
+    assert_eq!(feeder.unwrap().grid.switch_index("far"), None);
+}
+
+#[test]
 fn an_open_pole_carries_no_phase() {
     let pole = |phase: &str| {
         format!("SwitchPhase p{phase} Switch=#middle phaseSide1=#K.{phase} normalOpen={}", phase == "C")

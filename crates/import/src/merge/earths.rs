@@ -28,6 +28,13 @@ pub fn take_out(network: &mut Network, report: &mut Report) -> Result<(), Error>
                 .about(&earth.place, &earth.id);
         }
     }
+    // An earth also reaches a dark line through a switch that is closed only at present.
+    let closed_now = network.branches.iter().filter(|branch| branch.closed_now);
+    let mut joined: Vec<[usize; 2]> = closed_now.map(|branch| branch.ends.map(|bus| islands[bus])).collect();
+    joined.retain(|sides| sides[0] != sides[1] && !sides.iter().any(|side| live.contains(side)));
+    while let Some(at) = joined.iter().position(|sides| sides.iter().any(|side| earthed.contains(side))) {
+        earthed.extend(joined.swap_remove(at));
+    }
     network.branches.retain(|branch| {
         let is_earthed = branch.ends.iter().any(|&bus| earthed.contains(&islands[bus]));
         if is_earthed {

@@ -48,7 +48,8 @@ impl Reader<'_> {
         let reclose_ms = self.dead_times_ms(object)?;
         let duty = if reclose_ms.is_empty() { duty } else { Duty::FaultBreak };
         let switch = Switch { duty, locked: object.flag("locked")? == Some(true), ..Switch::default() };
-        self.network.branches.push(Branch { switch: Some(switch), closed, reclose_ms, ..branch });
+        let closed_now = open_now == Some(false);
+        self.network.branches.push(Branch { switch: Some(switch), closed, closed_now, reclose_ms, ..branch });
         Ok(())
     }
 
