@@ -49,7 +49,7 @@ class Check:
 
 # The quickest come first.
 CHECKS = [
-    Check("direct tests", "interlock", "rules", ("interlock",)),
+    Check("direct tests", "interlock", "rules", ("interlock", "switchgear")),
     Check("model", "model", "larkspur-model", ("interlock",), "walk --brief --without blind,flag_reset,dead_voltage_sensor --seeds 200"),
     Check("link tests", "mesh", "suite", ("mesh",)),
     Check("hard cases", "verify", "hard_cases", ("core",)),
