@@ -54,6 +54,10 @@ pub fn answer_takes(slice: &Slice, supply: Side) -> Duration {
     HOP * 3 * depth(&slice.domain, normal_feeders(&slice.domain), slice.edge().ends[supply].into())
 }
 
+pub fn slowest_move(slice: &Slice) -> Duration {
+    slice.domain.edges.iter().map(|edge| ms(edge.operate_ms as u64)).max().unwrap_or_default()
+}
+
 fn depth(domain: &Domain, feeders: &[Option<EdgeIx>], cell: usize) -> u32 {
     let above = |&cell: &usize| Some(across(&domain.edges[usize::from(feeders[cell]?)], cell));
     std::iter::successors(Some(cell), above).count() as u32 - 1

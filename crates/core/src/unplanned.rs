@@ -1,5 +1,6 @@
 //! What a switch measures beyond the plan, once that has stood.
 
+use crate::patience::slowest_move;
 use crate::situation::Situation;
 use crate::waits::{LOAD_FALLS_IN, LOAD_STANDS_IN, LOAD_UNEXPLAINED_FOR};
 use larkspur_mesh::Time;
@@ -26,12 +27,14 @@ impl Unplanned {
     pub fn follow(&mut self, at: &Situation, flow_watts: u32, booked_watts: u32) {
         let watts = flow_watts.saturating_sub(booked_watts);
         // A close that lands as the load falls shows no fall, but the flow has then risen to all that is booked.
-        let has_caught_up =
-            flow_watts > self.flow_watts && flow_watts >= booked_watts - booked_watts / SLACK_IS_ONE_IN;
+        let is_all_flowing = flow_watts >= booked_watts - booked_watts / SLACK_IS_ONE_IN;
+        let has_caught_up = flow_watts > self.flow_watts && is_all_flowing;
         let had_fallen = self.has_fallen;
         self.has_fallen = watts < self.watts && (had_fallen || flow_watts < self.flow_watts || has_caught_up);
         let booked_then = self.flow_watts.saturating_sub(self.watts);
         let falls_in = match self.has_fallen {
+            // Less flows than is booked, as while moved load waits for its close.
+            true if !is_all_flowing => LOAD_FALLS_IN.max(LOAD_STANDS_IN + slowest_move(at.slice())),
             true if booked_watts == booked_then => LOAD_STANDS_IN,
             true => LOAD_FALLS_IN,
             false => LOAD_UNEXPLAINED_FOR,

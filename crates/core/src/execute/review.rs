@@ -4,6 +4,7 @@ use super::closer::Closer;
 use super::handover::own_reserved;
 use super::job::Job;
 use crate::orders::Stall;
+use crate::patience::slowest_move;
 use crate::signal::{Booking, Progress, Purpose, Role};
 use crate::situation::Situation;
 use crate::waits::{GRANT_PATIENCE, HANDOVER_TAKES, JOB_PATIENCE, PREPARE_PATIENCE, REJOINS_IN, ms};
@@ -170,8 +171,7 @@ impl Review<'_, '_> {
         if !job.heading.purpose.moves_live_load() {
             at.clock.waited(job.since, patience + at.operate_time())
         } else if at.is_live(job.side) {
-            let slowest = at.slice().domain.edges.iter().map(|edge| ms(edge.operate_ms as u64)).max();
-            at.clock.waited(job.since, patience + slowest.unwrap_or_default())
+            at.clock.waited(job.since, patience + slowest_move(at.slice()))
         } else {
             at.clock.waited(job.since.max(at.peers[job.side].changed_at), patience + at.operate_time())
         }

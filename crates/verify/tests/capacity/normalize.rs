@@ -185,3 +185,19 @@ fn a_return_to_normal_is_not_blamed_for_an_open_two_feeders_away() {
         assert_eq!(run.dark_at(19_000), ["c2", "d2"]);
     }
 }
+
+#[test]
+fn an_excess_is_not_forgotten_while_moved_load_waits_for_a_slow_close() {
+    for operate_ms in [900, 1800] {
+        let switches = format!(
+            "BA North a1 1310; A1 a1 a2 operate_ms={operate_ms}; A2 a2 a3; BB South b1 4000; T a2 a1"
+        );
+        let grid = grid("North; South", "a1 800; a2 200; a3 300; b1 100", &switches);
+        let events =
+            "500 open switch=A2; 1000 open switch=A1; 3000 close switch=T; 4500 load section=a1 kw=900;
+                      11000 release switch=A1; 11000 release switch=A2; 15000 normalize switch=BA";
+        for run in play(&grid, events, 25_000) {
+            assert_eq!(run.dark_at(25_000), ["a3"]);
+        }
+    }
+}
