@@ -349,3 +349,14 @@ fn a_verdict_outlasts_a_gap_that_leaves_its_record_only_a_doubt() {
     bench.settle();
     assert_eq!(bench.locks[A2].sections()[B].verdict, Verdict::Faulted { certain: true });
 }
+
+#[test]
+fn no_switch_closes_from_a_supply_that_is_drawing_fault_current() {
+    for is_faulted in [false, true] {
+        let mut bench = ready_to_transfer(line());
+        assert!(bench.book(T, A, Terms::Whole));
+        bench.plant(|circuit, grid, reach| circuit.set_faulted(grid, 3, is_faulted, reach));
+        bench.settle();
+        assert_eq!(bench.closes(T, A, Automatic), !is_faulted);
+    }
+}
