@@ -18,10 +18,12 @@ impl<'a> Witness<'a> {
         &self.status.sides[self.side]
     }
 
-    /// None if its sensor is known to have failed.
+    /// None if its sensor is known to have failed, or reads dark while the switch carries load.
     pub fn voltage(&self) -> Option<bool> {
-        let side = self.status.reading.sides[self.side];
-        (!side.voltage_failed).then_some(side.live)
+        let reading = &self.status.reading;
+        let side = reading.sides[self.side];
+        let is_belied = !side.live && reading.load_amps > 0 && !reading.amps_unknown;
+        (!side.voltage_failed && !is_belied).then_some(side.live)
     }
 }
 

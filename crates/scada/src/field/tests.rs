@@ -112,3 +112,10 @@ fn an_unknown_current_is_invalid_and_contacts_that_never_rest_are_indeterminate(
         assert_eq!(told(&mut field(), vec![(A, Some(stuck.clone()))], "A", kind), value, "{kind:?}");
     }
 }
+
+#[test]
+fn a_sensor_that_reads_dark_while_its_switch_carries_load_is_not_believed() {
+    let mut feeding = status(B, false);
+    feeding.reading.load_amps = 19;
+    assert_eq!(told(&mut field(), vec![(B, Some(feeding))], "n2", Kind::Live), None);
+}
