@@ -136,4 +136,5 @@ fn every_order_of_a_burst_is_done_or_busy_or_a_close_that_an_open_overtook() {
             "{text}"
         );
     }
+    assert_eq!(["open N1", "close N1"].map(|order| rack.order(order)), ["done"; 2], "once the race is over");
 }
