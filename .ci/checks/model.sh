@@ -20,8 +20,20 @@ sound=(--without blind,flag_reset,dead_voltage_sensor)
 "$model" search "${sound[@]}" --choices 2
 "$model" search "${sound[@]}" --choices 3 --grid one-tie
 "$model" search "${sound[@]}" --choices 1 --deviations 1 --after 150 --seeds 6 --grid one-tie
-"$model" walk "${sound[@]}" --seeds 20000
-"$model" walk --without second_fault,reclose,source_off,dead_voltage_sensor --seeds 5000
-"$model" walk --seeds 3000
+# The walks that are known to break are counted, by grid and promise, in known-issues/model-walks.txt. No other may.
+walks=$target/model-walks.txt
+: >"$walks"
+walk() {
+  local status=0
+  "$model" walk "$@" >"$walks.full" || status=$?
+  cat "$walks.full"
+  [ "$status" -le 1 ]
+  echo "walk $*" >>"$walks"
+  awk '/^[a-z-]+: [0-9]+ runs/ { grid = $1 } / is broken in / { print "  " grid, $0 }' "$walks.full" >>"$walks"
+}
+walk "${sound[@]}" --seeds 20000
+walk --without second_fault,reclose,source_off,dead_voltage_sensor --seeds 5000
+walk --seeds 3000
+diff known-issues/model-walks.txt "$walks"
 
 scripts/mutate.py

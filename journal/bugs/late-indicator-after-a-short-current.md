@@ -6,6 +6,8 @@
 
 **What failed.** The plant was changed to light such an indicator at once (4c1c61d). The swarm then passed, but no driver can do that. A review of the changed tests found it, and it was taken out.
 Eleven more of CI's 10,000 `switchgear` and `sensors` runs then failed, eight of them on "always" promises. They are kept in `known-issues/swarm/`.
+The model shares that plant. With sound sensors, 29 of its 280,000 walks then closed onto a fault and 30 gave a wrong verdict, where none had. `weak-lines` 4039 is the plainest: two faults strike
+0.1 ms apart, the farther one's indicator lights after the trip, and the nearer one is taken for healthy.
 
 **Where that leaves the swarm.** On the same fresh seeds, from 120000000, each with its own plant and checker:
 
