@@ -47,14 +47,35 @@ class Check:
         return self.crate if self.crate == "larkspur" else f"larkspur-{self.crate}"
 
 
+SOUND_WALK = "walk --brief --without blind,flag_reset,dead_voltage_sensor"
+MODEL_GRIDS = (
+    "one-tie",
+    "junction",
+    "two-ties",
+    "ring",
+    "parallel",
+    "recloser",
+    "three-islands",
+    "one-of-three",
+    "chain",
+    "small-source",
+    "weak-lines",
+    "long-backup",
+    "thin-backup",
+    "random",
+)
 # The quickest come first.
 CHECKS = [
     Check("direct tests", "interlock", "rules", ("interlock", "switchgear")),
-    Check("model", "model", "larkspur-model", ("interlock",), "walk --brief --without blind,flag_reset,dead_voltage_sensor --seeds 200"),
+    Check("model", "model", "larkspur-model", ("interlock",), f"{SOUND_WALK} --seeds 200"),
     Check("link tests", "mesh", "suite", ("mesh",)),
     Check("hard cases", "verify", "hard_cases", ("core",)),
     Check("order tests", "verify", "orders", ("core",)),
-    Check("model", "model", "larkspur-model", ("interlock",), "walk --brief --without blind,flag_reset,dead_voltage_sensor --seed 200 --seeds 2500"),
+    # A grid at a time, so that a walk which is known to break on one hides nothing on the others.
+    *(
+        Check("model", "model", "larkspur-model", ("interlock",), f"{SOUND_WALK} --seed 200 --seeds 2500 --grid {grid}")
+        for grid in MODEL_GRIDS
+    ),
     Check("swarm", "larkspur", "larkspur", ("core",), "verify swarm --profile switchgear --seeds 1500 --keep 0"),
     Check("regressions", "verify", "regressions", ("core",)),
 ]
