@@ -322,4 +322,10 @@ impl<P: Protocol> Controller<P> {
     pub fn protocol(&self) -> &P {
         &self.protocol
     }
+
+    /// The protocol steps at the next poll.
+    pub fn protocol_mut(&mut self) -> &mut P {
+        self.stepped_on = None;
+        &mut self.protocol
+    }
 }

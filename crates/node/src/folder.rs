@@ -41,6 +41,9 @@ pub struct Links {
     pub operator_secret: Secret,
     /// In the order of the slice's peers.
     pub neighbours: Vec<Link>,
+    /// Those of its sections that a change of grid made with only new switches round them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub new_parts: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +102,7 @@ impl Folder {
             listen,
             operator_secret: keyring.operator(own.key),
             neighbours: slice.peers().map(link).collect(),
+            new_parts: Vec::new(),
         };
         Self { slice, links }
     }

@@ -8,7 +8,6 @@ mod advice;
 mod approval;
 mod aside;
 mod close;
-mod heir;
 mod latches;
 pub mod mode;
 mod normal;
@@ -21,7 +20,6 @@ mod wave;
 
 pub use advice::Advisor;
 pub use approval::{Approvals, Consent, Word};
-pub use heir::Heir;
 pub use repair::judge_repair;
 pub use stall::Stall;
 pub use wave::Waves;

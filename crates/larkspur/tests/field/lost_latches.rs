@@ -3,7 +3,10 @@
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_grid::{GridFile, Kind, Position, Section, Side, Switch};
 use larkspur_mesh::{Automation, Command};
+use serde_json::json;
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 /// Gives the order, and waits until each of these controllers has noted what came of it.
 fn protect(rack: &Rack, order: &str, noted_by: &[&str]) {
@@ -211,4 +214,105 @@ fn an_old_disk_brings_back_no_hold_that_was_released() {
     backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     rack.start_all();
     assert_eq!(rack.ask("switch T")["held"], false);
+}
+
+/// All that a computer holds: its disk, and the watermark in its switchgear's store. Nothing was latched.
+struct Image {
+    files: Vec<(PathBuf, Vec<u8>)>,
+    watermark: [u8; 8],
+}
+
+const WATERMARK_AT: u64 = 20 * 8;
+
+fn page(rack: &Rack, id: &str) -> fs::File {
+    fs::File::options().read(true).write(true).open(rack.launch(id).switchgear).unwrap()
+}
+
+fn take_image(rack: &mut Rack, id: &str) -> Image {
+    rack.kill(id);
+    let paths = fs::read_dir(rack.folder(id).join("disk")).unwrap().map(|entry| entry.unwrap().path());
+    let files = paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect();
+    let mut watermark = [0; 8];
+    page(rack, id).read_exact_at(&mut watermark, WATERMARK_AT).unwrap();
+    rack.start_all();
+    Image { files, watermark }
+}
+
+fn restore_image(rack: &mut Rack, id: &str, image: &Image) {
+    rack.kill(id);
+    fs::remove_dir_all(rack.folder(id).join("disk")).unwrap();
+    fs::create_dir(rack.folder(id).join("disk")).unwrap();
+    image.files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    page(rack, id).write_all_at(&image.watermark, WATERMARK_AT).unwrap();
+    Side::BOTH.into_iter().for_each(|side| rack.set_latch(id, Command::SetHotLine(side, false)));
+    (0..4).for_each(|number| rack.set_latch(id, Command::Release(number)));
+    rack.set_latch(id, Command::SetAutomation(Automation::On));
+}
+
+#[test]
+fn a_computer_that_is_restored_from_an_old_image_gets_its_hold_and_its_tag_back() {
+    let mut rack = Rack::up();
+    let image = take_image(&mut rack, "T");
+    assert_eq!([rack.order("open T"), rack.order("tag n2 --at T")], ["done"; 2]);
+    restore_image(&mut rack, "T", &image);
+    rack.start_all();
+    eventually(|| rack.ask("switch T")["held"] == true);
+    eventually(|| rack.order("release T") == "done");
+    assert_tag_binds_n2(&rack, "n1");
+}
+
+#[test]
+fn an_old_image_gets_its_mode_back_though_it_first_ran_alone_and_its_neighbour_has_restarted() {
+    let mut rack = Rack::up();
+    let image = take_image(&mut rack, "BN");
+    protect(&rack, "automation off BN", &["N1"]);
+    rack.kill("N1");
+    restore_image(&mut rack, "BN", &image);
+    rack.start("BN");
+    rack.await_ready("BN");
+    rack.restart("BN");
+    rack.start_all();
+    eventually(|| rack.ask("switch BN")["automation_off"] == true);
+    assert_eq!(rack.ask("switch N1")["automation_off"], true);
+}
+
+#[test]
+fn a_tag_that_was_lifted_while_the_neighbours_were_down_is_not_hung_again() {
+    let mut rack = Rack::up();
+    protect(&rack, "tag n2 --at T", &["N1"]);
+    ["N1", "BS"].into_iter().for_each(|id| rack.kill(id));
+    assert_eq!(rack.order("untag n2 --at T"), "done");
+    rack.kill("T");
+    fs::remove_dir_all(rack.folder("T").join("disk")).unwrap();
+    rack.start_all();
+    rack.fault("n1", true);
+    eventually(|| rack.position("T") == "closed");
+}
+
+#[test]
+fn a_tag_binds_a_part_that_has_only_new_switches_round_it() {
+    // X and Y cut n2m out of the middle of n2, and U ties it to s1.
+    let mut file = split();
+    file.sections[1].load_kw = 300.0;
+    file.sections.push(Section::new("n2m", 100.0));
+    file.switches[4].ends[1] = "n2m".into();
+    file.switches.push(Switch::new("Y", ["n2m", "n2"], Kind::Switch, Position::Closed));
+    file.switches.push(Switch::new("U", ["n2m", "s1"], Kind::Switch, Position::Open));
+    let mut rack = Rack::install(file.clone());
+    rack.provision(&two_feeders());
+    rack.start_all();
+    protect(&rack, "tag n2 --at N1", &["N1", "T"]);
+    rack.provision(&file);
+    ["N1", "T", "BN", "BS"].into_iter().for_each(|id| rack.kill(id));
+    rack.start_all();
+
+    let is_tagged = |rack: &Rack, section: &str| {
+        let why = rack.ask(&format!("why {section}"));
+        why["tagged_at"] != json!([]) || why["unconfirmed_at"] != json!([])
+    };
+    eventually(|| rack.ask("why n2m")["tagged_at"] == json!(["X", "Y"]));
+    assert!(!is_tagged(&rack, "s1") && !is_tagged(&rack, "n1"));
+    assert_eq!(rack.ask("untag n2m")["done"], true);
+    rack.restart("N1");
+    assert!(!is_tagged(&rack, "n2m") && is_tagged(&rack, "n2a") && is_tagged(&rack, "n2"));
 }

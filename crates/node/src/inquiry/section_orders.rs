@@ -52,6 +52,12 @@ impl Canvass<'_> {
         self.round.contacts.iter().find(|contact| contact.id == witness.id).expect("a witness was asked")
     }
 
+    fn order_at(&self, witness: &Witness) -> (&Contact, Order) {
+        let contact = self.contact(witness);
+        let side = contact.side_at(self.section).expect("the roster has it on the boundary");
+        (contact, (self.order)(side))
+    }
+
     fn report(&self, witness: &Witness, outcome: Outcome) -> OrderReport {
         OrderReport::new(self.id, witness.id, outcome)
     }
@@ -121,6 +127,9 @@ impl Console {
         answers.sort_by_key(rank);
         let done = answers.iter().take_while(|(_, outcome)| *outcome == Some(Outcome::Done)).count();
         answers.truncate(done.max(1));
+        if done > 0 && !is_known && order(first.side).is_guard() {
+            self.tell_the_others(&canvass, &testimony, &first);
+        }
         let report = |(witness, outcome): (&Witness, Option<Outcome>)| {
             Ok(canvass.report(witness, outcome.ok_or_else(|| self.lost_at(&canvass, witness))?))
         };
@@ -207,9 +216,8 @@ impl Console {
         would_do: impl Fn(&[Option<Answer>]) -> bool,
     ) -> Vec<Option<Outcome>> {
         let call = |witness| {
-            let contact = canvass.contact(witness);
-            let side = contact.side_at(canvass.section).expect("the roster has it on the boundary");
-            (contact, Request::Order(canvass.id, (canvass.order)(side)))
+            let (contact, order) = canvass.order_at(witness);
+            (contact, Request::Order(canvass.id, order))
         };
         let answers =
             self.client.ask_each(&to.iter().map(call).collect::<Vec<_>>(), canvass.asked, |answers| {
@@ -217,6 +225,16 @@ impl Console {
             });
         let outcome = |answer| if let Some(Answer::Order(outcome)) = answer { Some(outcome) } else { None };
         answers.into_iter().map(outcome).collect()
+    }
+
+    /// A tag hangs at one member. The others learn its id, so that they know a repeat while that one is down.
+    fn tell_the_others(&mut self, canvass: &Canvass, testimony: &Testimony, done_by: &Witness) {
+        let others = testimony.witnesses.iter().filter(|witness| witness.id != done_by.id);
+        let call = |witness| {
+            let (contact, order) = canvass.order_at(witness);
+            (contact, Request::DoneElsewhere(canvass.id, order))
+        };
+        self.client.ask_each_within(&others.map(call).collect::<Vec<_>>(), REPEAT_WAIT);
     }
 
     fn await_copies(&mut self, section: &str) -> Result<Round, Error> {

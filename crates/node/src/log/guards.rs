@@ -1,11 +1,12 @@
 //! The controller's own note of what protects its switch and sections, which is apart from the switchgear's latches.
+//! It holds its neighbours' deposits too.
 
 use super::ring::Record;
 use super::{Bell, Directory, Log, RETRY_GAP};
 use crate::Error;
 use crate::port::DiskFault;
 use larkspur_grid::Key;
-use larkspur_mesh::{Automation, Time};
+use larkspur_mesh::{Automation, Incarnation, Time};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +18,36 @@ pub struct Guards {
     pub mode: Option<Automation>,
     /// The switchgear's, which rises after each lift. So latches that have a higher one are newer than this note.
     pub watermark: u64,
+    pub kept: [Option<Kept>; 16],
+}
+
+/// A neighbour's deposit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    pub owner: Key,
+    pub life: Incarnation,
+    pub deposit: Deposit,
+}
+
+/// What a switch had latched when its watermark was this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    pub watermark: u64,
+    pub latched: Latched,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latched {
+    pub tags: [Option<TagOn>; 2],
+    pub is_held: bool,
+    /// At a breaker: automation off or advise only.
+    pub mode: Option<Automation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TagOn {
+    pub section: Key,
+    pub is_inherited: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +58,8 @@ pub struct SideGuards {
     /// A tag, a hold or a fault stands on it, at any member.
     pub is_guarded: bool,
     pub has_tag: bool,
+    /// That tag stands for whatever guarded the line before its boundary changed.
+    pub is_inherited: bool,
 }
 
 impl Guards {
@@ -36,7 +69,9 @@ impl Guards {
     }
 
     fn is_empty(&self) -> bool {
-        !self.latched().contains(&true) && self.sides.iter().all(|side| !side.is_guarded)
+        !self.latched().contains(&true)
+            && self.sides.iter().all(|side| !side.is_guarded)
+            && self.kept.iter().all(Option::is_none)
     }
 }
 
@@ -45,7 +80,7 @@ impl Record for Guards {
     const FORMAT: u8 = 1;
     /// Only the newest counts.
     const SLOTS: u64 = 64;
-    const SLOT_BYTES: usize = 128;
+    const SLOT_BYTES: usize = 1024;
 }
 
 pub struct GuardLog {

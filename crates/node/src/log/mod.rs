@@ -13,7 +13,7 @@ mod tests;
 mod writer;
 
 pub(crate) use directory::Directory;
-pub(crate) use guards::{GuardLog, Guards, SideGuards};
+pub(crate) use guards::{Deposit, GuardLog, Guards, Kept, Latched, SideGuards, TagOn};
 pub(crate) use moves::Moves;
 pub use operation::{Operation, Why};
 pub(crate) use orders::{OrderLog, Turn};
@@ -40,6 +40,10 @@ pub(crate) enum OrderRecord {
     /// Synced before the order is acted on.
     Taken(OrderId, Order),
     Served(OrderId, Result<(), Reason>),
+    /// An earlier life took it, and what came of it is unknown for good.
+    Interrupted(OrderId, Order),
+    /// Another controller round the same section has done it.
+    DoneElsewhere(OrderId, Order),
 }
 
 impl Record for OrderRecord {

@@ -29,6 +29,8 @@ pub struct OrderLog {
     waiting: VecDeque<(OrderId, Order, Time)>,
     /// Guards that have gone ahead of a record which is only slow.
     ahead: Vec<OrderId>,
+    /// Guards that have acted, and that a restart would forget.
+    unlogged: Vec<(OrderId, Order)>,
     turns: VecDeque<Turn>,
     retry_at: Time,
 }
@@ -41,14 +43,16 @@ impl OrderLog {
         bell: Option<Bell>,
     ) -> Result<(Self, Vec<OrderRecord>), Error> {
         let (log, earlier) = Log::open(directory, owner, usize::MAX, bell)?;
-        let (unwritten, waiting, ahead, turns) = Default::default();
-        Ok((Self { log, unwritten, waiting, ahead, turns, retry_at: Time(0) }, earlier))
+        let (unwritten, waiting, ahead, unlogged, turns) = Default::default();
+        Ok((Self { log, unwritten, waiting, ahead, unlogged, turns, retry_at: Time(0) }, earlier))
     }
 
     pub fn push(&mut self, record: OrderRecord, now: Time) {
         // The circle would lose the oldest too.
-        if self.unwritten.len() >= OrderRecord::SLOTS as usize {
-            self.unwritten.pop_front();
+        if self.unwritten.len() >= OrderRecord::SLOTS as usize
+            && let Some(OrderRecord::Taken(lost, _)) = self.unwritten.pop_front()
+        {
+            self.unlogged.retain(|&(id, _)| id != lost);
         }
         self.unwritten.push_back(record);
         self.ahead.retain(|&id| !matches!(record, OrderRecord::Served(served, _) if served == id));
@@ -78,6 +82,7 @@ impl OrderLog {
             match (ended.is_synced, ended.record) {
                 (true, Some(OrderRecord::Taken(id, order))) => {
                     self.ahead.retain(|&other| other != id);
+                    self.unlogged.retain(|&(other, _)| other != id);
                     if self.waiting.pop_front_if(|(first, ..)| *first == id).is_some() {
                         self.turns.push_back(Turn::Act(id, order));
                     }
@@ -87,6 +92,8 @@ impl OrderLog {
                     record.into_iter().for_each(|record| self.unwritten.push_front(record));
                     self.retry_at = now + RETRY_GAP;
                     self.ahead.clear();
+                    let orders = self.waiting.iter().map(|&(id, order, _)| (id, order));
+                    self.unlogged.extend(orders.filter(|(_, order)| order.is_guard()));
                     self.turns.extend(self.waiting.drain(..).map(|(id, order, _)| without_log(id, order)));
                 }
             }
@@ -96,6 +103,7 @@ impl OrderLog {
             let is_overdue = order.is_guard() && since + GUARD_PATIENCE <= now;
             self.turns.extend(is_overdue.then_some(Turn::Act(id, order)));
             self.ahead.extend(is_overdue.then_some(id));
+            self.unlogged.extend(is_overdue.then_some((id, order)));
             !is_overdue
         });
         self.turns.pop_front()
@@ -104,6 +112,10 @@ impl OrderLog {
     /// The order has been acted on, and a restart would still forget its id.
     pub fn is_ahead(&self, id: OrderId) -> bool {
         self.ahead.contains(&id)
+    }
+
+    pub fn unlogged(&self) -> &[(OrderId, Order)] {
+        &self.unlogged
     }
 
     fn has_job(&self) -> bool {

@@ -78,7 +78,15 @@ impl Client {
         patience: Duration,
     ) -> Vec<Option<Answer>> {
         let calls: Vec<_> = contacts.iter().map(|&contact| (contact, request)).collect();
-        self.exchange(&calls, self.first_asked(), patience, |_| None)
+        self.ask_each_within(&calls, patience)
+    }
+
+    pub(crate) fn ask_each_within(
+        &mut self,
+        calls: &[(&Contact, Request)],
+        patience: Duration,
+    ) -> Vec<Option<Answer>> {
+        self.exchange(calls, self.first_asked(), patience, |_| None)
     }
 
     /// Makes the calls at once. Given the answers so far, `rest_within` may say how much longer to wait for the others.

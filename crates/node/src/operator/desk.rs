@@ -35,7 +35,10 @@ struct Taken {
 
 enum Progress {
     Open(Caller, Asked),
+    /// An earlier life took it and logged no end. The switch has yet to show whether it is in force.
+    CutShort(Option<Caller>),
     Over(Outcome),
+    DoneElsewhere,
 }
 
 pub struct Desk {
@@ -89,12 +92,13 @@ impl Desk {
         let of_this_life = std::mem::take(&mut self.orders);
         for record in logged {
             match record {
-                OrderRecord::Taken(id, order) => self.remember(Taken {
-                    id,
-                    order,
-                    name: OperatorName::default(),
-                    progress: Progress::Over(Outcome::Interrupted),
-                }),
+                OrderRecord::Taken(id, order) => self.remember_unnamed(id, order, Progress::CutShort(None)),
+                OrderRecord::Interrupted(id, order) => {
+                    self.remember_unnamed(id, order, Progress::Over(Outcome::Interrupted));
+                }
+                OrderRecord::DoneElsewhere(id, order) => {
+                    self.remember_unnamed(id, order, Progress::DoneElsewhere)
+                }
                 OrderRecord::Served(id, result) => {
                     self.conclude(id, outcome(result.map_err(recalled_refusal)));
                 }
@@ -103,6 +107,29 @@ impl Desk {
         for taken in of_this_life {
             self.orders.retain(|earlier| earlier.id != taken.id);
             self.remember(taken);
+        }
+    }
+
+    /// Learns from a neighbour of an order that an earlier life could not log.
+    pub fn recall_unlogged(&mut self, id: OrderId, order: Order) {
+        if self.find(id).is_none() {
+            self.remember_unnamed(id, order, Progress::Over(Outcome::Interrupted));
+            self.unlogged.push_back(OrderRecord::Interrupted(id, order));
+        }
+    }
+
+    /// Ends the orders that a restart cut short. Each is done if it is in force, and otherwise nobody can tell whether it was.
+    pub fn end_those_cut_short(&mut self, now: Time, is_in_force: impl Fn(Order) -> bool) {
+        let cut_short = self.orders.iter().filter(|taken| matches!(taken.progress, Progress::CutShort(_)));
+        for (id, order) in cut_short.map(|taken| (taken.id, taken.order)).collect::<Vec<_>>() {
+            let (outcome, record) = match is_in_force(order) {
+                true => (Outcome::Done, OrderRecord::Served(id, Ok(()))),
+                false => (Outcome::Interrupted, OrderRecord::Interrupted(id, order)),
+            };
+            self.unlogged.push_back(record);
+            if let Some(caller) = self.conclude(id, outcome.clone()) {
+                self.answer(now, caller, &Answer::Order(outcome));
+            }
         }
     }
 
@@ -131,6 +158,13 @@ impl Desk {
                 Err(refusal) => self.answer(now, caller, &Answer::Order(Outcome::Refused(refusal))),
             },
             (Request::Order(..), None) => return false,
+            (Request::DoneElsewhere(id, order), _) => {
+                if let (Ok(order), None) = (self.locate(order, call.section), self.find(id)) {
+                    self.remember_unnamed(id, order, Progress::DoneElsewhere);
+                    self.unlogged.push_back(OrderRecord::DoneElsewhere(id, order));
+                }
+                self.answer(now, caller, &Answer::Ping);
+            }
             (question, _) => self.questions.push((caller, question)),
         }
         true
@@ -165,6 +199,10 @@ impl Desk {
         name: OperatorName,
         asked: Asked,
     ) {
+        // Word of another controller's order uses up no id here.
+        self.orders.retain(|taken| {
+            !(taken.id == id && taken.order != order && matches!(taken.progress, Progress::DoneElsewhere))
+        });
         let open = self.orders.iter().filter(|taken| matches!(taken.progress, Progress::Open(..))).count();
         let over = match self.orders.iter_mut().find(|taken| taken.id == id) {
             Some(taken) if taken.order != order => {
@@ -172,6 +210,11 @@ impl Desk {
                 Some(Outcome::Refused(Refusal { reason: Reason::Unsafe, detail }))
             }
             Some(Taken { progress: Progress::Over(outcome), .. }) => Some(outcome.clone()),
+            Some(Taken { progress: Progress::DoneElsewhere, .. }) => Some(Outcome::Done),
+            Some(Taken { progress: Progress::CutShort(waiting), .. }) => {
+                *waiting = Some(caller);
+                None
+            }
             Some(Taken { progress: Progress::Open(waiting, _), .. }) => {
                 *waiting = caller;
                 None
@@ -239,10 +282,17 @@ impl Desk {
         self.find(id).filter(may_move).map(|taken| taken.name).unwrap_or_default()
     }
 
+    fn remember_unnamed(&mut self, id: OrderId, order: Order, progress: Progress) {
+        match self.orders.iter_mut().find(|known| known.id == id) {
+            Some(known) => (known.order, known.progress) = (order, progress),
+            None => self.remember(Taken { id, order, name: OperatorName::default(), progress }),
+        }
+    }
+
     fn remember(&mut self, taken: Taken) {
         if self.orders.len() >= REMEMBERED_ORDERS
             && let Some(oldest) =
-                self.orders.iter().position(|taken| matches!(taken.progress, Progress::Over(_)))
+                self.orders.iter().position(|taken| !matches!(taken.progress, Progress::Open(..)))
         {
             self.orders.remove(oldest);
         }
@@ -254,7 +304,8 @@ impl Desk {
         let taken = self.orders.iter_mut().find(|taken| taken.id == id)?;
         match std::mem::replace(&mut taken.progress, Progress::Over(outcome)) {
             Progress::Open(caller, _) => Some(caller),
-            Progress::Over(_) => None,
+            Progress::CutShort(caller) => caller,
+            Progress::Over(_) | Progress::DoneElsewhere => None,
         }
     }
 

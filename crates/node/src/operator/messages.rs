@@ -18,6 +18,8 @@ pub enum Request {
     Ping,
     /// Its status, and the order that it has taken with this id, if any.
     Canvass(OrderId),
+    /// Another controller round the section has done this order, so its repeat is not to act here. It is answered as a ping.
+    DoneElsewhere(OrderId, Order),
 }
 
 /// Each variant answers the request of the same name.

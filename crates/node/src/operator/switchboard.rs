@@ -76,9 +76,8 @@ impl Switchboard {
 
     pub fn call_dated(&mut self, to: &Contact, request: Request, asked: FirstAsked) -> CallId {
         let section = match request {
-            Request::Order(_, Order::HotLine(side, _) | Order::Repaired(side)) => {
-                Some(Key::of(&to.sections[side]))
-            }
+            Request::Order(_, Order::HotLine(side, _) | Order::Repaired(side))
+            | Request::DoneElsewhere(_, Order::HotLine(side, _)) => Some(Key::of(&to.sections[side])),
             _ => None,
         };
         let id = CallId(random::number());

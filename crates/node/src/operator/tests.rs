@@ -123,9 +123,16 @@ fn a_repeated_order_acts_once_and_hears_its_outcome_after_a_restart_too() {
 fn an_order_cut_off_by_a_restart_is_not_acted_on_again() {
     let mut pair = Pair::new();
     pair.call(OPEN);
-    pair.restart(pair.disk.clone());
-    pair.settle();
-    assert_eq!((pair.acted_on(), pair.answers), (vec![1], vec![Answer::Order(Outcome::Interrupted)]));
+    // The first life to judge it finds it not in force. What a later one finds changes nothing.
+    for is_in_force in [false, true] {
+        pair.restart(pair.disk.clone());
+        pair.settle();
+        pair.desk.end_those_cut_short(pair.now, |_| is_in_force);
+        pair.disk.extend(pair.desk.unlogged.drain(..));
+        pair.settle();
+    }
+    pair.call(OPEN);
+    assert_eq!((pair.acted_on(), pair.answers), (vec![1], vec![Answer::Order(Outcome::Interrupted); 2]));
 }
 
 #[test]

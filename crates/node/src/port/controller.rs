@@ -127,9 +127,12 @@ impl Port {
         self.page.load(word::WATERMARK)
     }
 
-    /// Returns once the next start is sure to begin above it, whatever is lost. Only a leap has to wait for the driver.
-    pub fn set_watermark(&self, version: u64) -> Result<(), Error> {
+    pub fn set_watermark(&self, version: u64) {
         self.page.store(word::WATERMARK, version);
+    }
+
+    /// Returns once the next start is sure to begin above it, whatever is lost. Only a leap has to wait for the driver.
+    pub fn await_watermark(&self, version: u64) -> Result<(), Error> {
         let give_up_at = clock::boottime() + WRITE_PATIENCE;
         // A start that finds no watermark skips nothing.
         let is_covered = |saved: u64| saved > 0 && version <= saved.saturating_add(WATERMARK_MAY_LAG);

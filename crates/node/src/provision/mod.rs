@@ -11,7 +11,7 @@ use crate::error::InFile;
 use crate::folder::{Files, Folder, Keyring, LINKS_FILE, Links, SLICE_FILE};
 use crate::operator::{ROSTER_FILE, Roster};
 use crate::private_file::read_limited;
-use larkspur_grid::{Grid, Key, Neighbour, Slice};
+use larkspur_grid::{CellKind, Grid, Key, Neighbour, Side, Slice};
 use larkspur_mesh::Secret;
 use rayon::prelude::*;
 use std::fs::{DirBuilder, File};
@@ -105,7 +105,9 @@ impl Writer<'_> {
         let is_running =
             self.roster.as_ref().map_or_else(|| path.exists(), |roster| roster.find(id).is_some());
         if !is_running {
-            return Some(Change { urgency: Urgency::Membership, action: Action::Start, driver: false });
+            let urgency =
+                if folder.links.new_parts.is_empty() { Urgency::Membership } else { Urgency::NewPart };
+            return Some(Change { urgency, action: Action::Start, driver: false });
         }
         if is_current(&folder.files(), &path) {
             return None;
@@ -139,6 +141,7 @@ impl Writer<'_> {
     fn folder(&self, switch: usize, slice: Slice) -> Folder {
         let address_of = |neighbour: &Neighbour| self.addresses[self.index(&neighbour.id)];
         let mut folder = Folder::new(Arc::new(slice), self.addresses[switch], &self.keyring, address_of);
+        folder.links.new_parts = self.new_parts(switch, &folder.slice);
         let links = &mut folder.links;
         if let Some(earlier) = &self.earlier[switch] {
             links.operator_secret = earlier.operator_secret;
@@ -152,6 +155,27 @@ impl Writer<'_> {
             }
         }
         folder
+    }
+
+    /// No controller remembers what guarded such a section. It stays listed, since the field may not have the change yet.
+    fn new_parts(&self, switch: usize, slice: &Slice) -> Vec<String> {
+        let Some(roster) = &self.roster else { return Vec::new() };
+        let was_listed = |switch: usize, section: &String| {
+            self.earlier[switch].as_ref().is_some_and(|links| links.new_parts.contains(section))
+        };
+        let mut parts = Vec::new();
+        for side in Side::BOTH {
+            let section = &slice.domain.cells[usize::from(slice.edge().ends[side])];
+            let others = slice.neighbours.iter().filter(|neighbour| neighbour.shares[side]);
+            let mut members = others.map(|neighbour| self.index(&neighbour.id)).chain([switch]);
+            let is_new = |member: usize| {
+                roster.find(&self.grid.switches()[member].id).is_none() || was_listed(member, &section.id)
+            };
+            if matches!(section.kind, CellKind::Section { .. }) && members.all(is_new) {
+                parts.push(section.id.clone());
+            }
+        }
+        parts
     }
 
     fn earlier_secret(&self, switch: usize, neighbour: &str) -> Option<Secret> {

@@ -45,6 +45,8 @@ pub enum Action {
 #[serde(rename_all = "snake_case")]
 pub enum Urgency {
     Membership,
+    /// A switch round a new part starts once the old ones have hung the tags that it is to inherit.
+    NewPart,
     Link,
     DomainOnly,
 }

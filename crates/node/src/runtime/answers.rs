@@ -2,8 +2,8 @@
 
 use super::Node;
 use crate::operator::{Answer, Caller, NeighbourStatus, Request, SideStatus, Status, ViewAnswer};
-use larkspur_grid::{EdgeIx, Side};
-use larkspur_mesh::{Protocol, Reading, SensorFault, Tag, Time};
+use larkspur_grid::{EdgeIx, Position, Side};
+use larkspur_mesh::{Contacts, Order, Protocol, Reading, SensorFault, Tag, Time};
 
 impl<P: Protocol> Node<P> {
     pub(super) fn answer(&mut self, now: Time, reading: Reading, caller: Caller, question: Request) {
@@ -19,9 +19,35 @@ impl<P: Protocol> Node<P> {
             Request::Log(most) => Answer::Log(self.disk.operations(most.into())),
             Request::Ping => Answer::Ping,
             Request::Canvass(id) => Answer::Canvass(Box::new(self.status(now, reading)), self.desk.order(id)),
-            Request::Order(..) => unreachable!("the desk keeps orders to itself"),
+            Request::Order(..) | Request::DoneElsewhere(..) => {
+                unreachable!("the desk keeps orders to itself")
+            }
         };
         self.desk.answer(now, caller, &answer);
+    }
+
+    /// An order that a restart cut short is judged once the switch rests, with its position in the log.
+    pub(super) fn end_orders_cut_short(&mut self, now: Time, reading: &Reading) {
+        let is_travelling = reading.contacts == Contacts::Travelling;
+        let logged = self.controller.own_switch().map(|entry| entry.position).filter(|_| !is_travelling);
+        let may_be_logged_yet = logged.is_none() && reading.overdue.is_none() && !self.disk.is_failing();
+        if !self.controller.is_ready() || self.port.awaits_gear() || may_be_logged_yet {
+            return;
+        }
+        let protocol = self.controller.protocol();
+        self.desk.end_those_cut_short(now, |order| match order {
+            Order::Open => logged == Some(Position::Open) && reading.hold.is_some(),
+            Order::Close => logged == Some(Position::Closed) && reading.hold.is_none(),
+            Order::Release => reading.hold.is_none(),
+            Order::HotLine(side, true) => protocol.tag(side) == Some(Tag::InForce),
+            Order::HotLine(side, false) => protocol.tag(side).is_none(),
+            // Only other controllers could confirm these.
+            Order::Normalize
+            | Order::Repaired(_)
+            | Order::Automation(_)
+            | Order::AdviseOnly
+            | Order::Approve => false,
+        });
     }
 
     fn tag(&self, side: Side, reading: &Reading) -> Option<Tag> {

@@ -93,6 +93,10 @@ impl Disk {
         self.orders.is_ahead(id)
     }
 
+    pub fn unlogged_orders(&self) -> &[(OrderId, Order)] {
+        self.orders.unlogged()
+    }
+
     pub fn wall_clock_us(&self) -> u64 {
         self.moves.wall_clock_us()
     }

@@ -3,6 +3,7 @@
 mod answers;
 mod disk;
 mod heap;
+mod keeper;
 mod relatch;
 mod reporter;
 mod socket;
@@ -15,6 +16,7 @@ use crate::operator::{Desk, is_call};
 use crate::port::{DiskFault, Port, doorbell, rung_for};
 use crate::{Error, Launch, clock, random};
 use disk::{Disk, Logged};
+use keeper::Keeper;
 use larkspur_grid::{CellIx, Key};
 use larkspur_mesh::{
     Action, Boot, Controller, Entry, Event, Incarnation, MAX_DATAGRAM, OrderId, Protocol, Reading, Secret,
@@ -54,7 +56,8 @@ pub fn run<P: Protocol>(launch: &Launch) -> Result<Infallible, Error> {
 }
 
 struct Node<P: Protocol> {
-    controller: Controller<P>,
+    controller: Controller<Keeper<P>>,
+    is_first_step: bool,
     incarnation: Incarnation,
     socket: Socket,
     /// In the order of the slice's peers.
@@ -122,10 +125,19 @@ impl<P: Protocol> Node<P> {
         reporter.add(Report::Recovered(logged));
         let sections = slice.edge().ends.map(|cell| slice.domain.cells[usize::from(cell)].key);
         let boot = Boot { incarnation, watermark: port.watermark(), logged };
+        let mut controller = Controller::<Keeper<P>>::start(slice, &secrets, boot, clock::steady())
+            .with_program_start(began)
+            .with_radio_kbps(launch.radio_kbps);
+        let keeper = controller.protocol_mut();
+        keeper.restorer.caught_up_to = boot.watermark;
+        keeper.restorer.is_new_part = sections.map(|key| links.new_parts.iter().any(|id| Key::of(id) == key));
+        if let Some(noted) = disk.guards.newest() {
+            keeper.restorer.is_inherited = boundaries.inherited(noted);
+            keeper.resume(&noted.kept);
+        }
         Ok(Self {
-            controller: Controller::start(slice, &secrets, boot, clock::steady())
-                .with_program_start(began)
-                .with_radio_kbps(launch.radio_kbps),
+            controller,
+            is_first_step: true,
             incarnation,
             socket,
             addresses: links.neighbours.iter().map(|link| link.address).collect(),
@@ -186,7 +198,15 @@ impl<P: Protocol> Node<P> {
         let (now, reading) = self.read_sensors_afresh()?;
         let mut actions = Vec::new();
         self.disk.moves.observe(reading);
+        self.deposit_latches(&reading);
+        self.exchange_orders();
         self.controller.poll(now, reading, &mut actions);
+        self.is_first_step = false;
+        if !self.controller.protocol().restorer.found_lacking.is_empty() {
+            for loss in std::mem::take(&mut self.controller.protocol_mut().restorer.found_lacking) {
+                self.reporter.warn(loss.warning(self.controller.slice()));
+            }
+        }
         if let Some(entry) =
             self.withdrawn.take().filter(|&entry| self.controller.own_switch() == Some(entry))
         {
@@ -196,7 +216,10 @@ impl<P: Protocol> Node<P> {
         // A cause is reported before any of its effects can be seen.
         for action in &actions {
             match action {
-                &Action::Watermark(watermark) => self.raise_watermark(watermark)?,
+                &Action::Watermark(watermark) => {
+                    self.raise_watermark(watermark);
+                    self.port.await_watermark(watermark)?;
+                }
                 Action::Event(event) => self.note(now, event),
                 _ => {}
             }
@@ -229,6 +252,16 @@ impl<P: Protocol> Node<P> {
         self.note_guards(&reading)?;
         self.serve_operators(now, reading);
         Ok(())
+    }
+
+    /// The neighbours keep the ids that the log lacks, and hand back those of earlier lives.
+    fn exchange_orders(&mut self) {
+        let (keeper, unlogged) = (self.controller.protocol(), self.disk.unlogged_orders());
+        if keeper.unlogged != unlogged || !keeper.recalled.is_empty() {
+            let keeper = self.controller.protocol_mut();
+            keeper.unlogged = unlogged.to_vec();
+            keeper.recalled.drain(..).for_each(|(id, order)| self.desk.recall_unlogged(id, order));
+        }
     }
 
     /// Whatever paused this program may have paused the driver too, which leaves the page as it was before.
@@ -285,6 +318,7 @@ impl<P: Protocol> Node<P> {
                 self.desk.handle_served(now, id, &Ok(()));
             }
         }
+        self.end_orders_cut_short(now, &reading);
         self.disk.log_orders(&mut self.desk.unlogged, now);
         for (caller, question) in std::mem::take(&mut self.desk.questions) {
             self.answer(now, reading, caller, question);

@@ -4,12 +4,16 @@
 //! line it was for. So every switch that was on that boundary hangs a tag of its own, and the same for a hold or a fault.
 
 use super::Node;
+use super::keeper::Keeper;
 use crate::Error;
 use crate::codec::{digest, encode_onto};
 use crate::events::Report;
-use crate::log::{Guards, SideGuards};
+use crate::log::{Deposit, Guards, Latched, SideGuards};
 use larkspur_grid::{CellKind, Key, Position, Side, Slice};
 use larkspur_mesh::{Automation, Command, Contacts, Protocol, Reading};
+
+/// How far the watermark rises with a new deposit. An image from before then stays below it through some 170 starts.
+const DEPOSIT_LEAP: u64 = 1 << 17;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
@@ -44,15 +48,21 @@ impl Boundaries {
         noted?.sides.into_iter().find(|old| Some(old.boundary) == self.digests[side])
     }
 
+    /// For each side, whether a tag there is from before its boundary changed.
+    pub fn inherited(self, noted: Guards) -> [bool; 2] {
+        Side::BOTH.map(|side| self.noted(side, Some(noted)).is_none_or(|old| old.is_inherited))
+    }
+
     /// What to note now, with no watermark. A section keeps its `last` note while the protocol can't tell.
-    fn guards<P: Protocol>(self, protocol: &P, reading: &Reading, last: Option<Guards>) -> Guards {
+    fn guards<P: Protocol>(self, keeper: &Keeper<P>, reading: &Reading, last: Option<Guards>) -> Guards {
         let side = |side: Side| {
             let was_guarded = self.noted(side, last).is_some_and(|last| last.is_guarded);
             SideGuards {
                 boundary: self.digests[side].unwrap_or_default(),
                 section: self.sections[side],
-                is_guarded: self.digests[side].is_some() && protocol.is_guarded(side).unwrap_or(was_guarded),
+                is_guarded: self.digests[side].is_some() && keeper.is_guarded(side).unwrap_or(was_guarded),
                 has_tag: P::has_tag(reading.sides[side]),
+                is_inherited: keeper.restorer.is_inherited[side],
             }
         };
         Guards {
@@ -60,6 +70,12 @@ impl Boundaries {
             is_held: reading.hold.is_some() && reading.contacts == Contacts::At(Position::Open),
             mode: Some(reading.automation).filter(|&mode| is_restrictive(mode)),
             watermark: 0,
+            // A neighbour's tag is inherited once, so it is noted only when that is latched.
+            kept: match last {
+                _ if keeper.restorer.has_caught_up() => keeper.kept(),
+                Some(last) => last.kept,
+                None => Default::default(),
+            },
         }
     }
 
@@ -89,18 +105,34 @@ impl Boundaries {
     }
 }
 
-fn is_restrictive(mode: Automation) -> bool {
+pub fn is_restrictive(mode: Automation) -> bool {
     matches!(mode, Automation::Off | Automation::AdviseOnly)
 }
 
 impl<P: Protocol> Node<P> {
+    /// Call it before the protocol sees the reading, so that no neighbour hears of a protection without its deposit.
+    pub(super) fn deposit_latches(&mut self, reading: &Reading) {
+        let keeper = self.controller.protocol();
+        let (latched, last) = (keeper.restorer.latched::<P>(reading), keeper.deposit);
+        if latched == last.map_or(Latched::default(), |last| last.latched) || self.port.watermark() == 0 {
+            return;
+        }
+        let is_empty = latched == Latched::default();
+        // A leap at each start would carry an old image past later deposits.
+        let leap = if is_empty || self.is_first_step { 0 } else { DEPOSIT_LEAP };
+        let (watermark, flag) = (self.port.watermark(), self.port.watermark() & 1);
+        self.raise_watermark((watermark.max(keeper.restorer.caught_up_to) & !1).saturating_add(leap) | flag);
+        let deposit = Deposit { watermark: self.port.watermark(), latched };
+        self.controller.protocol_mut().deposit = (!is_empty).then_some(deposit);
+    }
+
     /// Call it before any answer goes out, so that no restart takes back a lift that was told "done".
     pub(super) fn note_guards(&mut self, reading: &Reading) -> Result<(), Error> {
         let last = self.disk.guards.newest();
         let guards = self.boundaries.guards(self.controller.protocol(), reading, last);
         // A watermark of 0 says that the switchgear has none, and a low one would pass for the truth.
         if last.is_some_and(|last| last.latched() != guards.latched()) && self.port.watermark() > 0 {
-            self.raise_watermark(self.port.watermark())?;
+            self.raise_watermark(self.port.watermark());
             self.reporter.flush()?;
             self.ring();
         }
@@ -110,12 +142,11 @@ impl<P: Protocol> Node<P> {
     }
 
     /// To at least this, and always above what it was. The lowest bit is the controller's flag.
-    pub(super) fn raise_watermark(&mut self, at_least: u64) -> Result<(), Error> {
+    pub(super) fn raise_watermark(&mut self, at_least: u64) {
         let next = (self.port.watermark() | 1).saturating_add(1) | (at_least & 1);
         let watermark = at_least.max(next);
-        self.port.set_watermark(watermark)?;
+        self.port.set_watermark(watermark);
         self.reporter.add(Report::Watermark(watermark));
-        Ok(())
     }
 }
 
@@ -157,9 +188,15 @@ mod tests {
     }
 
     fn noted(is_guarded: bool, has_tag: bool) -> Guards {
-        let free = SideGuards { boundary: [1; 8], section: Key::of("a"), is_guarded: false, has_tag: false };
-        let other = SideGuards { boundary: [2; 8], section: Key::of("b"), is_guarded, has_tag };
-        Guards { sides: [free, other], is_held: false, mode: None, watermark: 100 }
+        let free = SideGuards {
+            boundary: [1; 8],
+            section: Key::of("a"),
+            is_guarded: false,
+            has_tag: false,
+            is_inherited: false,
+        };
+        let other = SideGuards { boundary: [2; 8], section: Key::of("b"), is_guarded, has_tag, ..free };
+        Guards { sides: [free, other], is_held: false, mode: None, watermark: 100, kept: Default::default() }
     }
 
     #[test]

@@ -150,14 +150,16 @@ fn a_leap_of_the_watermark_waits_until_the_driver_has_saved_it() {
     let (mut gear, page) = gear();
     gear.restore_watermark(1000);
     let (port, is_saved) = (start(&mut gear, &page, 1), AtomicBool::new(false));
-    port.set_watermark(1256).unwrap();
+    port.set_watermark(1256);
+    port.await_watermark(1256).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| {
             std::thread::sleep(Duration::from_millis(50));
             is_saved.store(true, Relaxed);
             gear.confirm_watermark(1768);
         });
-        port.set_watermark(1768).unwrap();
+        port.set_watermark(1768);
+        port.await_watermark(1768).unwrap();
         assert!(is_saved.load(Relaxed));
     });
 }
@@ -217,7 +219,7 @@ fn a_restarted_driver_repeats_no_command_and_stops_the_controller() {
 #[test]
 fn the_watermark_outlasts_a_driver_and_can_be_carried_to_a_new_page() {
     let (mut first, page) = gear();
-    start(&mut first, &page, 1).set_watermark(77).unwrap();
+    start(&mut first, &page, 1).set_watermark(77);
     let mut restarted = Gear::create(page.path(), SWITCH, address(0), reading(0)).unwrap();
     restarted.restore_watermark(70);
     assert_eq!(start(&mut restarted, &page, 2).watermark(), 77);

@@ -1,0 +1,69 @@
+//! An order acts once, and its repeat tells what came of it, though its controller has died or could not log it.
+
+use crate::rack::{Rack, eventually};
+use larkspur_node::port::DiskFault;
+use serde_json::json;
+use std::fs;
+
+const FULL: DiskFault = DiskFault { full: true, delay: std::time::Duration::ZERO };
+
+fn restart_with_room(rack: &mut Rack, id: &str) {
+    rack.kill(id);
+    rack.set_disk(id, DiskFault::default());
+    rack.start_all();
+}
+
+#[test]
+fn an_open_and_a_tag_that_a_full_disk_could_not_log_do_not_act_again_after_a_restart() {
+    let mut rack = Rack::up();
+    rack.set_disk("N1", FULL);
+    eventually(|| rack.order("release N1") == "refused switch_failed");
+    assert_eq!(rack.order("open N1 --id 1"), "refused unreachable");
+    // It is done only once T has heard all that N1 had to say by then.
+    assert_eq!(rack.order("tag n2 --at N1 --id 2"), "done");
+    restart_with_room(&mut rack, "N1");
+    assert_eq!([rack.order("untag n2"), rack.order("close N1")], ["done"; 2]);
+
+    for _ in 0..2 {
+        assert_eq!([rack.order("open N1 --id 1"), rack.order("tag n2 --at N1 --id 2")], ["interrupted"; 2]);
+        assert_eq!(rack.position("N1"), "closed");
+        assert_eq!(rack.ask("why n2")["tagged_at"], json!([]));
+        ["N1", "T", "BN"].into_iter().for_each(|id| rack.kill(id));
+        rack.start_all();
+    }
+}
+
+#[test]
+fn a_repeated_tag_hangs_nothing_while_the_controller_that_took_it_is_down() {
+    let mut rack = Rack::up();
+    assert_eq!(rack.ask("tag n2 --id 7")["orders"][0]["by"], "N1");
+    assert_eq!(rack.order("untag n2"), "done");
+    rack.kill("N1");
+    assert_eq!(rack.order("tag n2 --id 7"), "done");
+    assert_eq!(rack.ask("switch T")["sides"][0]["hot_line_tag"], false);
+    assert_eq!(rack.order("open T --id 7"), "done");
+}
+
+/// Leaves its log as a kill does that comes between acting on its second order and answering it.
+fn restart_without_the_second_answer(rack: &mut Rack, id: &str) {
+    const SLOT_BYTES: usize = 128;
+    rack.kill(id);
+    let disk = rack.folder(id).join("disk");
+    let mut log = fs::read(disk.join("orders.log")).unwrap();
+    log[3 * SLOT_BYTES..].fill(0);
+    fs::write(disk.join("orders.log"), log).unwrap();
+    fs::remove_file(disk.join("orders.last")).unwrap();
+    rack.start_all();
+}
+
+#[test]
+fn a_close_or_a_release_that_had_acted_before_a_kill_is_told_as_done() {
+    let mut rack = Rack::up();
+    for (id, order) in [("N1", "close N1 --id 2"), ("T", "release T --id 2")] {
+        assert_eq!([rack.order(&format!("open {id}")), rack.order(order)], ["done"; 2]);
+        restart_without_the_second_answer(&mut rack, id);
+        assert_eq!(rack.order(order), "done");
+        assert_eq!([rack.order(&format!("open {id}")), rack.order(order)], ["done"; 2]);
+        assert_eq!(rack.ask(&format!("switch {id}"))["held"], true);
+    }
+}

@@ -1,0 +1,202 @@
+//! Each controller keeps a copy of what its neighbours have latched, and of the orders that they could not log.
+//!
+//! A computer that is restored from an old image agrees with itself, so only its neighbours can tell. A deposit bears the
+//! depositor's watermark, which only rises. A later life that has found a lower one has latches from before the deposit,
+//! so it can't have lifted anything in it. Nothing that it says is heard until it has latched the deposit again.
+
+mod restorer;
+
+pub use restorer::Restorer;
+
+use crate::log::{Deposit, Kept, Latched};
+use larkspur_grid::{NeighbourIx, Position, Side, Slice};
+use larkspur_mesh::{
+    Asked, Effect, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Refusal, Tag, Time, View,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How many of a controller's unlogged orders each neighbour keeps. They share a datagram with the protocol's signal.
+const KEPT_ORDERS: usize = 8;
+
+/// What goes with each of the protocol's signals.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rider {
+    /// The sender has every protection that it had deposited by this watermark, unless that was lifted.
+    caught_up_to: u64,
+    deposit: Option<Deposit>,
+    /// What the receiver deposited in an earlier life, and has yet to catch up with.
+    owed: Option<Deposit>,
+    unlogged: Vec<(OrderId, Order)>,
+    /// What the receiver could not log in its earlier lives.
+    forgotten: Vec<(OrderId, Order)>,
+}
+
+#[derive(Clone, Default)]
+struct Neighbour {
+    /// The life that was last heard.
+    life: Option<Incarnation>,
+    kept: Option<Kept>,
+    is_behind: bool,
+    /// With the life that deposited each.
+    orders: Vec<(Incarnation, OrderId, Order)>,
+    /// What it last handed back.
+    handed_back: Vec<(OrderId, Order)>,
+}
+
+/// A protocol, with the deposits on top of its signals.
+pub struct Keeper<P> {
+    pub inner: P,
+    pub restorer: Restorer,
+    pub deposit: Option<Deposit>,
+    /// Orders that have acted and are not in the log, oldest first.
+    pub unlogged: Vec<(OrderId, Order)>,
+    /// Such orders of earlier lives, for the driver to take.
+    pub recalled: Vec<(OrderId, Order)>,
+    slice: Arc<Slice>,
+    neighbours: Vec<Neighbour>,
+}
+
+impl<P: Protocol> Keeper<P> {
+    /// Takes up what an earlier life kept for its neighbours.
+    pub fn resume(&mut self, kept: &[Option<Kept>]) {
+        for (neighbour, known) in self.neighbours.iter_mut().zip(self.slice.neighbours.iter()) {
+            neighbour.kept = kept.iter().flatten().find(|kept| kept.owner == known.key).copied();
+        }
+    }
+
+    /// For the disk. Tags come first, in case there is no room for all.
+    pub fn kept<const N: usize>(&self) -> [Option<Kept>; N] {
+        let all = self.neighbours.iter().filter_map(|neighbour| neighbour.kept);
+        let has_tag = |kept: &Kept| kept.deposit.latched.tags != [None; 2];
+        let mut in_turn = all.clone().filter(has_tag).chain(all.filter(|kept| !has_tag(kept)));
+        std::array::from_fn(|_| in_turn.next())
+    }
+
+    fn keep_orders(&mut self, from: NeighbourIx, life: Incarnation, rider: &Rider) {
+        let neighbour = &mut self.neighbours[from];
+        for &(id, order) in &rider.unlogged {
+            neighbour.orders.retain(|&(_, other, _)| other != id);
+            neighbour.orders.push((life, id, order));
+        }
+        neighbour.orders.drain(..neighbour.orders.len().saturating_sub(KEPT_ORDERS));
+        if neighbour.handed_back != rider.forgotten {
+            neighbour.handed_back.clone_from(&rider.forgotten);
+            self.recalled.extend(&rider.forgotten);
+        }
+    }
+
+    fn keep_deposit(&mut self, from: NeighbourIx, life: Incarnation, rider: &Rider) {
+        let (neighbour, owner) = (&mut self.neighbours[from], self.slice.neighbours[from].key);
+        neighbour.is_behind = neighbour
+            .kept
+            .is_some_and(|kept| kept.life != life && rider.caught_up_to < kept.deposit.watermark);
+        if neighbour.is_behind {
+            return;
+        }
+        let before = neighbour.kept.map_or(Latched::default(), |kept| kept.deposit.latched);
+        for tag in rider.deposit.iter().flat_map(|deposit| deposit.latched.tags).flatten() {
+            if tag.is_inherited && !before.tags.contains(&Some(tag)) {
+                self.restorer.inherit_from(tag.section);
+            }
+        }
+        neighbour.kept = rider.deposit.map(|deposit| Kept { owner, life, deposit });
+    }
+
+    fn rider(&self, to: NeighbourIx) -> Rider {
+        let neighbour = &self.neighbours[to];
+        let of_earlier_lives = neighbour.orders.iter().filter(|(life, ..)| Some(*life) != neighbour.life);
+        Rider {
+            caught_up_to: self.restorer.caught_up_to,
+            deposit: self.deposit,
+            owed: neighbour.kept.filter(|_| neighbour.is_behind).map(|kept| kept.deposit),
+            unlogged: self.unlogged[self.unlogged.len().saturating_sub(KEPT_ORDERS)..].to_vec(),
+            forgotten: of_earlier_lives.map(|&(_, id, order)| (id, order)).collect(),
+        }
+    }
+}
+
+impl<P: Protocol> Protocol for Keeper<P> {
+    type Signal = (Rider, P::Signal);
+    type Detail = P::Detail;
+
+    fn start(slice: Arc<Slice>, incarnation: Incarnation, now: Time) -> Self {
+        Self {
+            inner: P::start(slice.clone(), incarnation, now),
+            restorer: Restorer::new(&slice, incarnation),
+            deposit: None,
+            unlogged: Vec::new(),
+            recalled: Vec::new(),
+            neighbours: vec![Neighbour::default(); slice.neighbours.len()],
+            slice,
+        }
+    }
+
+    fn hear(&mut self, from: NeighbourIx, life: Incarnation, (rider, signal): Self::Signal) {
+        self.neighbours[from].life = Some(life);
+        if let Some(owed) = rider.owed {
+            self.restorer.catch_up_with(owed);
+        }
+        self.keep_orders(from, life, &rider);
+        self.keep_deposit(from, life, &rider);
+        if !self.neighbours[from].is_behind {
+            self.inner.hear(from, life, signal);
+        }
+    }
+
+    fn step(&mut self, inputs: &Inputs<'_, Self::Detail>, effects: &mut Vec<Effect>) -> Pace {
+        for (id, order) in self.restorer.orders_due::<P>(&inputs.reading) {
+            self.inner.order(inputs.now, id, order, Asked::at(inputs.now));
+        }
+        let pace = self.inner.step(inputs, effects);
+        effects.retain(|effect| !matches!(effect, Effect::Served(id, _) if self.restorer.end_order(*id)));
+        pace
+    }
+
+    fn signal(&self, to: NeighbourIx) -> Self::Signal {
+        (self.rider(to), self.inner.signal(to))
+    }
+
+    fn still_says(&self, to: NeighbourIx, (rider, signal): &Self::Signal) -> bool {
+        self.rider(to) == *rider && self.inner.still_says(to, signal)
+    }
+
+    fn hear_delay(&mut self, from: NeighbourIx, at_most: Duration) {
+        if !self.neighbours[from].is_behind {
+            self.inner.hear_delay(from, at_most);
+        }
+    }
+
+    fn order(&mut self, now: Time, id: OrderId, order: Order, asked: Asked) {
+        self.inner.order(now, id, order, asked);
+    }
+
+    fn hear_round_trip(&mut self, round_trip: Duration) {
+        self.inner.hear_round_trip(round_trip);
+    }
+
+    fn watches_view(&self, view: &dyn View<Self::Detail>) -> bool {
+        self.inner.watches_view(view)
+    }
+
+    fn detail(&self) -> Self::Detail {
+        self.inner.detail()
+    }
+
+    fn unlogged(detail: &Self::Detail) -> Option<Position> {
+        P::unlogged(detail)
+    }
+
+    fn why_dark(&self, side: Side) -> Option<Refusal> {
+        self.inner.why_dark(side)
+    }
+
+    fn is_guarded(&self, side: Side) -> Option<bool> {
+        self.inner.is_guarded(side)
+    }
+
+    fn tag(&self, side: Side) -> Option<Tag> {
+        self.inner.tag(side)
+    }
+}

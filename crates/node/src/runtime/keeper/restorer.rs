@@ -1,0 +1,135 @@
+//! Sets the protections that the neighbours show this switch to lack. It gives them as orders, so each is dated now, and no
+//! older order lifts it.
+
+use crate::log::{Deposit, Latched, TagOn};
+use crate::runtime::relatch::{Loss, is_restrictive};
+use larkspur_grid::{CellKind, Key, Position, Side, Slice};
+use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading};
+
+pub struct Restorer {
+    /// The watermark that this life found, or that of the newest deposit which it has latched again.
+    pub caught_up_to: u64,
+    /// For each side: the tag there was hung because a section's boundary changed.
+    pub is_inherited: [bool; 2],
+    /// For each side: the section there was made with only new switches round it.
+    pub is_new_part: [bool; 2],
+    /// For the driver to warn of.
+    pub found_lacking: Vec<Loss>,
+    /// None for a source.
+    sections: [Option<Key>; 2],
+    heads_feeder: bool,
+    catching_up_to: u64,
+    /// What the latches are to have, and were last seen to lack.
+    wanted: Vec<Loss>,
+    given: Vec<(OrderId, Loss)>,
+    last_id: OrderId,
+}
+
+impl Restorer {
+    pub fn new(slice: &Slice, Incarnation(random): Incarnation) -> Self {
+        let cells = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)]);
+        let sections = cells.map(|cell| (!matches!(cell.kind, CellKind::Source { .. })).then_some(cell.key));
+        Self {
+            caught_up_to: 0,
+            is_inherited: [false; 2],
+            is_new_part: [false; 2],
+            found_lacking: Vec::new(),
+            sections,
+            heads_feeder: sections.contains(&None) && slice.edge().normal == Position::Closed,
+            catching_up_to: 0,
+            wanted: Vec::new(),
+            given: Vec::new(),
+            last_id: OrderId(random),
+        }
+    }
+
+    /// The other switches of a feeder take their setting from its breaker.
+    pub fn latched<P: Protocol>(&self, reading: &Reading) -> Latched {
+        let tag = |side: Side| {
+            let section = self.sections[side].filter(|_| P::has_tag(reading.sides[side]))?;
+            Some(TagOn { section, is_inherited: self.is_inherited[side] })
+        };
+        Latched {
+            tags: Side::BOTH.map(tag),
+            is_held: reading.hold.is_some() && reading.contacts == Contacts::At(Position::Open),
+            mode: Some(reading.automation).filter(|&mode| self.heads_feeder && is_restrictive(mode)),
+        }
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.wanted.is_empty()
+    }
+
+    pub(super) fn catch_up_with(&mut self, Deposit { watermark, latched }: Deposit) {
+        if watermark <= self.catching_up_to.max(self.caught_up_to) {
+            return;
+        }
+        self.catching_up_to = watermark;
+        for (side_then, tag) in Side::BOTH.into_iter().zip(latched.tags) {
+            let Some(tag) = tag else { continue };
+            // The ends may have been swapped since, or the section renamed.
+            let side = self.side_at(tag.section).unwrap_or(side_then);
+            if self.sections[side].is_some() {
+                self.wanted.push(Loss::Tag(side));
+                self.is_inherited[side] |= tag.is_inherited;
+            }
+        }
+        self.wanted.extend(latched.is_held.then_some(Loss::Hold));
+        self.wanted.retain(|loss| !matches!(loss, Loss::Mode(_)));
+        self.wanted.extend(latched.mode.filter(|_| self.heads_feeder).map(Loss::Mode));
+    }
+
+    /// A neighbour has inherited a tag on this section. A new part beyond it may have been cut from the same line.
+    pub(super) fn inherit_from(&mut self, section: Key) {
+        let Some(beyond) = self.side_at(section).map(Side::other) else { return };
+        if self.is_new_part[beyond] {
+            self.wanted.push(Loss::Boundary(beyond));
+            self.is_inherited[beyond] = true;
+        }
+    }
+
+    fn side_at(&self, section: Key) -> Option<Side> {
+        Side::BOTH.into_iter().find(|&side| self.sections[side] == Some(section))
+    }
+
+    /// It must see every reading.
+    pub(super) fn orders_due<P: Protocol>(&mut self, reading: &Reading) -> Vec<(OrderId, Order)> {
+        self.wanted.retain(|&loss| match loss {
+            Loss::Boundary(side) | Loss::Tag(side) => !P::has_tag(reading.sides[side]),
+            Loss::Hold => reading.hold.is_none() && reading.contacts != Contacts::At(Position::Closed),
+            Loss::Mode(mode) => reading.automation != mode,
+        });
+        if self.has_caught_up() {
+            self.caught_up_to = self.caught_up_to.max(self.catching_up_to);
+            for side in Side::BOTH {
+                self.is_inherited[side] &= P::has_tag(reading.sides[side]);
+            }
+        }
+        let mut due = Vec::new();
+        for &loss in &self.wanted {
+            let is_given = self.given.iter().any(|&(_, given)| given == loss);
+            if is_given || (loss == Loss::Hold && reading.contacts == Contacts::Travelling) {
+                continue;
+            }
+            self.last_id = OrderId(self.last_id.0.wrapping_add(1));
+            self.given.push((self.last_id, loss));
+            self.found_lacking.push(loss);
+            due.push((self.last_id, order_for(loss)));
+        }
+        due
+    }
+
+    /// Whether the order was one of its own. One that has set nothing is given again.
+    pub(super) fn end_order(&mut self, id: OrderId) -> bool {
+        self.given.extract_if(.., |(given, _)| *given == id).count() > 0
+    }
+}
+
+fn order_for(loss: Loss) -> Order {
+    match loss {
+        Loss::Boundary(side) | Loss::Tag(side) => Order::HotLine(side, true),
+        Loss::Hold => Order::Open,
+        Loss::Mode(Automation::AdviseOnly) => Order::AdviseOnly,
+        Loss::Mode(_) => Order::Automation(false),
+    }
+}
