@@ -96,6 +96,9 @@ impl<'d> Session<'d> {
         let bell = self.bell.local_addr().map_err(Error::Socket)?;
         let mut gear = Gear::create(&self.settings.page, self.setup.site.switch.key, bell, self.reading())?;
         self.relay.keep_up(gear.lease());
+        if self.latches.watermark > 0 {
+            gear.forget_watermark();
+        }
         gear.restore_watermark(self.latches.watermark);
         let failure = loop {
             if let Err(failure) = self.turn(&mut gear) {

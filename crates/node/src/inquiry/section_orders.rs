@@ -5,7 +5,7 @@ use super::orders::unanswered;
 use super::section::Round;
 use super::{Console, OrderReport, OrdersReport, Testimony, Witness};
 use crate::Error;
-use crate::operator::{Answer, Contact, FirstAsked, Outcome, Request};
+use crate::operator::{Answer, Contact, FirstAsked, KnownOrder, Outcome, Request};
 use larkspur_grid::{Reason, Side};
 use larkspur_mesh::{Order, OrderId, Refusal, Tag};
 use std::time::{Duration, Instant};
@@ -197,15 +197,20 @@ impl Console {
         let (asked, contacts) = (self.client.first_asked(), self.boundary(section)?);
         let calls: Vec<_> = contacts.iter().map(|contact| (contact, Request::Canvass(id))).collect();
         let rest_within = (!needs_all).then_some(if self.may_repeat { REPEAT_WAIT } else { STRAGGLERS_WAIT });
-        let (mut statuses, mut taken) = (Vec::new(), Vec::new());
+        let mut statuses = Vec::new();
+        let mut known: Vec<(String, KnownOrder)> = Vec::new();
         for (contact, answer) in contacts.iter().zip(self.client.ask_each(&calls, asked, |_| rest_within)) {
-            let Some(Answer::Canvass(status, known)) = answer else {
+            let Some(Answer::Canvass(status, its_order)) = answer else {
                 statuses.push(None);
                 continue;
             };
             statuses.push(Some(*status));
-            taken.extend(known.map(|order| (contact.id.clone(), order)));
+            known.extend(its_order.map(|it| (contact.id.clone(), it)));
         }
+        // One that was only told of the order answers for it while the one that took it is silent.
+        let is_taken = known.iter().any(|(_, it)| it.was_taken && Side::BOTH.map(order).contains(&it.order));
+        let taken = known.into_iter().filter(|(_, it)| it.was_taken || !is_taken);
+        let taken = taken.map(|(id, it)| (id, it.order)).collect();
         Ok(Canvass { section, id, order, asked, round: Round { contacts, statuses }, taken })
     }
 

@@ -1,7 +1,7 @@
 //! The controller's end of the operator's protocol: it admits calls, and sees that each order acts once.
 
 use super::wire::{self, Body, CALL, Call, PART_BYTES, PARTS_AT_ONCE, Part, REPLY, Reply, Ticket};
-use super::{Answer, Outcome, Request};
+use super::{Answer, KnownOrder, Outcome, Request};
 use crate::codec::{digest, encode_onto};
 use crate::log::OrderRecord;
 use crate::operator_name::OperatorName;
@@ -246,8 +246,9 @@ impl Desk {
         self.orders.iter().find(|taken| taken.id == id)
     }
 
-    pub fn order(&self, id: OrderId) -> Option<Order> {
-        self.find(id).map(|taken| taken.order)
+    pub fn order(&self, id: OrderId) -> Option<KnownOrder> {
+        let taken = self.find(id)?;
+        Some(KnownOrder { order: taken.order, was_taken: !matches!(taken.progress, Progress::DoneElsewhere) })
     }
 
     /// Whether a `tag` on this side was done, and no `untag` may have acted since.

@@ -32,7 +32,14 @@ pub enum Answer {
     Log(Result<Vec<Operation>, String>),
     Order(Outcome),
     Ping,
-    Canvass(Box<Status>, Option<Order>),
+    Canvass(Box<Status>, Option<KnownOrder>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownOrder {
+    pub order: Order,
+    /// Otherwise it was only told that another controller had done it.
+    pub was_taken: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

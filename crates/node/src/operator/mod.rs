@@ -20,7 +20,7 @@ pub use client::{Client, caller_address};
 pub use dating::FirstAsked;
 pub(crate) use desk::{Caller, Desk};
 pub use forwarder::Forwarder;
-pub use messages::{Answer, NeighbourStatus, Outcome, Request, SideStatus, Status, ViewAnswer};
+pub use messages::{Answer, KnownOrder, NeighbourStatus, Outcome, Request, SideStatus, Status, ViewAnswer};
 pub use roster::{ROSTER_FILE, Roster};
 pub use switchboard::{CallId, Switchboard};
 pub(crate) use wire::is_call;

@@ -160,6 +160,12 @@ impl Gear {
         self.confirm_watermark(saved);
     }
 
+    /// Drops what an earlier run left in the page. Call it before [`Gear::restore_watermark`] where the latches come from a
+    /// store too, or those of an old copy would pass for the newest.
+    pub fn forget_watermark(&self) {
+        self.page.store(word::WATERMARK, 0);
+    }
+
     /// After [`Gear::restore_watermark`], call it with each [`Gear::watermark`] once that is saved.
     pub fn confirm_watermark(&self, saved: u64) {
         self.page.store(word::SAVED_WATERMARK, saved);

@@ -105,8 +105,7 @@ impl Writer<'_> {
         let is_running =
             self.roster.as_ref().map_or_else(|| path.exists(), |roster| roster.find(id).is_some());
         if !is_running {
-            let urgency =
-                if folder.links.new_parts.is_empty() { Urgency::Membership } else { Urgency::NewPart };
+            let urgency = if shares_a_new_part(folder) { Urgency::NewPart } else { Urgency::Membership };
             return Some(Change { urgency, action: Action::Start, driver: false });
         }
         if is_current(&folder.files(), &path) {
@@ -185,6 +184,15 @@ impl Writer<'_> {
     fn index(&self, id: &str) -> usize {
         self.grid.switch_index(id).expect("a neighbour is a switch of the grid")
     }
+}
+
+/// With other new switches it could feed that part before any old one has told of a tag.
+fn shares_a_new_part(folder: &Folder) -> bool {
+    let sections = folder.contact().sections;
+    Side::BOTH.into_iter().any(|side| {
+        folder.links.new_parts.contains(&sections[side])
+            && folder.slice.neighbours.iter().any(|neighbour| neighbour.shares[side])
+    })
 }
 
 fn is_current(files: &Files, folder: &Path) -> bool {

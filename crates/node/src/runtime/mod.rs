@@ -19,8 +19,8 @@ use disk::{Disk, Logged};
 use keeper::Keeper;
 use larkspur_grid::{CellIx, Key};
 use larkspur_mesh::{
-    Action, Boot, Controller, Entry, Event, Incarnation, MAX_DATAGRAM, OrderId, Protocol, Reading, Secret,
-    SensorFault, Time,
+    Action, Automation, Boot, Controller, Entry, Event, Incarnation, MAX_DATAGRAM, OrderId, Protocol,
+    Reading, Secret, SensorFault, Time,
 };
 use relatch::Boundaries;
 use reporter::Reporter;
@@ -129,7 +129,9 @@ impl<P: Protocol> Node<P> {
             .with_program_start(began)
             .with_radio_kbps(launch.radio_kbps);
         let keeper = controller.protocol_mut();
-        keeper.restorer.caught_up_to = boot.watermark;
+        // A page may keep its watermark while its store is replaced.
+        keeper.restorer.caught_up_to =
+            if reading.automation == Automation::Unset { 0 } else { boot.watermark };
         keeper.restorer.is_new_part = sections.map(|key| links.new_parts.iter().any(|id| Key::of(id) == key));
         if let Some(noted) = disk.guards.newest() {
             keeper.restorer.is_inherited = boundaries.inherited(noted);
