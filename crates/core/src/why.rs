@@ -68,6 +68,8 @@ pub enum Why {
     PanelTag(Key),
     /// This switch's protection has not confirmed that it won't reclose.
     Unblocked(Key),
+    /// An order's time is up, and no cause is known.
+    Unanswered,
 }
 
 impl From<Denial> for Why {
@@ -93,6 +95,7 @@ impl Why {
             | Why::FaultUnheard(_)
             | Why::EvidenceLost
             | Why::Overdue(_)
+            | Why::Unanswered
             | Why::CloseUnlogged => Reason::Unreachable,
             Why::Jammed(_) | Why::VoltageSensor(_) | Why::Unblocked(_) | Why::LogFailed => {
                 Reason::SwitchFailed
@@ -111,6 +114,10 @@ impl Why {
             | Why::SoleBackup(_)
             | Why::NotForThisSwitch => Reason::Unsafe,
         }
+    }
+
+    pub fn is_lack_of_room(self) -> bool {
+        matches!(self.reason(), Reason::NoCapacity | Reason::LowVoltage)
     }
 
     /// It has no figure, so it doesn't change with the load.
@@ -229,6 +236,9 @@ impl Why {
             Why::Silent(at) => format!("The controller of {} does not answer.", name(at)),
             Why::NoAnswerThrough(at) => {
                 format!("A controller between {} and its source does not answer.", name(at))
+            }
+            Why::Unanswered => {
+                "The other controllers had not all answered when its time was up. They may be busy, or one may be down.".into()
             }
             Why::EvidenceLost => {
                 "The evidence of why it went dark has not come, or was lost in restarts. It stays dark \

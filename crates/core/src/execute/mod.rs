@@ -471,7 +471,7 @@ fn intent_of(at: &Situation, job: &Job) -> Option<Intent> {
         _ if job.heading.purpose == Purpose::Reclose => Asking::Never,
         Booking::ForDark(meets) => Asking::HandoverBeyond(estimate, meets),
         _ if !is_waiting => Asking::Planned(estimate),
-        Booking::OnceDark => Asking::Never,
+        Booking::OnceDark | Booking::OnTrust => Asking::Never,
         Booking::Ahead | Booking::BehindDark => Asking::Ahead(estimate),
         Booking::AheadIfItFits(meets) => Asking::Handover(estimate, meets),
     };
@@ -481,7 +481,9 @@ fn intent_of(at: &Situation, job: &Job) -> Option<Intent> {
 /// No close among these tasks may need the room that the island takes up now.
 fn books_all_ahead(tasks: &Tasks) -> bool {
     tasks.iter().all(|(_, task)| {
-        !matches!(task.role, Role::Close { booking: Booking::AheadIfItFits(_) | Booking::ForDark(_), .. })
-            && books_all_ahead(&task.onward)
+        !matches!(
+            task.role,
+            Role::Close { booking: Booking::AheadIfItFits(_) | Booking::ForDark(_) | Booking::OnTrust, .. }
+        ) && books_all_ahead(&task.onward)
     })
 }

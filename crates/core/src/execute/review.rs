@@ -112,7 +112,7 @@ impl Review<'_, '_> {
             return Ok(false);
         };
         match (closer.failure, booking) {
-            (None, Booking::BehindDark) => Ok(true),
+            (None, Booking::BehindDark) | (_, Booking::OnTrust) => Ok(true),
             _ if !at.is_live(job.side.other()) => Err(Why::NoSupply),
             (_, Booking::OnceDark) => Ok(true),
             (Some((_, why)), _) => Err(why),

@@ -58,6 +58,8 @@ struct Readied {
     since: Time,
     /// For each side that it is for, its count of voltage changes then, and whether a repair had been reported.
     outages: [Option<(u32, bool)>; 2],
+    /// Each section's epoch then.
+    epochs: [Option<u64>; 2],
     /// The tags and holds that it has last seen.
     bars: usize,
     /// Something has happened that allows moves which were not advised. That is for good.
@@ -165,6 +167,7 @@ impl Readied {
             order,
             since: at.clock.now,
             outages,
+            epochs: Side::BOTH.map(|side| at.section(side).members.epoch()),
             bars: bars(at),
             is_spent: false,
             is_inherited: false,
@@ -193,8 +196,16 @@ impl Readied {
     }
 
     fn is_as_it_was(&self, at: &Situation, side: Side) -> bool {
-        let is_sensed_dark = !at.is_live(side) && !at.reading.sides[side].voltage_failed;
-        !self.is_spent && is_sensed_dark && self.outages[side] == Some(outage(at, side))
+        let is_counted = !at.reading.sides[side].voltage_failed || self.is_counted_by_another(at, side);
+        !self.is_spent && !at.is_live(side) && is_counted && self.outages[side] == Some(outage(at, side))
+    }
+
+    /// A failed sensor's count follows that of a member whose sensor is sound, so long as neither restarts.
+    fn is_counted_by_another(&self, at: &Situation, side: Side) -> bool {
+        let members = &at.section(side).members;
+        let is_witness = |member| members.is_current(member) && members.in_epoch(member);
+        members.epoch() == self.epochs[side]
+            && members.others().any(|(_, member)| !member.status.sensor_failed && is_witness(member))
     }
 }
 

@@ -77,7 +77,7 @@ pub fn set_hot_line(
         Turn::Waiting(Why::Jammed(at.name()))
     } else {
         let gone = at.others(side).find(|(.., peer)| peer.gone);
-        Turn::Waiting(gone.map_or(Why::NoAnswerThrough(at.name()), |(_, member, _)| Why::Silent(member.name)))
+        Turn::Waiting(gone.map_or(Why::Unanswered, |(_, member, _)| Why::Silent(member.name)))
     }
 }
 

@@ -94,7 +94,7 @@ impl Orders {
             let closed_before = self.closed_before.get_or_insert_with(|| at.layout().closed);
             pending.wave.take_if(|_| is_displaced);
             let turn = match (!is_displaced).then(|| pending.lead(WaveKind::Normalize, at, around.waves)) {
-                None => Turn::Waiting(Why::NoAnswerThrough(at.name())),
+                None => Turn::Waiting(Why::Unanswered),
                 // The reply is older than the view.
                 Some(Turn::Over(Err(why)))
                     if why.reason() != Reason::Unreachable && normal::is_normal(at) =>

@@ -7,7 +7,7 @@ use crate::plan::Goal;
 use crate::record::Room;
 use crate::signal::Purpose;
 use crate::situation::Situation;
-use crate::waits::{BRANCH_PATIENCE, NEWS_PATIENCE, RETRY_GAP};
+use crate::waits::{BRANCH_PATIENCE, NEWS_PATIENCE, ON_TRUST_AFTER, RETRY_GAP};
 use crate::why::Why;
 use larkspur_grid::{CellIx, CellKind, FeederIx, Position, Reason, Side};
 use larkspur_interlock::Stance;
@@ -157,7 +157,19 @@ impl Return {
                 plan = at.layout().plan_whole(Goal { keeps_ties: true, ..goal });
                 plan = plan.or_else(|why| at.layout().plan_whole_with_dark(goal).ok_or(why));
             }
+            if plan.as_ref().is_err_and(|why| why.is_lack_of_room())
+                && self.blinks == 0
+                && let Some(on_trust) = at.layout().plan_whole_on_trust(goal)
+            {
+                self.failure = None;
+                plan = if at.clock.waited(self.since, ON_TRUST_AFTER) {
+                    Ok(on_trust)
+                } else {
+                    Err(Why::Working)
+                };
+            }
             match plan {
+                Err(Why::Working) if self.failure.is_none() => {}
                 Ok(order) => executor.begin(at, fed, order, Purpose::ReturnToNormal),
                 Err(why) => self.failure = Some(why),
             }

@@ -107,13 +107,13 @@ impl Pending {
         };
         let waited = self.begun_at - self.given_at;
         let had_time = waited + at.operate_time().min(LONGEST_MOVE) + NEWS_PATIENCE <= ORDER_PATIENCE;
-        let is_a_guess = matches!(why, Why::Working | Why::NoAnswerThrough(_));
+        let is_a_guess = matches!(why, Why::Working | Why::Unanswered | Why::NoAnswerThrough(_));
         Some(Err(match why {
             _ if waited > NEWS_PATIENCE && (is_a_guess || !had_time) && !self.has_latched => {
                 Why::EarlierOrders
             }
             Why::Working if !is_in_the_way && !at.clock.waited(self.given_at, ORDER_OVERTIME) => return None,
-            Why::Working => Why::NoAnswerThrough(at.name()),
+            Why::Working => Why::Unanswered,
             why => why,
         }))
     }
@@ -177,6 +177,6 @@ impl Pending {
     pub fn lead(&mut self, kind: WaveKind, at: &Situation, waves: &Waves) -> Turn {
         let OrderId(id) = self.id;
         let wave = *self.wave.get_or_insert(Wave { id: (id ^ id >> 32 ^ at.clock.now.0) as u32, kind });
-        waves.outcome(wave).map_or(Turn::Waiting(Why::NoAnswerThrough(at.name())), Turn::Over)
+        waves.outcome(wave).map_or(Turn::Waiting(Why::Unanswered), Turn::Over)
     }
 }

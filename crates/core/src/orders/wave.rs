@@ -7,7 +7,7 @@ use crate::signal::{Purpose, Wave, WaveKind};
 use crate::situation::Situation;
 use crate::waits::{BRANCH_PATIENCE, NEWS_PATIENCE, ROOM_PATIENCE};
 use crate::why::Why;
-use larkspur_grid::{Reason, Side};
+use larkspur_grid::Side;
 use larkspur_interlock::Stance;
 use larkspur_mesh::{Automation, Time};
 
@@ -81,8 +81,7 @@ impl Waves {
                 (WaveKind::Normalize, Some(fed)) => followed.normal.has_closed(at, fed, why_dark[fed]),
                 (WaveKind::Normalize, None) => followed.normal.has_opened(at, side, executor),
             };
-            let lacks_room =
-                own.is_err_and(|why| matches!(why.reason(), Reason::NoCapacity | Reason::LowVoltage));
+            let lacks_room = own.is_err_and(Why::is_lack_of_room);
             let patience = if lacks_room { ROOM_PATIENCE } else { BRANCH_PATIENCE };
             let has_failed = at.clock.lasted(own.is_err(), &mut followed.failing_since, patience);
             followed.reply = match (own, replies_below(at, followed)) {

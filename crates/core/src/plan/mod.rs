@@ -11,6 +11,7 @@ mod give_up;
 mod island;
 mod layout;
 mod loading;
+mod on_trust;
 mod region;
 mod routes;
 mod search;

@@ -201,3 +201,45 @@ fn an_excess_is_not_forgotten_while_moved_load_waits_for_a_slow_close() {
         }
     }
 }
+
+const CROSSED: [&str; 3] = [
+    "North; South",
+    "a1 100; a2 1000; b1 100; b2 1000",
+    "BA North a1 1500; A1 a1 a2; BB South b1 1500; B1 b1 b2; T1 a2 b1; T2 b2 a1",
+];
+const CROSS_THEM: &str = "500 open switch=A1; 500 open switch=B1; 3000 close switch=T1; 3000 close switch=T2; \
+                          5000 release switch=A1";
+
+#[test]
+fn two_full_feeders_that_each_carry_part_of_the_other_are_returned_together() {
+    let events = format!("{CROSS_THEM}; 5000 release switch=B1; 7000 normalize switch=BA");
+    for run in play(&grid(CROSSED[0], CROSSED[1], CROSSED[2]), &events, 39_000) {
+        let mut moves = run.moves_since(7000);
+        moves.sort();
+        assert_eq!(moves, ["closes A1", "closes B1", "opens T1", "opens T2"]);
+        assert!(run.refusals().is_empty());
+    }
+}
+
+#[test]
+fn crossed_feeders_let_go_of_nothing_while_one_of_them_is_held() {
+    let events = format!("{CROSS_THEM}; 7000 normalize switch=BA");
+    for run in play(&grid(CROSSED[0], CROSSED[1], CROSSED[2]), &events, 39_000) {
+        assert!(run.moves_since(7000).is_empty());
+    }
+}
+
+#[test]
+fn several_dark_sections_that_fit_only_once_the_tie_has_let_go_come_back_with_its_island() {
+    let mut grid = grid(
+        "North",
+        "a1 500 load_kvar=150; p0 500 load_kvar=150; p1 500 load_kvar=150; p2 500 load_kvar=150; q1 1000 load_kvar=300",
+        "BA North a1 6000 r_ohm=1 x_ohm=2; P0 a1 p0 r_ohm=0.1 x_ohm=0.2; P1 p0 p1 r_ohm=0.1 x_ohm=0.2;
+         P2 p1 p2 r_ohm=0.2 x_ohm=0.4; Q1 a1 q1 r_ohm=1 x_ohm=2; T q1 p2 r_ohm=1 x_ohm=2",
+    );
+    grid["min_voltage_pu"] = 0.945.into();
+    for run in play(&grid, "500 fault section=p0; 3500 repair section=p0; 8000 normalize switch=BA", 39_000) {
+        assert!(run.moves_since(8000).contains(&"opens T".to_owned()) && run.dark_at(38_000).is_empty());
+        assert!(run.refusals().is_empty());
+    }
+}

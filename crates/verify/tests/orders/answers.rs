@@ -10,3 +10,21 @@ fn a_close_that_may_have_landed_before_the_handle_came_is_an_unknown_outcome() {
     let story = run(&line(3), &format!("500 open A3; 1500 open A2; 3000 close A3; {freeze}; {handle}"));
     assert_eq!(story.answers[2], "A3 close: unreachable");
 }
+
+#[test]
+fn a_close_of_a_dead_switch_that_the_handle_ends_is_an_unknown_outcome_however_soon() {
+    let handle = r#"3000 hand_open A3 {"after_ms":200,"on":{"ev":"command","switch":"A3","to":"closed"}}"#;
+    let story = run(&line(3), &format!("500 open A3; 1500 open A2; 3000 close A3; {handle}"));
+    assert_eq!(story.answers[2], "A3 close: unreachable");
+}
+
+#[test]
+fn a_close_that_lands_after_its_controller_is_killed_ends_its_hold() {
+    let kill =
+        r#"3000 kill A3 {"for_ms":1000,"after_ms":50,"on":{"ev":"command","switch":"A3","to":"closed"}}"#;
+    let story = run(
+        &line(3),
+        &format!("500 open A3; 3000 close A3; {kill}; 9000 fault a2; 15000 repair a2; 20000 normalize A1"),
+    );
+    assert_eq!(story.answers.last().unwrap(), "A1 normalize: done");
+}

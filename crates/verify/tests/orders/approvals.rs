@@ -72,3 +72,16 @@ fn a_switch_with_one_failed_voltage_sensor_opens_on_an_approval() {
         assert_eq!(story.moves_from(0.0), ["A2 open", restored]);
     }
 }
+
+#[test]
+fn an_open_switch_closes_on_an_approval_into_a_side_whose_voltage_its_neighbour_reads() {
+    let start = r#"0 advise_only A1; 500 dead_voltage_sensor T {"section":"a2","known":true}; 2000 fault a1"#;
+    assert_eq!(run(&line(2), &format!("{start}; 6000 approve A1")).moves_from(0.0), ["A2 open", "T closed"]);
+}
+
+#[test]
+fn an_approval_covers_no_later_outage_on_a_side_whose_voltage_sensor_has_failed() {
+    let start = r#"0 advise_only A1; 500 dead_voltage_sensor T {"section":"a3","known":true}"#;
+    let story = run(&line(3), &format!("{start}; 2000 fault a1; 6000 approve A1; 12000 fault a2"));
+    assert_eq!(story.moves_from(0.0), ["A2 open", "T closed"]);
+}
