@@ -10,7 +10,7 @@ use crate::waits::{
     KEEP_PLACE_FOR, LONGEST_MOVE, NEWS_PATIENCE, NORMALIZE_PATIENCE, ORDER_OVERTIME, ORDER_PATIENCE,
 };
 use crate::why::Why;
-use larkspur_grid::Reason;
+use larkspur_grid::{Reason, Side};
 use larkspur_mesh::{Asked, Effect, Order, OrderId, Refusal, Time};
 use std::time::Duration;
 
@@ -119,6 +119,7 @@ impl Pending {
     }
 
     pub fn answer(&self, outcome: Result<(), Why>, at: &Situation, wishes: &mut Wishes) {
+        let is_dead = Side::BOTH.into_iter().all(|side| !at.is_live(side));
         let refusal = |why: Why| {
             let mut refusal = at.refusal(why);
             let newer = self.newer.filter(|newer| newer.why == why);
@@ -144,6 +145,10 @@ impl Pending {
                 Order::Automation(_) | Order::AdviseOnly if self.has_latched => {
                     " Outcome unknown: the order is in force at every switch that it reached, and the others follow \
                      once they hear."
+                }
+                // A mechanism may be quicker than its figure, and on a dead line a close leaves no trace.
+                Order::Close if self.travel == Travel::Failed(Why::Held(at.name())) && is_dead => {
+                    " It may have closed for an instant first, while both its sides were dead."
                 }
                 Order::Approve if self.wave.is_some() => " Nothing has been approved.",
                 Order::Normalize if refusal.reason == Reason::Unreachable => {

@@ -1,10 +1,11 @@
 //! Whether the switch has closed since an order was given. It may have, and be open again, between two readings.
 
 use crate::situation::{Situation, Wishes};
+use crate::waits::ms;
 use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_interlock::Stance;
-use larkspur_mesh::{Effect, Hold, HoldCause};
+use larkspur_mesh::{Effect, Hold, HoldCause, Time};
 
 /// The switch's move, whoever asked for it.
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -12,7 +13,7 @@ pub enum Stroke {
     #[default]
     None,
     /// With the latches that an opening would change.
-    Closing { interrupted_at: Option<[u32; 2]>, hold: Option<Hold> },
+    Closing { since: Time, interrupted_at: Option<[u32; 2]>, hold: Option<Hold> },
     /// An earlier incarnation commanded it, either way.
     Inherited,
 }
@@ -34,7 +35,9 @@ impl Stroke {
         let before = *self;
         *self = match (before, at.stance()) {
             (Stroke::Closing { .. }, Stance::Closing) => before,
-            (_, Stance::Closing) => Stroke::Closing { interrupted_at: latched.0, hold: latched.1 },
+            (_, Stance::Closing) => {
+                Stroke::Closing { since: at.clock.now, interrupted_at: latched.0, hold: latched.1 }
+            }
             (_, Stance::Moving) => Stroke::Inherited,
             _ => Stroke::None,
         };
@@ -44,16 +47,17 @@ impl Stroke {
                 (latched.1.is_some() && latched.1 != hold).then_some(Err(Why::Held(at.name())))
             }
             (Stroke::Closing { .. } | Stroke::Inherited, Stance::Closed) => Some(Ok(())),
-            (Stroke::Closing { interrupted_at, hold }, Stance::Open) => {
+            (Stroke::Closing { since, interrupted_at, hold }, Stance::Open) => {
                 let opened_by = latched.1.filter(|_| latched.1 != hold).map(|hold| hold.cause);
                 if latched.0 != interrupted_at || opened_by == Some(HoldCause::Other) {
                     wishes.effects.push(Effect::ClosedUnseen);
                     return Some(Ok(()));
                 }
                 let is_dead = Side::BOTH.into_iter().all(|side| !at.is_live(side));
+                let may_have_landed = is_dead && at.clock.now - since > at.operate_time() + ms(1);
                 Some(Err(match opened_by {
                     // It may have landed unseen, and on a dead switch the handle leaves the same trace either way.
-                    Some(HoldCause::Handle) if is_dead => Why::CloseUnlogged,
+                    Some(HoldCause::Handle) if may_have_landed => Why::CloseUnlogged,
                     Some(HoldCause::Handle) => Why::Held(at.name()),
                     _ => Why::Jammed(at.name()),
                 }))
