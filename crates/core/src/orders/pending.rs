@@ -134,6 +134,10 @@ impl Pending {
             if self.has_latched && self.order != Order::Release {
                 refusal.reason = Reason::Unreachable;
             }
+            // A mechanism may be quicker than its figure, and on a dead line a close leaves no trace.
+            if self.travel == Travel::Failed(Why::Held(at.name())) && is_dead {
+                refusal.detail += " It may have closed for an instant first, while both its sides were dead.";
+            }
             refusal.detail += match self.order {
                 _ if newer.is_some() => {
                     " That may be newer than this order, so find out who set it before you order again."
@@ -145,10 +149,6 @@ impl Pending {
                 Order::Automation(_) | Order::AdviseOnly if self.has_latched => {
                     " Outcome unknown: the order is in force at every switch that it reached, and the others follow \
                      once they hear."
-                }
-                // A mechanism may be quicker than its figure, and on a dead line a close leaves no trace.
-                Order::Close if self.travel == Travel::Failed(Why::Held(at.name())) && is_dead => {
-                    " It may have closed for an instant first, while both its sides were dead."
                 }
                 Order::Approve if self.wave.is_some() => " Nothing has been approved.",
                 Order::Normalize if refusal.reason == Reason::Unreachable => {
