@@ -8,5 +8,6 @@
 
 **Tests.** `a_switch_with_one_failed_voltage_sensor_opens_on_an_approval`.
 
-**Not mended.** An open switch still makes no approved close into a side that it cannot read, and the approval is still
-answered done.
+**The close.** An open switch still made no approved close into a side that it could not read. That side's count follows a member whose sensor is sound,
+so it is now believed while such a member is current and neither has restarted since the approval.
+`an_open_switch_closes_on_an_approval_into_a_side_whose_voltage_its_neighbour_reads` failed before.

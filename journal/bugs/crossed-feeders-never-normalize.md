@@ -1,12 +1,16 @@
-# Two feeders that feed each other's load never return to normal
+# Two ties waited for each other
 
-**Still open.** No load is lost, and `open` and `close` return them.
+**Found by** a tester of the core, on real processes.
 
-**Found.** By a tester of the core, on real processes.
+**How it showed.** Two full feeders each carried part of the other, and every `normalize` was refused.
 
-**Cause.** Each tie books its load's normal supply while the other tie's load is still on it.
+**Cause.** Each tie books its island's normal supply before it opens, and that supply was full of the other tie's load.
 
-**Why it is left.** The fix for [normalize-never-returns](normalize-never-returns.md) has one tie open for two closes. Here two
-ties have to open together, each on room that the other will free. If one then failed to open, the other's load would have no
-supply but the allowance that it must give up. That needs a commit between two planners, which was designed no further. Opening
-one tie with nothing booked would end the case, and could drop load for good.
+**Fix.** A last resort (`core/plan/on_trust.rs`). If a tie's plan lacks room, it plans as if all else were back to normal. After 6 s it carries that out, once, and its
+closes ask only when the island is dark. The view must show every switch of its feeders free to move, no load above its plan, no closed tie that the order doesn't reach, and
+no dark neighbour that could take the room.
+
+**Tests.** `two_full_feeders_that_each_carry_part_of_the_other_are_returned_together` failed before. `crossed_feeders_let_go_of_nothing_while_one_of_them_is_held`
+guards the other side.
+
+**Cost.** If a switch fails between the openings and the closes, its island may have no way back, since the other has taken its room.

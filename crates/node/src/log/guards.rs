@@ -6,7 +6,7 @@ use super::{Bell, Directory, Log, RETRY_GAP};
 use crate::Error;
 use crate::port::DiskFault;
 use larkspur_grid::Key;
-use larkspur_mesh::{Automation, Incarnation, Time};
+use larkspur_mesh::{Automation, Incarnation, Order, OrderId, Time};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,16 @@ pub struct Guards {
     /// The switchgear's, which rises after each lift. So latches that have a higher one are newer than this note.
     pub watermark: u64,
     pub kept: [Option<Kept>; 16],
+    pub kept_orders: [Option<KeptOrder>; 16],
+}
+
+/// An order that this life of a neighbour acted on, and had not logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptOrder {
+    pub owner: Key,
+    pub life: Incarnation,
+    pub id: OrderId,
+    pub order: Order,
 }
 
 /// A neighbour's deposit.
@@ -72,6 +82,7 @@ impl Guards {
         !self.latched().contains(&true)
             && self.sides.iter().all(|side| !side.is_guarded)
             && self.kept.iter().all(Option::is_none)
+            && self.kept_orders.iter().all(Option::is_none)
     }
 }
 
@@ -80,7 +91,7 @@ impl Record for Guards {
     const FORMAT: u8 = 1;
     /// Only the newest counts.
     const SLOTS: u64 = 64;
-    const SLOT_BYTES: usize = 1024;
+    const SLOT_BYTES: usize = 2048;
 }
 
 pub struct GuardLog {

@@ -13,7 +13,7 @@ mod tests;
 mod writer;
 
 pub(crate) use directory::Directory;
-pub(crate) use guards::{Deposit, GuardLog, Guards, Kept, Latched, SideGuards, TagOn};
+pub(crate) use guards::{Deposit, GuardLog, Guards, Kept, KeptOrder, Latched, SideGuards, TagOn};
 pub(crate) use moves::Moves;
 pub use operation::{Operation, Why};
 pub(crate) use orders::{OrderLog, Turn};

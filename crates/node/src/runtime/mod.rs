@@ -135,7 +135,7 @@ impl<P: Protocol> Node<P> {
         keeper.restorer.is_new_part = sections.map(|key| links.new_parts.iter().any(|id| Key::of(id) == key));
         if let Some(noted) = disk.guards.newest() {
             keeper.restorer.is_inherited = boundaries.inherited(noted);
-            keeper.resume(&noted.kept);
+            keeper.resume(&noted);
         }
         Ok(Self {
             controller,

@@ -76,6 +76,7 @@ impl Boundaries {
                 Some(last) => last.kept,
                 None => Default::default(),
             },
+            kept_orders: keeper.kept_orders(),
         }
     }
 
@@ -196,7 +197,14 @@ mod tests {
             is_inherited: false,
         };
         let other = SideGuards { boundary: [2; 8], section: Key::of("b"), is_guarded, has_tag, ..free };
-        Guards { sides: [free, other], is_held: false, mode: None, watermark: 100, kept: Default::default() }
+        Guards {
+            sides: [free, other],
+            is_held: false,
+            mode: None,
+            watermark: 100,
+            kept: Default::default(),
+            kept_orders: Default::default(),
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ mod restorer;
 
 pub use restorer::Restorer;
 
-use crate::log::{Deposit, Kept, Latched};
+use crate::log::{Deposit, Guards, Kept, KeptOrder, Latched};
 use larkspur_grid::{NeighbourIx, Position, Side, Slice};
 use larkspur_mesh::{
     Asked, Effect, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Refusal, Tag, Time, View,
@@ -39,8 +39,8 @@ struct Neighbour {
     life: Option<Incarnation>,
     kept: Option<Kept>,
     is_behind: bool,
-    /// With the life that deposited each.
-    orders: Vec<(Incarnation, OrderId, Order)>,
+    /// Oldest first.
+    orders: Vec<KeptOrder>,
     /// What it last handed back.
     handed_back: Vec<(OrderId, Order)>,
 }
@@ -60,9 +60,11 @@ pub struct Keeper<P> {
 
 impl<P: Protocol> Keeper<P> {
     /// Takes up what an earlier life kept for its neighbours.
-    pub fn resume(&mut self, kept: &[Option<Kept>]) {
+    pub fn resume(&mut self, noted: &Guards) {
         for (neighbour, known) in self.neighbours.iter_mut().zip(self.slice.neighbours.iter()) {
-            neighbour.kept = kept.iter().flatten().find(|kept| kept.owner == known.key).copied();
+            neighbour.kept = noted.kept.into_iter().flatten().find(|kept| kept.owner == known.key);
+            neighbour.orders =
+                noted.kept_orders.into_iter().flatten().filter(|kept| kept.owner == known.key).collect();
         }
     }
 
@@ -74,12 +76,21 @@ impl<P: Protocol> Keeper<P> {
         std::array::from_fn(|_| in_turn.next())
     }
 
+    pub fn kept_orders<const N: usize>(&self) -> [Option<KeptOrder>; N] {
+        let mut all = self.neighbours.iter().flat_map(|neighbour| &neighbour.orders).copied();
+        std::array::from_fn(|_| all.next())
+    }
+
     fn keep_orders(&mut self, from: NeighbourIx, life: Incarnation, rider: &Rider) {
-        let neighbour = &mut self.neighbours[from];
-        for &(id, order) in &rider.unlogged {
-            neighbour.orders.retain(|&(_, other, _)| other != id);
-            neighbour.orders.push((life, id, order));
-        }
+        let (neighbour, owner) = (&mut self.neighbours[from], self.slice.neighbours[from].key);
+        // What this life lists no longer is in its log by now.
+        neighbour.orders.retain(|kept| kept.life != life && !rider.unlogged.contains(&(kept.id, kept.order)));
+        neighbour.orders.extend(rider.unlogged.iter().map(|&(id, order)| KeptOrder {
+            owner,
+            life,
+            id,
+            order,
+        }));
         neighbour.orders.drain(..neighbour.orders.len().saturating_sub(KEPT_ORDERS));
         if neighbour.handed_back != rider.forgotten {
             neighbour.handed_back.clone_from(&rider.forgotten);
@@ -106,13 +117,13 @@ impl<P: Protocol> Keeper<P> {
 
     fn rider(&self, to: NeighbourIx) -> Rider {
         let neighbour = &self.neighbours[to];
-        let of_earlier_lives = neighbour.orders.iter().filter(|(life, ..)| Some(*life) != neighbour.life);
+        let of_earlier_lives = neighbour.orders.iter().filter(|kept| Some(kept.life) != neighbour.life);
         Rider {
             caught_up_to: self.restorer.caught_up_to,
             deposit: self.deposit,
             owed: neighbour.kept.filter(|_| neighbour.is_behind).map(|kept| kept.deposit),
             unlogged: self.unlogged[self.unlogged.len().saturating_sub(KEPT_ORDERS)..].to_vec(),
-            forgotten: of_earlier_lives.map(|&(_, id, order)| (id, order)).collect(),
+            forgotten: of_earlier_lives.map(|kept| (kept.id, kept.order)).collect(),
         }
     }
 }
