@@ -60,15 +60,18 @@ pub fn judge(members: &Members, papers: Option<&Papers>) -> Verdict {
         return Verdict::Awaiting(awaited);
     }
     // The newest current in has to have left. One may have been missed either way.
-    let [seen_in, seen_out] = [Flag::Into, Flag::OutOf].map(|way| newest(members, |it| it.seen(way)));
-    let [missed_in, missed_out] = [Flag::Into, Flag::OutOf].map(|way| newest(members, |it| it.missed(way)));
-    let has_left = |out: Option<(usize, Age)>, into: Option<(usize, Age)>| {
-        into.is_none_or(|(_, into)| out.is_some_and(|(_, out)| out.lasted_as_long_as(into)))
+    let exit = |into: Age, out: fn(&FaultRecord) -> Option<Age>| {
+        newest(members, |it| out(it).filter(|out| out.lasted_as_long_as(into)))
     };
-    let blind = match has_left(seen_out, seen_in) {
-        true if has_left(seen_out, missed_in) => return Verdict::Sound,
-        true => missed_in,
-        false => missed_out.filter(|_| has_left(missed_out, seen_in)),
+    let seen_in = newest(members, |it| it.seen(Flag::Into))
+        .filter(|&(_, into)| exit(into, |it| it.seen(Flag::OutOf)).is_none());
+    // Nothing tells how long a missed current was, so only one that has a date can account for it.
+    let missed_in = newest(members, |it| it.missed_into)
+        .filter(|&(_, into)| exit(into, |it| it.seen(Flag::OutOf).filter(|out| out.is_dated())).is_none());
+    let blind = match (seen_in, missed_in) {
+        (None, None) => return Verdict::Sound,
+        (None, missed_in) => missed_in,
+        (Some((_, into)), _) => exit(into, |it| it.missed_out_of),
     };
     if let Some(closing) = members.iter().position(|member| member.status.close_pending) {
         Verdict::Awaiting(closing)
@@ -115,7 +118,8 @@ pub fn last_voltage(members: &Members) -> Option<LastVoltage> {
     let given = others().find_map(|status| status.last_voltage)?;
     // A fault in the section would have left no current for another branch.
     let passed = others().filter_map(|status| status.stake.record?.seen(Flag::OutOf));
-    let passed = passed.filter(|age| age.spells == 0).map(|age| LastVoltage::Healthy(age.most_ms));
+    let passed =
+        passed.filter(|age| age.spells == 0 && age.is_dated()).map(|age| LastVoltage::Healthy(age.most_ms));
     let is_final =
         members.others().all(|(_, member)| has_reported(members, member) || !says_it_may_draw(member));
     Some(passed.fold(given, LastVoltage::min)).filter(|&it| is_final || it != LastVoltage::Sagging)

@@ -75,7 +75,12 @@ pub struct Setup {
 impl Setup {
     pub fn timing(&self) -> Timing {
         let operate_time = Duration::from_secs_f64(self.site.switch.operate_ms / 1e3);
-        Timing { skew: self.map.skew(), move_due_in: move_due_in(operate_time), recloses: self.may_reclose() }
+        Timing {
+            skew: self.map.skew(),
+            flag_time: Duration::from_secs_f64(self.site.switch.flag_ms / 1e3),
+            move_due_in: move_due_in(operate_time),
+            recloses: self.may_reclose(),
+        }
     }
 
     /// The controllers wait out only the dead times that the grid gives them.

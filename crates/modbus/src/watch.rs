@@ -6,7 +6,7 @@ use crate::map::Polled;
 use crate::sample::Sample;
 use larkspur_grid::{Position, Side};
 use larkspur_mesh::Time;
-use larkspur_switchgear::{Cause, Command, Contacts, Flag, Poll, Reading, Recorder};
+use larkspur_switchgear::{Cause, Command, Contacts, Flag, Lags, Poll, Reading, Recorder, SHORTEST_SHOT};
 use std::time::Duration;
 
 /// The most that one of a relay's points may lag another.
@@ -17,9 +17,8 @@ const MAX_CHANGES_IN_AN_EVENT: u32 = 24;
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(1500);
 /// A relay that goes unwatched for longer may have been down, and one that is down counts nothing.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
-/// Protection ends a fault current within this, and after no less than the second.
+/// Protection ends a fault current within this.
 const LONGEST_CURRENT: Duration = Duration::from_millis(140);
-const SHORTEST_CURRENT: Duration = Duration::from_millis(65);
 
 /// One poll, and when its first request was sent and its last answered.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +32,8 @@ pub struct Look {
 pub struct Timing {
     /// The most that one of this relay's points lags another.
     pub skew: Duration,
+    /// The grid's `flag_ms`.
+    pub flag_time: Duration,
     pub move_due_in: Duration,
     /// The grid gives it dead times.
     pub recloses: bool,
@@ -94,7 +95,7 @@ impl Watch {
             heartbeat_at: look.ended,
             event: Some(Event::new(look.ended)),
             gap: Some(Gap { is_counted }),
-            recorder: Recorder::new(timing.skew, latches.records),
+            recorder: Recorder::new(Lags { skew: timing.skew, indicator: timing.flag_time }, latches.records),
             agreed: look.polled.sample,
             masked_until: Time(0),
             timing,
@@ -124,7 +125,7 @@ impl Watch {
             return Err("its heartbeat has stopped, so its points are stale");
         }
         let (sample, before) = (look.polled.sample, last.polled.sample);
-        let is_slow = look.ended - last.began > SHORTEST_CURRENT;
+        let is_slow = look.ended - last.began > SHORTEST_SHOT;
         if self.gap.is_none() {
             self.record(&before, is_slow);
             (latches.last.local, latches.last.hot_line) = (sample.local, sample.hot_line);
@@ -166,13 +167,13 @@ impl Watch {
         }
         let towards = sample.newly_lit(before).or(sample.only_lit().filter(|_| sample.fault_current));
         let mut poll = self.poll(rise.unwrap_or_default().changes.map(u32::from), towards);
-        // Its pickup may have slipped between the polls.
-        poll.pickup |= is_slow && towards.is_some();
+        // Its pickup may have slipped between the polls. A slow indicator doesn't say which.
+        poll.pickup |= is_slow && towards.is_some() && self.timing.flag_time.is_zero();
         self.recorder.observe(self.look.ended - Time(0), poll);
     }
 
-    fn feed_recorder(&mut self, changed: [u32; 2], towards: Option<Side>) {
-        self.recorder.observe(self.look.ended - Time(0), self.poll(changed, towards));
+    fn feed_recorder(&mut self, towards: Option<Side>, tripped: Option<Side>) {
+        self.recorder.observe(self.look.ended - Time(0), Poll { tripped, ..self.poll([0; 2], towards) });
     }
 
     fn poll(&self, changed: [u32; 2], towards: Option<Side>) -> Poll {
@@ -183,6 +184,7 @@ impl Watch {
             closed: sample.position == Some(Position::Closed),
             pickup: sample.fault_current,
             towards,
+            tripped: None,
             blind: sample.flags_failed,
         }
     }
@@ -227,14 +229,14 @@ impl Watch {
                 !sample.live[side] && (latches.counts[side] == before.counts[side] || is_faulted(side))
             };
             self.recorder.resume(lit, Side::BOTH.map(stayed_dark));
-            self.feed_recorder([0; 2], sample.only_lit().filter(|_| sample.fault_current));
+            self.feed_recorder(sample.only_lit().filter(|_| sample.fault_current), None);
         }
         if !was_unwatched {
             self.date_to_last_shot(event, &before.last);
         }
         let trip = latches.interruption.filter(|it| it.cause == Cause::Protection);
         if trip.is_some() && trip != before.interruption && (was_unwatched || !event.saw_indicator) {
-            self.feed_recorder([0; 2], trip.and_then(|it| it.fed));
+            self.feed_recorder(None, trip.and_then(|it| it.fed));
         }
         latches.records = self.recorder.records();
         if !is_counted && gap.is_none() {

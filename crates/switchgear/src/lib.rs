@@ -1,8 +1,10 @@
 //! All that a controller can sense of its own switch, and do to it.
 
+mod record;
 mod recorder;
 
-pub use recorder::{Age, FaultRecord, POLL_EVERY, Poll, Recorder, TIMING_POLL_EVERY};
+pub use record::{Age, FaultRecord, Length};
+pub use recorder::{Lags, POLL_EVERY, Poll, Recorder, SHORTEST_SHOT, TIMING_POLL_EVERY};
 
 use larkspur_grid::{Position, Side};
 use serde::{Deserialize, Serialize};

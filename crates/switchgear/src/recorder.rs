@@ -3,99 +3,30 @@
 //! A faulted section that is live draws current, unless a nearer fault takes it all, and then protection soon trips. So a
 //! record ends only when its side has stayed live with no current, or at a reset. No timer, restart or failed sensor erases one.
 
-use crate::Flag;
+use crate::{Age, FaultRecord, Flag, Length};
 use larkspur_grid::Side;
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// How often a driver polls, and how often while [`Recorder::is_timing`].
 pub const POLL_EVERY: Duration = Duration::from_millis(20);
 pub const TIMING_POLL_EVERY: Duration = Duration::from_millis(5);
+/// Protection trips for no current that is shorter.
+pub const SHORTEST_SHOT: Duration = Duration::from_millis(65);
 /// Longer than protection takes to trip, and two polls.
 const PROVED_AFTER: Duration = Duration::from_millis(200);
 /// The record that current left a section must outlast another relay's record that it entered.
 const OUT_OF_OUTLASTS_BY: Duration = Duration::from_millis(250);
 
-/// When a fault current ended. All the members of a section see the same voltage, so their ages compare with no common clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Age {
-    /// How many times the side has come live since.
-    pub spells: u8,
-    /// How long the side stayed live after it, at least and at most. Neither is known until that live spell is over.
-    pub least_ms: u16,
-    pub most_ms: u16,
+/// How late a relay's points can be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Lags {
+    /// The most that one point lags another.
+    pub skew: Duration,
+    /// How much longer its indicator can take to light: the switch's `flag_ms`.
+    pub indicator: Duration,
 }
 
-/// What is known of fault current through the switch, as seen from one side's section.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FaultRecord {
-    /// The last that was seen.
-    pub seen: Option<(Flag, Age)>,
-    /// The last that may have passed each way while nothing watched.
-    pub missed_into: Option<Age>,
-    pub missed_out_of: Option<Age>,
-    /// The side was live with no current just before the one that was seen: at most this long before it went dark.
-    pub quiet_ms: Option<u16>,
-    /// How long its last live spell was, at least.
-    pub live_ms: u16,
-    /// The relay is picked up now.
-    pub flowing: bool,
-    /// It has been reset, so having none doesn't show that there was no current.
-    pub is_reset: bool,
-}
-
-impl Age {
-    /// The current may have lasted until the side went dark.
-    pub fn is_fresh(self) -> bool {
-        self.spells == 0 && self.least_ms == 0
-    }
-
-    /// The newer of two currents has the lower rank.
-    pub fn rank(self) -> (u8, u16) {
-        (self.spells, self.least_ms)
-    }
-
-    /// Whether this current lasted as long as `other`, as far as polls can tell.
-    pub fn lasted_as_long_as(self, other: Age) -> bool {
-        self.rank() <= (other.spells, other.most_ms)
-    }
-}
-
-impl FaultRecord {
-    pub const NONE: FaultRecord = FaultRecord {
-        seen: None,
-        missed_into: None,
-        missed_out_of: None,
-        quiet_ms: None,
-        live_ms: 0,
-        flowing: false,
-        is_reset: false,
-    };
-
-    /// The last current that was seen, if it went that way.
-    pub fn seen(&self, way: Flag) -> Option<Age> {
-        self.seen.filter(|&(flag, _)| flag == way).map(|(_, age)| age)
-    }
-
-    pub fn missed(&self, way: Flag) -> Option<Age> {
-        match way {
-            Flag::Into => self.missed_into,
-            Flag::OutOf => self.missed_out_of,
-        }
-    }
-
-    /// No current was seen, and none may have been missed.
-    pub fn is_empty(&self) -> bool {
-        self.seen.is_none() && self.missed_into.is_none() && self.missed_out_of.is_none()
-    }
-
-    /// What an indicator would show.
-    pub fn flag(&self, live: bool) -> Option<Flag> {
-        self.seen.filter(|_| self.flowing || !live).map(|(flag, _)| flag)
-    }
-}
-
-/// One poll of the relay. Its points may lag each other by the recorder's skew.
+/// One poll of the relay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Poll {
     /// What each voltage sensor reads. One that has failed reads dead.
@@ -104,16 +35,17 @@ pub struct Poll {
     pub changed: [u32; 2],
     pub closed: bool,
     pub pickup: bool,
-    /// The side of an indicator that has lit since the last poll, or of the only one that is lit during a pickup. Or the
-    /// side that protection has just cut off.
+    /// The side of an indicator that has lit since the last poll, or of the only one that is lit during a pickup.
     pub towards: Option<Side>,
+    /// The side that protection has just cut off.
+    pub tripped: Option<Side>,
     /// The fault sensor is known to have failed.
     pub blind: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Recorder {
-    skew: Duration,
+    lags: Lags,
     sides: [Tracks; 2],
     last: Poll,
     last_at: Duration,
@@ -124,8 +56,10 @@ struct Tracks {
     seen: Option<(Flag, Track)>,
     /// A pickup whose indicator has not lit yet.
     undirected: Option<Track>,
-    /// Such a pickup has been disproved, so its indicator is no news.
-    awaits_indicator: bool,
+    /// Until then an indicator may light for a pickup or a trip that has been seen, and so be no news.
+    indicator_due: Option<Duration>,
+    /// The first poll of the last pickup.
+    picked_up_at: Duration,
     /// The time for which a failed sensor has carried load. It becomes a doubt only if the supply is then lost.
     blind: Option<Track>,
     missed_into: Option<Track>,
@@ -152,8 +86,8 @@ struct Track {
 }
 
 impl Recorder {
-    /// `skew` is the most that one of the relay's points lags another. `stored` is what [`Recorder::records`] last gave.
-    pub fn new(skew: Duration, stored: [FaultRecord; 2]) -> Recorder {
+    /// `stored` is what [`Recorder::records`] last gave.
+    pub fn new(lags: Lags, stored: [FaultRecord; 2]) -> Recorder {
         let track = |age: Age| Track { age, on_at: None, off_at: None };
         let tracks = |record: FaultRecord| Tracks {
             seen: record.seen.map(|(flag, age)| (flag, track(age))),
@@ -164,32 +98,34 @@ impl Recorder {
             is_reset: record.is_reset,
             ..Tracks::default()
         };
-        Recorder { skew, sides: stored.map(tracks), last: Poll::default(), last_at: Duration::ZERO }
+        Recorder { lags, sides: stored.map(tracks), last: Poll::default(), last_at: Duration::ZERO }
     }
 
     /// Takes in every poll, whether or not its points agree yet. `now` is on any steady clock.
     pub fn observe(&mut self, now: Duration, poll: Poll) {
         let last = std::mem::replace(&mut self.last, poll);
         let last_at = std::mem::replace(&mut self.last_at, now);
+        let skew = self.lags.skew;
         for side in Side::BOTH {
             let tracks = &mut self.sides[side];
             let stayed_closed = poll.closed && last.closed;
             let changed =
                 if stayed_closed { poll.changed[0].max(poll.changed[1]) } else { poll.changed[side] };
-            tracks.follow_voltage(now, self.skew, &poll, poll.is_live(side), changed);
+            tracks.follow_voltage(now, skew, &poll, poll.is_live(side), changed);
             if poll.pickup && !last.pickup {
-                let is_settled = |since: Duration| since + self.skew <= last_at && !last.blind;
+                let is_settled = |since: Duration| since + skew <= last_at && !last.blind;
                 tracks.quiet_at = tracks.live_since.is_some_and(is_settled).then_some(last_at);
+                tracks.picked_up_at = now;
             }
-            tracks.follow_current([last_at, now], self.skew, &poll, side);
-            tracks.end_disproved(now, self.skew);
+            tracks.follow_current([last_at, now], self.lags, &poll, side);
+            tracks.end_disproved(now, skew);
         }
     }
 
     /// Call it before the first poll after a gap. `lit` is for each side's indicator. With `stayed_dark`, the counters
     /// prove that side to have been dark all along. Any other record can no longer be dated, so it is only a doubt.
     pub fn resume(&mut self, lit: [bool; 2], stayed_dark: [bool; 2]) {
-        *self = Recorder::new(self.skew, self.sides.map(|tracks| tracks.record()));
+        *self = Recorder::new(self.lags, self.sides.map(|tracks| tracks.record()));
         for side in Side::BOTH.into_iter().filter(|&side| !stayed_dark[side]) {
             let tracks = &mut self.sides[side];
             tracks.live_ms = 0;
@@ -202,8 +138,17 @@ impl Recorder {
     }
 
     pub fn reset(&mut self, side: Side) {
-        let Tracks { live_since, active_at, live_ms, .. } = self.sides[side];
-        self.sides[side] = Tracks { is_reset: true, live_since, active_at, live_ms, ..Tracks::default() };
+        self.sides[side] = Tracks {
+            seen: None,
+            undirected: None,
+            blind: None,
+            missed_into: None,
+            missed_out_of: None,
+            is_reset: true,
+            quiet_at: None,
+            quiet_ms: None,
+            ..self.sides[side]
+        };
     }
 
     pub fn records(&self) -> [FaultRecord; 2] {
@@ -224,7 +169,8 @@ impl Recorder {
         let ends = |tracks: &Tracks| {
             let mut tracks = *tracks;
             let (live_since, is_reset) = (tracks.live_since?, tracks.is_reset);
-            let ends = tracks.each().filter_map(|(flag, track)| track.ends_at(flag, live_since, self.skew));
+            let ends =
+                tracks.each().filter_map(|(flag, track)| track.ends_at(flag, live_since, self.lags.skew));
             ends.chain(is_reset.then_some(live_since + PROVED_AFTER)).min()
         };
         self.sides.iter().filter_map(ends).min()
@@ -281,21 +227,34 @@ impl Tracks {
         }
     }
 
-    fn follow_current(&mut self, [last_at, now]: [Duration; 2], skew: Duration, poll: &Poll, side: Side) {
+    fn follow_current(&mut self, [last_at, now]: [Duration; 2], lags: Lags, poll: &Poll, side: Side) {
         self.each().for_each(|(_, track)| track.off_at = track.off_at.or(Some(now)));
+        let gap = now.saturating_sub(last_at);
         // A current that shows only in the dark ended with the voltage, some time since the last poll.
-        let most_ms = if self.live_since.is_none() { millis(now.saturating_sub(last_at) + skew) } else { 0 };
+        let most_ms = if self.live_since.is_none() { millis(gap + lags.skew) } else { 0 };
         let flowing = Track { age: Age { most_ms, ..Age::default() }, on_at: Some(now), off_at: None };
+        let between_polls = Track { on_at: Some(last_at), off_at: Some(now), ..flowing };
+        let flag = |towards: Side| if towards == side { Flag::Into } else { Flag::OutOf };
+        let indicator_due = Some(now + lags.indicator + lags.skew + POLL_EVERY);
         if poll.pickup {
-            (self.undirected, self.active_at) = (Some(flowing), Some(now));
+            let shown_for = now.saturating_sub(self.picked_up_at + lags.skew);
+            self.undirected = Some(flowing.lasting(Length::AtLeast, shown_for));
+            (self.active_at, self.indicator_due) = (Some(now), indicator_due);
         }
         if let Some(towards) = poll.towards {
-            let flag = if towards == side { Flag::Into } else { Flag::OutOf };
-            let between_polls = Track { on_at: Some(last_at), off_at: Some(now), ..flowing };
-            let is_news = !std::mem::take(&mut self.awaits_indicator);
-            if let Some(track) = self.undirected.take().or(is_news.then_some(between_polls)) {
-                self.seen = Some((flag, track));
+            let is_news = self.indicator_due.take().is_none_or(|due| due < last_at);
+            let unseen = match lags.indicator {
+                Duration::ZERO => between_polls,
+                _ => between_polls.lasting(Length::AtMost, gap.max(POLL_EVERY) + lags.skew),
+            };
+            if let Some(track) = self.undirected.take().or(is_news.then_some(unseen)) {
+                self.seen = Some((flag(towards), track));
             }
+        }
+        if let Some(fed) = poll.tripped {
+            self.seen = Some((flag(fed), between_polls.lasting(Length::AtLeast, SHORTEST_SHOT)));
+            self.undirected = None;
+            self.indicator_due = indicator_due.filter(|_| !lags.indicator.is_zero());
         }
         if poll.blind && poll.closed && self.live_since.is_some() {
             self.blind = Some(flowing);
@@ -306,7 +265,7 @@ impl Tracks {
         let Some(live_since) = self.live_since else { return };
         let is_over = |flag, track: &Track| track.ends_at(flag, live_since, skew).is_some_and(|at| at <= now);
         self.seen.take_if(|(flag, track)| is_over(*flag, track));
-        self.awaits_indicator |= self.undirected.take_if(|track| is_over(Flag::Into, track)).is_some();
+        self.undirected.take_if(|track| is_over(Flag::Into, track));
         self.blind.take_if(|track| is_over(Flag::Into, track));
         self.missed_into.take_if(|track| is_over(Flag::Into, track));
         self.missed_out_of.take_if(|track| is_over(Flag::OutOf, track));
@@ -316,7 +275,7 @@ impl Tracks {
     fn record(&self) -> FaultRecord {
         let newest = |missed: Option<Track>| {
             let ages = missed.into_iter().chain(self.undirected).map(|track| track.age);
-            ages.min_by_key(|age| age.rank())
+            ages.min_by_key(|age| age.rank()).map(|age| Age { length: Length::default(), ..age })
         };
         FaultRecord {
             seen: self.seen.map(|(flag, track)| (flag, track.age)),
@@ -331,6 +290,11 @@ impl Tracks {
 }
 
 impl Track {
+    fn lasting(self, bound: fn(u8) -> Length, time: Duration) -> Track {
+        let length = bound(time.as_millis().try_into().unwrap_or(u8::MAX));
+        Track { age: Age { length, ..self.age }, ..self }
+    }
+
     /// The live spell ended between these two polls.
     fn date(&mut self, live_at: Duration, dark_at: Duration, skew: Duration) {
         let Some(on_at) = self.on_at.filter(|_| self.age.spells == 0) else { return };

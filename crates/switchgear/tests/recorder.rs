@@ -1,5 +1,5 @@
 use larkspur_grid::Side::{A, B};
-use larkspur_switchgear::{Age, FaultRecord, Flag, Poll, Recorder};
+use larkspur_switchgear::{Age, FaultRecord, Flag, Lags, Poll, Recorder};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,11 +12,12 @@ struct Points {
     dark: Vec<Range<u64>>,
     pickup: Vec<Range<u64>>,
     indicator_from: Option<u64>,
+    flag_time: Duration,
     blind: Range<u64>,
 }
 
 fn play(skew: Duration, points: &Points, until_ms: u64) -> Recorder {
-    let mut recorder = Recorder::new(skew, Default::default());
+    let mut recorder = Recorder::new(Lags { skew, indicator: points.flag_time }, Default::default());
     for ms in (0..=until_ms).step_by(POLL_MS as usize) {
         let within = |spans: &[Range<u64>]| spans.iter().any(|span| span.contains(&ms));
         let is_shown = |from| ms == from || (ms > from && within(&points.pickup));
@@ -131,7 +132,33 @@ fn either_voltage_sensor_of_a_closed_switch_ends_both_records() {
 
 #[test]
 fn a_failed_sensor_may_have_missed_a_current_in_a_live_spell_that_no_poll_saw() {
-    let mut recorder = Recorder::new(SKEW, Default::default());
+    let mut recorder = Recorder::new(Lags { skew: SKEW, ..Lags::default() }, Default::default());
     recorder.observe(Duration::ZERO, Poll { changed: [2; 2], closed: true, blind: true, ..Poll::default() });
     assert!(recorder.records().iter().all(|record| record.missed_into.is_some_and(Age::is_fresh)));
+}
+
+/// The record of a switch with a slow indicator, which lights long after the trip at 1080 ms.
+fn lit_late(pickup: Range<u64>) -> Age {
+    let flag_time = Duration::from_millis(400);
+    let points = Points { indicator_from: Some(1400), flag_time, ..faulted(pickup, &[(1080, 9000)]) };
+    age_into(&play(Duration::ZERO, &points, 2000))
+}
+
+#[test]
+fn a_current_that_only_a_late_indicator_showed_may_be_any_short_one_and_no_long_one() {
+    let unseen = lit_late(1001..1004);
+    let [short, long] = [1000..1004, 1000..1080].map(lit_late);
+    assert!(!unseen.is_dated() && short.is_dated() && !short.is_fresh() && long.is_fresh());
+    assert!(short.lasted_as_long_as(unseen) && unseen.lasted_as_long_as(short));
+    assert!(!long.lasted_as_long_as(unseen) && !unseen.lasted_as_long_as(long));
+}
+
+#[test]
+fn an_indicator_that_lights_after_its_trip_is_no_new_current() {
+    let lags = Lags { indicator: Duration::from_millis(400), ..Lags::default() };
+    let mut recorder = Recorder::new(lags, Default::default());
+    recorder.observe(Duration::from_millis(80), Poll { tripped: Some(B), ..Poll::default() });
+    let tripped = recorder.records();
+    recorder.observe(Duration::from_millis(400), Poll { towards: Some(B), ..Poll::default() });
+    assert_eq!(recorder.records(), tripped);
 }

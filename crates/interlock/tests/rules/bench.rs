@@ -64,7 +64,7 @@ impl Bench {
             commands: Vec::new(),
             incarnations: vec![0; slices.len()],
             jumps: vec![0; slices.len()],
-            pollers: vec![Poller::new(Duration::ZERO); slices.len()],
+            pollers: vec![Poller::new(Duration::ZERO, Duration::ZERO); slices.len()],
             now: Duration::ZERO,
             slices,
             grid,

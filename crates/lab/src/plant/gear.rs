@@ -117,6 +117,7 @@ impl Gear {
             closed: self.position == Position::Closed,
             pickup: towards.is_some(),
             towards,
+            tripped: None,
             blind: self.flag_sensor == REPORTED,
         }
     }

@@ -2,7 +2,7 @@
 
 use larkspur_grid::Side;
 use larkspur_switchgear::{
-    Cause, FaultRecord, Interruption, POLL_EVERY, Poll, Reading, Recorder, TIMING_POLL_EVERY,
+    Cause, FaultRecord, Interruption, Lags, POLL_EVERY, Poll, Reading, Recorder, TIMING_POLL_EVERY,
 };
 use std::time::Duration;
 
@@ -21,9 +21,9 @@ pub struct Poller {
 }
 
 impl Poller {
-    /// Its first poll comes at `phase`, which is within one poll of time 0.
-    pub fn new(phase: Duration) -> Poller {
-        let recorder = Recorder::new(Duration::ZERO, Default::default());
+    /// Its first poll comes at `phase`, which is within one poll of time 0. Its indicator can be `flag_time` late.
+    pub fn new(phase: Duration, flag_time: Duration) -> Poller {
+        let recorder = Recorder::new(Lags { skew: Duration::ZERO, indicator: flag_time }, Default::default());
         Poller {
             recorder,
             ahead_by: POLL_EVERY.saturating_sub(phase),
@@ -35,12 +35,11 @@ impl Poller {
     }
 
     /// From `now` on the relay's points are these. An indicator stays lit until it has been polled.
-    pub fn follow(&mut self, now: Duration, mut points: Poll, interruption: Option<Interruption>) {
+    pub fn follow(&mut self, now: Duration, points: Poll, interruption: Option<Interruption>) {
         let now = now + self.ahead_by;
         // A trip shows the current even to a sensor that is blind.
         let is_new = std::mem::replace(&mut self.interruption, interruption) != interruption;
         let unseen = interruption.filter(|it| is_new && it.cause == Cause::Protection && !it.after_fault);
-        points.towards = points.towards.or(unseen.and_then(|it| it.fed));
         if self.next_poll_at() <= now {
             self.poll(self.next_poll_at());
         }
@@ -56,7 +55,8 @@ impl Poller {
         let changed = Side::BOTH.map(|side| self.next.changed[side] + turned(side));
         self.is_unread |= points.towards.is_some() && points.towards != self.next.towards;
         let towards = points.towards.or(self.next.towards.filter(|_| self.is_unread));
-        self.next = Poll { changed, towards, ..points };
+        let tripped = unseen.and_then(|it| it.fed).or(self.next.tripped);
+        self.next = Poll { changed, towards, tripped, ..points };
     }
 
     fn gap(&self) -> Duration {
@@ -70,7 +70,7 @@ impl Poller {
     fn poll(&mut self, at: Duration) {
         self.recorder.observe(at, self.next);
         let towards = self.next.towards.filter(|_| self.next.pickup);
-        (self.polled_at, self.next) = (at, Poll { changed: [0; 2], towards, ..self.next });
+        (self.polled_at, self.next) = (at, Poll { changed: [0; 2], towards, tripped: None, ..self.next });
         self.is_unread = false;
     }
 

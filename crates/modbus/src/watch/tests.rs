@@ -7,7 +7,12 @@ use larkspur_switchgear::{Age, HoldCause};
 
 const POLL_MS: u64 = 20;
 const LAGGING_POINTS: u32 = 10;
-const TIMING: Timing = Timing { skew: MOST_SKEW, move_due_in: Duration::from_millis(620), recloses: true };
+const TIMING: Timing = Timing {
+    skew: MOST_SKEW,
+    flag_time: Duration::ZERO,
+    move_due_in: Duration::from_millis(620),
+    recloses: true,
+};
 
 #[derive(Clone, Copy)]
 enum Step {

@@ -2,7 +2,7 @@ use crate::address;
 use larkspur_grid::{Key, Position, Side};
 use larkspur_mesh::{
     Age, Automation, Cause, Command, Contacts, FaultRecord, Flag, Hold, HoldCause, Incarnation, Interruption,
-    Reading, SideReading, Time,
+    Length, Reading, SideReading, Time,
 };
 use larkspur_node::clock::boottime;
 use larkspur_node::port::{Gear, Port};
@@ -18,13 +18,20 @@ const CLOSE: Command = Command::Move(Position::Closed);
 /// Every field follows from `n`, so that a mixture of two readings shows.
 fn reading(n: u32) -> Reading {
     let pick = |choices: u32| (n % choices) as usize;
-    let age = |n: u32| Age { spells: n as u8, least_ms: (2 * (n % 999)) as u16, most_ms: !n as u16 };
+    let age = |n: u32| Age {
+        spells: n as u8,
+        least_ms: (2 * (n % 999)) as u16,
+        most_ms: !n as u16,
+        ..Age::default()
+    };
+    let seen =
+        |n: u32| Age { length: [Length::AtLeast, Length::AtMost][n as usize % 2]((n / 4) as u8), ..age(n) };
     let side = |changes: u32| SideReading {
         live: changes % 2 == 1,
         changes,
         flag: [None, Some(Flag::Into), Some(Flag::OutOf)][changes as usize % 3],
         record: FaultRecord {
-            seen: [None, Some(Flag::Into), Some(Flag::OutOf)][changes as usize % 3].zip(Some(age(changes))),
+            seen: [None, Some(Flag::Into), Some(Flag::OutOf)][changes as usize % 3].zip(Some(seen(changes))),
             missed_into: (changes % 2 == 1).then_some(age(changes / 2)),
             missed_out_of: (changes % 3 == 2).then_some(age(changes / 3)),
             quiet_ms: (changes % 13 == 5).then_some(changes as u16 | 1),
