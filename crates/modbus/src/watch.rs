@@ -6,7 +6,9 @@ use crate::map::Polled;
 use crate::sample::Sample;
 use larkspur_grid::{Position, Side};
 use larkspur_mesh::Time;
-use larkspur_switchgear::{Cause, Command, Contacts, Flag, Lags, Poll, Reading, Recorder, SHORTEST_SHOT};
+use larkspur_switchgear::{
+    Cause, Command, Contacts, Flag, LONGEST_SHOT, Lags, Poll, Reading, Recorder, SHORTEST_SHOT,
+};
 use std::time::Duration;
 
 /// The most that one of a relay's points may lag another.
@@ -17,8 +19,6 @@ const MAX_CHANGES_IN_AN_EVENT: u32 = 24;
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(1500);
 /// A relay that goes unwatched for longer may have been down, and one that is down counts nothing.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
-/// Protection ends a fault current within this.
-const LONGEST_CURRENT: Duration = Duration::from_millis(140);
 
 /// One poll, and when its first request was sent and its last answered.
 #[derive(Clone, Copy, Debug)]
@@ -300,7 +300,7 @@ impl Watch {
 
     /// The relay has been told to put its indicator out, and has answered by `now`.
     pub fn note_reset(&mut self, now: Time) {
-        self.masked_until = now + LONGEST_CURRENT + self.timing.skew;
+        self.masked_until = now + LONGEST_SHOT + self.timing.skew;
     }
 
     /// The move's time starts with the next poll.

@@ -4,7 +4,7 @@ mod record;
 mod recorder;
 
 pub use record::{Age, FaultRecord, Length};
-pub use recorder::{Lags, POLL_EVERY, Poll, Recorder, SHORTEST_SHOT, TIMING_POLL_EVERY};
+pub use recorder::{LONGEST_SHOT, Lags, POLL_EVERY, Poll, Recorder, SHORTEST_SHOT, TIMING_POLL_EVERY};
 
 use larkspur_grid::{Position, Side};
 use serde::{Deserialize, Serialize};

@@ -2,6 +2,7 @@
 
 use crate::Flag;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// When a fault current ended. All the members of a section see the same voltage, so their ages compare with no common clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,7 +40,7 @@ pub struct FaultRecord {
     pub missed_out_of: Option<Age>,
     /// The side was live with no current just before the one that was seen: at most this long before it went dark.
     pub quiet_ms: Option<u16>,
-    /// How long its last live spell was, at least.
+    /// How long its last live spell was, at least. It is 0 only if none has been watched since a reset or a gap.
     pub live_ms: u16,
     /// The relay is picked up now.
     pub flowing: bool,
@@ -51,6 +52,11 @@ impl Age {
     /// The current may have lasted until the side went dark.
     pub fn is_fresh(self) -> bool {
         self.spells == 0 && self.least_ms == 0
+    }
+
+    /// It may have ended less than `time` before the side went dark.
+    pub fn is_within(self, time: Duration) -> bool {
+        self.spells == 0 && Duration::from_millis(self.least_ms.into()) < time
     }
 
     /// The newer of two currents has the lower rank.

@@ -12,6 +12,8 @@ pub const POLL_EVERY: Duration = Duration::from_millis(20);
 pub const TIMING_POLL_EVERY: Duration = Duration::from_millis(5);
 /// Protection trips for no current that is shorter.
 pub const SHORTEST_SHOT: Duration = Duration::from_millis(65);
+/// Protection ends a fault current within this.
+pub const LONGEST_SHOT: Duration = Duration::from_millis(140);
 /// Longer than protection takes to trip, and two polls.
 const PROVED_AFTER: Duration = Duration::from_millis(200);
 /// The record that current left a section must outlast another relay's record that it entered.
@@ -145,6 +147,7 @@ impl Recorder {
             missed_into: None,
             missed_out_of: None,
             is_reset: true,
+            live_ms: 0,
             quiet_at: None,
             quiet_ms: None,
             ..self.sides[side]
@@ -155,11 +158,13 @@ impl Recorder {
         self.sides.map(|tracks| FaultRecord { flowing: self.last.pickup, ..tracks.record() })
     }
 
-    /// A current is flowing or has just ended, and the closer the polls are, the better it is dated.
+    /// A current is flowing or has just ended, and the closer the polls are, the better it is dated. Or a slow indicator
+    /// has yet to light, so only a poll can catch the next current.
     pub fn is_timing(&self) -> bool {
         let is_timing = |tracks: &Tracks| {
             let current = tracks.undirected.or(tracks.seen.map(|(_, track)| track));
-            tracks.live_since.is_some() && current.is_some_and(|track| track.age.spells == 0)
+            (tracks.live_since.is_some() && current.is_some_and(|track| track.age.spells == 0))
+                || tracks.indicator_due.is_some_and(|due| self.last_at < due)
         };
         self.last.pickup || self.sides.iter().any(is_timing)
     }
@@ -201,18 +206,21 @@ impl Tracks {
             self.quiet_ms =
                 self.quiet_at.take().filter(|_| is_of_spell).map(|at| millis(now.saturating_sub(at) + skew));
             let spell = self.live_since.take().and_then(|since| live_at.checked_sub(since + skew));
-            self.live_ms = spell.map_or(0, millis);
+            self.live_ms = millis(spell.unwrap_or_default());
             // The sensor may have failed since the last poll.
             let blind = self.blind.take().or(poll.blind.then(Track::default));
-            if let Some(blind) = blind.filter(|_| poll.closed) {
-                (self.missed_into, self.missed_out_of) = (Some(blind), Some(blind));
+            if blind.is_some() && poll.closed {
+                (self.missed_into, self.missed_out_of) = (blind, blind);
+            } else if matches!(self.seen, Some((Flag::Into, _))) {
+                // Its own opening is no sign of a fault, but one that was known may have drawn current until then.
+                self.missed_into = blind.or(self.missed_into);
             }
         }
         // Voltage that shows just after its own current, or after the other sensor's, is no new spell.
         let is_late_point = self.active_at.is_some_and(|at| now.saturating_sub(at) <= skew);
         let spells = changed / 2 + u32::from(is_live && !was_live && !is_late_point);
         if spells > 0 {
-            (self.quiet_ms, self.live_ms) = (None, 0);
+            (self.quiet_ms, self.live_ms) = (None, millis(Duration::ZERO));
         }
         for (_, track) in self.each() {
             track.age.spells = track.age.spells.saturating_add(spells.try_into().unwrap_or(u8::MAX));
@@ -247,8 +255,13 @@ impl Tracks {
                 Duration::ZERO => between_polls,
                 _ => between_polls.lasting(Length::AtMost, gap.max(POLL_EVERY) + lags.skew),
             };
-            if let Some(track) = self.undirected.take().or(is_news.then_some(unseen)) {
-                self.seen = Some((flag(towards), track));
+            let was_blind = poll.blind || self.blind.or(self.missed_into).is_some();
+            match self.undirected.take() {
+                Some(pickup) => self.seen = Some((flag(towards), pickup)),
+                None if !is_news => {}
+                // With neither a date nor a length, it is only a doubt.
+                None if was_blind && !unseen.age.is_dated() => self.undirected = Some(between_polls),
+                None => self.seen = Some((flag(towards), unseen)),
             }
         }
         if let Some(fed) = poll.tripped {

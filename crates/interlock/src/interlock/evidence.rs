@@ -10,7 +10,7 @@ use crate::request::Output;
 use crate::section::Section;
 use crate::switch::{Latch, Stance};
 use larkspur_grid::Side;
-use larkspur_switchgear::{Age, Cause, FaultRecord, Flag, Reading};
+use larkspur_switchgear::{Age, Cause, FaultRecord, Flag, LONGEST_SHOT, Reading, SHORTEST_SHOT};
 
 impl Interlock {
     pub(super) fn weigh_evidence(&mut self, reading: &Reading, out: &mut Vec<Output>) {
@@ -216,15 +216,22 @@ impl Interlock {
         let (section, supply) = (&self.sections[side], &self.sections[side.other()]);
         let interruption = fed_last(reading, side).filter(|_| !section.since_change.was_supply)?;
         let raw = reading.sides[side].record;
-        let before = raw.quiet_ms.map_or(LastVoltage::Sagging, LastVoltage::Healthy);
-        if interruption.cause == Cause::Protection || raw.seen(Flag::Into).is_some_and(Age::is_fresh) {
+        // A trip takes a whole shot of current, whatever the sensor says.
+        let has_tripped = interruption.cause == Cause::Protection;
+        let quiet_ms = raw.quiet_ms.filter(|&ms| !has_tripped || u128::from(ms) >= SHORTEST_SHOT.as_millis());
+        let before = quiet_ms.map_or(LastVoltage::Sagging, LastVoltage::Healthy);
+        let is_head = supply.bus.is_some() || section.since_change.supply_stood;
+        // At the head of an outage only its own sensor says that a current ended, until that would have tripped something.
+        let may_have_lasted = |age: Age| age.is_fresh() || (is_head && age.is_within(LONGEST_SHOT));
+        if has_tripped || raw.seen(Flag::Into).is_some_and(may_have_lasted) {
             return Some(before);
         }
-        let supplied = if supply.bus.is_some() || section.since_change.supply_stood {
-            // It is at the head of the outage, so only its own sensor says that no current flowed.
+        let supplied = if is_head {
             if reading.flags_failed { LastVoltage::Sagging } else { LastVoltage::UNDISTURBED }
         } else {
-            fault::last_voltage(&supply.members).filter(|_| fell_together(reading))?.within(raw.live_ms)
+            let above = fault::last_voltage(&supply.members).filter(|_| fell_together(reading))?;
+            // One that has stayed closed since the outage before passed on the whole spell.
+            if interruption.repeated { above } else { above.within(raw.live_ms) }
         };
         // Nothing above a blind breaker can vouch for it.
         let record = if supply.bus.is_some() { raw } else { self.record(side, reading) };
@@ -236,8 +243,8 @@ impl Interlock {
         } else if raw.seen(Flag::Into).is_some_and(is_unrefuted) {
             Some(before)
         } else {
-            // A current whose record has been reset may have gone into a fault.
-            Some(supplied).filter(|_| !record.is_reset)
+            // A current of that spell whose record has been reset may have gone into a fault.
+            Some(supplied).filter(|_| !record.is_reset || raw.live_ms > 0)
         }
     }
 
