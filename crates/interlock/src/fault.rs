@@ -63,12 +63,14 @@ pub fn judge(members: &Members, papers: Option<&Papers>) -> Verdict {
     let exit = |into: Age, out: fn(&FaultRecord) -> Option<Age>| {
         newest(members, |it| out(it).filter(|out| out.lasted_as_long_as(into)))
     };
-    let seen_in = newest(members, |it| it.seen(Flag::Into))
-        .filter(|&(_, into)| exit(into, |it| it.seen(Flag::OutOf)).is_none());
+    let newest_in = newest(members, |it| it.seen(Flag::Into));
+    let seen_out = newest_in.and_then(|(_, into)| exit(into, |it| it.seen(Flag::OutOf)));
+    let seen_in = newest_in.filter(|_| seen_out.is_none());
     // Nothing tells how long a missed current was, so only one that has a date can account for it.
     let missed_in = newest(members, |it| it.missed_into)
         .filter(|&(_, into)| exit(into, |it| it.seen(Flag::OutOf).filter(|out| out.is_dated())).is_none());
     let blind = match (seen_in, missed_in) {
+        (None, None) if newest_in.is_some_and(|into| outnumbers_exits(members, into)) => seen_out,
         (None, None) => return Verdict::Sound,
         (None, missed_in) => missed_in,
         (Some((_, into)), _) => exit(into, |it| it.missed_out_of),
@@ -85,6 +87,15 @@ pub fn judge(members: &Members, papers: Option<&Papers>) -> Verdict {
     } else {
         Verdict::Faulted { certain: papers.is_some() || members.iter().all(has_reported) }
     }
+}
+
+/// Points that lag can make one current look as new as the next, but they can't make two of one.
+fn outnumbers_exits(members: &Members, (entry, into): (usize, Age)) -> bool {
+    let exits = members.current().filter_map(|status| status.stake.record);
+    let exits = exits.filter(|it| it.seen(Flag::OutOf).is_some_and(|out| out.spells == 0));
+    let left: u32 = exits.map(|it| u32::from(it.pickups.max(1))).sum();
+    let entered = members[entry].status.stake.record.map_or(0, |it| u32::from(it.pickups));
+    into.spells == 0 && into.is_vague() && entered > left.max(1)
 }
 
 /// Another member that has reset its record in this outage.

@@ -4,11 +4,15 @@
 
 use crate::members::LEAP;
 use larkspur_grid::Key;
+use larkspur_switchgear::{Flag, SideReading};
 
 /// The outages whose permits are kept.
 pub(crate) const PERMITS: u16 = 0x1FFF;
 /// Version 0.4.0 kept a flag in these two bits, and never set both.
 const FORMAT: u64 = 3 << 48;
+/// Two of its facts.
+const FLAG_INTO: u64 = 1 << 48;
+const WAS_BLIND: u64 = 1 << 52;
 
 /// Enough of a member's name to find it again after the section has gained or lost members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -52,6 +56,14 @@ pub struct Memo {
 }
 
 impl Memo {
+    /// The driver's copy. A flag that version 0.4.0 kept is no reason for doubt if the driver has its record.
+    pub(crate) fn read(sensed: SideReading) -> Memo {
+        let memo = Memo::decode(sensed.memo);
+        let is_recorded = sensed.record.seen(Flag::Into).or(sensed.record.missed_into).is_some();
+        let is_only_a_flag = sensed.memo & (FORMAT | WAS_BLIND) == FLAG_INTO;
+        Memo { in_doubt: memo.in_doubt && !(is_only_a_flag && is_recorded), ..memo }
+    }
+
     pub fn decode(word: u64) -> Memo {
         let bit = |at: u32| word >> at & 1 == 1;
         let top = (word >> 56) as u8;
@@ -76,9 +88,9 @@ impl Memo {
             };
         }
         // Version 0.4.0 kept flags that the driver's record may lack, and named a member by its place among 64.
-        let (flag_into, absolved, was_blind) = (bit(48), bit(50), bit(52));
+        let absolved = bit(50);
         Memo {
-            in_doubt: (flag_into || was_blind) && !absolved,
+            in_doubt: word & (FLAG_INTO | WAS_BLIND) != 0 && !absolved,
             lent_round: (!top.is_multiple_of(65)).then_some(Initial::UNKNOWN),
             ..common
         }

@@ -47,13 +47,15 @@ struct StandIn {
 
 impl StandIn {
     /// The switchgear can't age a record of a side whose voltage it doesn't see, so an old one would pass for new.
-    fn date(&mut self, raw: FaultRecord, is_watched: bool) -> FaultRecord {
+    fn date(&mut self, raw: FaultRecord, is_watched: bool, is_closed: bool) -> FaultRecord {
         let is_news = std::mem::replace(&mut self.record, raw).seen != raw.seen;
         if is_watched || is_news || raw.flowing {
             // Current that flows in the dark is in a live spell that the members have yet to tell of.
             let changes_to_come = if self.live { 1 } else { 2 * u32::from(raw.flowing && !is_watched) };
             self.record_of = Some(self.changes.wrapping_add(changes_to_come));
         }
+        // Current that left through an open switch ended with the side still live, and nothing shows how long ago.
+        self.record_of.take_if(|_| self.live && !is_closed && raw.seen(Flag::OutOf).is_some());
         if self.record_of.is_some_and(|outage| outage.wrapping_sub(self.changes) <= 2) {
             return raw;
         }
@@ -142,7 +144,7 @@ impl Voltages {
         }
         for side in Side::BOTH {
             let is_watched = self.closed && !failed[side.other()];
-            reading.sides[side] = self.sides[side].show(raw.sides[side], is_watched);
+            reading.sides[side] = self.sides[side].show(raw.sides[side], is_watched, self.closed);
         }
 
         let raw_counts = raw.interruption.map(|it| it.counts);
@@ -211,7 +213,7 @@ impl Voltages {
         let has_just_failed = sensed.voltage_failed
             || missed_a_shot
             || (raw.contacts == Contacts::At(Position::Closed) && other.live && !other.voltage_failed);
-        let stored = Memo::decode(sensed.memo).at(sensed.changes);
+        let stored = Memo::read(sensed).at(sensed.changes);
         let is_first = members.own().number == 0;
         let has_missed_changes =
             || !self.closed && sensed.record.seen.is_none() && section.since_change.is_left_behind;
@@ -250,10 +252,10 @@ impl Voltages {
 }
 
 impl Sensor {
-    fn show(&mut self, raw: SideReading, is_watched: bool) -> SideReading {
+    fn show(&mut self, raw: SideReading, is_watched: bool, is_closed: bool) -> SideReading {
         if let Some(stand_in) = &mut self.stand_in {
             let (record, StandIn { live, changes, memo, .. }) =
-                (stand_in.date(raw.record, is_watched), *stand_in);
+                (stand_in.date(raw.record, is_watched, is_closed), *stand_in);
             self.skew = changes.wrapping_sub(raw.changes);
             return SideReading {
                 live,
@@ -265,7 +267,7 @@ impl Sensor {
                 ..raw
             };
         }
-        let memo = Memo::decode(raw.memo);
+        let memo = Memo::read(raw);
         let memo = Memo { changes: memo.changes.wrapping_add(self.skew), ..memo }.encode();
         SideReading { changes: raw.changes.wrapping_add(self.skew), memo, ..raw }
     }

@@ -30,6 +30,9 @@ pub struct Latches {
     flags: [Option<Flag>; 2],
     #[serde(default)]
     pub records: [FaultRecord; 2],
+    /// The records are format 1's flags, which no gap has yet been weighed against.
+    #[serde(skip)]
+    pub are_records_inherited: bool,
     pub interruption: Option<Interruption>,
     /// See [`Interruption::repeated`].
     closed_since_fall: bool,
@@ -107,6 +110,7 @@ impl Terminals {
 impl Latches {
     /// Brings latches of format 1 up to date.
     pub fn upgrade(&mut self) {
+        self.are_records_inherited = true;
         let was_blind = std::mem::take(&mut self.flags_failed_at_interruption);
         for side in Side::BOTH {
             self.records[side].seen = self.flags[side].take().map(|flag| (flag, Age::default()));

@@ -141,11 +141,14 @@ impl Sample {
                 && matches!(cause, Cause::Protection | Cause::Command)
                 && rise.changes[fed] == moves + 1
         };
-        Side::BOTH.into_iter().filter(|_| moves > 0).find(|&fed| {
+        let by_voltages = Side::BOTH.into_iter().filter(|_| moves > 0).find(|&fed| {
             let supply = fed.other();
             opened_on_return(fed)
                 || (stood(supply) && (fell(fed) || is_blind(fed)))
                 || (is_blind(supply) && fell(fed))
-        })
+        });
+        // A trip's own current shows which side it fed, whatever has since become of the supply.
+        let has_tripped = cause == Cause::Protection && moves > 0 && !self.flags_failed;
+        by_voltages.or(self.only_lit().filter(|&fed| has_tripped && fell(fed)))
     }
 }

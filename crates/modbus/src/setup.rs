@@ -79,7 +79,7 @@ impl Setup {
             skew: self.map.skew(),
             flag_time: Duration::from_secs_f64(self.site.switch.flag_ms / 1e3),
             move_due_in: move_due_in(operate_time),
-            recloses: self.may_reclose(),
+            recloses: self.site.switch.reclose_ms.len(),
         }
     }
 

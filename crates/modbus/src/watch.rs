@@ -35,8 +35,8 @@ pub struct Timing {
     /// The grid's `flag_ms`.
     pub flag_time: Duration,
     pub move_due_in: Duration,
-    /// The grid gives it dead times.
-    pub recloses: bool,
+    /// How many dead times the grid gives it.
+    pub recloses: usize,
 }
 
 /// The points of one connection.
@@ -56,6 +56,12 @@ pub struct Watch {
     timing: Timing,
     /// Since when the contacts have been travelling, or since the relay was last told to move them.
     travel_since: Option<Time>,
+    /// The count of openings when the relay was last seen out of its reclosing cycle.
+    openings_before_cycle: Option<u16>,
+    /// The poll whose load is shown.
+    load: Polled,
+    /// Since when it has measured a load.
+    loaded_since: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +106,9 @@ impl Watch {
             masked_until: Time(0),
             timing,
             travel_since: None,
+            openings_before_cycle: None,
+            load: look.polled,
+            loaded_since: None,
         }
     }
 
@@ -155,7 +164,19 @@ impl Watch {
         }
         latches.records = self.recorder.records();
         self.time_travel(latches);
+        self.follow_load(latches);
         Ok(())
+    }
+
+    /// A load that showed before its own voltage would look like a failed voltage sensor.
+    fn follow_load(&mut self, latches: &Latches) {
+        let Look { polled, began, ended } = self.look;
+        let is_loaded = polled.amps > Some(0) || polled.kw > Some(0);
+        self.loaded_since = is_loaded.then(|| self.loaded_since.unwrap_or(ended));
+        let may_be_early = self.loaded_since.is_some_and(|since| began <= since + self.timing.skew);
+        if latches.last.live == [true; 2] || !may_be_early {
+            self.load = polled;
+        }
     }
 
     fn record(&mut self, before: &Sample, is_slow: bool) {
@@ -209,10 +230,15 @@ impl Watch {
         (self.event, self.agreed) = (None, sample);
         latches.saw_current |= event.saw_indicator || sample.newly_lit(&before.last).is_some();
         let is_counted = latches.observe(sample, gap.is_none_or(|gap| gap.is_counted));
-        let opened_once = sample.counters.openings == before.last.counters.openings.wrapping_add(1);
+        let in_cycle = self.openings_before_cycle.map(|then| sample.counters.openings.wrapping_sub(then));
+        let has_shots_left = (event.saw_reclosing || before.last.reclosing)
+            && in_cycle.is_some_and(|openings| usize::from(openings) <= self.timing.recloses);
+        if !sample.reclosing {
+            self.openings_before_cycle = Some(sample.counters.openings);
+        }
         let has_opened = sample.counters.openings != before.last.counters.openings && !before.is_new();
         // A lockout that came too soon, or that nobody watched, may be a person's trip in a dead time.
-        if self.timing.recloses && ((event.saw_reclosing && opened_once) || (gap.is_some() && has_opened)) {
+        if self.timing.recloses > 0 && has_opened && (has_shots_left || gap.is_some()) {
             latches.hold_unless_told_to_lock_out(before.travel);
         }
         let was_unwatched = gap.is_some() || !is_counted || event.skipped_a_spell;
@@ -221,12 +247,14 @@ impl Watch {
             let is_unknown = before.is_new() || before.last.flags_failed || sample.flags_failed;
             let lit = if is_unknown { [true; 2] } else { sample.fault_towards };
             // Even counters that may have missed something are no reason to doubt a fault that is known.
-            let is_faulted = |side: Side| {
-                before.records[side].seen.is_some_and(|(flag, _)| flag == Flag::Into)
+            // Nor is an upgrade's own gap a reason to doubt the flags that the version before would have believed.
+            let is_inherited = std::mem::take(&mut latches.are_records_inherited);
+            let is_known = |side: Side| {
+                before.records[side].seen.is_some_and(|(flag, _)| flag == Flag::Into || is_inherited)
                     && sample.since(&before.last).is_some_and(|rise| rise.changes[side] == 0)
             };
             let stayed_dark = |side: Side| {
-                !sample.live[side] && (latches.counts[side] == before.counts[side] || is_faulted(side))
+                !sample.live[side] && (latches.counts[side] == before.counts[side] || is_known(side))
             };
             self.recorder.resume(lit, Side::BOTH.map(stayed_dark));
             self.feed_recorder(sample.only_lit().filter(|_| sample.fault_current), None);
@@ -235,7 +263,9 @@ impl Watch {
             self.date_to_last_shot(event, &before.last);
         }
         let trip = latches.interruption.filter(|it| it.cause == Cause::Protection);
-        if trip.is_some() && trip != before.interruption && (was_unwatched || !event.saw_indicator) {
+        // With a dead voltage sensor, one trip's interruption is just like the last one's.
+        let is_new = trip != before.interruption || latches.rest.counters.trips != before.rest.counters.trips;
+        if trip.is_some() && is_new && (was_unwatched || !event.saw_indicator) {
             self.feed_recorder(None, trip.and_then(|it| it.fed));
         }
         latches.records = self.recorder.records();
@@ -320,7 +350,7 @@ impl Watch {
     }
 
     pub fn reading(&self, latches: &Latches, saved: &Latches) -> Reading {
-        let Polled { amps, kw, .. } = self.look.polled;
+        let Polled { amps, kw, .. } = self.load;
         let mut reading = Reading {
             load_amps: amps.unwrap_or(0),
             load_kw: kw.unwrap_or(0),

@@ -1,6 +1,6 @@
 //! What is known of the fault current through a switch, and how two switches' records compare.
 
-use crate::Flag;
+use crate::{Flag, SHORTEST_SHOT};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -42,6 +42,9 @@ pub struct FaultRecord {
     pub quiet_ms: Option<u16>,
     /// How long its last live spell was, at least. It is 0 only if none has been watched since a reset or a gap.
     pub live_ms: u16,
+    /// How many separate currents its last live spell had, since it last had no record.
+    #[serde(default)]
+    pub pickups: u8,
     /// The relay is picked up now.
     pub flowing: bool,
     /// It has been reset, so having none doesn't show that there was no current.
@@ -57,6 +60,11 @@ impl Age {
     /// It may have ended less than `time` before the side went dark.
     pub fn is_within(self, time: Duration) -> bool {
         self.spells == 0 && Duration::from_millis(self.least_ms.into()) < time
+    }
+
+    /// Its bounds are so far apart that a whole shot of another current fits between them.
+    pub fn is_vague(self) -> bool {
+        Duration::from_millis(self.most_ms.saturating_sub(self.least_ms).into()) > SHORTEST_SHOT
     }
 
     /// The newer of two currents has the lower rank.
@@ -88,6 +96,7 @@ impl FaultRecord {
         missed_out_of: None,
         quiet_ms: None,
         live_ms: 0,
+        pickups: 0,
         flowing: false,
         is_reset: false,
     };

@@ -16,6 +16,8 @@ pub const SHORTEST_SHOT: Duration = Duration::from_millis(65);
 pub const LONGEST_SHOT: Duration = Duration::from_millis(140);
 /// Longer than protection takes to trip, and two polls.
 const PROVED_AFTER: Duration = Duration::from_millis(200);
+/// The port has five bits for them.
+const MOST_PICKUPS: u8 = 31;
 /// The record that current left a section must outlast another relay's record that it entered.
 const OUT_OF_OUTLASTS_BY: Duration = Duration::from_millis(250);
 
@@ -75,6 +77,7 @@ struct Tracks {
     quiet_at: Option<Duration>,
     quiet_ms: Option<u16>,
     live_ms: u16,
+    pickups: u8,
 }
 
 /// One current, and the polls that date its end.
@@ -97,6 +100,7 @@ impl Recorder {
             missed_out_of: record.missed_out_of.map(track),
             quiet_ms: record.quiet_ms,
             live_ms: record.live_ms,
+            pickups: record.pickups,
             is_reset: record.is_reset,
             ..Tracks::default()
         };
@@ -118,6 +122,7 @@ impl Recorder {
                 let is_settled = |since: Duration| since + skew <= last_at && !last.blind;
                 tracks.quiet_at = tracks.live_since.is_some_and(is_settled).then_some(last_at);
                 tracks.picked_up_at = now;
+                tracks.pickups = (tracks.pickups + 1).min(MOST_PICKUPS);
             }
             tracks.follow_current([last_at, now], self.lags, &poll, side);
             tracks.end_disproved(now, skew);
@@ -130,7 +135,7 @@ impl Recorder {
         *self = Recorder::new(self.lags, self.sides.map(|tracks| tracks.record()));
         for side in Side::BOTH.into_iter().filter(|&side| !stayed_dark[side]) {
             let tracks = &mut self.sides[side];
-            tracks.live_ms = 0;
+            (tracks.live_ms, tracks.pickups) = (0, 0);
             let seen = tracks.seen.take().map(|(flag, _)| flag);
             let into = lit[side] || seen == Some(Flag::Into) || tracks.missed_into.is_some();
             let out_of = lit[side.other()] || seen == Some(Flag::OutOf) || tracks.missed_out_of.is_some();
@@ -148,6 +153,7 @@ impl Recorder {
             missed_out_of: None,
             is_reset: true,
             live_ms: 0,
+            pickups: 0,
             quiet_at: None,
             quiet_ms: None,
             ..self.sides[side]
@@ -220,7 +226,10 @@ impl Tracks {
         let is_late_point = self.active_at.is_some_and(|at| now.saturating_sub(at) <= skew);
         let spells = changed / 2 + u32::from(is_live && !was_live && !is_late_point);
         if spells > 0 {
-            (self.quiet_ms, self.live_ms) = (None, millis(Duration::ZERO));
+            (self.quiet_ms, self.live_ms, self.pickups) = (None, u16::from(!is_live), 0);
+        } else if is_live && !was_live {
+            // Only the last can have been this spell's.
+            self.pickups = self.pickups.min(1);
         }
         for (_, track) in self.each() {
             track.age.spells = track.age.spells.saturating_add(spells.try_into().unwrap_or(u8::MAX));
@@ -282,6 +291,9 @@ impl Tracks {
         self.blind.take_if(|track| is_over(Flag::Into, track));
         self.missed_into.take_if(|track| is_over(Flag::Into, track));
         self.missed_out_of.take_if(|track| is_over(Flag::OutOf, track));
+        if self.seen.is_none() && self.undirected.is_none() {
+            self.pickups = 0;
+        }
         self.is_reset &= now < live_since + PROVED_AFTER;
     }
 
@@ -296,6 +308,7 @@ impl Tracks {
             missed_out_of: newest(self.missed_out_of),
             quiet_ms: self.quiet_ms.filter(|_| self.seen.is_some()),
             live_ms: self.live_ms,
+            pickups: self.pickups,
             flowing: false,
             is_reset: self.is_reset,
         }

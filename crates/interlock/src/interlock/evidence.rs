@@ -220,13 +220,14 @@ impl Interlock {
         let has_tripped = interruption.cause == Cause::Protection;
         let quiet_ms = raw.quiet_ms.filter(|&ms| !has_tripped || u128::from(ms) >= SHORTEST_SHOT.as_millis());
         let before = quiet_ms.map_or(LastVoltage::Sagging, LastVoltage::Healthy);
-        let is_head = supply.bus.is_some() || section.since_change.supply_stood;
-        // At the head of an outage only its own sensor says that a current ended, until that would have tripped something.
-        let may_have_lasted = |age: Age| age.is_fresh() || (is_head && age.is_within(LONGEST_SHOT));
+        // If its own opening came before any trip could have, only its sensor says that the current had ended.
+        let has_opened = interruption.cause != Cause::Supply;
+        let may_have_lasted = |age: Age| age.is_fresh() || (has_opened && age.is_within(LONGEST_SHOT));
         if has_tripped || raw.seen(Flag::Into).is_some_and(may_have_lasted) {
             return Some(before);
         }
-        let supplied = if is_head {
+        let supplied = if supply.bus.is_some() || section.since_change.supply_stood {
+            // It is at the head of the outage, so only its own sensor says that no current flowed.
             if reading.flags_failed { LastVoltage::Sagging } else { LastVoltage::UNDISTURBED }
         } else {
             let above = fault::last_voltage(&supply.members).filter(|_| fell_together(reading))?;

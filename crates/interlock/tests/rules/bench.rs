@@ -78,7 +78,7 @@ impl Bench {
     pub fn wait(&mut self, ms: u64) {
         for now in [self.now, self.now + Duration::from_millis(ms)] {
             for (by, poller) in self.pollers.iter_mut().enumerate() {
-                poller.follow(now, self.circuit.points(by), self.circuit.reading(by).interruption);
+                poller.follow(now, self.circuit.points(by));
             }
             self.now = now;
         }

@@ -272,6 +272,33 @@ fn a_flag_that_only_a_memo_of_0_4_0_kept_leaves_its_section_in_doubt() {
 }
 
 #[test]
+fn a_verdict_of_0_4_0_stands_if_the_driver_has_its_record() {
+    let mut bench = Bench::new(line());
+    bench.fault("a2");
+    bench.settle();
+    let located = u64::from(bench.reading(A1).sides[B].changes) | 1 << 32 | 1 << 48 | 1 << 53;
+    bench.plant(|circuit, _, reach| circuit.command(A1, Command::Remember(B, located), reach));
+    bench.restart(A1);
+    bench.settle();
+    assert!(matches!(bench.locks[A1].sections()[B].verdict, Verdict::Faulted { .. }));
+}
+
+#[test]
+fn two_currents_in_are_not_cleared_by_one_out_that_lagging_points_make_look_as_new() {
+    for (pickups, is_sound) in [(1, true), (2, false)] {
+        let mut bench = Bench::new(line());
+        bench.frozen = vec![BA];
+        bench.fault("a2");
+        let mut reading = bench.reading(BA);
+        let record = &mut reading.sides[B].record;
+        (record.pickups, record.seen.as_mut().unwrap().1.most_ms) = (pickups, 120);
+        (bench.late, bench.frozen) = (vec![(BA, reading)], Vec::new());
+        bench.settle();
+        assert_eq!(bench.locks[BA].sections()[B].verdict == Verdict::Sound, is_sound);
+    }
+}
+
+#[test]
 fn a_close_and_its_trip_in_one_reading_are_an_outage_even_with_no_voltage_sensor() {
     for known in [true, false] {
         let mut bench = Bench::new(line());

@@ -51,6 +51,8 @@ pub struct Gear {
     /// What has opened it since it last sensed.
     opened_by: Option<Cause>,
     conducting: bool,
+    /// The side that protection cut off while the fault sensor was blind, until the contacts close again.
+    tripped_blind: Option<Side>,
     interruption: Option<Interruption>,
     hold: Option<HoldCause>,
     hold_number: u8,
@@ -79,6 +81,7 @@ impl Gear {
             commands_taken: 0,
             opened_by: None,
             conducting: false,
+            tripped_blind: None,
             interruption: None,
             hold: None,
             hold_number: 0,
@@ -117,7 +120,7 @@ impl Gear {
             closed: self.position == Position::Closed,
             pickup: towards.is_some(),
             towards,
-            tripped: None,
+            tripped: self.tripped_blind,
             blind: self.flag_sensor == REPORTED,
         }
     }
@@ -215,15 +218,18 @@ impl Gear {
             && self.conducting
             && !conducting
         {
+            let after_fault = self.ripe && self.flag_sensor == Sensor::Sound;
             self.interruption = Some(Interruption {
                 cause,
                 fed: before.feeds,
                 counts: self.sides.map(|side| side.changes),
-                after_fault: self.ripe && self.flag_sensor == Sensor::Sound,
+                after_fault,
                 repeated: self.closed_since_fall,
             });
+            self.tripped_blind = before.feeds.filter(|_| cause == Cause::Protection && !after_fault);
             self.closed_since_fall = cause == Cause::Supply;
         }
+        self.tripped_blind.take_if(|_| self.position == Position::Closed);
         self.conducting = conducting;
         self.ripe &= now.current_into == before.current_into;
     }

@@ -1,9 +1,7 @@
 //! The Modbus driver's polls of a relay whose points don't lag, so that the plant dates no fault current better than it can.
 
 use larkspur_grid::Side;
-use larkspur_switchgear::{
-    Cause, FaultRecord, Interruption, Lags, POLL_EVERY, Poll, Reading, Recorder, TIMING_POLL_EVERY,
-};
+use larkspur_switchgear::{FaultRecord, Lags, POLL_EVERY, Poll, Reading, Recorder, TIMING_POLL_EVERY};
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +15,7 @@ pub struct Poller {
     next: Poll,
     /// No poll has yet found the indicator as it is lit.
     is_unread: bool,
-    interruption: Option<Interruption>,
+    was_tripped: bool,
 }
 
 impl Poller {
@@ -30,16 +28,13 @@ impl Poller {
             polled_at: Duration::ZERO,
             next: Poll::default(),
             is_unread: false,
-            interruption: None,
+            was_tripped: false,
         }
     }
 
     /// From `now` on the relay's points are these. An indicator stays lit until it has been polled.
-    pub fn follow(&mut self, now: Duration, points: Poll, interruption: Option<Interruption>) {
+    pub fn follow(&mut self, now: Duration, points: Poll) {
         let now = now + self.ahead_by;
-        // A trip shows the current even to a sensor that is blind.
-        let is_new = std::mem::replace(&mut self.interruption, interruption) != interruption;
-        let unseen = interruption.filter(|it| is_new && it.cause == Cause::Protection && !it.after_fault);
         if self.next_poll_at() <= now {
             self.poll(self.next_poll_at());
         }
@@ -55,7 +50,8 @@ impl Poller {
         let changed = Side::BOTH.map(|side| self.next.changed[side] + turned(side));
         self.is_unread |= points.towards.is_some() && points.towards != self.next.towards;
         let towards = points.towards.or(self.next.towards.filter(|_| self.is_unread));
-        let tripped = unseen.and_then(|it| it.fed).or(self.next.tripped);
+        let was_tripped = std::mem::replace(&mut self.was_tripped, points.tripped.is_some());
+        let tripped = points.tripped.filter(|_| !was_tripped).or(self.next.tripped);
         self.next = Poll { changed, towards, tripped, ..points };
     }
 

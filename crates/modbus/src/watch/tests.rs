@@ -11,7 +11,7 @@ const TIMING: Timing = Timing {
     skew: MOST_SKEW,
     flag_time: Duration::ZERO,
     move_due_in: Duration::from_millis(620),
-    recloses: true,
+    recloses: 1,
 };
 
 #[derive(Clone, Copy)]
@@ -70,6 +70,7 @@ struct Bench {
     /// The points and the heartbeat stand still between these times.
     frozen_ms: [u64; 2],
     poll_ms: u64,
+    load_amps: Option<u32>,
     now_ms: u64,
     reset_ms: u64,
     latches: Latches,
@@ -86,6 +87,7 @@ impl Bench {
             failed: None,
             frozen_ms: [0; 2],
             poll_ms: POLL_MS,
+            load_amps: None,
             now_ms: 0,
             reset_ms: 0,
             latches: Latches::default(),
@@ -118,8 +120,9 @@ impl Bench {
             (sample.voltage_failed[side], sample.live[side], sample.counters.changes[side]) =
                 (true, false, 0);
         }
-        let (polled, at) =
-            (Polled { sample, heartbeat: (now / 100) as u16, ..Polled::default() }, Time(self.now_ms * 1000));
+        let amps = self.load_amps.map(|amps| if late(3).live == [true; 2] { amps } else { 0 });
+        let polled = Polled { sample, heartbeat: (now / 100) as u16, amps, ..Polled::default() };
+        let at = Time(self.now_ms * 1000);
         Look { polled, began: at, ended: at }
     }
 
@@ -449,4 +452,72 @@ fn a_close_that_trips_the_supply_above_is_latched_as_a_loss_of_supply() {
         bench.command(Closed);
         cause(&bench.run_until(2000)) == Some(Cause::Supply)
     });
+}
+
+#[test]
+fn a_trip_is_latched_though_the_supply_goes_just_after_it() {
+    for after_ms in [10, 60, 170] {
+        with_every_lag(
+            &[(1000, Current(true)), (1080, LOCKOUT), (1080 + after_ms, Supply(false))],
+            |bench| {
+                let end = bench.run_until(2000);
+                cause(&end) == Some(Cause::Protection) && end.interruption.unwrap().fed == Some(Side::B)
+            },
+        );
+    }
+}
+
+#[test]
+fn a_lockout_with_shots_left_is_held_and_the_last_shot_s_is_not() {
+    let shot = [(2000, Reclose), (2000, Current(true)), (2080, Trip { recloses: true }), (2090, Panel)];
+    for (recloses, is_early) in [(1, false), (2, true)] {
+        with_every_lag(&[&FIRST_TRIP[..], &shot].concat(), |bench| {
+            bench.watch.as_mut().unwrap().timing.recloses = recloses;
+            is_held(&bench.run_until(3000)) == is_early
+        });
+    }
+}
+
+#[test]
+fn each_trip_makes_a_record_though_no_count_or_indicator_tells_it_from_the_last() {
+    let mut bench = Bench::new(&[(1000, LOCKOUT), (2000, Land(Closed)), (4000, LOCKOUT)]);
+    bench.history.iter_mut().for_each(|(_, sample)| sample.flags_failed = true);
+    bench.failed = Some(Side::B);
+    let flags = [1900, 3900, 5000].map(|ms| flag(&bench.run_until(ms)));
+    assert_eq!(flags, [Some(Flag::Into), None, Some(Flag::Into)]);
+}
+
+#[test]
+fn no_load_is_shown_before_its_voltage() {
+    with_every_lag(&[(0, Supply(false)), (1000, Supply(true))], |bench| {
+        bench.load_amps = Some(20);
+        bench.run_until(2000).load_amps == 20
+            && bench.shown.iter().all(|it| it.sides[1].live || it.load_amps == 0)
+    });
+}
+
+#[test]
+fn currents_are_counted_in_each_live_spell_whichever_points_are_late() {
+    let first = [(1000, Current(true)), (1080, Current(false))];
+    let twice = [&first[..], &[(1150, Current(true)), (1230, LOCKOUT)]].concat();
+    with_every_lag(&twice, |bench| bench.run_until(2000).sides[1].record.pickups == 2);
+    for at in [1230, 1380] {
+        let shots =
+            [(1080, Supply(false)), (at, Supply(true)), (at, Current(true)), (at + 80, Supply(false))];
+        with_every_lag(&[&first[..], &shots].concat(), |bench| {
+            bench.run_until(2500).sides.iter().all(|side| side.record.pickups <= 1)
+        });
+    }
+}
+
+#[test]
+fn an_upgrade_s_gap_keeps_both_flags_of_a_dark_switch_and_a_later_gap_only_the_one_into_a_side() {
+    let mut bench = Bench::new(&[(1000, Current(true)), (1080, Supply(false))]);
+    bench.run_until(2000);
+    bench.latches.are_records_inherited = true;
+    for (back_ms, out_of) in [(60_000, true), (120_000, false)] {
+        bench.away_until(back_ms, true);
+        let are_seen = bench.run_until(back_ms + 1000).sides.map(|side| side.record.seen.is_some());
+        assert_eq!(are_seen, [out_of, true]);
+    }
 }

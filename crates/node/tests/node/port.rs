@@ -36,6 +36,7 @@ fn reading(n: u32) -> Reading {
             missed_out_of: (changes % 3 == 2).then_some(age(changes / 3)),
             quiet_ms: (changes % 13 == 5).then_some(changes as u16 | 1),
             live_ms: (changes / 2) as u16 & 0xF0,
+            pickups: (changes % 32) as u8,
             flowing: changes % 5 == 1,
             is_reset: changes % 7 == 2,
         },
@@ -279,7 +280,7 @@ fn the_page_is_laid_out_as_documented() {
         words[14..20],
         [0xFFFF_FFFE_0101_0101, 0x3_0101_0202, 0xFFFF_FFFE, 0, 1 << 31, 0x7FFF_FFFF << 32]
     );
-    assert_eq!(words[24..27], [0xFFFE_0002_0001_0101, 0xFFFF_0000_0000_0001, 0]);
+    assert_eq!(words[24..27], [0xFFFE_0002_000D_0101, 0xFFFF_0000_0000_0001, 0]);
     assert_eq!(words[32..36], [77, 0, 0xFFFF_7F00_0001, 1001]);
     assert_eq!(words[128..134], [77, 0, words[130], 77, 0x1_0000_0105, 9]);
     assert!((began.0..=boottime().0).contains(&words[130]), "a move carries the time of its reading");
