@@ -251,11 +251,26 @@ impl Case<'_, '_> {
         self.claim.ask.terms == Terms::JoinBeyond && matches!(self.section.verdict, Verdict::Faulted { .. })
     }
 
+    /// A petition is in the ledger before it flows, so it hides that much load above the plan from every switch above.
+    fn hidden_watts(&self) -> u32 {
+        let Case { section, up, claim, forecast, .. } = *self;
+        let is_petition = section.members[claim.member].status.petition == Some(claim.ask.id);
+        let Some(ledger) = section.ledger().filter(|_| is_petition) else { return 0 };
+        let petitioned = ledger[claim.member].watts().min(claim.ask.more_watts);
+        let known = up.carry(section.need_with(ledger)).watts.saturating_add(forecast.unplanned_watts);
+        petitioned.saturating_sub(known.saturating_sub(up.flow_watts))
+    }
+
+    /// What the holder's switch would carry if the member drew `need`.
+    fn load_with(&self, ledger: &[Entry], need: Need) -> Need {
+        self.up.carry(self.total(ledger, need).plus(Need::of_watts(self.hidden_watts())))
+    }
+
     /// What the holder must be allowed, to grant `need`. A join in the dark books every block that it brings. A tag
     /// travels in the stakes: in an ask too, one hung on the way would spoil the grant afresh at every hop.
     fn carried(&self, need: Need) -> Need {
         let (site, fed) = (self.up.site, self.up.fed);
-        let carried = self.up.carry(self.total(self.trial, need));
+        let carried = self.load_with(self.trial, need);
         if !self.is_in_the_dark() {
             return carried.unblocked(Blocks::all()).blocked(need.blocks & Blocks::HELD);
         }
@@ -368,7 +383,7 @@ impl Case<'_, '_> {
         let fit = |ledger: &[Entry]| {
             let limit = self.forecast.limit_watts.filter(|_| matches!(claim.ask.terms, Terms::Part(_)));
             let admits = |need| {
-                let carried = up.carry(self.total(ledger, need));
+                let carried = self.load_with(ledger, need);
                 let line = site.lines[up.fed];
                 within(carried.watts, limit.unwrap_or(u32::MAX))
                     .and(self.fits_measured(need, carried, line.rating_watts))
