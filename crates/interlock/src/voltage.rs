@@ -54,8 +54,8 @@ impl StandIn {
             let changes_to_come = if self.live { 1 } else { 2 * u32::from(raw.flowing && !is_watched) };
             self.record_of = Some(self.changes.wrapping_add(changes_to_come));
         }
-        // Current that left through an open switch ended with the side still live, and nothing shows how long ago.
-        self.record_of.take_if(|_| self.live && !is_closed && raw.seen(Flag::OutOf).is_some());
+        // Current that left through an open switch may have ended with the side still live, and nothing shows how long ago.
+        self.record_of.take_if(|_| (self.live || is_news) && !is_closed && raw.seen(Flag::OutOf).is_some());
         if self.record_of.is_some_and(|outage| outage.wrapping_sub(self.changes) <= 2) {
             return raw;
         }

@@ -121,7 +121,7 @@ impl Recorder {
             if poll.pickup && !last.pickup {
                 let is_settled = |since: Duration| since + skew <= last_at && !last.blind;
                 tracks.quiet_at = tracks.live_since.is_some_and(is_settled).then_some(last_at);
-                tracks.picked_up_at = now;
+                (tracks.picked_up_at, tracks.quiet_ms) = (now, None);
                 tracks.pickups = (tracks.pickups + 1).min(MOST_PICKUPS);
             }
             tracks.follow_current([last_at, now], self.lags, &poll, side);
@@ -264,13 +264,18 @@ impl Tracks {
                 Duration::ZERO => between_polls,
                 _ => between_polls.lasting(Length::AtMost, gap.max(POLL_EVERY) + lags.skew),
             };
+            // It may be of a later spell than the pickup that the quiet came before.
+            self.quiet_ms.take_if(|_| is_news && self.undirected.is_none());
             let was_blind = poll.blind || self.blind.or(self.missed_into).is_some();
             match self.undirected.take() {
                 Some(pickup) => self.seen = Some((flag(towards), pickup)),
                 None if !is_news => {}
-                // With neither a date nor a length, it is only a doubt.
-                None if was_blind && !unseen.age.is_dated() => self.undirected = Some(between_polls),
-                None => self.seen = Some((flag(towards), unseen)),
+                None if !was_blind || unseen.age.is_dated() => self.seen = Some((flag(towards), unseen)),
+                // A blind sensor may have hidden any length of it. It still accuses one side, but clears nothing.
+                None if towards == side => {
+                    self.seen = Some((Flag::Into, unseen.lasting(Length::AtMost, Duration::MAX)))
+                }
+                None => self.missed_out_of = Some(between_polls),
             }
         }
         if let Some(fed) = poll.tripped {
