@@ -1,24 +1,26 @@
-# A late indicator after a short current (open)
+# A late indicator after a short current
 
-**Found by** the swarm, once [fault records](a-flag-that-is-lost.md) were polled: `switchgear` 896 located a healthy section 210 ms into the run.
+**Found by** the swarm and the model's walks, once [fault records](a-flag-that-is-lost.md) were polled.
 
-**Cause, as far as it is traced.** A current that falls between two polls shows no pickup. If its indicator lights only `flag_ms` later, the recorder dates it then, and takes it for another current.
+**How it showed.** Two faults strike a few ms apart. The farther one's current falls between two polls, and a slow indicator shows it after the trip.
+On the way in, a healthy section was located (`sensors` 1109). On the way out, the nearer fault was taken for healthy and closed onto (`weak-lines` 4039).
 
-**What failed.** The plant was changed to light such an indicator at once (4c1c61d). The swarm then passed, but no driver can do that. A review of the changed tests found it, and it was taken out.
-Eleven more of CI's 10,000 `switchgear` and `sensors` runs then failed, eight of them on "always" promises. They are kept in `known-issues/swarm/`.
-The model shares that plant. With sound sensors, 29 of its 280,000 walks then closed onto a fault and 30 gave a wrong verdict, where none had. `weak-lines` 4039 is the plainest: two faults strike
-0.1 ms apart, the farther one's indicator lights after the trip, and the nearer one is taken for healthy.
+**Cause.** The recorder dated an indicator by when it lit. It didn't know the switch's `flag_ms`.
 
-**Where that leaves the swarm.** On the same fresh seeds, from 120000000, each with its own plant and checker:
+**Fix.** Such a current has no date, but it has a length: at most one poll, plus the skew. A current that polls saw has a length too, at least. So an undated current
+may be any short one, and is never a long one. It gives no word of healthy voltage, and doesn't account for a current that a blind sensor may have missed.
 
-| "always" breaks | 0.4.0 | now |
-| --- | --- | --- |
-| `all`, 40,000 | 1 | 2 |
-| `holds`, 10,000 | 0 | 0 |
-| `switchgear`, 10,000 | 2 | 11 |
-| `sensors`, 10,000 | 3 | 14 |
+- While an indicator has yet to light it can't show a second current, so the driver polls every 5 ms until then.
+- An indicator that lights after its own trip is no new current.
+- A blind sensor may have hidden any length. Its late indicator accuses the side that it points to, and clears nothing.
 
-Closes onto a fault rose from 1 to 8. The two columns don't measure the same thing: 0.4.0's plant showed every current exactly, which its driver could not, and its checker excused flags that reset.
-How much of the rise is the harsher test and how much is the new recorder has not been separated.
+**Wrong guesses.** Lighting the plant's indicator at once (4c1c61d) passed the swarm, but no driver can do that. A wide age alone doesn't do: bounds that overlap count as one
+current, so it would clear every nearer fault. Calling every overlap a doubt would locate neither fault. A blind switch's late indicator was first made a doubt both ways,
+which a breaker then dismissed as its own blindness.
 
-**A fix to try.** An indicator that lights with no pickup seen should be dated as anywhere in the last `flag_ms`, so that it can't outrank a current whose time is known.
+**Left.** A fault that lasts under a poll and goes by itself, with an outage before its indicator lights, looks like one that the outage ended. The switch opens
+without riding through (`sensors` 4153), which is the dark choice.
+
+**Tests.** The last two in `switchgear/tests/recorder.rs`; the regressions `a-late-indicator-...` and `a-short-current-hides-behind-an-unlit-indicator`.
+
+**Cost.** Two bytes in each record on the wire, and faster polls for up to `flag_ms` after a current.

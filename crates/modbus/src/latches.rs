@@ -31,7 +31,7 @@ pub struct Latches {
     #[serde(default)]
     pub records: [FaultRecord; 2],
     /// The records are format 1's flags, which no gap has yet been weighed against.
-    #[serde(skip)]
+    #[serde(default)]
     pub are_records_inherited: bool,
     pub interruption: Option<Interruption>,
     /// See [`Interruption::repeated`].

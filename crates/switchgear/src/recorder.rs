@@ -226,10 +226,10 @@ impl Tracks {
         let is_late_point = self.active_at.is_some_and(|at| now.saturating_sub(at) <= skew);
         let spells = changed / 2 + u32::from(is_live && !was_live && !is_late_point);
         if spells > 0 {
-            (self.quiet_ms, self.live_ms, self.pickups) = (None, u16::from(!is_live), 0);
-        } else if is_live && !was_live {
-            // Only the last can have been this spell's.
-            self.pickups = self.pickups.min(1);
+            (self.quiet_ms, self.live_ms) = (None, u16::from(!is_live));
+        }
+        if spells > 0 || (is_live && !was_live) {
+            self.pickups = 0;
         }
         for (_, track) in self.each() {
             track.age.spells = track.age.spells.saturating_add(spells.try_into().unwrap_or(u8::MAX));

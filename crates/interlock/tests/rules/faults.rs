@@ -4,7 +4,7 @@ use larkspur_grid::Side::{A, B};
 use larkspur_interlock::Authority::{Automatic, Operator};
 use larkspur_interlock::{Request, Terms, Verdict};
 use larkspur_lab::Sensor;
-use larkspur_switchgear::Command;
+use larkspur_switchgear::{Command, Reading};
 
 #[test]
 fn no_length_of_time_is_a_repair() {
@@ -385,5 +385,24 @@ fn no_switch_closes_from_a_supply_that_is_drawing_fault_current() {
         bench.plant(|circuit, grid, reach| circuit.set_faulted(grid, 3, is_faulted, reach));
         bench.settle();
         assert_eq!(bench.closes(T, A, Automatic), !is_faulted);
+    }
+}
+
+#[test]
+fn a_located_section_keeps_its_permit_through_a_gap_only_behind_a_switch_that_has_stood_open() {
+    for is_open in [true, false] {
+        let mut bench = Bench::new(line());
+        bench.fault("a2");
+        bench.settle();
+        if is_open {
+            bench.ask(A1, Request::Open);
+        }
+        for by in [BA, A1, A2] {
+            bench.jump_counts(by, 1 << 16);
+            bench.late.push((by, Reading { interruption: None, ..bench.reading(by) }));
+            bench.restart(by);
+        }
+        bench.settle();
+        assert_eq!(bench.locks[A1].sections()[B].has_permit(), is_open);
     }
 }

@@ -469,7 +469,7 @@ fn a_trip_is_latched_though_the_supply_goes_just_after_it() {
 
 #[test]
 fn a_lockout_with_shots_left_is_held_and_the_last_shot_s_is_not() {
-    let shot = [(2000, Reclose), (2000, Current(true)), (2080, Trip { recloses: true }), (2090, Panel)];
+    let shot = [(2000, Reclose), (2000, Current(true)), (2080, LOCKOUT)];
     for (recloses, is_early) in [(1, false), (2, true)] {
         with_every_lag(&[&FIRST_TRIP[..], &shot].concat(), |bench| {
             bench.watch.as_mut().unwrap().timing.recloses = recloses;

@@ -1,0 +1,14 @@
+# A panel trip just after a later shot is taken for the lockout
+
+**Found by** a tester of the Modbus driver, on bench relays. The breaker was not held, and the controllers closed it.
+
+**Cause.** The trip and the person's lockout came in one event. The driver knew that a lockout was too soon only at a cycle's first trip.
+
+**Fix.** It counts the cycle's openings. A lockout with dead times of `reclose_ms` still unused is held.
+
+**Left.** If no poll ever shows `reclosing`, a panel trip after the first trip looks like a relay that locks out at once, as many do on a high current or after a close.
+That needs a person to act within one poll of the trip.
+
+**Test.** `a_lockout_with_shots_left_is_held_and_the_last_shot_s_is_not`.
+
+**Cost.** A relay that has fewer shots than its `reclose_ms` is held at each lockout.
