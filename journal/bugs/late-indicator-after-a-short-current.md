@@ -12,6 +12,7 @@ may be any short one, and is never a long one. It gives no word of healthy volta
 
 - While an indicator has yet to light it can't show a second current, so the driver polls every 5 ms until then.
 - An indicator that lights after its own trip is no new current.
+- An undated current doesn't take the place of a dated one. It stands beside it, as a doubt.
 - A blind sensor may have hidden any length. Its late indicator accuses the side that it points to, and clears nothing.
 
 **Wrong guesses.** Lighting the plant's indicator at once (4c1c61d) passed the swarm, but no driver can do that. A wide age alone doesn't do: bounds that overlap count as one

@@ -118,6 +118,10 @@ impl Recorder {
             let changed =
                 if stayed_closed { poll.changed[0].max(poll.changed[1]) } else { poll.changed[side] };
             tracks.follow_voltage(now, skew, &poll, poll.is_live(side), changed);
+            if last.closed && !last.is_live(side) && poll.live[side.other()] {
+                // The supply may have come back before the switch opened, and a failed sensor have missed that spell.
+                tracks.quiet_ms = None;
+            }
             if poll.pickup && !last.pickup {
                 let is_settled = |since: Duration| since + skew <= last_at && !last.blind;
                 tracks.quiet_at = tracks.live_since.is_some_and(is_settled).then_some(last_at);
@@ -264,18 +268,10 @@ impl Tracks {
                 Duration::ZERO => between_polls,
                 _ => between_polls.lasting(Length::AtMost, gap.max(POLL_EVERY) + lags.skew),
             };
-            // It may be of a later spell than the pickup that the quiet came before.
-            self.quiet_ms.take_if(|_| is_news && self.undirected.is_none());
-            let was_blind = poll.blind || self.blind.or(self.missed_into).is_some();
             match self.undirected.take() {
                 Some(pickup) => self.seen = Some((flag(towards), pickup)),
-                None if !is_news => {}
-                None if !was_blind || unseen.age.is_dated() => self.seen = Some((flag(towards), unseen)),
-                // A blind sensor may have hidden any length of it. It still accuses one side, but clears nothing.
-                None if towards == side => {
-                    self.seen = Some((Flag::Into, unseen.lasting(Length::AtMost, Duration::MAX)))
-                }
-                None => self.missed_out_of = Some(between_polls),
+                None if is_news => self.note_unseen(flag(towards), unseen, poll.blind),
+                None => {}
             }
         }
         if let Some(fed) = poll.tripped {
@@ -285,6 +281,24 @@ impl Tracks {
         }
         if poll.blind && poll.closed && self.live_since.is_some() {
             self.blind = Some(flowing);
+        }
+    }
+
+    /// Only the indicator has shown this current.
+    fn note_unseen(&mut self, flag: Flag, unseen: Track, is_blind: bool) {
+        // It may be of a later spell than the pickup that the quiet came before.
+        self.quiet_ms = None;
+        let was_blind = is_blind || self.blind.or(self.missed_into).is_some();
+        let has_dated = self.seen.is_some_and(|(_, track)| track.age.is_dated());
+        match flag {
+            _ if unseen.age.is_dated() || !(was_blind || has_dated) => self.seen = Some((flag, unseen)),
+            // A blind sensor may have hidden any length of it. It still accuses one side, but clears nothing.
+            Flag::Into if !has_dated => {
+                self.seen = Some((flag, unseen.lasting(Length::AtMost, Duration::MAX)))
+            }
+            // A current with no date can't take the place of one that has.
+            Flag::Into => self.missed_into = Some(unseen),
+            Flag::OutOf => self.missed_out_of = Some(unseen),
         }
     }
 
