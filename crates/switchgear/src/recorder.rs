@@ -126,7 +126,8 @@ impl Recorder {
                 let is_settled = |since: Duration| since + skew <= last_at && !last.blind;
                 tracks.quiet_at = tracks.live_since.is_some_and(is_settled).then_some(last_at);
                 (tracks.picked_up_at, tracks.quiet_ms) = (now, None);
-                tracks.pickups = (tracks.pickups + 1).min(MOST_PICKUPS);
+                let is_same_spell = tracks.active_at.is_some_and(|at| now <= at + skew);
+                tracks.pickups = if is_same_spell { (tracks.pickups + 1).min(MOST_PICKUPS) } else { 1 };
             }
             tracks.follow_current([last_at, now], self.lags, &poll, side);
             tracks.end_disproved(now, skew);
