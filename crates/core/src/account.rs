@@ -6,12 +6,16 @@ use crate::situation::{Condition, Situation};
 use crate::waits::PERMIT_PATIENCE;
 use crate::why::{Id, Why};
 use larkspur_grid::{EdgeIx, Key, Position, Side};
-use larkspur_interlock::{Blocks, Member, Report, Section, Shortfall, fed_last, fell_together};
+use larkspur_interlock::{Blocks, Member, Report, Section, Shortfall, Stance, fed_last, fell_together};
 use larkspur_mesh::{Cause, Refusal};
 
 /// Why the outage has no permit, if this switch last fed the section. That travels down the tree which went dark.
 pub fn trace_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<Why> {
-    match fed_last(at.reading, side).filter(|_| !at.section(side).has_permit())?.cause {
+    if at.section(side).has_permit() {
+        return None;
+    }
+    let Some(interruption) = fed_last(at.reading, side) else { return undated_origin(at, side) };
+    match interruption.cause {
         Cause::Supply => {
             let told = fell_together(at.reading).then(|| told_origin(at, side.other())).flatten();
             told.or(earlier.filter(|&why| matches!(why, Why::Held(switch) if may_be_held(at, switch))))
@@ -19,6 +23,16 @@ pub fn trace_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<
         Cause::Protection => Some(Why::Working),
         Cause::Command | Cause::Handle | Cause::Other => at.reading.hold.map(|_| Why::Held(at.name())),
     }
+}
+
+/// A switch with a failed voltage sensor may have fed the section, and been unable to date the outage for a permit.
+fn undated_origin(at: &Situation, side: Side) -> Option<Why> {
+    let has_failed = at.reading.sides.iter().any(|sensed| sensed.voltage_failed);
+    let is_to_blame = has_failed
+        && (at.stance() == Stance::Closed || at.section(side).ledger().is_some())
+        && at.dark_for(side, PERMIT_PATIENCE)
+        && told_origin(at, side).is_none_or(|told| matches!(told, Why::VoltageSensor(_)));
+    is_to_blame.then_some(Why::VoltageSensor(at.name()))
 }
 
 fn may_be_held(at: &Situation, switch: Key) -> bool {
@@ -66,7 +80,7 @@ pub fn bar(at: &Situation, side: Side, origin: Option<Why>) -> Option<Why> {
             // It is being ridden through.
             Some(Why::SourceOff(_)) => Why::Working,
             Some(origin) => origin,
-            None if at.dark_for(side, PERMIT_PATIENCE) => why_no_evidence(section),
+            None if at.dark_for(side, PERMIT_PATIENCE) => why_no_evidence(at, section),
             None => Why::Working,
         }),
         _ if at.reading.overdue == Some(Position::Closed) && at.lock.feeds() != Some(side.other()) => {
@@ -78,9 +92,15 @@ pub fn bar(at: &Situation, side: Side, origin: Option<Why>) -> Option<Why> {
     }
 }
 
-fn why_no_evidence(section: &Section) -> Why {
-    let failed = section.members.iter().find(|member| member.status.sensor_failed);
-    failed.map_or(Why::EvidenceLost, |member| Why::VoltageSensor(member.name))
+fn why_no_evidence(at: &Situation, section: &Section) -> Why {
+    if let Some(failed) = section.members.iter().find(|member| member.status.sensor_failed) {
+        return Why::VoltageSensor(failed.name);
+    }
+    // A member reads voltage where this switch reads none, which is about to show a failed sensor.
+    let is_contradicted = |side: Side| {
+        !at.is_live(side) && at.others(side).any(|(_, member, peer)| member.status.live && !peer.gone)
+    };
+    if Side::BOTH.into_iter().any(is_contradicted) { Why::Working } else { Why::EvidenceLost }
 }
 
 impl Situation<'_> {

@@ -24,6 +24,8 @@ struct Setback {
     sags: bool,
     /// More room than this means that the backup's load has fallen, and the denial is out of date.
     room_then: u32,
+    /// The backup's side and its count of voltage changes. After an outage it may be fed another way.
+    supply_then: (Side, u32),
     at: Time,
     layout_then: u64,
     /// The island was larger than the view showed, so the backup is not to blame, and the setback never lasts.
@@ -85,7 +87,9 @@ impl Offer {
 
     pub fn outlive_setback(&mut self, at: &Situation) {
         self.setback.take_if(|setback| {
+            let (supply, changes) = setback.supply_then;
             Side::BOTH.into_iter().all(|side| at.is_live(side))
+                || at.section(supply).changes() != changes
                 || at.room_watts() > Some(setback.room_then.saturating_add(setback.most_watts / 100))
         });
         let Some(setback) = &mut self.setback else { return };
@@ -123,10 +127,12 @@ impl Offer {
             .setback
             .map_or(usize::from(!may_have_crossed), |last| last.repeats + usize::from(last.lapsed));
         let misjudged = !asked.is_about(estimate);
+        let supply = closer.intent.fed.other();
         self.setback = Some(Setback {
             most_watts,
             sags: lack == Shortfall::Voltage,
             room_then: at.room_watts().max(closer.room_when_asked).unwrap_or(most_watts),
+            supply_then: (supply, at.section(supply).changes()),
             at: at.clock.now,
             layout_then: layout_stamp(at),
             misjudged,

@@ -12,6 +12,7 @@ use larkspur_grid::{Key, Side};
 use larkspur_interlock::{Blocks, Draw, Line, Request, Stance};
 use larkspur_mesh::{Automation, Motive, Time};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Half the margin that the deadlines allow with impedances.
 const MARGIN_IS_ONE_IN: u32 = 20;
@@ -35,7 +36,7 @@ pub struct LoadNotice {
     overbooked: bool,
     /// The same, for what is flowing, by this much.
     excess_watts: u32,
-    /// The switch at or beyond that section which is to open.
+    /// The switch at or beyond that section which is to open, or to choose a cut beyond itself.
     give_up: Option<Key>,
 }
 
@@ -205,20 +206,25 @@ impl Overload {
         // Planned load that reads just at the rating is not over it, whatever the reading's fraction.
         let is_real = self.beyond_watts > 0 || flow_watts > rating_watts;
         let has_stood = at.clock.lasted(own_excess > 0, &mut self.excess_since, LOAD_STANDS_IN) && is_real;
-        let excess_watts = above[supply].excess_watts.max(if has_stood { own_excess } else { 0 });
+        // The switch that is told to open measures more of its own load, and may know a smaller cut that is enough.
+        let other_cut = above[supply].give_up.filter(|&cut| cut != at.name());
+        let excess_above = if other_cut.is_some() { 0 } else { above[supply].excess_watts };
+        let excess_watts = excess_above.max(if has_stood { own_excess } else { 0 });
         let further =
             heard(fed).filter_map(|notice| notice.heaviest).find(|&(_, watts)| watts > self.own.watts / 2);
         let heaviest = further.or(Some((at.name(), self.own.watts))).filter(|_| self.own.watts > 0);
         self.notices[supply].heaviest = heaviest;
         // A cut that relieves nothing would be closed again at once.
-        let cut = self.choose_cut(at, fed, if flow_watts > 0 { excess_watts } else { 0 }, heaviest);
-        let give_up = above[supply].give_up.or(cut);
+        let is_told = above[supply].give_up.is_some();
+        let wait = if heaviest.is_some() && !is_told { LOAD_IS_PLACED_IN } else { ms(0) };
+        let cut = self.choose_cut(at, fed, if flow_watts > 0 { excess_watts } else { 0 }, wait);
+        let give_up = other_cut.or(cut).or(above[supply].give_up);
         let is_overbooked =
             self.beyond_watts > 0 && draw_watts.saturating_add(self.unplanned_watts[fed]) > rating_watts;
         self.notices[fed] = LoadNotice {
             above_plan: self.beyond_watts > 0 || above[supply].above_plan,
             overbooked: is_overbooked || above[supply].overbooked || excess_watts > 0,
-            excess_watts: if give_up.is_some() { 0 } else { excess_watts },
+            excess_watts: excess_watts.max(above[supply].excess_watts),
             give_up,
             ..LoadNotice::default()
         };
@@ -324,17 +330,15 @@ impl Overload {
     }
 
     /// The first switch off the normal layout chooses. If its cut is not made, or is not enough, it opens itself.
-    fn choose_cut(
-        &mut self,
-        at: &Situation,
-        fed: Side,
-        excess_watts: u32,
-        heaviest: Option<(Key, u32)>,
-    ) -> Option<Key> {
+    fn choose_cut(&mut self, at: &Situation, fed: Side, excess_watts: u32, wait: Duration) -> Option<Key> {
         self.cut.take_if(|_| excess_watts == 0);
-        let wait = if heaviest.is_some() { LOAD_IS_PLACED_IN } else { ms(0) };
         if at.clock.lasted(excess_watts > 0, &mut self.asked_since, wait) && self.cut.is_none() {
-            let cut = at.layout().load_to_give_up(fed, excess_watts, heaviest)?;
+            let mut unplanned = vec![(at.name(), self.own.watts)];
+            for (_, member, peer) in at.others(fed).filter(|(.., peer)| !peer.is_missing()) {
+                unplanned.push((member.name, peer.notice.load.unplanned_watts));
+                unplanned.extend(peer.notice.load.heaviest);
+            }
+            let cut = at.layout().load_to_give_up(fed, excess_watts, &unplanned)?;
             let edge = &at.slice().domain.edges[cut];
             // The time for the cut to open, and for the lower flow to be read and told, by a late datagram if need be.
             self.cut = Some((edge.key, at.clock.now + ms(edge.operate_ms as u64) + LOAD_FALLS_IN));

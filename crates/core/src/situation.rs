@@ -255,8 +255,10 @@ impl<'a> Situation<'a> {
         if let Some(silent) = peers.stranded_by(section) {
             let edge = section.members[silent].neighbour.and_then(|ix| self.slice().neighbours[ix].edge);
             // Round a silent holder nobody tells of the room, and planners go by the view.
-            let is_bridged =
-                section.is_live_and_sound() && edge.is_some_and(|edge| self.layout().is_bridged(edge.into()));
+            // Every other member has to hear of a petition.
+            let is_bridged = section.is_live_and_sound()
+                && self.others(side).all(|(ix, _, peer)| ix == silent || !peer.gone)
+                && edge.is_some_and(|edge| self.layout().is_bridged(edge.into()));
             (!is_bridged).then_some(Room::Unreachable)
         } else if peers.is_stalled(section) {
             Some(Room::Stalled)

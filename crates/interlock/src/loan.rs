@@ -171,6 +171,8 @@ pub struct Lender {
     /// The loan that it is asking for, in its own name.
     asked: Option<(Lending, Need, Ask)>,
     denied: Option<Lending>,
+    /// The incarnation of the last borrower that had a petition out, until it withdraws that.
+    petitioner: Option<u64>,
 }
 
 impl Lender {
@@ -211,7 +213,7 @@ impl Lender {
         { answers }.find(|lending| (lending.incarnation, lending.id) == (borrowing.incarnation, petition.id))
     }
 
-    /// A borrower beyond one silent member calls off no audit that is due for another.
+    /// A borrower calls off no audit that is due for another silent member, or for another borrower's petition.
     pub fn strike_off_repaid(&mut self, silent: u8, borrowing: &Borrowing) {
         let is_repaid = |lending: &Lending| {
             lending.incarnation == borrowing.incarnation && lending.id <= borrowing.repaid
@@ -223,7 +225,12 @@ impl Lender {
             self.asked = None;
         }
         self.asked.take_if(|(lending, ..)| is_repaid(lending));
-        if !self.forgotten && self.loans.is_empty() && self.asked.is_none() && borrowing.petition.is_none() {
+        if borrowing.petition.is_some() {
+            self.petitioner = Some(borrowing.incarnation);
+        } else if self.petitioner == Some(borrowing.incarnation) {
+            self.petitioner = None;
+        }
+        if !self.forgotten && self.loans.is_empty() && self.asked.is_none() && self.petitioner.is_none() {
             self.audit.take_if(|(audited, _)| *audited == silent);
         }
     }

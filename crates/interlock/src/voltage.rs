@@ -43,6 +43,8 @@ struct StandIn {
     /// The switchgear's record as it last was, and the count of the outage that it is about, if that is known.
     record: FaultRecord,
     record_of: Option<u32>,
+    /// The count at which the sensor reported its own failure, if that was in the dark and no count was lost.
+    reported_at: Option<u32>,
 }
 
 impl StandIn {
@@ -199,8 +201,10 @@ impl Voltages {
         raw.contacts == Contacts::At(Position::Open) && is_news && is_uncounted
     }
 
-    /// A sensor that has failed is trusted again only once it reads live.
+    /// A sensor that has failed is trusted again once it reads live. One that only reported a failure is also trusted
+    /// when it takes that back, if the free key or the other side shows that it has missed nothing.
     fn judge_sensor(&mut self, side: Side, raw: &Reading, section: &Section, missed_a_shot: bool) {
+        let is_watched = self.closed && self.sides[side.other()].stand_in.is_none();
         let (sensed, other, sensor) = (raw.sides[side], raw.sides[side.other()], &mut self.sides[side]);
         if sensed.live && !sensed.voltage_failed {
             if let Some(stand_in) = sensor.stand_in.take() {
@@ -209,6 +213,9 @@ impl Voltages {
             return;
         }
         let changes = sensed.changes.wrapping_add(sensor.skew);
+        let is_mended =
+            !sensed.voltage_failed && (is_watched || section.has_free_key()) && !section.is_behind();
+        sensor.stand_in.take_if(|it| is_mended && it.reported_at == Some(changes) && it.changes == changes);
         let (members, heard_live) = (&section.members, section.members.heard_live() == Some(true));
         let has_just_failed = sensed.voltage_failed
             || missed_a_shot
@@ -230,7 +237,9 @@ impl Voltages {
             // Out of date, a permit could end a hold.
             let memo = Memo { changes, permits: 0, ..stored }.encode();
             let record_of = (!has_lost_count).then_some(changes.wrapping_add(live.into()));
-            sensor.stand_in = Some(StandIn { live, changes, memo, record: sensed.record, record_of });
+            let reported_at = (sensed.voltage_failed && !live && !has_lost_count).then_some(changes);
+            let record = sensed.record;
+            sensor.stand_in = Some(StandIn { live, changes, memo, record, record_of, reported_at });
         }
     }
 

@@ -61,7 +61,10 @@ impl<'a> Backups<'a> {
         let may_feed =
             |&edge: &usize| edge != inlet && (layout.closed[edge] || layout.is_given_up(cell, edge));
         let feeds = layout.members(cell).filter(may_feed).map(|edge| layout.domain.edges[edge].phases);
-        let is_hidden = is_section(&layout.domain.cells[cell]) && !self.is_live(cell);
+        // With no silence the view is only behind, and any member may be the feed.
+        let is_hidden = is_section(&layout.domain.cells[cell])
+            && !self.is_live(cell)
+            && self.who_hides_its_feed(cell).is_some();
         feeds.reduce(Phases::union).filter(|_| is_hidden).unwrap_or_else(|| self.live.phases(cell))
     }
 

@@ -9,13 +9,8 @@ use larkspur_interlock::Need;
 impl Layout<'_> {
     /// Of the switches at or beyond this one whose load would be enough, the one with the lowest priority beyond it,
     /// and then the least load. None if this switch feeds its own feeder's load from its own source.
-    /// `unplanned` is a switch, and what it carries beyond its plan.
-    pub fn load_to_give_up(
-        &self,
-        fed: Side,
-        excess_watts: u32,
-        unplanned: Option<(Key, u32)>,
-    ) -> Option<usize> {
+    /// `unplanned` has switches, each with what it carries beyond its plan.
+    pub fn load_to_give_up(&self, fed: Side, excess_watts: u32, unplanned: &[(Key, u32)]) -> Option<usize> {
         let first = usize::from(self.domain.edges[self.own].ends[fed]);
         if self.feeds_normally(self.own, first) && self.is_on_normal_supply(first) {
             return None;
@@ -26,18 +21,25 @@ impl Layout<'_> {
         let tree = walk(self.domain, start, &mut seen, |_, next| self.closed[next.edge]);
         // The highest priority and the load at and beyond each section.
         let mut beyond = vec![(i32::MIN, 0u32); self.domain.cells.len()];
+        // The part of that load which is known to be beyond its plan.
+        let mut placed = vec![0u32; self.domain.cells.len()];
         for visit in tree.iter().rev() {
             let kind = &self.domain.cells[visit.cell].kind;
             let own = match *kind {
                 CellKind::Section { priority, .. } => (priority, Need::of(kind).watts),
                 _ => (0, self.details[visit.edge].carries.map_or(0, |(_, watts)| watts)),
             };
-            let more = unplanned.filter(|&(key, _)| key == self.domain.edges[visit.edge].key);
-            let own = (own.0, own.1.saturating_add(more.map_or(0, |(_, watts)| watts)));
+            let measured = unplanned.iter().find(|&&(key, _)| key == self.domain.edges[visit.edge].key);
+            let more = measured.map_or(0, |&(_, watts)| watts.saturating_sub(placed[visit.cell]));
+            placed[visit.cell] += more;
+            let own = (own.0, own.1.saturating_add(more));
             let join =
                 |one: (i32, u32), other: (i32, u32)| (one.0.max(other.0), one.1.saturating_add(other.1));
             beyond[visit.cell] = join(beyond[visit.cell], own);
-            visit.from.into_iter().for_each(|from| beyond[from] = join(beyond[from], beyond[visit.cell]));
+            if let Some(from) = visit.from {
+                beyond[from] = join(beyond[from], beyond[visit.cell]);
+                placed[from] = placed[from].saturating_add(placed[visit.cell]);
+            }
         }
         let can_open = |edge: usize| {
             let only_advises = self.details[edge].state.contains(State::AUTOMATION_OFF | State::ADVISES);

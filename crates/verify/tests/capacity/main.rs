@@ -6,3 +6,4 @@ mod play;
 mod reasons;
 mod revisions;
 mod room;
+mod sensors;

@@ -95,3 +95,35 @@ fn an_allowance_lapses_while_its_controller_is_frozen() {
         assert_eq!(run.refusals()[0].reason, Reason::NoCapacity);
     }
 }
+
+#[test]
+fn a_petition_hides_no_load_from_a_holder_that_wakes_up_to_it() {
+    let grid = grid(
+        "North; South capacity_kw=400",
+        "a1 100; a2 100; b1 100; b2 100",
+        "BA North a1 4000; A1 a1 a2; T a2 b2; B1 b1 b2; BB South b1 4000",
+    );
+    let events =
+        "500 pause switch=B1 for_ms=7000; 500 pause switch=BB for_ms=7000; 1000 load section=b2 kw=250;
+                  4000 fault section=a1";
+    for run in play(&grid, events, 14_000) {
+        assert_eq!(run.moves_since(5000), [""; 0]);
+    }
+}
+
+#[test]
+fn the_smallest_cut_that_is_enough_is_found_by_the_loads_as_measured() {
+    for tie_end in ["a2", "a0"] {
+        let grid = grid(
+            "North; South",
+            "a0 10; a1 100; a2 200; a3 50; b1 300",
+            &format!(
+                "BA North a1 4000; A1 a1 a2; A2 a2 a3; A0 a2 a0; BB South b1 4000; T {tie_end} b1 rating_kw=1000"
+            ),
+        );
+        let events = "500 load section=a2 kw=900; 7000 fault section=a1; 14000 load section=a3 kw=700";
+        for run in play(&grid, events, 30_000) {
+            assert_eq!(run.moves_since(14_000), ["opens A2"]);
+        }
+    }
+}
