@@ -14,7 +14,7 @@ pub fn trace_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<
     if at.section(side).has_permit() {
         return None;
     }
-    let Some(interruption) = fed_last(at.reading, side) else { return undated_origin(at, side) };
+    let Some(interruption) = fed_last(at.reading, side) else { return undated_origin(at, side, earlier) };
     match interruption.cause {
         Cause::Supply => {
             let told = fell_together(at.reading).then(|| told_origin(at, side.other())).flatten();
@@ -26,10 +26,12 @@ pub fn trace_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<
 }
 
 /// A switch with a failed voltage sensor may have fed the section, and been unable to date the outage for a permit.
-fn undated_origin(at: &Situation, side: Side) -> Option<Why> {
+fn undated_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<Why> {
+    let may_have_fed =
+        earlier.is_some() || at.stance() == Stance::Closed || at.section(side).ledger().is_some();
     let has_failed = at.reading.sides.iter().any(|sensed| sensed.voltage_failed);
     let is_to_blame = has_failed
-        && (at.stance() == Stance::Closed || at.section(side).ledger().is_some())
+        && may_have_fed
         && at.dark_for(side, PERMIT_PATIENCE)
         && told_origin(at, side).is_none_or(|told| matches!(told, Why::VoltageSensor(_)));
     is_to_blame.then_some(Why::VoltageSensor(at.name()))

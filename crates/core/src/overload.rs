@@ -219,12 +219,14 @@ impl Overload {
         let wait = if heaviest.is_some() && !is_told { LOAD_IS_PLACED_IN } else { ms(0) };
         let cut = self.choose_cut(at, fed, if flow_watts > 0 { excess_watts } else { 0 }, wait);
         let give_up = other_cut.or(cut).or(above[supply].give_up);
+        // While it waits to choose, each switch beyond would choose a cut of its own.
+        let is_choosing = excess_watts > 0 && give_up.is_none() && at.layout().carries_picked_up_load(fed);
         let is_overbooked =
             self.beyond_watts > 0 && draw_watts.saturating_add(self.unplanned_watts[fed]) > rating_watts;
         self.notices[fed] = LoadNotice {
             above_plan: self.beyond_watts > 0 || above[supply].above_plan,
             overbooked: is_overbooked || above[supply].overbooked || excess_watts > 0,
-            excess_watts: excess_watts.max(above[supply].excess_watts),
+            excess_watts: if is_choosing { 0 } else { excess_watts.max(above[supply].excess_watts) },
             give_up,
             ..LoadNotice::default()
         };

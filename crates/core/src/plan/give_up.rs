@@ -11,10 +11,10 @@ impl Layout<'_> {
     /// and then the least load. None if this switch feeds its own feeder's load from its own source.
     /// `unplanned` has switches, each with what it carries beyond its plan.
     pub fn load_to_give_up(&self, fed: Side, excess_watts: u32, unplanned: &[(Key, u32)]) -> Option<usize> {
-        let first = usize::from(self.domain.edges[self.own].ends[fed]);
-        if self.feeds_normally(self.own, first) && self.is_on_normal_supply(first) {
+        if !self.carries_picked_up_load(fed) {
             return None;
         }
+        let first = usize::from(self.domain.edges[self.own].ends[fed]);
         let (start, mut seen) =
             (Visit { cell: first, edge: self.own, from: None }, vec![false; self.domain.cells.len()]);
         seen[self.across(self.own, first)] = true;
@@ -51,6 +51,11 @@ impl Layout<'_> {
         let cut =
             enough.min_by_key(|visit| beyond[visit.cell]).or(cuts.max_by_key(|visit| beyond[visit.cell].1));
         cut.map(|visit| visit.edge)
+    }
+
+    pub fn carries_picked_up_load(&self, fed: Side) -> bool {
+        let first = usize::from(self.domain.edges[self.own].ends[fed]);
+        !(self.feeds_normally(self.own, first) && self.is_on_normal_supply(first))
     }
 
     fn is_on_normal_supply(&self, mut cell: usize) -> bool {
