@@ -10,4 +10,4 @@ forgot.
 
 **Tests.** In `verify/tests/capacity/room.rs`: `a_tie_keeps_nothing_back_for_load_that_another_switch_gave_up`.
 
-**Cost.** None is new. Still open: a tie that opened itself still keeps the excess back from any part of its island.
+**Cost.** None is new. See also [tie-that-gave-up-feeds-no-part](tie-that-gave-up-feeds-no-part.md).
