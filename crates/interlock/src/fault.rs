@@ -131,9 +131,13 @@ pub fn last_voltage(members: &Members) -> Option<LastVoltage> {
     let passed = others().filter_map(|status| status.stake.record?.seen(Flag::OutOf));
     let passed =
         passed.filter(|age| age.spells == 0 && age.is_dated()).map(|age| LastVoltage::Healthy(age.most_ms));
-    let is_final =
-        members.others().all(|(_, member)| has_reported(members, member) || !says_it_may_draw(member));
-    Some(passed.fold(given, LastVoltage::min)).filter(|&it| is_final || it != LastVoltage::Sagging)
+    Some(passed.fold(given, LastVoltage::min))
+        .filter(|&it| have_reported(members) || it != LastVoltage::Sagging)
+}
+
+/// Every other member that may have carried a current has said what it saw.
+pub fn have_reported(members: &Members) -> bool {
+    members.others().all(|(_, member)| has_reported(members, member) || !says_it_may_draw(member))
 }
 
 /// Whether fault current flowed through this switch until its last interruption. Protection's trip shows that even if

@@ -57,11 +57,6 @@ impl Age {
         self.spells == 0 && self.least_ms == 0
     }
 
-    /// It may have ended less than `time` before the side went dark.
-    pub fn is_within(self, time: Duration) -> bool {
-        self.spells == 0 && Duration::from_millis(self.least_ms.into()) < time
-    }
-
     /// Its bounds are so far apart that a whole shot of another current fits between them.
     pub fn is_vague(self) -> bool {
         Duration::from_millis(self.most_ms.saturating_sub(self.least_ms).into()) > SHORTEST_SHOT

@@ -125,6 +125,8 @@ impl Interlock {
         let fell_with_supply = fed_last(reading, side).is_some_and(|it| it.cause == Cause::Supply);
         let knows_all_draws =
             above.bus.is_some() || loan::is_ruled_out(&beyond.members, &above.members, fell_with_supply);
+        // Current that passed to another branch may yet show that the voltage was healthy.
+        let is_word_whole = !fell_with_supply || above.bus.is_some() || fault::have_reported(&above.members);
         let record = self.record(side, reading);
         let into = record.seen(Flag::Into);
         let is_void = record.is_empty() && !reading.sides[side].record.is_empty();
@@ -140,7 +142,7 @@ impl Interlock {
         }
         // A current that ended before its outage is announced only once word from above could have disproved it.
         let since = section.since_change;
-        let has_word = since.last_voltage.is_some() || since.may_announce;
+        let has_word = (since.last_voltage.is_some() && is_word_whole) || since.may_announce;
         let is_unrefuted = has_word && !before.located && !reading.flags_failed;
         let is_borne_out = into.is_some_and(|age| age.is_fresh() || is_unrefuted);
         let is_certain = section.verdict == Verdict::Faulted { certain: true };
@@ -236,9 +238,9 @@ impl Interlock {
         let has_tripped = interruption.cause == Cause::Protection;
         let quiet_ms = raw.quiet_ms.filter(|&ms| !has_tripped || u128::from(ms) >= SHORTEST_SHOT.as_millis());
         let before = quiet_ms.map_or(LastVoltage::Sagging, LastVoltage::Healthy);
-        // If its own opening came before any trip could have, only its sensor says that the current had ended.
-        let has_opened = interruption.cause != Cause::Supply;
-        let may_have_lasted = |age: Age| age.is_fresh() || (has_opened && age.is_within(LONGEST_SHOT));
+        // If it cut the voltage off again before any trip could have come, only its sensor says that the current ended.
+        let is_cut_short = interruption.cause != Cause::Supply && u128::from(raw.live_ms) < LONGEST_SHOT.as_millis();
+        let may_have_lasted = |age: Age| age.is_fresh() || (is_cut_short && age.spells == 0);
         if has_tripped || raw.seen(Flag::Into).is_some_and(may_have_lasted) {
             return Some(before);
         }
