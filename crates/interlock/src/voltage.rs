@@ -119,6 +119,9 @@ impl Voltages {
                     stand_in.turn(other.live);
                     if was_closed && missed < LEAP {
                         stand_in.changes = stand_in.changes.wrapping_add(missed & !1);
+                    } else if !was_closed && (u32::from(other.live) + 1..LEAP).contains(&missed) {
+                        // Nothing shows which of the other side's changes came before the close.
+                        stand_in.changes = stand_in.changes.wrapping_add(2 * LEAP);
                     }
                 } else if !self.closed && (feeds == Some(side) || section.has_free_key()) {
                     // With the key here, only this switch can have energized it. A driver may show no shot at all.

@@ -239,7 +239,8 @@ impl Interlock {
         let quiet_ms = raw.quiet_ms.filter(|&ms| !has_tripped || u128::from(ms) >= SHORTEST_SHOT.as_millis());
         let before = quiet_ms.map_or(LastVoltage::Sagging, LastVoltage::Healthy);
         // If it cut the voltage off again before any trip could have come, only its sensor says that the current ended.
-        let is_cut_short = interruption.cause != Cause::Supply && u128::from(raw.live_ms) < LONGEST_SHOT.as_millis();
+        let is_cut_short =
+            interruption.cause != Cause::Supply && u128::from(raw.live_ms) < LONGEST_SHOT.as_millis();
         let may_have_lasted = |age: Age| age.is_fresh() || (is_cut_short && age.spells == 0);
         if has_tripped || raw.seen(Flag::Into).is_some_and(may_have_lasted) {
             return Some(before);
