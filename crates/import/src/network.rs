@@ -7,6 +7,8 @@ use num_complex::Complex64;
 pub const SQRT_3: f64 = 1.732_050_807_568_877_2;
 /// What OpenDSS, and so every CIM file exported from it, has where no one gave a rating.
 pub const OPENDSS_AMPS: f64 = 400.0;
+/// What OpenDSS has as a regulator's reverse threshold, where no one gave one.
+pub const OPENDSS_TURNING_KW: f64 = 100.0;
 /// A winding this near a nominal voltage is wound for it.
 const NEAR: f64 = 1.12;
 
@@ -199,6 +201,8 @@ pub struct Regulation {
     pub taps: [f64; 2],
     /// What it holds the first end at when it is fed from the second, if it notices.
     pub reverse_pu: Option<f64>,
+    /// The flow that makes it notice a change of direction. Infinite if none does, and 0 if its taps never move.
+    pub turning_kw: f64,
     /// The user lets it be fed from the second end.
     pub may_reverse: bool,
     /// If not, it is taken to hold the end that it normally feeds.
@@ -214,6 +218,7 @@ impl Regulation {
             compensation_ohms: Complex64::ZERO,
             taps: [tap; 2],
             reverse_pu: None,
+            turning_kw: 0.0,
             may_reverse: false,
             side_is_known: false,
         }

@@ -55,7 +55,7 @@ fn switches_have_their_kinds_phases_and_positive_sequence_impedances() {
 #[test]
 fn the_last_open_or_close_counts_and_a_disabled_line_is_a_tie_only_if_named_as_one() {
     let moved = script("close line.TIE 1\nLine.l2.enabled=no");
-    import_text("a.dss", &moved).unwrap().noted("Open, with no controller", "l2");
+    import_text("a.dss", &moved).unwrap().noted("out of service", "l2");
     let named = Options { ties: vec!["l2".into()], ..Options::default() };
     let valley = import_files(&[("a.dss", moved.as_bytes())], &named).unwrap();
     assert_eq!([valley.switch("tie").normal, valley.switch("l2").normal], [Position::Closed, Position::Open]);
@@ -357,4 +357,16 @@ fn a_bank_from_wye_to_delta_gives_its_second_windings_voltage() {
     let bank: String = [1, 2, 3].map(unit).concat();
     let imported = by_default(&format!("switch B sub a; {bank} line l b c 100; load c 1")).unwrap();
     assert_near(imported.switch("B").rating_kw.unwrap(), 400.0 * 3_f64.sqrt(), 0.1);
+}
+
+#[test]
+fn a_disabled_switch_is_a_tie_only_if_named_as_one() {
+    let parts = "switch B sub a; switch C sub b; load a 10; load b 10; switch T a b; Disable Line.T";
+    for controllers in [vec![], vec!["*".into()]] {
+        let imported = common::circuit(parts, &Options { controllers, ..Options::default() }).unwrap();
+        assert_eq!(imported.report.totals.ties, 0);
+        imported.noted("out of service (see --ties)", "T");
+    }
+    let named = common::circuit(parts, &Options { ties: vec!["T".into()], ..Options::default() }).unwrap();
+    assert_eq!(named.switch("T").normal, Position::Open);
 }

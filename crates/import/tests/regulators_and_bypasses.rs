@@ -45,8 +45,52 @@ fn no_switch_feeds_a_regulator_backwards_unless_the_user_allows_it() {
         [true, true, false, false]
     );
     assert_eq!(grid.switch("behind").ends, ["b", "e"]);
-    let allowed = circuit(&ties, &Options { reverse: vec!["R".into()], ..Options::default() }).unwrap();
+    let allowed = reversing(&format!("{ties}; load b 400; load c 400"));
     assert!(allowed.grid.switches().iter().all(|switch| !switch.one_way));
+}
+
+fn reversing(parts: &str) -> Imported {
+    circuit(parts, &Options { reverse: vec!["R".into()], ..Options::default() }).unwrap()
+}
+
+/// With a tie that would feed the regulator from `c`.
+fn tied(more: &str) -> String {
+    sagging(&format!("switch C sub f; load f 50; switch T d f; open line.T; {more}"))
+}
+
+#[test]
+fn a_regulator_changes_direction_only_if_the_load_that_stays_on_each_side_turns_it_round() {
+    let on_one_phase = "New Load.b phases=1 bus1=b.1 kv=5.77 kw=900 pf=1";
+    for (more, is_barred) in [
+        ("RegControl.r.reversible=yes; load b 400; load c 400", false),
+        ("RegControl.r.reversible=yes; load b 40; load c 400", true),
+        ("RegControl.r.reversible=yes; load b 400; load c 40", true),
+        ("RegControl.r.reversible=yes; load a 4000; load c 400", true),
+        ("Edit RegControl.r reversible=yes revthreshold=10; load b 40; load c 40", false),
+        (&format!("RegControl.r.reversible=yes; {on_one_phase}; load c 400"), true),
+        ("load b 400; load c 400", true),
+        ("Disable RegControl.r", false),
+    ] {
+        let imported = reversing(&tied(more));
+        assert_eq!(imported.switch("S2").one_way, is_barred, "{more}");
+        assert_eq!(imported.report.to_string().contains("turn them round"), is_barred, "{more}");
+    }
+}
+
+#[test]
+fn a_regulator_that_is_normally_fed_backwards_is_fed_forwards_only_with_load_to_turn_it() {
+    for (loads, is_barred) in [("load b 400; load c 400", false), ("load b 40; load c 400", true)] {
+        let turned = tied(&format!("RegControl.r.reversible=yes; {loads}")).replace("[b c]", "[c b]");
+        assert_eq!(by_default(&turned).unwrap().switch("S2").one_way, is_barred, "{loads}");
+    }
+}
+
+#[test]
+fn a_regulator_that_does_not_notice_its_normal_direction_is_at_its_worst_tap() {
+    for control in ["Edit RegControl.r reversible=yes revthreshold=6000", ""] {
+        let turned = sagging(control).replace("[b c]", "[c b]");
+        assert_near(voltage_pu(&by_default(&turned).unwrap(), "d"), 0.9472 / 1.1, 1e-4);
+    }
 }
 
 #[test]

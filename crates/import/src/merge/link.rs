@@ -45,6 +45,8 @@ pub struct Regulator {
     /// The least and the most that the link's gain can be.
     pub gains: [f64; 2],
     pub reverse_pu: Option<f64>,
+    /// On each phase.
+    pub turning_kw: f64,
     pub may_reverse: bool,
     pub side_is_known: bool,
 }
@@ -99,6 +101,7 @@ impl Link {
             compensation: setting.compensation_ohms / (kv[1] * kv[1]),
             gains: setting.taps.map(|tap| tap * untapped),
             reverse_pu: setting.reverse_pu.map(|pu| pu * wound_pu(0)),
+            turning_kw: setting.turning_kw / phase_count(phases),
             may_reverse: setting.may_reverse,
             side_is_known: setting.side_is_known,
         });
@@ -165,9 +168,9 @@ impl Link {
     }
 
     /// Describes a regulator as it works when it is fed from its second end, if it then holds its first.
-    pub fn turn_round(&mut self) {
+    pub fn turn_round(&mut self, notices: bool) {
         let Some(mut regulator) = self.regulator else { return };
-        if let Some(target_pu) = regulator.reverse_pu {
+        if let Some(target_pu) = regulator.reverse_pu.filter(|_| notices) {
             // What is now its second end is the one that it was built to be fed from.
             regulator =
                 Regulator { target_pu, compensation: Complex64::ZERO, may_reverse: true, ..regulator };

@@ -22,6 +22,7 @@ mod ratings;
 mod regulators;
 mod sections;
 mod sources;
+mod turning;
 mod voltage;
 
 use crate::network::Network;
@@ -82,6 +83,7 @@ pub fn into_grid(mut network: Network, options: &Options, report: &mut Report) -
     let floor_pu =
         options.min_voltage_pu.unwrap_or(GridFile::new("").min_voltage_pu).max(regulators::LEAST_PU);
     losses::add_to_loads(&mut circuit, &stations, &mut tree, floor_pu, report);
+    turning::settle(&mut circuit, &tree, report);
     let (voltages, flows_with_losses) = regulators::settle(&mut circuit, &stations, &tree, report);
 
     let (flows, routes) = (tree.flows(&circuit), tree.transfer_routes(&circuit));

@@ -65,6 +65,7 @@ pub fn combine(members: Vec<Link>) -> Link {
             compensation: regulators.iter().map(|it| it.compensation).sum::<Complex64>()
                 / regulators.len() as f64,
             gains: [0, 1].map(|end| bank.as_one(|member| at_limit(member, end), |_| 0.0).pu),
+            turning_kw: regulators.iter().map(|it| it.turning_kw).fold(0.0, f64::max),
             may_reverse: regulators.iter().all(|it| it.may_reverse),
             ..first
         }

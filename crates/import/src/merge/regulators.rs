@@ -21,8 +21,9 @@ pub fn settle(
     report: &mut Report,
 ) -> (Vec<f64>, Vec<Complex64>) {
     for (bus, by) in tree.outwards() {
-        if bus == circuit.links[by].ends[0] {
-            circuit.links[by].turn_round();
+        let link = &mut circuit.links[by];
+        if let Some(regulator) = link.regulator.filter(|_| bus == link.ends[0]) {
+            link.gain = regulator.gains[1];
         }
     }
     let mut voltages = vec![1.0_f64; circuit.nodes.len()];
@@ -68,14 +69,9 @@ fn describe(circuit: &Circuit, stations: &Stations, tree: &Tree, report: &mut Re
     for (bus, by) in tree.outwards().filter(|&(bus, _)| !stations.is_secondary(circuit, bus)) {
         let link = &circuit.links[by];
         let gain = link.leg_from(link.across(bus)).gain;
-        if link.regulator.is_some_and(|it| it.may_reverse) {
-            report
-                .assume("These regulators can be fed backwards. Below their reverse threshold they run their taps the wrong way, which the grid doesn't show:")
-                .about(&link.place, &link.id);
-        }
         let text = match link.regulator {
             Some(_) if bus == link.ends[0] => {
-                "These regulators sense their supply's side, and keep their saved taps:"
+                "These regulators sense their supply's side, and so are at their worst tap:"
             }
             Some(_) => "Regulators along a feeder keep the ratio that they have under normal load:",
             None if (gain - 1.0).abs() > 1e-3 => "Transformers along a feeder keep their taps:",

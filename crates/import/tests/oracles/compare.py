@@ -62,7 +62,7 @@ def differences(grid_path: Path, truth: Truth) -> list[str]:
 def check(ending: str, seed: int) -> list[str]:
     model, grid = OUT / f"{seed}.{ending}", OUT / f"{seed}-{ending}.grid"
     truth = MAKERS[ending](Random(seed), model)
-    command = [str(TARGET / "larkspur"), "import", str(model), "--out", str(grid)]
+    command = [str(TARGET / "larkspur"), "import", str(model), "--out", str(grid), *truth.options]
     run = subprocess.run(command, capture_output=True, text=True, check=False)
     found = differences(grid, truth) if run.returncode == 0 else [run.stderr]
     if found:

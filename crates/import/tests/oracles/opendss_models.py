@@ -138,4 +138,4 @@ def make(dice: Random, path: Path) -> Truth:
         kva = 9000 if "Transformer" in parts[n] else dss.CktElement.NormalAmps() * KV * math.sqrt(3)
         bands[n] = BAND_PU if "RegControl" in parts[n] else bands[parents[n]]
         sections[f"s{n}"] = Section(f"w{n}", powers[n], voltages[parents[n]], voltages[n], kva, bands[n])
-    return Truth(sections, {"tie"})
+    return Truth(sections, {"tie"}, ("--ties", "tie") if opening.startswith("Disable") else ())

@@ -21,3 +21,5 @@ class Truth:
 
     sections: dict[str, Section]
     ties: set[str]
+    # What the import has to be told, besides the model.
+    options: tuple[str, ...] = ()

@@ -2,7 +2,7 @@
 
 use super::rdf::Object;
 use super::{Reader, phases_named};
-use crate::network::{Branch, Impedance, Rating, Regulation, SQRT_3, Transformer};
+use crate::network::{Branch, Impedance, OPENDSS_TURNING_KW, Rating, Regulation, SQRT_3, Transformer};
 use crate::{Error, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
@@ -264,7 +264,12 @@ impl<'a> Reader<'a> {
         let is_on = control.flag("lineDropCompensation")? != Some(false);
         let compensation_ohms = if is_on { Complex64::new(r, x) * ohms_per_volt } else { Complex64::ZERO };
         let reverse_pu = per_unit("reverseTargetValue")?.or(Some(target_pu));
-        let reverse_pu = if control.flag("reversible")? == Some(true) { reverse_pu } else { None };
+        let turns =
+            control.flag("reversible")? == Some(true) && control.flag("reverseToNeutral")? != Some(true);
+        let reverse_pu = reverse_pu.filter(|_| turns);
+        // Some programs write watts here, so kW is the cautious reading.
+        let threshold_kw = control.number("reversingPowerThreshold")?.unwrap_or(OPENDSS_TURNING_KW);
+        let turning_kw = if turns { threshold_kw } else { f64::INFINITY };
         let band_pu = per_unit("targetDeadband")?.unwrap_or(0.0);
         let (may_reverse, side_is_known) = (false, control.text("Terminal").is_some());
         Ok(Some(Regulation {
@@ -273,6 +278,7 @@ impl<'a> Reader<'a> {
             compensation_ohms,
             taps,
             reverse_pu,
+            turning_kw,
             may_reverse,
             side_is_known,
         }))

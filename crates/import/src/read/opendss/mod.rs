@@ -101,6 +101,7 @@ impl Reader<'_> {
             ratings: self.switching.amps.get(&key).into_iter().flatten().copied().map(Rating::Amps).collect(),
             reclose_ms: self.switching.reclose_ms.get(&key).cloned().unwrap_or_default(),
             closed: self.is_closed(object),
+            available: self.is_closed(object) || self.script.is_enabled(object),
             ..Branch::new(&object.name, self.script.place(object), ends)
         }
     }

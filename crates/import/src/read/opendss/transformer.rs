@@ -3,7 +3,7 @@
 use super::history::COPIED;
 use super::script::{Script, key};
 use super::{Reader, nodes_at, phases_of};
-use crate::network::{Branch, Impedance, Rating, Regulation, SQRT_3, Transformer};
+use crate::network::{Branch, Impedance, OPENDSS_TURNING_KW, Rating, Regulation, SQRT_3, Transformer};
 use crate::read::lists;
 use crate::{Error, Report};
 use num_complex::Complex64;
@@ -123,6 +123,7 @@ fn regulation(
         return Ok(Regulation::held_at(to.tap / from.tap));
     }
     let is_set = |name| control.get(name).is_some_and(|flag| flag.to_bool());
+    let turns = is_set("reversible") && !is_set("revneutral") && !is_set("cogen");
     let is_wye = unit.phases > 1 && to.conn == DistWindingConn::Wye;
     let ratio = number("ptratio", 60.0);
     let pu_per_volt = ratio / if is_wye { to.v_ref / SQRT_3 } else { to.v_ref };
@@ -133,8 +134,8 @@ fn regulation(
         compensation_ohms: Complex64::new(number("r", 0.0), number("x", 0.0)) * ratio
             / number("ctprim", 300.0),
         taps: limits.map(|tap| tap / from.tap),
-        reverse_pu: (is_set("reversible") && !is_set("revneutral") && !is_set("cogen"))
-            .then(|| number("revvreg", 120.0) * pu_per_volt),
+        reverse_pu: turns.then(|| number("revvreg", 120.0) * pu_per_volt),
+        turning_kw: if turns { number("revthreshold", OPENDSS_TURNING_KW) } else { f64::INFINITY },
         may_reverse: false,
         side_is_known: true,
     })
