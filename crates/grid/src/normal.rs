@@ -12,6 +12,8 @@ pub(crate) struct NormalLayout {
     pub flows: Vec<(usize, Flow)>,
     /// For each section, its flow and its branch in that flow.
     pub places: Vec<(usize, usize)>,
+    /// For each section, its own phases and those of all that it feeds.
+    phases: Vec<Phases>,
 }
 
 impl NormalLayout {
@@ -31,7 +33,8 @@ impl NormalLayout {
         if let Some(section) = places.iter().position(Option::is_none) {
             return Err(unfed_error(grid, section, places.iter().filter(|place| place.is_none()).count()));
         }
-        let layout = NormalLayout { flows, places: places.into_iter().flatten().collect() };
+        let phases = present_phases(grid, &flows);
+        let layout = NormalLayout { flows, places: places.into_iter().flatten().collect(), phases };
         for (breaker, flow) in &layout.flows {
             check_ratings(grid, *breaker, flow)?;
             check_phases(grid, flow)?;
@@ -71,6 +74,18 @@ impl NormalLayout {
         }
         Ok(())
     }
+}
+
+fn present_phases(grid: &Grid, flows: &[(usize, Flow)]) -> Vec<Phases> {
+    let mut phases: Vec<Phases> = grid.sections().iter().map(|section| section.phases).collect();
+    for (_, flow) in flows {
+        for branch in flow.branches.iter().rev() {
+            if let Some(above) = branch.parent.map(|parent| flow.branches[parent].section) {
+                phases[above] = phases[above].union(phases[branch.section]);
+            }
+        }
+    }
+    phases
 }
 
 fn within_limit(kw: f64, field: &str, limit_kw: Option<f64>) -> Result<(), String> {
@@ -177,6 +192,14 @@ impl Grid {
     /// The lowest voltage that a close may leave a section at.
     pub fn floor_pu(&self, section: usize) -> f64 {
         self.file().min_voltage_pu.min(self.normal_branch(section).voltage_pu)
+    }
+
+    /// The phases that a switch can carry: those of its own that the sections at both its ends have too.
+    pub fn phases_through(&self, switch: usize) -> Phases {
+        let sections = self.ends(switch).into_iter().filter_map(End::section);
+        sections
+            .map(|section| self.normal.phases[section])
+            .fold(self.switches()[switch].phases, Phases::intersection)
     }
 
     /// The line-to-line voltage at a switch.

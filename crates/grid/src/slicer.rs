@@ -142,7 +142,7 @@ impl Slicer<'_> {
                 r_ohm: switch.r_ohm,
                 x_ohm: switch.x_ohm,
                 kv: grid.kv(index),
-                phases: switch.phases,
+                phases: grid.phases_through(index),
                 operate_ms: grid.operate_ms(index),
                 comms: grid.comms(index),
                 reclose_ms: switch.reclose_ms.clone(),

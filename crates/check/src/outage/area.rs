@@ -181,7 +181,7 @@ impl Area {
             self.slots.push(Slot {
                 parent,
                 spare_kw: world.limits.rating_kw(branch.switch) - branch.kw,
-                phases: above.intersection(world.grid.switches()[branch.switch].phases),
+                phases: above.intersection(world.grid.phases_through(branch.switch)),
                 breaker: Some(breaker),
             });
         }

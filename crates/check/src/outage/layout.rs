@@ -99,7 +99,7 @@ impl<'s> Layout<'s> {
         let mut must = vec![offer];
         while let Some(offer @ Offer { from, switch, node }) = must.pop() {
             let (grid, above) = (self.world.grid, self.area.slots[from]);
-            let phases = above.phases.intersection(grid.switches()[switch].phases);
+            let phases = above.phases.intersection(grid.phases_through(switch));
             let needed = grid.sections()[self.area.nodes[node].section].phases;
             if self.is_fed[node]
                 || self.headroom(&offer) < self.load_kw(node)

@@ -56,7 +56,7 @@ impl<'a> Limits<'a> {
     /// A switch above the branch at `index` that lacks one of its section's phases.
     pub fn lacks_phase(&self, flow: &Flow, index: usize) -> Option<usize> {
         let needed = self.grid.sections()[flow.branches[index].section].phases;
-        flow.path_up(index).map(|up| up.switch).find(|&up| !self.grid.switches()[up].phases.contains(needed))
+        flow.path_up(index).map(|up| up.switch).find(|&up| !self.grid.phases_through(up).contains(needed))
     }
 
     pub fn is_backwards(&self, switch: usize, fed: usize) -> bool {
@@ -73,7 +73,7 @@ impl<'a> Limits<'a> {
     pub fn shortfall(&self, flow: &Flow, others_kw: f64) -> Shortfall {
         let is_overloaded = |branch: &Branch| branch.kw > self.rating_kw(branch.switch);
         // Most trees are three-phase throughout, which spares a walk up from each section.
-        let is_narrow = |branch: &Branch| self.grid.switches()[branch.switch].phases != Phases::ABC;
+        let is_narrow = |branch: &Branch| self.grid.phases_through(branch.switch) != Phases::ABC;
         Shortfall {
             capacity: flow.kw() + others_kw > self.capacity_kw(flow.source)
                 || flow.branches.iter().any(is_overloaded),

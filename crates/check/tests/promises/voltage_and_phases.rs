@@ -36,3 +36,10 @@ fn a_one_way_switch_is_never_fed_backwards_and_no_such_path_is_owed() {
     ));
     assert_eq!((report.exit_status(), report.figures.on_time_share()), (0, Some(1.0)), "{report}");
 }
+
+#[test]
+fn every_section_on_the_way_must_have_them_too() {
+    let narrow = bench().set("n3", "phases", "A");
+    narrow.keeps(VoltageAndPhases, TRANSFER);
+    narrow.breaks(VoltageAndPhases, "1000 opens N1; 2000 closes T", "feeds \"n2\" through");
+}
