@@ -53,10 +53,13 @@ impl<'a> Limits<'a> {
             && branch.voltage_pu + ROUNDING_PU < self.grid.floor_pu(branch.section) + self.margin_pu
     }
 
-    /// A switch above the branch at `index` that lacks one of its section's phases.
+    /// The first switch on the way to the branch at `index` that lacks one of its section's phases.
     pub fn lacks_phase(&self, flow: &Flow, index: usize) -> Option<usize> {
         let needed = self.grid.sections()[flow.branches[index].section].phases;
-        flow.path_up(index).map(|up| up.switch).find(|&up| !self.grid.phases_through(up).contains(needed))
+        flow.path_up(index)
+            .map(|up| up.switch)
+            .filter(|&up| !self.grid.phases_through(up).contains(needed))
+            .last()
     }
 
     pub fn is_backwards(&self, switch: usize, fed: usize) -> bool {

@@ -203,9 +203,9 @@ fn a_reason_may_be_that_of_a_path_through_a_neighbour_that_has_only_just_come_li
 #[test]
 fn a_path_that_live_load_has_only_just_left_makes_no_path_no_lie() {
     let switches = "BN X n1; N1 n1 n2; T n2 s3; BS Y s1; S1 s1 s2; S2 s2 s3; TB s1 s3";
-    let bench =
-        Bench::of("X Y", "n1 n2 s1 s2 s3", switches).set("S2", "phases", "A").set("s3", "phases", "A");
-    let refused = |at: u32| format!("{ISOLATED}; 3000 opens S2; {at} refused N1 no_path n2");
+    let bench = Bench::of("X Y", "n1 n2 s1 s2 s3", switches).set("TB", "phases", "A");
+    let moved = "100 opens S2; 600 closes TB";
+    let refused = |at: u32| format!("{moved}; {ISOLATED}; 3000 opens TB; {at} refused N1 no_path n2");
     let bench = bench.until(5500.0);
     bench.keeps(Refuse, &refused(4900));
     bench.breaks(Refuse, &refused(5100), "as no_path");
