@@ -42,8 +42,18 @@ pub struct Errand {
 pub struct Commands(HashMap<Key, Stage>);
 
 enum Stage {
-    Selected { by: Master, to: Position, at: FirstAsked, until: Time },
-    Executing { by: Master, to: Position, request: Unit },
+    /// `heirs` have started since. The selector's connection may have died unnoticed, so any of them may take over.
+    Selected {
+        by: Master,
+        to: Position,
+        at: FirstAsked,
+        until: Time,
+        heirs: Vec<Master>,
+    },
+    Executing {
+        to: Position,
+        request: Unit,
+    },
 }
 
 impl Commands {
@@ -66,17 +76,22 @@ impl Commands {
             Dpi::On => (Position::Closed, Order::Close),
             Dpi::Indeterminate | Dpi::Invalid => return (confirm(false), None),
         };
-        if !allowed || self.0.contains_key(&switch) || !tag.is_none_or(|tag| is_timely(from, tag)) {
+        let is_free = match self.0.get(&switch) {
+            None => true,
+            Some(Stage::Selected { heirs, .. }) => heirs.contains(&from),
+            Some(Stage::Executing { .. }) => false,
+        };
+        if !allowed || !is_free || !tag.is_none_or(|tag| is_timely(from, tag)) {
             return (confirm(false), None);
         }
         match (qualifier.se, selected) {
             (SelectExecute::Select, _) => {
                 let (at, until) = (FirstAsked::now(), now + SELECTION_LASTS);
-                self.0.insert(switch, Stage::Selected { by: from, to, at, until });
+                self.0.insert(switch, Stage::Selected { by: from, to, at, until, heirs: vec![] });
                 (confirm(true), None)
             }
             (SelectExecute::Execute, Some((selected, at))) if selected == to => {
-                self.0.insert(switch, Stage::Executing { by: from, to, request: request.clone() });
+                self.0.insert(switch, Stage::Executing { to, request: request.clone() });
                 // A close may end only the holds that stood at its select. An open outranks every close until now.
                 let asked = if order == Order::Close { at } else { FirstAsked::now() };
                 (confirm(true), Some(Errand { switch, order, asked }))
@@ -91,14 +106,28 @@ impl Commands {
             && matches!(self.0.get(&point.of), Some(&Stage::Executing { to, .. }) if code == Some(position_code(to)))
     }
 
-    /// The termination of the command that led to this order, and the master to send it to.
-    pub fn terminate(&mut self, switch: Key, done: bool) -> Option<(Master, Unit)> {
-        let Stage::Executing { by, request, .. } = self.0.remove(&switch)? else { return None };
-        Some((by, request.mirror(Cot::ActivationTermination, done)))
+    /// The termination of the command that led to this order.
+    pub fn terminate(&mut self, switch: Key, done: bool) -> Option<Unit> {
+        let Stage::Executing { request, .. } = self.0.remove(&switch)? else { return None };
+        Some(request.mirror(Cot::ActivationTermination, done))
+    }
+
+    pub fn start(&mut self, master: Master) {
+        for stage in self.0.values_mut() {
+            if let Stage::Selected { heirs, .. } = stage {
+                heirs.push(master);
+            }
+        }
     }
 
     pub fn forget(&mut self, master: Master) {
-        self.0.retain(|_, stage| !matches!(stage, Stage::Selected { by, .. } if *by == master));
+        self.0.retain(|_, stage| match stage {
+            Stage::Selected { by, heirs, .. } => {
+                heirs.retain(|&heir| heir != master);
+                *by != master
+            }
+            Stage::Executing { .. } => true,
+        });
     }
 }
 

@@ -1,7 +1,8 @@
 //! How a command ends. The standard has no "outcome unknown", so then the switch itself decides.
 
+use crate::commands::Errand;
 use larkspur_grid::{Position, Reason};
-use larkspur_mesh::{Contacts, Order, Time};
+use larkspur_mesh::{Contacts, Order, OrderId, Time};
 use larkspur_node::operator::{Answer, Outcome, Status};
 
 #[derive(Clone, Copy)]
@@ -9,36 +10,50 @@ pub enum Ending {
     Done,
     NotDone,
     Unknown { order: Order, look_until: Time },
+    Unanswered(Errand, OrderId),
+}
+
+pub enum Next {
+    Terminate { done: bool },
+    LookAgain,
+    Repeat(Errand, OrderId),
 }
 
 impl Ending {
-    pub fn of(order: Order, answer: Option<Answer>, look_until: Time) -> Self {
+    pub fn of(errand: Errand, id: OrderId, answer: Option<Answer>, look_until: Time) -> Self {
         match answer {
             Some(Answer::Order(Outcome::Done)) => Self::Done,
             Some(Answer::Order(Outcome::Refused(refusal))) if refusal.reason != Reason::Unreachable => {
                 Self::NotDone
             }
-            Some(_) => Self::Unknown { order, look_until },
-            None => Self::NotDone,
+            Some(_) => Self::Unknown { order: errand.order, look_until },
+            None => Self::Unanswered(errand, id),
         }
     }
 
-    /// None while the switch has yet to show it.
-    pub fn was_done(self, now: Time, status: Option<&Status>) -> Option<bool> {
+    /// `status` is from a poll that began after the order had ended.
+    pub fn next(self, now: Time, status: Option<&Status>) -> Next {
         match self {
-            Self::Done => Some(true),
-            Self::NotDone => Some(false),
+            Self::Done => Next::Terminate { done: true },
+            // It is back, and may have taken the order at the last moment.
+            Self::Unanswered(errand, id) if status.is_some() => Next::Repeat(errand, id),
+            Self::NotDone | Self::Unanswered(..) => Next::Terminate { done: false },
             Self::Unknown { order, look_until } => {
-                status.and_then(|status| is_in_effect(order, status)).or((now >= look_until).then_some(false))
+                match status.and_then(|status| is_in_effect(order, status)) {
+                    Some(done) => Next::Terminate { done },
+                    None if now >= look_until => Next::Terminate { done: false },
+                    None => Next::LookAgain,
+                }
             }
         }
     }
 }
 
-/// None until the switch rests, with its position in the log.
+/// None until the switch rests, with its position in the log if that can be written.
 fn is_in_effect(order: Order, status: &Status) -> Option<bool> {
-    let position = status.own?.position;
-    if !status.ready || status.reading.contacts != Contacts::At(position) {
+    let Contacts::At(position) = status.reading.contacts else { return None };
+    let is_logged = status.own.is_some_and(|own| own.position == position);
+    if !status.ready || !(is_logged || status.log_failed) {
         return None;
     }
     Some(match position {

@@ -6,12 +6,12 @@ mod tests;
 use crate::asdu::Moment;
 use crate::clock::Offset;
 use crate::commands::Errand;
-use crate::ending::Ending;
+use crate::ending::{Ending, Next};
 use crate::values::{self, position_code, reason_code};
 use crate::{Kind, Point};
 use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::{Key, Side};
-use larkspur_mesh::{Entry, Incarnation, Order, Time};
+use larkspur_mesh::{Entry, Incarnation, OrderId, Time};
 use larkspur_node::inquiry::{Testimony, Witness};
 use larkspur_node::log::Operation;
 use larkspur_node::operator::{Answer, CallId, Client, Contact, Request, Status, Switchboard};
@@ -21,6 +21,8 @@ use std::time::Duration;
 
 /// A controller that leaves a poll unanswered for this long is unreachable.
 const POLL_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a controller's sight of voltage stands after another on that boundary has lost it.
+const CONFIRM_VOLTAGE_WITHIN: Duration = Duration::from_millis(300);
 /// From the controller's last word that it is working on the order.
 const ORDER_PATIENCE: Duration = Duration::from_secs(10);
 /// How often a switch is polled while a command's termination waits for it to come to rest.
@@ -55,10 +57,14 @@ struct Watch {
     poll: Poll,
     /// Taken off the wait after the first poll, so that the later ones don't come all at once.
     stagger: Duration,
+    /// When its last poll began.
+    asked: Time,
     /// When its last poll ended. None before the first has.
     polled: Option<Time>,
     /// None while it is unreachable.
     status: Option<Status>,
+    /// For each side, when another controller found it dark, if its own status is older than that.
+    fell: [Option<Time>; 2],
     /// For each side that is left dark: the count of voltage changes that names the outage, and since when.
     refusing: [Option<(u32, Time)>; 2],
     /// How an order ended. That is told after the next poll, which brings the new position.
@@ -84,7 +90,7 @@ enum Purpose {
     Status,
     /// The status showed a new version, and the log says what happened and when.
     Log(Box<Status>, Offset),
-    Order(Order),
+    Order(Errand, OrderId),
 }
 
 impl Field {
@@ -101,7 +107,9 @@ impl Field {
             contact,
             poll: Poll::Due(now),
             stagger: gap * place,
+            asked: now,
             polled: None,
+            fell: [None; 2],
             refusing: [None; 2],
             ending: None,
             status: None,
@@ -115,11 +123,15 @@ impl Field {
     }
 
     /// Its end comes as [`News::OrderOver`].
-    pub fn order(&mut self, now: Time, Errand { switch, order, asked }: Errand) {
-        let (watch, request) = (self.by_key[&switch], Request::Order(Client::fresh_order_id(), order));
-        let call = self.switchboard.call_dated(&self.watches[watch].contact, request, asked);
-        self.calls
-            .insert(call, Waiting { watch, until: now + ORDER_PATIENCE, purpose: Purpose::Order(order) });
+    pub fn order(&mut self, now: Time, errand: Errand) {
+        self.give(now, errand, Client::fresh_order_id());
+    }
+
+    fn give(&mut self, now: Time, errand: Errand, id: OrderId) {
+        let (watch, request) = (self.by_key[&errand.switch], Request::Order(id, errand.order));
+        let call = self.switchboard.call_dated(&self.watches[watch].contact, request, errand.asked);
+        let purpose = Purpose::Order(errand, id);
+        self.calls.insert(call, Waiting { watch, until: now + ORDER_PATIENCE, purpose });
     }
 
     fn poll(&mut self, now: Time, watch: usize, request: Request, purpose: Purpose) {
@@ -141,7 +153,11 @@ impl Field {
         }
         for watch in 0..self.watches.len() {
             if matches!(self.watches[watch].poll, Poll::Due(due) if due <= now) {
+                self.watches[watch].asked = now;
                 self.poll(now, watch, Request::Status, Purpose::Status);
+            }
+            if Side::BOTH.into_iter().any(|side| self.watches[watch].is_outdated(now, side)) {
+                self.tell_sections(now, watch);
             }
         }
     }
@@ -161,8 +177,8 @@ impl Field {
     fn conclude(&mut self, now: Time, Waiting { watch, purpose, until }: Waiting, answer: Option<Answer>) {
         let Watch { contact, told, poll, ending, clock, .. } = &mut self.watches[watch];
         let status = match (purpose, answer) {
-            (Purpose::Order(order), answer) => {
-                *ending = Some(Ending::of(order, answer, now + ORDER_PATIENCE));
+            (Purpose::Order(errand, id), answer) => {
+                *ending = Some(Ending::of(errand, id, answer, now + ORDER_PATIENCE));
                 // A poll under way may have been answered before the move.
                 if let Poll::UnderWay(call) = std::mem::replace(poll, Poll::Due(now)) {
                     self.switchboard.hang_up(contact.key, call);
@@ -235,38 +251,54 @@ impl Field {
         self.forget_refusals_under_faults(watch);
         let Watch { contact, status, .. } = &self.watches[watch];
         let value = |kind| status.as_ref().and_then(|status| values::of_switch(kind, status));
-        let mut values = Kind::OF_SWITCH.map(|kind| (Point { of: contact.key, kind }, value(kind))).to_vec();
-        for section in &contact.sections {
-            values.extend(self.section_values(section));
-        }
         let (switch, moment) = (contact.key, Moment::now());
-        self.news.extend(values.into_iter().map(|(point, code)| News::Value(point, code, moment)));
-        self.news.extend(self.watches[watch].settle(now).map(|done| News::OrderOver { switch, done }));
+        let news = Kind::OF_SWITCH.map(|kind| News::Value(Point { of: switch, kind }, value(kind), moment));
+        self.news.extend(news);
+        self.tell_sections(now, watch);
+        self.settle_order(now, watch);
+    }
+
+    fn tell_sections(&mut self, now: Time, watch: usize) {
+        let moment = Moment::now();
+        for section in &self.watches[watch].contact.sections {
+            let values = self.section_values(now, section);
+            self.news.extend(values.into_iter().map(|(point, code)| News::Value(point, code, moment)));
+        }
+    }
+
+    fn settle_order(&mut self, now: Time, watch: usize) {
+        let Watch { contact, status, ending, poll, .. } = &mut self.watches[watch];
+        let Some(over) = ending.take() else { return };
+        match over.next(now, status.as_ref()) {
+            Next::Terminate { done } => self.news.push(News::OrderOver { switch: contact.key, done }),
+            Next::LookAgain => (*ending, *poll) = (Some(over), Poll::Due(now + LOOK_EVERY)),
+            Next::Repeat(errand, id) => self.give(now, errand, id),
+        }
     }
 
     /// Nothing, until all on its boundary have been polled: each answer would look like a change.
-    fn section_values(&self, section: &str) -> Vec<(Point, Option<u32>)> {
+    fn section_values(&self, now: Time, section: &str) -> Vec<(Point, Option<u32>)> {
         let of = Key::of(section);
         if self.boundaries[&of].iter().any(|&watch| self.watches[watch].polled.is_none()) {
             return Vec::new();
         }
         let testimony = self.testimony(section);
         let is_steady = |witness: &Witness| self.watches[self.watch_of(witness)].is_steady(witness.side);
-        Kind::OF_SECTION
-            .map(|kind| (Point { of, kind }, values::of_section(kind, &testimony, is_steady)))
-            .into()
+        let is_outdated =
+            |witness: &Witness| self.watches[self.watch_of(witness)].is_outdated(now, witness.side);
+        let value = |kind| values::of_section(kind, &testimony, is_steady, is_outdated);
+        Kind::OF_SECTION.map(|kind| (Point { of, kind }, value(kind))).into()
     }
 
     /// A section is dark only once all round it say so, so the first that does has the others asked.
     fn follow_outage(&mut self, now: Time, watch: usize, status: &Status) {
         let Some(before) = &self.watches[watch].status else { return };
         let has_fallen = |&side: &Side| before.reading.sides[side].live && !status.reading.sides[side].live;
-        let sections = Side::BOTH.into_iter().filter(has_fallen).map(|side| Key::of(&status.sides[side].id));
-        let others: Vec<usize> =
-            sections.filter_map(|key| self.boundaries.get(&key)).flatten().copied().collect();
-        for other in others {
-            if let Poll::Due(due) = &mut self.watches[other].poll {
-                *due = now;
+        let fallen: Vec<Side> = Side::BOTH.into_iter().filter(has_fallen).collect();
+        for section in fallen.into_iter().map(|side| &status.sides[side].id) {
+            let boundary = self.boundaries.get(&Key::of(section)).into_iter().flatten();
+            for &other in boundary.filter(|&&other| other != watch) {
+                self.watches[other].doubt(now, section);
             }
         }
     }
@@ -286,20 +318,26 @@ impl Watch {
             let known = self.refusing[side].filter(|&(counted, _)| Some(counted) == outage);
             self.refusing[side] = known.or(outage.map(|outage| (outage, now)));
         }
+        self.fell = self.fell.map(|fell| fell.filter(|&fell| status.is_some() && self.asked < fell));
         self.status = status;
         let next = now + if first { period - self.stagger } else { period };
         let steady_at = self.refusing.iter().flatten().map(|&(_, since)| since + REFUSAL_STEADY_FOR);
-        self.poll = Poll::Due(steady_at.filter(|&at| at > now).fold(next, Time::min));
+        let next = steady_at.filter(|&at| at > now).fold(next, Time::min);
+        self.poll = Poll::Due(if self.fell == [None; 2] { next } else { now });
     }
 
-    /// Whether the order that has ended was done, once that is known.
-    fn settle(&mut self, now: Time) -> Option<bool> {
-        let done = self.ending?.was_done(now, self.status.as_ref());
-        match done {
-            Some(_) => self.ending = None,
-            None => self.poll = Poll::Due(now + LOOK_EVERY),
+    /// Another controller has found this section dark.
+    fn doubt(&mut self, now: Time, section: &str) {
+        if let Some(side) = self.contact.side_at(section) {
+            self.fell[side].get_or_insert(now);
         }
-        done
+        if let Poll::Due(due) = &mut self.poll {
+            *due = now;
+        }
+    }
+
+    fn is_outdated(&self, now: Time, side: Side) -> bool {
+        self.fell[side].is_some_and(|fell| fell + CONFIRM_VOLTAGE_WITHIN <= now)
     }
 
     fn is_steady(&self, side: Side) -> bool {

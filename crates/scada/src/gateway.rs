@@ -1,5 +1,8 @@
 //! Joins the masters' connections, the station and the controllers.
 
+#[cfg(test)]
+mod tests;
+
 use crate::field::{Field, News};
 use crate::link::{Link, Notice, Terms, Timers};
 use crate::outbox::{EVENTS_KEPT, Outbox};
@@ -129,7 +132,10 @@ impl Hub {
     fn handle(&mut self, master: Master, notice: Notice) {
         let now = monotonic();
         match notice {
-            Notice::Started(queue) => self.outbox.start(now, master, queue),
+            Notice::Started(queue) => {
+                self.outbox.start(now, master, queue);
+                self.station.commands().start(master);
+            }
             Notice::Acknowledged(event) => self.outbox.acknowledged(master, event),
             Notice::Request(request) => {
                 let response = self.station.handle(now, master, request);
@@ -155,8 +161,9 @@ impl Hub {
                     None => {}
                 },
                 News::OrderOver { switch, done } => {
-                    if let Some((master, termination)) = self.station.commands().terminate(switch, done) {
-                        self.outbox.reply(master, termination);
+                    // As an event, since another connection may have taken over from the one that gave the command.
+                    if let Some(termination) = self.station.commands().terminate(switch, done) {
+                        self.outbox.event(termination);
                     }
                 }
             }

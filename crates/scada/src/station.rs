@@ -41,6 +41,8 @@ struct Known {
     present: Value,
     /// None if the newest time tag that was sent may have another value: a move is dated only once it is logged.
     told: Option<Value>,
+    /// The least and the most that a master has been given since, on request.
+    given: [u32; 2],
     newest_tag: Timestamp,
 }
 
@@ -67,13 +69,14 @@ impl Station {
         let (address, old) = (self.points.address(point)?, self.values.get(&point).copied());
         let code_kept = old.map_or(0, |old| old.present.code);
         let present = Value { code: code.unwrap_or(code_kept), valid: code.is_some() };
-        let told = old.and_then(|old| old.told).filter(|&told| !is_change(point.kind, told, present));
+        let told = old.filter(|old| !old.has_drifted(point.kind, present)).and_then(|old| old.told);
+        let given = [present.code; 2];
         let known = match old {
             Some(old) if told.is_some() => Known { present, ..old },
             Some(old) if old.present != present && moment.at < old.newest_tag => {
-                Known { present, told: None, ..old }
+                Known { present, told: None, given, ..old }
             }
-            _ => Known { present, told: Some(present), newest_tag: moment.at },
+            _ => Known { present, told: Some(present), given, newest_tag: moment.at },
         };
         self.values.insert(point, known);
         let (cause, moment) = match old {
@@ -145,7 +148,7 @@ impl Station {
     fn present(&mut self, heading: Heading, points: Vec<(u32, Point)>) -> Vec<Unit> {
         let mut by_kind: BTreeMap<Kind, Vec<Sample>> = BTreeMap::new();
         for (address, point) in points {
-            let value = self.values.get(&point).map(|known| known.present);
+            let value = self.values.get_mut(&point).map(Known::give);
             if value.is_none() {
                 self.asked_early.insert(point);
             }
@@ -156,6 +159,21 @@ impl Station {
 
     pub fn commands(&mut self) -> &mut Commands {
         &mut self.commands
+    }
+}
+
+impl Known {
+    fn give(&mut self) -> Value {
+        let ([least, most], code) = (self.given, self.present.code);
+        self.given = [least.min(code), most.max(code)];
+        self.present
+    }
+
+    /// Whether any master holds a value that is too far from this one.
+    fn has_drifted(&self, kind: Kind, present: Value) -> bool {
+        let Some(told) = self.told else { return true };
+        let given = self.given.map(|code| Value { code, ..told });
+        given.into_iter().chain([told]).any(|held| is_change(kind, held, present))
     }
 }
 

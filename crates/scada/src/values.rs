@@ -31,9 +31,17 @@ pub fn of_switch(kind: Kind, status: &Status) -> Option<u32> {
 }
 
 /// `is_steady` says whether a witness's reason for leaving the section dark has stood long enough to be no passing state.
-pub fn of_section(kind: Kind, testimony: &Testimony, is_steady: impl Fn(&Witness) -> bool) -> Option<u32> {
+/// `is_outdated` says whether it has failed to answer since another found the section dark.
+pub fn of_section(
+    kind: Kind,
+    testimony: &Testimony,
+    is_steady: impl Fn(&Witness) -> bool,
+    is_outdated: impl Fn(&Witness) -> bool,
+) -> Option<u32> {
+    let mut seeing_voltage = testimony.witnesses.iter().filter(|witness| witness.voltage() == Some(true));
     match kind {
         _ if testimony.witnesses.is_empty() => None,
+        Kind::Live if testimony.live() == Some(true) && seeing_voltage.all(is_outdated) => None,
         Kind::Live => testimony.live().map(u32::from),
         Kind::Faulted => testimony.faulted().map(u32::from),
         Kind::Tagged => testimony.tagged().map(u32::from),

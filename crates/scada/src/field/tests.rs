@@ -1,7 +1,7 @@
 use super::*;
 use larkspur_grid::Position;
-use larkspur_mesh::{Contacts, Reading, Secret, Tag};
-use larkspur_node::operator::SideStatus;
+use larkspur_mesh::{Contacts, Hold, HoldCause, Order, Reading, Secret, Tag};
+use larkspur_node::operator::{FirstAsked, Outcome, SideStatus};
 
 /// Section n1 lies between A and B.
 const ENDS: [(&str, [&str; 2]); 2] = [("A", ["North", "n1"]), ("B", ["n1", "n2"])];
@@ -118,4 +118,109 @@ fn a_sensor_that_reads_dark_while_its_switch_carries_load_is_not_believed() {
     let mut feeding = status(B, false);
     feeding.reading.load_amps = 19;
     assert_eq!(told(&mut field(), vec![(B, Some(feeding))], "n2", Kind::Live), None);
+}
+
+/// Steps through the gateway's ticks. `answer` gives each call's answer, if one comes.
+fn play(field: &mut Field, ms: std::ops::Range<u64>, answer: impl Fn(&Waiting) -> Option<Answer>) {
+    for now in ms.step_by(20).map(|ms| Time(ms * 1000)) {
+        field.tick(now);
+        let answers: Vec<_> =
+            field.calls.iter().filter_map(|(&call, it)| Some((call, answer(it)?))).collect();
+        for (call, answer) in answers {
+            field
+                .calls
+                .remove(&call)
+                .into_iter()
+                .for_each(|it| field.conclude(now, it, Some(answer.clone())));
+        }
+    }
+}
+
+/// What controllers with these statuses answer, if they never answer an order.
+fn polls(statuses: [Option<Status>; 2]) -> impl Fn(&Waiting) -> Option<Answer> {
+    move |waiting| match waiting.purpose {
+        Purpose::Status => statuses[waiting.watch].clone().map(|status| Answer::Status(Box::new(status))),
+        _ => None,
+    }
+}
+
+fn newest_live(field: &Field) -> Option<u32> {
+    let value = |news: &News| match *news {
+        News::Value(point, code, _) if point == Point { of: Key::of("n1"), kind: Kind::Live } => Some(code),
+        _ => None,
+    };
+    field.news.iter().rev().find_map(value).unwrap()
+}
+
+/// B is polled at 30 s, and finds n1 dark.
+fn field_before_an_outage() -> Field {
+    let mut field = field();
+    play(&mut field, 0..20, polls([A, B].map(|watch| Some(status(watch, true)))));
+    field
+}
+
+#[test]
+fn a_silent_controllers_reading_from_before_an_outage_keeps_no_section_live() {
+    let (mut field, only_b) = (field_before_an_outage(), polls([None, Some(status(B, false))]));
+    play(&mut field, 20..30_500, &only_b);
+    assert_eq!(newest_live(&field), None);
+    play(&mut field, 30_500..32_100, &only_b);
+    assert_eq!(newest_live(&field), Some(0));
+}
+
+#[test]
+fn a_slow_controller_that_still_sees_voltage_never_has_its_section_told_as_dark() {
+    let mut field = field_before_an_outage();
+    play(&mut field, 20..31_900, polls([None, Some(status(B, false))]));
+    play(&mut field, 31_900..33_000, polls([Some(status(A, true)), Some(status(B, false))]));
+    assert_eq!(newest_live(&field), Some(1));
+    let n1 = Point { of: Key::of("n1"), kind: Kind::Live };
+    assert!(!field.news.iter().any(|news| matches!(*news, News::Value(point, Some(0), _) if point == n1)));
+}
+
+#[test]
+fn a_poll_that_was_under_way_at_an_outage_is_made_again() {
+    let mut field = field_before_an_outage();
+    field.watches[A].poll = Poll::Due(Time(29_900_000));
+    play(&mut field, 20..30_020, polls([None, Some(status(B, false))]));
+    play(&mut field, 30_020..30_040, polls([Some(status(A, true)), Some(status(B, false))]));
+    play(&mut field, 30_040..30_100, polls([A, B].map(|watch| Some(status(watch, false)))));
+    assert_eq!(newest_live(&field), Some(0));
+}
+
+fn ordered(order: Order) -> Field {
+    let mut field = field();
+    field.order(Time(0), Errand { switch: Key::of("A"), order, asked: FirstAsked::now() });
+    field
+}
+
+fn terminations(field: &Field) -> Vec<bool> {
+    let done = |news: &News| if let News::OrderOver { done, .. } = *news { Some(done) } else { None };
+    field.news.iter().filter_map(done).collect()
+}
+
+fn orders_and(outcome: Outcome, status: Status) -> impl Fn(&Waiting) -> Option<Answer> {
+    let polls = polls([Some(status), None]);
+    move |waiting| polls(waiting).or(Some(Answer::Order(outcome.clone())).filter(|_| waiting.watch == A))
+}
+
+#[test]
+fn an_open_that_a_full_disk_cannot_log_ends_as_done_once_the_switch_rests_under_a_hold() {
+    let mut opened = Status { log_failed: true, ..status(A, false) };
+    opened.reading.contacts = Contacts::At(Position::Open);
+    opened.reading.hold = Some(Hold { cause: HoldCause::Order, number: 1 });
+    let mut field = ordered(Order::Open);
+    play(&mut field, 0..100, orders_and(Outcome::Interrupted, opened));
+    assert_eq!(terminations(&field), [true]);
+}
+
+#[test]
+fn a_command_is_negative_after_silence_only_if_its_controller_is_still_silent() {
+    for (is_back, done) in [(false, false), (true, true)] {
+        let mut field = ordered(Order::Close);
+        play(&mut field, 0..10_020, |_| None);
+        let back = orders_and(Outcome::Done, status(A, true));
+        play(&mut field, 10_020..12_100, |waiting| back(waiting).filter(|_| is_back));
+        assert_eq!(terminations(&field), [done]);
+    }
 }

@@ -3,13 +3,21 @@ mod outbox;
 mod station;
 
 use crate::station::Master;
-use larkspur_mesh::Time;
+use larkspur_grid::Key;
+use larkspur_mesh::{Secret, Time};
+use larkspur_node::operator::Contact;
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 /// Connection `id`, from a host of its own.
-const fn master(id: u8) -> Master {
+pub const fn master(id: u8) -> Master {
     Master { id: id as u64, address: IpAddr::V4(Ipv4Addr::new(127, 0, 0, id)), may_command: true }
+}
+
+pub fn contact(id: &str) -> Contact {
+    let (address, sources) = (([127, 0, 0, 1], 1).into(), ["North"; 2].map(String::from));
+    let sections = ["North".into(), format!("{id} load")];
+    Contact { id: id.into(), key: Key::of(id), address, secret: Secret([0; 32]), sections, sources }
 }
 
 fn second(second: u64) -> Time {

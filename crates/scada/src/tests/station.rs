@@ -1,4 +1,4 @@
-use super::{master, second};
+use super::{contact, master, second};
 use crate::asdu::{Moment, Unit};
 use crate::station::{Master, Response, Station};
 use crate::{Kind, Point, PointList};
@@ -6,8 +6,7 @@ use iec104::asdu::Asdu;
 use iec104::cot::Cot;
 use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::Key;
-use larkspur_mesh::{Order, Secret, Time};
-use larkspur_node::operator::Contact;
+use larkspur_mesh::{Order, Time};
 use proptest::prelude::*;
 use std::collections::BTreeMap;
 
@@ -16,12 +15,6 @@ const OTHER: Master = master(2);
 const SELECT_OPEN: u8 = 0x81;
 const OPEN: u8 = 0x01;
 const CLOSE: u8 = 0x02;
-
-fn contact(id: &str) -> Contact {
-    let (address, sources) = (([127, 0, 0, 1], 1).into(), ["North"; 2].map(String::from));
-    let sections = ["North".into(), format!("{id} load")];
-    Contact { id: id.into(), key: Key::of(id), address, secret: Secret([0; 32]), sections, sources }
-}
 
 fn point(id: &str, kind: Kind) -> Point {
     Point { of: Key::of(id), kind }
@@ -125,6 +118,18 @@ fn a_current_is_told_once_it_has_drifted_by_a_twentieth_or_has_stopped() {
         .into_iter()
         .filter(|&amps| station.set(point("B", Kind::Current), Some(amps), Moment::now()).is_some());
     assert_eq!(told.collect::<Vec<_>>(), [210, 3, 1, 0]);
+}
+
+#[test]
+fn a_current_is_told_once_it_has_drifted_from_what_any_master_was_given() {
+    let (mut station, current) = (station(0), point("B", Kind::Current));
+    for amps in [200, 209] {
+        assert_eq!(station.set(current, Some(amps), Moment::now()), None);
+    }
+    station.handle(Time(0), OTHER, unit(&[100, 1, 6, 0, 1, 0, 0, 0, 0, 20]));
+    let told =
+        [200, 199, 207].into_iter().filter(|&amps| station.set(current, Some(amps), Moment::now()).is_some());
+    assert_eq!(told.collect::<Vec<_>>(), [199]);
 }
 
 #[test]
