@@ -15,6 +15,9 @@ pub enum Error {
         "controller {id:?} at {address} gave no answer in {waited:?}: it is down, out of reach, or has another secret or release"
     )]
     Silent { id: String, address: SocketAddr, waited: Duration },
+    /// An order has gone out, and may yet act.
+    #[error("{0}")]
+    Unanswered(String),
     #[error(transparent)]
     Input(#[from] InputError),
     #[error("{0}")]

@@ -68,3 +68,12 @@ fn a_repair_ends_no_fault_that_the_picture_has_yet_to_show() {
     });
     assert!(served.struck.try_recv().is_err());
 }
+
+#[test]
+fn the_lab_is_told_when_a_repair_arrived() {
+    let served = Served::start();
+    let before = larkspur_node::clock::monotonic();
+    assert_eq!(served.send("POST /api/events", &press(&served, 1), REPAIR).0, 200);
+    let (_, asked) = served.struck.try_recv().unwrap();
+    assert!(before <= asked && asked <= larkspur_node::clock::monotonic());
+}

@@ -9,7 +9,7 @@ const FAULT: &str = r#"{"do": "fault", "section": "0.1"}"#;
 fn the_page_itself_can_strike_a_fault() {
     let served = Served::start();
     assert_eq!(served.send("POST /api/events", &served.own_headers(), FAULT).0, 200);
-    assert_eq!(served.struck.try_recv().unwrap().action, Action::fault(1));
+    assert_eq!(served.struck.try_recv().unwrap().0.action, Action::fault(1));
 }
 
 #[test]

@@ -33,7 +33,7 @@ impl Console {
 }
 
 pub(super) fn unanswered(silence: Error, id: OrderId) -> Error {
-    Error::Invalid(format!("{silence}. The order may have been taken: repeat it with --id {}", id.0))
+    Error::Unanswered(format!("{silence}. The order may have been taken: repeat it with --id {}", id.0))
 }
 
 impl OrdersReport {

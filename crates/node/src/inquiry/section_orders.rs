@@ -258,7 +258,7 @@ impl Console {
         match (canvass.order)(witness.side) {
             Order::HotLine(_, false) => error,
             // The others may never have heard of it.
-            _ => Error::Invalid(format!("{error} --at {}", witness.id.escape_debug())),
+            _ => Error::Unanswered(format!("{error} --at {}", witness.id.escape_debug())),
         }
     }
 }

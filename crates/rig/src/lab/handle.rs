@@ -12,9 +12,18 @@ use std::time::Duration;
 pub enum Input {
     Joined(HostIx, Line),
     Unusable(HostIx, Error),
-    Heard { host: HostIx, line: u32, at: Time, messages: Vec<FromHost> },
-    Left { host: HostIx, line: u32 },
-    Strike(Event),
+    Heard {
+        host: HostIx,
+        line: u32,
+        at: Time,
+        messages: Vec<FromHost>,
+    },
+    Left {
+        host: HostIx,
+        line: u32,
+    },
+    /// With when it was asked, on CLOCK_MONOTONIC. The answer is whether it happens.
+    Strike(Event, Option<Time>, Sender<bool>),
     Status(Sender<Status>),
 }
 
@@ -25,8 +34,16 @@ pub struct Handle(pub(super) Sender<Input>);
 impl Handle {
     /// Makes an event happen now, whatever its `at_ms`.
     pub fn strike(&self, event: Event) -> Result<()> {
+        self.strike_dated(event, None)
+    }
+
+    /// The same, unless it would end a fault or a hold that came after it was `asked`, on CLOCK_MONOTONIC.
+    pub fn strike_dated(&self, event: Event, asked: Option<Time>) -> Result<()> {
         self.status()?.t_ms.ok_or_else(|| Error("the controllers are still starting".into()))?;
-        self.0.send(Input::Strike(event)).map_err(|_| stopped())
+        let (answer, answers) = bounded(1);
+        self.0.send(Input::Strike(event, asked, answer)).map_err(|_| stopped())?;
+        let overtaken = || Error("a newer fault or hold came while this was on its way".into());
+        answers.recv().map_err(|_| stopped())?.then_some(()).ok_or_else(overtaken)
     }
 
     pub fn status(&self) -> Result<Status> {

@@ -8,6 +8,7 @@ mod handle;
 mod keeper;
 mod line;
 mod placement;
+mod protections;
 mod receipts;
 mod scribe;
 mod setup;

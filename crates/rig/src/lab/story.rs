@@ -2,6 +2,7 @@
 
 use super::attendance::{Finding, Mishap};
 use super::placement::Placement;
+use super::protections::Protections;
 use super::scribe::Sheaf;
 use crate::host::SLOW_SYNC;
 use crate::messages::Stamped;
@@ -20,6 +21,7 @@ pub struct Story<'a> {
     switch_of: FxHashMap<Key, usize>,
     section_of: FxHashMap<Key, usize>,
     pub muster: Muster,
+    pub protections: Protections,
     /// There from time 0 on.
     pub director: Option<Director<'a>>,
     /// Views come by the million, so the director is shown them only if an event may be waiting for one.
@@ -38,6 +40,7 @@ impl<'a> Story<'a> {
             switch_of: grid.switches().iter().map(|switch| Key::of(&switch.id)).zip(0..).collect(),
             section_of: grid.sections().iter().map(|section| Key::of(&section.id)).zip(0..).collect(),
             muster: Muster::new(grid),
+            protections: Protections::default(),
             director: None,
             views_awaited: false,
             zero: Time(0),
@@ -66,6 +69,7 @@ impl<'a> Story<'a> {
     }
 
     pub fn record(&mut self, at: Time, ev: Ev) {
+        self.protections.observe(at, &ev);
         let record = Record { t: trace_ms(at, self.zero), ev };
         match &mut self.director {
             Some(director) if at >= self.zero => {

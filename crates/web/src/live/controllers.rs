@@ -6,7 +6,8 @@ use crate::chart::{Item, end_of};
 use axum::http::StatusCode;
 use larkspur_grid::{Position, Side};
 use larkspur_mesh::{Order, OrderId};
-use larkspur_node::inquiry::{Console, OrderReport, Owner};
+use larkspur_node::Error;
+use larkspur_node::inquiry::{Console, OrderReport, OrdersReport, Owner};
 use larkspur_node::operator::Contact;
 use larkspur_scenario::Request;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,7 @@ pub struct OrderRequest {
 pub enum Ending {
     Done(String),
     Refused(String),
+    Unsent(String),
     Unknown(String),
 }
 
@@ -98,10 +100,25 @@ pub fn order(cluster: &Cluster, press: Press, request: &OrderRequest) -> Reply<E
         let mut console = console_for(cluster, press, request.r#do, Item::Switch(switch))?;
         vec![console.order(contact(cluster, name)?, id, order(Side::A))]
     };
-    Ok(match reports.into_iter().collect::<Result<Vec<_>, _>>() {
-        Ok(reports) => ending(&reports.into_iter().flat_map(|report| report.orders).collect::<Vec<_>>()),
-        Err(_) => Ending::Unknown("A controller did not answer, and may yet act.".to_owned()),
-    })
+    Ok(ending_of_all(reports))
+}
+
+fn ending_of_all(results: Vec<Result<OrdersReport, Error>>) -> Ending {
+    let (mut reports, mut unsent) = (Vec::new(), Vec::new());
+    for result in results {
+        match result {
+            Ok(report) => reports.extend(report.orders),
+            Err(Error::Unanswered(_)) => {
+                return Ending::Unknown("A controller did not answer, and may yet act.".to_owned());
+            }
+            Err(error) => unsent.push(capitalized(&format!("{error}."))),
+        }
+    }
+    match (unsent.join(" "), reports.is_empty()) {
+        (why, _) if why.is_empty() => ending(&reports),
+        (why, true) => Ending::Unsent(why),
+        (why, false) => Ending::Unknown(format!("Only a part of it was sent. {why}")),
+    }
 }
 
 fn console_for(cluster: &Cluster, press: Press, request: Request, item: Item) -> Reply<Console> {
@@ -155,13 +172,35 @@ fn silence(sentence: String) -> (StatusCode, String) {
     (StatusCode::GATEWAY_TIMEOUT, sentence)
 }
 
-fn failure(error: larkspur_node::Error) -> (StatusCode, String) {
+fn failure(error: Error) -> (StatusCode, String) {
     (StatusCode::INTERNAL_SERVER_ERROR, error.to_string())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_order_that_went_out_may_yet_act() {
+        // It takes the calls, and answers none.
+        let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let contact = Contact {
+            id: "N1".into(),
+            key: larkspur_grid::Key::of("N1"),
+            address: silent.local_addr().unwrap(),
+            secret: larkspur_mesh::Secret([0; 32]),
+            sections: ["n1", "n2"].map(String::from),
+            sources: ["North"; 2].map(String::from),
+        };
+        let roster = Arc::new(larkspur_node::operator::Roster::new(vec![contact]));
+        let mut console = Console::new(roster, Duration::from_millis(1)).unwrap();
+        let mut untag = |at| {
+            let result = console.order_for_section("n1", at, OrderId(1), |side| Order::HotLine(side, false));
+            ending_of_all(vec![result])
+        };
+        assert!(matches!(untag(None), Ending::Unsent(why) if why.starts_with(r#"Controller "N1""#)));
+        assert!(matches!(untag(Some("N1")), Ending::Unknown(_)));
+    }
 
     #[test]
     fn a_refusal_that_leaves_the_outcome_in_doubt_ends_as_unknown() {

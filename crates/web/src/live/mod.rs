@@ -10,6 +10,7 @@ use crate::Error;
 use board::Board;
 use guard::Guard;
 use larkspur_grid::Grid;
+use larkspur_mesh::Time;
 use larkspur_node::operator::Roster;
 use larkspur_scenario::{Event, Record};
 use press::Presses;
@@ -20,8 +21,9 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot};
 
-/// Makes a scenario event happen now, or says why it can't.
-pub type Strike = Box<dyn Fn(Event) -> Result<(), String> + Send + Sync>;
+/// Makes a scenario event happen now, or says why it can't. It must end no fault or hold that came after the given time,
+/// which is on CLOCK_MONOTONIC.
+pub type Strike = Box<dyn Fn(Event, Time) -> Result<(), String> + Send + Sync>;
 
 /// How many questions to controllers may be under way at once. More wait their turn, but no order does.
 const QUESTIONS_AT_ONCE: usize = 16;

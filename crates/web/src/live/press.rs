@@ -42,7 +42,7 @@ impl Press {
     pub fn date_lift(self, cluster: &Cluster, item: Item) -> Reply<FirstAsked> {
         // What has just happened is not yet in the picture.
         let arrived_ms = cluster.board().clock_ms();
-        while cluster.board().picture_ms() < arrived_ms {
+        while cluster.board().picture_ms() <= arrived_ms {
             require_live(cluster)?;
             std::thread::sleep(LOOK_EVERY);
         }

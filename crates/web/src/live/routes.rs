@@ -13,6 +13,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
+use larkspur_node::clock::monotonic;
 use larkspur_scenario::{Action, Event};
 use serde::Serialize;
 use std::sync::Arc;
@@ -56,13 +57,15 @@ async fn order(State(cluster): Shared, headers: HeaderMap, Json(request): Json<O
 }
 
 async fn strike(State(cluster): Shared, headers: HeaderMap, body: String) -> Response {
+    // The picture answers for what came before this, and the lab for what comes after.
+    let arrived = monotonic();
     operate(cluster, headers, move |cluster, press| {
         let event = Event::parse(&body, &cluster.grid)
             .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
         if matches!(event.action, Action::Repair { .. } | Action::Release { .. }) {
             press.date_lift(cluster, subject(&cluster.grid, event.action))?;
         }
-        (cluster.strike)(event).map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))
+        (cluster.strike)(event, arrived).map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))
     })
     .await
 }

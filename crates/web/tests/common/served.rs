@@ -1,4 +1,5 @@
 use larkspur_grid::Grid;
+use larkspur_mesh::Time;
 use larkspur_node::operator::Roster;
 use larkspur_scenario::Event;
 use larkspur_web::LivePage;
@@ -10,7 +11,7 @@ use std::sync::{Arc, mpsc};
 pub struct Served {
     pub page: LivePage,
     pub grid: Arc<Grid>,
-    pub struck: mpsc::Receiver<Event>,
+    pub struck: mpsc::Receiver<(Event, Time)>,
     pub host: String,
     pub token: String,
 }
@@ -19,7 +20,8 @@ impl Served {
     pub fn start() -> Served {
         let grid = Arc::new(super::grid(&super::row_of_feeders(2, 2)));
         let (sender, struck) = mpsc::channel();
-        let strike = Box::new(move |event| sender.send(event).map_err(|error| error.to_string()));
+        let strike =
+            Box::new(move |event, asked| sender.send((event, asked)).map_err(|error| error.to_string()));
         let page =
             LivePage::start(([127, 0, 0, 1], 0).into(), grid.clone(), Roster::new(vec![]), strike).unwrap();
         let (host, token) = page.url().strip_prefix("http://").unwrap().split_once("/#").unwrap();

@@ -113,7 +113,8 @@ fn serve_page(args: &Args, grid: &Arc<Grid>, lab: Handle, desk: &Desk) -> miette
     if args.no_web {
         return Ok(None);
     }
-    let strike = Box::new(move |event| lab.strike(event).map_err(|error| error.to_string()));
+    let strike =
+        Box::new(move |event, asked| lab.strike_dated(event, Some(asked)).map_err(|error| error.to_string()));
     let roster = Roster::read(&args.dir).into_diagnostic()?;
     let page = LivePage::start(args.web, grid.clone(), roster, strike).map_err(|error| miette!("{error}"))?;
     desk.page.get_or_init(|| page.url().to_owned());

@@ -134,7 +134,18 @@ impl<'a> World<'a> {
                 self.drop_line(host);
             }
             Input::Heard { .. } | Input::Left { .. } => {}
-            Input::Strike(event) => self.story.strike(self.clock.now(), event),
+            Input::Strike(event, asked, answer) => {
+                // All that is due by now happens first, so that nothing comes between the look and the event.
+                let now = self.clock.now();
+                self.advance();
+                let asked = asked.map(|asked| self.clock.at(asked.0));
+                let is_overtaken =
+                    asked.is_some_and(|at| self.story.protections.would_end_newer(event.action, at));
+                if !is_overtaken {
+                    self.story.strike(now, event);
+                }
+                let _ = answer.send(!is_overtaken);
+            }
             Input::Status(answer) => {
                 let t_ms = self.story.has_begun().then(|| trace_ms(self.clock.now(), self.story.zero));
                 let is_away = |switch| t_ms.is_some() && self.is_out_of_reach(self.placement.host_of(switch));
