@@ -9,9 +9,7 @@ its lines down 10%.
 **Fix.** Ratings hold down to the floor, and a nearly full line's section reaches the floor first. [The design](../import.md#a-limit-counts-once).
 Breakers carry their busbar's sag. [The design](../import.md#a-star-that-errs-low). An open line with no switch is left out unless an option names it.
 
-**Not fixed: the regulator.** Whether it goes blind turns on the load of one phase against its threshold, and a grid has neither phases' loads nor a
-least flow. Reading it as always blind would put IEEE 9500's normal layout below its floor, and refusing it would refuse that model. The report now
-names each such regulator. `known-issues/import/regulator-goes-blind` shows it.
+The [regulator](regulator-goes-blind.md) and the [disabled switch](disabled-switch-is-a-tie.md) have files of their own.
 
 **Tests.** `a_rating_on_the_way_to_a_tie_holds_at_the_floor_and_for_the_worst_load`; `a_line_that_is_nearly_full_reaches_the_floor_before_its_rating`;
 `a_busbar_sags_under_the_load_that_it_picks_up`; `a_busbar_sags_under_what_its_other_feeders_pick_up_too`;

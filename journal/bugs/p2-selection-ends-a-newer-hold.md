@@ -21,7 +21,7 @@ early and operated late would have yielded to a lift selected in between. Only l
 
 **Left.** A repair and raising a handle are lab events with no date, so only checks 1 and 2 guard them. A fault or hold that comes
 after the press has arrived, within the trace's delay of about 0.1 s, can still be ended. Only a date in the lab's own events would end that.
-The wait in check 2 moved this gap from before the press to after it. `known-issues/clients/page-repair-ends-a-fault-just-after-it` shows it.
+The wait in check 2 moved this gap from before the press to after it. [The lab now closes it](page-repair-ends-a-fault-just-after-it.md).
 
 **Tests.** `selections.test.js`, with a relay that holds the order up, and a press that only check 3 can stop; `a_press_acts_once_and_on_what_was_seen.rs`.
 

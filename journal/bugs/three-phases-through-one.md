@@ -4,7 +4,7 @@
 
 **Cause.** Phases were followed through links, and not through buses.
 
-**Fix.** Both count. A grid that is written by hand is not checked for this: there a switch's `phases` must be given.
+**Fix.** Both count. A grid that is written by hand had [the same hole](hand-written-grid-passes-three-phases.md).
 
 **Test.** `a_single_phase_section_passes_on_one_phase_and_raises_the_floor`.
 

@@ -139,7 +139,8 @@ def compare(model: Model, ours: list[Solution], theirs: list[Solution]) -> tuple
         agrees = worst_losses <= MOST_LOSS_ERROR and worst_pu <= MOST_VOLTAGE_ERROR_PU and len(pairs) > 1
         return row, [] if agrees else [f"the power flow doesn't agree after a restoration: {row}"]
     lowest = [min(a.voltages.values()) - min(b.voltages.values()) for a, b in pairs]
-    true_lowest = min(min(b.voltages.values()) for b in theirs)
+    true_lowest = min(min(b.voltages.values()) for b in theirs if not b.regulator_is_blind)
+    true_lowest = min(true_lowest, *(b.lowest_from_normal_pu for b in theirs))
     blind = [min(b.voltages.values()) for b in theirs if b.regulator_is_blind]
     fullest = max(b.fullest_line for b in theirs)
     cells = [

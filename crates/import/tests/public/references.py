@@ -3,7 +3,7 @@
 import math
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import opendssdirect as dss
@@ -20,8 +20,10 @@ class Solution:
     losses_kw: float
     voltages: dict[str, float]
     fullest_line: float = 0.0
-    # A reversible regulator is fed backwards with too little load to notice, and has run to the end of its taps.
+    # A regulator that is normally fed backwards has too little load to notice that, if its control starts afresh.
     regulator_is_blind: bool = False
+    # The lowest voltage when the switches move from the solved normal layout, so that controls keep their direction.
+    lowest_from_normal_pu: float = 1.0
 
 
 def matpower_table(text: str, name: str) -> list[list[float]]:
@@ -90,6 +92,13 @@ class OpenDss:
         self.path = path
 
     def solve(self, changes: Changes) -> Solution:
+        self.read()
+        self.move({})
+        from_normal = self.move(changes)
+        self.read()
+        return replace(self.move(changes), lowest_from_normal_pu=min(from_normal.voltages.values()))
+
+    def read(self) -> None:
         dss.Basic.AllowChangeDir(False)
         for line in self.path.read_text().splitlines():
             words = line.split()
@@ -99,6 +108,8 @@ class OpenDss:
             dss.Text.Command(f'redirect "{self.path.parent / words[1]}"' if is_redirect else line)
         for kind in ("pvsystem", "storage"):
             dss.Text.Command(f"batchedit {kind}..* enabled=no")
+
+    def move(self, changes: Changes) -> Solution:
         for name, closed in changes.items():
             for terminal in (1, 2):
                 dss.Text.Command(f"{'close' if closed else 'open'} line.{name.removeprefix('breaker ')} {terminal}")
