@@ -3,7 +3,7 @@ use larkspur_grid::Grid;
 use larkspur_scenario::{Action, Event, Scenario};
 use serde_json::json;
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tempfile::tempdir;
 
 const STORMS: usize = 100;
@@ -29,6 +29,10 @@ fn storms(grid: &Grid) -> Scenario {
     scenario
 }
 
+fn mean(values: &[f64]) -> f64 {
+    values.iter().sum::<f64>() / values.len() as f64
+}
+
 #[test]
 #[ignore = "takes four minutes"]
 fn a_hundred_storms_do_not_grow_the_controllers() {
@@ -45,13 +49,22 @@ fn a_hundred_storms_do_not_grow_the_controllers() {
         let line = status.lines().find(|line| line.starts_with("RssAnon:")).unwrap();
         line.split_whitespace().nth(1).unwrap().parse::<f64>().unwrap()
     };
-    let mean_kib = [25, 50, 75, 100].map(|storms| {
-        std::thread::sleep(Duration::from_secs_f64(25.0 * STORM_EVERY_MS / 1e3));
+    let fleet_kib = || {
         let each: Vec<f64> = controllers(dir).iter().map(own_kib).collect();
         assert_eq!(each.len(), grid.switches().len(), "every controller is measured");
-        let mean = each.iter().sum::<f64>() / each.len() as f64;
-        println!("after {storms} storms: {mean:.1} KiB of private memory each");
-        mean
+        mean(&each)
+    };
+    // A heap swings by 20 KiB between one trim and the next, and the whole fleet's swing in step. So one reading shows
+    // where in that second it fell, and only a mean shows growth.
+    let started = Instant::now();
+    let mean_kib = [25, 50, 75, 100].map(|storms| {
+        let mut readings = Vec::new();
+        while started.elapsed().as_secs_f64() < f64::from(storms) * STORM_EVERY_MS / 1e3 {
+            readings.push(fleet_kib());
+            std::thread::sleep(Duration::from_millis(130));
+        }
+        println!("storms {} to {storms}: {:.1} KiB of private memory each", storms - 24, mean(&readings));
+        mean(&readings)
     });
     assert_eq!(count(&dir.join("c"), json!({"do": "kill"})), 0);
     assert!(count(&dir.join("c"), json!({"ev": "cleared"})) >= STORMS);
