@@ -78,9 +78,7 @@ def judge_blocks(record: Record) -> None:
             during = [move for move in record.plant.moves if start < move.t < end]
             if kind == "tag":
                 closes = (move for move in during if move.to == "closed")
-                # A tag can't stop the reclose of a device further up.
-                fed = (move for move in closes if name in move.energized and move.cause != "reclose")
-                bad = [*fed, *(move for move in during if move.to == "closed" and move.switch in grid.boundary[name])]
+                bad = [move for move in closes if name in move.energized or move.switch in grid.boundary[name]]
             else:
                 made = (move for move in during if move.switch in grid.switches_of[name] and move.cause == "command")
                 barred = (move for move in made if move.to == "closed" or kind == "advise_only")

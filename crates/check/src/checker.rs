@@ -11,7 +11,7 @@ use crate::rules::views::Views;
 use crate::world::conditions::{Conditions, note_losses};
 use crate::world::history::State;
 use larkspur_grid::Grid;
-use larkspur_scenario::{Action, Ev, Event, Record, Scenario};
+use larkspur_scenario::{Action, Ev, Event, Latch, Record, Scenario};
 
 pub struct Checker<'a> {
     plant: Plant<'a>,
@@ -44,6 +44,9 @@ impl<'a> Checker<'a> {
             }
             // Views from before time 0 may be left out, so doubts from then mean nothing.
             Ev::Unsure { .. } if record.t < 0.0 => return,
+            Ev::Latch { switch, latch: Latch::RecloseBlock, set } => {
+                return world.history.set(State::RecloseBlock(switch), set, record.t);
+            }
             Ev::Latch { .. } | Ev::HotLine { .. } => return,
             Ev::Unsure { by, switch } => {
                 views.unsure(world, by, switch);

@@ -40,6 +40,8 @@ bitflags::bitflags! {
         const JOINS = 1 << 11;
         /// It is closed and both its voltage sensors have failed, so no permit would get past it after a blink.
         const UNSENSED = 1 << 18;
+        /// A tag waits for its relay to confirm that it won't reclose.
+        const UNBLOCKED = 1 << 19;
     }
 }
 

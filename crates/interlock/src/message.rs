@@ -41,6 +41,8 @@ pub struct Status {
     pub last_voltage: Option<LastVoltage>,
     /// While it is closed, unless it closed in this outage: its count on its other side.
     pub changes_beyond: Option<u32>,
+    /// It feeds a hot-line tag. A worst case in its draw only says that it may.
+    pub leads_to_tag: bool,
     /// The ask that it is about to take round a silent holder.
     pub petition: Option<u32>,
     /// The audit that it wants the members to answer.

@@ -31,6 +31,7 @@ pub enum Latch {
     Hold,
     Release(u8),
     HotLine(Side, bool),
+    BlockReclosing(bool),
     Automation(Automation),
     ResetFlag(Side, u32),
 }
@@ -44,6 +45,8 @@ pub struct Switch {
     commands_sent: u32,
     /// The count of commands that a reading must show before anything is decided on it.
     awaited: u32,
+    /// The same for the last command that lifts a block on reclosing.
+    unblocks_at: u32,
     /// The voltage counts when the last move was commanded.
     counts_at_move: [u32; 2],
     memos_sent: [Option<u64>; 2],
@@ -57,6 +60,7 @@ impl Switch {
             feed: None,
             commands_sent: 0,
             awaited: 0,
+            unblocks_at: 0,
             counts_at_move,
             memos_sent,
         }
@@ -78,6 +82,10 @@ impl Switch {
     /// The reading is older than a command.
     pub fn is_busy(&self, reading: &Reading) -> bool {
         (self.awaited.wrapping_sub(reading.commands_taken) as i32) > 0
+    }
+
+    pub fn is_unblocking(&self, reading: &Reading) -> bool {
+        (self.unblocks_at.wrapping_sub(reading.commands_taken) as i32) > 0
     }
 
     /// Follows the contacts. The key comes free only once they stand open with no move on its way.
@@ -150,11 +158,15 @@ impl Switch {
             Latch::Hold => Command::Hold,
             Latch::Release(number) => Command::Release(number),
             Latch::HotLine(side, hung) => Command::SetHotLine(side, hung),
+            Latch::BlockReclosing(blocked) => Command::BlockReclosing(blocked),
             Latch::Automation(automation) => Command::SetAutomation(automation),
             Latch::ResetFlag(side, changes) => Command::ResetFlag(side, changes),
         };
         self.send(command, out);
         self.awaited = self.commands_sent;
+        if matches!(command, Command::SetHotLine(_, false) | Command::BlockReclosing(false)) {
+            self.unblocks_at = self.commands_sent;
+        }
     }
 
     /// The reading shows the last memo that was sent.

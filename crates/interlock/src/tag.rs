@@ -1,5 +1,7 @@
 //! Hot-line tags. A tag rides in every need above it, so it blocks any close that would energize the section.
 //! It is in force only once the section's members, and each holder up to the root, have said that they see it.
+//! A holder that recloses says so only once that is blocked. No change of layout then puts the tag below another
+//! that could reclose: only a join in the dark may move it, and that is granted only in an island with no supply.
 
 use crate::members::Member;
 use crate::memo::Memo;
@@ -40,6 +42,17 @@ pub fn copy_due(section: &Section, sensed: SideReading) -> Option<bool> {
     is_due.then_some(is_tagged)
 }
 
+/// A tag is known to hang on the section, or on one that is fed from it.
+pub fn hangs_within(section: &Section) -> bool {
+    section.tagger().is_some() || section.members.iter().any(|member| member.status.leads_to_tag)
+}
+
+/// Whether reclosing into the section that a device feeds is to be blocked. None if that is to stay as it is.
+pub fn block_due(fed: &Section) -> Option<bool> {
+    let may_hang = fed.need()?.blocks.contains(Blocks::HOT_LINE);
+    (!may_hang || hangs_within(fed)).then_some(may_hang)
+}
+
 pub struct Tags<'a> {
     pub sections: &'a [Section; 2],
     pub feeds: Option<Side>,
@@ -49,6 +62,8 @@ pub struct Tags<'a> {
     pub since: [Option<u32>; 2],
     /// For each side: protection recloses here, and no hot-line latch locks it out.
     pub may_reclose_into: [bool; 2],
+    /// Protection recloses here, and is not blocked for the tags that this switch feeds.
+    pub may_reclose: bool,
 }
 
 impl Tags<'_> {
@@ -65,8 +80,9 @@ impl Tags<'_> {
                 None => {
                     section.members.others().any(|(_, other)| other.holds_key() && self.has_seen(side, other))
                 }
-                Some(_) if self.feeds != Some(side) || self.sections[side.other()].bus.is_some() => true,
-                Some(_) => self.is_booked(side.other()),
+                Some(_) if self.feeds != Some(side) => true,
+                Some(_) if self.may_reclose => false,
+                Some(_) => self.sections[side.other()].bus.is_some() || self.is_booked(side.other()),
             }
     }
 

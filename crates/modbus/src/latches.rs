@@ -42,6 +42,8 @@ pub struct Latches {
     hold: Option<HoldCause>,
     hold_number: u8,
     hot_line: [bool; 2],
+    #[serde(default)]
+    reclose_block: bool,
     automation: Automation,
     memos: [u64; 2],
     pub travel: Option<Travel>,
@@ -283,11 +285,12 @@ impl Latches {
             Command::Remember(side, memo) => self.memos[side] = memo,
             Command::SetHotLine(side, hung) => self.hot_line[side] = hung,
             Command::SetAutomation(automation) => self.automation = automation,
+            Command::BlockReclosing(blocked) => self.reclose_block = blocked,
         }
     }
 
     pub fn blocks_reclosing(&self) -> bool {
-        self.hold.is_some() || self.hot_line != [false; 2]
+        self.hold.is_some() || self.hot_line != [false; 2] || self.reclose_block
     }
 
     /// What a restart would find out again from the relay is shown at once. The rest is shown as it is `saved`.
@@ -316,6 +319,7 @@ impl Latches {
             local: sample.local,
             hold: self.hold.map(|cause| Hold { cause, number: self.hold_number }),
             automation: saved.automation,
+            reclose_block: saved.reclose_block,
             interruption: self.interruption,
             flags_failed: sample.flags_failed,
             sides: Side::BOTH.map(side),

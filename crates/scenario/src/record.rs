@@ -136,6 +136,8 @@ pub enum Latch {
     /// The hold came from neither an order nor the handle.
     OpenedElsewhere,
     Reclosing,
+    /// Reclosing is blocked, since the device feeds a tagged section.
+    RecloseBlock,
     AutomationOff,
     AdviseOnly,
 }
@@ -146,6 +148,7 @@ impl Word for Latch {
         (Latch::Handle, "handle"),
         (Latch::OpenedElsewhere, "opened_elsewhere"),
         (Latch::Reclosing, "reclosing"),
+        (Latch::RecloseBlock, "reclose_block"),
         (Latch::AutomationOff, "automation_off"),
         (Latch::AdviseOnly, "advise_only"),
     ];

@@ -48,6 +48,8 @@ pub struct Reading {
     pub move_lapsed: bool,
     /// The contacts are still travelling, past their time, and may yet come to rest there.
     pub overdue: Option<Position>,
+    /// What [`Command::BlockReclosing`] last stored.
+    pub reclose_block: bool,
     /// Protection should be blocked from reclosing, and has not confirmed that it is. No tag here is in force.
     pub reclose_unblocked: bool,
 }
@@ -92,6 +94,7 @@ impl Reading {
             move_refused: false,
             move_lapsed: false,
             overdue: None,
+            reclose_block: false,
             reclose_unblocked: false,
         }
     }
@@ -214,4 +217,6 @@ pub enum Command {
     Remember(Side, u64),
     SetHotLine(Side, bool),
     SetAutomation(Automation),
+    /// Locks out protection's reclosing as a hot-line tag does, for a tag that hangs further on.
+    BlockReclosing(bool),
 }

@@ -60,6 +60,13 @@ impl Plant<'_> {
         world.protection.reclosed(&mut world.causes, device, above, world.now);
         world.circuit.reclosing.remove(&device);
         let change = self.make_contact(device);
+        if let Some(&tagged) =
+            change.lit.iter().find(|&&it| self.operator.bans.binds(State::Tagged(it)) && !is_tagged)
+        {
+            let (id, section) = (self.world.switch_id(device), self.world.section_id(tagged));
+            let sentence = format!("{id:?} reclosed into {section:?}, which has a hot-line tag.");
+            self.docket.broken(Promise::Holds, self.world.now, sentence);
+        }
         if self.world.circuit.tripping_faults(device).is_empty() {
             self.world.protection.held(device);
         }

@@ -44,6 +44,8 @@ pub enum State {
     Tagged(usize),
     AutomationOff(usize),
     AdviseOnly(usize),
+    /// The device's reclosing is blocked by its latch.
+    RecloseBlock(usize),
     /// The switch's flags miss fault current, and the second state says that this is reported.
     Blind(usize),
     KnownBlind(usize),
@@ -73,6 +75,7 @@ impl State {
             State::Held(_)
             | State::BehindHold(_)
             | State::Tagged(_)
+            | State::RecloseBlock(_)
             | State::AutomationOff(_)
             | State::AdviseOnly(_) => Excuse::Held,
         }

@@ -80,4 +80,5 @@ pub fn may_be_tagged(grid: &Grid, history: &History, device: usize, since: f64) 
     let stops = [State::Starting(device), State::Paused(device)].into_iter();
     let stops = stops.flat_map(|stop| history.within(stop, [ended_at, ended_at + RESETTING_MS]));
     stops.map(|stop| stop[1]).fold(ended_at, f64::max) + RESETTING_MS > since
+        || history.until(State::RecloseBlock(device)) > since
 }

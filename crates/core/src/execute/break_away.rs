@@ -1,5 +1,6 @@
 //! A switch that breaks away from a dark supply holds none of its keys, so a close there could bring a hidden fault's
 //! current through contacts that are parting. It first tells the members above, and they hold their closes back.
+//! Any switch that opens in the dark says the same for as long as it travels.
 
 use crate::situation::Situation;
 use larkspur_grid::Side;
@@ -12,6 +13,13 @@ pub fn is_announced(at: &Situation, side: Side) -> bool {
         && at
             .others(side)
             .any(|(_, member, peer)| peer.notice.breaks_away && members.is_current(member) && !peer.gone)
+}
+
+/// Its contacts may be parting. Whatever blocked a close when it set off may end before they have, as at a repair.
+pub fn is_parting(at: &Situation, supply: Side) -> bool {
+    matches!(at.stance(), Stance::Opening | Stance::Moving)
+        && at.lock.feeds() != Some(supply)
+        && !at.is_live(supply)
 }
 
 /// It passes that word on to the section on this side, which feeds the other.

@@ -2,6 +2,7 @@
 
 use super::pending::{Pending, Turn};
 use super::wave::Waves;
+use crate::record::State;
 use crate::signal::WaveKind;
 use crate::situation::{Situation, Wishes};
 use crate::why::Why;
@@ -77,8 +78,15 @@ pub fn set_hot_line(
         Turn::Waiting(Why::Jammed(at.name()))
     } else {
         let gone = at.others(side).find(|(.., peer)| peer.gone);
-        Turn::Waiting(gone.map_or(Why::Unanswered, |(_, member, _)| Why::Silent(member.name)))
+        let why = gone.map(|(_, member, _)| Why::Silent(member.name)).or_else(|| unblocked_elsewhere(at));
+        Turn::Waiting(why.unwrap_or(Why::Unanswered))
     }
+}
+
+fn unblocked_elsewhere(at: &Situation) -> Option<Why> {
+    let is_unblocked = |edge| at.view.get(edge).is_some_and(|it| it.detail.state.contains(State::UNBLOCKED));
+    let mut edges = at.slice().domain.edges.iter().zip(0..);
+    edges.find(|&(_, ix)| is_unblocked(ix)).map(|(edge, _)| Why::Unblocked(edge.key))
 }
 
 pub fn set_automation(

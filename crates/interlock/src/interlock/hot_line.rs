@@ -1,4 +1,4 @@
-//! The switchgear's hot-line latches: its own tags, and copies of the other members'.
+//! The switchgear's hot-line latches: its own tags, copies of the other members', and the block for those further on.
 
 use super::Interlock;
 use crate::fault::Verdict;
@@ -32,9 +32,25 @@ impl Interlock {
             {
                 self.set_hot_line(side, hung, true, out);
             }
-            self.may_reclose_into[side] =
-                reading.reclose_unblocked || (self.recloses() && !reading.sides[side].hot_line);
+            self.may_reclose_into[side] = self.is_unblocked(reading.sides[side].hot_line, reading);
         }
+    }
+
+    /// A switch that recloses is blocked for as long as it feeds a tag. Until it knows what it feeds, it stays as it was.
+    pub(super) fn block_reclosing(&mut self, reading: &Reading, out: &mut Vec<Output>) {
+        let due = match self.feeds() {
+            _ if !self.recloses() || self.stance() == Stance::Open => Some(false),
+            fed => fed.and_then(|fed| tag::block_due(&self.sections[fed])),
+        };
+        if let Some(blocked) = due.filter(|&due| due != reading.reclose_block && !self.is_busy(reading)) {
+            self.switch.latch(Latch::BlockReclosing(blocked), out);
+        }
+        self.may_reclose = self.is_unblocked(reading.reclose_block, reading);
+    }
+
+    /// A latch that may be on its way off blocks nothing.
+    fn is_unblocked(&self, is_latched: bool, reading: &Reading) -> bool {
+        reading.reclose_unblocked || (self.recloses() && (!is_latched || self.switch.is_unblocking(reading)))
     }
 
     pub(super) fn recloses(&self) -> bool {
@@ -70,6 +86,7 @@ impl Interlock {
             at_rest,
             since: self.tagged_since,
             may_reclose_into: self.may_reclose_into,
+            may_reclose: self.may_reclose,
         }
     }
 }

@@ -45,6 +45,7 @@ pub struct Interlock {
     located: [Option<u32>; 2],
     tagged_since: [Option<u32>; 2],
     may_reclose_into: [bool; 2],
+    may_reclose: bool,
 }
 
 impl Interlock {
@@ -65,6 +66,7 @@ impl Interlock {
             located: [None; 2],
             tagged_since: [None; 2],
             may_reclose_into: [true; 2],
+            may_reclose: true,
         }
     }
 
@@ -119,6 +121,7 @@ impl Interlock {
             changed |= self.settle(reading, out) || request.is_remembered();
         }
         self.copy_tags(reading, out);
+        self.block_reclosing(reading, out);
         for side in Side::BOTH {
             if self.sections[side].memo.outdates(reading.sides[side].memo)
                 || !self.switch.has_no_memo_in_flight(side, reading)

@@ -54,6 +54,8 @@ impl Interlock {
                 last_voltage: section.since_change.last_voltage,
                 changes_beyond: (self.stance() == Stance::Closed && !reading.reclosing && shares_its_fate)
                     .then(|| self.sections[side.other()].changes()),
+                leads_to_tag: self.feeds() == Some(side.other())
+                    && tag::hangs_within(&self.sections[side.other()]),
                 petition: section.borrower.wanted().map(|(id, _)| id),
                 recall: loan::audit_due(&self.sections[side.other()].members),
             };

@@ -218,3 +218,75 @@ fn a_handle_does_not_bind_its_supply_side_for_a_failed_sensor_there() {
     bench.ask(A1, Request::Open);
     assert!(bench.books_and_closes(A1, B, Automatic));
 }
+
+/// BA recloses, and A2 has a tag on a3.
+fn tagged_far_below_a_recloser() -> Bench {
+    let mut file = line();
+    file.switches[BA].reclose_ms = vec![300.0];
+    let mut bench = Bench::new(file);
+    bench.ask(A2, Request::HotLine(B, true));
+    assert!(bench.locks[A2].is_tag_in_force(B));
+    bench
+}
+
+#[test]
+fn a_device_further_up_does_not_reclose_into_a_tag_whoever_has_restarted() {
+    for (restarted, frozen) in
+        [(&[][..], None), (&[BA], Some(A1)), (&[BA, A1], Some(A2)), (&[BA, A1, A2], None)]
+    {
+        let mut bench = tagged_far_below_a_recloser();
+        bench.frozen.extend(frozen);
+        restarted.iter().for_each(|&by| bench.restart(by));
+        bench.settle();
+        bench.ask(A1, Request::Presume);
+        bench.fault("a1");
+        assert!(!bench.reading(BA).reclosing, "{restarted:?}");
+    }
+}
+
+#[test]
+fn a_device_further_up_recloses_again_once_it_feeds_no_tag() {
+    for (by, request) in [(A2, Request::HotLine(B, false)), (A1, Request::Open)] {
+        let mut bench = tagged_far_below_a_recloser();
+        bench.ask(by, request);
+        bench.fault("a1");
+        assert!(bench.reading(BA).reclosing, "{request:?}");
+    }
+}
+
+#[test]
+fn a_tag_is_not_in_force_until_the_relay_further_up_has_confirmed_its_block() {
+    let mut bench = tagged_far_below_a_recloser();
+    let blocked = bench.reading(BA);
+    for reading in
+        [Reading { reclose_unblocked: true, ..blocked }, Reading { reclose_block: false, ..blocked }]
+    {
+        bench.late = vec![(BA, reading)];
+        bench.settle();
+        assert!(!bench.locks[A2].is_tag_in_force(B));
+    }
+}
+
+#[test]
+fn a_block_that_is_on_its_way_off_puts_no_new_tag_in_force() {
+    let mut bench = tagged_far_below_a_recloser();
+    bench.late.push((BA, bench.reading(BA)));
+    bench.ask(A2, Request::HotLine(B, false));
+    bench.ask(A2, Request::HotLine(B, true));
+    assert!(!bench.locks[A2].is_tag_in_force(B));
+    bench.late.clear();
+    bench.settle();
+    assert!(bench.locks[A2].is_tag_in_force(B));
+}
+
+#[test]
+fn a_worst_case_alone_blocks_no_reclosing() {
+    let mut file = line();
+    file.switches[BA].reclose_ms = vec![300.0];
+    let mut bench = Bench::new(file);
+    bench.frozen.push(A2);
+    bench.restart(A1);
+    bench.ask(A1, Request::Presume);
+    assert!(bench.locks[BA].draw(B, &bench.reading(BA)).unwrap().blocks.contains(Blocks::HOT_LINE));
+    assert!(!bench.reading(BA).reclose_block);
+}

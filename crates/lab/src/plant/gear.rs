@@ -57,6 +57,7 @@ pub struct Gear {
     hold: Option<HoldCause>,
     hold_number: u8,
     automation: Automation,
+    reclose_block: bool,
     move_refused: bool,
     move_lapsed: bool,
 }
@@ -86,6 +87,7 @@ impl Gear {
             hold: None,
             hold_number: 0,
             automation: Automation::On,
+            reclose_block: false,
             move_refused: false,
             move_lapsed: false,
         }
@@ -100,6 +102,7 @@ impl Gear {
             local: self.local,
             hold: self.hold.map(|cause| Hold { cause, number: self.hold_number }),
             automation: self.automation,
+            reclose_block: self.reclose_block,
             interruption: self.interruption,
             flags_failed: self.flag_sensor == REPORTED,
             sides: self.sides,
@@ -136,6 +139,7 @@ impl Gear {
             Command::Remember(side, memo) => self.sides[side].memo = memo,
             Command::SetHotLine(side, hung) => self.sides[side].hot_line = hung,
             Command::SetAutomation(automation) => self.automation = automation,
+            Command::BlockReclosing(blocked) => self.reclose_block = blocked,
         }
         if self.is_tagged() {
             self.lock_out();
@@ -194,7 +198,7 @@ impl Gear {
     }
 
     fn is_tagged(&self) -> bool {
-        self.hold.is_some() || self.sides.iter().any(|side| side.hot_line)
+        self.hold.is_some() || self.reclose_block || self.sides.iter().any(|side| side.hot_line)
     }
 
     fn lock_out(&mut self) {

@@ -22,12 +22,13 @@ pub fn record_changes(grid: &Grid, switch: usize, old: &Reading, new: &Reading, 
     }
 }
 
-fn latches(reading: &Reading) -> [(Latch, bool); 6] {
+fn latches(reading: &Reading) -> [(Latch, bool); 7] {
     [
         (Latch::Hold, reading.hold.is_some()),
         (Latch::Handle, reading.handle_down),
         (Latch::OpenedElsewhere, reading.hold.is_some_and(|hold| hold.cause == HoldCause::Other)),
         (Latch::Reclosing, reading.reclosing),
+        (Latch::RecloseBlock, reading.reclose_block),
         (Latch::AutomationOff, reading.automation == Automation::Off),
         (Latch::AdviseOnly, reading.automation == Automation::AdviseOnly),
     ]

@@ -42,7 +42,12 @@ fn a_temporary_fault_that_reaches_lockout_stays_until_its_repair() {
 
 #[test]
 fn a_hold_a_hot_line_tag_or_an_open_locks_it_out() {
-    for command in [Command::Hold, Command::SetHotLine(Side::B, true), Command::Move(Open)] {
+    for command in [
+        Command::Hold,
+        Command::SetHotLine(Side::B, true),
+        Command::BlockReclosing(true),
+        Command::Move(Open),
+    ] {
         for at_ms in [50, 200] {
             let grid = grid();
             let mut bench = Bench::new(&grid);

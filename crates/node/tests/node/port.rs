@@ -67,6 +67,7 @@ fn reading(n: u32) -> Reading {
         move_refused: n % 19 == 1,
         move_lapsed: false,
         overdue: [None, Some(Position::Open), Some(Position::Closed)][pick(3)],
+        reclose_block: n % 3 == 1,
         reclose_unblocked: n % 23 == 1,
         amps_unknown: n % 29 == 1,
         kw_unknown: n % 31 == 1,
@@ -113,6 +114,7 @@ fn commands_arrive_once_and_in_order_round_the_ring() {
     let mut port = start(&mut gear, &page, 1);
     let mut all = vec![OPEN, CLOSE, Command::Hold, Command::Release(0), Command::Release(255)];
     all.extend(AUTOMATION.map(Command::SetAutomation));
+    all.extend([false, true].map(Command::BlockReclosing));
     for side in Side::BOTH {
         all.extend([
             Command::ResetFlag(side, u32::MAX),

@@ -144,6 +144,16 @@ pub fn latched(grid: &Grid, t: f64, switch: usize, latch: Latch, set: bool) -> E
             ["is held until an operator closes or releases it", "is no longer held for that opening"],
         ),
         Latch::Reclosing => (State::Reclosing, ["will reclose", "has no reclose to come"]),
+        Latch::RecloseBlock => {
+            let deed =
+                if set { "won't reclose while it feeds a tagged section" } else { "feeds no tagged section" };
+            return Entry::new(
+                t,
+                "latch",
+                Item::Switch(switch),
+                format!("{} {deed}", grid.switches()[switch].id),
+            );
+        }
         Latch::AutomationOff => (State::Manual, ["has automation off", "no longer has automation off"]),
         Latch::AdviseOnly => (State::Advising, ["only advises", "no longer only advises"]),
     };
