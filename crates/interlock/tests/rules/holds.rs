@@ -286,6 +286,7 @@ fn a_worst_case_alone_blocks_no_reclosing() {
     let mut bench = Bench::new(file);
     bench.frozen.push(A2);
     bench.restart(A1);
+    bench.settle();
     bench.ask(A1, Request::Presume);
     assert!(bench.locks[BA].draw(B, &bench.reading(BA)).unwrap().blocks.contains(Blocks::HOT_LINE));
     assert!(!bench.reading(BA).reclose_block);

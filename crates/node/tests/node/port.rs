@@ -67,7 +67,7 @@ fn reading(n: u32) -> Reading {
         move_refused: n % 19 == 1,
         move_lapsed: false,
         overdue: [None, Some(Position::Open), Some(Position::Closed)][pick(3)],
-        reclose_block: n % 3 == 1,
+        reclose_block: n % 3 == 2,
         reclose_unblocked: n % 23 == 1,
         amps_unknown: n % 29 == 1,
         kw_unknown: n % 31 == 1,
@@ -128,7 +128,7 @@ fn commands_arrive_once_and_in_order_round_the_ring() {
         assert!(port.awaits_gear());
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| gear.take(Time(0)))), all);
         gear.publish(reading(0));
-        assert_eq!(port.read().unwrap().unwrap().commands_taken, round * 16);
+        assert_eq!(port.read().unwrap().unwrap().commands_taken, round * 18);
         assert!(!port.awaits_gear());
     }
 }
