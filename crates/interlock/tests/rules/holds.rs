@@ -285,8 +285,9 @@ fn a_worst_case_alone_blocks_no_reclosing() {
     file.switches[BA].reclose_ms = vec![300.0];
     let mut bench = Bench::new(file);
     bench.frozen.push(A2);
+    bench.restart(BA);
     bench.restart(A1);
-    bench.settle();
+    bench.ask(BA, Request::Presume);
     bench.ask(A1, Request::Presume);
     assert!(bench.locks[BA].draw(B, &bench.reading(BA)).unwrap().blocks.contains(Blocks::HOT_LINE));
     assert!(!bench.reading(BA).reclose_block);
