@@ -8,8 +8,10 @@
 all 200 teeth are in step, and their mean swings too: from 87 to 112 KiB in readings 5 s apart. The test took one reading at each end, and so measured where in that second it fell.
 A build that noted its size just after each trim rose by 1.2 KiB in a run where the test read 4.7 and failed.
 
-**Fix.** The test reads the fleet several times a second, and compares the mean of storms 26 to 50 with that of 76 to 100. The workload, the distance of 50 storms and the 4 KiB are unchanged, so a steady leak
-fails it at the same rate. A second reader checked that. The product is unchanged: trimming at every step would flatten the tooth, at the price of page faults in every step.
+**Fix.** The test takes each controller's least size over the two storms before each mark, which is its size after a trim. The workload, the marks and the 4 KiB are unchanged. Two runs rose by 0.9 and 1.3 KiB.
+The product is unchanged: trimming at every step would flatten the tooth, at the price of page faults in every step.
+
+**What failed.** We first compared means over 25 storms. A second reader showed that this is laxer: a step of 20 KiB at storm 97 would pass. It was noisy too, by 2 KiB.
 
 **Does memory level off?** The same build ran 800 storms, on cores that were starved from about storm 100 to 300. Mean KiB in use on the heap:
 

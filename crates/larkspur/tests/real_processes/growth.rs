@@ -29,10 +29,6 @@ fn storms(grid: &Grid) -> Scenario {
     scenario
 }
 
-fn mean(values: &[f64]) -> f64 {
-    values.iter().sum::<f64>() / values.len() as f64
-}
-
 #[test]
 #[ignore = "takes four minutes"]
 fn a_hundred_storms_do_not_grow_the_controllers() {
@@ -49,22 +45,22 @@ fn a_hundred_storms_do_not_grow_the_controllers() {
         let line = status.lines().find(|line| line.starts_with("RssAnon:")).unwrap();
         line.split_whitespace().nth(1).unwrap().parse::<f64>().unwrap()
     };
-    let fleet_kib = || {
-        let each: Vec<f64> = controllers(dir).iter().map(own_kib).collect();
-        assert_eq!(each.len(), grid.switches().len(), "every controller is measured");
-        mean(&each)
-    };
-    // A heap swings by 20 KiB between one trim and the next, and the whole fleet's swing in step. So one reading shows
-    // where in that second it fell, and only a mean shows growth.
+    // A heap swings by 20 KiB from one trim to the next, a second later, and the whole fleet's swing in step. So one
+    // reading shows where in that second it fell. What a controller keeps is the least that it has over a few trims.
     let started = Instant::now();
+    let after = |storms: u32| started + Duration::from_secs_f64(f64::from(storms) * STORM_EVERY_MS / 1e3);
     let mean_kib = [25, 50, 75, 100].map(|storms| {
-        let mut readings = Vec::new();
-        while started.elapsed().as_secs_f64() < f64::from(storms) * STORM_EVERY_MS / 1e3 {
-            readings.push(fleet_kib());
-            std::thread::sleep(Duration::from_millis(130));
+        std::thread::sleep(after(storms - 2).saturating_duration_since(Instant::now()));
+        let fleet = controllers(dir);
+        assert_eq!(fleet.len(), grid.switches().len(), "every controller is measured");
+        let mut kept: Vec<f64> = fleet.iter().map(own_kib).collect();
+        while Instant::now() < after(storms) {
+            std::thread::sleep(Duration::from_millis(10));
+            kept.iter_mut().zip(&fleet).for_each(|(least, process)| *least = least.min(own_kib(process)));
         }
-        println!("storms {} to {storms}: {:.1} KiB of private memory each", storms - 24, mean(&readings));
-        mean(&readings)
+        let mean = kept.iter().sum::<f64>() / kept.len() as f64;
+        println!("after {storms} storms: {mean:.1} KiB of private memory each");
+        mean
     });
     assert_eq!(count(&dir.join("c"), json!({"do": "kill"})), 0);
     assert!(count(&dir.join("c"), json!({"ev": "cleared"})) >= STORMS);
