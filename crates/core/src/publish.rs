@@ -86,6 +86,7 @@ impl Publisher {
             room: offer.room(at, executor.closer.as_ref(), executor.is_reclosing()),
             accounts,
             detour: None,
+            overtaken: [None; 2],
         }
     }
 

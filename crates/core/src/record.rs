@@ -103,6 +103,8 @@ pub struct Detail {
     pub(crate) room: Option<Room>,
     pub(crate) accounts: [Option<Account>; 2],
     pub(crate) detour: Option<Detour>,
+    /// The approvals that were given before it lifted a tag or a hold, by their waves.
+    pub(crate) overtaken: [Option<u32>; 2],
 }
 
 /// For the switches beyond a silent neighbour.

@@ -184,6 +184,10 @@ pub struct Entry {
 }
 
 impl Entry {
+    pub fn has_granted(&self, ask: &Ask) -> bool {
+        ask.id <= self.granted.id
+    }
+
     /// What the member's earlier incarnation drew stands until the new one knows better.
     pub(crate) fn begin_incarnation(&mut self) {
         (self.number, self.granted) = (0, Grant::default());

@@ -41,7 +41,8 @@ pub struct Links {
     pub operator_secret: Secret,
     /// In the order of the slice's peers.
     pub neighbours: Vec<Link>,
-    /// Those of its sections that a change of grid made with only new switches round them.
+    /// Those of its sections that may be part of the same old line as its other: it was put into that line, or all the
+    /// switches round the section were new.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub new_parts: Vec<String>,
 }

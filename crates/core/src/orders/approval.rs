@@ -3,6 +3,7 @@
 //! Its wave readies each switch for the outage that stands there. Only when all have replied does the breaker give the
 //! word to go, so no late datagram can approve a newer outage, and no plan is made for a part of the feeder.
 
+use super::normal::feeder_of;
 use super::pending::Pending;
 use super::wave::{Waves, normal_feeder};
 use crate::record::State;
@@ -61,11 +62,23 @@ struct Readied {
     /// Each section's epoch then.
     epochs: [Option<u64>; 2],
     /// The tags and holds that it has last seen.
-    bars: usize,
+    bars: Bars,
+    /// A tag or a hold of this switch has been lifted since.
+    has_lifted: bool,
     /// Something has happened that allows moves which were not advised. That is for good.
     is_spent: bool,
     /// An earlier incarnation was readied, and this one has only the word of the switch above.
     is_inherited: bool,
+}
+
+/// Counts of tags and holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Bars {
+    own: usize,
+    /// On the feeder that was approved. Word of a lift there may be older than the approval.
+    reached: usize,
+    /// On a tie's other feeder, where nobody knows of the approval.
+    beyond: usize,
 }
 
 impl Approvals {
@@ -106,6 +119,11 @@ impl Approvals {
         }
     }
 
+    /// For each side, the newest approval from there, if this switch has lifted a tag or a hold since.
+    pub fn overtaken(&self) -> [Option<u32>; 2] {
+        self.0.map(|from| from.readied.or(from.given).filter(|it| it.has_lifted).map(|it| it.wave))
+    }
+
     /// The word that it hands on to the section on this side.
     pub fn onward(&self, at: &Situation, side: Side) -> Option<Word> {
         let given = self.0[side.other()].given.filter(|_| at.lock.site().normal_feed() == Some(side))?;
@@ -121,7 +139,7 @@ impl FromSide {
             wave.map(|wave| (wave.id, wave.kind))
             && !is_known(wave)
         {
-            let mut readied = Readied::new(at, wave, order);
+            let mut readied = Readied::new(at, side, wave, order);
             let asked_at = at.clock.now.before(ms(age_ms.into()));
             for side in Side::BOTH.into_iter().filter(|&side| at.peers[side].changed_at > asked_at) {
                 readied.outages[side] = None;
@@ -132,7 +150,7 @@ impl FromSide {
         self.readied.take_if(|readied| wave.is_none_or(|wave| wave.id != readied.wave));
         for slot in [&mut self.readied, &mut self.given] {
             slot.take_if(|readied| at.clock.waited(readied.since, APPROVAL_LASTS));
-            slot.iter_mut().for_each(|readied| readied.watch(at));
+            slot.iter_mut().for_each(|readied| readied.watch(at, side));
         }
     }
 
@@ -142,7 +160,7 @@ impl FromSide {
         let word = word.filter(|word| word.is_same_outage && members.is_current(&members[feeder]));
         match word {
             Some(Word { wave, order, .. }) if !self.has_had_one && !at.section(side).is_repaired() => {
-                let mut readied = Readied { is_inherited: true, ..Readied::new(at, wave, order) };
+                let mut readied = Readied { is_inherited: true, ..Readied::new(at, side, wave, order) };
                 readied.outages[side.other()] = None;
                 (self.given, self.has_had_one) = (Some(readied), true);
             }
@@ -160,7 +178,7 @@ impl FromSide {
 }
 
 impl Readied {
-    fn new(at: &Situation, wave: u32, order: OrderId) -> Readied {
+    fn new(at: &Situation, from: Side, wave: u32, order: OrderId) -> Readied {
         let outages = Side::BOTH.map(|side| Some(outage(at, side)));
         Readied {
             wave,
@@ -168,22 +186,28 @@ impl Readied {
             since: at.clock.now,
             outages,
             epochs: Side::BOTH.map(|side| at.section(side).members.epoch()),
-            bars: bars(at),
+            bars: Bars::count(at, from),
+            has_lifted: false,
             is_spent: false,
             is_inherited: false,
         }
     }
 
     /// A repair is remembered only by the member that heard of it, so word of it can go away again.
-    fn watch(&mut self, at: &Situation) {
+    fn watch(&mut self, at: &Situation, from: Side) {
         let is_newly_repaired = |side: Side| {
             let (changes, is_repaired) = outage(at, side);
             is_repaired && self.outages[side] == Some((changes, false))
         };
-        // What was lifted just before the approval may be heard of just after it.
+        // What was lifted just before the approval may be heard of just after it. Only its own switch knows which came first.
         let is_settled = self.is_inherited || at.clock.waited(self.since, NEWS_PATIENCE);
-        let bars = bars(at);
-        self.is_spent |= Side::BOTH.into_iter().any(is_newly_repaired) || (is_settled && bars < self.bars);
+        let bars = Bars::count(at, from);
+        self.has_lifted |= bars.own < self.bars.own;
+        self.is_spent |= Side::BOTH.into_iter().any(is_newly_repaired)
+            || self.has_lifted
+            || is_overtaken(at, self.wave)
+            || bars.beyond < self.bars.beyond
+            || (is_settled && bars.reached < self.bars.reached);
         self.bars = bars;
     }
 
@@ -213,18 +237,40 @@ fn outage(at: &Situation, side: Side) -> (u32, bool) {
     (at.section(side).changes(), at.section(side).is_repaired())
 }
 
-/// Counts the tags and holds on its feeders. Its own sections' tags count again, since they are heard of sooner.
-fn bars(at: &Situation) -> usize {
-    let own = at.slice().edge();
-    let edges = (0..).zip(&at.slice().domain.edges);
-    let on_its_feeders =
-        edges.filter(|(_, edge)| edge.feeders.iter().any(|feeder| own.feeders.contains(feeder)));
-    let bars_at = |edge: EdgeIx| {
-        let state = at.view.get(edge).map_or(State::empty(), |known| known.detail.state);
-        (state & (State::HELD | State::TAGS_A | State::TAGS_B)).iter().count()
-    };
-    let tagged = Side::BOTH.into_iter().filter(|&side| at.section(side).tagger().is_some());
-    on_its_feeders.map(|(edge, _)| bars_at(edge)).sum::<usize>()
-        + tagged.count()
-        + usize::from(at.reading.hold.is_some())
+/// Another switch says that it has lifted a tag or a hold since this approval reached it.
+fn is_overtaken(at: &Situation, wave: u32) -> bool {
+    let records = (0..at.slice().domain.edges.len()).filter_map(|edge| at.view.get(edge as EdgeIx));
+    let neighbours = Side::BOTH.into_iter().flat_map(|side| at.others(side));
+    let mut said =
+        records.map(|known| known.detail.overtaken).chain(neighbours.map(|(.., peer)| peer.notice.overtaken));
+    said.any(|waves| waves.contains(&Some(wave)))
+}
+
+impl Bars {
+    /// The approval came from this side. Its own sections' tags count again, since they are heard of sooner.
+    fn count(at: &Situation, from: Side) -> Bars {
+        let own_feeders = &at.slice().edge().feeders;
+        let feeder_at = |side: Side| feeder_of(at, at.section(side).index);
+        let approved = feeder_at(from).or(feeder_at(from.other()));
+        let mut bars = Bars { own: usize::from(at.reading.hold.is_some()), reached: 0, beyond: 0 };
+        for (ix, edge) in (0..).zip(&at.slice().domain.edges) {
+            let state = at.view.get(ix).map_or(State::empty(), |known| known.detail.state);
+            let count = (state & (State::HELD | State::TAGS_A | State::TAGS_B)).iter().count();
+            if approved.is_some_and(|feeder| edge.feeders.contains(&feeder)) {
+                bars.reached += count;
+            } else if edge.feeders.iter().any(|feeder| own_feeders.contains(feeder)) {
+                bars.beyond += count;
+            }
+        }
+        for side in Side::BOTH {
+            bars.own += usize::from(at.section(side).has_own_tag());
+            let is_tagged = usize::from(at.section(side).tagger().is_some());
+            if feeder_at(side) == approved {
+                bars.reached += is_tagged;
+            } else {
+                bars.beyond += is_tagged;
+            }
+        }
+        bars
+    }
 }

@@ -5,6 +5,7 @@ use super::wave::Waves;
 use crate::record::State;
 use crate::signal::WaveKind;
 use crate::situation::{Situation, Wishes};
+use crate::waits::ORDER_PATIENCE;
 use crate::why::Why;
 use larkspur_grid::{Position, Side};
 use larkspur_interlock::{Request, Stance, has_ordered_tag};
@@ -77,9 +78,14 @@ pub fn set_hot_line(
     } else if at.reading.overdue == Some(Position::Closed) {
         Turn::Waiting(Why::Jammed(at.name()))
     } else {
-        let gone = at.others(side).find(|(.., peer)| peer.gone);
-        let why = gone.map(|(_, member, _)| Why::Silent(member.name)).or_else(|| unblocked_elsewhere(at));
-        Turn::Waiting(why.unwrap_or(Why::Unanswered))
+        match at.others(side).find(|(.., peer)| peer.gone) {
+            // The asker may have waited for that member too, before it sent the order.
+            Some((_, member, _)) if at.clock.waited(pending.asked.earliest, ORDER_PATIENCE) => {
+                Turn::Over(Err(Why::Silent(member.name)))
+            }
+            Some((_, member, _)) => Turn::Waiting(Why::Silent(member.name)),
+            None => Turn::Waiting(unblocked_elsewhere(at).unwrap_or(Why::Unanswered)),
+        }
     }
 }
 

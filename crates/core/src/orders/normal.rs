@@ -157,9 +157,9 @@ impl Return {
                 plan = at.layout().plan_whole(Goal { keeps_ties: true, ..goal });
                 plan = plan.or_else(|why| at.layout().plan_whole_with_dark(goal).ok_or(why));
             }
-            if plan.as_ref().is_err_and(|why| why.is_lack_of_room())
+            if let Err(why) = plan
                 && self.blinks == 0
-                && let Some(on_trust) = at.layout().plan_whole_on_trust(goal)
+                && let Some(on_trust) = at.layout().plan_whole_on_trust(goal, why)
             {
                 self.failure = None;
                 plan = if at.clock.waited(self.since, ON_TRUST_AFTER) {
@@ -186,7 +186,7 @@ impl Return {
     }
 }
 
-fn feeder_of(at: &Situation, section: CellIx) -> Option<FeederIx> {
+pub fn feeder_of(at: &Situation, section: CellIx) -> Option<FeederIx> {
     let kind = &at.slice().domain.cells[usize::from(section)].kind;
     if let CellKind::Section { feeder, .. } = *kind { Some(feeder) } else { None }
 }

@@ -24,8 +24,10 @@ impl Stall {
 
     /// A plan's asks need no word, so ordinary storms pay nothing for it.
     pub fn to_tell(at: &Situation, side: Side) -> Option<Stall> {
-        at.section(side).ledger()?;
-        let mut asks = at.others(side).flat_map(|(_, member, _)| &member.status.asks);
+        let ledger = at.section(side).ledger()?;
+        let mut asks = at.others(side).flat_map(|(ix, member, _)| {
+            member.status.asks.iter().filter(move |ask| !ledger[ix].has_granted(ask))
+        });
         let is_awaited =
             asks.any(|ask| !matches!(ask.terms, Terms::Part(_))) || at.key_request(side).is_some();
         is_awaited.then(|| Stall::at(at, side))?
@@ -60,6 +62,8 @@ fn in_section(at: &Situation, side: Side) -> Option<Stall> {
         _ if section.live => None,
         _ if section.bus.is_some() => Some(Why::NoSupply),
         Verdict::Awaiting(member) => silent(member),
+        // Its holder grants a join that is not on its boundary.
+        Verdict::Faulted { .. } if is_asked_for_a_join_beyond(at, side) => (0..peers.len()).find_map(silent),
         Verdict::Faulted { .. } | Verdict::Doubtful(_) => {
             (0..peers.len()).find_map(silent).or(Some(Why::NearFault(section.name)))
         }
@@ -67,4 +71,9 @@ fn in_section(at: &Situation, side: Side) -> Option<Stall> {
     });
     let holder = section.members.holder().filter(|&holder| holder != section.members.me());
     own.map(Stall::For).or_else(|| peers[holder?].notice.stall)
+}
+
+fn is_asked_for_a_join_beyond(at: &Situation, side: Side) -> bool {
+    let mut asks = at.section(side).members.iter().flat_map(|member| &member.status.asks);
+    at.key_request(side).is_none() && asks.any(|ask| ask.terms == Terms::JoinBeyond)
 }

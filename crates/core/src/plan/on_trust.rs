@@ -4,6 +4,7 @@
 use super::{Goal, Layout, SwitchingOrder};
 use crate::record::{Mark, State};
 use crate::signal::{Booking, Role, Tasks};
+use crate::why::Why;
 use larkspur_grid::{FeederIx, Position};
 use std::sync::Arc;
 
@@ -14,11 +15,13 @@ const DARK: State = State::DARK_A.union(State::DARK_B);
 
 impl Layout<'_> {
     /// Plans as if all but the island were back to normal. None unless the view shows nothing that could prevent that.
-    pub fn plan_whole_on_trust(mut self, goal: Goal) -> Option<SwitchingOrder> {
-        if !self.is_sure_to_return(goal.normal?) {
+    /// `why` is what stops a plan that books ahead.
+    pub fn plan_whole_on_trust(mut self, goal: Goal, why: Why) -> Option<SwitchingOrder> {
+        let island: Vec<usize> = self.island(goal.root).iter().map(|visit| visit.cell).collect();
+        let is_stuck = why.is_lack_of_room() || island.iter().any(|&cell| self.has_dark_normal_supply(cell));
+        if !is_stuck || !self.is_sure_to_return(goal.normal?) {
             return None;
         }
-        let island: Vec<usize> = self.island(goal.root).iter().map(|visit| visit.cell).collect();
         for (ix, edge) in self.domain.edges.iter().enumerate() {
             if !edge.ends.iter().any(|&end| island.contains(&end.into())) {
                 self.closed[ix] = edge.normal == Position::Closed;
@@ -30,6 +33,11 @@ impl Layout<'_> {
         let mut order = self.plan_whole(goal).ok()?;
         order.tasks.iter_mut().for_each(book_nothing_ahead);
         Some(order)
+    }
+
+    fn has_dark_normal_supply(&self, cell: usize) -> bool {
+        let feeder = self.normal_feeders[cell].map(usize::from);
+        feeder.is_some_and(|edge| !self.closed[edge] && self.reads_dark(edge, self.across(edge, cell)))
     }
 
     /// Every switch of the tie's feeders is free to move, the order reaches each tie that is closed, and no other feeder

@@ -316,3 +316,38 @@ fn a_tag_binds_a_part_that_has_only_new_switches_round_it() {
     rack.restart("N1");
     assert!(!is_tagged(&rack, "n2m") && is_tagged(&rack, "n2a") && is_tagged(&rack, "n2"));
 }
+
+#[test]
+fn a_tag_from_a_release_that_kept_no_note_binds_both_parts_of_a_section_that_is_split() {
+    let mut rack = before_split();
+    assert_eq!(rack.order("tag n2 --at T"), "done");
+    for id in ["N1", "T", "BN", "BS"] {
+        rack.kill(id);
+        fs::remove_dir_all(rack.folder(id).join("disk")).unwrap();
+    }
+    rack.provision(&split());
+    rack.start_all();
+    eventually(|| rack.ask("why n2a")["tagged_at"] == json!(["X"]));
+    assert_eq!(rack.ask("why n1")["tagged_at"], json!([]));
+}
+
+#[test]
+fn the_hold_of_a_tie_that_leaves_the_grid_or_gets_a_new_id_becomes_tags() {
+    let mut file = two_feeders();
+    file.switches.push(Switch::new("U", ["n2", "s1"], Kind::Switch, Position::Open));
+    let mut rack = Rack::install(file.clone());
+    let without = |id: &str| {
+        let mut file = file.clone();
+        file.switches.retain(|switch| switch.id != id);
+        file
+    };
+    rack.provision(&without("U"));
+    rack.start_all();
+    protect(&rack, "open T", &["N1", "BS"]);
+    ["N1", "T", "BN", "BS"].into_iter().for_each(|id| rack.kill(id));
+    rack.provision(&without("T"));
+    ["N1", "U", "BN", "BS"].into_iter().for_each(|id| rack.start(id));
+    eventually(|| {
+        rack.ask("why n2")["tagged_at"] == json!(["N1"]) && rack.ask("why s1")["tagged_at"] == json!(["BS"])
+    });
+}

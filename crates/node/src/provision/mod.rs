@@ -11,7 +11,7 @@ use crate::error::InFile;
 use crate::folder::{Files, Folder, Keyring, LINKS_FILE, Links, SLICE_FILE};
 use crate::operator::{ROSTER_FILE, Roster};
 use crate::private_file::read_limited;
-use larkspur_grid::{CellKind, Grid, Key, Neighbour, Side, Slice};
+use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_mesh::Secret;
 use rayon::prelude::*;
 use std::fs::{DirBuilder, File};
@@ -105,7 +105,11 @@ impl Writer<'_> {
         let is_running =
             self.roster.as_ref().map_or_else(|| path.exists(), |roster| roster.find(id).is_some());
         if !is_running {
-            let urgency = if shares_a_new_part(folder) { Urgency::NewPart } else { Urgency::Membership };
+            let urgency = if self.shares_a_section_with_new_ones_alone(&folder.slice) {
+                Urgency::NewPart
+            } else {
+                Urgency::Membership
+            };
             return Some(Change { urgency, action: Action::Start, driver: false });
         }
         if is_current(&folder.files(), &path) {
@@ -156,25 +160,36 @@ impl Writer<'_> {
         folder
     }
 
-    /// No controller remembers what guarded such a section. It stays listed, since the field may not have the change yet.
+    /// Each stays listed, since the field may not have the change yet.
     fn new_parts(&self, switch: usize, slice: &Slice) -> Vec<String> {
-        let Some(roster) = &self.roster else { return Vec::new() };
-        let was_listed = |switch: usize, section: &String| {
-            self.earlier[switch].as_ref().is_some_and(|links| links.new_parts.contains(section))
-        };
+        let cuts_a_line = self.is_new(&slice.edge().id) && slice.edge().normal == Position::Closed;
         let mut parts = Vec::new();
         for side in Side::BOTH {
             let section = &slice.domain.cells[usize::from(slice.edge().ends[side])];
-            let others = slice.neighbours.iter().filter(|neighbour| neighbour.shares[side]);
-            let mut members = others.map(|neighbour| self.index(&neighbour.id)).chain([switch]);
-            let is_new = |member: usize| {
-                roster.find(&self.grid.switches()[member].id).is_none() || was_listed(member, &section.id)
-            };
-            if matches!(section.kind, CellKind::Section { .. }) && members.all(is_new) {
+            let was_listed =
+                self.earlier[switch].as_ref().is_some_and(|links| links.new_parts.contains(&section.id));
+            let is_part = was_listed || cuts_a_line || self.has_only_new_members(slice, side);
+            if is_part && matches!(section.kind, CellKind::Section { .. }) {
                 parts.push(section.id.clone());
             }
         }
         parts
+    }
+
+    /// It joins a fleet that has been provisioned before.
+    fn is_new(&self, id: &str) -> bool {
+        self.roster.as_ref().is_some_and(|roster| roster.find(id).is_none())
+    }
+
+    fn has_only_new_members(&self, slice: &Slice, side: Side) -> bool {
+        let mut others = slice.neighbours.iter().filter(|neighbour| neighbour.shares[side]);
+        self.is_new(&slice.edge().id) && others.all(|neighbour| self.is_new(&neighbour.id))
+    }
+
+    /// With other new switches it could feed a section before any old one has told of a tag.
+    fn shares_a_section_with_new_ones_alone(&self, slice: &Slice) -> bool {
+        let is_shared = |side: Side| slice.neighbours.iter().any(|neighbour| neighbour.shares[side]);
+        Side::BOTH.into_iter().any(|side| is_shared(side) && self.has_only_new_members(slice, side))
     }
 
     fn earlier_secret(&self, switch: usize, neighbour: &str) -> Option<Secret> {
@@ -184,15 +199,6 @@ impl Writer<'_> {
     fn index(&self, id: &str) -> usize {
         self.grid.switch_index(id).expect("a neighbour is a switch of the grid")
     }
-}
-
-/// With other new switches it could feed that part before any old one has told of a tag.
-fn shares_a_new_part(folder: &Folder) -> bool {
-    let sections = folder.contact().sections;
-    Side::BOTH.into_iter().any(|side| {
-        folder.links.new_parts.contains(&sections[side])
-            && folder.slice.neighbours.iter().any(|neighbour| neighbour.shares[side])
-    })
 }
 
 fn is_current(files: &Files, folder: &Path) -> bool {

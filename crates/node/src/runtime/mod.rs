@@ -111,7 +111,10 @@ impl<P: Protocol> Node<P> {
         socket.wake_for(disk.descriptor())?;
         let (reading, boundaries) = (await_gear(&mut port, &mut socket, key)?, Boundaries::of(&slice));
         if let Some(noted) = disk.guards.newest() {
-            for loss in boundaries.losses(noted, &reading, reading.sides.map(P::has_tag), port.watermark()) {
+            let mut losses = boundaries.left_by_neighbours(noted, &slice);
+            let own = boundaries.losses(noted, &reading, reading.sides.map(P::has_tag), port.watermark());
+            losses.retain(|loss| !own.contains(loss));
+            for loss in losses.into_iter().chain(own) {
                 reporter.warn(loss.warning(&slice));
                 loss.commands::<P>(&reading)
                     .into_iter()
@@ -133,8 +136,8 @@ impl<P: Protocol> Node<P> {
         keeper.restorer.caught_up_to =
             if reading.automation == Automation::Unset { 0 } else { boot.watermark };
         keeper.restorer.is_new_part = sections.map(|key| links.new_parts.iter().any(|id| Key::of(id) == key));
+        keeper.restorer.is_inherited = boundaries.inherited(disk.guards.newest());
         if let Some(noted) = disk.guards.newest() {
-            keeper.restorer.is_inherited = boundaries.inherited(noted);
             keeper.resume(&noted);
         }
         Ok(Self {

@@ -8,7 +8,7 @@ use super::keeper::Keeper;
 use crate::Error;
 use crate::codec::{digest, encode_onto};
 use crate::events::Report;
-use crate::log::{Deposit, Guards, Latched, SideGuards};
+use crate::log::{Deposit, Guards, Kept, Latched, SideGuards};
 use larkspur_grid::{CellKind, Key, Position, Side, Slice};
 use larkspur_mesh::{Automation, Command, Contacts, Protocol, Reading};
 
@@ -48,9 +48,9 @@ impl Boundaries {
         noted?.sides.into_iter().find(|old| Some(old.boundary) == self.digests[side])
     }
 
-    /// For each side, whether a tag there is from before its boundary changed.
-    pub fn inherited(self, noted: Guards) -> [bool; 2] {
-        Side::BOTH.map(|side| self.noted(side, Some(noted)).is_none_or(|old| old.is_inherited))
+    /// For each side, whether a tag there may be from before its boundary changed. Release 0.4.0 left no note.
+    pub fn inherited(self, noted: Option<Guards>) -> [bool; 2] {
+        Side::BOTH.map(|side| self.noted(side, noted).is_none_or(|old| old.is_inherited))
     }
 
     /// What to note now, with no watermark. A section keeps its `last` note while the protocol can't tell.
@@ -78,6 +78,19 @@ impl Boundaries {
             },
             kept_orders: keeper.kept_orders(),
         }
+    }
+
+    /// A neighbour that had a tag or a hold has left the grid, or has a new id. Its latches are gone with it.
+    pub fn left_by_neighbours(self, noted: Guards, slice: &Slice) -> Vec<Loss> {
+        let has_left = |kept: &Kept| {
+            let Latched { tags, is_held, .. } = kept.deposit.latched;
+            (is_held || tags != [None; 2])
+                && slice.neighbours.iter().all(|neighbour| neighbour.key != kept.owner)
+        };
+        let has_changed =
+            |&side: &Side| self.digests[side].is_some() && self.noted(side, Some(noted)).is_none();
+        let changed = Side::BOTH.into_iter().filter(has_changed).map(Loss::Boundary);
+        if noted.kept.iter().flatten().any(has_left) { changed.collect() } else { Vec::new() }
     }
 
     /// All but `noted` is what the switchgear holds now.

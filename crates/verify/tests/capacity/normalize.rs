@@ -233,7 +233,7 @@ fn crossed_feeders_let_go_of_nothing_while_one_of_them_is_held() {
 fn several_dark_sections_that_fit_only_once_the_tie_has_let_go_come_back_with_its_island() {
     let mut grid = grid(
         "North",
-        "a1 500 load_kvar=150; p0 500 load_kvar=150; p1 500 load_kvar=150; p2 500 load_kvar=150; q1 1000 load_kvar=300",
+        "a1 500 load_kvar=150; p0 1000 load_kvar=300; p1 500 load_kvar=150; p2 500 load_kvar=150; q1 1000 load_kvar=300",
         "BA North a1 6000 r_ohm=1 x_ohm=2; P0 a1 p0 r_ohm=0.1 x_ohm=0.2; P1 p0 p1 r_ohm=0.1 x_ohm=0.2;
          P2 p1 p2 r_ohm=0.2 x_ohm=0.4; Q1 a1 q1 r_ohm=1 x_ohm=2; T q1 p2 r_ohm=1 x_ohm=2",
     );

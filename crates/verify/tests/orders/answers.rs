@@ -37,3 +37,10 @@ fn an_order_whose_time_runs_out_for_no_known_cause_does_not_say_that_a_controlle
     assert_eq!(story.answers.len(), 1);
     assert!(story.has_said("had not all answered") && !story.has_said("does not answer"), "{story:?}");
 }
+
+#[test]
+fn a_tag_that_was_held_up_for_a_dead_member_is_answered_within_5_s_of_its_asking() {
+    let story = run(&line(3), r#"0 kill A3; 3000 tag a2 {"age_ms":1500}"#);
+    assert_eq!(story.answers, ["A2 tag: unreachable"]);
+    assert!(story.answered_at[0] <= 6500.0, "{story:?}");
+}

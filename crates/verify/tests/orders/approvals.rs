@@ -85,3 +85,18 @@ fn an_approval_covers_no_later_outage_on_a_side_whose_voltage_sensor_has_failed(
     let story = run(&line(3), &format!("{start}; 2000 fault a1; 6000 approve A1; 12000 fault a2"));
     assert_eq!(story.moves_from(0.0), ["A2 open", "T closed"]);
 }
+
+#[test]
+fn a_tag_or_a_hold_that_is_lifted_just_after_an_approval_needs_a_new_one() {
+    // T is next to a6, and several hops from a3.
+    for (set, lift) in [("tag a6", "untag a6"), ("tag a3", "untag a3"), ("open T", "release T")] {
+        let start = format!("0 advise_only A1; 1000 fault a1; 4000 {set}; 8000 approve A1");
+        let lift = format!(r#"8000 {lift} {{"after_ms":20,"on":{{"ev":"served","by":"A1"}}}}"#);
+        let story = run(&line(6), &format!("{start}; {lift}"));
+        let unlifted = run(&line(6), &start);
+        assert!(
+            story.moves_from(0.0).iter().all(|moved| unlifted.moves_from(0.0).contains(moved)),
+            "{story:?}"
+        );
+    }
+}

@@ -49,6 +49,7 @@ struct Story {
     moves: Vec<(f64, String)>,
     /// As "A2 open: done" or "A2 close: no_capacity".
     answers: Vec<String>,
+    answered_at: Vec<f64>,
     /// The sentences of every refusal.
     sentences: Vec<String>,
     /// Each entry in an operations log, by its time and its switch.
@@ -106,6 +107,7 @@ fn run(grid: &Value, events: &str) -> Story {
             }
             _ => {}
         }
+        story.answered_at.resize(story.answers.len(), record.t);
     }
     story
 }

@@ -108,7 +108,7 @@ impl<P: Protocol> Keeper<P> {
         }
         let before = neighbour.kept.map_or(Latched::default(), |kept| kept.deposit.latched);
         for tag in rider.deposit.iter().flat_map(|deposit| deposit.latched.tags).flatten() {
-            if tag.is_inherited && !before.tags.contains(&Some(tag)) {
+            if tag.is_inherited && before.tags.iter().flatten().all(|old| old.section != tag.section) {
                 self.restorer.inherit_from(tag.section);
             }
         }

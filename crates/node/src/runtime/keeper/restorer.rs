@@ -11,7 +11,7 @@ pub struct Restorer {
     pub caught_up_to: u64,
     /// For each side: the tag there was hung because a section's boundary changed.
     pub is_inherited: [bool; 2],
-    /// For each side: the section there was made with only new switches round it.
+    /// For each side: the section there may be part of the same old line as the other.
     pub is_new_part: [bool; 2],
     /// For the driver to warn of.
     pub found_lacking: Vec<Loss>,
