@@ -8,4 +8,5 @@
 
 **Tests.** `a_close_after_a_command_that_came_to_nothing_is_not_the_orders` in `node/src/log/moves.rs`.
 
-**Cost.** A very slow motor's own close is logged as `other`, since the two look the same.
+**The other side.** A slow motor's own close was then logged as `other`, which a tester of the orders found. The two look the same, so the log now says that: `overdue`, with the
+order and its giver. `a_close_that_lands_overdue_is_logged_as_that_with_its_order` took over that half of the first test.

@@ -11,4 +11,4 @@ the untag came. An approval's wave also carries its age, and covers no outage th
 **Tests.** `a_tag_or_a_hold_that_is_lifted_after_an_approval_needs_a_new_one`, `a_delayed_approval_covers_no_later_outage`.
 
 **Cost.** Any lift on the feeder asks for a new approval, even one that changes no plan. A lift within a second after the
-approval is still covered. An approval that is older than the outage is done, and moves nothing.
+approval was [still covered](lift-just-after-an-approval.md). An approval that is older than the outage is done, and moves nothing.

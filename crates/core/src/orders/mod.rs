@@ -196,6 +196,10 @@ impl Orders {
         for (place, pending) in before_open.enumerate().filter(|(_, pending)| pending.order == Order::Close) {
             let is_new = pending.is_new;
             pending.travel = match (pending.travel, ended, stance) {
+                // It stands closed only until an open that is overdue lands.
+                (Travel::NotBegun | Travel::Needless, ..) if at.reading.overdue == Some(Position::Open) => {
+                    Travel::NotBegun
+                }
                 // It waited in a frozen controller, and may be older than that close or newer.
                 (_, Some(Ok(())), Stance::Open) if is_new => Travel::Failed(Why::CloseUnlogged),
                 // A close that waits is met by any move that lands, even if a fault undoes that before its turn.

@@ -84,8 +84,9 @@ impl Boundaries {
     pub fn left_by_neighbours(self, noted: Guards, slice: &Slice) -> Vec<Loss> {
         let has_left = |kept: &Kept| {
             let Latched { tags, is_held, .. } = kept.deposit.latched;
-            (is_held || tags != [None; 2])
-                && slice.neighbours.iter().all(|neighbour| neighbour.key != kept.owner)
+            let is_in_domain = slice.domain.edges.iter().any(|edge| edge.key == kept.owner);
+            let is_neighbour = slice.neighbours.iter().any(|neighbour| neighbour.key == kept.owner);
+            (is_held || tags != [None; 2]) && !is_in_domain && !is_neighbour
         };
         let has_changed =
             |&side: &Side| self.digests[side].is_some() && self.noted(side, Some(noted)).is_none();

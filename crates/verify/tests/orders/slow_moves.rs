@@ -58,3 +58,13 @@ fn nothing_hunts_for_a_supply_below_a_breaker_whose_close_is_overdue() {
     let story = run(&grid, r#"0 sluggish A1 {"delay_ms":9000}; 1000 fault a3"#);
     assert_eq!(story.moves_from(2000.0), ["A1 closed"]);
 }
+
+#[test]
+fn a_close_that_waits_behind_an_overdue_open_is_not_done_for_finding_the_switch_closed() {
+    let slow = r#"100 sluggish A2 {"delay_ms":5000,"for_ms":3000}; 500 open A2"#;
+    for hindrance in [r#"2100 kill A2 {"for_ms":300}"#, "100 kill A3; 3000 tag a2"] {
+        let story = run(&line(3), &format!("{slow}; {hindrance}; 4900 close A2"));
+        let is_done = story.answers.contains(&"A2 close: done".into());
+        assert_eq!(is_done, story.moves_from(0.0).contains(&"A2 closed"), "{story:?}");
+    }
+}
