@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Remembered {
     Nothing,
-    /// A tie's may be that of its other feeder.
+    /// A tie's may be that of its other feeder, if it has not heard this one's since it started.
     ByTie(Automation),
     OnFeeder(Automation),
 }
@@ -29,6 +29,19 @@ impl Remembered {
     }
 }
 
+/// For each side, the last setting that was handed down from there. A tie's latch has only the stricter of two.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct LastWords([Option<Automation>; 2]);
+
+impl LastWords {
+    pub fn listen(&mut self, at: &Situation) {
+        for side in Side::BOTH {
+            let word = normal_feeder(at, side).and_then(|feeder| word_from(at, side, feeder));
+            self.0[side] = word.or(self.0[side]);
+        }
+    }
+}
+
 pub fn own(at: &Situation) -> Option<Automation> {
     Some(at.reading.automation).filter(|&setting| setting != Automation::Unset)
 }
@@ -39,14 +52,14 @@ pub fn handed_down(at: &Situation, side: Side) -> Option<Automation> {
 }
 
 /// For the feeder of the section on this side, while that has no setting. None until all below have answered.
-pub fn remembered(at: &Situation, side: Side) -> Option<Remembered> {
+pub fn remembered(at: &Situation, side: Side, last_words: LastWords) -> Option<Remembered> {
     let feeder = normal_feeder(at, side)?;
     if at.section(side).members[feeder].incarnation.is_none() || word_from(at, side, feeder).is_some() {
         return None;
     }
     match (own(at), at.lock.site().normal_feed()) {
         (Some(setting), Some(_)) => Some(Remembered::OnFeeder(setting)),
-        (Some(setting), None) => Some(Remembered::ByTie(setting)),
+        (Some(setting), None) => Some(Remembered::ByTie(last_words.0[side].unwrap_or(setting))),
         (None, _) => remembered_below(at),
     }
 }

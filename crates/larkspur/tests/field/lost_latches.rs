@@ -351,3 +351,14 @@ fn the_hold_of_a_tie_that_leaves_the_grid_or_gets_a_new_id_becomes_tags() {
         rack.ask("why n2")["tagged_at"] == json!(["N1"]) && rack.ask("why s1")["tagged_at"] == json!(["BS"])
     });
 }
+
+#[test]
+fn a_new_breaker_with_only_a_tie_below_it_does_not_take_the_other_feeders_setting() {
+    let mut rack = Rack::up();
+    assert_eq!([rack.order("automation on BS"), rack.order("automation advise BN")], ["done"; 2]);
+    replace_computers(&mut rack, &["BS"]);
+    eventually(|| {
+        rack.ask("switch BS")["automation_off"] == false || rack.ask("switch BS")["advise_only"] == true
+    });
+    assert_eq!(rack.ask("switch BS")["advise_only"], false);
+}
