@@ -222,6 +222,7 @@ impl Voltages {
         let (members, heard_live) = (&section.members, section.members.heard_live() == Some(true));
         let has_just_failed = sensed.voltage_failed
             || missed_a_shot
+            || (raw.contacts == Contacts::At(Position::Closed) && sensed.record.flowing)
             || (raw.contacts == Contacts::At(Position::Closed) && other.live && !other.voltage_failed);
         let stored = Memo::read(sensed).at(sensed.changes);
         let is_first = members.own().number == 0;
