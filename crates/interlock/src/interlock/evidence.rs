@@ -19,6 +19,7 @@ impl Interlock {
             fault::carried_fault(reading, self.sections.each_ref().map(|section| &section.members));
         for side in Side::BOTH {
             self.repeat_verdict(side, reading, out);
+            self.forget_hearsay(side, reading);
             self.keep_verdict_s_permit(side, reading);
             self.weigh_record(side, reading, out);
         }
@@ -101,6 +102,16 @@ impl Interlock {
         if stands && section.members.own().number == 0 && stored.changes == section.changes() {
             self.located[side] = Some(stored.changes);
             out.push(Output::Located(side));
+        }
+    }
+
+    /// At its start it can't tell whether its sensor has died and missed a live spell. So it keeps no permit that it
+    /// only heard of: whoever earned that will say so again.
+    fn forget_hearsay(&mut self, side: Side, reading: &Reading) {
+        let section = &mut self.sections[side];
+        let is_first_hand = reading.interruption.is_some_and(|it| it.counts[side] == section.changes());
+        if section.members.own().number == 0 && !section.live && !is_first_hand && !section.memo.located {
+            section.memo.permits = 0;
         }
     }
 
