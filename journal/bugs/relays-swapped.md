@@ -10,3 +10,6 @@
 script has no such point, and still fails.
 
 **Test.** `another_switch_s_relay_is_refused` in `end_to_end.py`.
+
+**Why an option.** The swap is made at commissioning, so a driver that remembered the first relay it met would remember the wrong one. Only a person can say which relay is whose,
+and a map that has the point doesn't start without it. A test move would tell too, but would drop load.

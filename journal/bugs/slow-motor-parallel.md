@@ -30,3 +30,11 @@ My first guess was the record's dark bits, and changed nothing. The planner now 
 
 **Cost.** A tie that takes a close and never moves keeps its island from every other tie until a person comes. Port 3; store format 2. The checker excuses
 deadlines in the whole domain of a sluggish move, which is wider than its island and its room.
+
+## Why a close may be sent twice, and why `end-move` is needed
+
+After an unanswered close, two worlds show the same points: the relay never had it; or it had, and its motor is slow. Freeing the island joins two sources in the second. Waiting leaves it dark
+for good in the first. Sending it again is right in both, and still moves the switch once. So "none goes twice" can't be kept together with One source and Restore, and it is the one whose
+breach harms nothing. It is sent only while no point, counter, hold or tag has changed, so it can undo nobody's opening.
+
+A jam and a slow motor look alike too, so only a person can end a close that never lands. Where the map has no handle, there has to be some way for them to say so.

@@ -20,6 +20,9 @@ const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(1500);
 /// A relay that goes unwatched for longer may have been down, and one that is down counts nothing.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 
+/// A relay may keep its count of shots for this long after a reclose has held.
+const LONGEST_RESET_TIME: Duration = Duration::from_secs(180);
+
 /// One poll, and when its first request was sent and its last answered.
 #[derive(Clone, Copy, Debug)]
 pub struct Look {
@@ -56,8 +59,8 @@ pub struct Watch {
     timing: Timing,
     /// Since when the contacts have been travelling, or since the relay was last told to move them.
     travel_since: Option<Time>,
-    /// The count of openings when the relay was last seen out of its reclosing cycle.
-    openings_before_cycle: Option<u16>,
+    /// The count of openings when the relay last had all its shots, and when it last opened since.
+    openings_at_reset: Option<(u16, Time)>,
     /// The poll whose load is shown.
     load: Polled,
     /// Since when it has measured a load.
@@ -106,7 +109,7 @@ impl Watch {
             masked_until: Time(0),
             timing,
             travel_since: None,
-            openings_before_cycle: None,
+            openings_at_reset: None,
             load: look.polled,
             loaded_since: None,
         }
@@ -230,12 +233,7 @@ impl Watch {
         (self.event, self.agreed) = (None, sample);
         latches.saw_current |= event.saw_indicator || sample.newly_lit(&before.last).is_some();
         let is_counted = latches.observe(sample, gap.is_none_or(|gap| gap.is_counted));
-        let in_cycle = self.openings_before_cycle.map(|then| sample.counters.openings.wrapping_sub(then));
-        let has_shots_left = (event.saw_reclosing || before.last.reclosing)
-            && in_cycle.is_some_and(|openings| usize::from(openings) <= self.timing.recloses);
-        if !sample.reclosing {
-            self.openings_before_cycle = Some(sample.counters.openings);
-        }
+        let has_shots_left = gap.is_none() && self.has_shots_left(event, &before.last);
         let has_opened = sample.counters.openings != before.last.counters.openings && !before.is_new();
         // A lockout that came too soon, or that nobody watched, may be a person's trip in a dead time.
         if self.timing.recloses > 0 && has_opened && (has_shots_left || gap.is_some()) {
@@ -274,6 +272,22 @@ impl Watch {
             return Err("its counters contradict its voltages, or have been reset");
         }
         Ok(())
+    }
+
+    /// Whether the relay has been in its cycle, and can't have used all the grid's dead times.
+    fn has_shots_left(&mut self, event: Event, before: &Sample) -> bool {
+        let (openings, now) = (self.look.polled.sample.counters.openings, self.look.ended);
+        let opened = openings.wrapping_sub(before.counters.openings);
+        let is_reset = |at: Time| now > at + LONGEST_RESET_TIME;
+        if !before.reclosing && self.openings_at_reset.is_none_or(|(_, at)| is_reset(at)) {
+            self.openings_at_reset = (opened > 0).then_some((before.counters.openings, now));
+        }
+        let Some((then, opened_at)) = &mut self.openings_at_reset else { return false };
+        if opened > 0 {
+            *opened_at = now;
+        }
+        let is_too_few = usize::from(openings.wrapping_sub(*then)) <= self.timing.recloses;
+        (event.saw_reclosing && opened == 1) || (is_too_few && (event.saw_reclosing || before.reclosing))
     }
 
     /// A voltage or its counter that shows after its own current looks like a later live spell, and so ages the record.

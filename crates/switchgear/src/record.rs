@@ -42,7 +42,8 @@ pub struct FaultRecord {
     pub quiet_ms: Option<u16>,
     /// How long its last live spell was, at least. It is 0 only if none has been watched since a reset or a gap.
     pub live_ms: u16,
-    /// How many separate currents its last live spell had, since it last had no record.
+    /// How many separate currents its last live spell had, since it last had no record. If they went in, only those that
+    /// lasted too long for the polls on their way out to miss.
     #[serde(default)]
     pub pickups: u8,
     /// The relay is picked up now.

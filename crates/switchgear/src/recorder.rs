@@ -10,6 +10,8 @@ use std::time::Duration;
 /// How often a driver polls, and how often while [`Recorder::is_timing`].
 pub const POLL_EVERY: Duration = Duration::from_millis(20);
 pub const TIMING_POLL_EVERY: Duration = Duration::from_millis(5);
+/// Polls that are further apart than this are slow.
+const LONGEST_GAP: Duration = Duration::from_millis(40);
 /// Protection trips for no current that is shorter.
 pub const SHORTEST_SHOT: Duration = Duration::from_millis(65);
 /// Protection ends a fault current within this.
@@ -77,7 +79,15 @@ struct Tracks {
     quiet_at: Option<Duration>,
     quiet_ms: Option<u16>,
     live_ms: u16,
-    pickups: u8,
+    pickups: Pickups,
+}
+
+/// The separate currents of a live spell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Pickups {
+    all: u8,
+    /// Those that no other relay's polls can have missed.
+    long: u8,
 }
 
 /// One current, and the polls that date its end.
@@ -100,7 +110,7 @@ impl Recorder {
             missed_out_of: record.missed_out_of.map(track),
             quiet_ms: record.quiet_ms,
             live_ms: record.live_ms,
-            pickups: record.pickups,
+            pickups: Pickups { all: record.pickups, long: record.pickups },
             is_reset: record.is_reset,
             ..Tracks::default()
         };
@@ -127,7 +137,10 @@ impl Recorder {
                 tracks.quiet_at = tracks.live_since.is_some_and(is_settled).then_some(last_at);
                 (tracks.picked_up_at, tracks.quiet_ms) = (now, None);
                 let is_same_spell = tracks.active_at.is_some_and(|at| now <= at + skew);
-                tracks.pickups = if is_same_spell { (tracks.pickups + 1).min(MOST_PICKUPS) } else { 1 };
+                if !is_same_spell {
+                    tracks.pickups = Pickups::default();
+                }
+                tracks.pickups.all = tracks.pickups.all.saturating_add(1);
             }
             tracks.follow_current([last_at, now], self.lags, &poll, side);
             tracks.end_disproved(now, skew);
@@ -140,7 +153,7 @@ impl Recorder {
         *self = Recorder::new(self.lags, self.sides.map(|tracks| tracks.record()));
         for side in Side::BOTH.into_iter().filter(|&side| !stayed_dark[side]) {
             let tracks = &mut self.sides[side];
-            (tracks.live_ms, tracks.pickups) = (0, 0);
+            (tracks.live_ms, tracks.pickups) = (0, Pickups::default());
             let seen = tracks.seen.take().map(|(flag, _)| flag);
             let into = lit[side] || seen == Some(Flag::Into) || tracks.missed_into.is_some();
             let out_of = lit[side.other()] || seen == Some(Flag::OutOf) || tracks.missed_out_of.is_some();
@@ -158,7 +171,7 @@ impl Recorder {
             missed_out_of: None,
             is_reset: true,
             live_ms: 0,
-            pickups: 0,
+            pickups: Pickups::default(),
             quiet_at: None,
             quiet_ms: None,
             ..self.sides[side]
@@ -234,7 +247,7 @@ impl Tracks {
             (self.quiet_ms, self.live_ms) = (None, u16::from(!is_live));
         }
         if spells > 0 || (is_live && !was_live) {
-            self.pickups = 0;
+            self.pickups = Pickups::default();
         }
         for (_, track) in self.each() {
             track.age.spells = track.age.spells.saturating_add(spells.try_into().unwrap_or(u8::MAX));
@@ -259,7 +272,10 @@ impl Tracks {
         let flag = |towards: Side| if towards == side { Flag::Into } else { Flag::OutOf };
         let indicator_due = Some(now + lags.indicator + lags.skew + POLL_EVERY);
         if poll.pickup {
-            let shown_for = now.saturating_sub(self.picked_up_at + lags.skew);
+            let shown_for = now.saturating_sub(self.picked_up_at);
+            if shown_for >= LONGEST_GAP && last_at < self.picked_up_at + LONGEST_GAP {
+                self.pickups.long = self.pickups.long.saturating_add(1);
+            }
             self.undirected = Some(flowing.lasting(Length::AtLeast, shown_for));
             (self.active_at, self.indicator_due) = (Some(now), indicator_due);
         }
@@ -267,11 +283,11 @@ impl Tracks {
             let is_news = self.indicator_due.take().is_none_or(|due| due < last_at);
             let unseen = match lags.indicator {
                 Duration::ZERO => between_polls,
-                _ => between_polls.lasting(Length::AtMost, gap.max(POLL_EVERY) + lags.skew),
+                _ => between_polls.lasting(Length::AtMost, gap.max(POLL_EVERY)),
             };
             match self.undirected.take() {
                 Some(pickup) => self.seen = Some((flag(towards), pickup)),
-                None if is_news => self.note_unseen(flag(towards), unseen, poll.blind),
+                None if is_news => self.note_unseen(flag(towards), unseen, poll.blind || gap > LONGEST_GAP),
                 None => {}
             }
         }
@@ -293,7 +309,7 @@ impl Tracks {
         let has_dated = self.seen.is_some_and(|(_, track)| track.age.is_dated());
         match flag {
             _ if unseen.age.is_dated() || !(was_blind || has_dated) => self.seen = Some((flag, unseen)),
-            // A blind sensor may have hidden any length of it. It still accuses one side, but clears nothing.
+            // A blind sensor or a slow poll may have hidden any length of it. It still accuses one side, but clears nothing.
             Flag::Into if !has_dated => {
                 self.seen = Some((flag, unseen.lasting(Length::AtMost, Duration::MAX)))
             }
@@ -312,7 +328,7 @@ impl Tracks {
         self.missed_into.take_if(|track| is_over(Flag::Into, track));
         self.missed_out_of.take_if(|track| is_over(Flag::OutOf, track));
         if self.seen.is_none() && self.undirected.is_none() {
-            self.pickups = 0;
+            self.pickups = Pickups::default();
         }
         self.is_reset &= now < live_since + PROVED_AFTER;
     }
@@ -322,13 +338,15 @@ impl Tracks {
             let ages = missed.into_iter().chain(self.undirected).map(|track| track.age);
             ages.min_by_key(|age| age.rank()).map(|age| Age { length: Length::default(), ..age })
         };
+        let is_into = matches!(self.seen, Some((Flag::Into, _)));
+        let pickups = if is_into { self.pickups.long } else { self.pickups.all };
         FaultRecord {
             seen: self.seen.map(|(flag, track)| (flag, track.age)),
             missed_into: newest(self.missed_into),
             missed_out_of: newest(self.missed_out_of),
             quiet_ms: self.quiet_ms.filter(|_| self.seen.is_some()),
             live_ms: self.live_ms,
-            pickups: self.pickups,
+            pickups: pickups.min(MOST_PICKUPS),
             flowing: false,
             is_reset: self.is_reset,
         }

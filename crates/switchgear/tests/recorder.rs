@@ -138,19 +138,20 @@ fn a_failed_sensor_may_have_missed_a_current_in_a_live_spell_that_no_poll_saw() 
 }
 
 /// The record of a switch with a slow indicator, which lights long after the trip at 1080 ms.
-fn lit_late(pickup: Range<u64>) -> Age {
+fn lit_late(skew: Duration, pickup: Range<u64>) -> Age {
     let flag_time = Duration::from_millis(400);
     let points = Points { indicator_from: Some(1400), flag_time, ..faulted(pickup, &[(1080, 9000)]) };
-    age_into(&play(Duration::ZERO, &points, 2000))
+    age_into(&play(skew, &points, 2000))
 }
 
 #[test]
 fn a_current_that_only_a_late_indicator_showed_may_be_any_short_one_and_no_long_one() {
-    let unseen = lit_late(1001..1004);
-    let [short, long] = [1000..1004, 1000..1080].map(lit_late);
+    let unseen = lit_late(Duration::ZERO, 1001..1004);
+    let [short, long] = [1000..1004, 1000..1080].map(|pickup| lit_late(Duration::ZERO, pickup));
     assert!(!unseen.is_dated() && short.is_dated() && !short.is_fresh() && long.is_fresh());
     assert!(short.lasted_as_long_as(unseen) && unseen.lasted_as_long_as(short));
     assert!(!long.lasted_as_long_as(unseen) && !unseen.lasted_as_long_as(long));
+    assert!(!lit_late(SKEW, 1001..1004).lasted_as_long_as(lit_late(SKEW, 1000..1080)));
 }
 
 #[test]

@@ -4,14 +4,13 @@ use super::Interlock;
 use crate::fault::{self, Verdict};
 use crate::ledger::{LastVoltage, Report};
 use crate::loan;
-use crate::members::LEAP;
 use crate::memo::Memo;
 use crate::permit::{self, Evidence, fed_last, fell_together};
 use crate::request::Output;
 use crate::section::Section;
 use crate::switch::{Latch, Stance};
-use larkspur_grid::{Position, Side};
-use larkspur_switchgear::{Age, Cause, Contacts, FaultRecord, Flag, LONGEST_SHOT, Reading, SHORTEST_SHOT};
+use larkspur_grid::Side;
+use larkspur_switchgear::{Age, Cause, FaultRecord, Flag, LONGEST_SHOT, Reading, SHORTEST_SHOT};
 
 impl Interlock {
     pub(super) fn weigh_evidence(&mut self, reading: &Reading, out: &mut Vec<Output>) {
@@ -20,7 +19,6 @@ impl Interlock {
         for side in Side::BOTH {
             self.repeat_verdict(side, reading, out);
             self.forget_hearsay(side, reading);
-            self.keep_verdict_s_permit(side, reading);
             self.weigh_record(side, reading, out);
         }
         let is_tripped = |section: &Section| section.since_change.tripped;
@@ -112,20 +110,6 @@ impl Interlock {
         let is_first_hand = reading.interruption.is_some_and(|it| it.counts[side] == section.changes());
         if section.members.own().number == 0 && !section.live && !is_first_hand && !section.memo.located {
             section.memo.permits = 0;
-        }
-    }
-
-    /// A gap in watching voids a permit, since the line may have come live and been switched off. A located section
-    /// can't have, if the switch that fed it has stood open: one that opened unwatched would be held.
-    fn keep_verdict_s_permit(&mut self, side: Side, reading: &Reading) {
-        let (section, sensed) = (&mut self.sections[side], reading.sides[side]);
-        let stored = Memo::decode(sensed.memo);
-        let has_only_leapt =
-            sensed.changes.wrapping_sub(stored.changes).is_multiple_of(LEAP) && !sensed.voltage_failed;
-        let has_stood_open = reading.contacts == Contacts::At(Position::Open) && reading.hold.is_none();
-        let is_faulted = stored.located && sensed.record.seen(Flag::Into).is_some();
-        if has_only_leapt && has_stood_open && is_faulted && stored.has_permit(stored.changes) {
-            section.memo.permit(sensed.changes);
         }
     }
 

@@ -389,20 +389,16 @@ fn no_switch_closes_from_a_supply_that_is_drawing_fault_current() {
 }
 
 #[test]
-fn a_located_section_keeps_its_permit_through_a_gap_only_behind_a_switch_that_has_stood_open() {
-    for is_open in [true, false] {
-        let mut bench = Bench::new(line());
-        bench.fault("a2");
-        bench.settle();
-        if is_open {
-            bench.ask(A1, Request::Open);
-        }
-        for by in [BA, A1, A2] {
-            bench.jump_counts(by, 1 << 16);
-            bench.late.push((by, Reading { interruption: None, ..bench.reading(by) }));
-            bench.restart(by);
-        }
-        bench.settle();
-        assert_eq!(bench.locks[A1].sections()[B].has_permit(), is_open);
+fn a_located_section_keeps_no_permit_through_a_gap_in_which_it_may_have_been_fed_from_its_other_end() {
+    let mut bench = Bench::new(line());
+    bench.fault("a2");
+    bench.settle();
+    bench.ask(A1, Request::Open);
+    for by in [BA, A1, A2] {
+        bench.jump_counts(by, 1 << 16);
+        bench.late.push((by, Reading { interruption: None, ..bench.reading(by) }));
+        bench.restart(by);
     }
+    bench.settle();
+    assert!(!bench.locks[A1].sections()[B].has_permit());
 }

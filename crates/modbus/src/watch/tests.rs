@@ -521,3 +521,24 @@ fn an_upgrade_s_gap_keeps_both_flags_of_a_dark_switch_and_a_later_gap_only_the_o
         assert_eq!(are_seen, [out_of, true]);
     }
 }
+
+#[test]
+fn shots_that_an_earlier_fault_used_count_until_the_relay_must_have_reset() {
+    for (at, is_early) in [(5000, false), (200_000, true)] {
+        let first = [(1500, Reclose), (at, Current(true)), (at + 80, Trip { recloses: true })];
+        let last = [(at + 1000, Reclose), (at + 1000, Current(true)), (at + 1080, LOCKOUT)];
+        let mut bench = Bench::new(&[&FIRST_TRIP[..], &first, &last].concat());
+        let between = bench.history.iter_mut().filter(|(ms, _)| (1500..at + 80).contains(ms));
+        between.for_each(|(_, sample)| sample.reclosing = false);
+        bench.run_until(900);
+        bench.watch.as_mut().unwrap().timing.recloses = 2;
+        assert_eq!(is_held(&bench.run_until(at + 2000)), is_early);
+    }
+}
+
+#[test]
+fn a_flicker_that_another_relay_may_have_missed_counts_only_on_the_way_out() {
+    let flicker = [(995, Current(true)), (1005, Current(false))];
+    let steps = [flicker, [(1150, Current(true)), (1230, Supply(false))]].concat();
+    assert_eq!(Bench::new(&steps).run_until(2000).sides.map(|side| side.record.pickups), [2, 1]);
+}
