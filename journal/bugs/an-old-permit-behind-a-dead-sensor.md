@@ -6,7 +6,7 @@ The other members restart. The controller comes back with its count unmoved, tak
 **Fix, in part.** A controller that starts keeps only permits for an outage that its own switch has latched. Any other it had only heard of, and whoever earned it says so again.
 That ends the case for a switch that stood open all along, such as a tie.
 
-**Left.** The switch that began the old outage earns the permit again from its own latch. Two worlds give it the same readings and messages: nothing happened while it was down, and its
+**Left.** A switch that latched the old outage earns the permit again from its own latch. Two worlds give it the same readings and messages: nothing happened while it was down, and its
 neighbours restarted before they had heard of the permit; or the above. Refusing in both would lose every restoration whose controllers restart together at the trip. Members would have to
 store each other's counts, for which the memo has no room.
 

@@ -43,7 +43,7 @@ pub struct FaultRecord {
     /// How long its last live spell was, at least. It is 0 only if none has been watched since a reset or a gap.
     pub live_ms: u16,
     /// How many separate currents its last live spell had, since it last had no record. If they went in, only those that
-    /// lasted too long for the polls on their way out to miss.
+    /// may have lasted a whole shot: the polls on its way out can miss a flicker.
     #[serde(default)]
     pub pickups: u8,
     /// The relay is picked up now.

@@ -86,8 +86,10 @@ struct Tracks {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Pickups {
     all: u8,
-    /// Those that no other relay's polls can have missed.
+    /// Those that may have lasted a whole shot, which no other relay's polls miss.
     long: u8,
+    /// The poll before the last one began.
+    off_at: Duration,
 }
 
 /// One current, and the polls that date its end.
@@ -110,7 +112,7 @@ impl Recorder {
             missed_out_of: record.missed_out_of.map(track),
             quiet_ms: record.quiet_ms,
             live_ms: record.live_ms,
-            pickups: Pickups { all: record.pickups, long: record.pickups },
+            pickups: Pickups { all: record.pickups, long: record.pickups, off_at: Duration::ZERO },
             is_reset: record.is_reset,
             ..Tracks::default()
         };
@@ -141,6 +143,9 @@ impl Recorder {
                     tracks.pickups = Pickups::default();
                 }
                 tracks.pickups.all = tracks.pickups.all.saturating_add(1);
+                tracks.pickups.off_at = last_at;
+            } else if last.pickup && !poll.pickup && now >= tracks.pickups.off_at + SHORTEST_SHOT {
+                tracks.pickups.long = tracks.pickups.all.min(tracks.pickups.long.saturating_add(1));
             }
             tracks.follow_current([last_at, now], self.lags, &poll, side);
             tracks.end_disproved(now, skew);
@@ -273,9 +278,6 @@ impl Tracks {
         let indicator_due = Some(now + lags.indicator + lags.skew + POLL_EVERY);
         if poll.pickup {
             let shown_for = now.saturating_sub(self.picked_up_at);
-            if shown_for >= LONGEST_GAP && last_at < self.picked_up_at + LONGEST_GAP {
-                self.pickups.long = self.pickups.long.saturating_add(1);
-            }
             self.undirected = Some(flowing.lasting(Length::AtLeast, shown_for));
             (self.active_at, self.indicator_due) = (Some(now), indicator_due);
         }
