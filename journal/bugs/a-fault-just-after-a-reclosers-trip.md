@@ -9,7 +9,8 @@ section than left it, the section is in doubt. It isn't located, since a slow re
 
 **What went wrong.** At first every pickup counted. A tester of the fixes made a 10 ms arc just before a fault, which one relay's polls caught and the next one's missed, and healthy sections
 stayed in doubt. On the way in only pickups that may have lasted a whole shot now count (`a_flicker_that_another_relay_may_have_missed_counts_only_on_the_way_out`).
-Counting those that surely had lasted 40 ms failed on a loaded machine, whose polls stall.
+The first script also failed one time in five: if a reset had wiped the second current's indicator, the driver inferred that current afresh, and lost the count
+(`a_current_whose_indicator_a_reset_wiped_is_still_counted`).
 
 **Left.** Two currents with no poll between them are one pickup: see [k2-a-current-shorter-than-a-poll](k2-a-current-shorter-than-a-poll.md).
 

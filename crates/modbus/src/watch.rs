@@ -319,11 +319,8 @@ impl Watch {
         }
     }
 
-    /// One that has only just ended. With no direction it is a doubt both ways.
     fn record_a_current(&mut self, towards: Option<Side>) {
-        let (now, poll) = (self.look.ended - Time(0), self.poll([0; 2], None));
-        self.recorder.observe(now, Poll { pickup: true, towards, ..poll });
-        self.recorder.observe(now, poll);
+        self.recorder.infer_current(self.look.ended - Time(0), self.poll([0; 2], None), towards);
     }
 
     fn time_travel(&mut self, latches: &mut Latches) {

@@ -152,6 +152,15 @@ impl Recorder {
         }
     }
 
+    /// Takes in a current that has only just ended, and that the polls may have counted but couldn't date. With no
+    /// direction it is a doubt both ways.
+    pub fn infer_current(&mut self, now: Duration, poll: Poll, towards: Option<Side>) {
+        let counted = self.sides.map(|tracks| tracks.pickups);
+        self.observe(now, Poll { pickup: true, towards, ..poll });
+        self.observe(now, poll);
+        Side::BOTH.into_iter().for_each(|side| self.sides[side].pickups = counted[side]);
+    }
+
     /// Call it before the first poll after a gap. `lit` is for each side's indicator. With `stayed_dark`, the counters
     /// prove that side to have been dark all along. Any other record can no longer be dated, so it is only a doubt.
     pub fn resume(&mut self, lit: [bool; 2], stayed_dark: [bool; 2]) {

@@ -542,3 +542,12 @@ fn a_flicker_that_another_relay_may_have_missed_counts_only_on_the_way_out() {
     let steps = [flicker, [(1150, Current(true)), (1230, Supply(false))]].concat();
     assert_eq!(Bench::new(&steps).run_until(2000).sides.map(|side| side.record.pickups), [2, 1]);
 }
+
+#[test]
+fn a_current_whose_indicator_a_reset_wiped_is_still_counted() {
+    let steps = [(1000, Current(true)), (1080, Current(false)), (1210, Current(true)), (1290, LOCKOUT)];
+    let mut bench = Bench::new(&steps);
+    bench.run_until(1205);
+    bench.reset_ms = 1215;
+    assert_eq!(bench.run_until(2000).sides[1].record.pickups, 2);
+}
