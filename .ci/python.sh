@@ -6,7 +6,7 @@ python_with() {
   venv=$target/$1-venv
   shift
   python3 -m venv "$venv"
-  "$venv/bin/pip" install -q mypy ruff "$@"
+  "$venv/bin/pip" install -q --constraint .ci/python-versions.txt mypy ruff "$@"
 }
 
 # lint_python PATH [MYPY_OPTION]...

@@ -17,11 +17,15 @@ cd crates/web/pages
 npm ci --no-audit --no-fund
 npx tsc
 npx biome ci --error-on-warnings
-printf '%s\n' "${browsers[@]}" | xargs -P "$(($(nproc) >= 8 ? 2 : 1))" -I {} env BROWSER={} node --test tests/*.test.js
+# Each file starts a browser and real controllers, whose page takes no orders once it is 1.8 s behind. So each gets four cores.
+at_once=$((($(nproc) + 3) / 4))
+for browser in "${browsers[@]}"; do printf "BROWSER=$browser node --test %s\n" tests/*.test.js; done |
+  xargs -P "$at_once" -L 1 env
 
 out=$(mktemp -d)
 trap 'rm -rf "$out"' EXIT
 ulimit -n 1024
-taskset -c 0,1 "$LARKSPUR" demo --out "$out" | tee "$out/told.txt"
+two_cores=$(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0))[:2], sep=",")')
+taskset -c "$two_cores" "$LARKSPUR" demo --out "$out" | tee "$out/told.txt"
 grep -q "closes to feeder" "$out/told.txt"
 test -s "$out/report.html"

@@ -11,8 +11,8 @@ use larkspur_grid::json::read_text;
 use larkspur_scenario::Event;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::fs;
-use std::io::ErrorKind;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -20,6 +20,8 @@ use std::time::Duration;
 
 pub(crate) const KEY_FILE: &str = "cluster.key";
 pub(crate) const ADDRESS_FILE: &str = "cluster.address";
+/// What the address file starts with once it holds a failure in place of the address.
+const FAILED: &str = "failed: ";
 const PATIENCE: Duration = Duration::from_secs(180);
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,8 @@ pub struct Desk {
     key: AccessKey,
     directory: PathBuf,
     pub page: OnceLock<String>,
+    /// Why the cluster stopped by itself.
+    pub failure: OnceLock<String>,
     /// Those who asked for the end are kept waiting for it.
     mourners: Mutex<Vec<Channel>>,
 }
@@ -55,7 +59,8 @@ impl Desk {
         let listener = TcpListener::bind(LOOPBACK).about("can't listen on loopback")?;
         let address = listener.local_addr().about("can't listen on loopback")?;
         let (key, directory) = (AccessKey::random(), directory.to_owned());
-        let desk = Desk { listener, key, directory, page: OnceLock::new(), mourners: Mutex::default() };
+        let (page, failure, mourners) = Default::default();
+        let desk = Desk { listener, key, directory, page, failure, mourners };
         desk.remove_files();
         // The address comes first and goes last, since it shows that the key is a cluster's own.
         let path = desk.directory.join(ADDRESS_FILE);
@@ -92,7 +97,16 @@ impl Desk {
 
 impl Drop for Desk {
     fn drop(&mut self) {
-        self.remove_files();
+        let Some(failure) = self.failure.get() else { return self.remove_files() };
+        // In the background nobody hears it. A full disk still lets a file's first block be written over.
+        let _ = fs::remove_file(self.directory.join(KEY_FILE));
+        let (file, text) = (
+            File::options().write(true).open(self.directory.join(ADDRESS_FILE)),
+            format!("{FAILED}{failure}\n"),
+        );
+        let _ = file.and_then(|mut file| {
+            file.write_all(text.as_bytes()).and_then(|()| file.set_len(text.len() as u64))
+        });
     }
 }
 
@@ -100,8 +114,12 @@ impl Drop for Desk {
 pub fn ask(directory: &Path, request: &Request) -> Result<Answer> {
     let name = directory.display();
     let absent = || Error(format!("no cluster is running in {name}; `larkspur cluster up` starts one"));
-    let address = read_text(&directory.join(ADDRESS_FILE)).ok().and_then(|text| text.trim().parse().ok());
-    let (address, key) = (address.ok_or_else(absent)?, AccessKey::read(&directory.join(KEY_FILE))?);
+    let text = read_text(&directory.join(ADDRESS_FILE)).unwrap_or_default();
+    if let Some(failure) = text.trim().strip_prefix(FAILED) {
+        return Err(Error(format!("no cluster is running in {name}; the last one failed: {failure}")));
+    }
+    let (address, key) =
+        (text.trim().parse().map_err(|_| absent())?, AccessKey::read(&directory.join(KEY_FILE))?);
     let subject = format!("the cluster in {name}");
     let mut channel = match Channel::connect(address, &key) {
         Err(cause) if cause.kind() == ErrorKind::ConnectionRefused => return Err(absent()),
@@ -119,4 +137,19 @@ pub fn ask(directory: &Path, request: &Request) -> Result<Answer> {
         return Err(Error(format!("{subject} has not stopped after {} s", PATIENCE.as_secs())));
     }
     Ok(Answer { page, status })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cluster_that_has_failed_says_why_until_the_next_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let complaint = || ask(folder.path(), &Request::Status).unwrap_err().0;
+        Desk::open(folder.path()).unwrap().failure.set("the disk is full".into()).unwrap();
+        assert!(complaint().ends_with("the last one failed: the disk is full"), "{}", complaint());
+        drop(Desk::open(folder.path()).unwrap());
+        assert!(complaint().ends_with("starts one"), "{}", complaint());
+    }
 }

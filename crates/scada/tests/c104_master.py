@@ -5,6 +5,7 @@ Usage: c104_master.py LARKSPUR GRID, where GRID is examples/two-feeders.grid.jso
 
 import csv
 import json
+import signal
 import subprocess
 import sys
 import tempfile
@@ -12,7 +13,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from pathlib import Path
 
 import c104
@@ -21,6 +22,8 @@ LARKSPUR, GRID = sys.argv[1:]
 DOUBLE_COMMANDS = (46, 59)
 # By the cause of transmission: a negative confirmation, a termination and a negative termination.
 ENDINGS = {0x47: "rejected", 0x0A: "done", 0x4A: "refused"}
+# How long a passing trouble lasts: long enough for a slow machine to see it.
+SPELL_MS = 15_000
 NO_PATH, HELD_OPEN = 1, 6
 OPEN, CLOSED = c104.Double.OFF, c104.Double.ON
 # The standard's types for each kind of point: in an interrogation, and in an event.
@@ -77,7 +80,8 @@ class Report:
 class Master:
     """A c104 client whose database is built from the gateway's point list."""
 
-    def __init__(self, port: int, point_list: Path, *, time_tags: bool) -> None:
+    def __init__(self, process: subprocess.Popen[str], port: int, point_list: Path, *, time_tags: bool) -> None:
+        self.gateway = process
         self.client = c104.Client()
         connection = self.client.add_connection(ip="127.0.0.1", port=port, init=c104.Init.MUTED)
         assert connection
@@ -163,6 +167,20 @@ class Master:
         assert found[0].type == TYPES[kind][1] and found[0].time, found
         return found[0].time.astimezone(UTC)
 
+    def expect_since(self, start: int, of: str, kind: str, *values: Value) -> datetime:
+        """Waits for events with these values in turn, however briefly each stood. Returns the last one's time tag."""
+        found: list[Report] = []
+
+        def holds() -> bool:
+            events = iter([it for it in self.reports[start:] if it.name == (of, kind) and it.time])
+            matches = (next((it for it in events if it.value == value), None) for value in values)
+            found[:] = filter(None, matches)
+            return len(found) == len(values)
+
+        expect(f"{kind} of {of} has been {values}", holds)
+        assert found[-1].type == TYPES[kind][1] and found[-1].time, found
+        return found[-1].time.astimezone(UTC)
+
     def expect_normal(self) -> None:
         expect("every point is normal", lambda: self.interrogate() == NORMAL)
 
@@ -184,7 +202,7 @@ def gateway(cluster: Path, *options: str, time_tags: bool = False) -> Iterator[M
     with subprocess.Popen([*command, *options], stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout
-            master = Master(int(process.stdout.readline().rsplit(":", 1)[1]), points, time_tags=time_tags)
+            master = Master(process, int(process.stdout.readline().rsplit(":", 1)[1]), points, time_tags=time_tags)
             try:
                 yield master
             finally:
@@ -193,11 +211,18 @@ def gateway(cluster: Path, *options: str, time_tags: bool = False) -> Iterator[M
             process.kill()
 
 
+def records(cluster: Path, ev: str) -> list[dict[str, str]]:
+    lines = (cluster / "trace.jsonl").read_text().splitlines(keepends=True)
+    return [record for line in lines if line.endswith("\n") and (record := json.loads(line))["ev"] == ev]
+
+
 def moves(cluster: Path) -> list[tuple[str, str]]:
     """What the plant really did, from the cluster's trace."""
-    lines = (cluster / "trace.jsonl").read_text().splitlines(keepends=True)
-    records = (json.loads(line) for line in lines if line.endswith("\n"))
-    return [(record["switch"], record["to"]) for record in records if record["ev"] == "position"]
+    return [(record["switch"], record["to"]) for record in records(cluster, "position")]
+
+
+def newest_logged(cluster: Path, switch: str) -> str:
+    return [record["position"] for record in records(cluster, "ack") if record["by"] == switch][-1]
 
 
 def it_serves_and_takes_no_command_by_default(master: Master) -> None:
@@ -229,7 +254,7 @@ def commands_need_a_selection_and_pass_the_interlock(master: Master, cluster: Pa
 
 
 def a_dead_controllers_points_are_invalid(master: Master, cluster: Path) -> None:
-    larkspur("cluster", "kill", cluster, "N1", "--for-ms", "7000")
+    larkspur("cluster", "kill", cluster, "N1", "--for-ms", str(SPELL_MS))
     master.expect("N1", "position", None)
     master.expect("N1", "held", None)
     assert master.interrogate() == {
@@ -253,8 +278,8 @@ def latches_are_served(master: Master, cluster: Path) -> None:
         strike(cluster, do="close", switch="N1")
         master.expect("N1", kind, False)
         master.expect_normal()
-    strike(cluster, do="local", switch="N1", for_ms=3000)
-    strike(cluster, do="blind", switch="T", known=True, for_ms=3000)
+    strike(cluster, do="local", switch="N1", for_ms=SPELL_MS)
+    strike(cluster, do="blind", switch="T", known=True, for_ms=SPELL_MS)
     master.expect("N1", "local", True)
     master.expect("T", "sensor_failed", True)
     master.expect_normal()
@@ -262,9 +287,9 @@ def latches_are_served(master: Master, cluster: Path) -> None:
 
 def a_fault_that_heals_raises_no_refusal(master: Master, cluster: Path) -> None:
     master.expect_normal()
+    start = len(master.reports)
     larkspur("cluster", "fault", cluster, "n1")
-    master.expect("n2", "live", False)
-    master.expect("n2", "live", True)
+    master.expect_since(start, "n2", "live", False, True)
     larkspur("cluster", "repair", cluster, "n1")
     master.expect("n1", "live", True)
     larkspur("ask", cluster, "normalize", "BN")
@@ -285,13 +310,19 @@ def a_repair_raises_no_refusal(master: Master, cluster: Path) -> None:
 
 def a_trip_is_timed_by_the_log_and_not_by_the_poll(master: Master, cluster: Path) -> None:
     master.expect_normal()
-    # An order brings a poll at once. T's next is then 4 s away, long after it will have closed.
     assert master.command("T", CLOSED) == "refused"
-    before = datetime.now(UTC)
+    expect("T has logged that it is open", lambda: newest_logged(cluster, "T") == "open")
+    start, before = len(master.reports), datetime.now(UTC)
+    # Frozen, the gateway can poll only after both moves are in their logs.
+    master.gateway.send_signal(signal.SIGSTOP)
     larkspur("cluster", "fault", cluster, "n1")
-    trip, close = master.expect("BN", "position", OPEN), master.expect("T", "position", CLOSED)
+    expect("T has logged its close", lambda: newest_logged(cluster, "T") == "closed")
+    logged = datetime.now(UTC)
+    master.gateway.send_signal(signal.SIGCONT)
+    trip = master.expect_since(start, "BN", "position", OPEN)
+    close = master.expect_since(start, "T", "position", CLOSED)
     print(f"the trip is tagged {trip - before} after the fault, the close {close - trip} later")
-    assert before < trip < close < datetime.now(UTC) - timedelta(seconds=1)
+    assert before < trip < close < logged
     master.expect("n1", "faulted", True)
     master.expect("n1", "live", False)
     master.expect("N1", "position", OPEN)

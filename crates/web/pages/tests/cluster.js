@@ -7,6 +7,9 @@ import { writeGrid } from "./fixture.js";
 /** Load that has been on a backup for this long is moved back only on an order. */
 export const SETTLES_IN_MS = 12_000;
 
+/** How long a passing trouble lasts: long enough for a slow machine to see it. */
+export const SPELL_MS = 15_000;
+
 export async function cluster(write = writeGrid) {
   const path = scratch();
   const folder = path("cluster");

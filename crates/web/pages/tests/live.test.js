@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { clickOnMap, crowdedControls, find, HOSTILE, lacks, open, press, shows, texts } from "./browser.js";
-import { cluster } from "./cluster.js";
+import { cluster, SPELL_MS } from "./cluster.js";
 
 const { url, folder, page, stop, strike } = await cluster();
 
@@ -76,7 +76,7 @@ for (const [state, chip, event] of [
   ["cut", "link cut", { between: ["T", "BS"] }],
 ]) {
   test(`a ${state} is shown until the last that overlaps it ends`, async () => {
-    for (const for_ms of [5000, 200]) strike({ do: state, ...event, for_ms });
+    for (const for_ms of [SPELL_MS, 200]) strike({ do: state, ...event, for_ms });
     await shows(page, "#lines", new RegExp(`One ${state} at \\w+ ends, but another goes on`));
     assert.ok((await texts(page, "#facts .chip")).includes(chip));
     await lacks(page, "#facts .chip", chip);

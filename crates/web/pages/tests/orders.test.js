@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { find, HOSTILE, lacks, press, shows, texts } from "./browser.js";
-import { cluster, SETTLES_IN_MS } from "./cluster.js";
+import { cluster, SETTLES_IN_MS, SPELL_MS } from "./cluster.js";
 
 const { page, quiet, select, operate, strike, ask } = await cluster();
 const isNormal = () => shows(page, "#off-normal", "Everything is normal.");
@@ -101,7 +101,7 @@ test("a pulled handle, another scheme's trip and local mode are each named", asy
   strike({ do: "trip", switch: "N2" });
   await shows(page, "#off-normal .row", /^N2.*held openopened elsewhere$/);
   await operate("N2", "Close");
-  strike({ do: "local", switch: "N2", for_ms: 2000 });
+  strike({ do: "local", switch: "N2", for_ms: SPELL_MS });
   await shows(page, "#off-normal .row", /^N2.*local mode$/);
   await isNormal();
 });

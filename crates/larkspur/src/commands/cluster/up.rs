@@ -104,6 +104,10 @@ fn serve(args: &Args, announce: impl Fn(&Answer) -> miette::Result<()> + Sync) -
         });
         let outcome = lab.run_live(&|_: Progress| {}, follow, &behind);
         stop.raise();
+        // Until time 0, whoever started it is still there to be told.
+        if let (Err(failure), Some(_)) = (&outcome, page.get()) {
+            desk.failure.get_or_init(|| failure.to_string());
+        }
         outcome
     })?;
     page.into_inner().transpose().map(|_| ExitCode::SUCCESS)
