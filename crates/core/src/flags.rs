@@ -15,9 +15,9 @@ pub struct Flags {
     awaits_members: bool,
     /// It opened within a shot of coming live, so no wait rules that out.
     opened_on_blip: bool,
-    /// When the live section last had a record of current going in.
+    /// When the live section last had a record of current going in, or may have had before this start.
     current_at: Option<Time>,
-    /// That was so shortly before the outage that a recloser among the members may since have closed onto its fault.
+    /// That was so shortly before the outage that a recloser at or beyond a member may since have closed onto its fault.
     awaits_reclosers: bool,
     /// Since when a stand-in has read live, with a record and no current.
     unproved_since: Option<Time>,
@@ -28,14 +28,17 @@ impl Flags {
     pub fn follow(&mut self, side: Side, reading: &Reading, lock: &Interlock, clock: &Clock) {
         let section = &lock.sections()[side];
         let sensed = reading.sides[side];
-        if sensed.live && sensed.record.seen(Flag::Into).is_some() {
+        let is_start = section.members.own().number == 0;
+        if is_start || (sensed.live && sensed.record.seen(Flag::Into).is_some()) {
             self.current_at = Some(clock.now);
         }
         if sensed.changes == section.changes() {
             return;
         }
-        let dead_time = ms(lock.site().slice.domain.longest_dead_ms.ceil() as u64) + RECLOSE_MARGIN;
-        self.awaits_reclosers = !sensed.live && self.current_at.is_some_and(|at| clock.now < at + dead_time);
+        let dead_ms = lock.site().slice.domain.longest_dead_ms.ceil() as u64;
+        let dead_time = ms(dead_ms) + RECLOSE_MARGIN;
+        self.awaits_reclosers =
+            dead_ms > 0 && !sensed.live && self.current_at.is_some_and(|at| clock.now < at + dead_time);
         if !section.live {
             self.live_at = Some(clock.now);
         }
@@ -46,7 +49,6 @@ impl Flags {
             Cause::Supply => lock.sections()[side.other()].bus.is_some(),
             Cause::Command | Cause::Handle | Cause::Other => was_brief || reading.flags_failed,
         });
-        let is_start = section.members.own().number == 0;
         self.opened_on_blip = was_brief && cause != Some(Cause::Supply) && !is_start;
         self.unproved_since = None;
     }
@@ -72,11 +74,10 @@ impl Flags {
             section.ledger().is_some_and(|ledger| ledger[ix].draw.is_some())
                 && !section.members.is_current(&section.members[ix])
         };
-        let recloses = |member: &Member| {
-            let edge = member.neighbour.and_then(|ix| at.slice().neighbours[ix].edge);
-            edge.is_some_and(|edge| !at.slice().domain.edges[usize::from(edge)].reclose_ms.is_empty())
-        };
-        self.awaits_reclosers &= at.others(side).any(|(ix, member, _)| is_unheard(ix) && recloses(member));
+        // With no key yet, it can't tell who draws.
+        let may_draw_unheard = |member: &Member| at.lock.is_unsure() && !section.members.is_current(member);
+        self.awaits_reclosers &=
+            at.others(side).any(|(ix, member, _)| is_unheard(ix) || may_draw_unheard(member));
         self.awaits_members &= at
             .others(side)
             .any(|(ix, _, peer)| is_unheard(ix) && (self.opened_on_blip || !(is_overdue || peer.gone)));

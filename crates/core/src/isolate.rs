@@ -69,27 +69,6 @@ impl RideThrough {
     }
 }
 
-/// A hold that is placed in the dark must stop a close that has its key already. Word of it may never reach that switch,
-/// so the one that has turned to feed the held section opens.
-#[derive(Clone, Copy, Debug, Default, Hash)]
-pub struct LateHold {
-    /// For each side: the hold there was known before this switch fed it, so its block went along with the key.
-    came_first: [bool; 2],
-}
-
-impl LateHold {
-    pub fn motive_to_open(&mut self, at: &Situation) -> Option<Motive> {
-        let is_held = |side: Side| at.section(side).is_held();
-        for side in Side::BOTH {
-            let may_feed = at.lock.feeds() == Some(side) || at.lock.is_unsure();
-            self.came_first[side] = is_held(side) && (self.came_first[side] || !may_feed);
-        }
-        let fed = at.lock.feeds().filter(|&fed| is_held(fed) && !self.came_first[fed])?;
-        (at.section(fed).has_permit() && at.reading.hold.is_none() && at.may_cut())
-            .then_some(Motive::Isolation)
-    }
-}
-
 /// Why this closed switch should open, if it should.
 pub fn motive_to_open(at: &Situation) -> Option<Motive> {
     let sections = at.lock.sections();

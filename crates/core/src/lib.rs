@@ -32,6 +32,7 @@ mod explain;
 mod flags;
 mod healer;
 mod isolate;
+mod late_hold;
 mod liveness;
 mod offer;
 mod orders;

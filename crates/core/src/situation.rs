@@ -1,6 +1,7 @@
 //! All that a part of restoration may read in one round, and where it puts what it wants.
 
 use crate::clock::Clock;
+use crate::late_hold;
 use crate::liveness::{Peer, Peers};
 use crate::plan::Layout;
 use crate::record::{Detail, Room, State};
@@ -346,6 +347,7 @@ impl<'a> Situation<'a> {
         let condition = match section.verdict {
             Verdict::Sound => self
                 .blocked_by(side)
+                .or_else(|| self.unheard_hold(side))
                 .filter(|_| section.outage_stands())
                 .map_or(Condition::Sound, Condition::Lost),
             _ if !section.outage_stands() => Condition::Suspect,
@@ -380,6 +382,12 @@ impl<'a> Situation<'a> {
         let domain = &self.slice().domain;
         let members = domain.cells[usize::from(self.section(side).index)].members.iter();
         ms(members.map(|&member| domain.edges[usize::from(member)].flag_ms as u64).max().unwrap_or(0))
+    }
+
+    /// A member that can no longer say whether a hold binds what it feeds.
+    fn unheard_hold(&self, side: Side) -> Option<Why> {
+        let member = late_hold::carrier(self, side, |peer| peer.gone && peer.is_missing())?;
+        Some(Why::Silent(self.name_of(side, member)))
     }
 
     /// A member that leads to a fault and is not going to open.

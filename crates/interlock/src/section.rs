@@ -94,7 +94,9 @@ impl Section {
         is_new
     }
 
-    pub(crate) fn sense(&mut self, sensed: SideReading, is_first: bool, is_supply: bool) {
+    /// The switch that `fed_last` takes no member's word for the present outage's permit, which can come only through it.
+    /// A member whose sensor has failed unnoticed may be showing an earlier outage's.
+    pub(crate) fn sense(&mut self, sensed: SideReading, is_first: bool, is_supply: bool, fed_last: bool) {
         if (sensed.live, sensed.changes) != (self.live, self.memo.changes) {
             self.since_change = SinceChange { was_supply: is_supply, ..SinceChange::default() };
         }
@@ -107,7 +109,7 @@ impl Section {
         self.members.line_up(sensed.live, sensed.changes);
         for (_, member) in self.members.others() {
             let permits = self.members.lag(member).and_then(|lag| member.status.permits.checked_shl(lag));
-            self.memo.permits |= permits.unwrap_or(0) & PERMITS;
+            self.memo.permits |= permits.unwrap_or(0) & PERMITS & !u16::from(fed_last);
         }
         self.since_change.tripped |= self.members.current().any(|status| status.tripped);
         self.custody.exchange(&self.members);
@@ -160,6 +162,11 @@ impl Section {
     /// It is dark, and protection or a returning source is not about to energize it.
     pub fn outage_stands(&self) -> bool {
         self.has_permit() || self.since_change.outage_stands
+    }
+
+    /// Another switch fed it when it was last live.
+    pub fn was_fed_by_another(&self) -> bool {
+        self.memo.was_not_fed
     }
 
     /// A hold or a pulled handle on its boundary binds it.

@@ -90,6 +90,7 @@ fn set_up(settings: &Settings, site: Site, map: Map, latches: &mut Latches) -> R
         notice!("The source side has changed. Each tag stays on its section");
     }
     let setup = Setup { site, map, terminals };
+    latches.follow_dead_times(setup.may_reclose());
     if !setup.may_reclose() && setup.map.control(Control::BlockReclosing(true)).is_some() {
         notice!("The grid gives this switch no reclose_ms, so its relay is kept from reclosing");
     }

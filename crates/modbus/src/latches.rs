@@ -44,6 +44,9 @@ pub struct Latches {
     hot_line: [bool; 2],
     #[serde(default)]
     reclose_block: bool,
+    /// The grid gave the switch dead times when these latches were last used.
+    #[serde(default)]
+    may_reclose: bool,
     automation: Automation,
     memos: [u64; 2],
     pub travel: Option<Travel>,
@@ -287,6 +290,12 @@ impl Latches {
             Command::SetAutomation(automation) => self.automation = automation,
             Command::BlockReclosing(blocked) => self.reclose_block = blocked,
         }
+    }
+
+    /// Latches that are new to reclosing know of no tag, so they block it until the controller has ruled one out.
+    pub fn follow_dead_times(&mut self, may_reclose: bool) {
+        self.reclose_block |= may_reclose && !self.may_reclose;
+        self.may_reclose = may_reclose;
     }
 
     pub fn blocks_reclosing(&self) -> bool {

@@ -2,12 +2,19 @@
 //! current through contacts that are parting. It first tells the members above, and they hold their closes back.
 //! Any switch that opens in the dark says the same for as long as it travels.
 
+use crate::late_hold;
+use crate::liveness::Peer;
 use crate::situation::Situation;
 use larkspur_grid::Side;
 use larkspur_interlock::Stance;
 
+/// No close may energize the section on this side just now.
+pub fn holds_closes_back(at: &Situation, side: Side) -> bool {
+    is_announced(at, side) || late_hold::carrier(at, side, Peer::is_silent).is_some()
+}
+
 /// A member of the section on this side is about to open, or feeds one that is.
-pub fn is_announced(at: &Situation, side: Side) -> bool {
+fn is_announced(at: &Situation, side: Side) -> bool {
     let members = &at.section(side).members;
     !at.is_live(side)
         && at
@@ -25,7 +32,7 @@ pub fn is_parting(at: &Situation, supply: Side) -> bool {
 /// It passes that word on to the section on this side, which feeds the other.
 pub fn relays(at: &Situation, supply: Side) -> bool {
     (at.lock.feeds(), at.stance()) == (Some(supply.other()), Stance::Closed)
-        && is_announced(at, supply.other())
+        && holds_closes_back(at, supply.other())
 }
 
 /// Its answer: no close here or further up is about to energize the section on this side.

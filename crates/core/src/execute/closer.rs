@@ -128,7 +128,7 @@ impl Closer {
             Asking::Ahead(_) | Asking::Handover(..) | Asking::Island | Asking::InTurn => true,
         };
         at.condition(fed) == Condition::Sound
-            && !super::break_away::is_announced(at, fed)
+            && !super::break_away::holds_closes_back(at, fed)
             && at
                 .draw(fed)
                 .is_some_and(|draw| self.covers(at, draw) && (!is_settling || is_cut_to_size(draw)))

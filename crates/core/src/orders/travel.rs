@@ -5,7 +5,7 @@ use crate::waits::ms;
 use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_interlock::Stance;
-use larkspur_mesh::{Effect, Hold, HoldCause, Time};
+use larkspur_mesh::{Cause, Effect, Hold, HoldCause, Time};
 
 /// The switch's move, whoever asked for it.
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -14,8 +14,8 @@ pub enum Stroke {
     None,
     /// With the latches that an opening would change.
     Closing { since: Time, interrupted_at: Option<[u32; 2]>, hold: Option<Hold> },
-    /// An earlier incarnation commanded it, either way.
-    Inherited,
+    /// An earlier incarnation commanded it, either way. Only an opening has both sides live.
+    Inherited { interrupted_at: Option<[u32; 2]>, was_live: bool },
 }
 
 /// How far an operator's close has got.
@@ -38,7 +38,11 @@ impl Stroke {
             (_, Stance::Closing) => {
                 Stroke::Closing { since: at.clock.now, interrupted_at: latched.0, hold: latched.1 }
             }
-            (_, Stance::Moving) => Stroke::Inherited,
+            (Stroke::Inherited { .. }, Stance::Moving) => before,
+            (_, Stance::Moving) => {
+                let was_live = Side::BOTH.into_iter().all(|side| at.is_live(side));
+                Stroke::Inherited { interrupted_at: latched.0, was_live }
+            }
             _ => Stroke::None,
         };
         match (before, at.stance()) {
@@ -46,7 +50,18 @@ impl Stroke {
             (Stroke::Closing { hold, .. }, Stance::Open) if at.reading.move_lapsed => {
                 (latched.1.is_some() && latched.1 != hold).then_some(Err(Why::Held(at.name())))
             }
-            (Stroke::Closing { .. } | Stroke::Inherited, Stance::Closed) => Some(Ok(())),
+            (Stroke::Closing { .. } | Stroke::Inherited { .. }, Stance::Closed) => Some(Ok(())),
+            // Power has flowed since, and no command stopped it.
+            (Stroke::Inherited { interrupted_at, was_live: false }, Stance::Open)
+                if latched.0 != interrupted_at
+                    && at
+                        .reading
+                        .interruption
+                        .is_some_and(|it| !matches!(it.cause, Cause::Command | Cause::Supply)) =>
+            {
+                wishes.effects.push(Effect::ClosedUnseen);
+                Some(Ok(()))
+            }
             (Stroke::Closing { since, interrupted_at, hold }, Stance::Open) => {
                 let opened_by = latched.1.filter(|_| latched.1 != hold).map(|hold| hold.cause);
                 if latched.0 != interrupted_at || opened_by == Some(HoldCause::Other) {

@@ -42,6 +42,9 @@ impl Interlock {
             _ if !self.recloses() || self.stance() == Stance::Open => Some(false),
             fed => fed.and_then(|fed| tag::block_due(&self.sections[fed])),
         };
+        // A member that has not been heard may have a tag of which new latches have no copy.
+        let has_heard_all = self.sections.iter().all(|section| section.members.epoch().is_some());
+        let due = due.filter(|&blocked| blocked || has_heard_all);
         if let Some(blocked) = due.filter(|&due| due != reading.reclose_block && !self.is_busy(reading)) {
             self.switch.latch(Latch::BlockReclosing(blocked), out);
         }

@@ -11,7 +11,7 @@ use crate::fault::Verdict;
 use crate::ledger::{Ask, Terms};
 use crate::message::Message;
 use crate::need::{Blocks, Need};
-use crate::permit::Interruptions;
+use crate::permit::{Interruptions, fed_last};
 use crate::queue::{Queue, Upstream};
 use crate::request::{Authority, Forecast, Output, Request};
 use crate::section::Section;
@@ -101,6 +101,7 @@ impl Interlock {
                 reading.sides[side],
                 is_first,
                 self.switch.feeds() == Some(side.other()),
+                fed_last(reading, side).is_some_and(|it| it.fed == Some(side)),
             );
             self.sections[side].since_change.flags_shown |=
                 self.site.slice.edge().flag_ms == 0.0 && !self.doubted_flags[side];

@@ -3,7 +3,7 @@ use larkspur_grid::Side::{A, B};
 use larkspur_interlock::Authority::{Automatic, Operator};
 use larkspur_interlock::{Blocks, Request, Terms};
 use larkspur_lab::Sensor;
-use larkspur_switchgear::Reading;
+use larkspur_switchgear::{Command, Reading};
 
 #[test]
 fn an_operator_may_feed_past_a_hold_but_not_past_a_pulled_handle() {
@@ -291,4 +291,21 @@ fn a_worst_case_alone_blocks_no_reclosing() {
     bench.ask(A1, Request::Presume);
     assert!(bench.locks[BA].draw(B, &bench.reading(BA)).unwrap().blocks.contains(Blocks::HOT_LINE));
     assert!(!bench.reading(BA).reclose_block);
+}
+
+#[test]
+fn a_block_that_new_latches_begin_with_stays_until_every_member_has_been_heard() {
+    for silent in [BA, A2] {
+        let mut file = line();
+        (file.switches[A1].kind, file.switches[A1].reclose_ms) = (larkspur_grid::Kind::Recloser, vec![300.0]);
+        let mut bench = Bench::new(file);
+        bench.plant(|circuit, _, reach| circuit.command(A1, Command::BlockReclosing(true), reach));
+        bench.frozen.push(silent);
+        bench.restart(A1);
+        bench.settle();
+        assert!(bench.reading(A1).reclose_block);
+        bench.frozen.clear();
+        bench.settle();
+        assert!(!bench.reading(A1).reclose_block);
+    }
 }
