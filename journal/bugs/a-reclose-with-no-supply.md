@@ -7,6 +7,7 @@ switch that feeds the recloser's supply section remembers when fault current las
 
 **Test.** The regression of this name, which 0.4.0 fails.
 
-**Left.** That memory doesn't outlast a restart, and a switch further up can close on its kept allowance before the block reaches it.
+**Then.** That memory didn't outlast a restart, and a switch further up could close on its kept allowance before the block reached it. Every switch on the path saw the same current, so each now waits for all
+its members that draw, and a start counts as such a current. The regressions `a-reclose-in-the-dark-two-sections-down` and `a-reclose-in-the-dark-beside-a-restart` failed before that.
 
-**Cost.** The section above a silent recloser stays dark after such an outage.
+**Cost.** The section above any silent controller, in a grid that recloses, stays dark after such an outage.

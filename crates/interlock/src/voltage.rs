@@ -99,7 +99,9 @@ impl Voltages {
             Side::BOTH.into_iter().for_each(|side| self.sides[side].record = raw.sides[side].record);
         }
         for side in Side::BOTH {
-            self.judge_sensor(side, raw, &sections[side], tripped_unseen == Some(side));
+            let has_missed =
+                tripped_unseen == Some(side) || self.has_missed_a_spell(raw, side, sections, was_closed);
+            self.judge_sensor(side, raw, &sections[side], has_missed);
         }
         let mut has_opened = was_closed && !self.closed;
         let failed = self.sides.map(|sensor| sensor.stand_in.is_some());
@@ -204,9 +206,28 @@ impl Voltages {
         raw.contacts == Contacts::At(Position::Open) && is_news && is_uncounted
     }
 
+    /// Both sides fell together, and only the other has counted a live spell since, though the switch has stayed closed.
+    fn has_missed_a_spell(
+        &self,
+        raw: &Reading,
+        side: Side,
+        sections: &[Section; 2],
+        was_closed: bool,
+    ) -> bool {
+        let (sensed, other) = (raw.sides[side], raw.sides[side.other()]);
+        let Some(fall) = raw.interruption.filter(|it| it.cause == Cause::Supply) else { return false };
+        let is_news =
+            other.changes.wrapping_add(self.sides[side.other()].skew) != sections[side.other()].changes();
+        let is_first = sections[side].members.own().number == 0;
+        raw.contacts == Contacts::At(Position::Closed)
+            && (is_first || (was_closed && is_news))
+            && sensed.changes == fall.counts[side]
+            && (2..LEAP).contains(&other.changes.wrapping_sub(fall.counts[side.other()]))
+    }
+
     /// A sensor that has failed is trusted again once it reads live. One that only reported a failure is also trusted
     /// when it takes that back, if the free key or the other side shows that it has missed nothing.
-    fn judge_sensor(&mut self, side: Side, raw: &Reading, section: &Section, missed_a_shot: bool) {
+    fn judge_sensor(&mut self, side: Side, raw: &Reading, section: &Section, missed_voltage: bool) {
         let is_watched = self.closed && self.sides[side.other()].stand_in.is_none();
         let (sensed, other, sensor) = (raw.sides[side], raw.sides[side.other()], &mut self.sides[side]);
         if sensed.live && !sensed.voltage_failed {
@@ -221,7 +242,7 @@ impl Voltages {
         sensor.stand_in.take_if(|it| is_mended && it.reported_at == Some(changes) && it.changes == changes);
         let (members, heard_live) = (&section.members, section.members.heard_live() == Some(true));
         let has_just_failed = sensed.voltage_failed
-            || missed_a_shot
+            || missed_voltage
             || (raw.contacts == Contacts::At(Position::Closed) && sensed.record.flowing)
             || (raw.contacts == Contacts::At(Position::Closed) && other.live && !other.voltage_failed);
         let stored = Memo::read(sensed).at(sensed.changes);
