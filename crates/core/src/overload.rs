@@ -30,7 +30,7 @@ pub struct LoadNotice {
     unexplained_watts: u32,
     flow_watts: u32,
     is_stalled: bool,
-    /// To the section that it feeds: a switch at or above it measures load beyond the plan.
+    /// To the section that it feeds: a switch at or above it measures load beyond the plan, or may and can't say so.
     above_plan: bool,
     /// What has been booked there no longer fits some limit above.
     overbooked: bool,
@@ -124,6 +124,11 @@ fn told(at: &Situation, fed: Side, watts: fn(&LoadNotice) -> u32) -> u32 {
 /// restarted is believed before its count of voltage changes is lined up.
 fn breakers<'a>(at: &Situation<'a>, source: Side) -> impl Iterator<Item = LoadNotice> + use<'a> {
     at.others(source).map(|(.., peer)| peer.notice.load)
+}
+
+/// Word of load above its plan would come through a controller that has been given up, and no record rules that load out.
+fn may_miss_word(at: &Situation, supply: Side) -> bool {
+    at.stranded_by(supply).is_some() && (!at.is_bridged(supply) || at.layout().is_above_plan())
 }
 
 fn stated_watts(draw: Draw) -> u32 {
@@ -224,7 +229,7 @@ impl Overload {
         let is_overbooked =
             self.beyond_watts > 0 && draw_watts.saturating_add(self.unplanned_watts[fed]) > rating_watts;
         self.notices[fed] = LoadNotice {
-            above_plan: self.beyond_watts > 0 || above[supply].above_plan,
+            above_plan: self.beyond_watts > 0 || above[supply].above_plan || may_miss_word(at, supply),
             overbooked: is_overbooked || above[supply].overbooked || excess_watts > 0,
             excess_watts: if is_choosing { 0 } else { excess_watts.max(above[supply].excess_watts) },
             give_up,
@@ -234,15 +239,20 @@ impl Overload {
             self.notices[side].unplanned_watts = self.beyond_watts;
         }
         // Automation off stops only closes.
-        if give_up == Some(at.name())
-            && (at.authority().is_some() || at.reading.automation == Automation::Off)
-        {
-            self.note_given_up(at, fed);
+        let is_told_to_open = give_up == Some(at.name())
+            && (at.authority().is_some() || at.reading.automation == Automation::Off);
+        let is_giving_up = at.stance() == Stance::Opening
+            && self.given_up.is_some_and(|given_up| given_up.at >= at.peers[fed].changed_at);
+        if is_told_to_open || is_giving_up {
+            // The word is a few hops old, and the load may have fallen since.
+            self.note_given_up(at, fed, if self.own.has_fallen { watts } else { self.own.watts });
+        }
+        if is_told_to_open {
             wishes.open(at, Motive::Overload);
         }
     }
 
-    fn note_given_up(&mut self, at: &Situation, fed: Side) {
+    fn note_given_up(&mut self, at: &Situation, fed: Side, unplanned_watts: u32) {
         let changed_at = at.peers[fed].changed_at;
         // An overload that began later is not the close's doing.
         let is_prompt = at.clock.now - changed_at < LOAD_STANDS_IN + LOAD_FALLS_IN;
@@ -253,8 +263,8 @@ impl Overload {
         };
         // The reading leaves out a fraction of a kW, and that load adds to the losses above.
         let hidden_watts =
-            if has_losses(at) && self.own.watts > 0 { 999 + self.own.watts / MARGIN_IS_ONE_IN } else { 0 };
-        let watts = self.own.watts.saturating_add(hidden_watts);
+            if has_losses(at) && unplanned_watts > 0 { 999 + unplanned_watts / MARGIN_IS_ONE_IN } else { 0 };
+        let watts = unplanned_watts.saturating_add(hidden_watts);
         self.given_up = Some(GivenUp { fed, watts, at: at.clock.now, prompt_times });
     }
 
@@ -348,7 +358,7 @@ impl Overload {
         self.cut.map(|(cut, until)| if at.clock.waited(until, ms(0)) { at.name() } else { cut })
     }
 
-    /// Some switch from here to the source measures load beyond the plan.
+    /// Some switch from here to the source measures load beyond the plan, or may and can't say so.
     pub fn is_above_plan(&self) -> bool {
         self.notices.iter().any(|notice| notice.above_plan)
     }

@@ -239,6 +239,14 @@ impl<'a> Situation<'a> {
         self.peers[side].stranded_by(self.section(side)).map(|member| self.name_of(side, member))
     }
 
+    /// Records come from both sides of the member that strands the section on this side.
+    pub fn is_bridged(&self, side: Side) -> bool {
+        let section = self.section(side);
+        let silent = self.peers[side].stranded_by(section).and_then(|ix| section.members[ix].neighbour);
+        let edge = silent.and_then(|ix| self.slice().neighbours[ix].edge);
+        edge.is_some_and(|edge| self.layout().is_bridged(edge.into()))
+    }
+
     /// The member whose operator's close needs the key of the section on this side.
     pub fn key_requester(&self, side: Side) -> Option<usize> {
         self.key_request(side).map(|(_, member)| member)
@@ -254,13 +262,12 @@ impl<'a> Situation<'a> {
     pub fn room(&self, side: Side) -> Option<Room> {
         let (section, peers) = (self.section(side), &self.peers[side]);
         if let Some(silent) = peers.stranded_by(section) {
-            let edge = section.members[silent].neighbour.and_then(|ix| self.slice().neighbours[ix].edge);
             // Round a silent holder nobody tells of the room, and planners go by the view.
             // Every other member has to hear of a petition.
-            let is_bridged = section.is_live_and_sound()
+            let can_borrow = section.is_live_and_sound()
                 && self.others(side).all(|(ix, _, peer)| ix == silent || !peer.gone)
-                && edge.is_some_and(|edge| self.layout().is_bridged(edge.into()));
-            (!is_bridged).then_some(Room::Unreachable)
+                && self.is_bridged(side);
+            (!can_borrow).then_some(Room::Unreachable)
         } else if peers.is_stalled(section) {
             Some(Room::Stalled)
         } else if section.ledger().is_some() {

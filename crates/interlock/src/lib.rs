@@ -9,10 +9,11 @@
 //! | `SafeToClose` | `clearance` | Nothing that it would energize is faulted, tagged or held, or dark with no permit |
 //!
 //! Read `interlock` first, and then `switch`. Each module uses only those before it in this list: `need`, `ledger`,
-//! `message`, `members`, `key`, `memo`, `permit`, `fault`, `section`, `voltage`, `site`, `allowance`, `queue`, `tag`, `unsure`,
+//! `message`, `members`, `key`, `ceiling`, `memo`, `permit`, `fault`, `section`, `voltage`, `site`, `allowance`, `queue`, `tag`, `unsure`,
 //! `clearance`, `switch`, `interlock`. `request` is what it can be asked, and `loan` and `witness` go round a silent controller.
 
 mod allowance;
+mod ceiling;
 mod clearance;
 mod fault;
 mod interlock;

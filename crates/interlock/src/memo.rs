@@ -2,6 +2,7 @@
 //!
 //! Every fact names the count of voltage changes that it is about, so a late write or an old copy misleads nobody.
 
+use crate::ceiling::Ceiling;
 use crate::members::LEAP;
 use larkspur_grid::Key;
 use larkspur_switchgear::{Flag, SideReading};
@@ -13,6 +14,9 @@ const FORMAT: u64 = 3 << 48;
 /// Two of its facts.
 const FLAG_INTO: u64 = 1 << 48;
 const WAS_BLIND: u64 = 1 << 52;
+
+/// `was_fed` and `was_not_fed` together, which says that the top byte is a ceiling.
+const HAS_CEILING: u64 = 1 << 45 | 1 << 47;
 
 /// Enough of a member's name to find it again after the section has gained or lost members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,6 +57,8 @@ pub struct Memo {
     pub has_borrowed: bool,
     /// The hot-line latch on this side, if set, is only a copy of another member's tag. This outlasts any count.
     pub tag_is_copy: bool,
+    /// The most that the section can draw in this spell of voltage.
+    pub ceiling: Option<Ceiling>,
 }
 
 impl Memo {
@@ -77,13 +83,15 @@ impl Memo {
             ..Memo::default()
         };
         if word & FORMAT == FORMAT {
+            let has_ceiling = word & HAS_CEILING == HAS_CEILING;
             return Memo {
-                was_not_fed: bit(45),
+                was_not_fed: bit(45) && !has_ceiling,
                 in_doubt: bit(46),
-                was_fed: bit(47),
+                was_fed: bit(47) && !has_ceiling,
                 missed_nothing: bit(50),
                 was_exit: bit(52),
-                lent_round: (top != 0).then_some(Initial(top)),
+                lent_round: (top != 0 && !has_ceiling).then_some(Initial(top)),
+                ceiling: has_ceiling.then_some(Ceiling(top)),
                 ..common
             };
         }
@@ -96,8 +104,15 @@ impl Memo {
         }
     }
 
+    /// A ceiling shares its bits with other facts, which come first.
+    pub(crate) fn has_room_for_ceiling(self) -> bool {
+        !self.was_fed && !self.was_not_fed && self.lent_round.is_none()
+    }
+
     pub fn encode(self) -> u64 {
+        let ceiling = self.ceiling.filter(|_| self.has_room_for_ceiling());
         let facts = u64::from(self.permits) << 32
+            | ceiling.map_or(0, |Ceiling(code)| HAS_CEILING | u64::from(code) << 56)
             | u64::from(self.was_not_fed) << 45
             | u64::from(self.in_doubt) << 46
             | u64::from(self.was_fed) << 47

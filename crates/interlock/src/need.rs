@@ -189,6 +189,19 @@ impl Need {
         Need { watts: self.watts.min(watts), load_watts: self.load_watts.min(watts), ..self }
     }
 
+    /// The greatest of its watts and its vars.
+    pub(crate) fn size(self) -> u32 {
+        self.watts.max(self.lagging_vars).max(self.leading_vars)
+    }
+
+    pub(crate) fn no_larger_than(self, size: u32) -> Need {
+        Need {
+            lagging_vars: self.lagging_vars.min(size),
+            leading_vars: self.leading_vars.min(size),
+            ..self.at_most(size)
+        }
+    }
+
     /// No larger than a plan's estimate, but for how the two were rounded.
     pub fn is_about(self, estimate: Need) -> bool {
         self.watts <= estimate.watts.saturating_add(estimate.watts / 100)
@@ -258,7 +271,7 @@ impl Line {
         };
         let need = Need { abnormal: need.abnormal || !as_normal, voltage_squared, ..need };
         let (r, x) = (self.resistance, self.reactance);
-        if (r == 0.0 && x == 0.0) || need.watts.max(need.lagging_vars).max(need.leading_vars) == 0 {
+        if (r == 0.0 && x == 0.0) || need.size() == 0 {
             return need;
         }
         let (p, q) = (f64::from(need.watts), f64::from(need.lagging_vars));

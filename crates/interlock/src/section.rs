@@ -1,5 +1,6 @@
 //! One of a switch's two sections, as this member knows it.
 
+use crate::ceiling::Ceiling;
 use crate::fault::{self, Verdict};
 use crate::key::Custody;
 use crate::ledger::{Answer, Denial, Entry, LastVoltage, Report};
@@ -26,6 +27,12 @@ pub struct Section {
     /// For each member, its asks that this holder has denied.
     pub(crate) denied: Vec<Vec<(u32, Denial)>>,
     pub(crate) memo: Memo,
+    /// A source in the domain has a capacity.
+    keeps_ceiling: bool,
+    /// The one that the driver's memo shows.
+    latched_ceiling: Option<Ceiling>,
+    /// The one that it showed at the start. It holds until this incarnation has a key to grant with.
+    pub(crate) inherited_ceiling: Option<Ceiling>,
     pub(crate) borrower: Borrower,
     pub(crate) lender: Lender,
     /// What has been heard or waited for since the voltage last changed.
@@ -67,6 +74,7 @@ impl Section {
         let others = others.map(|(ix, other)| Member::new(other.key, Some(ix), None)).collect();
         let members =
             Members::new(others, Member::new(own.key, None, Some(incarnation)), slice.cell_digests[side]);
+        let mut buses = slice.domain.cells.iter().filter_map(|cell| Bus::of(&cell.kind));
         Section {
             index: own.ends[side],
             name: data.key,
@@ -77,6 +85,9 @@ impl Section {
             custody: Custody::new(members.len()),
             denied: vec![Vec::new(); members.len()],
             memo: Memo::default(),
+            keeps_ceiling: bus.is_none() && buses.any(|bus| bus.capacity_watts < u32::MAX),
+            latched_ceiling: None,
+            inherited_ceiling: None,
             borrower: Borrower::default(),
             lender: Lender::default(),
             since_change: SinceChange::default(),
@@ -103,6 +114,10 @@ impl Section {
         self.live = sensed.live;
         self.memo = if is_first { Memo::decode(sensed.memo) } else { self.memo }.at(sensed.changes);
         self.memo.sensor_failed = sensed.voltage_failed;
+        self.latched_ceiling = Memo::decode(sensed.memo).at(sensed.changes).ceiling;
+        if is_first && sensed.live && !sensed.voltage_failed {
+            self.inherited_ceiling = self.latched_ceiling;
+        }
         if let Some(silent) = self.memo.lent_round.filter(|_| is_first) {
             self.lender.recall_from_memo(silent, &self.members);
         }
@@ -119,11 +134,33 @@ impl Section {
     /// Brings the ledger and the verdict into line with the members' statuses. Returns whether the verdict changed.
     pub(crate) fn take_stock(&mut self) -> bool {
         self.custody.keep_ledger(&self.members, self.live);
+        self.follow_ceiling();
         let verdict = match self.live || self.bus.is_some() {
             true => Verdict::Sound,
             false => fault::judge(&self.members, self.custody.papers.as_ref()),
         };
         std::mem::replace(&mut self.verdict, verdict) != verdict
+    }
+
+    /// Each change waits for the one before to be latched, so a reading that shows none has none on its way.
+    fn follow_ceiling(&mut self) {
+        if !self.memo.has_room_for_ceiling() || self.memo.sensor_failed {
+            self.memo.ceiling = None;
+        } else if let Some(ledger) = self.ledger().filter(|_| self.memo.ceiling == self.latched_ceiling) {
+            let is_answered = |(member, entry): (&Member, &Entry)| {
+                member.status.asks.iter().all(|ask| ask.id <= entry.granted.id)
+            };
+            let is_at_rest = self.keeps_ceiling
+                && self.live
+                && !self.has_free_key()
+                && self.members.iter().zip(ledger).all(is_answered);
+            self.memo.ceiling = is_at_rest.then(|| Ceiling::above(self.need_with(ledger).size())).flatten();
+        }
+    }
+
+    /// A restart could find a ceiling that a grant would pass.
+    pub(crate) fn is_under_ceiling(&self) -> bool {
+        self.memo.ceiling.is_some() || self.latched_ceiling.is_some()
     }
 
     /// The next holder is not flagged, so it could not judge a section that may be faulted.

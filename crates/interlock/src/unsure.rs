@@ -25,8 +25,10 @@ pub fn presumed_feed(sections: &[Section; 2]) -> Option<Side> {
 }
 
 /// No key exists below, so nothing new is granted there: a member draws at most what it has or has asked for.
+/// One that is silent may draw all that lies beyond it, as far as a latched ceiling allows.
 pub fn worst_case(site: &Site, fed: Side, section: &Section) -> Option<Need> {
     let mut need = section.load.plus(section.lender.lent().unwrap_or_default());
+    let mut heard = need;
     for (_, member) in section.members.others() {
         let stated = match member.status.stake.draw {
             _ if member.incarnation.is_none() => None,
@@ -34,10 +36,14 @@ pub fn worst_case(site: &Site, fed: Side, section: &Section) -> Option<Need> {
             Draw::UpTo(draw) => Some(draw),
             Draw::Unsure { at_most, .. } => at_most,
         };
+        heard = heard.plus(stated.unwrap_or_default());
         let beyond =
             || Some(all_beyond(site, section, site.slice.neighbours[member.neighbour?].edge?.into()));
         need =
             need.plus(member.status.asks.iter().fold(stated.or_else(beyond)?, |draw, ask| draw.or(ask.need)));
+    }
+    if let Some(ceiling) = section.inherited_ceiling {
+        need = need.no_larger_than(ceiling.size().max(heard.size()));
     }
     let line = site.lines[fed];
     Some(line.cap(line.carry(need.unblocked(Blocks::all()), false)).guessed())

@@ -127,3 +127,16 @@ fn the_smallest_cut_that_is_enough_is_found_by_the_loads_as_measured() {
         }
     }
 }
+
+#[test]
+fn an_escrow_is_given_up_beyond_a_dead_controller_that_could_hide_load_above_its_plan() {
+    let grid = grid(
+        "North; South",
+        "a1 100; a2 500; b1 100; b2 100; b3 100",
+        "BA North a1 4000; A1 a1 a2; T a2 b3; B2 b2 b3; B1 b1 b2; BB South b1 1000",
+    );
+    for run in play(&grid, "500 kill switch=B1; 1000 load section=b1 kw=700; 12000 fault section=a1", 20_000)
+    {
+        assert_eq!(run.dark_at(20_000), ["a1", "a2"]);
+    }
+}

@@ -128,3 +128,17 @@ fn load_that_two_separate_overloads_gave_up_comes_back_with_the_room() {
         assert!(!run.dark_at(31_000).contains(&"a5"));
     }
 }
+
+#[test]
+fn a_grant_lifts_the_ceiling_that_a_restart_would_believe() {
+    let grid = grid(
+        "North; West; South capacity_kw=1000",
+        "a1 100; a2 600; c1 100; c2 600; b1 100; d1 100",
+        "BA North a1 4000; A1 a1 a2; TA a2 b1; BB South b1 4000; BD South d1 4000; BC West c1 4000; C1 c1 c2; TC c2 d1",
+    );
+    let events = r#"500 fault section=a1; 500 kill switch=TA on={"ev":"position","switch":"TA"};
+                    500 kill switch=BB for_ms=200 on={"ev":"position","switch":"TA"}; 6000 fault section=c1"#;
+    for run in play(&grid, events, 14_000) {
+        assert_eq!(run.dark_at(14_000), ["a1", "c1", "c2"]);
+    }
+}
