@@ -40,6 +40,7 @@ mod overload;
 mod patience;
 mod plan;
 mod publish;
+mod recall;
 mod reclosing;
 mod record;
 mod restore;
