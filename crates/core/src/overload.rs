@@ -373,6 +373,11 @@ impl Overload {
         self.notices.iter().any(|notice| notice.above_plan)
     }
 
+    /// What it carries to this side beyond the plan, with no margin.
+    pub fn measured_watts(&self, at: &Situation, side: Side) -> u32 {
+        if at.lock.feeds() == Some(side) { self.beyond_watts } else { 0 }
+    }
+
     pub fn has_fallen(&self) -> bool {
         self.own.has_fallen
     }

@@ -1,13 +1,15 @@
 //! Calls back the allowances that opened switches keep, while a close lacks nothing but booked room.
 //!
-//! The wish climbs to the source, and every branch that it passes hands the recall down. A section that is short of
-//! room which is really in use recalls nothing, or every close on its feeder would go to the source for good.
+//! An operator's ask waits at the limit that it doesn't fit, and the recall goes down from there. A restoration that is
+//! offered too little doesn't ask, so its wish climbs to the source, and every branch on the way hands the recall down.
+//! A section that is short of room which is really in use recalls nothing, or every close on its feeder would go to
+//! the source for good.
 
 use crate::record::Room;
 use crate::situation::{Situation, Wishes};
 use crate::waits::RECALL_AFTER;
 use larkspur_grid::Side;
-use larkspur_interlock::{Request, Stance, Terms};
+use larkspur_interlock::{Request, Stance};
 use larkspur_mesh::Time;
 use serde::{Deserialize, Serialize};
 
@@ -35,10 +37,13 @@ impl Recall {
         if let Some(fed) = starved.filter(|_| has_starved) {
             notices[fed.other()] = RecallNotice::Wants;
         }
+        for side in Side::BOTH.into_iter().filter(|&side| holds_up_a_close(at, side)) {
+            notices[side] = RecallNotice::Recalls;
+        }
         if let Some(fed) = at.lock.feeds().filter(|&fed| at.is_live(fed)) {
             if hears(at, fed, RecallNotice::Wants) {
                 notices[fed.other()] = RecallNotice::Wants;
-            } else if is_recalled(at, fed.other()) && !has_ask_in_turn(at, fed) {
+            } else if is_recalled(at, fed.other()) {
                 notices[fed] = RecallNotice::Recalls;
             }
         }
@@ -64,14 +69,13 @@ fn hears(at: &Situation, side: Side, word: RecallNotice) -> bool {
     at.is_live(side) && at.others(side).any(|(.., peer)| peer.notice.load.recall == word && !peer.gone)
 }
 
-/// An operator's close waits for booked room. Its ask goes as far as the limit that it doesn't fit.
-fn has_ask_in_turn(at: &Situation, side: Side) -> bool {
-    let mut asks = at.others(side).filter(|(.., peer)| !peer.gone).flat_map(|(_, it, _)| &it.status.asks);
-    asks.any(|ask| ask.terms == Terms::InTurn)
+/// As the holder on this side, it has an operator's ask that waits here for booked room.
+fn holds_up_a_close(at: &Situation, side: Side) -> bool {
+    at.is_live(side) && at.section(side).is_short_for_a_close()
 }
 
 fn is_recalled(at: &Situation, supply: Side) -> bool {
     hears(at, supply, RecallNotice::Wants)
         || hears(at, supply, RecallNotice::Recalls)
-        || has_ask_in_turn(at, supply)
+        || holds_up_a_close(at, supply)
 }

@@ -63,6 +63,8 @@ pub struct Forecast {
     pub limit_watts: Option<u32>,
     /// Measured flow that no ledger accounts for, which takes up that much of the rating or of the source's capacity.
     pub unplanned_watts: u32,
+    /// The part of that which is no margin. It lowers the voltage too.
+    pub measured_watts: u32,
     /// Flow that may yet prove to be unplanned too. An ask that doesn't fit beside it waits.
     pub unexplained_watts: u32,
 }

@@ -55,7 +55,11 @@ fn feed(pending: &mut Pending, fed: Side, at: &Situation, executor: &Executor) -
     if pending.rests_until.is_some_and(|until| !at.clock.waited(until, Duration::ZERO)) {
         return Turn::Waiting(why);
     }
-    let ask = if pending.keeps_place(at) { Asking::InTurn } else { Asking::Island };
+    if at.is_live(supply) && pending.first_ask.is_none() {
+        let layout = at.layout();
+        pending.first_ask = Some((at.clock.now, layout.is_seen_to_fit(fed, layout.weigh_island(fed).0)));
+    }
+    let ask = if pending.keeps_place(at, supply) { Asking::InTurn } else { Asking::Island };
     let intent = Intent { fed, motive: Motive::Order(pending.id), ask };
     let failure = executor.closer.filter(|closer| closer.intent == intent).and_then(|closer| closer.failure);
     // A block that the view can't explain yet is waited out.

@@ -4,6 +4,7 @@ use super::protections::Newer;
 use super::travel::Travel;
 use super::wave::Waves;
 use crate::execute::Intent;
+use crate::patience::answer_takes;
 use crate::signal::{Wave, WaveKind};
 use crate::situation::{Situation, Wishes};
 use crate::waits::{
@@ -34,6 +35,8 @@ pub struct Pending {
     /// A shortfall that the view has shown, and its count of changes when it was last looked at for that.
     pub lack_of_room: Option<Why>,
     pub view_seen: Option<u64>,
+    /// When it first asked a live supply, and whether the view then showed room.
+    pub first_ask: Option<(Time, bool)>,
     /// Until then a close asks for nothing, and leaves the key to others.
     pub rests_until: Option<Time>,
     /// No step has seen it yet.
@@ -81,6 +84,7 @@ impl Pending {
             turned_back: None,
             lack_of_room: None,
             view_seen: None,
+            first_ask: None,
             rests_until: None,
             is_new: true,
             newer: None,
@@ -161,8 +165,11 @@ impl Pending {
         wishes.effects.push(Effect::Served(self.id, outcome.map_err(refusal)));
     }
 
-    pub fn keeps_place(&self, at: &Situation) -> bool {
-        self.turned_back.is_some_and(|back| back.is_contested && !at.clock.waited(back.at, KEEP_PLACE_FOR))
+    /// A close that fits the load which is connected waits for room that is only booked. A denial would cost it a trip.
+    pub fn keeps_place(&self, at: &Situation, supply: Side) -> bool {
+        let last = self.turned_back.map(|back| (back.at, back.is_contested)).or(self.first_ask);
+        let patience = || KEEP_PLACE_FOR + answer_takes(at.slice(), supply);
+        at.is_live(supply) && last.is_some_and(|(since, fits)| fits && !at.clock.waited(since, patience()))
     }
 
     pub fn rest(&mut self, at: &Situation, wait: Duration) {

@@ -141,8 +141,12 @@ impl<'a> Backups<'a> {
         let mut words = path.iter().filter_map(|&(Visit { cell, edge, .. }, _)| {
             Some(layout.account(edge, layout.across(edge, cell)).beyond?.why)
         });
-        let by_offer =
-            words.find(|why| comes_from_outside && why.reason() == Reason::LowVoltage).or(by_offer);
+        // Round a silent controller nobody offers any room.
+        let is_news = |why: &Why| match why {
+            Why::Silent(_) => layout.details[inlet].room.is_none(),
+            why => why.reason() == Reason::LowVoltage,
+        };
+        let by_offer = words.find(|why| comes_from_outside && is_news(why)).or(by_offer);
         let Some(by_offer) = by_offer else { return by_view };
         let mut feeder = self.sections.iter().filter(|visit| self.live.head(visit.cell) == Some(head));
         match (feeder.find_map(|visit| layout.silence_in(visit.cell)), by_offer.reason()) {

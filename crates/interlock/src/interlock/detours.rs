@@ -53,13 +53,12 @@ impl Interlock {
             && self.switch.has_no_memo_in_flight(side, reading)
         {
             let edge = &slice.domain.edges[usize::from(edge)];
+            let mut line = Line::feeding(edge, side_at(edge, section.index.into()).other());
+            // All that this switch measures beyond the plan may be flowing through the silent one.
+            let unplanned_watts = self.queues[side].forecast.measured_watts;
+            line.rating_watts = line.rating_watts.saturating_sub(unplanned_watts);
             self.last_ask += 1;
-            section.lender.take_up(
-                borrowing,
-                booked,
-                Line::feeding(edge, side_at(edge, section.index.into()).other()),
-                self.last_ask,
-            );
+            section.lender.take_up(borrowing, booked, line, self.last_ask);
         }
         section.lender.audit = Some((place as u8, section.members.fresh_number(self.last_ask)));
     }
