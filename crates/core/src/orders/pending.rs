@@ -35,7 +35,7 @@ pub struct Pending {
     /// A shortfall that the view has shown, and its count of changes when it was last looked at for that.
     pub lack_of_room: Option<Why>,
     pub view_seen: Option<u64>,
-    /// When it first asked a live supply, and whether the view then showed room.
+    /// When it first asked a live supply, and whether the view has shown room since.
     pub first_ask: Option<(Time, bool)>,
     /// Until then a close asks for nothing, and leaves the key to others.
     pub rests_until: Option<Time>,
@@ -166,10 +166,15 @@ impl Pending {
     }
 
     /// A close that fits the load which is connected waits for room that is only booked. A denial would cost it a trip.
+    /// The view may be a trip behind, so for that long its first ask waits whatever the view shows.
     pub fn keeps_place(&self, at: &Situation, supply: Side) -> bool {
-        let last = self.turned_back.map(|back| (back.at, back.is_contested)).or(self.first_ask);
-        let patience = || KEEP_PLACE_FOR + answer_takes(at.slice(), supply);
-        at.is_live(supply) && last.is_some_and(|(since, fits)| fits && !at.clock.waited(since, patience()))
+        let (since, wait) = match (self.turned_back, self.first_ask) {
+            (Some(back), _) if back.is_contested => (back.at, KEEP_PLACE_FOR),
+            (None, Some((since, true))) => (since, KEEP_PLACE_FOR),
+            (None, Some((since, false))) => (since, Duration::ZERO),
+            _ => return false,
+        };
+        at.is_live(supply) && !at.clock.waited(since, wait + answer_takes(at.slice(), supply))
     }
 
     pub fn rest(&mut self, at: &Situation, wait: Duration) {
