@@ -287,6 +287,16 @@ impl Line {
         if carried.abnormal { carried } else { carried.squeezed_to(self.rating_watts) }
     }
 
+    /// `carried` with the voltage that `need` takes beside this much load above its plan. Its watts stay as planned,
+    /// since every switch above measures that load for itself.
+    pub(crate) fn sagged(&self, carried: Need, need: Need, unplanned_watts: u32) -> Need {
+        if unplanned_watts == 0 {
+            return carried;
+        }
+        let loaded = self.carry(need.plus(Need::of_watts(unplanned_watts)), false);
+        Need { voltage_squared: carried.voltage_squared.max(loaded.voltage_squared), ..carried }
+    }
+
     /// Whatever lies beyond it, it was never granted more than its rating or its phases.
     pub fn cap(&self, need: Need) -> Need {
         Need { phases: need.phases & self.phases, ..need.at_most(self.rating_watts) }

@@ -53,12 +53,6 @@ pub struct Upstream<'a> {
     pub booking: Option<&'a mut Booking>,
 }
 
-impl Upstream<'_> {
-    fn carry(&self, need: Need) -> Need {
-        self.site.carry(self.fed, self.site.without_capacitors(need))
-    }
-}
-
 enum Ruling {
     Grant(Need),
     Deny(Denial),
@@ -241,6 +235,12 @@ struct Case<'a, 'u> {
 }
 
 impl Case<'_, '_> {
+    /// What a need in the section comes to above the holder's switch.
+    fn carry(&self, need: Need) -> Need {
+        let Upstream { site, fed, .. } = *self.up;
+        site.carry_beside(fed, site.without_capacitors(need), self.forecast.measured_watts)
+    }
+
     /// The section's need if the member drew `need`.
     fn total(&self, ledger: &[Entry], need: Need) -> Need {
         let mut ledger = ledger.to_vec();
@@ -264,13 +264,13 @@ impl Case<'_, '_> {
         let is_petition = section.members[claim.member].status.petition == Some(claim.ask.id);
         let Some(ledger) = section.ledger().filter(|_| is_petition) else { return 0 };
         let petitioned = ledger[claim.member].watts().min(claim.ask.more_watts);
-        let known = up.carry(section.need_with(ledger)).watts.saturating_add(forecast.unplanned_watts);
+        let known = self.carry(section.need_with(ledger)).watts.saturating_add(forecast.unplanned_watts);
         petitioned.saturating_sub(known.saturating_sub(up.flow_watts))
     }
 
     /// What the holder's switch would carry if the member drew `need`.
     fn load_with(&self, ledger: &[Entry], need: Need) -> Need {
-        self.up.carry(self.total(ledger, need).plus(Need::of_watts(self.hidden_watts())))
+        self.carry(self.total(ledger, need).plus(Need::of_watts(self.hidden_watts())))
     }
 
     /// What the holder must be allowed, to grant `need`. A join in the dark books every block that it brings. A tag
@@ -399,7 +399,7 @@ impl Case<'_, '_> {
             };
             if self.is_in_the_dark() { Ok(whole) } else { claim.as_much_as(ledger, admits) }
         };
-        let before = || up.carry(section.need_with(trial));
+        let before = || self.carry(section.need_with(trial));
         let need = match fit(trial) {
             Err(Shortfall::Watts(_)) if self.will_be_freed(before(), site.lines[up.fed].rating_watts) => {
                 return Ruling::Reserve;

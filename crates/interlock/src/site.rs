@@ -51,6 +51,11 @@ impl Site {
         self.lines[fed].carry(need, self.normal_feed() == Some(fed) && has_capacitors)
     }
 
+    /// The same, where the switch measures this much load above its plan.
+    pub(crate) fn carry_beside(&self, fed: Side, need: Need, unplanned_watts: u32) -> Need {
+        self.lines[fed].sagged(self.carry(fed, need), need, unplanned_watts)
+    }
+
     /// A need that is judged for another switch's close. A capacitor in it may be only granted, and hold nothing up.
     pub(crate) fn without_capacitors(&self, need: Need) -> Need {
         if self.capacitors.is_some() { need.off_normal() } else { need }

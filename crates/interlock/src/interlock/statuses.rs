@@ -126,7 +126,7 @@ impl Interlock {
         let (section, line) = (&self.sections[fed], self.site.lines[fed]);
         let draw = self
             .site
-            .carry(fed, section.need()?.unblocked(Blocks::ON_LOAN))
+            .carry_beside(fed, section.need()?.unblocked(Blocks::ON_LOAN), self.forecast(fed).measured_watts)
             .blocked(self.own_blocks(fed, reading));
         let misfit = if section.live || line.admits(draw).is_ok() { Blocks::empty() } else { Blocks::MISFIT };
         Some(if draw.guessed { line.cap(draw) } else { draw }.blocked(misfit))

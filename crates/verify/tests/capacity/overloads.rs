@@ -140,3 +140,36 @@ fn an_escrow_is_given_up_beyond_a_dead_controller_that_could_hide_load_above_its
         assert_eq!(run.dark_at(20_000), ["a1", "a2"]);
     }
 }
+
+#[test]
+fn load_above_its_plan_counts_against_the_rating_of_a_switch_that_is_lent_round() {
+    let grid = grid(
+        "North; South capacity_kw=9000",
+        "a1 100; a2 500; b1 100; b2 100",
+        "BA North a1 4000; A1 a1 a2; T a2 b2; T2 a1 b1; B1 b1 b2 rating_kw=700; BB South b1 4000",
+    );
+    for (kw, dark) in [(100, vec!["a1"]), (400, vec!["a1", "a2"])] {
+        let events = format!("500 kill switch=B1; 1000 load section=b2 kw={kw}; 12000 fault section=a1");
+        for run in play(&grid, &events, 20_000) {
+            assert_eq!(run.dark_at(20_000), dark);
+        }
+    }
+}
+
+#[test]
+fn load_above_its_plan_counts_against_the_voltage_floor() {
+    let mut grid = grid(
+        "North; South",
+        "a1 100; a2 1000; b1 500; spur 100",
+        "BA North a1 10000; A1 a1 a2; T a2 b1; BB South b1 10000 r_ohm=3 x_ohm=3; BS b1 spur r_ohm=3 x_ohm=3",
+    );
+    grid["min_voltage_pu"] = 0.95.into();
+    // Each overrun leaves every section above the floor until T closes.
+    for (load, dark) in
+        [("b1 kw=550", vec!["a1"]), ("b1 kw=1800", vec!["a1", "a2"]), ("spur kw=750", vec!["a1", "a2"])]
+    {
+        for run in play(&grid, &format!("1000 load section={load}; 12000 fault section=a1"), 20_000) {
+            assert_eq!(run.dark_at(20_000), dark, "{load}");
+        }
+    }
+}
