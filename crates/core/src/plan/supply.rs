@@ -125,10 +125,12 @@ pub fn trace_supplies(
             let tree = walk(domain, start, &mut seen, |_, next| {
                 conducts(next.edge, next.cell) && may_be_live(next.cell)
             });
+            // Word that a switch is isolating the fault can come before word of the trip above it.
+            let was_closed = |edge: usize| layout.closed[edge] || layout.has(edge, State::OPENING);
             let feeds_fault = |visit: &Visit| {
                 layout
                     .members(visit.cell)
-                    .any(|edge| layout.closed[edge] && Some(layout.across(edge, visit.cell)) == fault)
+                    .any(|edge| was_closed(edge) && Some(layout.across(edge, visit.cell)) == fault)
             };
             let reclosing = tree.iter().any(feeds_fault);
             let mut feeders = vec![0; domain.cells.len()];
