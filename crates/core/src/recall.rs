@@ -26,6 +26,8 @@ pub enum RecallNotice {
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Recall {
     starved_since: Option<Time>,
+    /// For each side: since when it has kept an operator's ask waiting for booked room.
+    short_since: [Option<Time>; 2],
 }
 
 impl Recall {
@@ -37,18 +39,25 @@ impl Recall {
         if let Some(fed) = starved.filter(|_| has_starved) {
             notices[fed.other()] = RecallNotice::Wants;
         }
-        for side in Side::BOTH.into_iter().filter(|&side| holds_up_a_close(at, side)) {
+        let holds_up = Side::BOTH.map(|side| {
+            let is_short = at.is_live(side) && at.section(side).is_short_for_a_close();
+            at.clock.lasted(is_short, &mut self.short_since[side], RECALL_AFTER)
+        });
+        let is_recalled = |supply: Side| {
+            holds_up[supply] || hears(at, supply, RecallNotice::Wants) || hears(at, supply, RecallNotice::Recalls)
+        };
+        for side in Side::BOTH.into_iter().filter(|&side| holds_up[side]) {
             notices[side] = RecallNotice::Recalls;
         }
         if let Some(fed) = at.lock.feeds().filter(|&fed| at.is_live(fed)) {
             if hears(at, fed, RecallNotice::Wants) {
                 notices[fed.other()] = RecallNotice::Wants;
-            } else if is_recalled(at, fed.other()) {
+            } else if is_recalled(fed.other()) {
                 notices[fed] = RecallNotice::Recalls;
             }
         }
         let kept = at.lock.booking().filter(|booking| booking.is_only_kept() && at.reading.hold.is_some());
-        if kept.is_some_and(|kept| at.stance() == Stance::Open && is_recalled(at, kept.fed.other())) {
+        if kept.is_some_and(|kept| at.stance() == Stance::Open && is_recalled(kept.fed.other())) {
             wishes.request(Request::Unbook);
         }
         notices
@@ -67,15 +76,4 @@ fn is_starved(at: &Situation, fed: Side) -> bool {
 
 fn hears(at: &Situation, side: Side, word: RecallNotice) -> bool {
     at.is_live(side) && at.others(side).any(|(.., peer)| peer.notice.load.recall == word && !peer.gone)
-}
-
-/// As the holder on this side, it has an operator's ask that waits here for booked room.
-fn holds_up_a_close(at: &Situation, side: Side) -> bool {
-    at.is_live(side) && at.section(side).is_short_for_a_close()
-}
-
-fn is_recalled(at: &Situation, supply: Side) -> bool {
-    hears(at, supply, RecallNotice::Wants)
-        || hears(at, supply, RecallNotice::Recalls)
-        || holds_up_a_close(at, supply)
 }
