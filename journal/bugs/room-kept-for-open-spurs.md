@@ -1,12 +1,29 @@
 # Room that is kept for an open spur hides it from others
 
-**Still open**, with close-asks-three-times and safe-close-refused-for-kept-room, which have the same cause.
+Fixed for restorations. **Still open** for operators: close-asks-three-times and safe-close-refused-for-kept-room.
 
 **Found.** By the study of untuned storms, in the simulator.
 
-**Cause.** A switch that a person opens keeps its allowance for a second, and nothing can call it back.
+**Cause.** A switch that a person opens keeps its allowance for a second, and nothing could call it back.
 
-**What was tried.** A switch whose room was wanted, and mostly booked but not flowing, told the switches below it to keep
+**Fix.** An open switch that has been offered too little for its dark section for 0.7 s, while the view shows room for it, says so
+towards the source. Every branch on the way tells its switches to keep nothing (`core/src/recall.rs`). A section that is really short recalls nothing.
+
+**Test.** The regression `room-kept-for-open-spurs`, which failed on 20 of 20 network seeds and now on none.
+
+**Tried for operators, and not kept.** A close waits for booked room from its first ask, and the limit where it waits makes the recall.
+Both other cases then passed on 20 of 20 seeds, but ordinary storms did worse again. These are 32 cut-down `switching` storms from seed 33000:
+
+| version | storms with a miss |
+| --- | --- |
+| No recall | 6 |
+| For restorations only, as now | 5 |
+| For operators too, at once | 11 |
+| For operators too, after 0.7 s | 9 |
+
+On 24 more, from seed 32000, no recall gave 4 and recall at once 7. The likely cause is that a waiting ask holds up all those behind it. Asks that fit would have to pass it.
+
+**Tried first.** A switch whose room was wanted, and mostly booked but not flowing, told the switches below it to keep
 nothing. An operator's ask that fitted the flow waited 600 ms for that. The three cases went from failing on 59 of 60 network
 seeds to 1. But more ordinary storms missed a deadline, so it was not kept. These are the same 30 cut-down storms with
 switching, from seed 9200:
@@ -20,5 +37,4 @@ switching, from seed 9200:
 | The same, and no wait ahead of a plan's ask | 9 | 97.75% |
 
 The last two differences are within the noise of 30 storms, but all lean one way. The likely reason, which was not traced, is
-that a section which is short for good keeps the recall standing, so that every close on its feeder goes to the source. A recall
-that names the watts that are lacking, and is made only if the kept room would cover them, was not built.
+that a section which is short for good keeps the recall standing, so that every close on its feeder goes to the source.

@@ -1,9 +1,7 @@
-//! Calls back the allowances that opened switches keep, while a close lacks nothing but booked room.
+//! Calls back the allowances that opened switches keep, while a restoration lacks nothing but booked room.
 //!
-//! An operator's ask waits at the limit that it doesn't fit, and the recall goes down from there. A restoration that is
-//! offered too little doesn't ask, so its wish climbs to the source, and every branch on the way hands the recall down.
-//! A section that is short of room which is really in use recalls nothing, or every close on its feeder would go to
-//! the source for good.
+//! The wish climbs to the source, and every branch on the way hands the recall down. A section that is short of room
+//! which is really in use recalls nothing, or every close on its feeder would go to the source for good.
 
 use crate::record::Room;
 use crate::situation::{Situation, Wishes};
@@ -19,15 +17,13 @@ pub enum RecallNotice {
     None,
     /// To its supply: a restoration at or beyond it lacks only booked room.
     Wants,
-    /// To the section that it feeds: a close elsewhere does.
+    /// To the section that it feeds: one elsewhere does.
     Recalls,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Recall {
     starved_since: Option<Time>,
-    /// For each side: since when it has kept an operator's ask waiting for booked room.
-    short_since: [Option<Time>; 2],
 }
 
 impl Recall {
@@ -39,16 +35,8 @@ impl Recall {
         if let Some(fed) = starved.filter(|_| has_starved) {
             notices[fed.other()] = RecallNotice::Wants;
         }
-        let holds_up = Side::BOTH.map(|side| {
-            let is_short = at.is_live(side) && at.section(side).is_short_for_a_close();
-            at.clock.lasted(is_short, &mut self.short_since[side], RECALL_AFTER)
-        });
-        let is_recalled = |supply: Side| {
-            holds_up[supply] || hears(at, supply, RecallNotice::Wants) || hears(at, supply, RecallNotice::Recalls)
-        };
-        for side in Side::BOTH.into_iter().filter(|&side| holds_up[side]) {
-            notices[side] = RecallNotice::Recalls;
-        }
+        let is_recalled =
+            |supply: Side| hears(at, supply, RecallNotice::Wants) || hears(at, supply, RecallNotice::Recalls);
         if let Some(fed) = at.lock.feeds().filter(|&fed| at.is_live(fed)) {
             if hears(at, fed, RecallNotice::Wants) {
                 notices[fed.other()] = RecallNotice::Wants;

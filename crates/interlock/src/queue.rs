@@ -59,8 +59,6 @@ enum Ruling {
     /// As much of the claim as fits here, and the holder's own ask for it.
     Relay(Need, Ask),
     Wait,
-    /// Wait for room that is only booked.
-    KeepPlace,
     /// Wait for the room that a handover is about to free.
     Reserve,
 }
@@ -139,7 +137,6 @@ impl Queue {
     /// Takes in new asks, and drops those that are no longer listed.
     pub fn update(&mut self, section: &mut Section) {
         self.claims.iter_mut().for_each(|claim| claim.is_reserved = false);
-        section.is_short = false;
         let Some(papers) = &section.custody.papers else { return self.start_again() };
         for (ix, entry) in papers.ledger.iter().enumerate() {
             let (asks, heeded) = (&section.members[ix].status.asks, heeds(section, ix));
@@ -203,10 +200,6 @@ impl Queue {
                     place += 1;
                 }
                 Ruling::Wait => break,
-                Ruling::KeepPlace => {
-                    section.is_short = true;
-                    break;
-                }
                 Ruling::Reserve => {
                     // Each handover behind it frees its own room too.
                     for waiting in &mut self.claims[place..] {
@@ -359,8 +352,7 @@ impl Case<'_, '_> {
             return match claim.as_much_as(trial, admits) {
                 _ if !section.live || !self.may_grant() || !tolerated.contains(whole.blocks) => Ruling::Wait,
                 Err(lack) if is_freed(lack) => Ruling::Reserve,
-                fit if fit != Ok(whole) && self.forecast.may_ease() => Ruling::Wait,
-                Err(_) if self.in_turn => Ruling::KeepPlace,
+                fit if fit != Ok(whole) && (self.forecast.may_ease() || self.in_turn) => Ruling::Wait,
                 Ok(need) => Ruling::Grant(need),
                 Err(lack) => self.deny(section.name, lack),
             };
@@ -404,8 +396,9 @@ impl Case<'_, '_> {
             Err(Shortfall::Watts(_)) if self.will_be_freed(before(), site.lines[up.fed].rating_watts) => {
                 return Ruling::Reserve;
             }
-            fit if fit != Ok(whole) && self.forecast.may_ease() => return Ruling::Wait,
-            Err(_) if self.keeps_place() => return Ruling::KeepPlace,
+            fit if fit != Ok(whole) && (self.forecast.may_ease() || self.keeps_place()) => {
+                return Ruling::Wait;
+            }
             Ok(need) => need,
             // It would fit if the claims before it failed, as they yet may.
             Err(_)

@@ -26,8 +26,6 @@ pub struct Section {
     pub(crate) custody: Custody,
     /// For each member, its asks that this holder has denied.
     pub(crate) denied: Vec<Vec<(u32, Denial)>>,
-    /// This holder keeps an operator's ask waiting for room that is only booked.
-    pub(crate) is_short: bool,
     pub(crate) memo: Memo,
     /// A source in the domain has a capacity.
     keeps_ceiling: bool,
@@ -86,7 +84,6 @@ impl Section {
             verdict: Verdict::Sound,
             custody: Custody::new(members.len()),
             denied: vec![Vec::new(); members.len()],
-            is_short: false,
             memo: Memo::default(),
             keeps_ceiling: bus.is_none() && buses.any(|bus| bus.capacity_watts < u32::MAX),
             latched_ceiling: None,
@@ -174,10 +171,6 @@ impl Section {
             self.custody.papers.iter_mut().for_each(|papers| papers.suspect = false);
             self.custody.hand_over(to);
         }
-    }
-
-    pub fn is_short_for_a_close(&self) -> bool {
-        self.is_short
     }
 
     pub fn changes(&self) -> u32 {

@@ -55,14 +55,7 @@ fn feed(pending: &mut Pending, fed: Side, at: &Situation, executor: &Executor) -
     if pending.rests_until.is_some_and(|until| !at.clock.waited(until, Duration::ZERO)) {
         return Turn::Waiting(why);
     }
-    if at.is_live(supply) {
-        let (since, has_fitted) = *pending.first_ask.get_or_insert((at.clock.now, false));
-        if !has_fitted && pending.keeps_place(at, supply) {
-            let layout = at.layout();
-            pending.first_ask = Some((since, layout.is_seen_to_fit(fed, layout.weigh_island(fed).0)));
-        }
-    }
-    let ask = if pending.keeps_place(at, supply) { Asking::InTurn } else { Asking::Island };
+    let ask = if pending.keeps_place(at) { Asking::InTurn } else { Asking::Island };
     let intent = Intent { fed, motive: Motive::Order(pending.id), ask };
     let failure = executor.closer.filter(|closer| closer.intent == intent).and_then(|closer| closer.failure);
     // A block that the view can't explain yet is waited out.

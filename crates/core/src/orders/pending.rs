@@ -4,7 +4,6 @@ use super::protections::Newer;
 use super::travel::Travel;
 use super::wave::Waves;
 use crate::execute::Intent;
-use crate::patience::answer_takes;
 use crate::signal::{Wave, WaveKind};
 use crate::situation::{Situation, Wishes};
 use crate::waits::{
@@ -35,8 +34,6 @@ pub struct Pending {
     /// A shortfall that the view has shown, and its count of changes when it was last looked at for that.
     pub lack_of_room: Option<Why>,
     pub view_seen: Option<u64>,
-    /// When it first asked a live supply, and whether the view has shown room since.
-    pub first_ask: Option<(Time, bool)>,
     /// Until then a close asks for nothing, and leaves the key to others.
     pub rests_until: Option<Time>,
     /// No step has seen it yet.
@@ -84,7 +81,6 @@ impl Pending {
             turned_back: None,
             lack_of_room: None,
             view_seen: None,
-            first_ask: None,
             rests_until: None,
             is_new: true,
             newer: None,
@@ -165,16 +161,8 @@ impl Pending {
         wishes.effects.push(Effect::Served(self.id, outcome.map_err(refusal)));
     }
 
-    /// A close that fits the load which is connected waits for room that is only booked. A denial would cost it a trip.
-    /// The view may be a trip behind, so for that long its first ask waits whatever the view shows.
-    pub fn keeps_place(&self, at: &Situation, supply: Side) -> bool {
-        let (since, wait) = match (self.turned_back, self.first_ask) {
-            (Some(back), _) if back.is_contested => (back.at, KEEP_PLACE_FOR),
-            (None, Some((since, true))) => (since, KEEP_PLACE_FOR),
-            (None, Some((since, false))) => (since, Duration::ZERO),
-            _ => return false,
-        };
-        at.is_live(supply) && !at.clock.waited(since, wait + answer_takes(at.slice(), supply))
+    pub fn keeps_place(&self, at: &Situation) -> bool {
+        self.turned_back.is_some_and(|back| back.is_contested && !at.clock.waited(back.at, KEEP_PLACE_FOR))
     }
 
     pub fn rest(&mut self, at: &Situation, wait: Duration) {
