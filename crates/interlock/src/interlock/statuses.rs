@@ -97,7 +97,9 @@ impl Interlock {
         };
         let draw = if self.switch.is_unsure() {
             let mut onward = self.own_blocks(other, reading);
-            onward.set(Blocks::FAULT, self.report(other, reading).may_be_into());
+            // Its word that current left by it clears this section, so it answers for the fault until a ledger does.
+            let has_passed_current = !section.live && report.is_out_of();
+            onward.set(Blocks::FAULT, has_passed_current || self.report(other, reading).may_be_into());
             onward.set(Blocks::MISFIT, section.memo.has_borrowed);
             let beyond = self.presumed.filter(|&fed| fed == other);
             Draw::Unsure {
