@@ -25,8 +25,12 @@ pub fn equip(grid: Grid, profile: Profile, rng: &mut ChaCha8Rng) -> Grid {
         }
         file.reach = if rng.random_bool(0.25) { 2 } else { 1 };
     }
-    if profile == Profile::Sensors && rng.random() {
+    if matches!(profile, Profile::Sensors | Profile::Worn) && rng.random() {
         vary_switchgear(&mut file, rng);
+    }
+    if profile == Profile::Worn {
+        lengthen_dead_times(&mut file, rng);
+        add_capacitors(&mut file, rng);
     }
     Grid::new(file).expect("the settings are within their limits")
 }
@@ -39,6 +43,22 @@ fn vary_switchgear(file: &mut GridFile, rng: &mut ChaCha8Rng) {
         }
         if slow_flags {
             switch.flag_ms = pick(rng, &FLAG_MS);
+        }
+    }
+}
+
+/// Some then outlast every deadline.
+fn lengthen_dead_times(file: &mut GridFile, rng: &mut ChaCha8Rng) {
+    for last in file.switches.iter_mut().filter_map(|switch| switch.reclose_ms.last_mut()) {
+        *last = pick(rng, &[*last, *last, 5000.0, 10_000.0]);
+    }
+}
+
+/// Only a grid with impedances has kvar.
+fn add_capacitors(file: &mut GridFile, rng: &mut ChaCha8Rng) {
+    for section in file.sections.iter_mut().filter(|section| section.load_kvar > 0.0) {
+        if rng.random_bool(0.15) {
+            section.load_kvar = -(section.load_kw * rng.random_range(0.2..1.0)).round();
         }
     }
 }

@@ -25,10 +25,13 @@ pub enum Profile {
     /// Faults, wrong flags and dips of a source, all within a few trips of one another. Half the seeds have reclosing
     /// and slow flags.
     Sensors,
+    /// One path whose sensors have failed for good or whose motors are slow, with fault after fault and orders among
+    /// them. Its grids have capacitors and long dead times.
+    Worn,
 }
 
 impl Profile {
-    pub const NAMES: [(&str, Profile); 8] = [
+    pub const NAMES: [(&str, Profile); 9] = [
         ("faults", Profile::Faults),
         ("reboots", Profile::Reboots),
         ("failures", Profile::Failures),
@@ -37,6 +40,7 @@ impl Profile {
         ("holds", Profile::Holds),
         ("switchgear", Profile::Switchgear),
         ("sensors", Profile::Sensors),
+        ("worn", Profile::Worn),
     ];
 
     /// The kinds that one seed uses, with their weights.
@@ -45,8 +49,11 @@ impl Profile {
             return AGAINST_SENSORS.into();
         }
         let allowed = TROUBLES.iter().filter(|(_, first, _)| *first <= self);
-        let chosen = allowed.filter(|(kind, ..)| *kind == Trouble::Fault || rng.random_bool(0.6));
-        let mut troubles: Vec<_> = chosen.map(|&(kind, _, weight)| (kind, weight)).collect();
+        let mut troubles: Vec<_> = match self {
+            Profile::Worn => ON_WORN_GEAR.into(),
+            _ => allowed.map(|&(kind, _, weight)| (kind, weight)).collect(),
+        };
+        troubles.retain(|(kind, _)| *kind == Trouble::Fault || rng.random_bool(0.6));
         if self == Profile::Holds {
             troubles.extend(AGAINST_HOLDS);
         }
@@ -85,6 +92,7 @@ pub enum Trouble {
     Local,
     Advise,
     Approve,
+    Sluggish,
 }
 
 /// Each kind of trouble, the first profile that has it, and its weight.
@@ -142,4 +150,22 @@ const AGAINST_SENSORS: [(Trouble, u32); 11] = [
     (Trouble::Trip, 1),
     (Trouble::Pause, 1),
     (Trouble::Kill, 1),
+];
+
+/// What [`Profile::Worn`] picks from, with its weight.
+const ON_WORN_GEAR: [(Trouble, u32); 14] = [
+    (Trouble::Fault, 8),
+    (Trouble::TemporaryFault, 3),
+    (Trouble::Repair, 6),
+    (Trouble::Open, 5),
+    (Trouble::Close, 5),
+    (Trouble::Release, 6),
+    (Trouble::Tag, 4),
+    (Trouble::Approve, 5),
+    (Trouble::Normalize, 2),
+    (Trouble::Sluggish, 2),
+    (Trouble::Dip, 1),
+    (Trouble::Kill, 3),
+    (Trouble::Pause, 1),
+    (Trouble::Cut, 1),
 ];

@@ -54,6 +54,7 @@ impl<'a> Script<'a> {
         let (spells_ms, most): (&[u32], &[u32]) = match self.profile {
             Profile::Sensors => (&[150, 300, 600], &[6, 8, 12]),
             Profile::Holds => (&SPELLS_MS, &[6, 8, 12, 16]),
+            Profile::Worn => (&[3000, 8000, 20_000], &[4, 8, 16]),
             _ => (&SPELLS_MS, &[1, 3, 6, 12, 24]),
         };
         let (spell_ms, most) = (self.pick(spells_ms), self.pick(most));
@@ -61,7 +62,7 @@ impl<'a> Script<'a> {
             (0..self.rng.random_range(1..=most)).map(|_| self.rng.random_range(0..spell_ms)).collect();
         times.sort_unstable();
         let sure_fault = self.rng.random_range(0..times.len().div_ceil(2));
-        let mut events = Vec::new();
+        let mut events = if self.profile == Profile::Worn { self.wear() } else { Vec::new() };
         for (index, at_ms) in times.into_iter().enumerate() {
             let kind =
                 if index == sure_fault && self.rng.random_bool(0.85) { Trouble::Fault } else { self.kind() };
@@ -80,6 +81,21 @@ impl<'a> Script<'a> {
             network: network::draw(self.profile, self.rng),
             events,
         }
+    }
+
+    /// What is wrong from the start, and is never mended. A failed fault sensor is always reported.
+    fn wear(&mut self) -> Vec<Event> {
+        let mut actions = Vec::new();
+        for _ in 0..self.rng.random_range(1..=3) {
+            let switch = self.switch();
+            actions.extend(match self.rng.random_range(0..6) {
+                0 => vec![Action::Blind { switch, known: true }],
+                1 => self.actions(Trouble::Sluggish, switch),
+                2 => self.actions(Trouble::Advise, switch),
+                _ => self.actions(Trouble::DeadVoltageSensor, switch),
+            });
+        }
+        actions.into_iter().map(|action| Event::at(0.0, action)).collect()
     }
 
     /// Something that hits `switch` or a neighbour of it at that instant.
@@ -226,6 +242,9 @@ impl<'a> Script<'a> {
             Trouble::DeadVoltageSensor => {
                 vec![Action::DeadVoltageSensor { switch, section, known: self.rng.random() }]
             }
+            Trouble::Sluggish => {
+                vec![Action::Sluggish { switch, delay_ms: self.pick(&[300.0, 1500.0, 5000.0]) }]
+            }
             Trouble::Local => vec![Action::Local { switch }],
             Trouble::Advise => {
                 let switch = self.breaker();
@@ -305,12 +324,15 @@ impl<'a> Script<'a> {
 /// A small grid whole. Of a larger one, switches from all along one feeder and those tied to it.
 fn area(grid: &Grid, profile: Profile, rng: &mut ChaCha8Rng) -> Vec<usize> {
     let switches = grid.switches().len();
-    if profile == Profile::Sensors {
+    if matches!(profile, Profile::Sensors | Profile::Worn) {
         // The way from one section to its source, so that each fault's current meets the next.
         let feed = |section: usize| (grid.normal_branch(section).switch, section);
         let above = |&(switch, section): &_| grid.across(switch, End::Section(section)).section().map(feed);
         let first = feed(rng.random_range(0..grid.sections().len()));
-        return std::iter::successors(Some(first), above).map(|(switch, _)| switch).collect();
+        let path = std::iter::successors(Some(first), above);
+        let beside = path.clone().flat_map(|(_, section)| grid.members(End::Section(section))).copied();
+        let ties = beside.filter(|&switch| profile == Profile::Worn && !grid.is_normally_closed(switch));
+        return path.map(|(switch, _)| switch).chain(ties).collect();
     }
     if switches <= AREA_SWITCHES {
         return (0..switches).collect();
