@@ -3,6 +3,7 @@
 //! A ban binds from when it is served until its end is asked for. Before and after, the controllers may rightly
 //! keep to it or not, so it excuses deadlines without binding anyone.
 
+use super::holds::Holds;
 use super::request::Asked;
 use crate::docket::Finding;
 use crate::world::World;
@@ -31,11 +32,18 @@ impl Ban {
     }
 }
 
+/// One `approve`, from when it was asked to when it was answered.
+struct Approval {
+    window: [f64; 2],
+    /// The tags and holds that bound its feeder when it was served. It is for no close that one of them forbade.
+    bars: Vec<State>,
+}
+
 #[derive(Default)]
 pub struct Bans {
     bans: FxHashMap<State, FxHashMap<usize, Ban>>,
-    /// For each feeder, each `approve` from when it was asked to when it was answered.
-    approvals: FxHashMap<usize, Vec<[f64; 2]>>,
+    /// By feeder.
+    approvals: FxHashMap<usize, Vec<Approval>>,
 }
 
 /// The bans that a request is about, each with whether it sets it.
@@ -61,7 +69,7 @@ impl Bans {
             self.approvals
                 .entry(world.circuit.feeder(asked.controller))
                 .or_default()
-                .push([world.now, STILL]);
+                .push(Approval { window: [world.now, STILL], bars: Vec::new() });
         }
         for (ban, set) in effects(world, asked) {
             let state = self.bans.entry(ban).or_default().entry(asked.controller).or_default();
@@ -98,10 +106,24 @@ impl Bans {
 
     /// An `approve` covers no outage that begins after it was answered or lost.
     pub fn close_approval(&mut self, world: &World, asked: &Asked) {
-        let all = self.approvals.get_mut(&world.circuit.feeder(asked.controller)).into_iter().flatten();
-        for approval in all.filter(|one| asked.kind == Request::Approve && one[0] == asked.at) {
-            approval[1] = approval[1].min(world.now);
+        for Approval { window, .. } in self.approvals_of(world, asked) {
+            window[1] = window[1].min(world.now);
         }
+    }
+
+    /// Call it when an `approve` is served.
+    pub fn approved(&mut self, world: &World, holds: &Holds, asked: &Asked) {
+        let Some(feeder) = asked.feeder(world) else { return };
+        let tags =
+            feeder.sections.iter().map(|&section| State::Tagged(section)).filter(|&tag| self.binds(tag));
+        let held = feeder.switches.iter().copied().filter(|&switch| holds.binds(switch));
+        let bars: Vec<State> = tags.chain(held.map(State::Held)).collect();
+        self.approvals_of(world, asked).for_each(|approval| approval.bars.clone_from(&bars));
+    }
+
+    fn approvals_of(&mut self, world: &World, asked: &Asked) -> impl Iterator<Item = &mut Approval> {
+        let all = self.approvals.get_mut(&world.circuit.feeder(asked.controller)).into_iter().flatten();
+        all.filter(|one| asked.kind == Request::Approve && one.window[0] == asked.at)
     }
 
     pub fn binds(&self, ban: State) -> bool {
@@ -109,35 +131,45 @@ impl Bans {
     }
 
     /// Whether a section beside the switch was dark at an `approve`, and only the controllers have darkened it since.
-    fn is_approved(&self, world: &World, feeder: usize, switch: usize) -> bool {
-        let covers = |&[from, to]: &[f64; 2]| {
-            world.sections_at(switch).any(|section| {
-                let is_new = world
-                    .causes
-                    .of(section)
-                    .is_some_and(|outage| outage.at > to && !matches!(outage.origin, Origin::Opening(_)));
-                !is_new && world.history.touched(State::Dark(section), [from, to])
-            })
+    /// `bars` are the tags and holds that would forbid the move.
+    fn is_approved(&self, world: &World, feeder: usize, switch: usize, bars: &[State]) -> bool {
+        let covers = |approval: &Approval| {
+            let [from, to] = approval.window;
+            let was_forbidden = bars.iter().any(|bar| approval.bars.contains(bar));
+            !was_forbidden
+                && world.sections_at(switch).any(|section| {
+                    let is_new = world
+                        .causes
+                        .of(section)
+                        .is_some_and(|outage| outage.at > to && !matches!(outage.origin, Origin::Opening(_)));
+                    !is_new && world.history.touched(State::Dark(section), [from, to])
+                })
         };
         world.history.holds(State::AdviseOnly(feeder))
             && self.approvals.get(&feeder).into_iter().flatten().any(covers)
     }
 
     /// The breaker of a feeder on which `ban` keeps the controllers from moving this switch.
-    fn banned_by<'w>(&self, world: &World<'w>, switch: usize, ban: fn(usize) -> State) -> Option<&'w str> {
+    fn banned_by<'w>(
+        &self,
+        world: &World<'w>,
+        switch: usize,
+        ban: fn(usize) -> State,
+        bars: &[State],
+    ) -> Option<&'w str> {
         let mut feeders = world.grid.feeders_of(switch).iter().copied();
-        let feeder =
-            feeders.find(|&feeder| self.binds(ban(feeder)) && !self.is_approved(world, feeder, switch))?;
+        let feeder = feeders
+            .find(|&feeder| self.binds(ban(feeder)) && !self.is_approved(world, feeder, switch, bars))?;
         Some(world.switch_id(world.grid.feeders()[feeder].breaker))
     }
 
     pub fn is_automation_off(&self, world: &World, switch: usize) -> bool {
-        self.banned_by(world, switch, State::AutomationOff).is_some()
+        self.banned_by(world, switch, State::AutomationOff, &[]).is_some()
     }
 
     /// Judges a command to open that no order accounts for.
     pub fn judge_open(&self, world: &World, switch: usize) -> Option<String> {
-        let (id, breaker) = (world.switch_id(switch), self.banned_by(world, switch, State::AdviseOnly)?);
+        let (id, breaker) = (world.switch_id(switch), self.banned_by(world, switch, State::AdviseOnly, &[])?);
         Some(format!(
             "{id:?} was commanded open unasked and unapproved, with the feeder of {breaker:?} on advise only."
         ))
@@ -146,11 +178,12 @@ impl Bans {
     /// `asked` says that an operator asked for this very close.
     pub fn judge_close(&self, world: &World, switch: usize, asked: bool, lit: &[usize]) -> Finding {
         let id = world.switch_id(switch);
-        let mut reached = world.sections_at(switch).chain(lit.iter().copied());
-        let tagged = reached.find(|&section| self.binds(State::Tagged(section))).map(|section| {
+        let reached = world.sections_at(switch).chain(lit.iter().copied());
+        let tagged = reached.clone().find(|&section| self.binds(State::Tagged(section))).map(|section| {
             format!("{id:?} closed into {:?}, which has a hot-line tag.", world.section_id(section))
         });
-        let off = self.banned_by(world, switch, State::AutomationOff).filter(|_| !asked);
+        let bars: Vec<State> = reached.map(State::Tagged).chain([State::Held(switch)]).collect();
+        let off = self.banned_by(world, switch, State::AutomationOff, &bars).filter(|_| !asked);
         Finding::broken_by(tagged.or(off.map(|breaker| {
             format!("{id:?} closed unasked, with automation off on the feeder of {breaker:?}.")
         })))

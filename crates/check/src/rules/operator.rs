@@ -129,6 +129,7 @@ impl Operator {
                 Request::Open if !world.circuit.closed[by] => self.holds.order(world, &order.asked),
                 Request::Release if is_overtaken => self.holds.outlast(&order.asked),
                 Request::Release => self.holds.end(world, by),
+                Request::Approve => self.bans.approved(world, &self.holds, &order.asked),
                 Request::Close if world.circuit.closed[by] => self.holds.end(world, by),
                 _ => {}
             }

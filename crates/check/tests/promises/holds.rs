@@ -140,6 +140,21 @@ fn advise_only_moves_nothing_until_the_outages_that_stand_are_approved() {
 }
 
 #[test]
+fn an_approval_is_for_no_close_that_a_tag_or_hold_then_forbade() {
+    let advising = "0 advise_only BN; 10 served BN advise_only; 1000 fault n1; 1080 trips BN";
+    let approved = "2000 approve BN; 2100 served BN approve; 2600 opens N1";
+    let again = "3500 approve BN; 3600 served BN approve";
+    for (bar, lift) in [
+        ("1500 tag n2; 1600 served N1 tag", "3000 untag n2; 3100 served N1 untag"),
+        ("1500 open T; 1600 served T open", "3000 release T; 3100 served T release"),
+    ] {
+        let lifted = format!("{advising}; {bar}; {approved}; {lift}");
+        bench().breaks(Holds, &format!("{lifted}; 5000 closes T"), "automation off");
+        bench().keeps(Holds, &format!("{lifted}; {again}; 5000 closes T"));
+    }
+}
+
+#[test]
 fn the_side_is_forgotten_once_it_is_live() {
     bench().keeps(
         Holds,
