@@ -57,7 +57,8 @@ impl Plant<'_> {
         let world = &mut self.world;
         let is_dark_above = |&side: &usize| !world.is_live(side) && world.circuit.supply[side].feed != device;
         let above = world.sections_at(device).find(is_dark_above).and_then(|side| world.causes.index(side));
-        world.protection.reclosed(&mut world.causes, device, above, world.now);
+        let has_supply = world.grid.ends(device).into_iter().any(|end| world.circuit.is_live(end));
+        world.protection.reclosed(&mut world.causes, device, has_supply, above, world.now);
         world.circuit.reclosing.remove(&device);
         let change = self.make_contact(device);
         if let Some(&tagged) =

@@ -82,9 +82,8 @@ impl Way {
         grounds.add_if(is_hindered, Reason::Unreachable);
         let jams = self.moves.iter().map(|&switch| State::Jammed(switch));
         grounds.add_if(world.history.obstacle(jams).until > since, Reason::SwitchFailed);
-        let feeders = self.ends.iter().filter_map(|end| Some(world.grid.feeder_of(end.section()?)));
-        grounds
-            .add_if(world.history.obstacle(feeders.map(State::SlowMove)).until > since, Reason::SwitchFailed);
+        let slow_moves = self.ends.iter().filter_map(|end| end.section().map(State::SlowMove));
+        grounds.add_if(world.history.obstacle(slow_moves).until > since, Reason::SwitchFailed);
         let sensors = self.ends.iter().filter_map(|end| end.section().map(State::DeadSensor));
         if !self.moves.is_empty() && world.history.obstacle(sensors).until > since {
             add_sensor_failure(&mut grounds);

@@ -26,7 +26,7 @@ struct Reserve {
     feeds: Feeds,
 }
 
-/// A time in which a controller could not be heard from one of its sides.
+/// A time in which a controller could not be heard from one of its sides, or could not tell how a sluggish move would end.
 struct Silence {
     /// What it said from then on may not have got through.
     from: f64,
@@ -39,7 +39,7 @@ impl Silence {
     /// Its latest, if that lasted past `since`.
     fn after(world: &World, side: End, switch: usize, since: f64) -> Option<Silence> {
         let history = &world.history;
-        let down = [State::Starting(switch), State::Paused(switch)];
+        let down = [State::Starting(switch), State::Paused(switch), State::MovingSlowly(switch)];
         let links = world.grid.members(side).iter().map(|&other| link([switch, other]));
         let cut_off = links.flat_map(|link| [State::Cut(link), State::Slow(link)]);
         let silences = || down.into_iter().chain(cut_off.clone());

@@ -30,7 +30,7 @@ pub struct Outage {
     stands_from: f64,
     /// It came in a sequence of recloses.
     pub retried: bool,
-    /// Its device closed again, so it never stood.
+    /// Its device closed again with supply, so it never stood.
     pub reclosed: bool,
     /// The outage above its device, which that device reclosed into.
     pub follows: Option<usize>,
@@ -284,8 +284,8 @@ impl Causes {
     }
 
     /// `above` is the outage of the device's supply, if that is dark.
-    pub fn reclosed(&mut self, outage: usize, above: Option<usize>, now: f64) {
+    pub fn reclosed(&mut self, outage: usize, has_supply: bool, above: Option<usize>, now: f64) {
         let outage = &mut self.outages[outage];
-        (outage.stands_from, outage.reclosed, outage.follows) = (now, above.is_none(), above);
+        (outage.stands_from, outage.reclosed, outage.follows) = (now, has_supply, above);
     }
 }

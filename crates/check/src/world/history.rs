@@ -19,7 +19,7 @@ pub enum State {
     Sluggish(usize),
     /// From a command to a sluggish switch to the end of that move.
     MovingSlowly(usize),
-    /// A sluggish move is under way on this feeder or one that is tied to it, and may hold an island or room.
+    /// A sluggish move is under way in or beside this section's island.
     SlowMove(usize),
     /// From a kill to the restart.
     Dead(usize),

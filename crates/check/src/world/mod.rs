@@ -42,10 +42,11 @@ pub struct World<'a> {
     pub holds_above: FxHashMap<usize, Vec<usize>>,
 }
 
-#[derive(Clone, Copy)]
 struct SlowMove {
     delay_ms: f64,
     last_commanded_at: f64,
+    /// The sections that were joined to either end when it set off.
+    island: Vec<usize>,
 }
 
 impl<'a> World<'a> {
@@ -121,11 +122,11 @@ impl<'a> World<'a> {
         self.end_travel(switch);
         self.set_off_at.insert(switch, self.now);
         if delay_ms > 0.0 {
-            self.slow_moves.insert(switch, SlowMove { delay_ms, last_commanded_at: self.now });
+            let sides = self.sections_at(switch).flat_map(|side| self.circuit.island(side, switch).sections);
+            let island: Vec<usize> = sides.map(|(section, _)| section).collect();
             self.history.begin(State::MovingSlowly(switch), self.now);
-            for &feeder in self.grid.domain_feeders(switch).iter() {
-                self.history.begin(State::SlowMove(feeder), self.now);
-            }
+            island.iter().for_each(|&section| self.history.begin(State::SlowMove(section), self.now));
+            self.slow_moves.insert(switch, SlowMove { delay_ms, last_commanded_at: self.now, island });
         }
     }
 
@@ -143,11 +144,9 @@ impl<'a> World<'a> {
 
     pub fn end_travel(&mut self, switch: usize) {
         self.set_off_at.remove(&switch);
-        if self.slow_moves.remove(&switch).is_some() {
+        if let Some(slow) = self.slow_moves.remove(&switch) {
             self.history.end(State::MovingSlowly(switch), self.now);
-            for &feeder in self.grid.domain_feeders(switch).iter() {
-                self.history.end(State::SlowMove(feeder), self.now);
-            }
+            slow.island.into_iter().for_each(|section| self.history.end(State::SlowMove(section), self.now));
         }
     }
 
@@ -260,7 +259,7 @@ impl<'a> World<'a> {
     /// The same for word of a move on its boundary, which may not be told until it is synced.
     pub fn hindered(&self, end: End) -> Obstacle {
         let disks = self.team(end).into_iter().flatten().map(|&member| State::BadDisk(member));
-        let slow_move = end.section().map(|section| State::SlowMove(self.grid.feeder_of(section)));
+        let slow_move = end.section().map(State::SlowMove);
         self.cut_off(end).or(self.history.obstacle(disks.chain(slow_move)))
     }
 
@@ -295,7 +294,7 @@ impl<'a> World<'a> {
     /// What last kept the controllers from opening a switch by themselves.
     pub fn open_barred(&self, switch: usize) -> Obstacle {
         let advising = self.grid.feeders_of(switch).iter().map(|&feeder| State::AdviseOnly(feeder));
-        let slow_moves = self.grid.feeders_of(switch).iter().map(|&feeder| State::SlowMove(feeder));
+        let slow_moves = self.sections_at(switch).map(State::SlowMove);
         self.history.obstacle(advising.chain([State::Jammed(switch)]).chain(slow_moves))
     }
 

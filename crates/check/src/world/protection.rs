@@ -54,10 +54,17 @@ impl Protection {
     }
 
     /// `above` is the outage of the device's supply, if that is dark.
-    pub fn reclosed(&mut self, causes: &mut Causes, device: usize, above: Option<usize>, now: f64) {
+    pub fn reclosed(
+        &mut self,
+        causes: &mut Causes,
+        device: usize,
+        has_supply: bool,
+        above: Option<usize>,
+        now: f64,
+    ) {
         if let Some(dead) = self.dead_times.remove(&device) {
             self.reclosed.insert(device, (now, dead.shots + 1));
-            causes.reclosed(dead.outage, above.filter(|&above| above != dead.outage), now);
+            causes.reclosed(dead.outage, has_supply, above.filter(|&above| above != dead.outage), now);
         }
     }
 
