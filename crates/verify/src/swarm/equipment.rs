@@ -54,11 +54,16 @@ fn lengthen_dead_times(file: &mut GridFile, rng: &mut ChaCha8Rng) {
     }
 }
 
-/// Only a grid with impedances has kvar.
+/// Only a grid with impedances has kvar. A capacitor whose losses would overload the normal layout is left out.
 fn add_capacitors(file: &mut GridFile, rng: &mut ChaCha8Rng) {
-    for section in file.sections.iter_mut().filter(|section| section.load_kvar > 0.0) {
-        if rng.random_bool(0.15) {
+    for index in 0..file.sections.len() {
+        if file.sections[index].load_kvar > 0.0 && rng.random_bool(0.15) {
+            let mut with = file.clone();
+            let section = &mut with.sections[index];
             section.load_kvar = -(section.load_kw * rng.random_range(0.2..1.0)).round();
+            if Grid::new(with.clone()).is_ok() {
+                *file = with;
+            }
         }
     }
 }
