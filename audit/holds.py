@@ -86,3 +86,15 @@ def judge_blocks(record: Record) -> None:
                 bad = [move for move in begun if not restrictions.is_at_work(move.switch, move.commanded)]
             sentence = f"{[move.switch for move in bad]} moved in spite of {kind} on {name} since {start:.0f} ms"
             record.verdicts.case("Tags and automation", not bad, bad[0].t if bad else start, sentence)
+
+
+def judge_approvals(record: Record) -> None:
+    """A tag that is lifted after an approval needs a new one."""
+    restrictions = record.restrictions
+    for section in restrictions.binding["tag"].spans:
+        for start, end in restrictions.unapproved(section):
+            made = (move for move in record.plant.moves if start < move.t < end and move.cause == "command")
+            fed = (move for move in made if section in move.energized)
+            bad = [move for move in fed if not restrictions.is_at_work(move.switch, move.commanded)]
+            sentence = f"{[move.switch for move in bad]} fed {section}, which was tagged at the last approval"
+            record.verdicts.case("Tags and automation", not bad, bad[0].t if bad else start, sentence)

@@ -32,6 +32,7 @@ def judge(record: Record) -> Verdicts:
         capacity.judge_capacity,
         holds.judge_holds,
         holds.judge_blocks,
+        holds.judge_approvals,
         ride_through.judge_rides,
         durability.judge_durability,
         operators.judge_turns,

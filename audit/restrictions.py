@@ -57,6 +57,20 @@ class Restrictions:
             orders += [order for order in self.orders_of[feeder] if order.kind in ("normalize", "approve")]
         return any(order.asked <= t <= order.ended for order in orders)
 
+    def unapproved(self, section: str) -> list[tuple[float, float]]:
+        """When its feeder only advised, and had had no approval since one that found the section tagged."""
+        orders = self.orders_of[self._plant.grid.feeder_of[section]]
+        spans = []
+        for approval in (order for order in orders if order.kind == "approve" and order.outcome == "done"):
+            advised = (one for one in orders if one.kind == "advise_only" and one.outcome == "done")
+            settings = (one for one in advised if one.ended <= approval.asked)
+            lifts = (self._later(setting, *LIFTED_BY["advise_only"]) for setting in settings)
+            advises_until = max((min((one.asked for one in later), default=inf) for later in lifts), default=-inf)
+            renewed = min((one.asked for one in self._later(approval, "approve")), default=inf)
+            if self.binding["tag"].touches(section, approval.ended, approval.ended):
+                spans.append((approval.ended, min(advises_until, renewed)))
+        return spans
+
     def _later(self, order: Order, *kinds: str) -> list[Order]:
         others = (other for other in self.orders_of[order.switch] if other.kind in kinds)
         return [other for other in others if other.may_follow(order) and other.section == order.section]

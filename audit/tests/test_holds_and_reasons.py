@@ -69,6 +69,15 @@ class HoldsAndReasons(unittest.TestCase):
         self.story.order(8000, "automation_advise", "BS")
         self.breaks("Tags and automation")
 
+    def test_a_tag_that_is_lifted_after_an_approval_needs_a_new_one(self):
+        self.story.order(100, "automation_advise", "BN", took=50)
+        self.story.order(200, "tag", "N1", took=50, section="n2")
+        self.story.order(1090, "approve", "BN", took=5)
+        self.story.order(1200, "untag", "N1", took=50, section="n2")
+        self.breaks("Tags and automation")
+        self.story.order(1400, "approve", "BN", took=50)
+        self.breaks()
+
     def reclose(self, **fault):
         self.story.switch("BS")["reclose_ms"] = [2000]
         self.story.event(10_000, "fault", section="s3", **fault)

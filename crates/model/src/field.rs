@@ -16,7 +16,6 @@ use std::time::Duration;
 const INSTANT: Duration = Duration::from_micros(100);
 /// The latest trip, and the time to sense it.
 const SUPPLY_STANDS_MS: f64 = 160.0;
-const POLL: Duration = Duration::from_millis(20);
 const WITNESS_WITHIN_MS: f64 = 1000.0;
 
 /// A sensor's count, and the truth, which a sensor that has failed doesn't follow.
@@ -29,8 +28,8 @@ pub struct Field<'a> {
     pub now: Time,
     /// On each side of each switch, and since when.
     voltages: Vec<[(Voltage, Time); 2]>,
-    /// When a fault last drew current anywhere.
-    fault_current_at: Time,
+    /// When each switch last carried fault current.
+    fault_current_at: Vec<Time>,
     pub trace: Arc<Trace<'a>>,
     /// The run has left the model's assumptions, so nothing more happens.
     pub is_over: bool,
@@ -47,8 +46,8 @@ impl<'a> Field<'a> {
     pub fn new(arena: &'a Arena, seed: u64) -> Field<'a> {
         let (plant, trace) = (Arc::new(Plant::new(&arena.grid, seed)), Arc::new(Trace::new(&arena.grid)));
         let voltages = vec![[((0, true), Time(0)); 2]; arena.switches().len()];
-        let mut field =
-            Field { arena, plant, now: Time(0), voltages, fault_current_at: Time(0), trace, is_over: false };
+        let fault_current_at = vec![Time(0); arena.switches().len()];
+        let mut field = Field { arena, plant, now: Time(0), voltages, fault_current_at, trace, is_over: false };
         field.operate(Plant::advance);
         field
     }
@@ -75,7 +74,7 @@ impl<'a> Field<'a> {
             Request::RiddenThrough(side) => lasts(side, false, grid.file().ride_through_ms),
             Request::SupplyStands(side) => {
                 let ((_, is_live), since) = self.voltages[by][side];
-                is_live.then(|| since.max(self.fault_current_at) + millis(SUPPLY_STANDS_MS))
+                is_live.then(|| since.max(self.fault_current_at[by]) + millis(SUPPLY_STANDS_MS))
             }
             Request::Witnessed(side, _) => {
                 lasts(side, false, WITNESS_WITHIN_MS).filter(|&until| self.now < until).map(|_| self.now)
@@ -150,8 +149,10 @@ impl<'a> Field<'a> {
         let (grid, before, mut news) = (&self.arena.grid, self.plant.circuit().clone(), News::default());
         operation(Arc::make_mut(&mut self.plant), self.now, &mut news);
         self.is_over |= is_outside(grid, [&before, self.plant.circuit()], &news.records, &self.trace);
-        if [&before, self.plant.circuit()].iter().any(|circuit| circuit.armed().next().is_some()) {
-            self.fault_current_at = self.now;
+        for (switch, at) in self.fault_current_at.iter_mut().enumerate() {
+            if [&before, self.plant.circuit()].iter().any(|circuit| circuit.carries_fault_current(switch)) {
+                *at = self.now;
+            }
         }
         news.records.into_iter().for_each(|ev| self.trace().write(ev));
         for switch in news.readings {
@@ -162,9 +163,6 @@ impl<'a> Field<'a> {
                 let is_live = self.plant.circuit().is_live(grid.ends(switch)[side]);
                 let voltage = (self.plant.reading(switch).sides[side].changes, is_live);
                 if voltages[side].0 != voltage {
-                    // No poll can date a current against a spell that it never saw.
-                    let is_recent = |at: Time| at > Time(0) && self.now < at + POLL;
-                    self.is_over |= is_recent(voltages[side].1) && is_recent(self.fault_current_at);
                     voltages[side] = (voltage, self.now);
                 }
             }

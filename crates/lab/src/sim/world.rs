@@ -319,11 +319,8 @@ impl<'a, P: Protocol> World<'a, P> {
                 match input {
                     // Duplicates and the datagrams of dead lives are dropped as a matter of course.
                     Input::Datagram(bytes) => _ = controller.handle_datagram(now, &bytes),
-                    // As in the field program, whose log of orders would not take it. A crew's report is still let
-                    // through, since the checker takes a repair for reported once it is made.
-                    Input::Order(id, order, _)
-                        if is_disk_full && !order.is_guard() && !matches!(order, Order::Repaired(_)) =>
-                    {
+                    // As in the field program, whose log of orders would not take it.
+                    Input::Order(id, order, _) if is_disk_full && !order.is_guard() => {
                         self.spare_outbox.push(Action::Event(Event::Served(id, Err(Refusal::unlogged()))))
                     }
                     Input::Order(id, order, asked) => {
