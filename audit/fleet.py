@@ -25,6 +25,7 @@ class Fleet:
         self.disk_lost, self.disk_bad, self.blind = Spells[str](), Spells[str](), Spells[str]()
         self.cut, self.poor = Spells[Link](), Spells[Link]()
         self._slow, self._lost = Spells[Link](), Spells[tuple[str, str]]()
+        self._sluggish: dict[str, list[tuple[float, float, float]]] = defaultdict(list)
         self.ready: dict[str, list[float]] = defaultdict(list)
         ends: dict[str, list[float]] = defaultdict(list)
         for record in trace:
@@ -57,15 +58,21 @@ class Fleet:
                 self.disk_bad.add(event["switch"], start, end)
             case "blind" if not event.get("known"):
                 self.blind.add(event["switch"], start, end)
-            case "jam" | "local":
+            case "sluggish":
+                self._sluggish[event["switch"]].append((start, end, event["delay_ms"]))
+                self.jammed.add(event["switch"], start, end + event["delay_ms"])
+            case "jam" | "local" | "dead_voltage_sensor":
                 self.jammed.add(event["switch"], start, end)
             case "cut":
                 self.cut.add(Link(event["between"]), start, end)
             case "slow" if event["delay_ms"] > SLOW_MS:
                 self.poor.add(Link(event["between"]), start, end)
                 self._slow.add(Link(event["between"]), start, end)
-            case "dead_voltage_sensor" | "lossy":
+            case "lossy":
                 raise Unusable(f"the audit has no model of a {event['do']} event")
+
+    def sluggish_ms(self, name: str, commanded: float) -> float:
+        return max((ms for start, end, ms in self._sluggish[name] if start <= commanded < end), default=0)
 
     def next_ready(self, name: str, since: float) -> float:
         return next((t for t in self.ready[name] if t >= since), inf)

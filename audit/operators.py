@@ -27,6 +27,7 @@ def judge_orders(record: Record) -> None:
             verdicts.case("Operator", False, due, f"{what} had no answer", excuse, _ended_at_last(record, order))
         elif order.outcome == "unknown":
             excuse = "not together" if is_hindered(record, order) else None
+            excuse = "sluggish" if fleet.sluggish_ms(order.switch, order.asked) else excuse
             verdicts.case("Operator", False, order.ended, f"{what} was told {said}", excuse, late=True)
         elif order.outcome == "refused":
             true, late = grounds(record, order), order.reason == TIMED_OUT

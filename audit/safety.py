@@ -133,6 +133,7 @@ def judge_harness(record: Record) -> None:
     for move in record.plant.moves:
         if move.cause == "command":
             late = move.t - move.commanded - record.grid.switches[move.switch].operate_ms
+            late -= record.fleet.sluggish_ms(move.switch, move.commanded)
             case(-15 <= late <= 100, move.t, f"{move.switch} moved {late:.0f} ms late")
         elif move.cause == "trip":
             current = record.plant.fault_current[move.switch]

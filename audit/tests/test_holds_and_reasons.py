@@ -78,6 +78,21 @@ class HoldsAndReasons(unittest.TestCase):
         self.story.order(1400, "approve", "BN", took=50)
         self.breaks()
 
+    def test_a_failed_voltage_sensor_excuses_no_close_onto_a_fault(self):
+        self.story.event(100, "dead_voltage_sensor", switch="BN", section="n1", known=True)
+        self.breaks()
+        self.story.move(9000, "BN", "closed")
+        self.story.move(9080, "BN", "open", "trip")
+        self.fails("No close onto a fault")
+
+    def test_a_sluggish_move_is_not_the_harness_falling_behind(self):
+        self.story.add(8000, "command", switch="S2", to="open")
+        self.story.move(9900, "S2", "open")
+        self.story.drop(ev="command", t=9500)
+        self.fails("Harness")
+        self.story.event(7000, "sluggish", switch="S2", delay_ms=1500, for_ms=2000)
+        self.assertNotIn("Harness", self.story.broken())
+
     def reclose(self, **fault):
         self.story.switch("BS")["reclose_ms"] = [2000]
         self.story.event(10_000, "fault", section="s3", **fault)

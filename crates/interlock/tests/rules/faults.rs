@@ -1,5 +1,5 @@
 use crate::bench::*;
-use larkspur_grid::Position;
+use larkspur_grid::{Kind, Position, Switch};
 use larkspur_grid::Side::{A, B};
 use larkspur_interlock::Authority::{Automatic, Operator};
 use larkspur_interlock::{Request, Terms, Verdict};
@@ -401,4 +401,24 @@ fn a_located_section_keeps_no_permit_through_a_gap_in_which_it_may_have_been_fed
     }
     bench.settle();
     assert!(!bench.locks[A1].sections()[B].has_permit());
+}
+
+#[test]
+fn a_key_from_a_census_that_heard_a_flag_clears_nothing_until_that_flag_is_heard() {
+    let mut file = line();
+    file.switches[A1].kind = Kind::Recloser;
+    file.switches.insert(0, Switch::new("A0", ["a2", "b1"], Kind::Switch, Position::Open));
+    let (first, flagged, claimant) = (0, A1 + 1, A2 + 1);
+    let mut bench = Bench::new(file);
+    bench.restart(flagged);
+    bench.restart(claimant);
+    for (from, to) in [(first, claimant), (first, flagged), (claimant, flagged), (flagged, claimant)] {
+        bench.tell(from, to);
+    }
+    bench.cut.push([flagged, claimant]);
+    bench.fault("a2");
+    bench.settle();
+    let section = &bench.locks[claimant].sections()[A];
+    assert!(section.custody.papers.is_some());
+    assert_ne!(section.verdict, Verdict::Sound);
 }
