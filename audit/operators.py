@@ -71,9 +71,9 @@ def _wanted(record: Record, order: Order) -> dict[str, str]:
 def _is_in_effect(record: Record, order: Order) -> bool:
     """At the answer, unless a fault, a handle or a later order undid it."""
     plant, since = record.plant, min(order.asked, order.first_asked)
-    repeated = order.first_asked < order.asked
+    repeated, answered = order.first_asked < order.asked, order.ended - REPLY_MS * order.by_client
     for name, to in _wanted(record, order).items():
-        if to in plant.position[name].during(since if repeated else order.ended - REPLY_MS, order.ended):
+        if to in plant.position[name].during(since if repeated else answered, order.ended):
             continue
         if to not in plant.position[name].during(since, order.ended) or not _is_disturbed(record, order, order.ended):
             return False

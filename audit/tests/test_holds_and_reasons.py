@@ -93,6 +93,12 @@ class HoldsAndReasons(unittest.TestCase):
         self.story.event(7000, "sluggish", switch="S2", delay_ms=1500, for_ms=2000)
         self.assertNotIn("Harness", self.story.broken())
 
+    def test_a_close_is_not_done_because_its_switch_was_closed_a_moment_ago(self):
+        self.story.event(9000, "close", switch="S2")
+        self.story.move(9400, "S2", "open")
+        self.story.add(9402, "served", by="S2", do="close")
+        self.fails("True answers")
+
     def reclose(self, **fault):
         self.story.switch("BS")["reclose_ms"] = [2000]
         self.story.event(10_000, "fault", section="s3", **fault)

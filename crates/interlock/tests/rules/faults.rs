@@ -419,6 +419,6 @@ fn a_key_from_a_census_that_heard_a_flag_clears_nothing_until_that_flag_is_heard
     bench.fault("a2");
     bench.settle();
     let section = &bench.locks[claimant].sections()[A];
-    assert!(section.custody.papers.is_some());
+    assert!(section.members[section.members.me()].holds_key());
     assert_ne!(section.verdict, Verdict::Sound);
 }
