@@ -47,7 +47,8 @@ impl<'a> Field<'a> {
         let (plant, trace) = (Arc::new(Plant::new(&arena.grid, seed)), Arc::new(Trace::new(&arena.grid)));
         let voltages = vec![[((0, true), Time(0)); 2]; arena.switches().len()];
         let fault_current_at = vec![Time(0); arena.switches().len()];
-        let mut field = Field { arena, plant, now: Time(0), voltages, fault_current_at, trace, is_over: false };
+        let mut field =
+            Field { arena, plant, now: Time(0), voltages, fault_current_at, trace, is_over: false };
         field.operate(Plant::advance);
         field
     }

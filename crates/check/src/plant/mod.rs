@@ -98,7 +98,7 @@ impl<'a> Plant<'a> {
         world.history.set(State::Faulted(section), counts_as_faulted, world.now);
         let change = world.circuit.settle(&[world.circuit.supply[section].feed], world.now);
         if world.is_faulted(section) {
-            world.causes.struck(&world.history, &change, world.now);
+            world.causes.struck(world.grid, &world.circuit, &world.history, &change, world.now);
         }
         self.restore.update(world, docket, section);
         self.refuse.update(world, docket, section);

@@ -33,6 +33,16 @@ pub fn misread(world: &World, section: usize, first_current: f64) -> Obstacle {
         .or(Obstacle::lasting(failed, Excuse::SensorFailed))
 }
 
+/// Why sensors may have left it unisolated. The sections that may hold it are taken as one, so only a blind switch
+/// between them may stay closed.
+pub fn unisolable(world: &World, section: usize, first_current: f64) -> Obstacle {
+    let mut closed = world.boundary(section).filter(|&switch| world.circuit.closed[switch]);
+    let is_excused =
+        left_no_trace(world, section, first_current) || closed.all(|switch| world.is_unread(section, switch));
+    Obstacle::lasting(wrong_flags(world, section, first_current) > 0, Excuse::WrongFlag)
+        .or(Obstacle::lasting(world.has_blind_spot(section) && is_excused, Excuse::SensorFailed))
+}
+
 /// Whether a flag on its boundary is wrong, or was when it last went dark or so lately that the report may be on its way.
 pub fn has_wrong_flag(world: &World, section: usize) -> bool {
     let supply = world.circuit.supply[section];

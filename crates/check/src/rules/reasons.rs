@@ -85,7 +85,8 @@ fn of_section(world: &World, faults: &Faults, section: usize, since: f64) -> Gro
         world.causes.crossed(section).any(|crossed| world.hindered(End::Section(crossed)).until > since);
     grounds.add_if(is_cut_off || world.harsh_network().is_some(), Reason::Unreachable);
     let misread = world.misread(section).after(since);
-    grounds.add_if(misread.is_some(), Reason::SwitchFailed);
+    let has_slow_move = world.history.until(State::SlowMove(section)) > since;
+    grounds.add_if(misread.is_some() || has_slow_move, Reason::SwitchFailed);
     let went_dark = world.circuit.supply[section].since;
     let is_waiting = world.waiting(section).until > since.max(went_dark);
     let is_in_doubt = world.has_shown_fault(section) || faults.was_located_after(section, since);

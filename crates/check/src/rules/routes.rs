@@ -88,9 +88,11 @@ pub fn fed_otherwise_until(world: &World, section: usize, switch: usize) -> f64 
 /// What last stood in the way of feeding `section` through `switch`, apart from the load.
 pub fn step_obstacle(world: &World, section: usize, switch: usize) -> Obstacle {
     let supply = world.circuit.supply[section];
+    let open_until = if world.circuit.closed[switch] { world.circuit.moved_at[switch] } else { STILL };
     let always = world
         .history
-        .obstacle([State::Faulted(section), State::Jammed(switch), State::DeadSensor(section)])
+        .obstacle([State::Faulted(section), State::Jammed(switch)])
+        .or(world.history.obstacle([State::DeadSensorAt(switch)]).at_most(open_until))
         .or(world.cut_off(End::Section(section)));
 
     // Until a jammed switch that had to open was free again, the section could not be taken alone.
@@ -108,7 +110,7 @@ pub fn step_obstacle(world: &World, section: usize, switch: usize) -> Obstacle {
     // Only round a dark section is there a move to be synced, so only there does a disk count.
     let outage = (world.waiting(section).or(world.hindered(End::Section(section))))
         .or(world.evidence_kept_away(section))
-        .or(world.misread(section));
+        .or(world.misflagged(section));
     let while_dark = Obstacle::latest(stuck).or(close_barred).or(world.feed_barred(section)).or(outage);
     (always.or(while_dark.at_most(if supply.live { supply.since } else { STILL })))
         .or(Obstacle { until: fed_otherwise_until(world, section, switch), excuse: Excuse::PathCameLate })

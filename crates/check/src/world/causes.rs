@@ -15,6 +15,8 @@ const BLIP_MS: f64 = TRIP_MS + SENSING_MS;
 
 /// Polls can't tell which of two things came first if they are closer together than this.
 const POLL_MS: f64 = 20.0;
+/// A current that a poll has found is polled every 5 ms. Its end, and the loss of voltage at two relays, can each be a poll late.
+const TIMING_MS: f64 = 15.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
@@ -194,12 +196,14 @@ impl Causes {
                 .filter_map(|switch| Some((switch, history.secretly_blind_since(switch)?)))
                 .collect(),
         });
-        self.blur(now, POLL_MS);
+        let is_near = |switch| shares_a_breaker(grid, circuit, switch, &change.darkened);
+        self.blur(now, POLL_MS, is_near);
         // A new fault's whole current has followed within a poll of that one's end.
         let is_new = |since: f64| {
             change.stopped.iter().any(|fault| circuit.faults[fault].first_current >= Some(since))
         };
-        let hidden_by = self.last_cut.filter(|&(_, at)| now < at + POLL_MS && is_new(at));
+        let hidden_by =
+            self.last_cut.filter(|&(switch, at)| now < at + POLL_MS && is_near(switch) && is_new(at));
         self.outages[outage].wrong_flags.extend(hidden_by);
         self.last_cut = change.currents_ended.first().map(|&(switch, _)| (switch, now)).or(self.last_cut);
         self.overtaken.retain(|one| one.at + TRIP_MS >= now);
@@ -223,10 +227,10 @@ impl Causes {
     }
 
     /// Call it when a new fault has changed the currents.
-    pub fn struck(&mut self, history: &History, change: &Change, now: f64) {
+    pub fn struck(&mut self, grid: &Grid, circuit: &Circuit, history: &History, change: &Change, now: f64) {
         if !change.drawing.is_empty() {
             // Its start may be polled late too.
-            self.blur(now, 2.0 * POLL_MS);
+            self.blur(now, 2.0 * POLL_MS, |switch| shares_a_breaker(grid, circuit, switch, &change.drawing));
         }
         for &(switch, began) in &change.currents_ended {
             let seen_until = now.max(began + POLL_MS);
@@ -255,12 +259,14 @@ impl Causes {
     }
 
     /// A current that ended within a poll of this outage or new current seems to have lasted until it: one wrong flag.
-    fn blur(&mut self, now: f64, burnt_out_ms: f64) {
-        if let Some(last) = self.overtaken.last_mut().filter(|last| now < last.seen_until + POLL_MS) {
+    fn blur(&mut self, now: f64, burnt_out_ms: f64, is_near: impl Fn(usize) -> bool) {
+        let last = self.overtaken.iter_mut().rfind(|one| is_near(one.switch));
+        if let Some(last) = last.filter(|last| now < last.seen_until + TIMING_MS) {
             last.failed_at.get_or_insert(last.at);
             last.faults.append(&mut last.nearer);
         }
-        self.overtaken.extend(self.burnt_out.drain(..).filter(|one| now < one.at + burnt_out_ms));
+        let near = self.burnt_out.extract_if(.., |one| is_near(one.switch));
+        self.overtaken.extend(near.filter(|one| now < one.at + burnt_out_ms));
     }
 
     pub fn lit(&mut self, section: usize, now: f64) {
@@ -288,4 +294,11 @@ impl Causes {
         let outage = &mut self.outages[outage];
         (outage.stands_from, outage.reclosed, outage.follows) = (now, has_supply, above);
     }
+}
+
+/// Whether the switch was last fed through the same breaker as one of the sections.
+fn shares_a_breaker(grid: &Grid, circuit: &Circuit, switch: usize, sections: &[usize]) -> bool {
+    let breaker = |section: usize| circuit.supply[section].breaker;
+    let mut sides = grid.ends(switch).into_iter().filter_map(End::section);
+    sides.any(|side| sections.iter().any(|&section| breaker(section) == breaker(side)))
 }

@@ -58,9 +58,12 @@ fn states(world: &World, action: Action) -> Vec<State> {
         Action::Disk { switch, state: DiskState::Full, .. } => vec![State::FullDisk(switch)],
         Action::Local { switch } => vec![State::Jammed(switch)],
         Action::Blind { switch, known: true } => vec![State::KnownBlind(switch)],
-        Action::DeadVoltageSensor { switch, section, .. } => {
-            world.sections_at(switch).filter(|&other| other != section).map(State::DeadSensor).collect()
-        }
+        Action::DeadVoltageSensor { switch, section, .. } => world
+            .sections_at(switch)
+            .filter(|&other| other != section)
+            .map(State::DeadSensor)
+            .chain([State::DeadSensorAt(switch)])
+            .collect(),
         Action::Kill { switch, disk, .. } if disk != Disk::Kept => vec![State::DiskLost(switch)],
         _ => Vec::new(),
     };

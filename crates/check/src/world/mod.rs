@@ -11,6 +11,7 @@ pub mod protection;
 pub mod sensors;
 pub mod temporary;
 
+use crate::docket::ROUNDING_MS;
 use crate::report::Excuse;
 use causes::{Causes, Origin};
 use circuit::{Change, Circuit};
@@ -136,10 +137,12 @@ impl<'a> World<'a> {
         }
     }
 
-    /// Its move has had twice its `operate_ms` and 500 ms. If it opens now, nothing shows that a person didn't open it.
+    /// Its move has had more than twice its `operate_ms` and 500 ms. If it opens now, nothing shows that a person didn't open it.
     pub fn is_overdue(&self, switch: usize) -> bool {
         let due_in_ms = 2.0 * self.grid.operate_ms(switch) + 500.0;
-        self.slow_moves.get(&switch).is_some_and(|slow| self.now >= slow.last_commanded_at + due_in_ms)
+        self.slow_moves
+            .get(&switch)
+            .is_some_and(|slow| self.now > slow.last_commanded_at + due_in_ms + ROUNDING_MS)
     }
 
     pub fn end_travel(&mut self, switch: usize) {

@@ -6,15 +6,20 @@ use super::history::{Obstacle, STILL, State};
 use crate::report::Excuse;
 
 impl World<'_> {
-    /// What sensors have left unknown, or got wrong, about a section's outage.
+    /// What fault sensors have left unknown, or got wrong, about a section's outage.
+    pub fn misflagged(&self, section: usize) -> Obstacle {
+        let Some(outage) = self.causes.of(section) else { return Obstacle::NONE };
+        Obstacle::lasting(!outage.wrong_flags.is_empty(), Excuse::WrongFlag)
+            .or(Obstacle::lasting(self.is_suspect(section), Excuse::SensorFailed))
+            .or(self.history.obstacle([State::Misjudged(section)]))
+    }
+
+    /// The same for voltage sensors too. One that has failed is a true reason, though it is no excuse.
     pub fn misread(&self, section: usize) -> Obstacle {
         let Some(outage) = self.causes.of(section) else { return Obstacle::NONE };
         let voltage = || self.causes.crossed(section).map(State::DeadSensor);
-        let missed_it =
-            self.is_suspect(section) || voltage().any(|sensor| self.history.touched(sensor, [outage.at; 2]));
-        Obstacle::lasting(!outage.wrong_flags.is_empty(), Excuse::WrongFlag)
-            .or(Obstacle::lasting(missed_it, Excuse::SensorFailed))
-            .or(self.history.obstacle([State::Misjudged(section)]))
+        let missed_it = voltage().any(|sensor| self.history.touched(sensor, [outage.at; 2]));
+        (self.misflagged(section).or(Obstacle::lasting(missed_it, Excuse::SensorFailed)))
             .or(self.history.obstacle(voltage()))
     }
 
@@ -44,7 +49,7 @@ impl World<'_> {
 
     /// A sensor that has recovered can't show a current that it missed, and a controller that starts later can't tell since when
     /// one has failed.
-    fn is_unread(&self, section: usize, switch: usize) -> bool {
+    pub fn is_unread(&self, section: usize, switch: usize) -> bool {
         let (history, window) = (&self.history, [self.causes.unproved_from(section), STILL]);
         let was_down = history.obstacle([State::Starting(switch), State::Paused(switch)]).until > window[0];
         let went_dark = self.causes.of(section).map_or(STILL, |outage| outage.at);

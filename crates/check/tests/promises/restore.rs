@@ -108,3 +108,12 @@ fn the_margin_covers_the_backup_s_other_branches_too() {
     bench(1100).excuses(Restore, ISOLATED, Excuse::NoCapacity);
     bench(1120).breaks(Restore, ISOLATED, "\"n2\"");
 }
+
+#[test]
+fn a_sluggish_move_excuses_only_its_own_island() {
+    let switches = "BN X n1; N1 n1 n2; T n2 s1; BS Y s1; BW Z w1; W1 w1 w2; TW w2 n2";
+    let bench = Bench::of("X Y Z", "n1 n2 s1 w1 w2", switches);
+    let slow = |id: &str| format!("0 sluggish {id} delay_ms=30000; 1600 command {id} open; {ISOLATED}");
+    bench.breaks(Restore, &slow("W1"), "\"n2\" is still dark");
+    bench.excuses(Restore, &slow("T").replace("T open", "T closed"), Excuse::SlowSwitch);
+}

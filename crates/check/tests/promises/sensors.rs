@@ -35,15 +35,21 @@ fn a_fault_that_took_over_less_than_a_poll_of_anothers_current_excuses_one_close
     let script = |at: u32| {
         format!("1000 fault n2; {at} fault n1; 1080 trips BN; 1600 opens N1; 2000 closes BN; 2080 trips BN")
     };
-    bench().excuses(NoCloseOntoFault, &script(1061), Excuse::WrongFlag);
-    bench().breaks(NoCloseOntoFault, &script(1060), "had drawn current");
+    bench().excuses(NoCloseOntoFault, &script(1066), Excuse::WrongFlag);
+    bench().breaks(NoCloseOntoFault, &script(1065), "had drawn current");
     bench().breaks(
         NoCloseOntoFault,
-        &format!("{}; 3000 closes BN; 3080 trips BN", script(1061)),
+        &format!("{}; 3000 closes BN; 3080 trips BN", script(1066)),
         "2 such closes",
     );
     let alone = "1061 fault n1; 1070 opens BN; 2000 closes BN; 2080 trips BN";
     bench().breaks(NoCloseOntoFault, alone, "had drawn current");
+}
+
+#[test]
+fn an_outage_on_another_feeder_blurs_no_current() {
+    let script = "1000 fault n2; 1040 fault n1; 970 fault s2; 1050 trips BS; 1080 trips BN; 1600 opens N1; 2000 closes BN; 2080 trips BN";
+    bench().breaks(NoCloseOntoFault, script, "had drawn current");
 }
 
 #[test]
@@ -96,6 +102,19 @@ fn a_dead_voltage_sensor_excuses_the_paths_through_it() {
         Excuse::SensorFailed,
     );
     bench().breaks(Restore, &format!("0 dead_voltage_sensor T section=s2 for_ms=500; {ISOLATED}"), "\"n2\"");
+}
+
+#[test]
+fn a_dead_voltage_sensor_excuses_nothing_at_a_closed_switch() {
+    bench().breaks(Restore, &format!("0 dead_voltage_sensor N2 section=n3; {ISOLATED}"), "\"n2\"");
+    bench().breaks(Isolate, "0 dead_voltage_sensor N1 section=n1; 1000 fault n1; 1080 trips BN", "\"N1\"");
+}
+
+#[test]
+fn the_sections_that_may_hold_a_fault_are_isolated_as_one() {
+    let blind = format!("0 blind N2 known=true; {TRIPPED}");
+    bench().breaks(Isolate, &blind, "still closed");
+    bench().excuses(Isolate, &format!("{blind}; 1520 opens N1"), Excuse::SensorFailed);
 }
 
 #[test]

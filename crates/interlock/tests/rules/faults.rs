@@ -1,6 +1,6 @@
 use crate::bench::*;
-use larkspur_grid::{Kind, Position, Switch};
 use larkspur_grid::Side::{A, B};
+use larkspur_grid::{Kind, Position, Switch};
 use larkspur_interlock::Authority::{Automatic, Operator};
 use larkspur_interlock::{Request, Terms, Verdict};
 use larkspur_lab::Sensor;

@@ -3,7 +3,7 @@
 use super::{Faults, Standing};
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
 use crate::report::{Excuse, Promise};
-use crate::rules::flags::{clock_start, misread};
+use crate::rules::flags::{clock_start, misread, unisolable};
 use crate::world::World;
 use crate::world::history::Obstacle;
 use larkspur_grid::End;
@@ -61,10 +61,13 @@ impl Faults {
         }
         standing.unisolated = None;
         let stuck = Obstacle::latest(world.boundary(section).map(|switch| world.open_barred(switch)));
-        let excuse =
-            (world.cut_off(End::Section(section)).or(stuck).or(misread(world, section, since)).after(from))
-                .or(world.harsh_network())
-                .or(world.slow_switch(world.boundary(section)));
+        let excuse = (world
+            .cut_off(End::Section(section))
+            .or(stuck)
+            .or(unisolable(world, section, since))
+            .after(from))
+        .or(world.harsh_network())
+        .or(world.slow_switch(world.boundary(section)));
         let finding = Finding::overdue(excuse, || {
             let closed = world.boundary(section).filter(|&switch| world.circuit.closed[switch]);
             let (id, closed) =
