@@ -9,7 +9,7 @@ use crate::agenda::Agenda;
 use crate::prefetch::prefetch;
 use crate::time::millis;
 use crate::{Cue, Delivery, Director, Network, News, Plant};
-use larkspur_mesh::{Action, Asked, Boot, Controller, Event, Incarnation, Order, Protocol, Refusal, Time};
+use larkspur_mesh::{Action, Asked, Boot, Controller, Event, Incarnation, Protocol, Refusal, Time};
 use larkspur_scenario::{Disk, Ev, Scenario};
 use rand::Rng;
 use std::collections::VecDeque;
