@@ -406,8 +406,9 @@ fn a_located_section_keeps_no_permit_through_a_gap_in_which_it_may_have_been_fed
 #[test]
 fn a_key_from_a_census_that_heard_a_flag_clears_nothing_until_that_flag_is_heard() {
     let mut file = line();
-    file.switches[A1].kind = Kind::Recloser;
-    file.switches.insert(0, Switch::new("A0", ["a2", "b1"], Kind::Switch, Position::Open));
+    // Of these three names, A1 comes first, and so takes the census.
+    (file.switches[A1].id, file.switches[A1].kind) = ("A0".into(), Kind::Recloser);
+    file.switches.insert(0, Switch::new("A1", ["a2", "b1"], Kind::Switch, Position::Open));
     let (first, flagged, claimant) = (0, A1 + 1, A2 + 1);
     let mut bench = Bench::new(file);
     bench.restart(flagged);
