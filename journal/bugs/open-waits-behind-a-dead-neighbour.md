@@ -20,4 +20,4 @@ since "close, then tag" would refuse the close.
 **Cost.** A tag that is not confirmed must be lifted, with `--at` while a member is dead, and keeps its section dark until
 then. Answers may come out of turn. The simulator now refuses a lift on a full disk, as the field does, except a crew's
 report: with that refused too, the regression `tag-with-a-full-log` broke Refuse, since the checker counts a section as
-healthy from its repair.
+healthy from its repair. [That exception has since gone](sim-takes-a-report-on-a-full-disk.md).

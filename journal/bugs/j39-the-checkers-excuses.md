@@ -1,0 +1,53 @@
+# The checker's excuses, taken out one at a time (J39 to J41, K1 to K8)
+
+**Found by** a reading of the history: many excuses followed a failing run. [The older arguments](../checker.md) stand where this page says nothing.
+
+**Method.** Each trace of 11,100 swarm runs was judged 31 times: as it stood, and with each of 30 excuses taken out or narrowed. They were 3,000 each of `sensors` and `switchgear`,
+2,000 of `holds` and 3,100 of `worn`. "Needed" counts the runs that then broke a promise that they had kept.
+
+## Narrowed
+
+| excuse | needed | now |
+| --- | --- | --- |
+| A dead voltage sensor excuses every path through its sections | 0 | Only through its own switch while that is open, as promised |
+| It excuses Restore of all that its outage crossed | 2 | Gone. It is still a true reason. Both runs were bugs of the controller |
+| It excuses Isolate | 1 | Gone |
+| A known blind switch excuses Isolate | 1 | Only that switch may stay closed. The one run had a fault that left no trace, which is still excused |
+| A current that a nearer fault takes over within 20 ms of the outage is a wrong flag | 4 at 10 ms | 15 ms, and only on the same breaker. The longest gap that was read and closed onto was 14 ms. Each of three readings can be a 5 ms poll late: the end of the current, and the loss of voltage at each relay |
+| A sluggish move excuses its whole domain | | Its island and its room, as promised |
+
+Each has a test in `crates/check/tests/promises`. Two readings were too strict. A reclose onto a dead bus counted as ending its outage, and `switch_failed` was called false beside a sluggish move that held the island.
+
+The model no longer ends a run at a spell of voltage that is shorter than a poll. It lets a switch take its supply for sound 160 ms after its own last fault current, where it had waited for every current in the grid.
+
+## Kept, since the promises give them
+
+| excuse | needed | the promises' words |
+| --- | --- | --- |
+| A fault current, lost source, handle or harsh network excuses darkness after a refusal | 0 | "with no fault current, failure or other order meanwhile" |
+| A killed `close` may leave its hold | 0 | "may have ended the hold or not" |
+| A wrong flag excuses a reason | 16 | "a wrong flag excuses those of its own outage" |
+| An overload lasts with its ties out of reach | | Relieve's own conditions |
+
+## Kept, since two worlds look the same
+
+| excuse | needed | one world | the other | the safer action |
+| --- | --- | --- | --- | --- |
+| `hidden_fault` | 8 | A lost source or an opening darkens healthy line | It also ends a current that only blind switches carried | None: the close is owed in the first, and no reading differs |
+| A close behind a nearer fault uses up no wrong flag | 0 | The farther section is healthy | It is faulted, and drew no current | None, for the same reason |
+| A wrong flag stands until its section is in service, and a verdict beside it is its doing | 2 and 2 | The flags are right | One missed the current | Locate by the flags |
+| A fault that goes by itself just before an outage | 3 | It lasted until the outage | It had gone since the last poll | Take it for standing |
+| Blindness counts from 160 ms before the outage | 2 | Nothing was missed | A current was, and a nearer fault took it over | Keep the doubt |
+| A temporary fault is `cleared` with no repair | 3 | The last trip locked out | A reclose is still to come, and the device's controller is down or has no supply | Locate it. Once the line is live the verdict is false, and `cleared` is the only record that withdraws it |
+| A kill within 20 ms of an `open` voids its hold, in the dark | 0 | The controller opened by itself | It had read the order | None: it never read the order in the first, and the order is told as unknown |
+| `unreachable` where word of a fault can't arrive | 26 | The path is healthy | It is faulted | Say that it can't be heard |
+| `normalize` is refused where evidence is lost or can't arrive | 1 | A fault darkened the section | A crew's hold did | Leave it dark |
+
+## Still laxer than the promises
+
+| excuse | needed | why it is left |
+| --- | --- | --- |
+| `news_kept_away` | 6 | The controller could say `unreachable`. Not tried |
+| Restore's margins apply to orders | 5 | All were `normalize` in `worn`, the only profile with capacitors. Storms on real processes use this checker too, and were not run without it |
+| `normalize` is refused while it carries another feeder's load | 4 | Dropping that load would break True answers. The checker doesn't ask whether it could have been moved |
+| A dead voltage sensor excuses Locate though it is unreported | | Not tried |
