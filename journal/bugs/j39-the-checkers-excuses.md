@@ -13,7 +13,7 @@
 | It excuses Restore of all that its outage crossed | 2 | Gone. It is still a true reason. Both runs were bugs of the controller |
 | It excuses Isolate | 1 | Gone |
 | A known blind switch excuses Isolate | 1 | Only that switch may stay closed. The one run had a fault that left no trace, which is still excused |
-| A current that a nearer fault takes over within 20 ms of the outage is a wrong flag | 4 at 10 ms | 15 ms, and only on the same breaker. The longest gap that was read and closed onto was 14 ms. Each of three readings can be a 5 ms poll late: the end of the current, and the loss of voltage at each relay |
+| A current that a nearer fault takes over within 20 ms of the outage is a wrong flag | 5 at 10 ms | 15 ms, and only on the same breaker. The longest gap that was read and closed onto was 14 ms. Each of three readings can be a 5 ms poll late: the end of the current, and the loss of voltage at each relay |
 | A sluggish move excuses its whole domain | | Its island and its room, as promised |
 
 Each has a test in `crates/check/tests/promises`. Two readings were too strict. A reclose onto a dead bus counted as ending its outage, and `switch_failed` was called false beside a sluggish move that held the island.
