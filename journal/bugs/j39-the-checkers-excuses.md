@@ -18,6 +18,8 @@
 
 Each has a test in `crates/check/tests/promises`. Two readings were too strict. A reclose onto a dead bus counted as ending its outage, and `switch_failed` was called false beside a sluggish move that held the island.
 
+`no_section_beyond_two_failed_sensors_blames_restarts` had passed on the second excuse. It now expects Restore to break, and nothing else: that is the known issue `dead-sensors-strand-all-beyond`.
+
 The model no longer ends a run at a spell of voltage that is shorter than a poll. It lets a switch take its supply for sound 160 ms after its own last fault current, where it had waited for every current in the grid.
 
 ## Kept, since the promises give them

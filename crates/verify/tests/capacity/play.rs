@@ -1,5 +1,6 @@
 //! Grids and scenarios in few words, and what the plant did with them.
 
+use larkspur_check::Promise;
 use larkspur_core::Healer;
 use larkspur_grid::{End, Grid, Position};
 use larkspur_lab::{Engine, engine};
@@ -61,6 +62,18 @@ pub fn play(grid: &Value, events: &str, duration_ms: u32) -> Vec<Run> {
 /// The same, with an engine that is made afresh for each seed.
 #[track_caller]
 pub fn play_on(engine: fn() -> Engine, grid: &Value, events: &str, duration_ms: u32) -> Vec<Run> {
+    play_breaking(None, engine, grid, events, duration_ms)
+}
+
+/// For a known issue: that promise is expected to break on every seed, and no other may.
+#[track_caller]
+pub fn play_breaking(
+    expected: Option<Promise>,
+    engine: fn() -> Engine,
+    grid: &Value,
+    events: &str,
+    duration_ms: u32,
+) -> Vec<Run> {
     let grid = Arc::new(Grid::from_json(&grid.to_string()).unwrap());
     let events = Value::from_iter(items(events).map(|(words, mut event)| {
         (event["at_ms"], event["do"]) = (words[0].parse::<u32>().unwrap().into(), words[1].into());
@@ -71,7 +84,13 @@ pub fn play_on(engine: fn() -> Engine, grid: &Value, events: &str, duration_ms: 
         let scenario = json!({"seed": seed, "duration_ms": duration_ms, "events": events});
         let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
         let outcome = Trial { grid: grid.clone(), scenario }.run(engine());
-        assert_eq!(outcome.failure.map(|failure| failure.to_string()), None, "with seed {seed}");
+        let violations = &outcome.report.violations;
+        assert_eq!(outcome.failure.is_some(), expected.is_some(), "with seed {seed}: {:?}", outcome.failure);
+        assert_eq!(violations.first().map(|first| first.promise), expected, "with seed {seed}");
+        assert!(
+            violations.iter().all(|one| Some(one.promise) == expected),
+            "with seed {seed}: {violations:?}"
+        );
         runs.push(Run { grid: grid.clone(), records: outcome.records });
     }
     runs

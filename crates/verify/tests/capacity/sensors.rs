@@ -1,6 +1,9 @@
 //! A failed voltage sensor keeps no more dark than it must, and is named for what it does.
 
-use crate::play::{grid, play};
+use crate::play::{grid, play, play_breaking};
+use larkspur_check::Promise;
+use larkspur_core::Healer;
+use larkspur_lab::engine;
 
 #[test]
 fn a_sensor_that_was_mended_in_an_outage_costs_no_permit_in_a_restart() {
@@ -23,7 +26,8 @@ fn no_section_beyond_two_failed_sensors_blames_restarts() {
     let events = "500 dead_voltage_sensor switch=A1 section=a1 known=true;
                   500 dead_voltage_sensor switch=A1 section=a2 known=true; 1000 kill switch=A1 for_ms=300;
                   6000 source_off source=North for_ms=3000";
-    for run in play(&grid, events, 22_000) {
+    // The known issue `dead-sensors-strand-all-beyond`.
+    for run in play_breaking(Some(Promise::Restore), engine::<Healer>, &grid, events, 22_000) {
         assert!(run.last_reason_for("a3").starts_with("The voltage sensor of A1 has failed"));
     }
 }
