@@ -1,6 +1,6 @@
 # Latches that are new to reclosing free it under a tag
 
-**Found by** a tester of provisioning, twice. A breaker beside a tagged section was given `reclose_ms`, or had its store commissioned again, while the tag's controller was silent. It reclosed into the section.
+**Found by** a tester of provisioning, as `new-dead-times-reclose-into-a-tag` and `new-store-recloses-into-a-tag`. A breaker beside a tagged section was given `reclose_ms`, or had its store commissioned again, while the tag's controller was silent. It reclosed into the section.
 
 **Cause.** The driver allowed reclosing until the controller blocked it, and the controller could not hear of the tag.
 
