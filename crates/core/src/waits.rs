@@ -161,7 +161,7 @@ pub const HANDOVER_WAITS_FOR: Duration = ms(4000);
 pub const RETRY_GAP: Duration = ms(200);
 /// A failure ends a wave everywhere, so it is held back this long to let the other branches finish.
 pub const BRANCH_PATIENCE: Duration = ms(3000);
-/// By now every tie that can book its handover has made it. Those that are left let go together.
+/// Dark sections that a return to normal has not brought back by now are waiting for its tie.
 pub const ON_TRUST_AFTER: Duration = ms(6000);
 /// A layout that is half way back to normal may lack room that it will have once every tie has opened.
 pub const ROOM_PATIENCE: Duration = ms(15_000);

@@ -59,7 +59,7 @@ impl Desk {
     }
 
     pub fn poll(&mut self, own: &Own, actions: &mut Vec<Action>) {
-        let decided = std::mem::take(&mut self.write_failed) || own.is_durable();
+        let decided = std::mem::take(&mut self.write_failed) || own.is_durable() || !own.has_rested();
         while let Some((id, outcome)) = self.unlogged.pop_front_if(|(_, outcome)| decided || outcome.is_err())
         {
             // Any other order only sets a latch, which the switchgear keeps.

@@ -181,6 +181,11 @@ impl Own {
         self.is_logged() && self.log == Log::Idle && self.unlogged.is_empty()
     }
 
+    /// Until the contacts have rested there is nothing to log, and nothing to wait for.
+    pub fn has_rested(&self) -> bool {
+        self.contacts.is_some()
+    }
+
     pub fn logged(&self) -> Option<Entry> {
         self.logged
     }

@@ -157,9 +157,9 @@ impl Return {
                 plan = at.layout().plan_whole(Goal { keeps_ties: true, ..goal });
                 plan = plan.or_else(|why| at.layout().plan_whole_with_dark(goal).ok_or(why));
             }
-            if let Err(why) = plan
+            if plan.is_err()
                 && self.blinks == 0
-                && let Some(on_trust) = at.layout().plan_whole_on_trust(goal, why)
+                && let Some(on_trust) = at.layout().plan_whole_on_trust(goal)
             {
                 self.failure = None;
                 plan = if at.clock.waited(self.since, ON_TRUST_AFTER) {

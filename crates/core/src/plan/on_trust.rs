@@ -1,11 +1,10 @@
-//! The last resort of a return to normal: the island's normal supply has no room until other load has moved too, and that
-//! load waits for this tie. Nothing can be booked ahead, so the tie lets go on the ground that the normal layout fits.
+//! The last resort of a return to normal: dark sections above the island have no room while the tie feeds it, and the tie
+//! waits for them. Nothing can be booked ahead, so the tie lets go on the ground that the normal layout fits.
 
 use super::{Goal, Layout, SwitchingOrder};
 use crate::record::{Mark, State};
 use crate::signal::{Booking, Role, Tasks};
-use crate::why::Why;
-use larkspur_grid::{FeederIx, Position};
+use larkspur_grid::Position;
 use std::sync::Arc;
 
 /// How long a close waits for dark sections above it to be restored. The tie can still take its island back within 5 s.
@@ -15,11 +14,10 @@ const DARK: State = State::DARK_A.union(State::DARK_B);
 
 impl Layout<'_> {
     /// Plans as if all but the island were back to normal. None unless the view shows nothing that could prevent that.
-    /// `why` is what stops a plan that books ahead.
-    pub fn plan_whole_on_trust(mut self, goal: Goal, why: Why) -> Option<SwitchingOrder> {
+    pub fn plan_whole_on_trust(mut self, goal: Goal) -> Option<SwitchingOrder> {
         let island: Vec<usize> = self.island(goal.root).iter().map(|visit| visit.cell).collect();
-        let is_stuck = why.is_lack_of_room() || island.iter().any(|&cell| self.has_dark_normal_supply(cell));
-        if !is_stuck || !self.is_sure_to_return(goal.normal?) {
+        let is_stuck = island.iter().any(|&cell| self.has_dark_normal_supply(cell));
+        if !is_stuck || !self.is_sure_to_return() {
             return None;
         }
         for (ix, edge) in self.domain.edges.iter().enumerate() {
@@ -40,9 +38,9 @@ impl Layout<'_> {
         feeder.is_some_and(|edge| !self.closed[edge] && self.reads_dark(edge, self.across(edge, cell)))
     }
 
-    /// Every switch of the tie's feeders is free to move, the order reaches each tie that is closed, and no other feeder
-    /// is waiting for room.
-    fn is_sure_to_return(&self, ordered: FeederIx) -> bool {
+    /// Every switch of the tie's feeders is free to move, and no other feeder is waiting for room. No other tie is closed, since
+    /// its island could take the room that this one needs to come back.
+    fn is_sure_to_return(&self) -> bool {
         let feeders = &self.domain.edges[self.own].feeders;
         let harmless = DARK | State::SAGS | State::SETTLED | State::MAY_CUT;
         let is_free = |ix: usize| {
@@ -54,7 +52,7 @@ impl Layout<'_> {
                 && detail.other_feeders_watts == 0;
             let is_closed_tie = self.closed[ix] && edge.normal == Position::Open;
             if edge.feeders.iter().all(|feeder| feeders.contains(feeder)) {
-                is_sound && (!is_closed_tie || edge.feeders.contains(&ordered))
+                is_sound && (!is_closed_tie || ix == self.own)
             } else {
                 is_sound && !self.closed[ix] && !detail.state.intersects(DARK)
             }

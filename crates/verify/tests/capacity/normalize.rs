@@ -211,13 +211,11 @@ const CROSS_THEM: &str = "500 open switch=A1; 500 open switch=B1; 3000 close swi
                           5000 release switch=A1";
 
 #[test]
-fn two_full_feeders_that_each_carry_part_of_the_other_are_returned_together() {
-    let events = format!("{CROSS_THEM}; 5000 release switch=B1; 7000 normalize switch=BA");
+fn crossed_feeders_lose_no_load_to_a_switch_that_is_jammed() {
+    let events =
+        format!("{CROSS_THEM}; 5000 release switch=B1; 6000 jam switch=B1; 7000 normalize switch=BA");
     for run in play(&grid(CROSSED[0], CROSSED[1], CROSSED[2]), &events, 39_000) {
-        let mut moves = run.moves_since(7000);
-        moves.sort();
-        assert_eq!(moves, ["closes A1", "closes B1", "opens T1", "opens T2"]);
-        assert!(run.refusals().is_empty());
+        assert!(run.dark_at(38_000).is_empty());
     }
 }
 

@@ -68,3 +68,11 @@ fn a_close_that_waits_behind_an_overdue_open_is_not_done_for_finding_the_switch_
         assert_eq!(is_done, story.moves_from(0.0).contains(&"A2 closed"), "{story:?}");
     }
 }
+
+#[test]
+fn a_controller_that_has_never_seen_its_switch_at_rest_answers_orders() {
+    let slow = r#"0 sluggish T {"delay_ms":20000}; 1000 fault a1; 5000 kill T {"for_ms":300}"#;
+    let story = run(&line(2), &format!("{slow}; 10000 release T"));
+    assert_eq!(story.answers, ["T release: done"]);
+    assert!(story.answered_at[0] < 15_000.0, "{story:?}");
+}
