@@ -4,6 +4,10 @@ use super::Node;
 use crate::operator::{Answer, Caller, NeighbourStatus, Request, SideStatus, Status, ViewAnswer};
 use larkspur_grid::{EdgeIx, Position, Side};
 use larkspur_mesh::{Contacts, Order, Protocol, Reading, SensorFault, Tag, Time};
+use std::time::Duration;
+
+/// How long after a start its position is waited for. The contacts may never rest, or the disk never work.
+const POSITION_PATIENCE: Duration = Duration::from_secs(5);
 
 impl<P: Protocol> Node<P> {
     pub(super) fn answer(&mut self, now: Time, reading: Reading, caller: Caller, question: Request) {
@@ -30,7 +34,7 @@ impl<P: Protocol> Node<P> {
     pub(super) fn end_orders_cut_short(&mut self, now: Time, reading: &Reading) {
         let is_travelling = reading.contacts == Contacts::Travelling;
         let logged = self.controller.own_switch().map(|entry| entry.position).filter(|_| !is_travelling);
-        let may_be_logged_yet = logged.is_none() && reading.overdue.is_none() && !self.disk.is_failing();
+        let may_be_logged_yet = logged.is_none() && now - self.began < POSITION_PATIENCE;
         if !self.controller.is_ready() || self.port.awaits_gear() || may_be_logged_yet {
             return;
         }

@@ -57,6 +57,7 @@ pub fn run<P: Protocol>(launch: &Launch) -> Result<Infallible, Error> {
 
 struct Node<P: Protocol> {
     controller: Controller<Keeper<P>>,
+    began: Time,
     is_first_step: bool,
     incarnation: Incarnation,
     socket: Socket,
@@ -142,6 +143,7 @@ impl<P: Protocol> Node<P> {
         }
         Ok(Self {
             controller,
+            began,
             is_first_step: true,
             incarnation,
             socket,
