@@ -13,3 +13,5 @@ The changelog also says to upgrade first. `a_tag_from_a_release_that_kept_no_not
 **A wrong turn.** A switch that was only no longer a neighbour first counted as gone, which tagged the far side of a tie after a split.
 
 **Cost.** Removing a held switch leaves tags to lift.
+
+**The testers' cases:** `upgrade-with-a-new-grid-drops-a-tag`, `renamed-tie-loses-its-hold`.

@@ -9,3 +9,5 @@
 **Test.** `a_close_that_waits_behind_an_overdue_open_is_not_done_for_finding_the_switch_closed` failed before.
 
 **Cost.** None.
+
+**The testers' cases:** `close-is-done-while-the-switch-is-open`.

@@ -16,3 +16,5 @@ closes ask only when the island is dark. The view must show every switch of its 
 
 **What failed.** At first two ties could let go together, which returned the crossed feeders. A tester of the fixes showed that one jam, or load hidden by lighter load, then left 1 MW dark for good, since
 each island had taken the other's way back. That is worse than a refusal, so it was taken out, and `crossed_feeders_lose_no_load_to_a_switch_that_is_jammed` keeps it out. A fix has to undo the half that succeeded.
+
+**The testers' cases:** `normalize-on-trust-drops-hidden-load`, `normalize-on-trust-drops-load-at-a-jam`.

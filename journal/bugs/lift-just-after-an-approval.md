@@ -10,3 +10,5 @@ tie's other feeder nobody has the approval, so any lift there spends it at once.
 **Test.** `a_tag_or_a_hold_that_is_lifted_just_after_an_approval_needs_a_new_one` failed before.
 
 **Cost.** Two empty fields in each record and signal. An approval that follows a lift on a tie's other feeder by less than that news takes must be given again.
+
+**The testers' cases:** `untag-just-after-an-approval-closes`.

@@ -10,3 +10,5 @@
 
 **The other side.** A slow motor's own close was then logged as `other`, which a tester of the orders found. The two look the same, so the log now says that: `overdue`, with the
 order and its giver. `a_close_that_lands_overdue_is_logged_as_that_with_its_order` took over that half of the first test.
+
+**The testers' cases:** `late-close-is-logged-as-other`.

@@ -9,3 +9,5 @@
 **Test.** `a_new_breaker_with_only_a_tie_below_it_does_not_take_the_other_feeders_setting` failed before.
 
 **What stays.** A tie that has restarted meanwhile has only its latch, and gives the stricter setting.
+
+**The testers' cases:** `new-breaker-takes-the-other-feeders-mode`.

@@ -9,3 +9,5 @@
 **Test.** `a_controller_that_has_never_seen_its_switch_at_rest_answers_orders` failed before.
 
 **Cost.** None.
+
+**The testers' cases:** `release-at-an-unknown-switch-blocks-all-answers`.

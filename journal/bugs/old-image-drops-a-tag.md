@@ -25,3 +25,5 @@ the first restart after a protection is set. The simulator has no old images, an
 
 **What stays.** A protection that no neighbour ever heard of has no witness. An image that is given a new protection while it runs alone, and is then
 restarted, passes for new.
+
+**The testers' cases:** `disk-backup-drops-a-tag`, `new-computer-restarts-and-drops-a-tag`.

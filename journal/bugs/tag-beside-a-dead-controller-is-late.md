@@ -9,3 +9,5 @@
 **Test.** `a_tag_that_was_held_up_for_a_dead_member_is_answered_within_5_s_of_its_asking` failed before.
 
 **Cost.** A member that comes back in the last 1.5 s no longer confirms it.
+
+**The testers' cases:** `tag-beside-a-dead-controller-takes-6-s`.
