@@ -132,3 +132,21 @@ fn load_in_its_normal_place_counts_against_ratings_too() {
     assert_eq!(bench.locks[A2].booking().unwrap().allowed(), None);
     assert!(bench.books_and_closes(A2, B, Automatic));
 }
+
+#[test]
+fn an_ask_that_fits_within_a_worst_case_still_goes_above() {
+    let mut file = line();
+    file.sections.push(Section::new("spur", 0.0));
+    file.switches.push(Switch::new("S", ["a2", "spur"], Kind::Switch, Position::Closed));
+    let (mut bench, spur) = (Bench::new(file), BB + 1);
+    bench.ask(spur, Request::Open);
+    bench.ask(spur, Request::Unbook);
+    bench.frozen.push(T);
+    bench.restart(A2);
+    bench.restart(A1);
+    bench.settle();
+    bench.ask(A1, Request::Presume);
+    bench.ask(A2, Request::Presume);
+    bench.cut.push([A1, BA]);
+    assert!(!bench.book(spur, B, Terms::Whole));
+}
