@@ -197,10 +197,10 @@ impl Recorder {
     }
 
     /// A current is flowing or has just ended, and the closer the polls are, the better it is dated. Or a slow indicator
-    /// has yet to light, so only a poll can catch the next current.
+    /// has yet to light, so only a poll can catch the next current. Or the sensor has failed, so one may be flowing.
     pub fn is_timing(&self) -> bool {
         let is_timing = |tracks: &Tracks| {
-            let current = tracks.undirected.or(tracks.seen.map(|(_, track)| track));
+            let current = tracks.blind.or(tracks.undirected).or(tracks.seen.map(|(_, track)| track));
             (tracks.live_since.is_some() && current.is_some_and(|track| track.age.spells == 0))
                 || tracks.indicator_due.is_some_and(|due| self.last_at < due)
         };
