@@ -53,3 +53,10 @@ The model no longer ends a run at a spell of voltage that is shorter than a poll
 | Restore's margins apply to orders | 5 | All were `normalize` in `worn`, the only profile with capacitors. Storms on real processes use this checker too, and were not run without it |
 | `normalize` is refused while it carries another feeder's load | 4 | Dropping that load would break True answers. The checker doesn't ask whether it could have been moved |
 | A dead voltage sensor excuses Locate though it is unreported | | Not tried |
+
+## Not changed (J32, J38)
+
+Storms on real processes still forgive lateness, since a slow machine and a slow controller leave the same trace. The audit's storms in virtual time bind every deadline.
+The audit's two false alarms across hosts, and its three untraced excuses of Restore, were not looked into.
+
+Seeds 413, 2314 and 2926 of `sensors` call a section's doubt false, which [may be the checker's mistake](normalize-is-refused-for-a-doubt.md). It got no new excuse for them.
