@@ -11,10 +11,10 @@ the threshold at a quarter of its peak. Both sides count, since it has to turn b
 direction now reads at its worst tap, and not at its saved one.
 
 **Measured** on IEEE 9500, after a fault on each section, with the switches moved from the solved normal layout. Before, regulators that were fed forwards ran to tap -16, and the
-lowest bus was at 0.901 p.u. With this fix it is at 0.928, and with [the next](regulator-keeps-its-boost.md) at 0.948.
+lowest bus was at 0.901 p.u. Now it is at 0.928.
 
 **What is assumed.** A control keeps its direction through an outage, as OpenDSS's does. Solved afresh, it starts forwards, and a normally reversed one whose load has been
-isolated is blind: on IEEE 9500 the lowest bus is then at 0.889 p.u., as before, beyond a regulator that carries no load. Isolation alone does that, so no choice of tie prevents it.
+isolated is blind: on IEEE 9500 the lowest bus is then at 0.858 p.u. (0.889 before), beyond a regulator that carries no load. Isolation alone does that, so no choice of tie prevents it.
 The public check now solves both ways, and excuses nothing in the first.
 
 **Tests.** `a_regulator_changes_direction_only_if_the_load_that_stays_on_each_side_turns_it_round`, and the two after it. An older test asserted that `--reverse` frees a

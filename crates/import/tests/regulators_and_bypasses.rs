@@ -162,22 +162,3 @@ fn a_regulator_on_one_phase_boosts_no_other() {
     let imported = by_default(&format!("switch B sub a; {bank}; switch S b d; load d 100")).unwrap();
     assert_near(voltage_pu(&imported, "d"), 1.0, 1e-4);
 }
-
-#[test]
-fn a_transfer_gets_no_boost_that_a_regulator_would_take_back() {
-    // With the works cut off, the regulator's supply rises, and it still holds 1 p.u.
-    let parts = format!(
-        "switch B sub a; line l a a2 390; switch W a2 w; load w 5000; switch S1 a2 b; {REGULATOR}; switch S2 c d;
-        load d 10; switch C sub f; load f 50; switch T d f; open line.T"
-    );
-    let grid = by_default(&parts).unwrap().grid;
-    let is_closed = |switch: usize| !["W", "C"].contains(&grid.switches()[switch].id.as_str());
-    let flow = grid.flow(grid.switch_index("B").unwrap(), is_closed).unwrap();
-    assert_near(flow.branches.last().unwrap().voltage_pu, 1.0, 0.001);
-}
-
-#[test]
-fn a_regulator_is_not_fed_backwards_if_it_would_hold_less_than_the_grid_reads() {
-    let low = reversing(&tied("Edit RegControl.r reversible=yes revvreg=114; load b 400; load c 400"));
-    assert!(low.switch("S2").one_way);
-}

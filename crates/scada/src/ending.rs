@@ -10,7 +10,7 @@ pub enum Ending {
     Done,
     NotDone,
     Unknown { order: Order, look_until: Time },
-    Unanswered(Errand, OrderId),
+    Unanswered { errand: Errand, id: OrderId, repeat_until: Time },
 }
 
 pub enum Next {
@@ -20,14 +20,20 @@ pub enum Next {
 }
 
 impl Ending {
-    pub fn of(errand: Errand, id: OrderId, answer: Option<Answer>, look_until: Time) -> Self {
+    pub fn of(
+        errand: Errand,
+        id: OrderId,
+        answer: Option<Answer>,
+        look_until: Time,
+        repeat_until: Time,
+    ) -> Self {
         match answer {
             Some(Answer::Order(Outcome::Done)) => Self::Done,
             Some(Answer::Order(Outcome::Refused(refusal))) if refusal.reason != Reason::Unreachable => {
                 Self::NotDone
             }
             Some(_) => Self::Unknown { order: errand.order, look_until },
-            None => Self::Unanswered(errand, id),
+            None => Self::Unanswered { errand, id, repeat_until },
         }
     }
 
@@ -36,8 +42,13 @@ impl Ending {
         match self {
             Self::Done => Next::Terminate { done: true },
             // It is back, and may have taken the order at the last moment.
-            Self::Unanswered(errand, id) if status.is_some() => Next::Repeat(errand, id),
-            Self::NotDone | Self::Unanswered(..) => Next::Terminate { done: false },
+            Self::Unanswered { errand, id, repeat_until } if status.is_some() && now <= repeat_until => {
+                Next::Repeat(errand, id)
+            }
+            Self::Unanswered { errand, .. } => {
+                Self::Unknown { order: errand.order, look_until: now }.next(now, status)
+            }
+            Self::NotDone => Next::Terminate { done: false },
             Self::Unknown { order, look_until } => {
                 match status.and_then(|status| is_in_effect(order, status)) {
                     Some(done) => Next::Terminate { done },

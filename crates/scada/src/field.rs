@@ -178,7 +178,7 @@ impl Field {
         let Watch { contact, told, poll, ending, clock, .. } = &mut self.watches[watch];
         let status = match (purpose, answer) {
             (Purpose::Order(errand, id), answer) => {
-                *ending = Some(Ending::of(errand, id, answer, now + ORDER_PATIENCE));
+                *ending = Some(Ending::of(errand, id, answer, now + ORDER_PATIENCE, until + POLL_PATIENCE));
                 // A poll under way may have been answered before the move.
                 if let Poll::UnderWay(call) = std::mem::replace(poll, Poll::Due(now)) {
                     self.switchboard.hang_up(contact.key, call);

@@ -51,13 +51,6 @@ pub struct Regulator {
     pub side_is_known: bool,
 }
 
-impl Regulator {
-    /// Taps stop anywhere in the band, so its foot is the safe guess.
-    pub fn foot_pu(&self) -> f64 {
-        self.target_pu - self.band_pu / 2.0
-    }
-}
-
 /// A gain, with the impedance that lies before it.
 #[derive(Clone, Copy)]
 pub struct Leg {
@@ -179,13 +172,8 @@ impl Link {
         let Some(mut regulator) = self.regulator else { return };
         if let Some(target_pu) = regulator.reverse_pu.filter(|_| notices) {
             // What is now its second end is the one that it was built to be fed from.
-            regulator = Regulator {
-                target_pu,
-                reverse_pu: Some(regulator.target_pu),
-                compensation: Complex64::ZERO,
-                may_reverse: true,
-                ..regulator
-            };
+            regulator =
+                Regulator { target_pu, compensation: Complex64::ZERO, may_reverse: true, ..regulator };
         } else if regulator.side_is_known {
             return;
         }

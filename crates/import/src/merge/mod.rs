@@ -1,6 +1,5 @@
 //! From a network of buses to a grid of sections.
 
-mod boosts;
 mod bypasses;
 mod circuit;
 mod controls;
@@ -86,8 +85,6 @@ pub fn into_grid(mut network: Network, options: &Options, report: &mut Report) -
     losses::add_to_loads(&mut circuit, &stations, &mut tree, floor_pu, report);
     turning::settle(&mut circuit, &tree, report);
     let (voltages, flows_with_losses) = regulators::settle(&mut circuit, &stations, &tree, report);
-    let source_pu = stations.busbars().iter().map(|&bus| voltages[bus]).fold(0.0, f64::max);
-    boosts::limit(&mut circuit, &tree, source_pu, report);
 
     let (flows, routes) = (tree.flows(&circuit), tree.transfer_routes(&circuit));
     let interiors =

@@ -52,7 +52,9 @@ pub fn settle(
             voltages[bus] =
                 (voltage_beyond(voltages[link.across(bus)], leg.z, flows[bus]) * leg.gain).max(LEAST_PU);
             if let Some(regulator) = link.regulator.filter(|_| bus == link.ends[1]) {
-                let wanted_pu = voltage_beyond(regulator.foot_pu(), -regulator.compensation, flows[bus]);
+                // Taps stop anywhere in the band, so its foot is the safe guess.
+                let foot_pu = regulator.target_pu - regulator.band_pu / 2.0;
+                let wanted_pu = voltage_beyond(foot_pu, -regulator.compensation, flows[bus]);
                 link.gain =
                     (leg.gain * wanted_pu / voltages[bus]).max(regulator.gains[0]).min(regulator.gains[1]);
                 voltages[bus] *= link.gain / leg.gain;

@@ -224,3 +224,10 @@ fn a_command_is_negative_after_silence_only_if_its_controller_is_still_silent() 
         assert_eq!(terminations(&field), [done]);
     }
 }
+
+#[test]
+fn a_gateway_that_wakes_long_after_a_command_does_not_send_it_again() {
+    let mut field = ordered(Order::Open);
+    play(&mut field, 30_000..30_100, polls([Some(status(A, true)), None]));
+    assert!(field.calls.values().all(|waiting| !matches!(waiting.purpose, Purpose::Order(..))));
+}
