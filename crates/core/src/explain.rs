@@ -212,7 +212,7 @@ impl Explainer {
                 self.has_stood || self.is_steadily_short
             }
             // A shorter silence may be one late datagram.
-            Reason::Unreachable if self.busy_since.is_some() && !is_pressed => self.has_stood,
+            Reason::Unreachable if !is_pressed => self.has_stood,
             _ => at.clock.waited(since, FIRM_AFTER),
         };
         if is_credible {

@@ -397,7 +397,11 @@ impl Executor {
 
     /// The need of the section on this side is about to fall.
     pub fn expects_relief(&self, at: &Situation, side: Side) -> bool {
-        self.awaits_cuts(at, side) || at.others(side).any(|(.., peer)| peer.is_unloading())
+        // The breaker that keeps a source's ledger draws from it like any other.
+        let section = at.section(side);
+        let is_own_feeder =
+            section.bus.is_some() && at.peers[side].all[section.members.me()].notice.unloading;
+        is_own_feeder || self.awaits_cuts(at, side) || at.others(side).any(|(.., peer)| peer.is_unloading())
     }
 
     pub fn awaits_cuts(&self, at: &Situation, side: Side) -> bool {

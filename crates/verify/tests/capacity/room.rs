@@ -142,3 +142,19 @@ fn a_grant_lifts_the_ceiling_that_a_restart_would_believe() {
         assert_eq!(run.dark_at(14_000), ["a1", "c1", "c2"]);
     }
 }
+
+#[test]
+fn an_ask_waits_for_a_tripped_breaker_s_share_whichever_breaker_keeps_the_ledger() {
+    let grid = grid(
+        "S capacity_kw=3000",
+        "a1 100; a2 100; a3 500; a4 500; b1 100; b2 100; b3 500; b4 500",
+        "BA S a1 4000; A1 a1 a2 operate_ms=1500; A2 a2 a3; A3 a3 a4; BB S b1 4000; B1 b1 b2 operate_ms=1500; B2 b2 b3;
+         B3 b3 b4; TA a3 b1; TB b3 a1",
+    );
+    for (section, breaker, tie) in [("a2", "closes BA", "closes TA"), ("b2", "closes BB", "closes TB")] {
+        for run in play(&grid, &format!("500 fault section={section}"), 8000) {
+            let closes = run.moves_since(0).into_iter().filter(|it| it.starts_with("closes"));
+            assert_eq!(Vec::from_iter(closes.take(2)), [breaker, tie]);
+        }
+    }
+}
