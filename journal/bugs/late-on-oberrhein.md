@@ -11,3 +11,5 @@ the breaker's trip, so it took that part for live, and told the tie to wait no t
 Just before the fix one of the 101 seeds was late (186), and none is now.
 
 **Cost.** None measured.
+
+**Still open.** Another of the model's faults, on Line 37, is late for a contest on a deep backup. It keeps the name `core/late-on-oberrhein`.
