@@ -1,6 +1,6 @@
 # A master's current could be nearly twice the deadband out
 
-**Found by** a tester of the clients, as a lead. 200 A was told, a second master was given 209 A in an interrogation, and a fall to 191 A told nobody.
+**Found by** a tester of the clients, as a lead, and shown as `deadband-drifts-after-an-interrogation`. 200 A was told, a second master was given 209 A in an interrogation, and a fall to 191 A told nobody.
 
 **Cause.** The deadband was measured only from the last event.
 
