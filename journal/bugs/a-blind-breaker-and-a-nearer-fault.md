@@ -7,3 +7,5 @@
 **Fix.** It polls every 5 ms while a closed, live switch's fault sensor is known to have failed.
 
 **Test.** The regression of this name. **Cost.** Four times the polls until the sensor is mended.
+
+The case was `blind-breaker-and-a-nearer-fault`.

@@ -17,3 +17,5 @@ The first script also failed one time in five: if a reset had wiped the second c
 **Tests.** `currents_are_counted_in_each_live_spell_whichever_points_are_late` and `two_currents_in_are_not_cleared_by_one_out_that_lagging_points_make_look_as_new`.
 
 **Cost.** One byte in each record on the wire.
+
+The testers' cases were `a-fault-just-after-a-reclosers-trip` and `a-flicker-before-a-fault-strands-load`.

@@ -8,3 +8,5 @@ never moves, so the second was just like the first.
 **Fix.** The driver goes by the relay's count of trips, and the lab by the contacts.
 
 **Tests.** `each_trip_makes_a_record_though_no_count_or_indicator_tells_it_from_the_last`, and the regression `a-blind-breaker-with-no-voltage-sensor-trips-twice`. **Cost.** None.
+
+The tester's case was `breaker-pumps-after-a-repair`.

@@ -16,3 +16,5 @@ runs out is the second. The driver takes the dark one. A point that counts the r
 **What failed.** A located section kept its permit through the gap, if the switch that had fed it had stood open. That passed the script. A tester of the fixes then fed the section from its
 other end during the gap, darkened it with a handle, and saw the old permit feed two sections behind that handle. It was taken out, and
 `a_located_section_keeps_no_permit_through_a_gap_in_which_it_may_have_been_fed_from_its_other_end` guards that.
+
+That tester's case was `an-old-permit-feeds-what-a-hold-darkened`.

@@ -26,3 +26,5 @@ without riding through (`sensors` 4153), which is the dark choice.
 **Tests.** The last two in `switchgear/tests/recorder.rs`; the regressions `a-late-indicator-...` and `a-short-current-hides-behind-an-unlit-indicator`.
 
 **Cost.** Two bytes in each record on the wire, and faster polls for up to `flag_ms` after a current.
+
+The tester's case with the default skew was `a-slow-indicator-hides-a-fault`.

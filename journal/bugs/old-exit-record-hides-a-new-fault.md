@@ -10,3 +10,5 @@ through it, and the breaker closed onto that fault.
 **Tests.** The regressions `an-old-exit-with-no-voltage-sensor` and `an-old-exit-of-a-frozen-recloser`.
 
 **Cost.** Until a sound sensor has vouched for the voltage, a new fault there is in doubt and not located. It is isolated all the same.
+
+The tester's cases were `old-exit-record-hides-a-new-fault`, with two dead sensors, and `one-dead-sensor-closes-onto-a-fault`.

@@ -15,3 +15,5 @@ That needs a person to act within one poll of the trip.
 **Test.** `a_lockout_with_shots_left_is_held_and_the_last_shot_s_is_not`.
 
 **Cost.** A relay that has fewer shots than its `reclose_ms` is held at each lockout.
+
+The testers' cases were `panel-trip-just-after-a-shot` and `lockout-after-an-earlier-shot-is-held`.

@@ -7,3 +7,5 @@
 **Fix.** While a side reads dark, a new load is shown only once it has lasted for the skew and the points are at rest.
 
 **Test.** `no_load_is_shown_before_its_voltage`. **Cost.** A new load shows up to 120 ms later.
+
+The tester's case was `sound-sensors-called-failed-at-each-close`.

@@ -7,3 +7,5 @@
 **Fix.** For protection's own trip, the indicator shows that side too.
 
 **Test.** `a_trip_is_latched_though_the_supply_goes_just_after_it`. **Cost.** None.
+
+The tester's case was `supply-lost-just-after-a-trip`.

@@ -8,3 +8,5 @@ and its neighbour never took its word for current again.
 **Fix.** If the other side has changed more than the close explains, the stand-in has lost its place. Its count leaps, and the members line up afresh.
 
 **Test.** The regression of this name. **Cost.** That outage's permit has to come from the members.
+
+The tester's case was `woken-controller-is-called-silent-for-good`.
