@@ -12,16 +12,17 @@ towards the source. Every branch on the way tells its switches to keep nothing (
 **Test.** The regression `room-kept-for-open-spurs`, which failed on 20 of 20 network seeds and now on none.
 
 **Tried for operators, and not kept.** A close waits for booked room from its first ask, and the limit where it waits makes the recall.
-Both other cases then passed on 20 of 20 seeds, but ordinary storms did worse again. These are 32 cut-down `switching` storms from seed 33000:
+Both other cases then passed on 20 of 20 seeds, but ordinary storms leaned worse again. These are 32 cut-down `switching` storms from seed 33000:
 
 | version | storms with a miss |
 | --- | --- |
 | No recall | 6 |
-| For restorations only, as now | 5 |
+| For restorations only, as now | 9 |
 | For operators too, at once | 11 |
-| For operators too, after 0.7 s | 9 |
+| For operators too, after 0.7 s | 11 |
 
-On 24 more, from seed 32000, no recall gave 4 and recall at once 7. The likely cause is that a waiting ask holds up all those behind it. Asks that fit would have to pass it.
+On 24 more, from seed 32000, no recall gave 4 and recall at once 7. Other fixes came in between these builds, and each difference is within the noise,
+so the recall that was kept may cost something too. The likely cause for operators is that a waiting ask holds up all those behind it. Asks that fit would have to pass it.
 
 **Tried first.** A switch whose room was wanted, and mostly booked but not flowing, told the switches below it to keep
 nothing. An operator's ask that fitted the flow waited 600 ms for that. The three cases went from failing on 59 of 60 network
