@@ -23,6 +23,7 @@ SEEDS = {
     "holds": 5_000,
     "switchgear": 5_000,
     "sensors": 5_000,
+    "worn": 500,
 }
 FAILURE = re.compile(r"^(.+)\n  With \d+ switches .*\n  larkspur sim .*/seed-(\d+)/grid\.json", re.MULTILINE)
 
