@@ -169,7 +169,6 @@ impl Return {
                 };
             }
             match plan {
-                Err(Why::Working) if self.failure.is_none() => {}
                 Ok(order) => executor.begin(at, fed, order, Purpose::ReturnToNormal),
                 Err(why) => self.failure = Some(why),
             }

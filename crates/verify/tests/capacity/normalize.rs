@@ -241,3 +241,15 @@ fn several_dark_sections_that_fit_only_once_the_tie_has_let_go_come_back_with_it
         assert!(run.refusals().is_empty());
     }
 }
+
+#[test]
+fn a_feeder_whose_tie_feeds_round_another_s_fault_refuses_as_its_sole_backup() {
+    let grid = grid(
+        "North; South",
+        "a0 1000; b0 600; b1 100",
+        "BA North a0 3000; BB South b0 3000; B1 b0 b1; T b1 a0",
+    );
+    for run in play(&grid, "500 fault section=b0; 4000 normalize switch=BA", 9000) {
+        assert_refused_with_no_move(&run, 4000, Reason::Unsafe);
+    }
+}
