@@ -1,0 +1,10 @@
+# Opens in the dark starve a close (not fixed)
+
+**Found by** a storm of operators' orders on the imported case533mt_hi, in `sim`. Opens overlapped in a dark island, and its breaker closed 5.1 s after it had tripped.
+
+**Cause.** Since [a-repair-lets-a-close-overtake-an-opening](a-repair-lets-a-close-overtake-an-opening.md), every switch that opens in the dark holds closes back, and no open waits its turn.
+
+**Considered.** Leaving out an operator's opens would end the wait, but such a switch can part under fault current like any other. In that storm the breaker tripped again when it did close.
+A fix has to make a new open wait for a close that is held back, which needs word of that close to travel down the island.
+
+**Test.** `known-issues/restoration/opens-in-the-dark-starve-a-close`, which is expected to fail.
