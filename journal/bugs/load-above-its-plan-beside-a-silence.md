@@ -1,6 +1,6 @@
 # Load above its plan: silent controllers, and the voltage floor
 
-**Found.** By reading the list of known defects, and then shown in the simulator. All tests are in `verify/tests/capacity/overloads.rs`, and failed before.
+**Found.** By reading the list of known defects, and then shown in the simulator. All tests are in `verify/tests/capacity/overloads.rs`, and the first two failed before. Nobody ran the third without its fix.
 
 | cause | fix | test |
 | --- | --- | --- |
