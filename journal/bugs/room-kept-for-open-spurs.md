@@ -1,15 +1,16 @@
 # Room that is kept for an open spur hides it from others
 
-Fixed for restorations. **Still open** for operators: close-asks-three-times and safe-close-refused-for-kept-room.
+**Still open**, as are close-asks-three-times and safe-close-refused-for-kept-room. Three recalls were tried, and each cost more than it gave.
 
 **Found.** By the study of untuned storms, in the simulator.
 
 **Cause.** A switch that a person opens keeps its allowance for a second, and nothing could call it back.
 
-**Fix.** An open switch that has been offered too little for its dark section for 0.7 s, while the view shows room for it, says so
-towards the source. Every branch on the way tells its switches to keep nothing (`core/src/recall.rs`). A section that is really short recalls nothing.
+**Tried last, and taken out.** An open switch that has been offered too little for its dark section for 0.7 s, while the view shows room for it, says so
+towards the source. Every branch on the way tells its switches to keep nothing. A section that is really short recalls nothing.
 
-**Test.** The regression `room-kept-for-open-spurs`, which failed on 20 of 20 network seeds and now on none.
+The case went from failing on 20 of 20 network seeds to none. But CI's storm round the hard cases then missed Restore on a deep feeder with constant switching. Cut down to its three feeders,
+that storm failed on 35 of 60 network seeds with the recall, on 1 without it, and on none with 0.4.0. Whole storms had shown the same cost only as noise: one feeder and many seeds showed it at once.
 
 **Tried for operators, and not kept.** A close waits for booked room from its first ask, and the limit where it waits makes the recall.
 Both other cases then passed on 20 of 20 seeds, but ordinary storms leaned worse again. These are 32 cut-down `switching` storms from seed 33000:
@@ -17,12 +18,12 @@ Both other cases then passed on 20 of 20 seeds, but ordinary storms leaned worse
 | version | storms with a miss |
 | --- | --- |
 | No recall | 6 |
-| For restorations only, as now | 9 |
+| For restorations only | 9 |
 | For operators too, at once | 11 |
 | For operators too, after 0.7 s | 11 |
 
-On 24 more, from seed 32000, no recall gave 4 and recall at once 7. Other fixes came in between these builds, and each difference is within the noise,
-so the recall that was kept may cost something too. The likely cause for operators is that a waiting ask holds up all those behind it. Asks that fit would have to pass it.
+On 24 more, from seed 32000, no recall gave 4 and recall at once 7. Other fixes came in between these builds, and each difference is within the noise.
+The likely cause for operators is that a waiting ask holds up all those behind it. Asks that fit would have to pass it.
 
 **Tried first.** A switch whose room was wanted, and mostly booked but not flowing, told the switches below it to keep
 nothing. An operator's ask that fitted the flow waited 600 ms for that. The three cases went from failing on 59 of 60 network

@@ -40,7 +40,6 @@ mod overload;
 mod patience;
 mod plan;
 mod publish;
-mod recall;
 mod reclosing;
 mod record;
 mod restore;

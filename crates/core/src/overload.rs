@@ -2,7 +2,6 @@
 //! be flowing. If it is overloaded all the same, or by planned load, what was picked up from another feeder and flows
 //! through it is given up.
 
-use crate::recall::{Recall, RecallNotice};
 use crate::situation::{Situation, Wishes};
 use crate::unplanned::Unplanned;
 use crate::waits::{
@@ -39,7 +38,6 @@ pub struct LoadNotice {
     excess_watts: u32,
     /// The switch at or beyond that section which is to open, or to choose a cut beyond itself.
     give_up: Option<Key>,
-    pub recall: RecallNotice,
 }
 
 impl LoadNotice {
@@ -81,7 +79,6 @@ pub struct Overload {
     given_up: Option<GivenUp>,
     /// Its last step, if it then stood open with a booking.
     watched_at: Option<Time>,
-    recall: Recall,
 }
 
 /// Load that this switch has opened to give up.
@@ -140,13 +137,6 @@ fn stated_watts(draw: Draw) -> u32 {
 
 impl Overload {
     pub fn step(&mut self, at: &Situation, wishes: &mut Wishes) {
-        self.watch_load(at, wishes);
-        for (notice, recall) in self.notices.iter_mut().zip(self.recall.step(at, wishes)) {
-            notice.recall = recall;
-        }
-    }
-
-    fn watch_load(&mut self, at: &Situation, wishes: &mut Wishes) {
         let heard = |side: Side| at.notices(side).map(|notice| notice.load);
         let carrying = at.lock.feeds().filter(|&fed| at.is_live(fed) && at.stance() != Stance::Open);
         let (draw_watts, idle_beyond) = carrying.map_or((0, 0), |fed| {

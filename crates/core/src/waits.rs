@@ -149,8 +149,6 @@ pub const ASK_AGAIN_AFTER: Duration = ms(50);
 pub const KEEP_PLACE_FOR: Duration = ms(2500);
 /// How long a switch that a person has opened keeps what it drew.
 pub const ALLOWANCE_KEPT_FOR: Duration = ms(1000);
-/// How long a restoration lacks only booked room before that is called back. Most bookings are used or lapse sooner.
-pub const RECALL_AFTER: Duration = ms(700);
 /// Long enough to approve a second feeder, and short enough that no move comes as a surprise.
 pub const APPROVAL_LASTS: Duration = ms(60_000);
 /// From a tie's opening until the room that it frees has been granted, with one late datagram.

@@ -24,13 +24,11 @@ pub struct Booking {
     pub(crate) allowance: Option<Allowance>,
     /// The supply's count of voltage changes when it was made.
     supply_changes: u32,
-    /// Its allowance is what the switch drew before, with nothing granted since.
-    is_kept: bool,
 }
 
 impl Booking {
     pub(crate) fn new(fed: Side, supply: &Section) -> Booking {
-        Booking { fed, ask: None, allowance: None, supply_changes: supply.changes(), is_kept: false }
+        Booking { fed, ask: None, allowance: None, supply_changes: supply.changes() }
     }
 
     /// A switch that has just opened keeps what it drew from a live supply, so it can close again with no ask.
@@ -41,20 +39,13 @@ impl Booking {
         let was_booked =
             supply.members.epoch().is_some() && !draw.guessed && !draw.blocks.contains(Blocks::ON_LOAN);
         let allowance = Some(Allowance(draw.unblocked(Blocks::all())));
-        (was_booked && supply.live && said.changes == supply.changes()).then(|| Booking {
-            allowance,
-            is_kept: true,
-            ..Booking::new(fed, supply)
-        })
+        (was_booked && supply.live && said.changes == supply.changes())
+            .then(|| Booking { allowance, ..Booking::new(fed, supply) })
     }
 
     /// A grant from before an outage of the supply says nothing of faults found in it.
     pub(crate) fn stands(&self, supply: &Section) -> bool {
         supply.changes().wrapping_sub(self.supply_changes) <= u32::from(supply.live)
-    }
-
-    pub fn is_only_kept(&self) -> bool {
-        self.is_kept && self.ask.is_none()
     }
 
     pub fn allowed(&self) -> Option<Need> {
@@ -66,7 +57,6 @@ impl Booking {
         if let Some(Some(granted)) = supply.answer_to_me().grant_of(ask) {
             // Only a join in the dark has been checked for a close under way that would energize its tag.
             let granted = if ask.terms.is_join() { granted } else { granted.unblocked(Blocks::HOT_LINE) };
-            self.is_kept = false;
             self.allowance = Some(Allowance(self.allowed().map_or(granted, |has| has.or(granted))));
         }
     }

@@ -1,6 +1,5 @@
 //! Which cells the view shows live, and how each is fed.
 
-use super::backups::Backups;
 use super::layout::Layout;
 use super::loading::Loading;
 use crate::record::State;
@@ -21,17 +20,7 @@ pub struct Supply {
 impl Layout<'_> {
     /// What keeps this open switch from feeding the island on one side, beside the load that is connected now.
     pub fn lack_of_room(&self, fed: Side) -> Option<Why> {
-        self.lack_for(fed, self.weigh_island(fed).0)
-    }
-
-    /// The view has room for this load on that side, and shows all the load that it would share a limit with.
-    pub fn is_seen_to_fit(&self, fed: Side, need: Need) -> bool {
-        let supply = usize::from(self.domain.edges[self.own].ends[fed.other()]);
-        let is_in_view = || Backups::new(self, self.across(self.own, supply)).is_all_in_view(supply);
-        !self.is_above_plan() && self.lack_for(fed, need).is_none() && is_in_view()
-    }
-
-    fn lack_for(&self, fed: Side, need: Need) -> Option<Why> {
+        let (need, _) = self.weigh_island(fed);
         let cell = usize::from(self.domain.edges[self.own].ends[fed]);
         let (mut live, supplies) = trace_supplies(self, Some(cell), None);
         live.retain(|visit| supplies[visit.cell].is_some_and(|supply| !supply.coming));
