@@ -277,6 +277,44 @@ fn an_old_image_gets_its_mode_back_though_it_first_ran_alone_and_its_neighbour_h
 }
 
 #[test]
+fn an_old_image_gets_its_tag_back_though_it_was_held_and_restarted_while_alone() {
+    let mut rack = Rack::up();
+    let image = take_image(&mut rack, "T");
+    protect(&rack, "tag n2 --at T", &["BS"]);
+    ["N1", "BS"].into_iter().for_each(|id| rack.kill(id));
+    restore_image(&mut rack, "T", &image);
+    rack.start("T");
+    rack.await_ready("T");
+    protect(&rack, "open T", &["T"]);
+    rack.restart("T");
+    rack.start_all();
+    eventually(|| rack.ask("switch T")["sides"][0]["hot_line_tag"] == true);
+    assert_eq!(rack.ask("switch T")["held"], true);
+}
+
+#[test]
+fn a_neighbour_that_missed_a_lift_does_not_bring_the_tag_back_to_a_computer_that_never_had_it() {
+    let mut rack = Rack::up();
+    let image = take_image(&mut rack, "T");
+    protect(&rack, "tag n2 --at T", &["BS"]);
+    rack.kill("BS");
+    assert_eq!(rack.order("untag n2"), "done");
+    // N1 closes only on T's word, so they have heard each other by then.
+    let exchange_word = |rack: &Rack| {
+        assert_eq!(rack.order("open N1"), "done");
+        eventually(|| rack.order("close N1") == "done");
+    };
+    exchange_word(&rack);
+    restore_image(&mut rack, "T", &image);
+    rack.start("T");
+    rack.await_ready("T");
+    exchange_word(&rack);
+    rack.start_all();
+    rack.fault("n1", true);
+    eventually(|| rack.position("T") == "closed");
+}
+
+#[test]
 fn a_tag_that_was_lifted_while_the_neighbours_were_down_is_not_hung_again() {
     let mut rack = Rack::up();
     protect(&rack, "tag n2 --at T", &["N1"]);

@@ -20,6 +20,8 @@ pub struct Guards {
     pub watermark: u64,
     pub kept: [Option<Kept>; 16],
     pub kept_orders: [Option<KeptOrder>; 16],
+    /// Neighbours that may keep a deposit which this computer has never seen, and the watermark that it may claim to each.
+    pub unsettled: [Option<(Key, u64)>; 16],
 }
 
 /// An order that this life of a neighbour acted on, and had not logged.
@@ -31,7 +33,7 @@ pub struct KeptOrder {
     pub order: Order,
 }
 
-/// A neighbour's deposit.
+/// A neighbour's deposit. An empty one says that all before it was lifted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {
     pub owner: Key,

@@ -290,10 +290,13 @@ impl Desk {
         }
     }
 
+    /// Its own orders and word of others' are counted apart, so that neither pushes out the other.
     fn remember(&mut self, taken: Taken) {
-        if self.orders.len() >= REMEMBERED_ORDERS
-            && let Some(oldest) =
-                self.orders.iter().position(|taken| !matches!(taken.progress, Progress::Open(..)))
+        let is_own = |taken: &Taken| !matches!(taken.progress, Progress::DoneElsewhere);
+        let is_alike = |other: &Taken| is_own(other) == is_own(&taken);
+        let may_go = |other: &Taken| is_alike(other) && !matches!(other.progress, Progress::Open(..));
+        if self.orders.iter().filter(|other| is_alike(other)).count() >= REMEMBERED_ORDERS
+            && let Some(oldest) = self.orders.iter().position(may_go)
         {
             self.orders.remove(oldest);
         }

@@ -351,3 +351,15 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn word_of_tags_that_others_took_pushes_out_none_of_the_last_256_orders() {
+    let own = |id| [OrderRecord::Taken(OrderId(id), Order::Open), OrderRecord::Served(OrderId(id), Ok(()))];
+    let note = |id| OrderRecord::DoneElsewhere(OrderId(id), Order::HotLine(Side::A, true));
+    let mut pair = Pair::new();
+    pair.restart((1..=256).flat_map(own).chain((1000..1300).map(note)).collect());
+    pair.call(OPEN);
+    assert!(pair.acted_on().is_empty());
+    assert_eq!(pair.answers, [Answer::Order(Outcome::Done)]);
+    assert_eq!([1043, 1044].map(|id| pair.desk.order(OrderId(id)).is_some()), [false, true]);
+}

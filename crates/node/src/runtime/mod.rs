@@ -134,13 +134,10 @@ impl<P: Protocol> Node<P> {
             .with_radio_kbps(launch.radio_kbps);
         let keeper = controller.protocol_mut();
         // A page may keep its watermark while its store is replaced.
-        keeper.restorer.caught_up_to =
-            if reading.automation == Automation::Unset { 0 } else { boot.watermark };
+        let found = if reading.automation == Automation::Unset { 0 } else { boot.watermark };
+        keeper.resume(found, disk.guards.newest());
         keeper.restorer.is_new_part = sections.map(|key| links.new_parts.iter().any(|id| Key::of(id) == key));
         keeper.restorer.is_inherited = boundaries.inherited(disk.guards.newest());
-        if let Some(noted) = disk.guards.newest() {
-            keeper.resume(&noted);
-        }
         Ok(Self {
             controller,
             began,

@@ -77,6 +77,7 @@ impl Boundaries {
                 None => Default::default(),
             },
             kept_orders: keeper.kept_orders(),
+            unsettled: keeper.unsettled(),
         }
     }
 
@@ -129,16 +130,17 @@ impl<P: Protocol> Node<P> {
     pub(super) fn deposit_latches(&mut self, reading: &Reading) {
         let keeper = self.controller.protocol();
         let (latched, last) = (keeper.restorer.latched::<P>(reading), keeper.deposit);
-        if latched == last.map_or(Latched::default(), |last| last.latched) || self.port.watermark() == 0 {
+        let is_same = latched == last.map_or(Latched::default(), |last| last.latched);
+        let (watermark, flag) = (self.port.watermark(), self.port.watermark() & 1);
+        if watermark == 0 || (is_same && watermark >= keeper.restorer.caught_up_to) {
             return;
         }
         let is_empty = latched == Latched::default();
         // A leap at each start would carry an old image past later deposits.
-        let leap = if is_empty || self.is_first_step { 0 } else { DEPOSIT_LEAP };
-        let (watermark, flag) = (self.port.watermark(), self.port.watermark() & 1);
+        let leap = if is_same || is_empty || self.is_first_step { 0 } else { DEPOSIT_LEAP };
         self.raise_watermark((watermark.max(keeper.restorer.caught_up_to) & !1).saturating_add(leap) | flag);
         let deposit = Deposit { watermark: self.port.watermark(), latched };
-        self.controller.protocol_mut().deposit = (!is_empty).then_some(deposit);
+        self.controller.protocol_mut().deposit = Some(deposit);
     }
 
     /// Call it before any answer goes out, so that no restart takes back a lift that was told "done".
@@ -218,6 +220,7 @@ mod tests {
             watermark: 100,
             kept: Default::default(),
             kept_orders: Default::default(),
+            unsettled: Default::default(),
         }
     }
 

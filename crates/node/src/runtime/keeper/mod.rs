@@ -3,13 +3,16 @@
 //! A computer that is restored from an old image agrees with itself, so only its neighbours can tell. A deposit bears the
 //! depositor's watermark, which only rises. A later life that has found a lower one has latches from before the deposit,
 //! so it can't have lifted anything in it. Nothing that it says is heard until it has latched the deposit again.
+//!
+//! An old image raises its watermark too. So what it claims to a neighbour stays where it was, through restarts, until that
+//! neighbour keeps nothing from an earlier life.
 
 mod restorer;
 
 pub use restorer::Restorer;
 
 use crate::log::{Deposit, Guards, Kept, KeptOrder, Latched};
-use larkspur_grid::{NeighbourIx, Position, Side, Slice};
+use larkspur_grid::{Key, NeighbourIx, Position, Side, Slice};
 use larkspur_mesh::{
     Asked, Effect, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Refusal, Tag, Time, View,
 };
@@ -28,6 +31,8 @@ pub struct Rider {
     deposit: Option<Deposit>,
     /// What the receiver deposited in an earlier life, and has yet to catch up with.
     owed: Option<Deposit>,
+    /// The receiver's life whose deposit the sender keeps.
+    keeps_for: Option<Incarnation>,
     unlogged: Vec<(OrderId, Order)>,
     /// What the receiver could not log in its earlier lives.
     forgotten: Vec<(OrderId, Order)>,
@@ -39,6 +44,10 @@ struct Neighbour {
     life: Option<Incarnation>,
     kept: Option<Kept>,
     is_behind: bool,
+    /// This switch's watermark at the first start since the two were last settled.
+    found: u64,
+    /// It keeps no deposit of this switch's earlier lives.
+    is_settled: bool,
     /// Oldest first.
     orders: Vec<KeptOrder>,
     /// What it last handed back.
@@ -54,26 +63,47 @@ pub struct Keeper<P> {
     pub unlogged: Vec<(OrderId, Order)>,
     /// Such orders of earlier lives, for the driver to take.
     pub recalled: Vec<(OrderId, Order)>,
+    life: Incarnation,
     slice: Arc<Slice>,
     neighbours: Vec<Neighbour>,
 }
 
 impl<P: Protocol> Keeper<P> {
-    /// Takes up what an earlier life kept for its neighbours.
-    pub fn resume(&mut self, noted: &Guards) {
+    /// Takes up the watermark that this life has found, and what an earlier one noted of its neighbours.
+    pub fn resume(&mut self, found: u64, noted: Option<Guards>) {
         for (neighbour, known) in self.neighbours.iter_mut().zip(self.slice.neighbours.iter()) {
+            neighbour.found = found;
+            let Some(noted) = &noted else { continue };
+            if let Some((_, claim)) = noted.unsettled.into_iter().flatten().find(|&(key, _)| key == known.key)
+            {
+                neighbour.found = found.min(claim);
+            }
             neighbour.kept = noted.kept.into_iter().flatten().find(|kept| kept.owner == known.key);
             neighbour.orders =
                 noted.kept_orders.into_iter().flatten().filter(|kept| kept.owner == known.key).collect();
         }
     }
 
-    /// For the disk. Tags come first, in case there is no room for all.
+    /// For the disk. Tags come first and lifts last, in case there is no room for all.
     pub fn kept<const N: usize>(&self) -> [Option<Kept>; N] {
-        let all = self.neighbours.iter().filter_map(|neighbour| neighbour.kept);
-        let has_tag = |kept: &Kept| kept.deposit.latched.tags != [None; 2];
-        let mut in_turn = all.clone().filter(has_tag).chain(all.filter(|kept| !has_tag(kept)));
-        std::array::from_fn(|_| in_turn.next())
+        let mut all = Vec::from_iter(self.neighbours.iter().filter_map(|neighbour| neighbour.kept));
+        all.sort_by_key(|kept| {
+            let latched = kept.deposit.latched;
+            (latched.tags == [None; 2], latched == Latched::default())
+        });
+        std::array::from_fn(|place| all.get(place).copied())
+    }
+
+    pub fn unsettled<const N: usize>(&self) -> [Option<(Key, u64)>; N] {
+        let all = self.neighbours.iter().zip(self.slice.neighbours.iter());
+        let mut unsettled = all
+            .filter(|(neighbour, _)| !neighbour.is_settled)
+            .map(|(neighbour, known)| (known.key, self.claim_to(neighbour)));
+        std::array::from_fn(|_| unsettled.next())
+    }
+
+    fn claim_to(&self, neighbour: &Neighbour) -> u64 {
+        neighbour.found.max(self.restorer.caught_up_to)
     }
 
     pub fn kept_orders<const N: usize>(&self) -> [Option<KeptOrder>; N] {
@@ -112,16 +142,22 @@ impl<P: Protocol> Keeper<P> {
                 self.restorer.inherit_from(tag.section);
             }
         }
-        neighbour.kept = rider.deposit.map(|deposit| Kept { owner, life, deposit });
+        // A life that has deposited nothing has nothing latched. That is kept too, to outrank a stale copy elsewhere.
+        let lifted = neighbour.kept.map(|kept| Deposit {
+            watermark: kept.deposit.watermark.max(rider.caught_up_to),
+            latched: Latched::default(),
+        });
+        neighbour.kept = rider.deposit.or(lifted).map(|deposit| Kept { owner, life, deposit });
     }
 
     fn rider(&self, to: NeighbourIx) -> Rider {
         let neighbour = &self.neighbours[to];
         let of_earlier_lives = neighbour.orders.iter().filter(|kept| Some(kept.life) != neighbour.life);
         Rider {
-            caught_up_to: self.restorer.caught_up_to,
+            caught_up_to: self.claim_to(neighbour),
             deposit: self.deposit,
             owed: neighbour.kept.filter(|_| neighbour.is_behind).map(|kept| kept.deposit),
+            keeps_for: neighbour.kept.map(|kept| kept.life),
             unlogged: self.unlogged[self.unlogged.len().saturating_sub(KEPT_ORDERS)..].to_vec(),
             forgotten: of_earlier_lives.map(|kept| (kept.id, kept.order)).collect(),
         }
@@ -139,6 +175,7 @@ impl<P: Protocol> Protocol for Keeper<P> {
             deposit: None,
             unlogged: Vec::new(),
             recalled: Vec::new(),
+            life: incarnation,
             neighbours: vec![Neighbour::default(); slice.neighbours.len()],
             slice,
         }
@@ -146,7 +183,8 @@ impl<P: Protocol> Protocol for Keeper<P> {
 
     fn hear(&mut self, from: NeighbourIx, life: Incarnation, (rider, signal): Self::Signal) {
         self.neighbours[from].life = Some(life);
-        if let Some(owed) = rider.owed {
+        self.neighbours[from].is_settled = rider.keeps_for.is_none_or(|life| life == self.life);
+        if let Some(owed) = rider.owed.filter(|owed| owed.watermark > self.neighbours[from].found) {
             self.restorer.catch_up_with(owed);
         }
         self.keep_orders(from, life, &rider);

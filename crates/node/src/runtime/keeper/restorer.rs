@@ -7,7 +7,7 @@ use larkspur_grid::{CellKind, Key, Position, Side, Slice};
 use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading};
 
 pub struct Restorer {
-    /// The watermark that this life found, or that of the newest deposit which it has latched again.
+    /// The watermark of the newest deposit that this life has latched again.
     pub caught_up_to: u64,
     /// For each side: the tag there was hung because a section's boundary changed.
     pub is_inherited: [bool; 2],
@@ -61,7 +61,7 @@ impl Restorer {
     }
 
     pub(super) fn catch_up_with(&mut self, Deposit { watermark, latched }: Deposit) {
-        if watermark <= self.catching_up_to.max(self.caught_up_to) {
+        if watermark <= self.catching_up_to {
             return;
         }
         self.catching_up_to = watermark;
