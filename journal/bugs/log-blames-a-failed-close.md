@@ -8,7 +8,5 @@
 
 **Tests.** `a_close_after_a_command_that_came_to_nothing_is_not_the_orders` in `node/src/log/moves.rs`.
 
-**The other side.** A slow motor's own close was then logged as `other`, which a tester of the orders found. The two look the same, so the log now says that: `overdue`, with the
-order and its giver. `a_close_that_lands_overdue_is_logged_as_that_with_its_order` took over that half of the first test.
-
-**The testers' cases:** `late-close-is-logged-as-other`.
+**The other side** (`late-close-is-logged-as-other`). A slow motor's own close is then logged as `other`, which a tester of the orders found. We tried a new `why`, `overdue`, with the order and its giver.
+That put Ben's name beside a close by hand again, so this case failed, and it was taken out. A slow motor and a dead one that a person finishes give the same readings. The log names nobody in either.

@@ -39,9 +39,7 @@ impl LogRow {
     fn new(Operation { entry, at_us, why }: Operation) -> Self {
         let at = at_us.try_into().ok().and_then(|at_us| Timestamp::from_microsecond(at_us).ok());
         let (order, ordered_by) = match why {
-            Why::Moved(Motive::Order(id), name) | Why::Overdue(Motive::Order(id), name) => {
-                (Some(id.0), Some(name.as_str().to_owned()))
-            }
+            Why::Moved(Motive::Order(id), name) => (Some(id.0), Some(name.as_str().to_owned())),
             _ => (None, None),
         };
         let ordered_by = ordered_by.filter(|name| !name.is_empty());
@@ -53,7 +51,6 @@ fn word(why: Why) -> &'static str {
     match why {
         Why::Unrecorded => "not_recorded",
         Why::Found => "found_so",
-        Why::Overdue(..) => "overdue",
         Why::Moved(Motive::Isolation, _) => "isolation",
         Why::Moved(Motive::Restoration, _) => "restoration",
         Why::Moved(Motive::LostSource, _) => "lost_source",

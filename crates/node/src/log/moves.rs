@@ -52,11 +52,8 @@ impl Moves {
     }
 
     pub fn observe(&mut self, reading: Reading) {
-        if let Some(commanded) = self.commanded.as_mut().filter(|_| reading.overdue.is_some())
-            && let Why::Moved(motive, name) = commanded.why
-        {
-            commanded.why = Why::Overdue(motive, name);
-        }
+        // Once a move is overdue, a person may as well have finished it.
+        self.commanded.take_if(|_| reading.overdue.is_some());
         let Contacts::At(position) = reading.contacts else { return };
         let Some(before) = self.rest.replace(reading) else { return self.push(position, Why::Found) };
         if before.contacts != reading.contacts {
@@ -220,16 +217,9 @@ mod tests {
         let open = opened_by(Cause::Command);
         let ignored = Reading { commands_taken: 1, ..open };
         let overdue = Reading { overdue: Some(Position::Closed), ..TRAVELLING };
-        for failed in [&[ignored, CLOSED][..], &[overdue, ignored, CLOSED]] {
-            assert_eq!(why_after(ordered(open, Position::Closed), failed), moved(Motive::Other));
+        for failed in [ignored, overdue] {
+            assert_eq!(why_after(ordered(open, Position::Closed), &[failed, CLOSED]), moved(Motive::Other));
         }
-    }
-
-    #[test]
-    fn a_close_that_lands_overdue_is_logged_as_that_with_its_order() {
-        let overdue = Reading { overdue: Some(Position::Closed), ..TRAVELLING };
-        let why = why_after(ordered(opened_by(Cause::Command), Position::Closed), &[overdue, CLOSED]);
-        assert_eq!(why, Why::Overdue(Motive::Order(OrderId(7)), "Ana".parse().unwrap()));
     }
 
     #[test]

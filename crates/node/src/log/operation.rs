@@ -24,8 +24,6 @@ pub enum Why {
     Found,
     /// The name is that of whoever gave the order, and is empty if there was none or it was given elsewhere.
     Moved(Motive, OperatorName),
-    /// Such a move was overdue when the switch got there, so a person may have finished it.
-    Overdue(Motive, OperatorName),
 }
 
 impl Record for Operation {
