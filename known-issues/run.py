@@ -15,6 +15,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 300
+OTHER_SEEDS = 40
 
 
 @dataclass(frozen=True)
@@ -32,11 +33,20 @@ def run(*words: object) -> tuple[int, str]:
     return 2 if has_crashed else ran.returncode, lines[-1][:200]
 
 
+def simulate(case: Path, binaries: Path) -> tuple[int, str]:
+    """A change to the controller moves the timing that a bug needs, so other network seeds are tried too."""
+    for seed in [(), *(("--seed", number) for number in range(1, OTHER_SEEDS + 1))]:
+        with tempfile.TemporaryDirectory() as out:
+            files = (case / "grid.json", case / "scenario.json")
+            status, last_words = run(binaries / "larkspur", "sim", *files, "--out", out, *seed)
+        if status != 0:
+            break
+    return status, last_words
+
+
 def play(case: Path, binaries: Path) -> Result:
     is_scripted = (case / "run").exists()
-    with tempfile.TemporaryDirectory() as out:
-        simulation = (binaries / "larkspur", "sim", case / "grid.json", case / "scenario.json", "--out", out)
-        status, last_words = run(case / "run", binaries) if is_scripted else run(*simulation)
+    status, last_words = run(case / "run", binaries) if is_scripted else simulate(case, binaries)
     verdict = {0: "PASSED", 1: "failed as expected"}.get(status, "NOT RUN")
     # A script runs in real time, so it may miss its moment. Some also need root, `strace` or a loop device.
     return Result(verdict, last_words, fails_the_check=status != 1 and not is_scripted)

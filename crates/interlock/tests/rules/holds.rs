@@ -309,3 +309,17 @@ fn a_block_that_new_latches_begin_with_stays_until_every_member_has_been_heard()
         assert!(!bench.reading(A1).reclose_block);
     }
 }
+
+#[test]
+fn a_tag_is_not_in_force_until_a_recloser_that_its_section_feeds_has_a_copy() {
+    let mut file = line();
+    file.switches[A1].kind = larkspur_grid::Kind::Recloser;
+    file.switches[A1].reclose_ms = vec![300.0];
+    let mut bench = Bench::new(file);
+    bench.late.push((A1, bench.reading(A1)));
+    bench.ask(BA, Request::HotLine(B, true));
+    assert!(!bench.locks[BA].is_tag_in_force(B));
+    bench.late.clear();
+    bench.settle();
+    assert!(bench.locks[BA].is_tag_in_force(B));
+}

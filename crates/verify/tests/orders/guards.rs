@@ -90,3 +90,11 @@ fn a_repair_report_waits_until_a_disk_has_room_as_in_the_field() {
     assert_eq!(story.moves_from(0.0), ["A1 closed"]);
     assert_eq!(story.moves_from(5000.0), ["A1 closed"]);
 }
+
+#[test]
+fn a_switch_that_has_turned_towards_a_late_hold_opens_though_it_can_tell_nobody() {
+    let cut = r#"850 cut link {"between":["A3","A4"],"for_ms":9000}"#;
+    let story =
+        run(&line(4), &format!(r#"0 pause B1 {{"for_ms":3000}}; 100 fault a1; {cut}; 860 hand_open A2"#));
+    assert!(story.moves.iter().any(|(at, moved)| moved == "A3 open" && *at < 2000.0), "{:?}", story.moves);
+}

@@ -78,7 +78,9 @@ fn run(grid: &Value, events: &str) -> Story {
             _ => "switch",
         };
         (event["at_ms"], event["do"]) = (words[0].parse::<u32>().unwrap().into(), words[1].into());
-        event[field] = words[2].into();
+        if words[1] != "cut" {
+            event[field] = words[2].into();
+        }
         event
     };
     let events: Vec<Value> = events.split(';').map(event).collect();
