@@ -43,6 +43,7 @@ pub struct Timing {
 }
 
 /// The points of one connection.
+#[derive(Clone)]
 pub struct Watch {
     pub look: Look,
     /// The points are known to have been renewed since then.

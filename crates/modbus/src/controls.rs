@@ -1,0 +1,96 @@
+//! When the relay is told to move, and to put its indicator out. It does no I/O and reads no clock.
+
+use crate::block::RETRY_EVERY;
+use crate::latches::{Latches, Reply, Travel};
+use crate::sample::Sample;
+use crate::watch::Watch;
+use larkspur_grid::Position;
+use larkspur_mesh::{Command, Time};
+
+#[derive(Clone, Copy, Default)]
+pub struct Controls {
+    pub unsent: Option<Unsent>,
+    /// What the relay showed when its indicator was last reset, and when that was.
+    last_reset: Option<(Sample, Time)>,
+    lock_out_at: Time,
+}
+
+/// A move that waits for its travel to be saved, since the driver may die as soon as the relay has it.
+#[derive(Clone, Copy)]
+pub struct Unsent {
+    pub to: Position,
+    pub travel_before: Option<Travel>,
+}
+
+impl Controls {
+    pub fn may_take_a_command(&self, watch: &Watch) -> bool {
+        watch.is_at_rest() && self.unsent.is_none()
+    }
+
+    pub fn obey(&mut self, watch: &mut Watch, latches: &mut Latches, command: Command) {
+        let Command::Move(to) = command else { return watch.obey(latches, command) };
+        let sample = latches.last;
+        latches.move_refused = sample.local || (sample.handle_down && to == Position::Closed);
+        let sets_off = match latches.travel {
+            None => !sample.has_reached(to),
+            Some(travel) => travel.overdue && travel.to == Position::Open && to == Position::Open,
+        };
+        if sets_off && !latches.move_refused {
+            self.set_off(watch, latches, to);
+        }
+    }
+
+    fn set_off(&mut self, watch: &mut Watch, latches: &mut Latches, to: Position) {
+        // One that the relay may have had already is never sent unasked again.
+        let travel_before = latches.travel.map(|travel| Travel { reply: Reply::Taken, ..travel });
+        let reply = if travel_before.is_some() { Reply::Taken } else { Reply::None };
+        latches.travel = Some(Travel { to, reply, overdue: false });
+        watch.restart_travel_time();
+        self.unsent = Some(Unsent { to, travel_before });
+    }
+
+    /// The two moves that the driver makes unasked.
+    pub fn consider_own_moves(&mut self, now: Time, watch: &mut Watch, latches: &mut Latches) {
+        let sample = latches.last;
+        if !self.may_take_a_command(watch) || sample.local {
+            return;
+        }
+        let is_dark = sample.live == [false; 2] && sample.voltage_failed == [false; 2];
+        let is_in_dead_time = sample.reclosing && sample.position == Some(Position::Open);
+        match latches.travel {
+            // Nothing else could end a move that was lost on its way. If the relay did have it, it ignores the second.
+            Some(lost) if lost.overdue && lost.reply == Reply::None => self.set_off(watch, latches, lost.to),
+            // A reclose with no supply would try nothing, and leave the fault joined to whatever feeds the line next.
+            None if is_dark && is_in_dead_time && now >= self.lock_out_at => {
+                self.lock_out_at = now + RETRY_EVERY;
+                self.set_off(watch, latches, Position::Open);
+            }
+            _ => {}
+        }
+    }
+
+    /// The records are kept here, so the indicator is put out, for the next current to light it afresh.
+    pub fn is_reset_due(&self, now: Time, watch: &Watch, latches: &Latches) -> bool {
+        let sample = latches.last;
+        let is_due = self.last_reset.is_none_or(|(then, at)| then != sample || now >= at + RETRY_EVERY);
+        sample.fault_towards != [false; 2] && !sample.fault_current && watch.is_at_rest() && is_due
+    }
+
+    pub fn note_reset(&mut self, now: Time, watch: &mut Watch, latches: &Latches) {
+        watch.note_reset(now);
+        self.last_reset = Some((latches.last, now));
+    }
+}
+
+impl Unsent {
+    /// `reply` is None if the relay refused it.
+    pub fn note_reply(self, latches: &mut Latches, reply: Option<Reply>) {
+        match (reply, &mut latches.travel) {
+            (None, _) => (latches.travel, latches.move_refused) = (self.travel_before, true),
+            // An earlier one that it took may still land.
+            (Some(_), Some(travel)) if self.travel_before.is_some() => travel.reply = Reply::Taken,
+            (Some(reply), Some(travel)) => travel.reply = reply,
+            (Some(_), None) => {}
+        }
+    }
+}
