@@ -293,13 +293,20 @@ impl Latches {
     }
 
     /// Latches that are new to reclosing know of no tag, so they block it until the controller has ruled one out.
-    pub fn follow_dead_times(&mut self, may_reclose: bool) {
-        self.reclose_block |= may_reclose && !self.may_reclose;
+    /// Returns whether that precaution has just set the block.
+    pub fn follow_dead_times(&mut self, may_reclose: bool) -> bool {
+        let sets_block = may_reclose && !self.may_reclose && !self.reclose_block;
+        self.reclose_block |= sets_block;
         self.may_reclose = may_reclose;
+        sets_block
+    }
+
+    pub fn is_held_or_tagged(&self) -> bool {
+        self.hold.is_some() || self.hot_line != [false; 2]
     }
 
     pub fn blocks_reclosing(&self) -> bool {
-        self.hold.is_some() || self.hot_line != [false; 2] || self.reclose_block
+        self.is_held_or_tagged() || self.reclose_block
     }
 
     /// What a restart would find out again from the relay is shown at once. The rest is shown as it is `saved`.

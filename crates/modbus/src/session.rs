@@ -1,6 +1,6 @@
 //! The driver's work on one connection: showing the latches in the page, and turning commands into controls.
 
-use crate::block::{Block, RETRY_EVERY};
+use crate::block::{Block, RETRY_EVERY, Respite};
 use crate::controls::Controls;
 use crate::error::{Error, Failure};
 use crate::latches::{Latches, Reply};
@@ -47,6 +47,7 @@ impl<'d> Session<'d> {
         latches: &'d mut Latches,
         saver: &'d mut Saver,
         watched_until: Option<Time>,
+        respite: Option<Respite>,
     ) -> Result<Self, Failure> {
         relay.check_moves()?;
         let watch = Watch::begin(latches, relay.poll()?, watched_until, setup.timing());
@@ -57,7 +58,7 @@ impl<'d> Session<'d> {
             latches,
             saver,
             watch,
-            block: Block::default(),
+            block: Block::new(respite),
             bell: UdpSocket::bind((loopback(setup.site.listen), 0)).map_err(Error::Socket)?,
             has_taken_stock: false,
             controls: Controls::default(),
@@ -202,6 +203,9 @@ impl<'d> Session<'d> {
 
     fn tend_block(&mut self) -> Result<(), Failure> {
         let blocked = self.must_block();
+        if blocked && self.block.may_wait() && !self.latches.is_held_or_tagged() {
+            return Ok(());
+        }
         if self.block.is_due(blocked, boottime()) {
             let is_taken = self.send(Control::BlockReclosing(blocked))? == Answer::Taken;
             self.block.note_sent(blocked, is_taken && !self.latches.last.local, boottime());

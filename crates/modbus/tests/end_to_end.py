@@ -311,6 +311,17 @@ async def a_relay_whose_dead_times_the_grid_lacks_does_not_reclose(site: Site) -
 
 
 @case
+async def new_latches_block_reclosing_while_a_neighbour_is_unheard(site: Site) -> None:
+    site.grid["switches"][0]["reclose_ms"] = [300]
+    await site.install()
+    site.launch("BN")
+    await site.until(lambda: site.relays["BN"].blocked, "reclosing is blocked")
+    for switch in ["N1", "T", "BS"]:
+        site.launch(switch)
+    await site.until(lambda: not site.relays["BN"].blocked, "reclosing is allowed")
+
+
+@case
 async def swapped_ends_are_followed_when_only_the_controller_is_restarted(site: Site) -> None:
     await site.up()
     site.grid["switches"][1]["ends"] = site.grid["switches"][1]["ends"][::-1]

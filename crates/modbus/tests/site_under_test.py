@@ -83,12 +83,14 @@ class Site:
         await self.install()
         await self.start()
 
+    def launch(self, switch: str) -> None:
+        log, node = self.folder / f"{switch}.log", self.larkspur.with_name("larkspur-node")
+        self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch))
+        self.nodes[switch] = Service(log, node, self.place(switch)[0], *self.page(switch))
+
     async def start(self) -> None:
-        node = self.larkspur.with_name("larkspur-node")
         for switch in self.relays:
-            log = self.folder / f"{switch}.log"
-            self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch))
-            self.nodes[switch] = Service(log, node, self.place(switch)[0], *self.page(switch))
+            self.launch(switch)
         await self.all_ready()
 
     async def down(self) -> None:

@@ -219,7 +219,7 @@ fn the_relay_s_own_tag_is_shown_apart_from_the_ordered_one() {
 fn latches_that_are_new_to_reclosing_block_it_until_the_controller_lifts_that() {
     let mut latches = Latches::default();
     for (may_reclose, is_blocked) in [(true, true), (true, false), (false, false), (true, true)] {
-        latches.follow_dead_times(may_reclose);
+        assert_eq!(latches.follow_dead_times(may_reclose), is_blocked);
         assert_eq!(latches.blocks_reclosing(), is_blocked);
         latches.obey(Command::BlockReclosing(false));
     }
