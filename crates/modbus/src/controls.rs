@@ -41,15 +41,12 @@ impl Controls {
     }
 
     fn set_off(&mut self, watch: &mut Watch, latches: &mut Latches, to: Position) {
-        // One that the relay may have had already is never sent unasked again.
-        let travel_before = latches.travel.map(|travel| Travel { reply: Reply::Taken, ..travel });
-        let reply = if travel_before.is_some() { Reply::Taken } else { Reply::None };
-        latches.travel = Some(Travel { to, reply, overdue: false });
+        let travel_before = latches.travel.replace(Travel { to, reply: Reply::Taken, overdue: false });
         watch.restart_travel_time();
         self.unsent = Some(Unsent { to, travel_before });
     }
 
-    /// The two moves that the driver makes unasked.
+    /// The one move that the driver makes unasked. It repeats none: the relay may have had it, and tripped since.
     pub fn consider_own_moves(&mut self, now: Time, watch: &mut Watch, latches: &mut Latches) {
         let sample = latches.last;
         if !self.may_take_a_command(watch) || sample.local {
@@ -57,15 +54,10 @@ impl Controls {
         }
         let is_dark = sample.live == [false; 2] && sample.voltage_failed == [false; 2];
         let is_in_dead_time = sample.reclosing && sample.position == Some(Position::Open);
-        match latches.travel {
-            // Nothing else could end a move that was lost on its way. If the relay did have it, it ignores the second.
-            Some(lost) if lost.overdue && lost.reply == Reply::None => self.set_off(watch, latches, lost.to),
-            // A reclose with no supply would try nothing, and leave the fault joined to whatever feeds the line next.
-            None if is_dark && is_in_dead_time && now >= self.lock_out_at => {
-                self.lock_out_at = now + RETRY_EVERY;
-                self.set_off(watch, latches, Position::Open);
-            }
-            _ => {}
+        // A reclose with no supply would try nothing, and leave the fault joined to whatever feeds the line next.
+        if is_dark && is_in_dead_time && latches.travel.is_none() && now >= self.lock_out_at {
+            self.lock_out_at = now + RETRY_EVERY;
+            self.set_off(watch, latches, Position::Open);
         }
     }
 

@@ -70,9 +70,7 @@ pub struct Travel {
 /// What the relay said to a move.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// It may never have had it, and nothing has happened at the switch since.
-    None,
-    /// Or it is too late to send it again.
+    /// Or it gave no answer, and may have taken it.
     #[default]
     Taken,
     /// It tried and failed, which the contacts have yet to bear out.
@@ -160,11 +158,6 @@ impl Latches {
         }
         if rise.is_none() {
             self.leap();
-        }
-        if let Some(travel) = self.travel.as_mut().filter(|travel| travel.reply == Reply::None)
-            && (sample != last || rise.is_none())
-        {
-            travel.reply = Reply::Taken;
         }
         if sample.handle_down && !last.handle_down {
             self.set_hold(HoldCause::Handle);
@@ -273,12 +266,6 @@ impl Latches {
 
     /// Carries out a command that only sets a latch.
     pub fn obey(&mut self, command: Command) {
-        if let Some(travel) =
-            self.travel.as_mut().filter(|it| it.to == Position::Closed && it.reply == Reply::None)
-            && matches!(command, Command::Hold | Command::SetHotLine(_, true))
-        {
-            travel.reply = Reply::Taken;
-        }
         match command {
             Command::Hold if self.hold.is_none() => self.set_hold(HoldCause::Order),
             Command::Release(number) if number == self.hold_number && !self.last.handle_down => {

@@ -1,6 +1,7 @@
 """Real controllers and Modbus drivers against pymodbus relays. Usage: end_to_end.py LARKSPUR [PART OF A NAME]"""
 
 import asyncio
+import functools
 import json
 import os
 import random
@@ -91,23 +92,52 @@ async def each_driver_is_killed_as_its_relay_takes_the_move(site: Site) -> None:
     assert site.drivers["N1"].starts == site.drivers["T"].starts == 2
 
 
-async def cut_at_each_move(site: Site, delivered: bool) -> None:
+async def fault_and_cut_at_first_move(site: Site, switches: list[str], delivered: bool) -> None:
     await site.up()
-    at_first_move(site, "N1", delivered, lambda: cut_for_a_second(site, "N1"))
-    at_first_move(site, "T", delivered, lambda: cut_for_a_second(site, "T"))
+    for switch in switches:
+        at_first_move(site, switch, delivered, functools.partial(cut_for_a_second, site, switch))
     site.circuit.fault("n1")
-    await healed(site)
-    assert all("is lost" in site.drivers[switch].log.read_text() for switch in ["N1", "T"])
-
-
-@case
-async def each_connection_is_cut_with_the_move_on_its_way(site: Site) -> None:
-    await cut_at_each_move(site, False)
+    await site.until(lambda: all("is lost" in site.drivers[it].log.read_text() for it in switches), "each is cut")
 
 
 @case
 async def each_connection_is_cut_with_the_answer_on_its_way(site: Site) -> None:
-    await cut_at_each_move(site, True)
+    await fault_and_cut_at_first_move(site, ["N1", "T"], delivered=True)
+    await healed(site)
+
+
+@case
+async def an_open_that_is_lost_on_its_way_is_decided_on_again(site: Site) -> None:
+    await fault_and_cut_at_first_move(site, ["N1"], delivered=False)
+    await healed(site)
+
+
+@case
+async def a_slow_close_whose_answer_is_lost_is_sent_once(site: Site) -> None:
+    site.motor_ms["T"] = 6000
+    await fault_and_cut_at_first_move(site, ["T"], delivered=True)
+    await healed(site)
+
+
+@case
+async def a_close_that_is_lost_on_its_way_waits_for_a_person_to_end_it(site: Site) -> None:
+    await fault_and_cut_at_first_move(site, ["T"], delivered=False)
+    await asyncio.sleep(QUIET_S)
+    assert site.moves() == {"N1": ["open"]}, site.moves()
+    end_move = ["modbus", "end-move", *site.place("T")]
+    status, text = await site.run(*end_move)
+    assert status == 2 and "another driver" in text, text
+    await site.drivers["T"].stop()
+    # A person takes longer than any gap that the counters vouch for.
+    await asyncio.sleep(3)
+    assert await site.run(*end_move) == (0, "The move is forgotten, and the switch is held\n")
+    assert await site.run(*end_move) == (0, "No move was under way\n")
+    site.drivers["T"].wanted = True
+    await site.answers("switch T", "held", True)
+    await site.all_ready()
+    assert site.moves() == {"N1": ["open"]}, site.moves()
+    assert await site.order("close T") == "done"
+    await healed(site)
 
 
 @case

@@ -47,6 +47,8 @@ class Site:
         self.larkspur, self.folder, self.network = larkspur, folder, network
         self.grid = json.loads((EXAMPLES / "two-feeders.grid.json").read_text())
         self.map = json.loads((EXAMPLES / "recloser.modbus.json").read_text())
+        # Motors that are slower than the grid says.
+        self.motor_ms: dict[str, float] = {}
         self.drivers: dict[str, Service] = {}
         self.nodes: dict[str, Service] = {}
 
@@ -65,6 +67,7 @@ class Site:
         (self.folder / "map.json").write_text(json.dumps(self.map))
         assert (await self.run("provision", "grid.json", "addresses.csv", "--out", "fleet"))[0] == 0
         for switch, relay in self.relays.items():
+            relay.operate_ms = self.motor_ms.get(switch, relay.operate_ms)
             await relay.serve()
             assert (await self.run("modbus", "commission", *self.place(switch)))[0] == 0
 

@@ -169,22 +169,6 @@ fn only_the_handle_the_relay_s_own_word_or_a_person_ends_a_close_that_never_land
 }
 
 #[test]
-fn a_lost_close_is_not_sent_again_once_anything_has_happened() {
-    for change in 0..3 {
-        let mut truth = Truth::new();
-        truth.after(&[TRIP]);
-        truth.latches.travel = Some(Travel { to: Closed, reply: Reply::None, overdue: false });
-        match change {
-            0 => truth.happen(Event::Supply(false)),
-            1 => truth.counted = false,
-            _ => truth.latches.obey(Command::SetHotLine(Side::B, true)),
-        }
-        truth.after(&[]);
-        assert_eq!(truth.latches.travel, told(Closed));
-    }
-}
-
-#[test]
 fn a_slow_mechanism_that_darkens_its_load_on_the_way_is_latched_once_at_rest() {
     let mut truth = Truth::new();
     truth.happen(PANEL);

@@ -1,6 +1,7 @@
 //! The latches against a relay whose points are each 0, 50 or 100 ms late, in virtual time.
 
 use super::*;
+use crate::controls::Controls;
 use crate::latches::{Reply, Travel};
 use Position::{Closed, Open};
 use larkspur_switchgear::{Age, HoldCause};
@@ -271,6 +272,20 @@ fn a_close_is_never_over_on_points_that_stand_still_nor_after_any_time() {
         assert_eq!((reading.contacts, reading.overdue), (Contacts::Travelling, overdue), "at {ms} ms");
     }
     assert_eq!(bench.run_until(9200).contacts, Contacts::At(Closed));
+}
+
+#[test]
+fn a_move_that_was_never_answered_is_not_sent_again() {
+    for (steps, to) in [(&[(500, Panel)][..], Closed), (&[], Open)] {
+        let (mut bench, mut controls) = (Bench::new(steps), Controls::default());
+        bench.run_until(2000);
+        controls.obey(bench.watch.as_mut().unwrap(), &mut bench.latches, Command::Move(to));
+        assert!(controls.unsent.take().is_some());
+        bench.away_until(2500, true);
+        assert_eq!(bench.run_until(5000).overdue, Some(to));
+        controls.consider_own_moves(Time(5_000_000), bench.watch.as_mut().unwrap(), &mut bench.latches);
+        assert!(controls.unsent.is_none(), "{to:?}");
+    }
 }
 
 #[test]
