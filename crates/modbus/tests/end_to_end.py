@@ -284,13 +284,21 @@ async def a_control_that_the_relay_lacks_is_named(site: Site) -> None:
 
 @case
 async def another_switch_s_relay_is_refused(site: Site) -> None:
-    # The relays have no serial number, so a register that stands still at 7 serves as one.
-    site.map["points"]["serial"] = site.map["points"]["load_changes"]
-    del site.map["points"]["amps"]
-    site.map["points"]["load_changes"] = {"table": "input_register", "address": 6}
     await site.install()
-    status, text = await site.run(*site.driver_words("BN"), "--serial", "8")
-    assert status == 2 and "this relay's is 7" in text, text
+    own, other = site.relays["BN"], site.relays["BS"]
+    own.address = other.address
+    status, text = await site.run(*site.driver_words("BN"))
+    assert status == 2 and all(str(word) in text for word in ["points.serial", own.serial, other.serial]), text
+    assert not other.blocked and not (site.folder / "BN.page").exists()
+
+
+@case
+async def a_relay_that_is_swapped_under_a_running_driver_is_not_moved(site: Site) -> None:
+    await site.up()
+    site.relays["N1"].serial = site.relays["BS"].serial
+    await site.until(lambda: "points.serial" in site.drivers["N1"].log.read_text(), "the driver refuses it")
+    _, text = await site.run("ask", "fleet", "open", "N1")
+    assert site.moves() == {}, text
 
 
 @case

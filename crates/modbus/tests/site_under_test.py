@@ -79,7 +79,7 @@ class Site:
 
     def driver_words(self, switch: str) -> list[str | Path]:
         relay = self.relays[switch]
-        wiring = ["--relay", relay.address, "--source-side", relay.ends[0]]
+        wiring = ["--relay", relay.address, "--serial", str(relay.serial), "--source-side", relay.ends[0]]
         return ["modbus", "run", *self.place(switch), *self.page(switch), "--map", self.folder / "map.json", *wiring]
 
     async def up(self) -> None:
