@@ -27,5 +27,5 @@ pub mod logic {
     pub use crate::latches::{Latches, Reply};
     pub use crate::map::Polled;
     pub use crate::sample::{Counters, Sample};
-    pub use crate::watch::{Look, MOST_SKEW, Timing, Watch};
+    pub use crate::watch::{Look, Timing, Watch};
 }
