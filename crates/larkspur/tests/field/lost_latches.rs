@@ -3,6 +3,7 @@
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_grid::{GridFile, Kind, Position, Section, Side, Switch};
 use larkspur_mesh::{Automation, Command};
+use larkspur_node::port::DiskFault;
 use serde_json::json;
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -216,6 +217,43 @@ fn an_old_disk_brings_back_no_hold_that_was_released() {
     assert_eq!(rack.ask("switch T")["held"], false);
 }
 
+#[test]
+fn an_old_disk_confirms_no_later_tag() {
+    let mut rack = Rack::up();
+    let is_confirmed = |rack: &Rack| {
+        let mut said = String::new();
+        eventually(|| {
+            said = rack.larkspur("ask fleet why n2 --json --wait-ms 500").1;
+            said.contains("tagged_at")
+        });
+        let why: serde_json::Value = serde_json::from_str(&said).unwrap();
+        assert_ne!(why["tagged_at"], why["unconfirmed_at"]);
+        why["tagged_at"] == json!(["T"])
+    };
+    // A tag that was done stays confirmed beside a dead controller, once it is noted.
+    eventually(|| {
+        rack.start_all();
+        assert_eq!(rack.order("tag n2 --at T"), "done");
+        rack.kill("N1");
+        rack.restart("T");
+        is_confirmed(&rack)
+    });
+    let backup = take_image(&mut rack, "T").files;
+    let restore_disk = |rack: &mut Rack| {
+        rack.kill("T");
+        backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        rack.start("T");
+        rack.await_ready("T");
+    };
+    assert_eq!(rack.order("untag n2"), "done");
+    restore_disk(&mut rack);
+    rack.kill("N1");
+    assert_eq!(rack.order("tag n2 --at T"), "refused unreachable");
+    assert!(!is_confirmed(&rack));
+    restore_disk(&mut rack);
+    assert!(!is_confirmed(&rack));
+}
+
 /// All that a computer holds: its disk, and the watermark in its switchgear's store. Nothing was latched.
 struct Image {
     files: Vec<(PathBuf, Vec<u8>)>,
@@ -290,6 +328,47 @@ fn an_old_image_gets_its_tag_back_though_it_was_held_and_restarted_while_alone()
     rack.start_all();
     eventually(|| rack.ask("switch T")["sides"][0]["hot_line_tag"] == true);
     assert_eq!(rack.ask("switch T")["held"], true);
+}
+
+/// T's tag is kept by BS alone. T is restored from an image without it, and is held open while BS is down.
+fn hold_an_old_image(is_n1_up: bool, disk: DiskFault) -> Rack {
+    let mut rack = Rack::up();
+    let image = take_image(&mut rack, "T");
+    rack.kill("N1");
+    assert_eq!(rack.order("tag n2 --at T"), "refused unreachable");
+    await_notes(&rack, &["BS"]);
+    rack.kill("BS");
+    restore_image(&mut rack, "T", &image);
+    rack.set_disk("T", disk);
+    if is_n1_up {
+        rack.start("N1");
+    }
+    rack.start("T");
+    eventually(|| rack.ask("switch T")["held"] == false);
+    rack.order("open T");
+    assert_eq!(rack.ask("switch T")["held"], true);
+    rack
+}
+
+#[test]
+fn an_old_image_gets_its_tag_back_though_it_was_held_while_alone_and_could_not_write_its_disk() {
+    let mut rack = hold_an_old_image(false, DiskFault { full: true, ..DiskFault::default() });
+    rack.kill("T");
+    rack.set_disk("T", DiskFault::default());
+    rack.start_all();
+    eventually(|| rack.ask("switch T")["sides"][0]["hot_line_tag"] == true);
+}
+
+#[test]
+fn an_old_image_gets_its_tag_back_though_it_was_held_beside_another_neighbour_and_lost_its_disk() {
+    let mut rack = hold_an_old_image(true, DiskFault::default());
+    await_notes(&rack, &["N1"]);
+    rack.kill("T");
+    fs::remove_dir_all(rack.folder("T").join("disk")).unwrap();
+    rack.start("T");
+    await_word(&rack, "T", "N1");
+    rack.start_all();
+    eventually(|| rack.ask("switch T")["sides"][0]["hot_line_tag"] == true);
 }
 
 #[test]

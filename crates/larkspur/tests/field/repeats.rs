@@ -44,6 +44,39 @@ fn a_repeated_tag_hangs_nothing_while_the_controller_that_took_it_is_down() {
     assert_eq!(rack.order("open T --id 7"), "done");
 }
 
+/// Gives an order while the controller is down, and returns the command that the error says to repeat it with.
+fn order_unheard(rack: &mut Rack, id: &str, order: &str) -> String {
+    rack.kill(id);
+    let (status, error) = rack.larkspur(&format!("ask fleet {order} --wait-ms 100"));
+    assert_eq!(status, 2);
+    rack.start_all();
+    let words = error.split_whitespace().skip_while(|&word| word != "--id");
+    format!("{order} {}", Vec::from_iter(words).join(" "))
+}
+
+#[test]
+fn a_repeat_that_no_controller_knows_ends_nothing_newer_than_its_first_asking() {
+    let mut rack = Rack::up();
+    let (close, untag) =
+        (order_unheard(&mut rack, "N1", "close N1"), order_unheard(&mut rack, "T", "untag n2 --at T"));
+    assert_eq!([rack.order("open N1"), rack.order("tag n2 --at T")], ["done"; 2]);
+    assert_eq!(rack.order(&untag), "refused held_open");
+    assert_eq!(rack.order("untag n2"), "done");
+    assert_eq!(rack.order(&close), "refused held_open");
+    // This is from before the machine was started, and its order's id is 5.
+    assert_eq!(rack.order("release N1 --id 100000000000000000000005"), "refused held_open");
+    assert_eq!(rack.order("release N1 --id 5"), "refused held_open");
+    assert_eq!(rack.ask("switch N1")["held"], true);
+}
+
+#[test]
+fn a_repeat_that_no_controller_knows_sets_its_protection() {
+    let mut rack = Rack::up();
+    let open = order_unheard(&mut rack, "N1", "open N1");
+    assert_eq!(rack.order(&open), "done");
+    assert_eq!(rack.ask("switch N1")["held"], true);
+}
+
 /// Leaves its log as a kill does that comes between acting on its second order and answering it.
 fn restart_without_the_second_answer(rack: &mut Rack, id: &str) {
     const SLOT_BYTES: usize = 128;

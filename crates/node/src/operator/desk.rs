@@ -251,17 +251,6 @@ impl Desk {
         Some(KnownOrder { order: taken.order, was_taken: !matches!(taken.progress, Progress::DoneElsewhere) })
     }
 
-    /// Whether a `tag` on this side was done, and no `untag` may have acted since.
-    pub fn has_done_tag(&self, side: Side) -> bool {
-        let says = |taken: &Taken| match (taken.order, &taken.progress) {
-            (Order::HotLine(about, true), Progress::Over(Outcome::Done)) if about == side => Some(true),
-            (_, Progress::Over(Outcome::Refused(_))) => None,
-            (Order::HotLine(about, false), _) if about == side => Some(false),
-            _ => None,
-        };
-        self.orders.iter().rev().find_map(says).unwrap_or(false)
-    }
-
     /// When an order that is under way was first asked. Any other is older than everything.
     pub fn asked(&self, id: OrderId) -> Asked {
         match self.find(id) {

@@ -71,6 +71,8 @@ struct Node<P: Protocol> {
     withdrawn: Option<Entry>,
     disk: Disk,
     boundaries: Boundaries,
+    /// For each side: the tag that hangs there has been in force.
+    is_tag_confirmed: [bool; 2],
     desk: Desk,
     /// Orders that are done, and whose answers wait for their records.
     untold: Vec<OrderId>,
@@ -149,6 +151,7 @@ impl<P: Protocol> Node<P> {
             next_ring: Time(0),
             step_by: Time::NEVER,
             withdrawn: None,
+            is_tag_confirmed: boundaries.confirmed(disk.guards.newest(), boot.watermark),
             disk,
             boundaries,
             desk: Desk::new(key, sections, links.operator_secret, incarnation, orders),
