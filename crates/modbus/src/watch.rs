@@ -86,11 +86,27 @@ struct Event {
     /// How many separate pickups the polls caught.
     pickups: u16,
     saw_reclosing: bool,
+    /// Between which times its last pickup was seen to end.
+    current_ended: Option<[Time; 2]>,
+    /// The same for the last three changes in each side's counter, oldest first.
+    turned: [[[Time; 2]; 3]; 2],
 }
 
 impl Event {
     fn new(changed_at: Time) -> Event {
         Event { changed_at, ..Event::default() }
+    }
+
+    fn note_times(&mut self, last: &Look, look: &Look) {
+        let (before, sample, between) = (last.polled.sample, look.polled.sample, [last.began, look.ended]);
+        if before.fault_current {
+            self.current_ended = Some(between);
+        }
+        for side in Side::BOTH {
+            for _ in 0..sample.counters.changes[side].wrapping_sub(before.counters.changes[side]).min(3) {
+                self.turned[side] = [self.turned[side][1], self.turned[side][2], between];
+            }
+        }
     }
 }
 
@@ -147,6 +163,7 @@ impl Watch {
         if !sample.tells_the_same(&before) {
             let event = self.event.get_or_insert(Event::new(look.ended));
             (event.changed_at, event.changes) = (look.ended, event.changes + 1);
+            event.note_times(&last, &look);
             event.saw_indicator |= sample.newly_lit(&before).is_some();
             let rise = |side: Side| sample.counters.changes[side].wrapping_sub(before.counters.changes[side]);
             event.skipped_a_spell |=
@@ -293,6 +310,7 @@ impl Watch {
 
     /// A voltage or its counter that shows after its own current looks like a later live spell, and so ages the record.
     /// The whole event shows whether every spell in it had a current, or may have had one that nothing could show.
+    /// Failing that, its times show whether the last current came after the last break in the voltage, or may have.
     fn date_to_last_shot(&mut self, event: Event, before: &Sample) {
         let sample = self.look.polled.sample;
         let Some(rise) = sample.since(before) else { return };
@@ -302,21 +320,31 @@ impl Watch {
         if stayed_open || spells == 0 || sample.fault_current {
             return;
         }
+        let (skew, mut is_in_last) =
+            (self.timing.skew, event.pickups.max(event.saw_indicator.into()) >= spells);
+        let dark = || Side::BOTH.into_iter().filter(|&side| !sample.live[side]);
+        let blinks = || dark().filter(|&side| rise.changes[side] >= 3).map(|side| event.turned[side]);
+        if let Some([on_at, off_at]) = event.current_ended.filter(|_| blinks().next().is_some()) {
+            is_in_last |= blinks().any(|[fell, _, _]| on_at > fell[1] + skew);
+            if !is_in_last {
+                let may_be_in_last = blinks().all(|[_, rose, _]| off_at + skew > rose[0]);
+                dark().for_each(|side| self.recorder.backdate(side, off_at - Time(0), may_be_in_last));
+            }
+        }
         let records = self.recorder.records();
-        let aged = Side::BOTH.into_iter().filter(|&side| !sample.live[side]).find_map(|side| {
-            let (flag, age) = records[side].seen?;
+        let aged = dark().find_map(|side| {
+            let Some((flag, age)) = records[side].seen else {
+                // A slow indicator has yet to give its direction.
+                return records[side].missed_into.filter(|age| age.spells > 0).map(|_| None);
+            };
             let has_lost_its_indicator = !age.is_fresh() && records[side].missed_into.is_some();
-            (age.spells > 0 || has_lost_its_indicator).then_some(if flag == Flag::Into {
-                side
-            } else {
-                side.other()
-            })
+            let towards = if flag == Flag::Into { side } else { side.other() };
+            (age.spells > 0 || has_lost_its_indicator).then_some(Some(towards))
         });
-        let each_had_a_current = event.pickups.max(event.saw_indicator.into()) >= spells;
-        if each_had_a_current && aged.is_some() {
-            self.record_a_current(aged);
-        } else if !each_had_a_current && event.was_masked {
-            self.record_a_current(None);
+        match aged {
+            Some(towards) if is_in_last => self.record_a_current(towards),
+            _ if !is_in_last && event.was_masked => self.record_a_current(None),
+            _ => {}
         }
     }
 

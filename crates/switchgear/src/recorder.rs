@@ -161,6 +161,27 @@ impl Recorder {
         Side::BOTH.into_iter().for_each(|side| self.sides[side].pickups = counted[side]);
     }
 
+    /// A pickup that ended by then was before the side's last live spell. If it `may_be_in_last`, that stays as a doubt.
+    pub fn backdate(&mut self, side: Side, ended_by: Duration, may_be_in_last: bool) {
+        let tracks = &mut self.sides[side];
+        let seen = tracks.seen.as_mut().map(|(flag, track)| (Some(*flag), track));
+        for (flag, track) in seen.into_iter().chain(tracks.undirected.as_mut().map(|track| (None, track))) {
+            if track.on_at.is_none_or(|at| at > ended_by) {
+                continue;
+            }
+            let doubt = Track { age: Age { spells: 0, least_ms: 0, ..track.age }, ..*track };
+            for (way, missed) in
+                [(Flag::Into, &mut tracks.missed_into), (Flag::OutOf, &mut tracks.missed_out_of)]
+            {
+                if may_be_in_last && flag.is_none_or(|flag| flag == way) {
+                    *missed = Some(doubt);
+                }
+            }
+            track.age.spells = track.age.spells.max(1);
+            tracks.quiet_ms = None;
+        }
+    }
+
     /// Call it before the first poll after a gap. `lit` is for each side's indicator. With `stayed_dark`, the counters
     /// prove that side to have been dark all along. Any other record can no longer be dated, so it is only a doubt.
     pub fn resume(&mut self, lit: [bool; 2], stayed_dark: [bool; 2]) {

@@ -435,6 +435,23 @@ fn a_current_in_the_last_shot_is_dated_to_that_shot() {
 }
 
 #[test]
+fn a_current_after_a_short_dip_is_dated_to_it_or_may_be() {
+    let steps = [(1000, Supply(false)), (1100, Supply(true)), (1100, Current(true)), (1180, Supply(false))];
+    with_every_lag(&steps, |bench| {
+        let end = bench.run_until(2000);
+        is_fresh(&end) || end.sides[1].record.missed_into.is_some_and(Age::is_fresh)
+    });
+}
+
+#[test]
+fn a_current_before_a_short_dead_time_is_never_dated_after_it() {
+    let steps = [(1000, Current(true)), (1080, Supply(false)), (1180, Supply(true)), (1260, Supply(false))];
+    with_every_lag(&steps, |bench| {
+        bench.run_until(2000).sides[1].record.seen.is_some_and(|(_, age)| !age.is_fresh())
+    });
+}
+
+#[test]
 fn a_current_that_the_last_shot_lacked_is_dated_earlier() {
     for dead_ms in [300, 1000] {
         let shot = [(1080 + dead_ms, Supply(true)), (1160 + dead_ms, Supply(false))];
