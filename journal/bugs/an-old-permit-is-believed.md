@@ -10,6 +10,8 @@ has counted a live spell since both fell, the other has failed, and its permits 
 
 **Tests.** The regressions `an-old-permit-at-a-tie`, `an-old-permit-at-a-closed-switch` and `an-old-permit-at-a-frozen-switch`.
 
+**Later.** A switch that only fell with its supply had heard of its permit too, so it now forgets that at a start: `an-old-permit-that-was-only-heard-of`.
+
 **Left.** A switch that has lost both its sensors that way still believes itself, and acts on that if the controller above it is dead: `known-issues/core/an-old-permit-beside-a-dead-controller`.
 It reads just what it would if the first outage had never ended. Its neighbour could tell if it latched how their counts line up. That was not tried.
 

@@ -40,12 +40,12 @@ impl RideThrough {
             if at.lock.awaits_ride_through(side, at.reading) && at.dark_for(side, ride_through) {
                 wishes.request(Request::RiddenThrough(side));
             }
-            let wait = match section.bus {
-                Some(_) => ride_through,
-                None => self.shots[side].dead_time(at, side),
+            let is_over = || match section.bus {
+                Some(_) => at.dark_for(side, ride_through),
+                None => self.shots[side].has_outlasted_dead_time(at, side),
             };
             let is_trying = at.reading.reclosing || awaits_supply(at, side);
-            if !section.outage_stands() && !is_trying && at.dark_for(side, wait) {
+            if !section.outage_stands() && !is_trying && is_over() {
                 wishes.request(Request::OutageStands(side));
             }
             // A closed recloser knows that the sequence is not its own.

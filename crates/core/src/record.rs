@@ -2,7 +2,7 @@
 
 use crate::why::{Id, Why};
 use larkspur_grid::{Phases, Position, Side};
-use larkspur_interlock::{Borrowing, Lending, Witness};
+use larkspur_interlock::{Borrowing, Lending};
 use serde::{Deserialize, Serialize};
 
 bitflags::bitflags! {
@@ -112,7 +112,6 @@ pub struct Detail {
 pub struct Detour {
     pub borrowing: Option<Borrowing>,
     pub lending: Option<Lending>,
-    pub witness: Option<Witness>,
 }
 
 /// What others need to know of one side, to say why their own sections are dark.

@@ -37,12 +37,6 @@ pub const HOP: Duration = ms(25);
 /// Waiting any longer for a reboot would leave no time for a second failure.
 pub const LONGEST_REBOOT_WAIT: Duration = ms(2600);
 
-/// A witness counts only this soon after the section was seen live. Holds allow a second, and a driver may take 130 ms
-/// to tell of the outage.
-pub const WITNESS_WITHIN: Duration = ms(850);
-/// Beside a silent member the voltage is looked at this often, so that little of that second is lost.
-pub const WITNESS_WATCH: Duration = ms(150);
-
 // Isolating
 
 /// A report that has not come by now is not coming, even if its sender is not silent.

@@ -189,6 +189,11 @@ impl Members {
         self.lag(member) == Some(0)
     }
 
+    /// Whether the voltage is known to have changed since the member's status.
+    pub(crate) fn is_out_of_date(&self, member: &Member) -> bool {
+        self.lag(member).is_some_and(|lag| (1..LEAP).contains(&lag))
+    }
+
     /// Whether the member has seen a change of voltage that this switch has yet to.
     pub(crate) fn is_ahead(&self, member: &Member) -> bool {
         self.lag(member).is_some_and(|lag| (1..LEAP).contains(&lag.wrapping_neg()))

@@ -39,8 +39,6 @@ pub struct Status {
     pub tripped: bool,
     /// From the member that was feeding the section as it went dark.
     pub last_voltage: Option<LastVoltage>,
-    /// While it is closed, unless it closed in this outage: its count on its other side.
-    pub changes_beyond: Option<u32>,
     /// It feeds a hot-line tag. A worst case in its draw only says that it may.
     pub leads_to_tag: bool,
     /// The ask that it is about to take round a silent holder.

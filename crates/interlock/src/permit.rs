@@ -2,6 +2,8 @@
 //!
 //! A permit says that a fault, a lost source or the controllers' own opening caused the outage, or that its hold has
 //! ended. It never turns false, so any member may keep and repeat it, and losing one costs only restoration.
+//!
+//! None goes round a silent switch, since a crew may have opened that just before the trip.
 
 use crate::members::LEAP;
 use crate::memo::Memo;

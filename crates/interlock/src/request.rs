@@ -3,7 +3,6 @@
 use crate::ledger::{Denial, Terms};
 use crate::loan::{Borrowing, Lending};
 use crate::need::Need;
-use crate::witness::Witness;
 use larkspur_grid::Side;
 use larkspur_switchgear::{Automation, Command};
 
@@ -46,8 +45,6 @@ pub enum Request {
     Announce(Side),
     /// This side has been live, with no fault current here, for longer than protection takes to trip.
     SupplyStands(Side),
-    /// A witness beyond a silent member said this, less than a second after this side was live.
-    Witnessed(Side, Witness),
     /// That member's count of voltage changes seems to have jumped, so measure its offset again.
     Realign(Side, usize),
     /// A census has stalled, so answer the one above with a worst case.

@@ -181,9 +181,10 @@ impl Section {
         self.members.own().stake.report
     }
 
-    /// No member says that it may be drawing fault current.
+    /// No member says that it may be drawing fault current. Word that can't be dated may be about the present.
     pub fn is_live_and_sound(&self) -> bool {
-        self.live && self.members.current().all(|said| !said.stake.report.may_be_into())
+        let mut recent = self.members.iter().filter(|member| !self.members.is_out_of_date(member));
+        self.live && recent.all(|member| !member.status.stake.report.may_be_into())
     }
 
     /// A member has seen a later outage than this switch has, so what this one knows may be about an earlier.
@@ -217,9 +218,14 @@ impl Section {
     }
 
     /// This switch has located a fault here, or a member saw current go in until the outage.
-    pub fn has_present_fault(&self) -> bool {
+    fn has_present_fault(&self) -> bool {
         let newest = fault::newest(&self.members, |it| it.seen(Flag::Into));
-        self.memo.located || newest.is_some_and(|(_, age)| age.is_fresh())
+        self.memo.located || newest.is_some_and(|(_, age)| age.is_present())
+    }
+
+    /// No supply is about to come back by itself, or else it would come back onto a fault.
+    pub fn may_be_isolated(&self) -> bool {
+        self.has_permit() || self.has_present_fault()
     }
 
     pub fn may_announce(&self) -> bool {

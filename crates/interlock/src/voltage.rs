@@ -7,6 +7,7 @@
 
 use crate::members::LEAP;
 use crate::memo::Memo;
+use crate::permit::fed_last;
 use crate::section::Section;
 use larkspur_grid::{Position, Side};
 use larkspur_switchgear::{
@@ -150,7 +151,8 @@ impl Voltages {
             share_voltage([a, b], sections);
         }
         for side in Side::BOTH {
-            let is_watched = self.closed && !failed[side.other()];
+            let is_watched =
+                self.closed && !failed[side.other()] && !is_dark_since_opening(raw, side.other());
             reading.sides[side] = self.sides[side].show(raw.sides[side], is_watched, self.closed);
         }
 
@@ -305,6 +307,11 @@ impl Sensor {
         let memo = Memo { changes: memo.changes.wrapping_add(self.skew), ..memo }.encode();
         SideReading { changes: raw.changes.wrapping_add(self.skew), memo, ..raw }
     }
+}
+
+/// The switch's own opening darkened this side, which has been dark since. So it shows nothing of the other side's outage.
+fn is_dark_since_opening(raw: &Reading, side: Side) -> bool {
+    fed_last(raw, side).is_some_and(|it| it.cause != Cause::Supply)
 }
 
 fn follow_members(stand_in: &mut StandIn, section: &Section) {

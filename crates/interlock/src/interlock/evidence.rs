@@ -10,7 +10,9 @@ use crate::request::Output;
 use crate::section::Section;
 use crate::switch::{Latch, Stance};
 use larkspur_grid::Side;
-use larkspur_switchgear::{Age, Cause, FaultRecord, Flag, LONGEST_SHOT, Reading, SHORTEST_SHOT};
+use larkspur_switchgear::{
+    Age, Cause, FaultRecord, Flag, Interruption, LONGEST_SHOT, Reading, SHORTEST_SHOT,
+};
 
 impl Interlock {
     pub(super) fn weigh_evidence(&mut self, reading: &Reading, out: &mut Vec<Output>) {
@@ -57,7 +59,8 @@ impl Interlock {
 
     /// Notes what the members, and the key that it traps, show of its own record of a dark side.
     fn weigh_record(&mut self, side: Side, reading: &Reading, out: &mut Vec<Output>) {
-        // A fault beyond a breaker trips it, so one that is blind misses nothing in any other outage.
+        // A fault beyond a breaker trips it, so one that is blind misses nothing in any other outage. That fails if the
+        // outage cut a current short.
         let is_on_source = self.sections.iter().any(|section| section.bus.is_some());
         let record = reading.sides[side].record;
         let was_blind = record.missed_into.is_some() && record.missed_out_of.is_some();
@@ -65,7 +68,8 @@ impl Interlock {
             .into_iter()
             .filter_map(|side| fed_last(reading, side))
             .any(|it| it.cause != Cause::Protection);
-        let is_cleared = (is_on_source && was_blind && is_untripped)
+        let has_seen_current = record.seen.is_some_and(|(_, age)| age.spells == 0);
+        let is_cleared = (is_on_source && was_blind && is_untripped && !has_seen_current)
             || self.sections.iter().any(|section| fault::is_cleared_from_above(reading, &section.members));
         // No current goes towards the supply, so the relay has its terminals crossed.
         let is_reversed = Side::BOTH.into_iter().any(|side| {
@@ -106,8 +110,11 @@ impl Interlock {
     /// At its start it can't tell whether its sensor has died and missed a live spell. So it keeps no permit that it
     /// only heard of: whoever earned that will say so again.
     fn forget_hearsay(&mut self, side: Side, reading: &Reading) {
+        let is_on_source = self.sections.iter().any(|section| section.bus.is_some());
         let section = &mut self.sections[side];
-        let is_first_hand = reading.interruption.is_some_and(|it| it.counts[side] == section.changes());
+        let saw_cause = |it: &Interruption| it.cause != Cause::Supply || it.after_fault || is_on_source;
+        let is_first_hand =
+            reading.interruption.filter(saw_cause).is_some_and(|it| it.counts[side] == section.changes());
         if section.members.own().number == 0 && !section.live && !is_first_hand && !section.memo.located {
             section.memo.permits = 0;
         }
@@ -139,7 +146,7 @@ impl Interlock {
         let since = section.since_change;
         let has_word = (since.last_voltage.is_some() && is_word_whole) || since.may_announce;
         let is_unrefuted = has_word && !before.located && !reading.flags_failed;
-        let is_borne_out = into.is_some_and(|age| age.is_fresh() || is_unrefuted);
+        let is_borne_out = into.is_some_and(|age| age.is_present() || is_unrefuted);
         let is_certain = section.verdict == Verdict::Faulted { certain: true };
         let is_repaired = (is_certain || matches!(section.verdict, Verdict::Doubtful(_)))
             && section.is_repaired()

@@ -35,7 +35,6 @@ impl Interlock {
             let since =
                 self.tagged_since[side].filter(|_| stake.blocks == last.stake.blocks).unwrap_or(number);
             self.tagged_since[side] = stake.is_tagged().then_some(since);
-            let shares_its_fate = section.live || permit::fell_together(reading);
             let status = Status {
                 epoch: section.members.epoch(),
                 key_found: section.custody.found,
@@ -52,8 +51,6 @@ impl Interlock {
                 repaired: section.since_change.repaired,
                 tripped: section.since_change.tripped,
                 last_voltage: section.since_change.last_voltage,
-                changes_beyond: (self.stance() == Stance::Closed && !reading.reclosing && shares_its_fate)
-                    .then(|| self.sections[side.other()].changes()),
                 leads_to_tag: self.feeds() == Some(side.other())
                     && tag::hangs_within(&self.sections[side.other()]),
                 petition: section.borrower.wanted().map(|(id, _)| id),
