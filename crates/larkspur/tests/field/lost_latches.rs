@@ -470,6 +470,29 @@ fn the_hold_of_a_tie_that_leaves_the_grid_or_gets_a_new_id_becomes_tags() {
 }
 
 #[test]
+fn switches_that_get_new_ids_together_with_all_their_neighbours_start_tagged_once() {
+    let mut file = two_feeders();
+    let mut rack = Rack::install(file.clone());
+    // The fleet had other ids, so nobody is left to tell what stood there.
+    file.switches.iter_mut().for_each(|switch| switch.id += "old");
+    rack.provision_at(&file, |id| id.trim_end_matches("old"));
+    let steps = rack.provision(&two_feeders());
+    for id in ["BN", "N1", "T", "BS"] {
+        rack.set_latch(id, Command::SetAutomation(Automation::Unset));
+    }
+    rack.start_all();
+    for section in ["n1", "n2", "s1"] {
+        eventually(|| {
+            rack.ask(&format!("why {section}"))["tagged_at"].as_array().is_some_and(|at| at.len() == 2)
+        });
+    }
+    assert!(steps.iter().any(|step| step["switch"] == "BN" && step["tags"] == json!(["n1"])));
+    assert_eq!(rack.order("untag n1"), "done");
+    rack.restart("BN");
+    assert_eq!(rack.ask("switch BN")["sides"][1]["hot_line_tag"], false);
+}
+
+#[test]
 fn a_new_breaker_with_only_a_tie_below_it_does_not_take_the_other_feeders_setting() {
     let mut rack = Rack::up();
     assert_eq!([rack.order("automation on BS"), rack.order("automation advise BN")], ["done"; 2]);

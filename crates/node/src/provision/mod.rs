@@ -1,6 +1,7 @@
 //! Turns a grid and an address list into a folder for each controller, or brings such folders up to date.
 
 mod addresses;
+mod orphans;
 mod steps;
 
 pub use addresses::{parse_addresses, read_addresses};
@@ -13,6 +14,7 @@ use crate::operator::{ROSTER_FILE, Roster};
 use crate::private_file::read_limited;
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_mesh::Secret;
+use orphans::Orphans;
 use rayon::prelude::*;
 use std::fs::{DirBuilder, File};
 use std::net::SocketAddr;
@@ -51,11 +53,13 @@ pub fn provision(
     directory.try_lock().map_err(|_| Error::file(fleet, "it is being provisioned, or is in use by a run"))?;
     let (mut pending, roster_path) = (Pending::read(fleet)?, fleet.join(ROSTER_FILE));
     let earlier = grid.switches().par_iter().map(|switch| earlier_links(fleet, &switch.id));
+    let roster = roster_path.exists().then(|| Roster::read(&roster_path)).transpose()?;
     let writer = Writer {
         grid,
         addresses,
         fleet,
-        roster: roster_path.exists().then(|| Roster::read(&roster_path)).transpose()?,
+        orphans: Orphans::of(roster.as_ref().map_or(&[], Roster::contacts), grid),
+        roster,
         earlier: earlier.collect::<Result<_, _>>()?,
         keyring: Keyring::random(),
     };
@@ -71,7 +75,10 @@ pub fn provision(
     Roster::new(folders.iter().map(Folder::contact).collect()).write(fleet)?;
     rustix::fs::syncfs(&directory).in_file(fleet)?;
 
-    let steps = pending.steps(fleet, |id| grid.switch_index(id));
+    let mut steps = pending.steps(fleet, |id| grid.switch_index(id));
+    for step in steps.iter_mut().filter(|step| step.action == Action::Start) {
+        step.tags.clone_from(&folders[writer.index(&step.switch)].links.first_tags);
+    }
     let unchanged = folders.len() - steps.iter().filter(|step| step.action != Action::Stop).count();
     let rollout = Rollout { unchanged, steps };
     if list(&rollout) {
@@ -94,6 +101,7 @@ struct Writer<'a> {
     fleet: &'a Path,
     /// Of the last provisioning that was finished.
     roster: Option<Roster>,
+    orphans: Orphans,
     earlier: Vec<Option<Links>>,
     keyring: Keyring,
 }
@@ -145,6 +153,7 @@ impl Writer<'_> {
         let address_of = |neighbour: &Neighbour| self.addresses[self.index(&neighbour.id)];
         let mut folder = Folder::new(Arc::new(slice), self.addresses[switch], &self.keyring, address_of);
         folder.links.new_parts = self.new_parts(switch, &folder.slice);
+        folder.links.first_tags = self.first_tags(switch, &folder.slice);
         let links = &mut folder.links;
         if let Some(earlier) = &self.earlier[switch] {
             links.operator_secret = earlier.operator_secret;
@@ -174,6 +183,16 @@ impl Writer<'_> {
             }
         }
         parts
+    }
+
+    /// These stay listed too.
+    fn first_tags(&self, switch: usize, slice: &Slice) -> Vec<String> {
+        let listed = self.earlier[switch].as_ref().map_or(&[][..], |links| &links.first_tags);
+        let is_new = self.is_new(&slice.edge().id);
+        let cells = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)]);
+        let sections = cells.into_iter().filter(|cell| matches!(cell.kind, CellKind::Section { .. }));
+        let ids = sections.map(|section| section.id.clone());
+        ids.filter(|id| listed.contains(id) || (is_new && self.orphans.may_have_guarded(id))).collect()
     }
 
     /// It joins a fleet that has been provisioned before.

@@ -113,18 +113,20 @@ impl<P: Protocol> Node<P> {
         let (disk, orders) = Disk::open(&launch.folder.join(DISK), key, launch.clock_offset_ms)?;
         socket.wake_for(disk.descriptor())?;
         let (reading, boundaries) = (await_gear(&mut port, &mut socket, key)?, Boundaries::of(&slice));
-        if let Some(noted) = disk.guards.newest() {
-            let mut losses = boundaries.left_by_neighbours(noted, &slice);
-            let own = boundaries.losses(noted, &reading, reading.sides.map(P::has_tag), port.watermark());
-            losses.retain(|loss| !own.contains(loss));
-            for loss in losses.into_iter().chain(own) {
-                reporter.warn(loss.warning(&slice));
-                loss.commands::<P>(&reading)
-                    .into_iter()
-                    .try_for_each(|command| port.command_aside(command))?;
+        let losses = match disk.guards.newest() {
+            Some(noted) => {
+                let mut losses = boundaries.left_by_neighbours(noted, &slice);
+                let own = boundaries.losses(noted, &reading, reading.sides.map(P::has_tag), port.watermark());
+                losses.retain(|loss| !own.contains(loss));
+                [losses, own].concat()
             }
-            await_gear(&mut port, &mut socket, key)?;
+            None => boundaries.untold(&links.first_tags, &reading),
+        };
+        for loss in losses {
+            reporter.warn(loss.warning(&slice));
+            loss.commands::<P>(&reading).into_iter().try_for_each(|command| port.command_aside(command))?;
         }
+        await_gear(&mut port, &mut socket, key)?;
 
         let secrets: Vec<Secret> = links.neighbours.iter().map(|link| link.secret).collect();
         let logged = disk.recovered().map(|operation| operation.entry);

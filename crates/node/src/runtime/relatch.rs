@@ -18,6 +18,8 @@ const DEPOSIT_LEAP: u64 = 1 << 17;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
     Boundary(Side),
+    /// The switches that were round the section have left, with all that knew of their latches.
+    Untold(Side),
     Tag(Side),
     Hold,
     Mode(Automation),
@@ -108,6 +110,13 @@ impl Boundaries {
         if noted.kept.iter().flatten().any(has_left) { changed.collect() } else { Vec::new() }
     }
 
+    /// For a computer that has no note. `first_tags` are the ids of sections.
+    pub fn untold(self, first_tags: &[String], now: &Reading) -> Vec<Loss> {
+        let is_listed = |&side: &Side| first_tags.iter().any(|id| Key::of(id) == self.sections[side]);
+        let listed = Side::BOTH.into_iter().filter(is_listed).map(Loss::Untold);
+        if now.automation == Automation::Unset { listed.collect() } else { Vec::new() }
+    }
+
     /// All but `noted` is what the switchgear holds now.
     pub fn losses(self, noted: Guards, now: &Reading, has_tag: [bool; 2], watermark: u64) -> Vec<Loss> {
         let may_be_old = watermark <= noted.watermark;
@@ -194,7 +203,9 @@ impl<P: Protocol> Node<P> {
 impl Loss {
     pub fn commands<P: Protocol>(self, reading: &Reading) -> Vec<Command> {
         match self {
-            Loss::Boundary(side) | Loss::Tag(side) => P::tag_commands(side, reading.sides[side]),
+            Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => {
+                P::tag_commands(side, reading.sides[side])
+            }
             Loss::Hold => vec![Command::Hold],
             Loss::Mode(mode) => vec![Command::SetAutomation(mode)],
         }
@@ -209,6 +220,11 @@ impl Loss {
             Loss::Boundary(side) => format!(
                 "the boundary of {0:?} has changed while a tag, a hold or a fault stood on that line, so a tag now hangs \
                  on it. Untag {0:?} once it may be energized",
+                section(side)
+            ),
+            Loss::Untold(side) => format!(
+                "no controller is left that knows whether a tag or a hold stood on {0:?}, so a tag now hangs on it. Untag \
+                 {0:?} once it may be energized",
                 section(side)
             ),
             Loss::Tag(side) => again(&format!("the tag on {:?}", section(side))),

@@ -88,7 +88,7 @@ impl Restorer {
     /// It must see every reading.
     pub(super) fn orders_due<P: Protocol>(&mut self, reading: &Reading) -> Vec<(OrderId, Order)> {
         self.wanted.retain(|&loss| match loss {
-            Loss::Boundary(side) | Loss::Tag(side) => !P::has_tag(reading.sides[side]),
+            Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => !P::has_tag(reading.sides[side]),
             Loss::Hold => reading.hold.is_none() && reading.contacts != Contacts::At(Position::Closed),
             Loss::Mode(mode) => reading.automation != mode,
         });
@@ -119,7 +119,7 @@ impl Restorer {
 
 fn order_for(loss: Loss) -> Order {
     match loss {
-        Loss::Boundary(side) | Loss::Tag(side) => Order::HotLine(side, true),
+        Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => Order::HotLine(side, true),
         Loss::Hold => Order::Open,
         Loss::Mode(Automation::AdviseOnly) => Order::AdviseOnly,
         Loss::Mode(_) => Order::Automation(false),
