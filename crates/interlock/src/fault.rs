@@ -154,6 +154,17 @@ pub fn carried_fault(reading: &Reading, members: [&Members; 2]) -> bool {
         || Side::BOTH.into_iter().any(left_by_another)
 }
 
+/// A current of the last live spell that left the section by another member, and that none says it brought in.
+pub fn unclaimed_exit(members: &Members) -> Option<Age> {
+    let others =
+        || members.others().filter(|(_, member)| members.is_current(member)).map(|(_, it)| &it.status.stake);
+    if others().any(|stake| stake.report.may_be_into()) {
+        return None;
+    }
+    let exits = others().filter_map(|stake| stake.record?.seen(Flag::OutOf));
+    exits.filter(|age| age.spells == 0 && age.is_dated()).min_by_key(|age| age.rank())
+}
+
 /// The flag that a switch which [`carried_fault`] should show on this side.
 pub fn implied_flag(reading: &Reading, side: Side) -> Option<Flag> {
     let (interruption, sensed) = (reading.interruption?, reading.sides[side]);

@@ -220,6 +220,13 @@ impl Interlock {
         let beyond = self.sections[side.other()].since_change.last_voltage;
         record.missed_out_of.take_if(|age| beyond.or(last_voltage).is_some_and(|it| it.disproves(*age)));
         record.is_reset &= !memo.missed_nothing;
+        // It fed the section beyond until both fell, so what left that section had passed here, though nothing watched.
+        let is_unwatched_exit =
+            record.missed_out_of.is_some() && record.missed_into.is_none() && record.seen.is_none();
+        if is_unwatched_exit && memo.was_not_fed && fell_together(reading) {
+            record.seen =
+                fault::unclaimed_exit(&self.sections[side.other()].members).map(|age| (Flag::OutOf, age));
+        }
         if memo.was_exit {
             record.seen = Some((Flag::OutOf, Age::default()));
         }

@@ -4,7 +4,8 @@ use larkspur_grid::{Kind, Position, Switch};
 use larkspur_interlock::Authority::{Automatic, Operator};
 use larkspur_interlock::{Request, Terms, Verdict};
 use larkspur_lab::Sensor;
-use larkspur_switchgear::{Command, Reading};
+use larkspur_switchgear::{Age, Command, FaultRecord, Interruption, Reading};
+use std::mem::discriminant;
 
 #[test]
 fn no_length_of_time_is_a_repair() {
@@ -375,6 +376,26 @@ fn a_verdict_outlasts_a_gap_that_leaves_its_record_only_a_doubt() {
     bench.late.push((A2, reading));
     bench.settle();
     assert_eq!(bench.locks[A2].sections()[B].verdict, Verdict::Faulted { certain: true });
+}
+
+#[test]
+fn a_current_that_a_driver_missed_has_passed_its_switch_only_if_it_left_the_section_beyond() {
+    for (faulted, verdict) in [("a3", Verdict::Sound), ("a2", Verdict::Doubtful(0))] {
+        let mut bench = Bench::new(line());
+        bench.frozen.push(A1);
+        bench.fault(faulted);
+        let mut reading = bench.reading(A1);
+        let doubt = Some(Age::default());
+        reading.sides[A].record = FaultRecord { missed_out_of: doubt, ..FaultRecord::NONE };
+        reading.sides[B].record = FaultRecord { missed_into: doubt, ..FaultRecord::NONE };
+        reading.interruption =
+            reading.interruption.map(|it| Interruption { fed: None, after_fault: false, ..it });
+        bench.late.push((A1, reading));
+        bench.frozen.clear();
+        bench.restart(A1);
+        bench.settle();
+        assert_eq!(discriminant(&bench.locks[BA].sections()[B].verdict), discriminant(&verdict), "{faulted}");
+    }
 }
 
 #[test]
