@@ -181,6 +181,7 @@ impl Latches {
         let lost_supply =
             |rise| now.lost_supply(&rest, rise) || (traps_key && now.closed_and_lost_supply(&rest, rise));
         let mut interrupted = rise.is_some_and(lost_supply).then_some((Cause::Supply, None));
+        let mut counts = self.counts;
         if is_open && may_have_opened {
             let cause = self.cause_of_opening(&rest, shown);
             if cause == Cause::Other {
@@ -189,6 +190,16 @@ impl Latches {
             interrupted = rise
                 .and_then(|rise| now.darkened_by_opening(&rest, rise, cause))
                 .map(|fed| (cause, Some(fed)));
+            // Either may have darkened the line. A loss of supply is the cautious one, since it gives no permit by itself.
+            // But one from above would pass a hold.
+            if interrupted.is_none()
+                && cause == Cause::Command
+                && self.hold.is_none()
+                && let Some(since) = rise.and_then(|rise| now.lost_supply_while_opening(&rest, rise))
+            {
+                interrupted = Some((Cause::Supply, None));
+                counts = Side::BOTH.map(|side| counts[side].wrapping_sub(since[side].into()));
+            }
         } else if is_open && rest.reclosing && !now.reclosing {
             // A dead time has ended with no reclose.
             if !rest.hot_line {
@@ -199,12 +210,12 @@ impl Latches {
         self.closed_since_fall &=
             rise.is_some() && openings == 0 && !is_open && now.voltage_failed == [false; 2];
         if let Some((cause, fed)) = interrupted {
-            let was_last = |last: Interruption| last.counts.map(|count| count.wrapping_add(2)) == self.counts;
+            let was_last = |last: Interruption| last.counts.map(|count| count.wrapping_add(2)) == counts;
             let repeated = self.closed_since_fall && self.interruption.is_some_and(was_last);
             // Only protection's own trip is known to have ended the current.
             let after_fault = cause == Cause::Protection;
-            self.interruption = Some(Interruption { cause, fed, counts: self.counts, after_fault, repeated });
-            self.closed_since_fall = cause == Cause::Supply;
+            self.interruption = Some(Interruption { cause, fed, counts, after_fault, repeated });
+            self.closed_since_fall = cause == Cause::Supply && !is_open;
         }
         let close_is_over = openings > 0 || now.handle_down;
         self.travel

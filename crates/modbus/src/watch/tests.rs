@@ -469,6 +469,27 @@ fn an_open_that_lands_as_the_supply_returns_is_the_command_s() {
 }
 
 #[test]
+fn a_supply_that_goes_while_a_switch_opens_is_latched_only_if_no_person_opened_it() {
+    let lost = [(1000, SetOff), (1260, Supply(false)), (1400, Land(Open))];
+    let just_after = [(1000, SetOff), (1400, Land(Open)), (1400, Supply(false))];
+    let back = [&lost[..], &[(1420, Supply(true))]].concat();
+    let latched = |bench: &mut Bench| bench.run_until(2200).interruption.map(|it| (it.cause, it.counts));
+    for steps in [&lost[..], &just_after, &back] {
+        with_every_lag(steps, |bench| {
+            let fallen = bench.shown[0].sides.map(|side| side.changes + 1);
+            bench.command(Open);
+            latched(bench) == Some((Cause::Supply, fallen))
+        });
+    }
+    assert_eq!(latched(&mut Bench::new(&lost)), None, "a person opened it");
+    let mut ordered = Bench::new(&lost);
+    ordered.run_until(900);
+    ordered.latches.obey(Command::Hold);
+    ordered.command(Open);
+    assert_eq!(latched(&mut ordered), None, "its hold may be what darkened the line");
+}
+
+#[test]
 fn a_shot_that_a_lit_indicator_and_slow_polls_hid_is_a_doubt_beside_the_record() {
     let shot = [(1210, Supply(true)), (1210, Current(true)), (1290, Supply(false))];
     let steps = [&[(1010, Current(true)), (1090, Supply(false))][..], &shot].concat();
