@@ -14,7 +14,7 @@ use std::time::Duration;
 /// The most that one of a relay's points may lag another.
 pub const MOST_SKEW: Duration = Duration::from_millis(100);
 /// How long points that are at rest and don't agree are given, before they are taken as they stand.
-const DISAGREE_FOR: Duration = Duration::from_millis(400);
+const DISAGREE_FOR: Duration = Duration::from_millis(300);
 const MAX_CHANGES_IN_AN_EVENT: u32 = 24;
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(1500);
 /// A relay that goes unwatched for longer may have been down, and one that is down counts nothing.
@@ -241,8 +241,11 @@ impl Watch {
         let sample = self.look.polled.sample;
         let is_half_told = sample.since(&latches.last).is_none()
             || sample.is_half_told(&latches.rest, saw_current, told_to_close);
-        let has_had_time =
-            self.look.began >= event.changed_at + DISAGREE_FOR && self.fresh_since >= Some(rested_at);
+        // Points may have frozen half way, but a close or a commanded open has to show before a slow heartbeat rules that out.
+        let has_landed = latches.travel.is_some_and(|travel| sample.has_reached(travel.to))
+            || (sample.has_reached(Position::Closed) && latches.last.position != sample.position);
+        let is_fresh = has_landed || self.fresh_since >= Some(rested_at);
+        let has_had_time = self.look.began >= event.changed_at + DISAGREE_FOR && is_fresh;
         !is_half_told || has_had_time || latches.is_new()
     }
 

@@ -71,6 +71,7 @@ struct Bench {
     /// The points and the heartbeat stand still between these times.
     frozen_ms: [u64; 2],
     poll_ms: u64,
+    heartbeat_ms: u64,
     load_amps: Option<u32>,
     now_ms: u64,
     reset_ms: u64,
@@ -88,6 +89,7 @@ impl Bench {
             failed: None,
             frozen_ms: [0; 2],
             poll_ms: POLL_MS,
+            heartbeat_ms: 100,
             load_amps: None,
             now_ms: 0,
             reset_ms: 0,
@@ -122,7 +124,8 @@ impl Bench {
                 (true, false, 0);
         }
         let amps = self.load_amps.map(|amps| if late(3).live == [true; 2] { amps } else { 0 });
-        let polled = Polled { sample, heartbeat: (now / 100) as u16, amps, ..Polled::default() };
+        let polled =
+            Polled { sample, heartbeat: (now / self.heartbeat_ms) as u16, amps, ..Polled::default() };
         let at = Time(self.now_ms * 1000);
         Look { polled, began: at, ended: at }
     }
@@ -341,6 +344,23 @@ fn points_that_lag_too_far_are_waited_for_while_they_disagree() {
         ..Bench::new(&[(1000, Current(true)), (1080, LOCKOUT)])
     };
     assert_eq!(cause(&bench.run_until(2000)), Some(Cause::Protection));
+}
+
+#[test]
+fn a_move_shows_within_half_a_second_though_the_points_never_agree_and_the_heartbeat_is_slow() {
+    let flicker = [(1100, Current(true)), (1140, Current(false)), (1400, Land(Open))];
+    for (steps, to) in [(&flicker[..], Open), (&[(0, Panel), (1400, Land(Closed))], Closed)] {
+        let mut bench = Bench { lags_ms: [100; 10], heartbeat_ms: 1000, ..Bench::new(steps) };
+        if to == Closed {
+            // The load side's sensor is dead, and doesn't say so.
+            let dead = bench.history[1].1;
+            let last = &mut bench.history[2].1;
+            (last.live, last.counters) = (dead.live, dead.counters);
+        }
+        bench.run_until(1300);
+        bench.command(to);
+        assert_eq!(bench.run_until(1860).contacts, Contacts::At(to));
+    }
 }
 
 #[test]
