@@ -67,13 +67,6 @@ function neighbourhood(network, feeders) {
   return near;
 }
 
-/** Room doesn't bring back what the controllers keep dark for a hold that still stands. @param {Network} network @param {number[]} sections */
-function withoutHeld(network, sections) {
-  const besideHolds = network.all("held").flatMap((at) => network.switches[at].ends);
-  const behindHolds = outages(network, besideHolds);
-  return sections.filter((node) => !behindHolds.has(node) || network.reason(node) !== "held_open");
-}
-
 /**
  * For an order that lets the controllers close: what it may energize on these nodes' feeders, and in other outages.
  * @param {Network} network @param {number[]} starts @param {Lifted} lifted
@@ -83,12 +76,11 @@ export function afterLifting(network, starts, lifted = {}) {
   const others = outagesOn(network, neighbourhood(network, feedersOf(network, [...starts, ...own])));
   const dark = feedable(network, lifted);
   const waiting = dark.filter((node) => others.has(node) && !own.has(node));
-  return { near: dark.filter((node) => own.has(node)), waiting: withoutHeld(network, waiting) };
+  return { near: dark.filter((node) => own.has(node)), waiting };
 }
 
 /** For an order that only takes load off these nodes' feeders. @param {Network} network @param {number[]} starts */
 export function afterShedding(network, starts) {
   const near = outagesOn(network, neighbourhood(network, feedersOf(network, starts)));
-  const waiting = feedable(network, {}).filter((node) => near.has(node));
-  return withoutHeld(network, waiting);
+  return feedable(network, {}).filter((node) => near.has(node));
 }

@@ -47,6 +47,20 @@ describe("behind a hold and a tag", async () => {
   });
 });
 
+describe("with a tag on the backup, and a hold beside the fault", async () => {
+  const lab = await cluster(writeCrowdedGrid);
+
+  test("lifting the tag names what waited for it on the other feeder", async () => {
+    lab.ask("tag", "s1");
+    lab.strike({ do: "fault", section: "n1" });
+    await shows(lab.page, "#lines", "N1 opens");
+    lab.ask("open", "BN");
+    await lab.quiet(SETTLES_IN_MS);
+    const { energized } = await give(lab, "s1", "Lift the tag", goesLive(lab, "n2"));
+    assert.deepEqual(energized, ["n2"]);
+  });
+});
+
 describe("on a backup with room for one more section", async () => {
   const lab = await cluster(writeCrowdedGrid);
 
