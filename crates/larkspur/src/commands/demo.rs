@@ -30,8 +30,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let controllers = args.controllers.unwrap_or((cores * CONTROLLERS_PER_CORE).min(MOST_CONTROLLERS));
     let grid = utility(&UtilitySpec::new(controllers, args.seed)).into_diagnostic()?;
-    let spec =
-        StormSpec { reboots: 6, switching: 0, window_ms: 5000.0, ..StormSpec::new(&grid, FAULTS, args.seed) };
+    let spec = StormSpec { reboots: 6, switching: 0, ..StormSpec::new(&grid, FAULTS, args.seed) };
     let scenario = storm(&grid, &spec).into_diagnostic()?.scenario;
 
     let dir = match args.out {
