@@ -323,7 +323,7 @@ impl Latches {
                 memo: saved.memos[side],
             }
         };
-        let travel = self.travel.or(saved.travel.filter(|travel| !sample.has_reached(travel.to)));
+        let travel = self.travel.or(saved.travel.filter(|_| saved.rest == self.rest));
         let contacts =
             sample.position.filter(|_| travel.is_none()).map_or(Contacts::Travelling, Contacts::At);
         Reading {

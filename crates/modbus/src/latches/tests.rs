@@ -189,6 +189,16 @@ fn a_tag_and_the_end_of_a_refused_move_show_only_once_they_are_saved() {
 }
 
 #[test]
+fn a_close_that_trips_is_shown_whole_before_it_is_saved() {
+    let mut truth = Truth::new();
+    truth.after(&[TRIP]);
+    truth.latches.travel = told(Closed);
+    let saved = truth.latches;
+    let whole = truth.after(&[Event::Close, TRIP]);
+    assert_eq!((whole.contacts, truth.latches.reading(&saved)), (Contacts::At(Open), whole));
+}
+
+#[test]
 fn the_relay_s_own_tag_is_shown_apart_from_the_ordered_one() {
     let mut truth = Truth::new();
     truth.sample.hot_line = true;
