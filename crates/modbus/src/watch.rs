@@ -75,6 +75,8 @@ struct Gap {
 
 #[derive(Clone, Copy, Default)]
 struct Event {
+    /// The end of the poll before it.
+    since: Time,
     /// The end of the last poll that showed a change.
     changed_at: Time,
     changes: u32,
@@ -86,6 +88,8 @@ struct Event {
     /// How many separate pickups the polls caught.
     pickups: u16,
     saw_reclosing: bool,
+    /// How many live spells the recorder has taken it for, on each side.
+    spells: [u8; 2],
     /// Between which times its last pickup was seen to end.
     current_ended: Option<[Time; 2]>,
     /// The same for the last three changes in each side's counter, oldest first.
@@ -93,8 +97,8 @@ struct Event {
 }
 
 impl Event {
-    fn new(changed_at: Time) -> Event {
-        Event { changed_at, ..Event::default() }
+    fn new(since: Time) -> Event {
+        Event { since, changed_at: since, ..Event::default() }
     }
 
     fn note_times(&mut self, last: &Look, look: &Look) {
@@ -155,15 +159,17 @@ impl Watch {
         }
         let (sample, before) = (look.polled.sample, last.polled.sample);
         let is_slow = look.ended - last.began > SHORTEST_SHOT;
+        let mut spells = [0; 2];
         if self.gap.is_none() {
-            self.record(&before, is_slow);
+            spells = self.record(&before, is_slow);
             (latches.last.local, latches.last.hot_line) = (sample.local, sample.hot_line);
         }
         latches.saw_current |= sample.fault_current;
         if !sample.tells_the_same(&before) {
-            let event = self.event.get_or_insert(Event::new(look.ended));
+            let event = self.event.get_or_insert(Event::new(last.ended));
             (event.changed_at, event.changes) = (look.ended, event.changes + 1);
             event.note_times(&last, &look);
+            event.spells = Side::BOTH.map(|side| event.spells[side].saturating_add(spells[side]));
             event.saw_indicator |= sample.newly_lit(&before).is_some();
             let rise = |side: Side| sample.counters.changes[side].wrapping_sub(before.counters.changes[side]);
             event.skipped_a_spell |=
@@ -200,7 +206,7 @@ impl Watch {
         }
     }
 
-    fn record(&mut self, before: &Sample, is_slow: bool) {
+    fn record(&mut self, before: &Sample, is_slow: bool) -> [u8; 2] {
         let sample = self.look.polled.sample;
         // A counter and its voltage may change in either order.
         let rise = sample.since(&self.agreed);
@@ -211,7 +217,7 @@ impl Watch {
         let mut poll = self.poll(rise.unwrap_or_default().changes.map(u32::from), towards);
         // Its pickup may have slipped between the polls. A slow indicator doesn't say which.
         poll.pickup |= is_slow && towards.is_some() && self.timing.flag_time.is_zero();
-        self.recorder.observe(self.look.ended - Time(0), poll);
+        self.recorder.observe(self.look.ended - Time(0), poll)
     }
 
     fn feed_recorder(&mut self, towards: Option<Side>, tripped: Option<Side>) {
@@ -279,6 +285,7 @@ impl Watch {
             self.feed_recorder(sample.only_lit().filter(|_| sample.fault_current), None);
         }
         if !was_unwatched {
+            self.count_spells(event, &before.last);
             self.date_to_last_shot(event, &before.last);
         }
         let trip = latches.interruption.filter(|it| it.cause == Cause::Protection);
@@ -309,6 +316,24 @@ impl Watch {
         }
         let is_too_few = usize::from(openings.wrapping_sub(*then)) <= self.timing.recloses;
         (event.saw_reclosing && opened == 1) || (is_too_few && (event.saw_reclosing || before.reclosing))
+    }
+
+    /// The members of a section compare their records by live spells, so each must count the same.
+    fn count_spells(&mut self, event: Event, before: &Sample) {
+        let sample = self.look.polled.sample;
+        let Some(rise) = sample.since(before) else { return };
+        let stayed_closed =
+            rise.openings == 0 && [before, &sample].iter().all(|it| it.position == Some(Position::Closed));
+        let spells = |side: Side| (rise.changes[side] + u16::from(sample.live[side])) / 2;
+        for side in Side::BOTH {
+            // A sensor that counts less may be dead. A closed switch has one voltage, so the other serves.
+            let is_behind = stayed_closed && rise.changes[side] < rise.changes[side.other()];
+            let sensor = if is_behind { side.other() } else { side };
+            if rise.changes[sensor] > 0 && !sample.voltage_failed[sensor] {
+                let truly = spells(sensor).try_into().unwrap_or(u8::MAX);
+                self.recorder.recount(side, event.since - Time(0), event.spells[side], truly);
+            }
+        }
     }
 
     /// A voltage or its counter that shows after its own current looks like a later live spell, and so ages the record.

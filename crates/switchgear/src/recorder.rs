@@ -119,8 +119,10 @@ impl Recorder {
         Recorder { lags, sides: stored.map(tracks), last: Poll::default(), last_at: Duration::ZERO }
     }
 
-    /// Takes in every poll, whether or not its points agree yet. `now` is on any steady clock.
-    pub fn observe(&mut self, now: Duration, poll: Poll) {
+    /// Takes in every poll, whether or not its points agree yet. `now` is on any steady clock. Returns how many
+    /// live spells it has aged each side's records by.
+    pub fn observe(&mut self, now: Duration, poll: Poll) -> [u8; 2] {
+        let mut spells = [0; 2];
         let last = std::mem::replace(&mut self.last, poll);
         let last_at = std::mem::replace(&mut self.last_at, now);
         let skew = self.lags.skew;
@@ -129,7 +131,7 @@ impl Recorder {
             let stayed_closed = poll.closed && last.closed;
             let changed =
                 if stayed_closed { poll.changed[0].max(poll.changed[1]) } else { poll.changed[side] };
-            tracks.follow_voltage(now, skew, &poll, poll.is_live(side), changed);
+            spells[side] = tracks.follow_voltage(now, skew, &poll, poll.is_live(side), changed);
             if last.closed && !last.is_live(side) && poll.live[side.other()] {
                 // The supply may have come back before the switch opened, and a failed sensor have missed that spell.
                 tracks.quiet_ms = None;
@@ -149,6 +151,19 @@ impl Recorder {
             }
             tracks.follow_current([last_at, now], self.lags, &poll, side);
             tracks.end_disproved(now, skew);
+        }
+        spells
+    }
+
+    /// A voltage and its counter that show apart can make two live spells of one, or one of two. The polls after
+    /// `since` have `counted` some, and the counter has now come to rest on `truly` that many.
+    pub fn recount(&mut self, side: Side, since: Duration, counted: u8, truly: u8) {
+        for (_, track) in self.sides[side].each() {
+            let spells = track.age.spells;
+            track.age.spells = match track.on_at {
+                Some(on_at) if on_at >= since => spells.min(truly),
+                _ => spells.saturating_sub(counted).saturating_add(truly),
+            };
         }
     }
 
@@ -256,7 +271,14 @@ impl Tracks {
         seen.into_iter().chain(into).chain(self.missed_out_of.iter_mut().map(|track| (Flag::OutOf, track)))
     }
 
-    fn follow_voltage(&mut self, now: Duration, skew: Duration, poll: &Poll, is_live: bool, changed: u32) {
+    fn follow_voltage(
+        &mut self,
+        now: Duration,
+        skew: Duration,
+        poll: &Poll,
+        is_live: bool,
+        changed: u32,
+    ) -> u8 {
         let was_live = self.live_since.is_some();
         if let Some(live_at) = self.active_at.filter(|_| was_live && (!is_live || changed >= 2)) {
             self.each().for_each(|(_, track)| track.date(live_at, now, skew));
@@ -278,6 +300,7 @@ impl Tracks {
         // Voltage that shows just after its own current, or after the other sensor's, is no new spell.
         let is_late_point = self.active_at.is_some_and(|at| now.saturating_sub(at) <= skew);
         let spells = changed / 2 + u32::from(is_live && !was_live && !is_late_point);
+        let spells = u8::try_from(spells).unwrap_or(u8::MAX);
         if spells > 0 {
             (self.quiet_ms, self.live_ms) = (None, u16::from(!is_live));
         }
@@ -285,7 +308,7 @@ impl Tracks {
             self.pickups = Pickups::default();
         }
         for (_, track) in self.each() {
-            track.age.spells = track.age.spells.saturating_add(spells.try_into().unwrap_or(u8::MAX));
+            track.age.spells = track.age.spells.saturating_add(spells);
         }
         if changed >= 2 && !is_live && poll.blind && poll.closed {
             // A whole live spell has fallen between two polls.
@@ -295,6 +318,7 @@ impl Tracks {
             self.live_since.get_or_insert(now);
             self.active_at = Some(now);
         }
+        spells
     }
 
     fn follow_current(&mut self, [last_at, now]: [Duration; 2], lags: Lags, poll: &Poll, side: Side) {

@@ -481,6 +481,18 @@ fn a_current_that_the_last_shot_lacked_is_dated_earlier() {
 }
 
 #[test]
+fn a_record_ages_by_one_for_each_shot_whichever_points_are_late() {
+    let shot = |at: u64| [(at, Supply(true)), (at + 70, Supply(false))];
+    for last_at in [1550, 2000] {
+        let steps = [[(1000, Current(true)), (1080, Supply(false))], shot(1400), shot(last_at)].concat();
+        with_every_lag(&steps, |bench| {
+            let ages = bench.run_until(2600).sides.map(|side| side.record.seen.map(|(_, age)| age.spells));
+            ages == [Some(2); 2]
+        });
+    }
+}
+
+#[test]
 fn an_open_that_lands_as_the_supply_returns_is_the_command_s() {
     with_every_lag(&[(500, Supply(false)), (1000, Supply(true)), (1060, Land(Open))], |bench| {
         bench.command(Open);
