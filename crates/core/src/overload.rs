@@ -32,7 +32,9 @@ pub struct LoadNotice {
     is_stalled: bool,
     /// To the section that it feeds: a switch at or above it measures load beyond the plan, or may and can't say so.
     above_plan: bool,
-    /// What has been booked there no longer fits some limit above.
+    /// That word may be kept away by a controller above, even one that may yet be back or be got round.
+    unheard: bool,
+    /// What has been booked there no longer fits some limit above, or may not.
     overbooked: bool,
     /// The same, for what is flowing, by this much.
     excess_watts: u32,
@@ -62,6 +64,8 @@ pub struct Overload {
     pub unplanned_watts: [u32; 2],
     /// The same, where that has not yet stood after a restart.
     pub unexplained_watts: [u32; 2],
+    /// Load that nobody can tell of may have taken the room. It grants nothing, and recalls what it has granted.
+    pub is_escrow_in_doubt: [bool; 2],
     own: Unplanned,
     /// That, or what the switches beyond measure if it is more. They are nearer, so less is hidden from them.
     beyond_watts: u32,
@@ -131,12 +135,17 @@ fn may_miss_word(at: &Situation, supply: Side) -> bool {
     at.stranded_by(supply).is_some() && (!at.is_bridged(supply) || at.layout().is_above_plan())
 }
 
+/// The holder above is missing, and has yet to be given up.
+fn awaits_word(at: &Situation, supply: Side) -> bool {
+    at.peers[supply].is_stalled(at.section(supply)) && at.stranded_by(supply).is_none()
+}
+
 fn stated_watts(draw: Draw) -> u32 {
     if let Draw::UpTo(need) = draw { need.watts } else { 0 }
 }
 
 impl Overload {
-    pub fn step(&mut self, at: &Situation, wishes: &mut Wishes) {
+    pub fn step(&mut self, at: &Situation, keeps_escrow: bool, wishes: &mut Wishes) {
         let heard = |side: Side| at.notices(side).map(|notice| notice.load);
         let carrying = at.lock.feeds().filter(|&fed| at.is_live(fed) && at.stance() != Stance::Open);
         let (draw_watts, idle_beyond) = carrying.map_or((0, 0), |fed| {
@@ -154,7 +163,7 @@ impl Overload {
         // An excess may have stood since long before the restart, and the step that brings the key may bring an ask too.
         self.has_measured |= !at.lock.is_unsure() && (carrying.is_none() || watts <= self.own.watts);
         let unexplained_watts = if self.has_measured { 0 } else { watts - self.own.watts.min(watts) };
-        (self.notices, self.unplanned_watts) = Default::default();
+        (self.notices, self.unplanned_watts, self.is_escrow_in_doubt) = Default::default();
         self.given_up.take_if(|&mut GivenUp { fed: side, at: since, .. }| {
             let is_back =
                 at.is_live(side) && at.clock.waited(since.max(at.peers[side].changed_at), PICKED_UP_FOR);
@@ -165,7 +174,9 @@ impl Overload {
         let above = Side::BOTH.map(|side| match at.section(side).bus {
             _ if !at.is_live(side) || carrying == Some(side) => LoadNotice::default(),
             Some(bus) => self.share_source(at, side, bus.capacity_watts, flow_watts),
-            None => heard(side).find(|notice| notice.overbooked || notice.above_plan).unwrap_or_default(),
+            None => heard(side)
+                .find(|notice| notice.overbooked || notice.above_plan || notice.unheard)
+                .unwrap_or_default(),
         });
         self.unexplained_watts = [unexplained_watts; 2];
         for side in Side::BOTH.into_iter().filter(|&side| at.section(side).bus.is_some()) {
@@ -228,9 +239,15 @@ impl Overload {
         let is_choosing = excess_watts > 0 && give_up.is_none() && at.layout().carries_picked_up_load(fed);
         let is_overbooked =
             self.beyond_watts > 0 && draw_watts.saturating_add(self.unplanned_watts[fed]) > rating_watts;
+        let unheard = above[supply].unheard || awaits_word(at, supply) || may_miss_word(at, supply);
+        self.is_escrow_in_doubt[fed] = unheard && keeps_escrow && at.escrow(fed).is_some();
         self.notices[fed] = LoadNotice {
             above_plan: self.beyond_watts > 0 || above[supply].above_plan || may_miss_word(at, supply),
-            overbooked: is_overbooked || above[supply].overbooked || excess_watts > 0,
+            unheard,
+            overbooked: is_overbooked
+                || above[supply].overbooked
+                || excess_watts > 0
+                || self.is_escrow_in_doubt[fed],
             excess_watts: if is_choosing { 0 } else { excess_watts.max(above[supply].excess_watts) },
             give_up,
             ..LoadNotice::default()
@@ -361,6 +378,11 @@ impl Overload {
     /// Some switch from here to the source measures load beyond the plan, or may and can't say so.
     pub fn is_above_plan(&self) -> bool {
         self.notices.iter().any(|notice| notice.above_plan)
+    }
+
+    /// Room that it has booked can be used with no further ask, so word of load above the plan has to get through.
+    pub fn carries_idle_room(&self) -> bool {
+        self.notices.iter().any(|notice| notice.idle_watts > 0)
     }
 
     /// What it carries to this side beyond the plan, with no margin.

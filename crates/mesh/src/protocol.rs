@@ -95,6 +95,8 @@ pub struct Pace {
     pub wake: Option<Time>,
     /// The protocol depends on its neighbours now, so they are probed often and one that dies is soon silent.
     pub alert: bool,
+    /// It may have to act on their last word at any moment, so one that dies must be silent within 3 s.
+    pub watchful: bool,
     /// It has caught up after its start, as far as its neighbours allow.
     pub caught_up: bool,
 }
