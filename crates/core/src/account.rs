@@ -3,7 +3,7 @@
 use crate::liveness::Peer;
 use crate::record::State;
 use crate::situation::{Condition, Situation};
-use crate::waits::PERMIT_PATIENCE;
+use crate::waits::{DEAD_TIME_TOLD_AFTER, PERMIT_PATIENCE};
 use crate::why::{Id, Why};
 use larkspur_grid::{EdgeIx, Key, Position, Side};
 use larkspur_interlock::{Blocks, Member, Report, Section, Shortfall, Stance, fed_last, fell_together};
@@ -19,6 +19,9 @@ pub fn trace_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<
         Cause::Supply => {
             let told = fell_together(at.reading).then(|| told_origin(at, side.other())).flatten();
             told.or(earlier.filter(|&why| matches!(why, Why::Held(switch) if may_be_held(at, switch))))
+        }
+        Cause::Protection if at.reading.reclosing && at.dark_for(side, DEAD_TIME_TOLD_AFTER) => {
+            Some(Why::Reclosing(at.name()))
         }
         Cause::Protection => Some(Why::Working),
         Cause::Command | Cause::Handle | Cause::Other => at.reading.hold.map(|_| Why::Held(at.name())),

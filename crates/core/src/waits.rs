@@ -68,6 +68,8 @@ pub const JAM_REMEMBERED: Duration = ms(1500);
 pub const PLAN_GAP: Duration = ms(100);
 /// How long a switch whose supply section can't be restored waits for the island to be fed some other way.
 pub const BREAK_AWAY_AFTER: Duration = ms(1500);
+/// From the opening of the switch that isolates a fault until the breaker above has closed again, as a rule.
+pub const SUPPLY_RETURNS_IN: Duration = ms(400);
 /// The longest that a key or a reply is waited for.
 pub const JOB_PATIENCE: Duration = ms(4500);
 /// How long an ask is kept up with no answer.
@@ -78,9 +80,9 @@ pub const PREPARE_PATIENCE: Duration = ms(12_000);
 pub const REJOINS_IN: Duration = ms(500);
 /// A backup that has said nothing for this long is taken to be out of reach, unless its depth explains that.
 pub const ANSWER_PATIENCE: Duration = ms(2900);
-/// How long a setback lasts, the first and second time. The first may only have crossed news of more room.
-/// After that it lasts until there is more room, or a switch moves.
-pub const SETBACK_LASTS: [Duration; 2] = [ms(300), ms(3000)];
+/// How long a setback lasts, the first few times. The first may only have crossed news of more room, and the second is
+/// tested again before it is given as a reason. After these it lasts until there is more room, or a switch moves.
+pub const SETBACK_LASTS: [Duration; 3] = [ms(300), ms(2000), ms(3000)];
 /// Each change of a record is told to a whole domain, so a busy source's load is told no more often than this.
 pub const SOURCE_NEWS_GAP: Duration = ms(1000);
 
@@ -166,6 +168,8 @@ pub const DIAGNOSE_AFTER: Duration = ms(400);
 pub const DIAGNOSIS_GAP: Duration = ms(200);
 /// Most outages are over by now, so a tie seldom has to tell a domain what lies beyond it.
 pub const LOOK_BEYOND_AFTER: Duration = ms(1200);
+/// Most dead times are over by now. A longer one is given as a cause, since `busy` is good for only 5 s.
+pub const DEAD_TIME_TOLD_AFTER: Duration = ms(2500);
 /// A cause that passes sooner than this was only news on its way. It is long enough to give up a member that was
 /// already dead when the outage began.
 pub const STEADY_FOR: Duration = ms(2800);

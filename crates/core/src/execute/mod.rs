@@ -196,7 +196,10 @@ impl Executor {
         if waits || is_too_soon || self.heard[near][from].replace(heading.plan) == Some(heading.plan) {
             return;
         }
-        let is_able = at.is_live(near) == (heading.preparing && !task.role.is_for_dark())
+        // Ties that each took the switch from the other, or from a close under way, would keep its section dark.
+        let is_taken = task.role.is_for_dark() && self.jobs().any(|job| job.from != Some((near, from)));
+        let is_able = !is_taken
+            && at.is_live(near) == (heading.preparing && !task.role.is_for_dark())
             && !(heading.preparing
                 && self.jobs().any(|job| job.from.is_none() || job.heading.purpose == Purpose::Cession))
             && match (task.role, at.stance()) {

@@ -220,7 +220,11 @@ impl Review<'_, '_> {
                         && !at.dark_for(key, HANDOVER_TAKES)
                 };
                 let has_failed = |closer: Closer| closer.failure.is_some_and(|(_, why)| !is_passing(why));
-                (!at.is_live(supply) && (at.is_unusable(supply) || at.clock.waited(job.since, wait)))
+                // The supply's key is with an operator's join, whose ask waits behind this close.
+                let is_in_the_way =
+                    at.lock.has_asks_queued() && matches!(Stall::at(at, supply), Some(Stall::Behind(_)));
+                (!at.is_live(supply)
+                    && (at.is_unusable(supply) || is_in_the_way || at.clock.waited(job.since, wait)))
                     || self.closer.is_some_and(|closer| has_failed(closer) || closer.is_asking_in_vain(at))
                     || at.failed_since(job.since)
                     || at.stance() != Stance::Open

@@ -13,6 +13,21 @@ impl Layout<'_> {
         self.island(side).into_iter().find_map(|visit| self.silence_in(visit.cell))
     }
 
+    /// For a close between two dark sections that is near a fault which is not isolated: the side whose key can be had.
+    /// `feeds` has the switch that feeds each side, which frees that key if it opens to break a ring.
+    pub fn side_away_from_fault(&self, feeds: [Option<usize>; 2]) -> Option<Side> {
+        let is_joined =
+            Side::BOTH.map(|side| self.island(side).iter().any(|visit| self.is_faulted(visit.cell)));
+        let breaks_ring = |feed: usize| {
+            let mut cut = self.clone();
+            cut.closed[feed] = false;
+            self.would_loop() && !cut.would_loop()
+        };
+        Side::BOTH.into_iter().find(|&side| {
+            is_joined[side.other()] && (!is_joined[side] || feeds[side].is_some_and(breaks_ring))
+        })
+    }
+
     pub fn leaves_view(&self, side: Side) -> bool {
         !self.exits(side).is_empty()
     }

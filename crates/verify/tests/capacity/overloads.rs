@@ -205,3 +205,18 @@ fn load_above_its_plan_counts_against_the_voltage_floor() {
         }
     }
 }
+
+#[test]
+fn a_section_that_is_repaired_while_it_is_being_isolated_goes_back_to_its_own_feeder() {
+    let grid = grid(
+        "North; South",
+        "a1 100; a2 100; a3 100; b1 100",
+        "BA North a1 4000; A1 a1 a2 operate_ms=1000; A2 a2 a3 operate_ms=30; T a2 b1; BB South b1 600",
+    );
+    for run in
+        play(&grid, "1000 fault section=a2; 1200 load section=a3 kw=600; 1500 repair section=a2", 12_000)
+    {
+        assert_eq!(run.dark_at(12_000), [""; 0]);
+        assert!(!run.moves_since(0).contains(&"closes T".to_owned()));
+    }
+}
