@@ -70,6 +70,7 @@ impl Publisher {
         state.set(State::SETTLED, !open && ceder.is_settled());
         let is_above_plan = |side: Side| at.lock.forecast(side).unplanned_watts > 0 && !load_has_fallen;
         state.set(State::ABOVE_PLAN, offer.kept_back_watts > 0 || Side::BOTH.into_iter().any(is_above_plan));
+        state.set(State::LET_GO, offer.kept_back_watts == 0 && executor.borders_load_let_go(at));
         state.set(State::SAGS, offer.sags());
         let joins = joins(at, executor);
         state.set(State::JOINS, joins.is_some());

@@ -42,6 +42,8 @@ bitflags::bitflags! {
         const UNSENSED = 1 << 18;
         /// A tag waits for its relay to confirm that it won't reclose.
         const UNBLOCKED = 1 << 19;
+        /// It is open beside load that a tie has lately let go of, and that is still dark.
+        const LET_GO = 1 << 21;
     }
 }
 

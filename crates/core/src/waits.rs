@@ -151,6 +151,8 @@ pub const APPROVAL_LASTS: Duration = ms(60_000);
 pub const HANDOVER_TAKES: Duration = ms(1500);
 /// How long its ask keeps its place for that room, which outlasts load above the plan leaving the books.
 pub const HANDOVER_WAITS_FOR: Duration = ms(4000);
+/// From a restart on its way until it has asked for that room again.
+pub const HANDOVER_ASKS_AGAIN_IN: Duration = ms(1500);
 /// How soon a transfer that was turned back is tried again.
 pub const RETRY_GAP: Duration = ms(200);
 /// A failure ends a wave everywhere, so it is held back this long to let the other branches finish.

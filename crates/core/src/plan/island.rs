@@ -28,6 +28,14 @@ impl Layout<'_> {
         })
     }
 
+    /// A tie has let go of load that is still dark, and that is no part of the island on this side.
+    pub fn has_load_let_go_beside(&self, side: Side) -> bool {
+        let island = self.island(side);
+        let borders_island =
+            |teller: usize| island.iter().any(|visit| self.members(visit.cell).any(|edge| edge == teller));
+        (0..self.details.len()).any(|edge| self.has(edge, State::LET_GO) && !borders_island(edge))
+    }
+
     pub fn leaves_view(&self, side: Side) -> bool {
         !self.exits(side).is_empty()
     }
