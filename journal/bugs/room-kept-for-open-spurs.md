@@ -1,10 +1,16 @@
 # Room that is kept for an open spur hides it from others
 
-**Still open**, as are close-asks-three-times and safe-close-refused-for-kept-room. Three recalls were tried, and each cost more than it gave.
+**Fixed near the source, and still open far from it**, as `restoration/room-kept-for-deep-spurs`. Three recalls were tried, and each cost more than it gave.
 
 **Found.** By the study of untuned storms, in the simulator.
 
 **Cause.** A switch that a person opens keeps its allowance for a second, and nothing could call it back.
+
+**Fix, in part.** The allowance is kept for no longer than the trip to the source that it would save: 75 ms for each section, and still a second at most. So it can deny others for no longer than it helps.
+
+**Tests.** The regressions of this name, `close-asks-three-times` and `safe-close-refused-for-kept-room`. They failed on 62 of 63 network seeds, and now on none. Their spurs are two or three sections out.
+
+**Cost.** A switch near its source asks again when it is closed. On 10 cut-down `switching` storms from seed 33000 there were 3% more datagrams, and 2 storms had a miss where 4 had, which is within the noise.
 
 **Tried last, and taken out.** An open switch that has been offered too little for its dark section for 0.7 s, while the view shows room for it, says so
 towards the source. Every branch on the way tells its switches to keep nothing. A section that is really short recalls nothing.
