@@ -196,7 +196,20 @@ impl<'a> Layout<'a> {
                 (false, false) => 0,
             }
         };
-        let set_at = breakers.max_by_key(strictness).unwrap_or(edge);
+        // The switch copies the setting from those that feed its sections, and they show whose it has yet to drop.
+        let hands_it_down = |&breaker: &usize| {
+            self.domain.edges[edge].ends.iter().any(|&end| {
+                let feed = self.normal_feeders[usize::from(end)].map(usize::from);
+                feed.is_some_and(|feed| {
+                    self.has(feed, State::AUTOMATION_OFF)
+                        && self.domain.edges[feed].feeders == self.domain.edges[breaker].feeders
+                })
+            })
+        };
+        let is_only_feeder = self.domain.edges[edge].feeders.len() == 1;
+        let suspects =
+            breakers.filter(|breaker| is_only_feeder || strictness(breaker) > 0 || hands_it_down(breaker));
+        let Some(set_at) = suspects.max_by_key(strictness) else { return Why::Working };
         let shown_by = if self.has(set_at, State::AUTOMATION_OFF) { set_at } else { edge };
         self.why_not_automatic(shown_by, self.domain.edges[set_at].key)
     }
