@@ -268,8 +268,10 @@ impl Watch {
         }
         let was_unwatched = gap.is_some() || !is_counted || event.skipped_a_spell;
         if was_unwatched {
-            // New latches know nothing of what darkened a side, and a failed sensor lights nothing.
-            let is_unknown = before.is_new() || before.last.flags_failed || sample.flags_failed;
+            // New latches know nothing of what darkened a side, and a failed sensor lights nothing. Nor does a relay that is down.
+            let stood_open = [before.last, sample].iter().all(|it| it.has_reached(Position::Open));
+            let was_down = sample.since(&before.last).is_none() && !stood_open;
+            let is_unknown = before.is_new() || before.last.flags_failed || sample.flags_failed || was_down;
             let lit = if is_unknown { [true; 2] } else { sample.fault_towards };
             // Even counters that may have missed something are no reason to doubt a fault that is known.
             // Nor is an upgrade's own gap a reason to doubt the flags that the version before would have believed.

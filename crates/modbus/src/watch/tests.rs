@@ -332,6 +332,20 @@ fn an_indicator_that_lit_unwatched_is_only_a_doubt() {
 }
 
 #[test]
+fn an_unlit_indicator_clears_nothing_if_the_counters_show_that_the_relay_was_down() {
+    for was_down in [false, true] {
+        let mut bench = Bench::new(&[(2000, Supply(false))]);
+        bench.run_until(1000);
+        if was_down {
+            bench.history[1].1.counters = bench.history[0].1.counters;
+        }
+        bench.away_until(4000, true);
+        let doubts = bench.run_until(5000).sides.map(|side| side.record.missed_out_of.is_some());
+        assert_eq!(doubts, [was_down; 2]);
+    }
+}
+
+#[test]
 fn new_latches_doubt_every_dark_side() {
     let reading = Bench::new(&[(0, Panel)]).run_until(1000);
     assert_eq!(reading.sides.map(|side| side.record.missed_into.is_some()), [false, true]);
