@@ -7,7 +7,7 @@
 - The points lag by `skew_ms`, so a slow close can land and trip unseen just before the second arrives. That closes onto the fault again.
 - The second was decided on nothing but this switch's points. Local mode only put it off, so it went out whenever a person turned the switch back to remote.
 
-Both were read from the code. What was run is that the relay got two closes.
+Both were read from the code. A tester on bench relays showed a third, as `resent-close-feeds-behind-a-handle`: the repeat came 2.6 s after a crew had pulled a neighbour's handle, and fed the section behind it.
 
 **Fix.** The driver repeats no move, and the state for it has gone. A lost open becomes overdue, and the controller decides on a new one. A lost close is like a jammed one.
 

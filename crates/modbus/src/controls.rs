@@ -6,6 +6,10 @@ use crate::sample::Sample;
 use crate::watch::Watch;
 use larkspur_grid::Position;
 use larkspur_mesh::{Command, Time};
+use std::time::Duration;
+
+/// How long a close may wait for the disk. A new hold binds closes from 2 s on, and word of it needs the rest.
+const CLOSE_WAITS_FOR: Duration = Duration::from_millis(1250);
 
 #[derive(Clone, Copy, Default)]
 pub struct Controls {
@@ -20,6 +24,7 @@ pub struct Controls {
 pub struct Unsent {
     pub to: Position,
     pub travel_before: Option<Travel>,
+    taken_at: Time,
 }
 
 impl Controls {
@@ -43,7 +48,18 @@ impl Controls {
     fn set_off(&mut self, watch: &mut Watch, latches: &mut Latches, to: Position) {
         let travel_before = latches.travel.replace(Travel { to, reply: Reply::Taken, overdue: false });
         watch.restart_travel_time();
-        self.unsent = Some(Unsent { to, travel_before });
+        self.unsent = Some(Unsent { to, travel_before, taken_at: watch.look.began });
+    }
+
+    /// Drops the unsent move if what it was decided on may no longer hold. Returns whether it did.
+    pub fn let_lapse(&mut self, now: Time, watch: &Watch, latches: &mut Latches) -> bool {
+        let is_stale = |unsent: &mut Unsent| {
+            let is_late = unsent.to == Position::Closed && now > unsent.taken_at + CLOSE_WAITS_FOR;
+            is_late || !watch.is_at_rest() || latches.last.local
+        };
+        let Some(lapsed) = self.unsent.take_if(is_stale) else { return false };
+        latches.travel = lapsed.travel_before;
+        true
     }
 
     /// The one move that the driver makes unasked. It repeats none: the relay may have had it, and tripped since.

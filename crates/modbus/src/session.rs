@@ -173,8 +173,7 @@ impl<'d> Session<'d> {
 
     fn tend_move(&mut self, gear: &mut Gear) -> Result<(), Failure> {
         let Some(unsent) = self.controls.unsent else { return Ok(()) };
-        if !self.watch.is_at_rest() || self.latches.last.local {
-            (self.controls.unsent, self.latches.travel) = (None, unsent.travel_before);
+        if self.controls.let_lapse(boottime(), &self.watch, self.latches) {
             gear.let_move_lapse();
             return Ok(());
         }

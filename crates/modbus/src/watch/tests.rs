@@ -292,6 +292,19 @@ fn a_move_that_was_never_answered_is_not_sent_again() {
 }
 
 #[test]
+fn a_close_that_waits_long_for_the_disk_lapses_and_an_open_does_not() {
+    for (steps, to) in [(&[(500, Panel)][..], Closed), (&[], Open)] {
+        let (mut bench, mut controls) = (Bench::new(steps), Controls::default());
+        bench.run_until(2000);
+        let (watch, latches) = (bench.watch.as_mut().unwrap(), &mut bench.latches);
+        controls.obey(watch, latches, Command::Move(to));
+        let lapses = [3_200_000, 3_300_000].map(|us| controls.let_lapse(Time(us), watch, latches));
+        assert_eq!(lapses, [false, to == Closed]);
+        assert_eq!((controls.unsent.is_some(), latches.travel.is_some()), (to == Open, to == Open));
+    }
+}
+
+#[test]
 fn an_open_that_lands_while_the_relay_is_out_of_reach_is_no_hold() {
     for away_ms in [1500, 60_000] {
         let mut bench = Bench::new(&[(1000, SetOff), (1400, Land(Open))]);
