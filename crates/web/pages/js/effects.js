@@ -65,8 +65,20 @@ export function close(network, at) {
 /** @param {Network} network @param {number} at */
 export const release = (network, at) => mayEnergize(network, network.switches[at].ends, { hold: at });
 
+/**
+ * A feeder that only advised has yet to relieve any overload, by giving up load that it or its neighbour picked up.
+ * @param {Network} network @param {number} breaker
+ */
+function mayGiveUp(network, breaker) {
+  if (network.inMode(breaker, "advising").length === 0) return false;
+  const beyond = network.switchesOf(breaker).flatMap((at) => network.fedThrough(at));
+  const pickedUp = [...new Set(beyond)].filter((node) => network.isBackfed(node));
+  return pickedUp.length > 0 && `To relieve an overload, the controllers may cut off ${who(network, pickedUp)}.`;
+}
+
 /** @param {Network} network @param {number} breaker */
-export const resume = (network, breaker) => mayEnergize(network, network.endsOf(breaker));
+export const resume = (network, breaker) =>
+  say(mayEnergize(network, network.endsOf(breaker)), mayGiveUp(network, breaker));
 
 /** @param {Network} network @param {number} breaker */
 export function approve(network, breaker) {
@@ -78,6 +90,7 @@ export function approve(network, breaker) {
     fed !== null && fed.length > 0 && `That energizes ${who(network, fed)}.`,
     "They plan afresh once it is approved.",
     mayEnergize(network, network.endsOf(breaker), {}, fed ?? []),
+    mayGiveUp(network, breaker),
   );
 }
 

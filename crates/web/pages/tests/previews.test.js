@@ -86,6 +86,24 @@ describe("after a repair that leaves a section waiting for room", async () => {
   });
 });
 
+describe("on an overloaded backup that only advises", async () => {
+  const lab = await cluster(writeCrowdedGrid);
+
+  test("each order that lets it give up load names that load", async () => {
+    lab.strike({ do: "fault", section: "n1" });
+    await shows(lab.page, "#lines .row", /leaves n3 dark.*short/);
+    await lab.operate("BS", "Advise only");
+    await lab.quiet(3000);
+    for (const label of ["Approve", "Automation on", "Automation off"]) {
+      await lab.select("BS", label);
+      await shows(lab.page, "#confirm p", "may cut off n2 (1,000 kW");
+    }
+    lab.strike({ do: "load", section: "s1", kw: 1200 });
+    await lab.operate("BS", "Automation off");
+    await shows(lab.page, "#outages", "n2");
+  });
+});
+
 /** Park and Miller's generator. */
 const dice = (seed) => (choices) => {
   seed = (seed * 48271) % 2147483647;
