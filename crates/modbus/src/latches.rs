@@ -123,7 +123,7 @@ impl Latches {
     }
 
     pub fn is_new(&self) -> bool {
-        self.last == Sample::default()
+        self.rest.position.is_none() && self.last == Sample::default()
     }
 
     /// Tags and memos are about sections, so they change places if the source side is corrected. Returns whether it was.

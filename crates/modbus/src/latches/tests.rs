@@ -179,6 +179,14 @@ fn a_slow_mechanism_that_darkens_its_load_on_the_way_is_latched_once_at_rest() {
 }
 
 #[test]
+fn a_dark_switch_in_travel_with_its_counters_at_zero_is_not_taken_for_a_new_one() {
+    let mut latches = Latches::default();
+    latches.observe(Sample { position: Some(Open), ..Sample::default() }, true);
+    assert!(latches.observe(Sample::default(), true));
+    assert!(latches.observe(Sample { position: Some(Closed), ..Sample::default() }, true));
+}
+
+#[test]
 fn a_tag_and_the_end_of_a_refused_move_show_only_once_they_are_saved() {
     let mut truth = Truth::new();
     truth.after(&[TRIP]);
