@@ -129,6 +129,7 @@ impl Interlock {
             above.bus.is_some() || loan::is_ruled_out(&beyond.members, &above.members, fell_with_supply);
         // Current that passed to another branch may yet show that the voltage was healthy.
         let is_word_whole = !fell_with_supply || above.bus.is_some() || fault::have_reported(&above.members);
+        let is_at_source = above.bus.is_some();
         let record = self.record(side, reading);
         let into = record.seen(Flag::Into);
         let is_void = record.is_empty() && !reading.sides[side].record.is_empty();
@@ -146,7 +147,12 @@ impl Interlock {
         let since = section.since_change;
         let has_word = (since.last_voltage.is_some() && is_word_whole) || since.may_announce;
         let is_unrefuted = has_word && !before.located && !reading.flags_failed;
-        let is_borne_out = into.is_some_and(|age| age.is_present() || is_unrefuted);
+        // With no nearer fault to take it over, the current has ended unless the sensor has. That stays dark, but is no verdict.
+        let may_have_been_overtaken = !is_at_source && !since.supply_stood && since.may_announce;
+        let is_borne_out = into.is_some_and(|age| {
+            age.is_present()
+                || (is_unrefuted && (!is_cut_short(reading, side, age) || may_have_been_overtaken))
+        });
         let is_certain = section.verdict == Verdict::Faulted { certain: true };
         let is_repaired = (is_certain || matches!(section.verdict, Verdict::Doubtful(_)))
             && section.is_repaired()
@@ -247,10 +253,7 @@ impl Interlock {
         let has_tripped = interruption.cause == Cause::Protection;
         let quiet_ms = raw.quiet_ms.filter(|&ms| !has_tripped || u128::from(ms) >= SHORTEST_SHOT.as_millis());
         let before = quiet_ms.map_or(LastVoltage::Sagging, LastVoltage::Healthy);
-        // If it cut the voltage off again before any trip could have come, only its sensor says that the current ended.
-        let is_cut_short =
-            interruption.cause != Cause::Supply && u128::from(raw.live_ms) < LONGEST_SHOT.as_millis();
-        let may_have_lasted = |age: Age| age.is_fresh() || (is_cut_short && age.spells == 0);
+        let may_have_lasted = |age: Age| age.is_fresh() || is_cut_short(reading, side, age);
         if has_tripped || raw.seen(Flag::Into).is_some_and(may_have_lasted) {
             return Some(before);
         }
@@ -301,4 +304,12 @@ impl Interlock {
             && !section.has_permit()
             && !section.since_change.ridden_through
     }
+}
+
+/// The switch cut the voltage off again before any trip could have come, so only its sensor says that this current ended.
+fn is_cut_short(reading: &Reading, side: Side, current: Age) -> bool {
+    let has_opened = fed_last(reading, side)
+        .is_some_and(|it| matches!(it.cause, Cause::Command | Cause::Handle | Cause::Other));
+    let was_brief = u128::from(reading.sides[side].record.live_ms) < LONGEST_SHOT.as_millis();
+    has_opened && was_brief && current.spells == 0 && !current.is_fresh()
 }
