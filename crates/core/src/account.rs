@@ -19,6 +19,7 @@ pub fn trace_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<
         Cause::Supply => {
             let told = fell_together(at.reading).then(|| told_origin(at, side.other())).flatten();
             told.or(earlier.filter(|&why| matches!(why, Why::Held(switch) if may_be_held(at, switch))))
+                .or_else(|| failed_sensor_above(at, side))
         }
         Cause::Protection if at.reading.reclosing && at.dark_for(side, DEAD_TIME_TOLD_AFTER) => {
             Some(Why::Reclosing(at.name()))
@@ -38,6 +39,22 @@ fn undated_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<Wh
         && at.dark_for(side, PERMIT_PATIENCE)
         && told_origin(at, side).is_none_or(|told| matches!(told, Why::VoltageSensor(_)));
     is_to_blame.then_some(Why::VoltageSensor(at.name()))
+}
+
+/// What the section above is refused for, where no member there can say that it fed it.
+fn failed_sensor_above(at: &Situation, side: Side) -> Option<Why> {
+    let supply = at.section(side.other());
+    let lacks_permit =
+        fell_together(at.reading) && !supply.has_permit() && at.dark_for(side, PERMIT_PATIENCE);
+    failed_sensor(supply).filter(|_| lacks_permit)
+}
+
+fn failed_sensor(section: &Section) -> Option<Why> {
+    section
+        .members
+        .iter()
+        .find(|member| member.status.sensor_failed)
+        .map(|member| Why::VoltageSensor(member.name))
 }
 
 fn may_be_held(at: &Situation, switch: Key) -> bool {
@@ -98,8 +115,8 @@ pub fn bar(at: &Situation, side: Side, origin: Option<Why>) -> Option<Why> {
 }
 
 fn why_no_evidence(at: &Situation, section: &Section) -> Why {
-    if let Some(failed) = section.members.iter().find(|member| member.status.sensor_failed) {
-        return Why::VoltageSensor(failed.name);
+    if let Some(failed) = failed_sensor(section) {
+        return failed;
     }
     // A member reads voltage where this switch reads none, which is about to show a failed sensor.
     let is_contradicted = |side: Side| {

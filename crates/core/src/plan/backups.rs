@@ -148,10 +148,13 @@ impl<'a> Backups<'a> {
         };
         let by_offer = words.find(|why| comes_from_outside && is_news(why)).or(by_offer);
         let Some(by_offer) = by_offer else { return by_view };
+        // The ledgers' bound on losses explains that much, so it is no sign of what a silent controller has booked.
+        let is_just_short = matches!(layout.details[inlet].room, Some(Room::Watts(room)) if short(room.saturating_add(room / 20)).is_none());
         let mut feeder = self.sections.iter().filter(|visit| self.live.head(visit.cell) == Some(head));
         match (feeder.find_map(|visit| layout.silence_in(visit.cell)), by_offer.reason()) {
             _ if comes_from_outside || is_above_plan => Some(by_offer),
             (Some(Why::Silent(at)), Reason::NoCapacity) if by_view.is_some() => Some(Why::RoomBookedBy(at)),
+            (Some(_), Reason::NoCapacity) if has_losses && is_just_short => Some(by_offer),
             (Some(silence), _) => Some(silence),
             (None, Reason::Unreachable) => limited.and(Some(by_offer)),
             (None, _) if layout.details[head].other_feeders_watts > 0 => Some(by_offer),
