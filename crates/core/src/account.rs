@@ -148,11 +148,30 @@ impl Situation<'_> {
         silent.or(Some(Why::NearFault(self.section(side).name)))
     }
 
+    /// A member is given up on when it can't be worked with. If it answers all the same, its silence is not the cause.
+    pub fn behind_silence(&self, why: Why) -> Why {
+        let Why::Silent(named) = why else { return why };
+        let layout = self.layout();
+        let edges = &self.slice().domain.edges;
+        let Some(edge) = edges.iter().position(|edge| edge.key == named) else { return why };
+        if let Some(silent) = layout.silent_beside(edge) {
+            return Why::Silent(edges[silent].key);
+        }
+        let answers_without_sensor = |side: Side| {
+            let mut members = self.section(side).members.iter().zip(&self.peers[side].all);
+            members.any(|(member, peer)| {
+                let is_out_of_line = peer.gone || member.neighbour.is_none();
+                member.name == named && member.status.sensor_failed && is_out_of_line && !peer.is_silent()
+            })
+        };
+        if Side::BOTH.into_iter().any(answers_without_sensor) { Why::VoltageSensor(named) } else { why }
+    }
+
     pub fn refusal(&self, why: Why) -> Refusal {
         // A ledger knows only that it holds a worst case. The view may show whose silence that is for.
         let why = match why {
             Why::Short(_, Shortfall::Unknown) => self.layout().silence_on_feeder().unwrap_or(why),
-            why => why,
+            why => self.behind_silence(why),
         };
         why.refusal(self.slice(), self.id_in(why))
     }

@@ -125,6 +125,8 @@ pub const ALLOWANCE_LAPSES_IN: Duration = ms(2000);
 
 /// An order is answered within 5 s, with a little left for the log.
 pub const ORDER_PATIENCE: Duration = ms(4700);
+/// What is left of that for a tag whose asker first waited its longest for a member.
+pub const TAG_PATIENCE: Duration = ms(3200);
 /// A close that nothing is known to stop goes on this long, which ends before `ask` gives up on it.
 pub const ORDER_OVERTIME: Duration = ms(8500);
 /// The usual time for news of a move to cross a feeder.

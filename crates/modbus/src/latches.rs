@@ -111,6 +111,12 @@ impl Terminals {
 }
 
 impl Latches {
+    /// Counts just below those of the switch's last store would tell its neighbours that it had missed outages.
+    pub fn commissioned() -> Self {
+        let count = (larkspur_node::random::number() as u32).wrapping_mul(LEAP);
+        Self { counts: [count; 2], automation: Automation::Unset, ..Self::default() }
+    }
+
     /// Brings latches of format 1 up to date.
     pub fn upgrade(&mut self) {
         self.are_records_inherited = true;

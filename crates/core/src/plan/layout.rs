@@ -170,6 +170,22 @@ impl<'a> Layout<'a> {
         self.members(cell).find(|&member| self.is_given_up(cell, member))
     }
 
+    /// Beside a dead member, one that has restarted can join no census, so it and the rest give each other up. The dead
+    /// one is told by having been given up by them all.
+    pub fn silent_beside(&self, blamed: usize) -> Option<usize> {
+        let judges = |cell: usize, member: usize| {
+            self.members(cell).filter(|&judge| self.gives_up(cell, judge, member)).count()
+        };
+        let cell =
+            match self.domain.edges[blamed].ends.map(usize::from).map(|cell| (cell, judges(cell, blamed))) {
+                [(cell, 1..), (_, 0)] | [(_, 0), (cell, 1..)] => cell,
+                _ => return None,
+            };
+        let suspects = self.members(cell).filter(|&member| self.gives_up(cell, blamed, member));
+        let silent = suspects.max_by_key(|&member| judges(cell, member))?;
+        (judges(cell, silent) > judges(cell, blamed)).then_some(silent)
+    }
+
     /// A switch shows as jammed. If its controller has died since, the jam may be long over.
     pub fn why_stuck(&self, edge: usize) -> Why {
         let Edge { key, ends, .. } = self.domain.edges[edge];
