@@ -8,6 +8,9 @@
 
 **Not taken.** A doubt after every long gap. A relay that counted the fall was running then, and each reboot of a computer in an outage would have needed a crew's report.
 
-**Test.** `an_unlit_indicator_clears_nothing_if_the_counters_show_that_the_relay_was_down`.
+**A second way** (`relay-restart-in-an-outage-locates-a-healthy-section`), from a tester of the fixes. The relay was down for a whole live spell, so its counters agreed with its voltages. A closed switch
+that is dark before and after a long gap now says that current may have left by it. That turns a neighbour's verdict into a doubt, and by itself keeps nothing dark.
+
+**Tests.** `an_unlit_indicator_clears_nothing_if_the_counters_show_that_the_relay_was_down` and `a_closed_switch_may_have_passed_a_current_in_a_long_gap_in_the_dark`.
 
 **Cost.** The dark sections beside such a switch are in doubt until they are reported repaired.

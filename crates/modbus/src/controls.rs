@@ -51,15 +51,12 @@ impl Controls {
         self.unsent = Some(Unsent { to, travel_before, taken_at: watch.look.began });
     }
 
-    /// Drops the unsent move if what it was decided on may no longer hold. Returns whether it did.
-    pub fn let_lapse(&mut self, now: Time, watch: &Watch, latches: &mut Latches) -> bool {
-        let is_stale = |unsent: &mut Unsent| {
-            let is_late = unsent.to == Position::Closed && now > unsent.taken_at + CLOSE_WAITS_FOR;
-            is_late || !watch.is_at_rest() || latches.last.local
-        };
-        let Some(lapsed) = self.unsent.take_if(is_stale) else { return false };
-        latches.travel = lapsed.travel_before;
-        true
+    /// What the close was decided on may no longer hold. It is refused, since another try would be as slow.
+    pub fn refuse_late_close(&mut self, now: Time, latches: &mut Latches) {
+        let is_late = |it: &mut Unsent| it.to == Position::Closed && now > it.taken_at + CLOSE_WAITS_FOR;
+        if let Some(late) = self.unsent.take_if(is_late) {
+            late.note_reply(latches, None);
+        }
     }
 
     /// The one move that the driver makes unasked. It repeats none: the relay may have had it, and tripped since.

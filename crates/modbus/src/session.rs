@@ -172,8 +172,10 @@ impl<'d> Session<'d> {
     }
 
     fn tend_move(&mut self, gear: &mut Gear) -> Result<(), Failure> {
+        self.controls.refuse_late_close(boottime(), self.latches);
         let Some(unsent) = self.controls.unsent else { return Ok(()) };
-        if self.controls.let_lapse(boottime(), &self.watch, self.latches) {
+        if !self.watch.is_at_rest() || self.latches.last.local {
+            (self.controls.unsent, self.latches.travel) = (None, unsent.travel_before);
             gear.let_move_lapse();
             return Ok(());
         }

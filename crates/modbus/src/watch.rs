@@ -258,7 +258,8 @@ impl Watch {
     fn tell(&mut self, event: Event, latches: &mut Latches) -> Result<(), &'static str> {
         let (sample, before, gap) = (self.look.polled.sample, *latches, self.gap.take());
         (self.event, self.agreed) = (None, sample);
-        latches.saw_current |= event.saw_indicator || sample.newly_lit(&before.last).is_some();
+        latches.saw_current |=
+            event.saw_indicator || event.saw_reclosing || sample.newly_lit(&before.last).is_some();
         let is_counted = latches.observe(sample, gap.is_none_or(|gap| gap.is_counted));
         let has_shots_left = gap.is_none() && self.has_shots_left(event, &before.last);
         let has_opened = sample.counters.openings != before.last.counters.openings && !before.is_new();
@@ -284,6 +285,10 @@ impl Watch {
                 !sample.live[side] && (latches.counts[side] == before.counts[side] || is_known(side))
             };
             self.recorder.resume(lit, Side::BOTH.map(stayed_dark));
+            if !is_counted && !stood_open && [before.last.live, sample.live] == [[false; 2]; 2] {
+                // A relay that was down for a whole live spell shows nothing of it.
+                self.recorder.doubt_exits();
+            }
             self.feed_recorder(sample.only_lit().filter(|_| sample.fault_current), None);
         }
         if !was_unwatched {

@@ -212,6 +212,11 @@ impl Recorder {
         }
     }
 
+    /// A current that another relay saw go into either side may have left by this switch. That accuses neither side.
+    pub fn doubt_exits(&mut self) {
+        self.sides.iter_mut().for_each(|tracks| tracks.missed_out_of = Some(Track::default()));
+    }
+
     pub fn reset(&mut self, side: Side) {
         self.sides[side] = Tracks {
             seen: None,

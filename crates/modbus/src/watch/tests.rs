@@ -292,14 +292,17 @@ fn a_move_that_was_never_answered_is_not_sent_again() {
 }
 
 #[test]
-fn a_close_that_waits_long_for_the_disk_lapses_and_an_open_does_not() {
+fn a_close_that_waits_long_for_the_disk_is_refused_and_an_open_is_not() {
     for (steps, to) in [(&[(500, Panel)][..], Closed), (&[], Open)] {
         let (mut bench, mut controls) = (Bench::new(steps), Controls::default());
         bench.run_until(2000);
         let (watch, latches) = (bench.watch.as_mut().unwrap(), &mut bench.latches);
         controls.obey(watch, latches, Command::Move(to));
-        let lapses = [3_200_000, 3_300_000].map(|us| controls.let_lapse(Time(us), watch, latches));
-        assert_eq!(lapses, [false, to == Closed]);
+        let refusals = [3_200_000, 3_300_000].map(|us| {
+            controls.refuse_late_close(Time(us), latches);
+            latches.move_refused
+        });
+        assert_eq!(refusals, [false, to == Closed]);
         assert_eq!((controls.unsent.is_some(), latches.travel.is_some()), (to == Open, to == Open));
     }
 }
@@ -356,6 +359,24 @@ fn an_unlit_indicator_clears_nothing_if_the_counters_show_that_the_relay_was_dow
         let doubts = bench.run_until(5000).sides.map(|side| side.record.missed_out_of.is_some());
         assert_eq!(doubts, [was_down; 2]);
     }
+}
+
+#[test]
+fn a_closed_switch_may_have_passed_a_current_in_a_long_gap_in_the_dark() {
+    for (away_ms, is_doubted) in [(1900, false), (2100, true)] {
+        let mut bench = Bench::new(&[(1000, Supply(false))]);
+        bench.run_until(2000);
+        bench.away_until(2000 + away_ms, true);
+        let record = bench.run_until(5000).sides[0].record;
+        assert_eq!((record.missed_out_of.is_some(), record.missed_into), (is_doubted, None));
+    }
+}
+
+#[test]
+fn a_dead_time_bears_out_trips_whose_pickups_and_indicator_slow_polls_missed() {
+    let steps = [(1010, Trip { recloses: true }), (1160, Reclose), (1240, LOCKOUT)];
+    let reading = Bench { poll_ms: 120, ..Bench::new(&steps) }.run_until(3000);
+    assert_eq!((cause(&reading), reading.hold), (Some(Cause::Protection), None));
 }
 
 #[test]
