@@ -1,4 +1,4 @@
-//! The Modbus driver's own logic between each relay and its controller, with a disk and controls that take no time.
+//! The Modbus driver's own logic between each relay and its controller, with controls that take no time.
 
 use super::relay::Relay;
 use super::{News, Plant};
@@ -16,6 +16,8 @@ use std::time::Duration;
 const ANSWER_US: std::ops::Range<u64> = 100..3000;
 /// One poll in this many is held up, for less than the driver takes to give the relay up.
 const STALL_ONE_IN: u32 = 2000;
+/// One write in this many outlasts its turn.
+const SLOW_SAVE_ONE_IN: u32 = 4;
 const STALL_US: std::ops::Range<u64> = 0..350_000;
 
 #[derive(Clone)]
@@ -23,6 +25,8 @@ pub struct Driver {
     pub relay: Relay,
     timing: Timing,
     latches: Latches,
+    /// The latches on its disk, and how many commands it had taken then.
+    saved: (Latches, u32),
     controls: Controls,
     /// None until the first poll of a connection.
     watch: Option<Watch>,
@@ -41,7 +45,7 @@ pub struct Driver {
 impl Driver {
     pub fn attach(&mut self) {
         self.commands.clear();
-        (self.commands_taken, self.move_lapsed) = (0, false);
+        (self.commands_taken, self.saved.1, self.move_lapsed) = (0, 0, false);
         self.shown = self.shown.map(|shown| Reading { commands_taken: 0, move_lapsed: false, ..shown });
     }
 
@@ -49,16 +53,20 @@ impl Driver {
         if let Some(watch) = self.watch.take().filter(|_| self.shown.is_some()) {
             self.watched_until = Some(watch.look.began);
         }
+        if let Some(unsent) = self.controls.unsent {
+            self.latches.travel = unsent.travel_before;
+        }
+        self.saved.0 = self.latches;
         (self.polls_at, self.shown, self.controls) = (None, None, Controls::default());
         self.attach();
     }
 
     fn reading(&self, watch: &Watch) -> Reading {
-        let Driver { latches, commands_taken, move_lapsed, .. } = self;
+        let Driver { latches, saved: (saved, commands_taken), move_lapsed, .. } = self;
         Reading {
             commands_taken: *commands_taken,
             move_lapsed: *move_lapsed,
-            ..watch.reading(latches, latches)
+            ..watch.reading(latches, saved)
         }
     }
 
@@ -91,6 +99,7 @@ impl Plant<'_> {
                     recloses: settings.reclose_ms.len(),
                 },
                 latches: Latches::default(),
+                saved: (Latches::default(), 0),
                 controls: Controls::default(),
                 watch: None,
                 watched_until: None,
@@ -184,9 +193,18 @@ impl Plant<'_> {
             }
         }
         self.share_hold(now, switch, watch, news);
-        let Driver { controls, latches, .. } = &mut self.drivers[switch];
+        let Driver { controls, latches, saved, commands_taken, move_lapsed, shown, rng, .. } =
+            &mut self.drivers[switch];
         controls.consider_own_moves(now, watch, latches);
-        if let Some(unsent) = controls.unsent.take() {
+        let is_saved = *saved == (*latches, *commands_taken)
+            || shown.is_none()
+            || !rng.random_ratio(1, SLOW_SAVE_ONE_IN);
+        if is_saved {
+            *saved = (*latches, *commands_taken);
+        }
+        if let Some(unsent) = controls.unsent.take_if(|_| !watch.is_at_rest() || latches.last.local) {
+            (latches.travel, *move_lapsed) = (unsent.travel_before, true);
+        } else if let Some(unsent) = controls.unsent.take_if(|_| is_saved) {
             self.carry_out(now, switch, Command::Move(unsent.to), news);
             let reading = self.circuit.reading(switch);
             let has_failed = self.circuit.is_jammed(switch) && reading.contacts != Contacts::Travelling;
@@ -194,7 +212,7 @@ impl Plant<'_> {
             unsent.note_reply(&mut self.drivers[switch].latches, (!reading.move_refused).then_some(reply));
         }
         let Driver { controls, latches, relay, .. } = &mut self.drivers[switch];
-        if controls.is_reset_due(now, watch, latches) {
+        if is_saved && controls.is_reset_due(now, watch, latches) {
             relay.reset_indicator();
             controls.note_reset(now, watch, latches);
             self.reach.switches.push(switch);
