@@ -30,7 +30,7 @@ def judge_orders(record: Record) -> None:
             excuse = "sluggish" if fleet.sluggish_ms(order.switch, order.asked) else excuse
             verdicts.case("Operator", False, order.ended, f"{what} was told {said}", excuse, late=True)
         elif order.outcome == "refused":
-            true, late = grounds(record, order), order.reason == TIMED_OUT
+            true, late = grounds(record, order), order.reason == TIMED_OUT or _was_overtaken(record, order)
             verdicts.case("Operator", bool(true), order.ended, f"{what} was safe, and refused as {said}", late=late)
             sentence = f"{what} was stopped by {sorted(true)}, and refused as {said}"
             verdicts.case("True answers", not true or order.reason in true, order.ended, sentence, late=late)
@@ -43,6 +43,13 @@ def judge_orders(record: Record) -> None:
         if order.outcome == "refused" or (order.outcome, order.kind) == ("done", "normalize"):
             dark = _left_dark(record, order)
             verdicts.case("True answers", not dark, order.ended, f"{what} was {order.outcome}, and left {dark} dark")
+
+
+def _was_overtaken(record: Record, order: Order) -> bool:
+    """Whether a close was so slow that a later open held its switch, and it was refused for that."""
+    opens = (one for one in record.restrictions.orders_of[order.switch] if one.kind == "open")
+    is_refused_for_a_hold = (order.kind, order.reason) == ("close", "held_open")
+    return is_refused_for_a_hold and any(order.asked < one.asked < order.ended for one in opens)
 
 
 def _ended_at_last(record: Record, order: Order) -> bool:
@@ -128,9 +135,11 @@ def judge_turns(record: Record) -> None:
     earlier: dict[str, list[Order]] = defaultdict(list)
     for order in (order for order in record.traced_orders if order.kind not in UNORDERED):
         if order.outcome == "done":
-            passed = [other.kind for other in earlier[order.switch] if other.ended > order.ended]
-            sentence = f"{order.switch} served {order.kind} while {passed} waited"
-            record.verdicts.case("Orders in turn", not passed, order.ended, sentence)
+            passed = [other for other in earlier[order.switch] if other.ended > order.ended]
+            sentence = f"{order.switch} served {order.kind} while {[other.kind for other in passed]} waited"
+            # An open waits for nobody, so it passes a close that is slow. That close must then be refused.
+            late = order.kind == "open" and all((one.kind, one.outcome) == ("close", "refused") for one in passed)
+            record.verdicts.case("Orders in turn", not passed, order.ended, sentence, late=late)
         # A controller that was frozen before it could start never got the order.
         if order.outcome != "unanswered" or not record.fleet.down.touches(order.switch, order.asked, order.asked):
             earlier[order.switch].append(order)

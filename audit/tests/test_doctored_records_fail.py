@@ -254,6 +254,21 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.add(5300, "served", by="S1", do="release")
         self.breaks("Orders in turn")
 
+    def test_an_open_that_passes_a_close_is_only_late_if_that_close_is_refused(self):
+        self.story.event(5000, "open", switch="S1")
+        self.story.move(5410, "S1", "open")
+        self.story.add(5420, "served", by="S1", do="open")
+        self.story.refuse(6000, ["s2", "s3"], "held_open", "S1 is held open.")
+        self.story.event(7000, "close", switch="S1")
+        self.story.event(9000, "open", switch="S1")
+        self.story.add(9010, "served", by="S1", do="open")
+        self.story.add(9020, "refused", by="S1", do="close", sections=[], reason="held_open", detail="S1 is held open.")
+        self.breaks("Orders in turn", "Operator")
+        self.assertEqual(self.story.verdicts().failures(timed=False), set())
+        self.story.drop(t=9020)
+        self.story.add(9020, "served", by="S1", do="close")
+        self.assertIn("Orders in turn", self.story.verdicts().failures(timed=False))
+
     def test_a_topology_must_be_the_plants_tree(self):
         fed = [{"section": s, "through": via} for s, via in (("s1", "BS"), ("s2", "S1"), ("s3", "S2"), ("n2", "T"))]
         self.story.call(8000, "topology", "BS", {"feeders": [{"breaker": "BS", "sections": fed}], "unknown": []})
