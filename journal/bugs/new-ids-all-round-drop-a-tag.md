@@ -7,12 +7,15 @@
 
 **Cause.** Only a neighbour that stays in the grid carries over the protections of a switch that leaves.
 
-**Fix.** `provision` finds the switches that leave with all their neighbours (`provision/orphans.rs`). It can't know what they had latched, so each new switch beside one of
-their sections hangs a tag there at its first start, and the steps say so. If such a section's name is gone too, every new switch does.
+**Fix.** `provision` finds the sections that lose every switch round them (`provision/orphans.rs`). It can't know what stood there, so each switch that may bound that line now
+hangs a tag, once, and the steps say so. If the section's name is gone too, that goes for every section with a new name, and for those that it may have joined.
 
-**Wrong guesses.** A printed step alone: the product can tell that a tag may be lost. To refuse the change: a new import can't be made in two rounds.
+**Wrong guesses.** To go by switches that lose all their neighbours, and to tag only at new ones. A second tester (`merged-section-drops-a-tag`) renamed a tie and took out
+its neighbour, which left the tag on the wrong side, and took out three switches in a row, with none new.
+A printed step alone: the product can tell that a tag may be lost. To refuse the change: a new import can't be made in two rounds.
 
-**Test.** `switches_that_get_new_ids_together_with_all_their_neighbours_start_tagged_once` failed before.
+**Tests.** `switches_that_get_new_ids_together_with_all_their_neighbours_start_tagged_once` and
+`a_section_that_loses_every_switch_round_it_is_tagged_once_by_those_that_bound_its_line_now` failed before.
 
-**Cost.** Those sections don't heal or reclose until each is untagged. The list stays in `links.json`, since the field may not have the change yet, so a later computer for
-that switch hangs the tags too. Holds and automation settings come back only as those tags.
+**Cost.** Those sections don't heal or reclose until each is untagged. The list stays in `links.json`, since the field may not have the change yet, so a switch that
+loses its disk, or whose boundary there changes, hangs the tag again. Holds and automation settings come back only as those tags.

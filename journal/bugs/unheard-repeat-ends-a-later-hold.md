@@ -7,13 +7,14 @@ the switch, and the crew's line went live. An `untag` lifted a second crew's tag
 
 **Cause.** The process that sends an order dates it, and a repeat is a new process. Only the id went from the one to the other.
 
-**Fix.** The id that the error shows begins with the first asking, by the wall clock. `ask` dates a lift from it. An order that sets a protection is still dated by its
+**Fix.** The id that the error shows begins with the first asking, by the wall clock. `ask` dates a lift from it. An `open` or a `tag` is still dated by its
 sending, or a lift that was asked between the two could end it. The asker's moments have a lead of 136 years, so that one from before its machine's start doesn't become that start.
 
-**Wrong guesses.** `--id ID@MS`: the tester's script took only the digits, as any script written for 0.4.0 would. A date inside the 53 bits of a fresh id: it can't be told
+**Wrong guesses.** To leave the date off every guard: `automation off` and `advise` each end the other, as a second tester showed (`repeated-setting-ends-a-later-one`).
+`--id ID@MS`: the tester's script took only the digits, as any script written for 0.4.0 would. A date inside the 53 bits of a fresh id: it can't be told
 from an id that a user chose, and leaves too few random bits.
 
-**Tests.** `a_repeat_that_no_controller_knows_ends_nothing_newer_than_its_first_asking` failed before. `a_repeat_that_no_controller_knows_sets_its_protection` guards the other side.
+**Tests.** `a_repeat_that_no_controller_knows_ends_nothing_newer_than_its_first_asking` and `a_repeated_setting_that_no_controller_knows_ends_no_later_one` failed before. `a_repeat_that_no_controller_knows_sets_its_protection` guards the other side.
 
 **Cost.** A lift that timed out while its controller was down is refused when it is repeated, since that controller can't tell how old its protection is. A new order is done.
 

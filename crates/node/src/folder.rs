@@ -45,7 +45,7 @@ pub struct Links {
     /// switches round the section were new.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub new_parts: Vec<String>,
-    /// Those of its sections that it tags when it starts with new latches. Nobody was left to tell what had stood there.
+    /// Those of its sections that it tags when it starts with no note of them. Nobody was left to tell what had stood there.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub first_tags: Vec<String>,
 }

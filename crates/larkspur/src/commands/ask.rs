@@ -142,10 +142,10 @@ impl Id {
         self.id.map_or_else(Client::fresh_order_id, |given| given.id)
     }
 
-    /// A repeat that lifts a protection keeps its first asking. One that sets a protection is never older than its sending.
+    /// A repeat keeps its first asking, unless it can end nothing. Each automation setting ends the others.
     fn date(&self, console: Console, order: Order) -> Console {
         match self.id.and_then(|given| given.asked) {
-            Some(asked) if !order.is_guard() => console.dated(asked),
+            Some(asked) if !matches!(order, Order::Open | Order::HotLine(_, true)) => console.dated(asked),
             _ => console,
         }
     }

@@ -487,9 +487,38 @@ fn switches_that_get_new_ids_together_with_all_their_neighbours_start_tagged_onc
         });
     }
     assert!(steps.iter().any(|step| step["switch"] == "BN" && step["tags"] == json!(["n1"])));
+    await_notes(&rack, &["BN"]);
     assert_eq!(rack.order("untag n1"), "done");
     rack.restart("BN");
     assert_eq!(rack.ask("switch BN")["sides"][1]["hot_line_tag"], false);
+}
+
+#[test]
+fn a_section_that_loses_every_switch_round_it_is_tagged_once_by_those_that_bound_its_line_now() {
+    // X, Y and Z cut n2 in four, and the tag hangs on a part that N1 and T never bordered.
+    let mut file = two_feeders();
+    file.sections.extend(["x", "y", "z"].map(|id| Section::new(id, 10.0)));
+    file.switches[2].ends[0] = "z".into();
+    for (id, ends) in [("X", ["n2", "x"]), ("Y", ["x", "y"]), ("Z", ["y", "z"])] {
+        file.switches.push(Switch::new(id, ends, Kind::Switch, Position::Closed));
+    }
+    let mut rack = Rack::install(file.clone());
+    rack.provision(&file);
+    rack.start_all();
+    assert_eq!(rack.order("tag y --at Y"), "done");
+    let steps = rack.provision(&two_feeders());
+    ["X", "Y", "Z"].into_iter().for_each(|id| rack.kill(id));
+    ["N1", "T", "BN", "BS"].into_iter().for_each(|id| rack.restart(id));
+    let tags = |rack: &Rack, id: &str| {
+        let switch = rack.ask(&format!("switch {id}"));
+        [0, 1].map(|side| switch["sides"][side]["hot_line_tag"] == true)
+    };
+    assert_eq!([tags(&rack, "N1"), tags(&rack, "T")], [[false, true], [true, false]]);
+    assert!(steps.iter().any(|step| step["switch"] == "T" && step["tags"] == json!(["n2"])));
+    await_notes(&rack, &["T"]);
+    assert_eq!(rack.order("untag n2"), "done");
+    rack.restart("T");
+    assert_eq!(tags(&rack, "T"), [false; 2]);
 }
 
 #[test]

@@ -70,6 +70,16 @@ fn a_repeat_that_no_controller_knows_ends_nothing_newer_than_its_first_asking() 
 }
 
 #[test]
+fn a_repeated_setting_that_no_controller_knows_ends_no_later_one() {
+    let mut rack = Rack::up();
+    for (first, later) in [("advise", "off"), ("off", "advise")] {
+        let repeat = order_unheard(&mut rack, "BN", &format!("automation {first} BN"));
+        assert_eq!(rack.order(&format!("automation {later} BN")), "done");
+        assert_eq!(rack.order(&repeat), "refused held_open");
+    }
+}
+
+#[test]
 fn a_repeat_that_no_controller_knows_sets_its_protection() {
     let mut rack = Rack::up();
     let open = order_unheard(&mut rack, "N1", "open N1");

@@ -14,8 +14,8 @@ use crate::operator::{ROSTER_FILE, Roster};
 use crate::private_file::read_limited;
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_mesh::Secret;
-use orphans::Orphans;
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
@@ -58,7 +58,7 @@ pub fn provision(
         grid,
         addresses,
         fleet,
-        orphans: Orphans::of(roster.as_ref().map_or(&[], Roster::contacts), grid),
+        heirs: orphans::heirs(roster.as_ref().map_or(&[], Roster::contacts), grid),
         roster,
         earlier: earlier.collect::<Result<_, _>>()?,
         keyring: Keyring::random(),
@@ -76,8 +76,9 @@ pub fn provision(
     rustix::fs::syncfs(&directory).in_file(fleet)?;
 
     let mut steps = pending.steps(fleet, |id| grid.switch_index(id));
-    for step in steps.iter_mut().filter(|step| step.action == Action::Start) {
+    for step in steps.iter_mut().filter(|step| step.action != Action::Stop) {
         step.tags.clone_from(&folders[writer.index(&step.switch)].links.first_tags);
+        step.tags.retain(|section| step.action == Action::Start || writer.heirs.contains(section));
     }
     let unchanged = folders.len() - steps.iter().filter(|step| step.action != Action::Stop).count();
     let rollout = Rollout { unchanged, steps };
@@ -101,7 +102,8 @@ struct Writer<'a> {
     fleet: &'a Path,
     /// Of the last provisioning that was finished.
     roster: Option<Roster>,
-    orphans: Orphans,
+    /// The sections that may hold a line whose tags and holds nobody is left to tell of.
+    heirs: BTreeSet<String>,
     earlier: Vec<Option<Links>>,
     keyring: Keyring,
 }
@@ -188,11 +190,10 @@ impl Writer<'_> {
     /// These stay listed too.
     fn first_tags(&self, switch: usize, slice: &Slice) -> Vec<String> {
         let listed = self.earlier[switch].as_ref().map_or(&[][..], |links| &links.first_tags);
-        let is_new = self.is_new(&slice.edge().id);
         let cells = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)]);
         let sections = cells.into_iter().filter(|cell| matches!(cell.kind, CellKind::Section { .. }));
         let ids = sections.map(|section| section.id.clone());
-        ids.filter(|id| listed.contains(id) || (is_new && self.orphans.may_have_guarded(id))).collect()
+        ids.filter(|id| listed.contains(id) || self.heirs.contains(id)).collect()
     }
 
     /// It joins a fleet that has been provisioned before.

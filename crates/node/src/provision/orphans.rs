@@ -1,35 +1,45 @@
-//! A switch that leaves the grid leaves its tags and its hold with a neighbour. An orphan is one whose neighbours all
-//! leave with it, as when a whole feeder gets new ids.
+//! A switch that leaves the grid leaves its tags and its hold with the others round its sections. An orphan is a section
+//! that loses them all, as when a feeder gets new ids or several switches in a row are taken out.
 
 use crate::operator::Contact;
 use larkspur_grid::Grid;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-pub struct Orphans {
-    /// The sections beside them, by their old names.
-    sections: BTreeSet<String>,
-    /// One of those names is gone, so its line may be behind any other.
-    has_lost_name: bool,
-}
+/// The switches round each section, by its name at the last provisioning.
+type Boundaries<'a> = BTreeMap<&'a str, Vec<&'a Contact>>;
 
-impl Orphans {
-    /// `old` are the switches of the last provisioning.
-    pub fn of(old: &[Contact], grid: &Grid) -> Self {
-        let stays = |switch: &&Contact| grid.switch_index(&switch.id).is_some();
-        let watched: BTreeSet<&String> = old.iter().filter(stays).flat_map(sections_of).collect();
-        let is_orphan = |switch: &&Contact| sections_of(switch).all(|section| !watched.contains(section));
-        let sections: BTreeSet<String> =
-            old.iter().filter(is_orphan).flat_map(sections_of).cloned().collect();
-        let has_lost_name = sections.iter().any(|section| grid.section_index(section).is_none());
-        Self { sections, has_lost_name }
+/// The sections of `grid` that may hold an orphan's line. `old` are the switches of the last provisioning.
+pub fn heirs(old: &[Contact], grid: &Grid) -> BTreeSet<String> {
+    let mut boundaries = Boundaries::new();
+    for switch in old {
+        sections_of(switch).for_each(|section| boundaries.entry(section).or_default().push(switch));
     }
+    let leaves = |switch: &Contact| grid.switch_index(&switch.id).is_none();
+    let is_orphan = |section: &str| boundaries[section].iter().all(|switch| leaves(switch));
+    let orphans = boundaries.keys().copied().filter(|section| is_orphan(section));
+    let (mut heirs, unnamed): (BTreeSet<&str>, BTreeSet<&str>) =
+        orphans.partition(|section| grid.section_index(section).is_some());
 
-    pub fn may_have_guarded(&self, section: &str) -> bool {
-        self.has_lost_name || self.sections.contains(section)
+    // One whose name is gone has a new name, or has joined a section beyond switches that leave.
+    if !unnamed.is_empty() {
+        let names = grid.sections().iter().map(|section| section.id.as_str());
+        heirs.extend(names.filter(|name| !boundaries.contains_key(name)));
     }
+    // The section that a spur hung from keeps the deposit of the spur's only switch.
+    let is_witnessed = |spur: &str| match boundaries[spur][..] {
+        [only] => sections_of(only).any(|section| !is_orphan(section)),
+        _ => false,
+    };
+    let mut to_visit = Vec::from_iter(unnamed.into_iter().filter(|section| !is_witnessed(section)));
+    let mut joined = BTreeSet::new();
+    while let Some(section) = to_visit.pop() {
+        let gone = boundaries[section].iter().filter(|switch| leaves(switch));
+        to_visit.extend(gone.flat_map(|switch| sections_of(switch)).filter(|&beyond| joined.insert(beyond)));
+    }
+    heirs.into_iter().chain(joined).map(str::to_owned).collect()
 }
 
 /// Its ends, but for a source.
-fn sections_of(switch: &Contact) -> impl Iterator<Item = &String> {
-    switch.sections.iter().filter(|&end| !switch.sources.contains(end))
+fn sections_of(switch: &Contact) -> impl Iterator<Item = &str> {
+    switch.sections.iter().filter(|&end| !switch.sources.contains(end)).map(String::as_str)
 }

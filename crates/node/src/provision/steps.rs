@@ -152,8 +152,8 @@ impl std::fmt::Display for Rollout {
         if self.steps.iter().any(|step| !step.tags.is_empty()) {
             writeln!(
                 f,
-                "Some switches leave with all their neighbours, so their tags, holds and automation settings are lost.\n\
-                 Ask for those before you stop them, and set them again. Then untag each section that may be energized."
+                "Some sections lose every switch round them, so their tags, holds and automation settings are lost.\n\
+                 Ask for those before you stop those switches, and set them again. Then untag each section that may be energized."
             )?;
         }
         writeln!(f, "Then give every operator and gateway the new operator.json.")

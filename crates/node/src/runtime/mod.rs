@@ -113,15 +113,14 @@ impl<P: Protocol> Node<P> {
         let (disk, orders) = Disk::open(&launch.folder.join(DISK), key, launch.clock_offset_ms)?;
         socket.wake_for(disk.descriptor())?;
         let (reading, boundaries) = (await_gear(&mut port, &mut socket, key)?, Boundaries::of(&slice));
-        let losses = match disk.guards.newest() {
-            Some(noted) => {
-                let mut losses = boundaries.left_by_neighbours(noted, &slice);
-                let own = boundaries.losses(noted, &reading, reading.sides.map(P::has_tag), port.watermark());
-                losses.retain(|loss| !own.contains(loss));
-                [losses, own].concat()
-            }
-            None => boundaries.untold(&links.first_tags, &reading),
-        };
+        let mut losses = boundaries.untold(&links.first_tags, disk.guards.newest());
+        if let Some(noted) = disk.guards.newest() {
+            let own = boundaries.losses(noted, &reading, reading.sides.map(P::has_tag), port.watermark());
+            losses.extend(
+                boundaries.left_by_neighbours(noted, &slice).into_iter().filter(|it| !own.contains(it)),
+            );
+            losses.extend(own);
+        }
         for loss in losses {
             reporter.warn(loss.warning(&slice));
             loss.commands::<P>(&reading).into_iter().try_for_each(|command| port.command_aside(command))?;

@@ -110,11 +110,11 @@ impl Boundaries {
         if noted.kept.iter().flatten().any(has_left) { changed.collect() } else { Vec::new() }
     }
 
-    /// For a computer that has no note. `first_tags` are the ids of sections.
-    pub fn untold(self, first_tags: &[String], now: &Reading) -> Vec<Loss> {
-        let is_listed = |&side: &Side| first_tags.iter().any(|id| Key::of(id) == self.sections[side]);
-        let listed = Side::BOTH.into_iter().filter(is_listed).map(Loss::Untold);
-        if now.automation == Automation::Unset { listed.collect() } else { Vec::new() }
+    /// `first_tags` are the ids of sections. Each is tagged once, since a tag is noted with its boundary.
+    pub fn untold(self, first_tags: &[String], noted: Option<Guards>) -> Vec<Loss> {
+        let is_listed = |side: Side| first_tags.iter().any(|id| Key::of(id) == self.sections[side]);
+        let is_due = |&side: &Side| is_listed(side) && self.noted(side, noted).is_none();
+        Side::BOTH.into_iter().filter(is_due).map(Loss::Untold).collect()
     }
 
     /// All but `noted` is what the switchgear holds now.

@@ -66,3 +66,13 @@ fn after_a_restart_beside_a_dead_controller_only_that_one_is_called_silent() {
     assert!(silences.peek().is_some(), "{story:?}");
     assert!(silences.all(|said| said.contains("The controller of U ")), "{story:?}");
 }
+
+#[test]
+fn a_close_that_may_have_landed_in_the_dark_is_not_refused_because_supply_has_come_since() {
+    let story = run(
+        &line(3),
+        r#"0 hand_open A3; 500 open A2; 3000 close A3; 3200 pause A3 {"for_ms":3500}; 4600 hand_open A3; 5300 close A2"#,
+    );
+    assert!(story.answers.contains(&"A3 close: unreachable".into()), "{story:?}");
+    assert!(story.has_said("Outcome unknown: the switch was open again"), "{story:?}");
+}
