@@ -252,6 +252,15 @@ fn an_old_disk_confirms_no_later_tag() {
     assert!(!is_confirmed(&rack));
     restore_disk(&mut rack);
     assert!(!is_confirmed(&rack));
+
+    // Nor does it confirm the tag that it hangs again on a new computer.
+    rack.kill("T");
+    page(&rack, "T").write_all_at(&[0; 8], WATERMARK_AT).unwrap();
+    rack.set_latch("T", Command::SetHotLine(Side::A, false));
+    backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    rack.start("T");
+    rack.await_ready("T");
+    assert!(!is_confirmed(&rack));
 }
 
 /// All that a computer holds: its disk, and the watermark in its switchgear's store. Nothing was latched.
@@ -491,6 +500,25 @@ fn switches_that_get_new_ids_together_with_all_their_neighbours_start_tagged_onc
     assert_eq!(rack.order("untag n1"), "done");
     rack.restart("BN");
     assert_eq!(rack.ask("switch BN")["sides"][1]["hot_line_tag"], false);
+
+    // A later computer's tags go no further than its own sections.
+    assert_eq!([rack.order("untag n2"), rack.order("untag s1")], ["done"; 2]);
+    replace_computers(&mut rack, &["BN"]);
+    eventually(|| rack.ask("why n1")["tagged_at"] != json!([]));
+    await_word(&rack, "BN", "N1");
+    assert_eq!(rack.ask("switch N1")["sides"][1]["hot_line_tag"], false);
+}
+
+#[test]
+fn switches_that_exchange_their_ids_tag_their_sections() {
+    let mut rack = Rack::install(two_feeders());
+    let mut file = two_feeders();
+    (file.switches[1].id, file.switches[2].id) = ("T".into(), "N1".into());
+    rack.provision(&file);
+    rack.provision(&two_feeders());
+    rack.start_all();
+    assert_eq!(rack.ask("switch N1")["sides"][1]["hot_line_tag"], true);
+    assert_eq!(rack.ask("switch BN")["sides"][1]["hot_line_tag"], true);
 }
 
 #[test]

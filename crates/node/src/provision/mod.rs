@@ -157,6 +157,8 @@ impl Writer<'_> {
         folder.links.new_parts = self.new_parts(switch, &folder.slice);
         folder.links.first_tags = self.first_tags(switch, &folder.slice);
         let links = &mut folder.links;
+        // It has a tag of its own to start with. To inherit there too would pass every later tag through the whole change.
+        links.new_parts.retain(|part| !links.first_tags.contains(part));
         if let Some(earlier) = &self.earlier[switch] {
             links.operator_secret = earlier.operator_secret;
         }

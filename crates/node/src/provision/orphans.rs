@@ -1,5 +1,6 @@
 //! A switch that leaves the grid leaves its tags and its hold with the others round its sections. An orphan is a section
-//! that loses them all, as when a feeder gets new ids or several switches in a row are taken out.
+//! that loses them all, as when a feeder gets new ids or several switches in a row are taken out. So is one beside a
+//! switch whose id has gone to another place, since its neighbours take that for the same switch.
 
 use crate::operator::Contact;
 use larkspur_grid::Grid;
@@ -14,8 +15,12 @@ pub fn heirs(old: &[Contact], grid: &Grid) -> BTreeSet<String> {
     for switch in old {
         sections_of(switch).for_each(|section| boundaries.entry(section).or_default().push(switch));
     }
-    let leaves = |switch: &Contact| grid.switch_index(&switch.id).is_none();
-    let is_orphan = |section: &str| boundaries[section].iter().all(|switch| leaves(switch));
+    let has_moved = |switch: &Contact| has_moved(switch, &boundaries, grid);
+    let leaves = |switch: &Contact| grid.switch_index(&switch.id).is_none() || has_moved(switch);
+    let is_orphan = |section: &str| {
+        let round = &boundaries[section];
+        round.iter().all(|switch| leaves(switch)) || round.iter().any(|switch| has_moved(switch))
+    };
     let orphans = boundaries.keys().copied().filter(|section| is_orphan(section));
     let (mut heirs, unnamed): (BTreeSet<&str>, BTreeSet<&str>) =
         orphans.partition(|section| grid.section_index(section).is_some());
@@ -37,6 +42,15 @@ pub fn heirs(old: &[Contact], grid: &Grid) -> BTreeSet<String> {
         to_visit.extend(gone.flat_map(|switch| sections_of(switch)).filter(|&beyond| joined.insert(beyond)));
     }
     heirs.into_iter().chain(joined).map(str::to_owned).collect()
+}
+
+/// Its id has left a section that is still there, for another that was there before. A split or a merger does only one of those.
+fn has_moved(old: &Contact, boundaries: &Boundaries, grid: &Grid) -> bool {
+    let Some(switch) = grid.switch_index(&old.id) else { return false };
+    let ends = &grid.switches()[switch].ends;
+    let has_left = |end: &String| !ends.contains(end) && grid.section_index(end).is_some();
+    let has_joined = |end: &String| !old.sections.contains(end) && boundaries.contains_key(end.as_str());
+    old.sections.iter().any(has_left) && ends.iter().any(has_joined)
 }
 
 /// Its ends, but for a source.

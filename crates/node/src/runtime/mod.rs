@@ -152,7 +152,11 @@ impl<P: Protocol> Node<P> {
             next_ring: Time(0),
             step_by: Time::NEVER,
             withdrawn: None,
-            is_tag_confirmed: boundaries.confirmed(disk.guards.newest(), boot.watermark),
+            is_tag_confirmed: boundaries.confirmed(
+                disk.guards.newest(),
+                reading.sides.map(P::has_tag),
+                boot.watermark,
+            ),
             disk,
             boundaries,
             desk: Desk::new(key, sections, links.operator_secret, incarnation, orders),

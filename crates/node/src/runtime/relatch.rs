@@ -55,10 +55,11 @@ impl Boundaries {
         Side::BOTH.map(|side| self.noted(side, noted).is_none_or(|old| old.is_inherited))
     }
 
-    /// For each side, whether the tag there was noted as in force. An old note may be about an earlier tag.
-    pub fn confirmed(self, noted: Option<Guards>, watermark: u64) -> [bool; 2] {
-        let noted = noted.filter(|noted| watermark < noted.watermark.saturating_add(DEPOSIT_LEAP));
-        Side::BOTH.map(|side| self.noted(side, noted).is_some_and(|old| old.is_confirmed))
+    /// For each side, whether the tag there was noted as in force. An old note may be about an earlier tag,
+    /// and a tag that has to be hung again is a new one.
+    pub fn confirmed(self, noted: Option<Guards>, has_tag: [bool; 2], watermark: u64) -> [bool; 2] {
+        let noted = noted.filter(|noted| watermark.abs_diff(noted.watermark) < DEPOSIT_LEAP);
+        Side::BOTH.map(|side| has_tag[side] && self.noted(side, noted).is_some_and(|old| old.is_confirmed))
     }
 
     /// What to note now, with no watermark. A section keeps its `last` note while the protocol can't tell.
@@ -174,6 +175,11 @@ impl<P: Protocol> Node<P> {
     /// Call it before any answer goes out, so that no restart takes back a lift that was told "done".
     pub(super) fn note_guards(&mut self, reading: &Reading) -> Result<(), Error> {
         let last = self.disk.guards.newest();
+        // An old image's tag may have been lifted since, and its blocks with it.
+        if self.controller.protocol().has_been_behind {
+            self.controller.protocol_mut().has_been_behind = false;
+            self.is_tag_confirmed = [false; 2];
+        }
         let keeper = self.controller.protocol();
         for side in Side::BOTH {
             self.is_tag_confirmed[side] |= keeper.tag(side) == Some(Tag::InForce);

@@ -86,6 +86,8 @@ pub struct Keeper<P> {
     pub unlogged: Vec<(OrderId, Order)>,
     /// Such orders of earlier lives, for the driver to take.
     pub recalled: Vec<(OrderId, Order)>,
+    /// A neighbour has shown these latches to be old. The driver clears it.
+    pub has_been_behind: bool,
     life: Incarnation,
     slice: Arc<Slice>,
     neighbours: Vec<Neighbour>,
@@ -137,6 +139,7 @@ impl<P: Protocol> Keeper<P> {
         let mut taken_back = self.neighbours.iter().filter_map(|neighbour| neighbour.owed);
         if !taken_back.any(|other| other.replaces(owed)) {
             self.restorer.catch_up_with(owed.deposit.latched);
+            self.has_been_behind = true;
         }
         self.neighbours[from].owed = Some(owed);
     }
@@ -222,6 +225,7 @@ impl<P: Protocol> Protocol for Keeper<P> {
             deposit: None,
             unlogged: Vec::new(),
             recalled: Vec::new(),
+            has_been_behind: false,
             life: incarnation,
             neighbours: vec![Neighbour::default(); slice.neighbours.len()],
             slice,
