@@ -67,8 +67,9 @@ The three other excuses that stood here were taken out for 2,000 runs each of `a
 Four changes that had made the checker kinder stand. A reclose onto a dead bus lights nothing, so it ends no outage. A sluggish move does hold its island. An opening at
 exactly its due time is not yet overdue. No phase passes through a section that lacks it.
 
-Five readings were stricter than the promises. A blind flag is wrong though the current that it missed ended just before the outage. A current that was taken over clears no section
+Eight readings were stricter than the promises. A blind flag is wrong though the current that it missed ended just before the outage. A current that was taken over clears no section
 below a blind switch. With automation off a switch opens only after a trip. An approval covers the relief that stood at it. A reason was called false when only 12 paths had been tried.
+A trip may undo a `normalize` that a later order overtook, or that later `close`. A section whose switch was already opening is not darkened by the order that comes meanwhile.
 
 A section that is located just after a repair on live line still breaks Refuse, since the controller had the report. A shortfall that is overstated by more than the margins is still false.
 
