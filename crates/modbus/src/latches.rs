@@ -211,6 +211,13 @@ impl Latches {
             if !rest.hot_line {
                 self.hold_unless_told_to_lock_out(self.travel);
             }
+        } else if !is_open
+            && now.live == [false; 2]
+            && self.cause_of_opening(&rest, shown) == Cause::Protection
+        {
+            // It has tripped, and reclosed with no supply.
+            let fed = rise.and_then(|rise| now.darkened_by_opening(&rest, rise, Cause::Protection));
+            interrupted = interrupted.or(fed.map(|fed| (Cause::Protection, Some(fed))));
         }
         let openings = rise.map_or(0, |rise| rise.openings);
         self.closed_since_fall &=

@@ -15,7 +15,9 @@ use std::time::Duration;
 pub const MOST_SKEW: Duration = Duration::from_millis(100);
 /// How long points that are at rest and don't agree are given, before they are taken as they stand.
 const DISAGREE_FOR: Duration = Duration::from_millis(300);
+/// Points chatter if they pass both. A slow relay passes only the time, and shots that run together only the changes.
 const MAX_CHANGES_IN_AN_EVENT: u32 = 24;
+const LONGEST_EVENT: Duration = Duration::from_millis(1500);
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(1500);
 /// A relay that goes unwatched for longer may have been down, and one that is down counts nothing.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
@@ -179,7 +181,7 @@ impl Watch {
             event.pickups += u16::from(sample.fault_current && !before.fault_current);
             event.pickups = event.pickups.max(before.fault_current.into());
             event.saw_reclosing |= sample.reclosing && !before.reclosing;
-            if event.changes > MAX_CHANGES_IN_AN_EVENT {
+            if event.changes > MAX_CHANGES_IN_AN_EVENT && look.ended > event.since + LONGEST_EVENT {
                 return Err("its points never come to rest");
             }
         }

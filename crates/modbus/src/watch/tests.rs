@@ -380,6 +380,33 @@ fn a_dead_time_bears_out_trips_whose_pickups_and_indicator_slow_polls_missed() {
 }
 
 #[test]
+fn a_trip_is_latched_though_the_switch_has_reclosed_in_the_dark_before_its_points_rest() {
+    with_every_lag(&[&FIRST_TRIP[..], &[(1160, Supply(false)), (1230, Reclose)]].concat(), |bench| {
+        let end = bench.run_until(2000);
+        cause(&end) == Some(Cause::Protection) && end.interruption.unwrap().fed == Some(Side::B)
+    });
+}
+
+#[test]
+fn shots_that_run_together_are_no_chatter_and_chatter_ends_the_connection() {
+    let shot = |at: u64, recloses| [(at, Reclose), (at, Current(true)), (at + 80, Trip { recloses })];
+    let steps = [&FIRST_TRIP[..], &shot(1180, true), &shot(1360, true), &shot(1540, false)].concat();
+    let mut bench =
+        Bench { lags_ms: [0, 10, 20, 30, 40, 50, 60, 70, 85, 100], poll_ms: 5, ..Bench::new(&steps) };
+    let end = bench.run_until(2500);
+    assert_eq!((cause(&end), end.hold), (Some(Cause::Protection), None));
+
+    let mut watch = bench.watch.take().unwrap();
+    let lost_at = (2520..5000).step_by(20).find(|&ms| {
+        bench.now_ms = ms;
+        let mut look = bench.look();
+        look.polled.sample.flags_failed = ms % 40 == 0;
+        watch.observe(&mut bench.latches, look).is_err()
+    });
+    assert_eq!(lost_at, Some(4020));
+}
+
+#[test]
 fn new_latches_doubt_every_dark_side() {
     let reading = Bench::new(&[(0, Panel)]).run_until(1000);
     assert_eq!(reading.sides.map(|side| side.record.missed_into.is_some()), [false, true]);
