@@ -11,6 +11,8 @@ the switch, and the crew's line went live. An `untag` lifted a second crew's tag
 sending, or a lift that was asked between the two could end it. The asker's moments have a lead of 136 years, so that one from before its machine's start doesn't become that start.
 
 **Wrong guesses.** To leave the date off every guard: `automation off` and `advise` each end the other, as a second tester showed (`repeated-setting-ends-a-later-one`).
+Then to date the setting itself by that: an `on` that was asked in between ended it (`older-on-ends-a-repeated-off`), so the desk counts it from its arrival.
+`a_setting_that_a_repeat_has_made_is_newer_than_an_order_asked_in_between` failed before.
 `--id ID@MS`: the tester's script took only the digits, as any script written for 0.4.0 would. A date inside the 53 bits of a fresh id: it can't be told
 from an id that a user chose, and leaves too few random bits.
 

@@ -1,6 +1,8 @@
 //! An order acts once, and its repeat tells what came of it, though its controller has died or could not log it.
 
 use crate::rack::{Rack, eventually};
+use larkspur_mesh::OrderId;
+use larkspur_node::operator::{FirstAsked, GivenId};
 use larkspur_node::port::DiskFault;
 use serde_json::json;
 use std::fs;
@@ -77,6 +79,17 @@ fn a_repeated_setting_that_no_controller_knows_ends_no_later_one() {
         assert_eq!(rack.order(&format!("automation {later} BN")), "done");
         assert_eq!(rack.order(&repeat), "refused held_open");
     }
+}
+
+#[test]
+fn a_setting_that_a_repeat_has_made_is_newer_than_an_order_asked_in_between() {
+    let rack = Rack::up();
+    let [off, on] = [("off", 1), ("on", 2)].map(|(mode, id)| {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        format!("automation {mode} BN --id {}", GivenId { id: OrderId(id), asked: Some(FirstAsked::now()) })
+    });
+    assert_eq!(rack.order(&off), "done");
+    assert_eq!(rack.order(&on), "refused held_open");
 }
 
 #[test]

@@ -152,7 +152,11 @@ impl Desk {
         match (call.request, call.dates) {
             (Request::Order(id, order), Some(dates)) => match self.locate(order, call.section) {
                 Ok(order) => {
-                    let asked = dates.on_own_clock(Time(ticket.issued_us), now);
+                    let mut asked = dates.on_own_clock(Time(ticket.issued_us), now);
+                    // Its repeat keeps its first asking, for what it may end. The setting that it makes is new all the same.
+                    if matches!(order, Order::Automation(false) | Order::AdviseOnly) {
+                        asked.latest = now;
+                    }
                     self.take(now, caller, id, order, call.name, asked);
                 }
                 Err(refusal) => self.answer(now, caller, &Answer::Order(Outcome::Refused(refusal))),
