@@ -128,3 +128,24 @@ fn two_ties_on_one_branch_can_not_pass_its_rating_together() {
         assert_near(by_ties_kw.min(by_breaker_kw), 0.9 * 100.0 * KW_PER_AMP, 0.2);
     }
 }
+
+#[test]
+fn a_source_takes_no_more_than_leaves_its_other_feeders_above_the_floor_and_within_their_ratings() {
+    let spare_kw = |rural: &str| {
+        let parts = format!(
+            "{}; Edit Load.n kw=4000 kvar=3000; switch B bus a; load a 100; {}; switch BR bus r; {rural}; load far 1000",
+            transformer("t", "bus", 10_000, 10),
+            tied_at("a")
+        );
+        let imported = substation(&parts);
+        let south = imported.grid.sources().iter().find(|source| source.id != "north").unwrap();
+        south.capacity_kw.unwrap() - 1100.0
+    };
+    assert!(spare_kw("line l r far 900") > 4000.0);
+    // 8 ohms leave the far end at 0.912 p.u., and each 1,000 kW with its 750 kvar takes 0.008 from the busbar.
+    let low = spare_kw("line l r far 900; Edit Line.l length=8");
+    assert!((1000.0..1500.0).contains(&low), "{low}");
+    // 60 A carry 1,000 kW down to 0.962 p.u., and the far end is at 0.990.
+    let full = spare_kw("line l r far 60");
+    assert!((2500.0..3500.0).contains(&full), "{full}");
+}

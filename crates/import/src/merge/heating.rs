@@ -67,6 +67,13 @@ impl Heating {
         (busbar_kva * (angle + turn).cos()).max(at_floor_kw)
     }
 
+    /// This many kW of the loads with the worst power factor, or all of them.
+    pub fn worst_load(&self, kw: f64) -> Complex64 {
+        let fitting = self.worst_first.partition_point(|sum| sum.re <= kw).max(1);
+        let sum = self.worst_first[fitting - 1];
+        self.worst_first.get(fitting).map_or(sum, |next| sum + (next - sum) * (kw - sum.re) / (next - sum).re)
+    }
+
     /// The least kW that the loads can make this many kVA with.
     fn fill_kw(&self, kva: f64) -> f64 {
         let fitting = self.worst_first.partition_point(|sum| sum.norm() <= kva).max(1);

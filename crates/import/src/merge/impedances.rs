@@ -11,7 +11,7 @@ use larkspur_grid::End;
 use num_complex::Complex64;
 use std::collections::{BTreeSet, HashMap};
 
-const LEAST_SAG_PU: f64 = 0.0005;
+pub const LEAST_SAG_PU: f64 = 0.0005;
 
 /// For each link, from its first end to its second.
 pub fn legs(model: &Model) -> Vec<Leg> {

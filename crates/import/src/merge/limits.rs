@@ -9,6 +9,7 @@ use super::feed::{Feed, Shared};
 use super::heating::Heating;
 use super::interior::Interior;
 use super::link::Link;
+use super::sag;
 use larkspur_grid::{End, Grid};
 use num_complex::Complex64;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -248,7 +249,12 @@ impl Finder<'_> {
             stations.iter().flat_map(|&it| self.model.stations.sources[it].buses.clone()).collect();
         // What lies further up carries the transformers' losses too, so the busbar's figures don't hold there.
         let station = other.is_none().then_some(stations[0]);
-        let limit = |flow| self.limit(kva, [buses[0]; 2], flow, station).within(kw);
+        let floor_pu = self.grid.file().min_voltage_pu;
+        let spare_kw = station.and_then(|it| sag::spare_kw(self.model, &self.heating, it, floor_pu));
+        let limit = |flow: Complex64| {
+            let rated = self.limit(kva, [buses[0]; 2], flow, station).within(kw);
+            rated.within(spare_kw.map(|spare_kw| flow.re + spare_kw))
+        };
         let parts = self.share(&users, other.unwrap_or_default() + self.busbar_load(&buses), limit);
         sources.into_iter().zip(parts).for_each(|(source, part)| self.limits.sources[source].lower_to(part));
     }

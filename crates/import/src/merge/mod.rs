@@ -15,11 +15,13 @@ mod interior;
 mod levels;
 mod limits;
 mod link;
+mod loops;
 mod losses;
 mod parallel;
 mod placeholders;
 mod ratings;
 mod regulators;
+mod sag;
 mod sections;
 mod sources;
 mod turning;
@@ -75,11 +77,12 @@ pub fn into_grid(mut network: Network, options: &Options, report: &mut Report) -
     bypasses::take_out(&mut circuit, &stations, report);
     controls::fit_to_stations(&mut circuit, &stations, report);
     let mut tree = sections::find(&mut circuit, &stations, report)?;
+    loops::check_none(&circuit, &stations, &tree)?;
     controls::check_reclosers(&circuit, &tree)?;
     if may_hold_default_amps {
         placeholders::drop_default_amps(&mut circuit, &tree, report);
     }
-    let unbalanced_share = voltage::unbalanced_share(&circuit, &stations);
+    let unbalanced_share = voltage::unbalanced_share(&circuit, &stations, &tree);
     let floor_pu =
         options.min_voltage_pu.unwrap_or(GridFile::new("").min_voltage_pu).max(regulators::LEAST_PU);
     losses::add_to_loads(&mut circuit, &stations, &mut tree, floor_pu, report);
