@@ -8,4 +8,4 @@
 
 **Test.** `load_that_no_section_has_does_not_lower_the_floor`.
 
-**Cost.** None.
+**Cost.** None. The public models' grids are the same.

@@ -1,6 +1,8 @@
 //! From a network of buses to a grid of sections.
 
+mod boosts;
 mod bypasses;
+mod capacitors;
 mod circuit;
 mod controls;
 mod draft;
@@ -30,11 +32,13 @@ mod voltage;
 use crate::network::Network;
 use crate::{Error, Options, Report};
 use circuit::Circuit;
+use feed::Shared;
 use interior::Interior;
 use larkspur_grid::{Grid, GridFile, Kind, Phases, Position};
 use num_complex::Complex64;
 use sections::Tree;
 use sources::Stations;
+use std::collections::BTreeMap;
 
 /// The network in sections, with its normal layout solved.
 struct Model {
@@ -58,9 +62,23 @@ struct Model {
 impl Model {
     /// For each station, how far its busbar can fall under the load that it picks up.
     fn sags_pu(&self) -> Vec<f64> {
-        let total: Complex64 = self.tree.parts.iter().map(|part| part.load).sum();
-        let load = |buses: &[usize]| buses.iter().map(|&bus| self.flows_with_losses[bus]).sum();
-        self.stations.sources.iter().map(|station| station.feed.sag_pu(load(&station.buses), total)).collect()
+        let total = self.total_load();
+        let stations = self.stations.sources.iter().enumerate();
+        stations.map(|(number, station)| station.feed.sag_pu(self.station_load(number), total)).collect()
+    }
+
+    fn total_load(&self) -> Complex64 {
+        self.tree.parts.iter().map(|part| part.load).sum()
+    }
+
+    fn station_load(&self, station: usize) -> Complex64 {
+        self.stations.sources[station].buses.iter().map(|&bus| self.flows_with_losses[bus]).sum()
+    }
+
+    /// All that each part above the stations carries.
+    fn shared_loads(&self) -> BTreeMap<Shared, Complex64> {
+        let loads: Vec<_> = (0..self.stations.sources.len()).map(|it| self.station_load(it)).collect();
+        self.stations.shared_loads(&loads)
     }
 }
 
