@@ -360,6 +360,9 @@ impl Watch {
         let (skew, mut is_in_last) =
             (self.timing.skew, event.pickups.max(event.saw_indicator.into()) >= spells);
         let dark = || Side::BOTH.into_iter().filter(|&side| !sample.live[side]);
+        if sample.flags_failed && sample.position != Some(Position::Open) {
+            dark().for_each(|side| self.recorder.renew_doubts(side));
+        }
         let blinks = || dark().filter(|&side| rise.changes[side] >= 3).map(|side| event.turned[side]);
         if let Some([on_at, off_at]) = event.current_ended.filter(|_| blinks().next().is_some()) {
             is_in_last |= blinks().any(|[fell, _, _]| on_at > fell[1] + skew);

@@ -176,6 +176,14 @@ impl Recorder {
         Side::BOTH.into_iter().for_each(|side| self.sides[side].pickups = counted[side]);
     }
 
+    /// The side's last live spell passed with the fault sensor blind, so what it may have missed is of that spell.
+    pub fn renew_doubts(&mut self, side: Side) {
+        let tracks = &mut self.sides[side];
+        for missed in [&mut tracks.missed_into, &mut tracks.missed_out_of] {
+            *missed = Some(missed.filter(|track| track.age.is_fresh()).unwrap_or_default());
+        }
+    }
+
     /// A pickup that ended by then was before the side's last live spell. If it `may_be_in_last`, that stays as a doubt.
     pub fn backdate(&mut self, side: Side, ended_by: Duration, may_be_in_last: bool) {
         let tracks = &mut self.sides[side];
