@@ -5,11 +5,11 @@
 use crate::situation::{Situation, Wishes};
 use crate::unplanned::Unplanned;
 use crate::waits::{
-    ALLOWANCE_LAPSES_IN, ALLOWANCE_WATCH, GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN, LOAD_IS_PLACED_IN,
-    LOAD_STANDS_IN, PICKED_UP_FOR, ms,
+    ALLOWANCE_KEPT_FOR, ALLOWANCE_LAPSES_IN, ALLOWANCE_WATCH, GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR,
+    LOAD_FALLS_IN, LOAD_IS_PLACED_IN, LOAD_STANDS_IN, PICKED_UP_FOR, ms,
 };
 use larkspur_grid::{Key, Side};
-use larkspur_interlock::{Blocks, Draw, Line, Request, Stance};
+use larkspur_interlock::{Blocks, Booking, Draw, Line, Request, Stance};
 use larkspur_mesh::{Automation, Motive, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -188,8 +188,18 @@ impl Overload {
         }
         // Whoever still wants the room asks again, and is judged by what is measured.
         let was_frozen = self.was_frozen(at);
+        let is_unheard =
+            |supply: Side| above[supply].unheard || awaits_word(at, supply) || may_miss_word(at, supply);
+        // What it kept from before a person opened it was never judged beside the load that flows now.
+        let is_kept = |own: &Booking| {
+            at.stance() == Stance::Open
+                && at.reading.hold.is_some()
+                && own.allowed().is_some()
+                && !at.dark_for(own.fed, ALLOWANCE_KEPT_FOR)
+        };
         if at.lock.booking().is_some_and(|own| {
             was_frozen
+                || (is_kept(own) && is_unheard(own.fed.other()))
                 || (own.allowed().is_some_and(|has| has.watts > 0) && above[own.fed.other()].overbooked)
         }) {
             wishes.request(Request::Unbook);
@@ -239,7 +249,7 @@ impl Overload {
         let is_choosing = excess_watts > 0 && give_up.is_none() && at.layout().carries_picked_up_load(fed);
         let is_overbooked =
             self.beyond_watts > 0 && draw_watts.saturating_add(self.unplanned_watts[fed]) > rating_watts;
-        let unheard = above[supply].unheard || awaits_word(at, supply) || may_miss_word(at, supply);
+        let unheard = is_unheard(supply);
         self.is_escrow_in_doubt[fed] = unheard && keeps_escrow && at.escrow(fed).is_some();
         self.notices[fed] = LoadNotice {
             above_plan: self.beyond_watts > 0 || above[supply].above_plan || may_miss_word(at, supply),
@@ -388,6 +398,10 @@ impl Overload {
     /// What it carries to this side beyond the plan, with no margin.
     pub fn measured_watts(&self, at: &Situation, side: Side) -> u32 {
         if at.lock.feeds() == Some(side) { self.beyond_watts } else { 0 }
+    }
+
+    pub fn has_given_up(&self) -> bool {
+        self.given_up.is_some()
     }
 
     pub fn has_fallen(&self) -> bool {

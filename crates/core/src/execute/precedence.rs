@@ -3,7 +3,7 @@
 //! A handover's ask goes first in every queue, but a restart on its way withdraws it. So while the view shows such load
 //! dark, a rival takes room only once that has stood free for longer than a new ask would take.
 
-use super::closer::Intent;
+use super::closer::{Asking, Intent};
 use super::job::Job;
 use crate::record::Room;
 use crate::signal::{Purpose, Role};
@@ -48,10 +48,9 @@ impl Precedence {
 
     /// Whether this planned close is to ask for nothing just now.
     pub fn defers(&mut self, at: &Situation, planned: Option<Intent>) -> bool {
-        let late =
-            planned.filter(|close| close.motive == Motive::Restoration && at.dark_for(close.fed, RESTORE_BY));
+        let late = planned.filter(|&close| has_waited_for_room(at, close));
         self.is_late = late.is_some();
-        let rival = late.filter(|close| at.layout().has_load_let_go_beside(close.fed));
+        let rival = late.filter(|&close| competes(at, close));
         let has_room = rival.is_some_and(|Intent { fed, .. }| match at.room(fed.other()) {
             Some(Room::Watts(watts)) => watts >= at.section(fed).load.watts,
             Some(Room::Stalled | Room::Unreachable | Room::Unanswered) => false,
@@ -59,5 +58,25 @@ impl Precedence {
         });
         let has_stood = at.clock.lasted(has_room, &mut self.room_since, HANDOVER_ASKS_AGAIN_IN);
         rival.is_some() && !has_stood
+    }
+}
+
+/// A close whose supply has only just come back is a link in a chain, of which the first has waited already.
+fn has_waited_for_room(at: &Situation, Intent { fed, motive, .. }: Intent) -> bool {
+    let supply = fed.other();
+    motive == Motive::Restoration
+        && at.dark_for(fed, RESTORE_BY)
+        && at.is_live(supply)
+        && at.clock.waited(at.peers[supply].changed_at, RESTORE_BY)
+}
+
+/// Load has been let go of, and this close may leave too little room for it.
+fn competes(at: &Situation, Intent { fed, ask, .. }: Intent) -> bool {
+    let Some(let_go_watts) = at.layout().watts_let_go_beside(fed) else { return false };
+    match (ask, at.room(fed.other())) {
+        (Asking::Planned(estimate), Some(Room::Watts(room))) => {
+            room < estimate.watts.saturating_add(let_go_watts)
+        }
+        _ => true,
     }
 }

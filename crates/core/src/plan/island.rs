@@ -5,7 +5,7 @@ use super::supply::exported;
 use crate::record::State;
 use crate::why::Why;
 use larkspur_grid::Side;
-use larkspur_grid::walk::{Visit, is_section, side_at};
+use larkspur_grid::walk::{Visit, is_section, side_at, walk};
 use larkspur_interlock::{Line, Need, Shortfall};
 
 impl Layout<'_> {
@@ -28,12 +28,29 @@ impl Layout<'_> {
         })
     }
 
-    /// A tie has let go of load that is still dark, and that is no part of the island on this side.
-    pub fn has_load_let_go_beside(&self, side: Side) -> bool {
-        let island = self.island(side);
-        let borders_island =
-            |teller: usize| island.iter().any(|visit| self.members(visit.cell).any(|edge| edge == teller));
-        (0..self.details.len()).any(|edge| self.has(edge, State::LET_GO) && !borders_island(edge))
+    /// The load that ties have let go of, and that is still dark, if any is no part of the island on this side.
+    pub fn watts_let_go_beside(&self, side: Side) -> Option<u32> {
+        let mut seen = vec![false; self.domain.cells.len()];
+        self.island(side).iter().for_each(|visit| seen[visit.cell] = true);
+        let mut let_go = Vec::new();
+        for edge in (0..self.details.len()).filter(|&edge| self.has(edge, State::LET_GO)) {
+            let ends = self.domain.edges[edge].ends.map(usize::from);
+            for cell in ends.into_iter().filter(|&cell| self.reads_dark(edge, cell)) {
+                if !seen[cell] {
+                    let start = Visit { cell, edge, from: None };
+                    let_go.extend(walk(self.domain, start, &mut seen, |_, next| self.closed[next.edge]));
+                }
+            }
+        }
+        // Load in another domain may be of any size.
+        let watts = |visit: &Visit| {
+            if self.is_outside(visit.cell) {
+                u32::MAX
+            } else {
+                Need::of(&self.domain.cells[visit.cell].kind).watts
+            }
+        };
+        let_go.iter().map(watts).reduce(u32::saturating_add)
     }
 
     pub fn leaves_view(&self, side: Side) -> bool {
