@@ -9,8 +9,8 @@ use crate::waits::{
     LOAD_FALLS_IN, LOAD_IS_PLACED_IN, LOAD_STANDS_IN, PICKED_UP_FOR, ms,
 };
 use larkspur_grid::{Key, Side};
-use larkspur_interlock::{Blocks, Booking, Draw, Line, Request, Stance};
-use larkspur_mesh::{Automation, Motive, Time};
+use larkspur_interlock::{Blocks, Booking, Draw, Line, Request, Stance, fed_last};
+use larkspur_mesh::{Automation, Cause, Motive, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -140,6 +140,13 @@ fn awaits_word(at: &Situation, supply: Side) -> bool {
     at.peers[supply].is_stalled(at.section(supply)) && at.stranded_by(supply).is_none()
 }
 
+/// It has kept this from before it tripped or a person opened it, so it was never judged beside the load that flows now.
+fn is_kept(at: &Situation, own: &Booking) -> bool {
+    let has_tripped = fed_last(at.reading, own.fed).is_some_and(|last| last.cause == Cause::Protection);
+    let was_opened = at.reading.hold.is_some() && !at.dark_for(own.fed, ALLOWANCE_KEPT_FOR);
+    at.stance() == Stance::Open && own.allowed().is_some() && (has_tripped || was_opened)
+}
+
 fn stated_watts(draw: Draw) -> u32 {
     if let Draw::UpTo(need) = draw { need.watts } else { 0 }
 }
@@ -190,16 +197,9 @@ impl Overload {
         let was_frozen = self.was_frozen(at);
         let is_unheard =
             |supply: Side| above[supply].unheard || awaits_word(at, supply) || may_miss_word(at, supply);
-        // What it kept from before a person opened it was never judged beside the load that flows now.
-        let is_kept = |own: &Booking| {
-            at.stance() == Stance::Open
-                && at.reading.hold.is_some()
-                && own.allowed().is_some()
-                && !at.dark_for(own.fed, ALLOWANCE_KEPT_FOR)
-        };
         if at.lock.booking().is_some_and(|own| {
             was_frozen
-                || (is_kept(own) && is_unheard(own.fed.other()))
+                || (is_kept(at, own) && is_unheard(own.fed.other()))
                 || (own.allowed().is_some_and(|has| has.watts > 0) && above[own.fed.other()].overbooked)
         }) {
             wishes.request(Request::Unbook);
