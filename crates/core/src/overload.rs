@@ -81,6 +81,8 @@ pub struct Overload {
     /// The cut that it has chosen, and when.
     cut: Option<(Key, Time)>,
     given_up: Option<GivenUp>,
+    /// Since when it has been the cut to make, on a feeder that only advises.
+    pub advised_since: Option<Time>,
     /// Its last step, if it then stood open with a booking.
     watched_at: Option<Time>,
 }
@@ -220,7 +222,7 @@ impl Overload {
             }
         }
         let Some(fed) = carrying else {
-            (self.excess_since, self.asked_since, self.cut) = (None, None, None);
+            (self.excess_since, self.asked_since, self.cut, self.advised_since) = (None, None, None, None);
             return;
         };
         let (supply, rating_watts) = (fed.other(), at.lock.site().lines[fed].rating_watts);
@@ -265,6 +267,8 @@ impl Overload {
         for side in Side::BOTH.into_iter().filter(|&side| at.section(side).bus.is_none()) {
             self.notices[side].unplanned_watts = self.beyond_watts;
         }
+        let is_advised = give_up == Some(at.name()) && at.reading.automation == Automation::AdviseOnly;
+        self.advised_since = is_advised.then(|| self.advised_since.unwrap_or(at.clock.now));
         // Automation off stops only closes.
         let is_told_to_open = give_up == Some(at.name())
             && (at.authority().is_some() || at.reading.automation == Automation::Off);

@@ -43,7 +43,7 @@ pub trait Protocol {
     fn unlogged(_detail: &Self::Detail) -> Option<Position> {
         None
     }
-    /// Why the section on this side is dark, if it is.
+    /// Why the section on this side is dark. If it is live, any advice to cut it off.
     fn why_dark(&self, side: Side) -> Option<Refusal>;
     /// Whether a tag, a hold or a fault stands on the section on this side, at any member. None while it can't tell.
     fn is_guarded(&self, _side: Side) -> Option<bool> {
