@@ -12,6 +12,6 @@ and that sees such a record, asks for room only once that has stood free for 1.5
 
 **Test.** `load_that_a_tie_has_let_go_of_keeps_its_room_through_a_restart`, in `verify/tests/capacity/normalize.rs`. With each of five controllers down for 0.1 to 8 s, 39 of 160 runs lost the room before, and none after.
 
-**Cost.** Such an island comes back 1.5 s later, for up to 29 s after a tie in its domain has let go of load that stays dark.
+**Cost.** Where the room may not hold both, such an island comes back 1.5 s later, for up to 29 s after a tie in its domain has let go of load that stays dark.
 
 **Still open:** `core/normalize-loses-its-room-in-a-restart`, where the rival shares only a source with a `capacity_kw`, and is in another domain. It lost 15 of 128 runs, before and after, all with a controller down for 3 s or more.

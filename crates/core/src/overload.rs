@@ -2,6 +2,7 @@
 //! be flowing. If it is overloaded all the same, or by planned load, what was picked up from another feeder and flows
 //! through it is given up.
 
+use crate::patience::slowest_move;
 use crate::situation::{Situation, Wishes};
 use crate::unplanned::Unplanned;
 use crate::waits::{
@@ -71,6 +72,9 @@ pub struct Overload {
     beyond_watts: u32,
     /// Since it started, it has had a ledger to compare its flow with, and any excess has had time to stand.
     has_measured: bool,
+    /// Until then: the most that it has carried beyond its ledger, and since when that has not shown.
+    first_excess_watts: u32,
+    first_excess_gone_since: Option<Time>,
     /// Since when it has been overloaded, and its source.
     excess_since: Option<Time>,
     source_excess_since: Option<Time>,
@@ -170,8 +174,8 @@ impl Overload {
         self.beyond_watts =
             carrying.map_or(0, |fed| self.own.watts.max(told(at, fed, |notice| notice.unplanned_watts)));
         // An excess may have stood since long before the restart, and the step that brings the key may bring an ask too.
-        self.has_measured |= !at.lock.is_unsure() && (carrying.is_none() || watts <= self.own.watts);
-        let unexplained_watts = if self.has_measured { 0 } else { watts - self.own.watts.min(watts) };
+        let unexplained_watts =
+            if self.has_measured { 0 } else { self.measure_first(at, carrying.is_some(), watts) };
         (self.notices, self.unplanned_watts, self.is_escrow_in_doubt) = Default::default();
         self.given_up.take_if(|&mut GivenUp { fed: side, at: since, .. }| {
             let is_back =
@@ -281,6 +285,17 @@ impl Overload {
         if is_told_to_open {
             wishes.open(at, Motive::Overload);
         }
+    }
+
+    /// Returns the excess that has yet to stand or to go. A grant hides it until that load flows, or is told as idle.
+    fn measure_first(&mut self, at: &Situation, is_carrying: bool, watts: u32) -> u32 {
+        if !at.lock.is_unsure() {
+            self.first_excess_watts = if is_carrying { self.first_excess_watts.max(watts) } else { 0 };
+            let wait = LOAD_FALLS_IN + slowest_move(at.slice());
+            self.has_measured = self.first_excess_watts <= self.own.watts
+                || at.clock.lasted(watts <= self.own.watts, &mut self.first_excess_gone_since, wait);
+        }
+        if self.has_measured { 0 } else { self.first_excess_watts.max(watts).saturating_sub(self.own.watts) }
     }
 
     fn note_given_up(&mut self, at: &Situation, fed: Side, unplanned_watts: u32) {

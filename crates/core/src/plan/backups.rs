@@ -6,7 +6,7 @@ use super::supply::connected;
 use crate::record::{Room, State};
 use crate::why::Why;
 use larkspur_grid::walk::{Visit, is_section, walk};
-use larkspur_grid::{CellKind, Key, Phases, Reason, Side};
+use larkspur_grid::{CellKind, Edge, Key, Phases, Reason, Side};
 use larkspur_interlock::{Line, Need, Shortfall};
 
 pub struct Backups<'a> {
@@ -125,7 +125,13 @@ impl<'a> Backups<'a> {
             let lack = if sags { Shortfall::Voltage } else { lack };
             // An offer leaves out the losses which more load would add, and so does the edge of the view.
             // With no offer, another domain may be shorter still.
-            let is_unknown = ((comes_from_outside || is_offer) && has_losses)
+            // Of a load that is many times the rating, the bound on losses is a large part of the figure.
+            let is_far_too_much = |edge: &Edge| {
+                edge.key == at
+                    && matches!(lack, Shortfall::Watts(watts) if watts / 4 > Line::feeding(edge, Side::B).rating_watts)
+            };
+            let is_unknown = (has_losses
+                && (comes_from_outside || is_offer || layout.domain.edges.iter().any(is_far_too_much)))
                 || (comes_from_outside && !has_offer)
                 || is_above_plan
                 || is_behind;

@@ -220,3 +220,21 @@ fn a_section_that_is_repaired_while_it_is_being_isolated_goes_back_to_its_own_fe
         assert!(!run.moves_since(0).contains(&"closes T".to_owned()));
     }
 }
+
+#[test]
+fn on_a_feeder_that_only_advises_an_overload_is_relieved_once_that_is_approved() {
+    let grid = grid(
+        "North; South",
+        "n1 100; n2 500; s1 100",
+        "BN North n1 4000; N1 n1 n2; T n2 s1; BS South s1 4000",
+    );
+    let before = "500 fault section=n1; 4000 advise_only switch=BS";
+    let overload = "6000 load section=s1 kw=3700";
+    for run in play(&grid, &format!("{before}; {overload}; 12000 approve switch=BS"), 20_000) {
+        assert_eq!(run.moves_since(4000), ["opens T"]);
+        assert_eq!(run.dark_at(12_000), ["n1"]);
+    }
+    for run in play(&grid, &format!("{before}; 5000 approve switch=BS; {overload}"), 20_000) {
+        assert_eq!(run.moves_since(4000), [""; 0], "an approval covers no later overload");
+    }
+}
