@@ -1,18 +1,16 @@
 # Room that is kept for an open spur hides it from others
 
-**Fixed near the source, and still open far from it**, as `restoration/room-kept-for-deep-spurs`. Three recalls were tried, and each cost more than it gave.
+**Still open**, as are close-asks-three-times and safe-close-refused-for-kept-room. Three recalls were tried, and each cost more than it gave.
 
 **Found.** By the study of untuned storms, in the simulator.
 
 **Cause.** A switch that a person opens keeps its allowance for a second, and nothing could call it back.
 
-**Fix, in part.** The allowance is kept for no longer than the trip to the source that it would save: 75 ms for each section, and still a second at most. So it can deny others for no longer than it helps.
+**A shorter keep, also taken out.** The allowance was kept only for as long as the trip that it saves: 75 ms a section, up to a second. The three cases went from failing on 62 of 63 network seeds to none,
+and 10 `switching` storms were no worse. But a spur 14 sections out still failed, and a spur near its source lost the second that 0.4.0 promised it: a tester's `close` after 0.7 s was refused.
+Not tried: the full second once, and the shorter keep only for a switch that is opened again soon after.
 
-**Tests.** The regressions of this name, `close-asks-three-times` and `safe-close-refused-for-kept-room`. They failed on 62 of 63 network seeds, and now on none. Their spurs are two or three sections out.
-
-**Cost.** A switch near its source asks again when it is closed. On 10 cut-down `switching` storms from seed 33000 there were 3% more datagrams, and 2 storms had a miss where 4 had, which is within the noise.
-
-**Tried last, and taken out.** An open switch that has been offered too little for its dark section for 0.7 s, while the view shows room for it, says so
+**Tried before that, and taken out.** An open switch that has been offered too little for its dark section for 0.7 s, while the view shows room for it, says so
 towards the source. Every branch on the way tells its switches to keep nothing. A section that is really short recalls nothing.
 
 The case went from failing on 20 of 20 network seeds to none. But CI's storm round the hard cases then missed Restore on a deep feeder with constant switching. Cut down to its three feeders,

@@ -15,7 +15,6 @@ mod review;
 
 pub use closer::{Asking, Closer, Intent, room_beside, room_to_feed};
 
-use crate::patience::answer_takes;
 use crate::plan::SwitchingOrder;
 use crate::signal::{Booking, Brief, Heading, PlanId, Progress, Purpose, Role, Tasks};
 use crate::situation::{Condition, Situation, Wishes};
@@ -478,13 +477,12 @@ impl Executor {
 }
 
 /// A switch that a person has just opened keeps its allowance for a moment. If it is closed again, nothing has to go to
-/// the source and back, and nobody has been granted its room meanwhile. Since that denies others, it is kept for no
-/// longer than the trip that it would save.
+/// the source and back, and nobody has been granted its room meanwhile.
 fn may_be_closed_again(at: &Situation, fed: Side) -> bool {
     at.reading.hold.is_some()
         && (at.is_live(fed), at.is_live(fed.other())) == (false, true)
         && at.lock.booking().is_some_and(|kept| kept.ask.is_none())
-        && !at.dark_for(fed, answer_takes(at.slice(), fed.other()).min(ALLOWANCE_KEPT_FOR))
+        && !at.dark_for(fed, ALLOWANCE_KEPT_FOR)
 }
 
 /// What a job wants of the closer.

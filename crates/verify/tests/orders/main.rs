@@ -149,17 +149,12 @@ fn a_close_that_fits_what_flows_is_not_starved_by_closes_nearer_the_breaker() {
 }
 
 #[test]
-fn a_spur_keeps_its_room_from_a_restoration_for_as_long_as_a_new_ask_would_take() {
-    let story = |depth: usize, closed_at_ms: u32| {
-        let grid = with_lateral(line(depth + 1), "p", &format!("a{depth}"), 150);
-        let grid = with(with_lateral(grid, "b2", "b1", 150), "A1", "rating_kw", (100 * depth + 300).into());
-        let grid = with(grid, "T", "ends", json!([format!("a{}", depth + 1), "b2"]));
-        run(&grid, &format!("0 fault b1; 3000 open P; {closed_at_ms} close P"))
-    };
-    assert_eq!(story(14, 4300).moves_from(3000.0), ["P open", "P closed"]);
-    assert_eq!(story(14, 6000).moves_from(3000.0), ["P open", "T closed"]);
-    assert_eq!(story(2, 3500).moves_from(3000.0), ["P open", "P closed"]);
-    assert_eq!(story(2, 4300).moves_from(3000.0), ["P open", "T closed"]);
+fn a_spur_keeps_its_room_from_a_restoration_for_a_second_after_it_opens() {
+    let grid = with_lateral(with_lateral(line(3), "p", "a2", 150), "b2", "b1", 150);
+    let grid = with(with(grid, "A1", "rating_kw", 500.into()), "T", "ends", json!(["a3", "b2"]));
+    let closed_at = |ms: u32| run(&grid, &format!("0 fault b1; 3000 open P; {ms} close P"));
+    assert_eq!(closed_at(4300).moves_from(3000.0), ["P open", "P closed"]);
+    assert_eq!(closed_at(6000).moves_from(3000.0), ["P open", "T closed"]);
 }
 
 #[test]
