@@ -7,7 +7,7 @@ use crate::situation::{Situation, Wishes};
 use crate::unplanned::Unplanned;
 use crate::waits::{
     ALLOWANCE_KEPT_FOR, ALLOWANCE_LAPSES_IN, ALLOWANCE_WATCH, GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR,
-    LOAD_FALLS_IN, LOAD_IS_PLACED_IN, LOAD_STANDS_IN, PICKED_UP_FOR, ms,
+    GRANTS_RECALLED_IN, LOAD_FALLS_IN, LOAD_IS_PLACED_IN, LOAD_STANDS_IN, PICKED_UP_FOR, ms,
 };
 use larkspur_grid::{Key, Side};
 use larkspur_interlock::{Blocks, Booking, Draw, Line, Request, Stance, fed_last};
@@ -87,8 +87,10 @@ pub struct Overload {
     given_up: Option<GivenUp>,
     /// Since when it has been the cut to make, on a feeder that only advises.
     pub advised_since: Option<Time>,
-    /// Its last step, if it then stood open with a booking.
+    /// Its last step, if it then had an escrow, or stood open with a booking.
     watched_at: Option<Time>,
+    /// When it woke with an escrow, if that was just now. It may have granted from that as it woke.
+    thawed_at: Option<Time>,
 }
 
 /// Load that this switch has opened to give up.
@@ -200,7 +202,12 @@ impl Overload {
                 sum(breakers(at, side).map(|notice| notice.unexplained_watts).chain([own]));
         }
         // Whoever still wants the room asks again, and is judged by what is measured.
-        let was_frozen = self.was_frozen(at);
+        let was_frozen = self.was_frozen(at, keeps_escrow);
+        self.thawed_at.take_if(|thawed| at.clock.waited(*thawed, GRANTS_RECALLED_IN));
+        if was_frozen && at.stance() != Stance::Open {
+            self.thawed_at = Some(at.clock.now);
+            at.clock.waited(at.clock.now, GRANTS_RECALLED_IN);
+        }
         let is_unheard =
             |supply: Side| above[supply].unheard || awaits_word(at, supply) || may_miss_word(at, supply);
         if at.lock.booking().is_some_and(|own| {
@@ -256,7 +263,8 @@ impl Overload {
         let is_overbooked =
             self.beyond_watts > 0 && draw_watts.saturating_add(self.unplanned_watts[fed]) > rating_watts;
         let unheard = is_unheard(supply);
-        self.is_escrow_in_doubt[fed] = unheard && keeps_escrow && at.escrow(fed).is_some();
+        self.is_escrow_in_doubt[fed] =
+            self.thawed_at.is_some() || (unheard && keeps_escrow && at.escrow(fed).is_some());
         self.notices[fed] = LoadNotice {
             above_plan: self.beyond_watts > 0 || above[supply].above_plan || may_miss_word(at, supply),
             unheard,
@@ -315,8 +323,8 @@ impl Overload {
     }
 
     /// Whether it has slept on a booking, and so may have missed word that the room has gone.
-    fn was_frozen(&mut self, at: &Situation) -> bool {
-        let is_watching = at.stance() == Stance::Open && at.lock.booking().is_some();
+    fn was_frozen(&mut self, at: &Situation, keeps_escrow: bool) -> bool {
+        let is_watching = (keeps_escrow || at.stance() == Stance::Open) && at.lock.booking().is_some();
         let last = std::mem::replace(&mut self.watched_at, is_watching.then_some(at.clock.now));
         if is_watching {
             at.clock.waited(at.clock.now, ALLOWANCE_WATCH);

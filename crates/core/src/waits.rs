@@ -116,10 +116,12 @@ pub const GIVEN_UP_FOR: Duration = ms(900_000);
 pub const GIVEN_UP_TWICE_FOR: Duration = ms(60_000);
 /// Load that another switch has picked up, and has not given up in this time, fits there.
 pub const PICKED_UP_FOR: Duration = ms(10_000);
-/// A switch that stands open with an allowance looks this often for word that the room has gone.
+/// A switch that has an escrow, or stands open with an allowance, looks this often for word that the room has gone.
 pub const ALLOWANCE_WATCH: Duration = ms(1000);
 /// One that has not looked for this long was frozen.
 pub const ALLOWANCE_LAPSES_IN: Duration = ms(2000);
+/// Time for the switches below an escrow to hear that its grants are void.
+pub const GRANTS_RECALLED_IN: Duration = ms(500);
 
 // Orders
 
