@@ -53,6 +53,8 @@ pub const RECLOSE_MARGIN: Duration = ms(150);
 pub const DEAD_TIME_TOLERANCE: Duration = ms(15);
 /// Protection trips sooner than this after a reclose onto a fault.
 pub const LONGEST_SHOT: Duration = ms(160);
+/// A driver tells of an event once its relay's points have come, and have rested.
+pub const DRIVER_TELLS_IN: Duration = ms(250);
 /// Voltage that has lasted this long fed no fault, however late the driver tells of the trip.
 pub const SUPPLY_STANDS_IN: Duration = ms(300);
 /// A fault is located within 1 s of lockout, even by a switch that can't be sure of the lockout.

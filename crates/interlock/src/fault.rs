@@ -132,7 +132,7 @@ pub fn last_voltage(members: &Members) -> Option<LastVoltage> {
     let passed =
         passed.filter(|age| age.spells == 0 && age.is_dated()).map(|age| LastVoltage::Healthy(age.most_ms));
     Some(passed.fold(given, LastVoltage::min))
-        .filter(|&it| have_reported(members) || it != LastVoltage::Sagging)
+        .filter(|&it| have_reported(members) || matches!(it, LastVoltage::Healthy(_)))
 }
 
 /// Every other member that may have carried a current has said what it saw.

@@ -31,6 +31,7 @@ mod section;
 mod site;
 mod switch;
 mod tag;
+mod tally;
 mod unsure;
 mod voltage;
 

@@ -1,6 +1,7 @@
 //! What the members of a section tell each other. All of it is state: a newer message replaces an older one whole.
 
 use crate::ledger::{Answer, Ask, Entry, LastVoltage, Stake};
+use crate::tally::Tally;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,6 +27,7 @@ pub struct Status {
     pub asks: Vec<Ask>,
     /// Its count of the section's voltage changes, which says what outage the rest is about.
     pub changes: u32,
+    pub tally: Option<Tally>,
     pub live: bool,
     /// Its voltage sensor has failed, so those two are worked out and not read.
     pub sensor_failed: bool,

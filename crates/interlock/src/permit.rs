@@ -78,6 +78,15 @@ impl Interruptions {
         }
     }
 
+    /// The contacts were closed for all of the live spell that `last` ended, and of this many before it.
+    pub fn has_stayed_closed(&self, last: Interruption, spells: u8) -> bool {
+        let is_repeat = |spell: u8| {
+            let counts = last.counts.map(|count| count.wrapping_sub(2 * u32::from(spell)));
+            self.0.iter().flatten().any(|it| it.counts == counts && it.repeated)
+        };
+        last.repeated && (1..=spells).all(is_repeat)
+    }
+
     pub fn issue_permits(&self, reading: &Reading, evidence: &Evidence, mut memos: [&mut Memo; 2]) {
         for (age, interruption) in self.0.into_iter().enumerate() {
             let Some(Interruption { cause, fed, counts, after_fault, .. }) = interruption else { continue };

@@ -78,10 +78,11 @@ impl Interlock {
                 && !sensed.voltage_failed
                 && sensed.record.seen(Flag::Into).is_some_and(|age| age.spells == 0)
         });
-        let last_voltage = self.last_voltage(side, reading);
+        if let Some(found) = self.last_voltage(side, reading) {
+            self.sections[side].note_last_voltage(found);
+        }
         let Section { memo, live: false, since_change, .. } = &mut self.sections[side] else { return };
         memo.missed_nothing |= is_cleared && since_change.flags_shown;
-        since_change.last_voltage = since_change.last_voltage.into_iter().chain(last_voltage).min();
         let is_repaired = record.is_reset && since_change.flag_reset;
         memo.in_doubt = (memo.in_doubt || (is_reversed && record.seen.is_some())) && !is_repaired;
         let is_seen = reading.interruption.is_some_and(|it| it.after_fault);
@@ -140,7 +141,7 @@ impl Interlock {
             (*located, section.memo.located, section.since_change.owes_word) = (None, false, false);
             out.push(Output::Cleared(side));
         }
-        if section.live {
+        if section.live || section.was_live_unseen() {
             return section.memo != before;
         }
         // A current that ended before its outage is announced only once word from above could have disproved it.
@@ -216,7 +217,7 @@ impl Interlock {
         record.missed_out_of.take_if(|age| is_void(age, Flag::Into));
         // A sensor may have failed unnoticed, so only a current that was seen takes a verdict back.
         let last_voltage = self.sections[side].since_change.last_voltage;
-        let last_voltage = last_voltage.filter(|&it| !memo.located || it != LastVoltage::UNDISTURBED);
+        let last_voltage = last_voltage.filter(|it| !memo.located || matches!(it, LastVoltage::Healthy(1..)));
         let is_disproved = |age: Age| last_voltage.is_some_and(|it| it.disproves(age));
         let has_been_live_since = |age: Age| !memo.located || age.spells > 0;
         record
@@ -263,7 +264,9 @@ impl Interlock {
         } else {
             let above = fault::last_voltage(&supply.members).filter(|_| fell_together(reading))?;
             // One that has stayed closed since the outage before passed on the whole spell.
-            if interruption.repeated { above } else { above.within(raw.live_ms) }
+            let spells = if let LastVoltage::Earlier(spells) = above { spells } else { 0 };
+            let has_stayed_closed = self.interruptions.has_stayed_closed(interruption, spells);
+            if has_stayed_closed { above } else { above.within(raw.live_ms) }
         };
         // Nothing above a blind breaker can vouch for it.
         let record = if supply.bus.is_some() { raw } else { self.record(side, reading) };
@@ -271,7 +274,8 @@ impl Interlock {
         if !section.have_flags_shown() {
             None
         } else if record.missed_into.is_some_and(is_unrefuted) {
-            Some(LastVoltage::Sagging)
+            // Word of when a current began above is true, whether or not it then passed this switch.
+            Some(if supplied == LastVoltage::UNDISTURBED { LastVoltage::Sagging } else { supplied })
         } else if raw.seen(Flag::Into).is_some_and(is_unrefuted) {
             Some(before)
         } else {

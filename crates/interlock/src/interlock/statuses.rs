@@ -44,6 +44,7 @@ impl Interlock {
                 stake,
                 asks,
                 changes: section.changes(),
+                tally: section.memo.tally,
                 live: section.live,
                 sensor_failed: section.memo.sensor_failed,
                 permits: section.memo.permits,
