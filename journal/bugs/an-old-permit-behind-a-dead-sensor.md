@@ -16,4 +16,4 @@ If it started in that state, its sensor counts as failed, which also voids its f
 Of 1,500 random runs of this shape, 112 broke Holds and 106 Right verdicts before. Now FZ.
 
 **Cost.** If the only switch that earned a permit has a failed sensor, and all the members restart, the section needs a `close`: 2 runs in 5,000 of `switchgear`. The tally takes four bits from the memo's
-permits, so a restart keeps those of five outages where it kept seven. A status is two bytes longer.
+permits, so a restart keeps those of four outages where it kept seven. A status is two bytes longer.

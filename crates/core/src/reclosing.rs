@@ -119,7 +119,8 @@ impl Shots {
     pub fn expects_reclose(&self, at: &Situation, side: Side) -> bool {
         let supply = &at.section(side.other()).members;
         self.above.is_some_and(|above| above.dead_time(self.recloses).is_some())
-            && (self.faulted_now || supply.holder().is_none_or(|holder| supply.is_current(&supply[holder])))
+            && (self.faulted_now
+                || supply.holder().is_none_or(|holder| !supply.is_out_of_date(&supply[holder])))
     }
 
     /// The members must have seen no shot for that long either, since this switch's sensors may have died unnoticed.

@@ -188,14 +188,19 @@ impl<'a> Situation<'a> {
     }
 
     pub fn is_jammed(&self) -> bool {
-        let is_unread_supply = |side: Side| {
-            let section = self.section(side);
-            self.reading.sides[side].voltage_failed && section.bus.is_none() && section.live
-        };
         self.failed_at.is_some()
             || self.reading.local
             || self.reading.overdue == Some(Position::Closed)
-            || (Side::BOTH.into_iter().any(is_unread_supply) && self.stance() == Stance::Open)
+            || self.has_unread_supply()
+    }
+
+    /// It stands open, and can't close from a supply that only the members can see.
+    pub fn has_unread_supply(&self) -> bool {
+        let is_unread = |side: Side| {
+            let section = self.section(side);
+            self.reading.sides[side].voltage_failed && section.bus.is_none() && section.live
+        };
+        self.stance() == Stance::Open && Side::BOTH.into_iter().any(is_unread)
     }
 
     pub fn failed_since(&self, since: Time) -> bool {

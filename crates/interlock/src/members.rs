@@ -190,7 +190,7 @@ impl Members {
     }
 
     /// Whether the voltage is known to have changed since the member's status.
-    pub(crate) fn is_out_of_date(&self, member: &Member) -> bool {
+    pub fn is_out_of_date(&self, member: &Member) -> bool {
         self.lag(member).is_some_and(|lag| (1..LEAP).contains(&lag))
     }
 

@@ -11,7 +11,7 @@ use larkspur_switchgear::{Flag, SideReading};
 /// The outages whose permits are kept.
 pub(crate) const PERMITS: u16 = 0x1FFF;
 /// Those that the driver's copy has room for.
-const STORED_PERMITS: u16 = 0x1FF;
+const STORED_PERMITS: u16 = 0xFF;
 /// Version 0.4.0 kept a flag in these two bits, and never set both.
 const FORMAT: u64 = 3 << 48;
 /// Two of its facts.
@@ -47,6 +47,9 @@ pub struct Memo {
     pub missed_nothing: bool,
     /// The fault record of this outage is not to be believed. This outlasts a leap.
     pub in_doubt: bool,
+    /// The switch opened with its supply faulted and no current seen, and this side has not stood live since. The
+    /// fault may have been here, if its sensor is blind and doesn't say so. This outlasts any count.
+    pub is_untried: bool,
     /// It has announced a fault here, and must take that back before the section is used. This outlasts any count.
     pub located: bool,
     /// The voltage sensor has failed, so this count may stand for any number of outages.
@@ -91,6 +94,7 @@ impl Memo {
             let has_ceiling = word & HAS_CEILING == HAS_CEILING;
             return Memo {
                 permits: common.permits & STORED_PERMITS,
+                is_untried: bit(40),
                 tally: Tally::decode(word >> 41),
                 was_not_fed: bit(45) && !has_ceiling,
                 in_doubt: bit(46),
@@ -119,6 +123,7 @@ impl Memo {
     pub fn encode(self) -> u64 {
         let ceiling = self.ceiling.filter(|_| self.has_room_for_ceiling());
         let facts = u64::from(self.permits & STORED_PERMITS) << 32
+            | u64::from(self.is_untried) << 40
             | Tally::encode(self.tally) << 41
             | ceiling.map_or(0, |Ceiling(code)| HAS_CEILING | u64::from(code) << 56)
             | u64::from(self.was_not_fed) << 45
@@ -145,6 +150,7 @@ impl Memo {
                 was_fed: self.was_fed,
                 was_not_fed: self.was_not_fed,
                 in_doubt: self.in_doubt && age >= LEAP,
+                is_untried: self.is_untried,
                 located: self.located,
                 lent_round: self.lent_round,
                 has_borrowed: self.has_borrowed,

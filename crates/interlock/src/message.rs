@@ -37,6 +37,8 @@ pub struct Status {
     pub close_pending: bool,
     /// A crew has told it that the section is repaired.
     pub repaired: bool,
+    /// It feeds a section whose members have yet to report, and they may have seen a current that it missed.
+    pub awaits_beyond: bool,
     /// Protection's trip caused the present outage.
     pub tripped: bool,
     /// From the member that was feeding the section as it went dark.

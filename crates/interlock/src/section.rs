@@ -245,6 +245,11 @@ impl Section {
         self.has_permit() || self.since_change.outage_stands
     }
 
+    /// It needs to be told once the voltage has stood.
+    pub fn is_untried(&self) -> bool {
+        self.memo.is_untried
+    }
+
     /// Another switch fed it when it was last live.
     pub fn was_fed_by_another(&self) -> bool {
         self.memo.was_not_fed

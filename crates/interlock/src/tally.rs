@@ -16,7 +16,9 @@ impl Tally {
     pub(crate) fn agreed(members: &Members, own: Option<Tally>) -> Option<Tally> {
         let tallies = members.iter().enumerate().filter_map(|(ix, member)| match ix == members.me() {
             true => own,
-            false => member.status.tally.filter(|_| members.is_current(member)),
+            false => {
+                member.status.tally.filter(|tally| members.is_current(member) && u32::from(tally.0) < MODULUS)
+            }
         });
         let is_all_heard = members.others().all(|(_, member)| members.is_current(member));
         tallies.chain(is_all_heard.then_some(Tally(0))).next()
@@ -27,13 +29,13 @@ impl Tally {
     }
 
     pub(crate) fn is_behind(self, other: Tally) -> bool {
-        let ahead_by = (u32::from(self.0) + MODULUS - u32::from(other.0)) % MODULUS;
+        let ahead_by = (u32::from(self.0) + MODULUS - u32::from(other.0) % MODULUS) % MODULUS;
         !ahead_by.is_multiple_of(2)
     }
 
     /// Four bits, which are 0 for none.
     pub(crate) fn encode(tally: Option<Tally>) -> u64 {
-        tally.map_or(0, |Tally(count)| (u64::from(count) % u64::from(MODULUS)) + 1)
+        tally.map_or(0, |Tally(count)| u64::from(count) + 1)
     }
 
     pub(crate) fn decode(bits: u64) -> Option<Tally> {

@@ -159,7 +159,7 @@ impl Review<'_, '_> {
             // No key leaves a section that has been given up.
             || (key_to_come && at.is_unusable(side))
             || (key_to_come && job.heading.purpose == Purpose::Cession && self.has_lost_its_way(job))
-            || (is_close && at.why_held().is_some())
+            || (is_close && (at.why_held().is_some() || at.has_unread_supply()))
             || ((key_to_come || job.role == Role::Pass || job.role.is_for_dark()) && self.is_withdrawn(job))
             || Side::BOTH.into_iter().any(|key| at.leads(key) && self.is_stalled(job, key))
             || self.has_outlasted(job, if is_asking { GRANT_PATIENCE } else { JOB_PATIENCE })

@@ -22,6 +22,7 @@ impl Interlock {
             self.repeat_verdict(side, reading, out);
             self.forget_hearsay(side, reading);
             self.weigh_record(side, reading, out);
+            self.weigh_alibi(side, reading);
         }
         let is_tripped = |section: &Section| section.since_change.tripped;
         let is_shared = fell_together(reading) && self.sections.iter().any(is_tripped);
@@ -98,6 +99,22 @@ impl Interlock {
         }
     }
 
+    /// If its supply is blamed again as soon as it has closed, the fault is more likely behind it.
+    fn weigh_alibi(&mut self, side: Side, reading: &Reading) {
+        let is_supply_blamed = matches!(self.sections[side.other()].verdict, Verdict::Faulted { .. });
+        let section = &mut self.sections[side];
+        if section.memo.sensor_failed {
+            // Nothing would show that the side had stood live.
+            section.memo.is_untried = false;
+        } else if is_supply_blamed && fell_together(reading) && section.report() == Report::FedCleanly {
+            match self.switch.stance() {
+                Stance::Open => section.memo.is_untried = true,
+                Stance::Closed => section.memo.in_doubt |= section.memo.is_untried,
+                Stance::Opening | Stance::Closing | Stance::Moving => {}
+            }
+        }
+    }
+
     /// A crash may have come between the latch and the announcement, so a start in the same outage makes that again.
     fn repeat_verdict(&mut self, side: Side, reading: &Reading, out: &mut Vec<Output>) {
         let (section, stored) = (&self.sections[side], Memo::decode(reading.sides[side].memo));
@@ -158,6 +175,7 @@ impl Interlock {
         let is_repaired = (is_certain || matches!(section.verdict, Verdict::Doubtful(_)))
             && section.is_repaired()
             && section.report().may_be_into()
+            && section.members.current().all(|said| !said.awaits_beyond)
             && knows_all_draws;
         // Its current passed right through. The record that shows so may not last as long as this one.
         let is_spent = into.is_some()
@@ -290,6 +308,7 @@ impl Interlock {
         if !sensed.live {
             return;
         }
+        self.sections[side].memo.is_untried = false;
         if sensed.voltage_failed
             && !sensed.record.is_empty()
             && !sensed.record.flowing

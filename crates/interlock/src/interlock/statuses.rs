@@ -2,6 +2,7 @@
 
 use super::Interlock;
 use crate::allowance::Booking;
+use crate::fault;
 use crate::ledger::{Ask, Draw, Report, Stake};
 use crate::loan;
 use crate::memo::Memo;
@@ -50,6 +51,9 @@ impl Interlock {
                 permits: section.memo.permits,
                 close_pending: self.stance() == Stance::Closing && self.switch.is_busy(reading),
                 repaired: section.since_change.repaired,
+                awaits_beyond: !section.live
+                    && self.feeds() == Some(side.other())
+                    && !fault::have_reported(&self.sections[side.other()].members),
                 tripped: section.since_change.tripped,
                 last_voltage: section.since_change.last_voltage,
                 leads_to_tag: self.feeds() == Some(side.other())
