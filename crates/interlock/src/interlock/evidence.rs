@@ -107,10 +107,12 @@ impl Interlock {
             // Nothing would show that the side had stood live.
             section.memo.is_untried = false;
         } else if is_supply_blamed && fell_together(reading) && section.report() == Report::FedCleanly {
-            match self.switch.stance() {
-                Stance::Open => section.memo.is_untried = true,
-                Stance::Closed => section.memo.in_doubt |= section.memo.is_untried,
-                Stance::Opening | Stance::Closing | Stance::Moving => {}
+            match (self.switch.stance(), section.since_change.last_voltage) {
+                (Stance::Open, _) => section.memo.is_untried = true,
+                // The side was live for a moment before the current began.
+                (Stance::Closed, Some(LastVoltage::Healthy(_))) => section.memo.is_untried = false,
+                (Stance::Closed, Some(_)) => section.memo.in_doubt |= section.memo.is_untried,
+                _ => {}
             }
         }
     }
