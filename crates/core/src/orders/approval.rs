@@ -65,7 +65,7 @@ struct Readied {
     epochs: [Option<u64>; 2],
     /// The tags and holds that it has last seen.
     bars: Bars,
-    /// A tag or a hold of this switch has been lifted since.
+    /// A tag or a hold has been lifted since, by this switch or by one that has said so.
     has_lifted: bool,
     /// Something has happened that allows moves which were not advised. That is for good.
     is_spent: bool,
@@ -127,7 +127,7 @@ impl Approvals {
         }
     }
 
-    /// For each side, the newest approval from there, if this switch has lifted a tag or a hold since.
+    /// For each side, the newest approval from there, if it knows that a tag or a hold has been lifted since.
     pub fn overtaken(&self) -> [Option<u32>; 2] {
         self.0.map(|from| from.readied.or(from.given).filter(|it| it.has_lifted).map(|it| it.wave))
     }
@@ -215,10 +215,10 @@ impl Readied {
         // What was lifted just before the approval may be heard of just after it. Only its own switch knows which came first.
         let is_settled = self.is_inherited || at.clock.waited(self.since, NEWS_PATIENCE);
         let bars = Bars::count(at, from);
-        self.has_lifted |= bars.own < self.bars.own;
+        // A switch that drops out says why in the same signal, or the one below would break away from it.
+        self.has_lifted |= bars.own < self.bars.own || is_overtaken(at, self.wave);
         self.is_spent |= Side::BOTH.into_iter().any(is_newly_repaired)
             || self.has_lifted
-            || is_overtaken(at, self.wave)
             || bars.beyond < self.bars.beyond
             || (is_settled && bars.reached < self.bars.reached);
         self.bars = bars;

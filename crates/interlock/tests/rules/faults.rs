@@ -461,3 +461,21 @@ fn a_current_that_ended_before_its_breaker_cut_a_blip_short_gives_no_verdict_and
     assert!(!bench.has_located(BA, B));
     assert!(!bench.books_and_closes(BA, B, Operator));
 }
+
+#[test]
+fn a_member_that_missed_a_live_spell_gives_no_permit_to_one_that_has_restarted() {
+    let mut bench = Bench::new(line());
+    bench.ask(A2, Request::Open);
+    assert!(bench.locks[T].sections()[A].has_permit());
+    bench.frozen.push(A2);
+    bench.plant(|circuit, grid, reach| {
+        circuit.set_voltage_sensor(A2, B, Sensor::Failed { known: false }, reach);
+        circuit.command(T, Command::Move(Position::Closed), reach);
+        circuit.land(grid, T, reach)
+    });
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BB, reach));
+    bench.frozen.clear();
+    [A2, T].into_iter().for_each(|by| bench.restart(by));
+    bench.settle();
+    assert!(!bench.locks[A2].sections()[B].has_permit());
+}
