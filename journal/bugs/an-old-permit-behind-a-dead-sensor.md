@@ -13,7 +13,7 @@ If it started in that state, its sensor counts as failed, which also voids its f
 **Left.** A member that has no tally, through new latches or a failed sensor of its own, can't tell. Nor can anyone after eight missed spells. [The limits](../../docs/limits.md#assumptions) say so.
 
 **Tests.** The regressions `a-tie-s-old-permit-behind-a-dead-sensor`, `an-old-permit-beside-a-dead-controller` and `an-old-permit-from-a-switch-that-carried-the-fault`.
-Of 1,500 random runs of this shape, 112 broke Holds and 106 Right verdicts before. Now FZ.
+Of 1,500 random runs of this shape, 112 broke Holds and 106 Right verdicts before. Now none does.
 
 **Cost.** If the only switch that earned a permit has a failed sensor, and all the members restart, the section needs a `close`: 2 runs in 5,000 of `switchgear`. The tally takes four bits from the memo's
 permits, so a restart keeps those of four outages where it kept seven. A status is two bytes longer.

@@ -135,7 +135,7 @@ impl Section {
             self.memo.tally = Tally::agreed(&self.members, self.memo.tally);
         }
         for (_, member) in self.members.others() {
-            if self.has_missed_a_spell(member) {
+            if member.has_slipped || self.has_missed_a_spell(member) {
                 continue;
             }
             let permits = self.members.lag(member).and_then(|lag| member.status.permits.checked_shl(lag));
