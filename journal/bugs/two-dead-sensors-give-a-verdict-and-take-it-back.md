@@ -6,4 +6,6 @@
 
 **Fix.** What the members on one side of a closed switch have seen, both its sensors have missed. With no sensor it follows the members, who may tell of an outage before its own driver tells of the current, so its report waits 250 ms.
 
+Such a switch passes no permit on, and said so only after 4 s, so the rest of its island came back late. It now says so at once (`two-dead-sensors-blame-their-controller` showed this).
+
 **Test.** The regression `two-dead-sensors-and-a-lagging-relay`. **Cost.** That wait, only beside such a switch.

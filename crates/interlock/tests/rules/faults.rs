@@ -479,3 +479,15 @@ fn a_member_that_missed_a_live_spell_gives_no_permit_to_one_that_has_restarted()
     bench.settle();
     assert!(!bench.locks[A2].sections()[B].has_permit());
 }
+
+#[test]
+fn a_member_whose_slow_flag_may_yet_show_has_not_reported() {
+    let mut file = line();
+    file.switches[A1].flag_ms = 200.0;
+    let mut bench = Bench::new(file);
+    bench.fault("a1");
+    bench.settle();
+    assert!(matches!(bench.locks[BA].sections()[B].verdict, Verdict::Awaiting(_)));
+    bench.ask(A1, Request::FlagsShown(A));
+    assert!(bench.has_located(BA, B));
+}
