@@ -10,7 +10,7 @@ has counted a live spell since both fell, the other has failed, and its permits 
 
 **Tests.** The regressions `an-old-permit-at-a-tie`, `an-old-permit-at-a-closed-switch` and `an-old-permit-at-a-frozen-switch`.
 
-**Later.** A switch that only fell with its supply had heard of its permit too, so it now forgets that at a start: `an-old-permit-that-was-only-heard-of`.
+**Later.** A switch that only fell with its supply had heard of its permit too, so without a tally it forgets that at a start: `an-old-permit-that-was-only-heard-of`.
 
 One that has lost both its sensors is found out by [the tally](an-old-permit-behind-a-dead-sensor.md).
 

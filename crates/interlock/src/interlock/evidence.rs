@@ -132,9 +132,13 @@ impl Interlock {
     fn forget_hearsay(&mut self, side: Side, reading: &Reading) {
         let is_on_source = self.sections.iter().any(|section| section.bus.is_some());
         let section = &mut self.sections[side];
+        // They may have forgotten an old outage, so one that it latched keeps its permit if a tally can date that.
+        let is_dated = section.memo.tally.is_some();
         let saw_cause = |it: &Interruption| it.cause != Cause::Supply || it.after_fault || is_on_source;
-        let is_first_hand =
-            reading.interruption.filter(saw_cause).is_some_and(|it| it.counts[side] == section.changes());
+        let is_first_hand = reading
+            .interruption
+            .filter(|it| is_dated || saw_cause(it))
+            .is_some_and(|it| it.counts[side] == section.changes());
         if section.members.own().number == 0 && !section.live && !is_first_hand && !section.memo.located {
             section.memo.permits = 0;
         }
