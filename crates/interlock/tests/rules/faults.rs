@@ -491,3 +491,16 @@ fn a_member_whose_slow_flag_may_yet_show_has_not_reported() {
     bench.ask(A1, Request::FlagsShown(A));
     assert!(bench.has_located(BA, B));
 }
+
+#[test]
+fn a_switch_vouches_for_no_voltage_while_its_slow_flag_may_yet_show() {
+    let mut file = line();
+    file.switches[BA].flag_ms = 200.0;
+    let mut bench = Bench::new(file);
+    let has_vouched = |bench: &Bench| bench.locks[BA].sections()[B].members.own().last_voltage.is_some();
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BA, reach));
+    bench.settle();
+    assert!(!has_vouched(&bench));
+    bench.ask(BA, Request::FlagsShown(B));
+    assert!(has_vouched(&bench));
+}
