@@ -16,7 +16,7 @@ mod operator_name;
 pub mod port;
 mod private_file;
 pub mod provision;
-pub mod random;
+mod random;
 mod runtime;
 pub mod seal;
 pub mod table;

@@ -1,7 +1,6 @@
 //! Gives the grid its ratings, and fills in those that it must have.
 
 use super::Model;
-use super::boosts;
 use super::circuit::Circuit;
 use super::draft::{Draft, round};
 use super::floors;
@@ -86,7 +85,7 @@ pub fn settle(
             _ => rating(limit, takes_transfers, source_kw[index], &source.id, &circuit.place, report),
         };
     }
-    validate(boosts::limit_ties(validate(file)?, model, &links, |switch| ruled[switch].is_some(), report))
+    validate(file)
 }
 
 /// What `--rating` gives each switch by name.

@@ -6,4 +6,3 @@ mod capacity;
 mod faults;
 mod holds;
 mod loans;
-mod restarts;

@@ -14,8 +14,6 @@ pub struct Machine<P: Protocol> {
     pub process: Option<Process<P>>,
     pub disk: Disk,
     pub has_run: bool,
-    /// It starts on this disk as soon as its driver opens the port.
-    pub starts_on: Option<larkspur_scenario::Disk>,
     pub rng: Pcg64Mcg,
 }
 
@@ -47,7 +45,7 @@ pub enum Input {
 impl<P: Protocol> Machine<P> {
     pub fn new(seed: u64, switch: usize) -> Self {
         let rng = stream(seed, Stream::Machine, switch);
-        Machine { process: None, disk: Disk::default(), has_run: false, starts_on: None, rng }
+        Machine { process: None, disk: Disk::default(), has_run: false, rng }
     }
 }
 

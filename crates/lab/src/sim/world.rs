@@ -9,11 +9,8 @@ use crate::agenda::Agenda;
 use crate::prefetch::prefetch;
 use crate::time::millis;
 use crate::{Cue, Delivery, Director, Network, News, Plant};
-use larkspur_mesh::{
-    Action, Asked, Boot, Controller, Event, Incarnation, Order, OrderId, Protocol, Refusal, Time,
-};
-use larkspur_scenario::{self as scenario, Disk, Ev, Scenario};
-use larkspur_switchgear::POLL_EVERY;
+use larkspur_mesh::{Action, Asked, Boot, Controller, Event, Incarnation, Protocol, Refusal, Time};
+use larkspur_scenario::{Disk, Ev, Scenario};
 use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,8 +18,6 @@ use std::time::Duration;
 /// Every action takes this long, so a kill or a pause can fall between any two, or between a reading and its command.
 const ACTION_TIME: Duration = Duration::from_micros(1);
 const POWER_ON_SPREAD_US: u64 = 200_000;
-/// How long a driver waits before it connects again.
-const RECONNECT_MS: f64 = 100.0;
 const LONGEST_START_UP: Duration = Duration::from_secs(120);
 /// What a socket holds for a process that isn't reading it.
 const SOCKET_DATAGRAMS: usize = 256;
@@ -37,8 +32,6 @@ enum Due {
     Turn,
     Alarm,
     Sync,
-    /// With when it was first asked.
-    Order(OrderId, Order, Time),
 }
 
 pub struct World<'a, P: Protocol> {
@@ -60,7 +53,6 @@ pub struct World<'a, P: Protocol> {
 
 impl<'a, P: Protocol> World<'a, P> {
     pub fn new(fleet: &'a Fleet<'a>, scenario: &'a Scenario, observer: &'a mut dyn Observer) -> Self {
-        let plant = Plant::new(fleet.grid, scenario.seed);
         World {
             fleet,
             scenario,
@@ -68,10 +60,7 @@ impl<'a, P: Protocol> World<'a, P> {
             agenda: Agenda::default(),
             turns: VecDeque::new(),
             machines: (0..fleet.slices.len()).map(|switch| Machine::new(scenario.seed, switch)).collect(),
-            plant: match scenario.skew_ms {
-                Some(skew_ms) => plant.with_drivers(millis(skew_ms), scenario.seed),
-                None => plant,
-            },
+            plant: Plant::new(fleet.grid, scenario.seed),
             network: Network::new(scenario.network, scenario.seed),
             stage: Stage::new(fleet.grid, observer),
             news: News::default(),
@@ -85,14 +74,13 @@ impl<'a, P: Protocol> World<'a, P> {
         self.play(started)
     }
 
-    /// This world at the end of its start-up, for another scenario with the same seed, network and skew.
+    /// This world at the end of its start-up, for another scenario with the same seed and network.
     pub fn copy<'b>(&self, scenario: &'b Scenario, observer: &'b mut dyn Observer) -> Option<World<'b, P>>
     where
         'a: 'b,
         P: Clone,
     {
-        let start = |it: &Scenario| (it.seed, it.network, it.skew_ms);
-        if start(scenario) != start(self.scenario) {
+        if (scenario.seed, scenario.network) != (self.scenario.seed, self.scenario.network) {
             return None;
         }
         Some(World {
@@ -194,9 +182,8 @@ impl<'a, P: Protocol> World<'a, P> {
                 Cue::Deliver(Delivery::Link(change)) => self.network.change(change),
                 Cue::Kill { switch } => {
                     let machine = &mut self.machines[switch];
-                    (machine.process, machine.starts_on) = (None, None);
+                    machine.process = None;
                     machine.disk.crash(&mut machine.rng);
-                    self.plant.note_kill(switch);
                 }
                 Cue::Restart { switch, disk, .. } => self.start(switch, disk),
                 Cue::Pause { switch } | Cue::Resume { switch } => {
@@ -210,18 +197,9 @@ impl<'a, P: Protocol> World<'a, P> {
                     self.book_sync(switch);
                 }
                 Cue::Deliver(Delivery::Order { switch, id, order, age }) => {
-                    self.deliver(switch, id, order, self.now.before(age))
+                    self.stir(switch, Some(Input::Order(id, order, self.now.before(age))))
                 }
             }
-        }
-    }
-
-    /// A crew that raises the handle gives its order once the controller shows that.
-    fn deliver(&mut self, switch: usize, id: OrderId, order: Order, asked: Time) {
-        if self.plant.reading(switch).handle_down && !self.plant.circuit().reading(switch).handle_down {
-            self.agenda.push(self.now + POLL_EVERY, (switch, Due::Order(id, order, asked)));
-        } else {
-            self.stir(switch, Some(Input::Order(id, order, asked)));
         }
     }
 
@@ -230,28 +208,12 @@ impl<'a, P: Protocol> World<'a, P> {
             self.stage.record(self.now, ev);
         }
         while let Some(switch) = self.news.readings.pop() {
-            match self.machines[switch].starts_on.take() {
-                Some(disk) => self.start(switch, disk),
-                None => self.stir(switch, None),
-            }
-        }
-        while let Some(switch) = self.news.lost.pop() {
-            if let (Some(director), Some(_)) = (&mut self.stage.director, &self.machines[switch].process) {
-                let stop = scenario::Event::at(
-                    0.0,
-                    scenario::Action::Kill { switch, disk: Disk::Kept, clock_back_ms: 0.0 },
-                );
-                director.inject(self.now, scenario::Event { for_ms: Some(RECONNECT_MS), ..stop });
-            }
+            self.stir(switch, None);
         }
     }
 
     fn start(&mut self, switch: usize, disk: Disk) {
         let machine = &mut self.machines[switch];
-        if !self.plant.open_port(self.now, switch) {
-            machine.starts_on = Some(disk);
-            return;
-        }
         let logged = machine.disk.recover(disk);
         if std::mem::replace(&mut machine.has_run, true) {
             self.stage.record(
@@ -328,10 +290,6 @@ impl<'a, P: Protocol> World<'a, P> {
                     if durable { Input::Synced(token) } else { Input::LogFailed(token) }
                 }));
                 process.stirred = true;
-            }
-            Due::Order(id, order, asked) => {
-                self.deliver(switch, id, order, asked);
-                return Ok(());
             }
             _ => return Ok(()),
         }
