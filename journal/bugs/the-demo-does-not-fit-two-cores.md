@@ -12,4 +12,4 @@
 **Test.** The end of `.ci/checks/web.sh`. It asserted that the machine keeps time, which no change to the product can ensure. It now also plays the demo's storm in virtual time, where every promise binds. The
 real run must still exit 0, unless the lab measured starved controllers and nothing was broken by more than lateness.
 
-**Cost.** The demo takes 5 s longer.
+**Cost.** The demo takes 5 s longer, and its check has that lighter storm. No test now fails if the demo starves on every run.
