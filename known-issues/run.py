@@ -25,31 +25,37 @@ class Result:
     fails_the_check: bool
 
 
-def run(*words: object) -> tuple[int, str]:
+def run(*words: object) -> tuple[int, list[str]]:
     command = ["timeout", str(LIMIT_S), *map(str, words)]
     ran = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL, check=False)
     has_crashed = "Traceback (most recent call last)" in ran.stderr
-    lines = (ran.stdout.strip() or ran.stderr.strip()).splitlines() or [""]
-    return 2 if has_crashed else ran.returncode, lines[-1][:200]
+    return 2 if has_crashed else ran.returncode, (ran.stdout.strip() or ran.stderr.strip()).splitlines() or [""]
 
 
-def simulate(case: Path, binaries: Path) -> tuple[int, str]:
-    """A change to the controller moves the timing that a bug needs, so other network seeds are tried too."""
+def simulate(case: Path, binaries: Path) -> tuple[int, list[str]]:
+    """A change to the controller moves the timing that a bug needs, so other network seeds are tried too.
+
+    One of those counts only if it breaks a promise that `about.txt` names, or any other bug could stand in for this one.
+    """
+    about = (case / "about.txt").read_text(encoding="utf-8")
     for seed in [(), *(("--seed", number) for number in range(1, OTHER_SEEDS + 1))]:
         with tempfile.TemporaryDirectory() as out:
             files = (case / "grid.json", case / "scenario.json")
-            status, last_words = run(binaries / "larkspur", "sim", *files, "--out", out, *seed)
-        if status != 0:
-            break
-    return status, last_words
+            status, lines = run(binaries / "larkspur", "sim", *files, "--out", out, *seed)
+        if status not in (0, 1):
+            return status, lines
+        for line in (line for line in lines if line.startswith("Broken: ")):
+            if not seed or any(promise in about for promise in line.removeprefix("Broken: ")[:-1].split(", ")):
+                return 1, [" ".join(map(str, (line, *seed)))]
+    return 0, ["Its own seed passes, and no other breaks a promise that its about.txt names."]
 
 
 def play(case: Path, binaries: Path) -> Result:
     is_scripted = (case / "run").exists()
-    status, last_words = run(case / "run", binaries) if is_scripted else simulate(case, binaries)
+    status, lines = run(case / "run", binaries) if is_scripted else simulate(case, binaries)
     verdict = {0: "PASSED", 1: "failed as expected"}.get(status, "NOT RUN")
     # A script runs in real time, so it may miss its moment. Some also need root, `strace` or a loop device.
-    return Result(verdict, last_words, fails_the_check=status != 1 and not is_scripted)
+    return Result(verdict, lines[-1][:200], fails_the_check=status != 1 and not is_scripted)
 
 
 def main() -> int:

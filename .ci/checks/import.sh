@@ -15,7 +15,7 @@ export OMP_NUM_THREADS=1
 "$venv/bin/python" -B "$scripts/oracles/compare.py" "$target/release" "$target/seeded-models" 0 500
 "$venv/bin/python" -B "$scripts/oracles/restorations.py" "$target/release" "$target/merged-models" 0 150
 if [ -z "${LARKSPUR_GRIDS:-}" ]; then
-  echo "LARKSPUR_GRIDS is not set, so the public models are left out."
+  echo "NOT RUN: the public models, since LARKSPUR_GRIDS is not set."
   exit 0
 fi
 "$venv/bin/python" -B "$scripts/public/check.py" "$target/release" "$LARKSPUR_GRIDS" "$target/public-grids"

@@ -13,7 +13,7 @@ status=0
 if [ -n "${LARKSPUR_GRIDS:-}" ]; then
   long --test-threads 1 storms:: hard_cases:: || status=1
 else
-  echo "LARKSPUR_GRIDS is not set, so the imported grids are left out."
+  echo "NOT RUN: the storms on imported grids, since LARKSPUR_GRIDS is not set."
   long --test-threads 1 storms:: hard_cases:: --skip imported || status=1
 fi
 wait "$growth"

@@ -10,7 +10,9 @@ has counted a live spell since both fell, the other has failed, and its permits 
 
 **Tests.** The regressions `an-old-permit-at-a-tie`, `an-old-permit-at-a-closed-switch` and `an-old-permit-at-a-frozen-switch`.
 
-**Left.** A switch that has lost both its sensors that way still believes itself, and acts on that if the controller above it is dead: `known-issues/core/an-old-permit-beside-a-dead-controller`.
-It reads just what it would if the first outage had never ended. Its neighbour could tell if it latched how their counts line up. That was not tried.
+**Later.** A switch that only fell with its supply had heard of its permit too, so without a tally it forgets that at a start: `an-old-permit-that-was-only-heard-of`.
 
-**Cost.** A switch that was joined in the dark after its other side had come and gone, and then restarts, reports a sound sensor as failed until it reads live.
+One that has lost both its sensors is found out by [the tally](an-old-permit-behind-a-dead-sensor.md).
+
+**Cost.** A switch that was joined in the dark after its other side had come and gone, and then restarted, reported a sound sensor as failed and lost its permit (`all` seed 150034322). The second rule now applies at a start
+only to a count that no earlier incarnation has stored: the regression `a-restart-after-a-close-in-the-dark`.

@@ -49,10 +49,29 @@ The model no longer ends a run at a spell of voltage that is shorter than a poll
 
 | excuse | needed | why it is left |
 | --- | --- | --- |
-| `news_kept_away` | 6 | The controller could say `unreachable`. Not tried |
-| Restore's margins apply to orders | 5 | All were `normalize` in `worn`, the only profile with capacitors. Storms on real processes use this checker too, and were not run without it |
-| `normalize` is refused while it carries another feeder's load | 4 | Dropping that load would break True answers. The checker doesn't ask whether it could have been moved |
+| Restore's margins apply to a `close`, and that on voltage to a `normalize` | 1 test | No `close` in 6,000 runs needed them, but the controllers book bounds, and storms on real processes use this checker too. `a_tie_stays_closed_if_the_normal_supply_is_denied_for_voltage` needs the second: the normal layout is refused |
 | A dead voltage sensor excuses Locate though it is unreported | | Not tried |
+
+## A second reading
+
+The three other excuses that stood here were taken out for 2,000 runs each of `all`, `worn` and `switchgear`.
+
+| excuse | now | what showed |
+| --- | --- | --- |
+| `news_kept_away` | Only where word is slow: a repair that has not arrived looks like none. A silence can be told, so it excuses nothing | Nothing |
+| The margin on ratings for `normalize` | Gone, at planned loads | `the-normal-layout-is-a-kw-short` |
+| `normalize` over another feeder's load | Only if something keeps that load from its own source | `normalize-gives-up-on-load-that-could-go-home` |
+| `unreachable` for a section beside a sluggish move | Gone. That is `switch_failed` | Nothing |
+| A lockout by a reclosing block, with no cause asked | It needs a tag | Nothing |
+
+Four changes that had made the checker kinder stand. A reclose onto a dead bus lights nothing, so it ends no outage. A sluggish move does hold its island. An opening at
+exactly its due time is not yet overdue. No phase passes through a section that lacks it.
+
+Eight readings were stricter than the promises. A blind flag is wrong though the current that it missed ended just before the outage. A current that was taken over clears no section
+below a blind switch. With automation off a switch opens only after a trip. An approval covers the relief that stood at it. A reason was called false when only 12 paths had been tried.
+A trip may undo a `normalize` that a later order overtook, or that later `close`. A section whose switch was already opening is not darkened by the order that comes meanwhile.
+
+A section that is located just after a repair on live line still breaks Refuse, since the controller had the report. A shortfall that is overstated by more than the margins is still false.
 
 ## Not changed (J32, J38)
 

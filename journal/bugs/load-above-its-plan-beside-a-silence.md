@@ -13,8 +13,7 @@ Beyond a dead trunk controller two worlds look the same: the trunk's load is as 
 **Cost.** With 2% of controllers dead, 8 storms from seed 31000: 91.62% on time before and 91.38% after, and 92.78% and 92.51% with a reach of 2.
 One of those storms then stayed `busy`, since no tie offers room round a silent controller. A far tie's word of that silence is now used.
 
-**Still open:** `safety/an-escrow-outlasts-word-of-its-trunk`. An idle link is probed every 5 to 6 s, so a silence is given up only after up to 9 s,
-and load counts once it has stood for 5. Closing that gap takes a probe of every trunk each second, or a trip to the source before each close, which is no escrow at all.
+A gap of up to 9 s was left, which [an-escrow-outlasts-word-of-its-trunk](an-escrow-outlasts-word-of-its-trunk.md) closes.
 
 **No defect.** Load below its plan, and a silent holder's allowance, do make the excess look smaller. But they are in the ledger too, so an ask is still
 judged beside the whole measured flow. If that flow rises after the grant, nothing could have shown it: a rise during the close's travel reads the same until it is too late. Relieve then applies.

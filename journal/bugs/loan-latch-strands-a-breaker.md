@@ -8,4 +8,7 @@
 
 **Test.** `a_loan_is_struck_off_though_the_section_has_gained_a_member_since`, for each place that 0.4.0 may have stored.
 
+The tester's script stopped working once drivers followed a changed grid: that restarts the controller once, and the script had left S6 unsupervised after starting it. With S6 supervised from
+its step on, 0.4.0 is wrong 2 of 2 times, and the fix right 2 of 2.
+
 **Cost.** The memo's format. A loan that stands through the upgrade needs every member of its section to answer once.

@@ -18,4 +18,4 @@ neighbour says that it keeps nothing from an earlier life (`node/runtime/keeper`
 **Cost.** One byte on each signal, and about 10 once the receiver has ever made a deposit. A controller that has a note writes it a few more times at each start.
 
 **What stays.** The claim is in the note, for up to 16 neighbours. If the restored computer also can't write its disk, or loses it before those
-neighbours are back, the watermark alone decides, as before.
+neighbours are back, the watermark alone decided. [A provisional watermark](old-image-without-its-note-drops-a-tag.md) ends that.

@@ -6,7 +6,12 @@
 
 **Cause.** A switch that a person opens keeps its allowance for a second, and nothing could call it back.
 
-**Tried last, and taken out.** An open switch that has been offered too little for its dark section for 0.7 s, while the view shows room for it, says so
+**A shorter keep, also taken out.** The allowance was kept only for as long as the trip that it saves: 75 ms a section, up to a second. The three cases went from failing on 62 of 63 network seeds to none,
+and 10 `switching` storms were no worse. But a spur 14 sections out still failed, and a spur near its source lost the second that 0.4.0 promised it: a tester's `close` after 0.7 s was refused
+(`reclosed-spur-has-lost-its-room`).
+Not tried: the full second once, and the shorter keep only for a switch that is opened again soon after.
+
+**Tried before that, and taken out.** An open switch that has been offered too little for its dark section for 0.7 s, while the view shows room for it, says so
 towards the source. Every branch on the way tells its switches to keep nothing. A section that is really short recalls nothing.
 
 The case went from failing on 20 of 20 network seeds to none. But CI's storm round the hard cases then missed Restore on a deep feeder with constant switching. Cut down to its three feeders,

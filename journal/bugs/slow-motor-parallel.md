@@ -15,7 +15,7 @@ is shown as `overdue` (port 3), and only once the heartbeat has changed since th
 - Exception 4 means "tried and failed". That travel ends when it is overdue with the contacts at rest, or one refusal would strand an island.
 - A map needs no handle, so `larkspur modbus end-move` ends a travel by a person's word, and holds the switch.
 
-**A promise changed.** A close whose write was never answered may or may not have arrived, and would now strand its island for good. An end-to-end test
+**A promise changed, and was [put back](a-move-is-sent-twice.md).** A close whose write was never answered may or may not have arrived, and would now strand its island for good. An end-to-end test
 rightly demands that it heals. The restarted controller has no key, and can't command it again. So the driver sends it once more when it is overdue, if the
 link was back within 2 s, no point or counter has changed, and no hold or tag has come. To everybody else that is a slow motor, and a relay that did have
 it ignores the second. "None is sent twice" is now "none is carried out twice". The end of a travel is shown only once it is saved, or a crash could bring
@@ -31,7 +31,7 @@ My first guess was the record's dark bits, and changed nothing. The planner now 
 **Cost.** A tie that takes a close and never moves keeps its island from every other tie until a person comes. Port 3; store format 2. The checker excuses
 deadlines in the whole domain of a sluggish move, which is wider than its island and its room.
 
-## Why a close may be sent twice, and why `end-move` is needed
+## Why a close was sent twice, and why `end-move` is needed
 
 After an unanswered close, two worlds show the same points: the relay never had it; or it had, and its motor is slow. Freeing the island joins two sources in the second. Waiting leaves it dark
 for good in the first. Sending it again is right in both, and still moves the switch once. So "none goes twice" can't be kept together with One source and Restore, and it is the one whose

@@ -13,4 +13,4 @@
 **Cost.** Up to 256 more entries in memory.
 
 **What stays.** Both kinds share the 1,024 slots of `orders.log`. With more than 384 notes among the last 256 orders, a restart may forget the oldest
-of those. The operator's manual says so. A log of their own for the notes would end that.
+of those. [A log of their own](tags-elsewhere-evict-an-order-from-the-log.md) has ended that.

@@ -47,6 +47,9 @@ impl<'a> Checker<'a> {
             Ev::Latch { switch, latch: Latch::RecloseBlock, set } => {
                 return world.history.set(State::RecloseBlock(switch), set, record.t);
             }
+            Ev::Latch { switch, latch: Latch::OpenedElsewhere, set: true } if world.has_drivers => {
+                self.plant.driver_holds(switch)
+            }
             Ev::Latch { .. } | Ev::HotLine { .. } => return,
             Ev::Unsure { by, switch } => {
                 views.unsure(world, by, switch);

@@ -3,7 +3,7 @@
 use crate::liveness::Peer;
 use crate::record::State;
 use crate::situation::{Condition, Situation};
-use crate::waits::PERMIT_PATIENCE;
+use crate::waits::{DEAD_TIME_TOLD_AFTER, PERMIT_PATIENCE};
 use crate::why::{Id, Why};
 use larkspur_grid::{EdgeIx, Key, Position, Side};
 use larkspur_interlock::{Blocks, Member, Report, Section, Shortfall, Stance, fed_last, fell_together};
@@ -19,6 +19,10 @@ pub fn trace_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<
         Cause::Supply => {
             let told = fell_together(at.reading).then(|| told_origin(at, side.other())).flatten();
             told.or(earlier.filter(|&why| matches!(why, Why::Held(switch) if may_be_held(at, switch))))
+                .or_else(|| failed_sensor_above(at, side))
+        }
+        Cause::Protection if at.reading.reclosing && at.dark_for(side, DEAD_TIME_TOLD_AFTER) => {
+            Some(Why::Reclosing(at.name()))
         }
         Cause::Protection => Some(Why::Working),
         Cause::Command | Cause::Handle | Cause::Other => at.reading.hold.map(|_| Why::Held(at.name())),
@@ -35,6 +39,22 @@ fn undated_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<Wh
         && at.dark_for(side, PERMIT_PATIENCE)
         && told_origin(at, side).is_none_or(|told| matches!(told, Why::VoltageSensor(_)));
     is_to_blame.then_some(Why::VoltageSensor(at.name()))
+}
+
+/// What the section above is refused for, where no member there can say that it fed it.
+fn failed_sensor_above(at: &Situation, side: Side) -> Option<Why> {
+    let supply = at.section(side.other());
+    let lacks_permit =
+        fell_together(at.reading) && !supply.has_permit() && at.dark_for(side, PERMIT_PATIENCE);
+    failed_sensor(supply).filter(|_| lacks_permit)
+}
+
+fn failed_sensor(section: &Section) -> Option<Why> {
+    section
+        .members
+        .iter()
+        .find(|member| member.status.sensor_failed)
+        .map(|member| Why::VoltageSensor(member.name))
 }
 
 fn may_be_held(at: &Situation, switch: Key) -> bool {
@@ -95,8 +115,8 @@ pub fn bar(at: &Situation, side: Side, origin: Option<Why>) -> Option<Why> {
 }
 
 fn why_no_evidence(at: &Situation, section: &Section) -> Why {
-    if let Some(failed) = section.members.iter().find(|member| member.status.sensor_failed) {
-        return Why::VoltageSensor(failed.name);
+    if let Some(failed) = failed_sensor(section) {
+        return failed;
     }
     // A member reads voltage where this switch reads none, which is about to show a failed sensor.
     let is_contradicted = |side: Side| {
@@ -128,11 +148,30 @@ impl Situation<'_> {
         silent.or(Some(Why::NearFault(self.section(side).name)))
     }
 
+    /// A member is given up on when it can't be worked with. If it answers all the same, its silence is not the cause.
+    pub fn behind_silence(&self, why: Why) -> Why {
+        let Why::Silent(named) = why else { return why };
+        let layout = self.layout();
+        let edges = &self.slice().domain.edges;
+        let Some(edge) = edges.iter().position(|edge| edge.key == named) else { return why };
+        if let Some(silent) = layout.silent_beside(edge) {
+            return Why::Silent(edges[silent].key);
+        }
+        let answers_without_sensor = |side: Side| {
+            let mut members = self.section(side).members.iter().zip(&self.peers[side].all);
+            members.any(|(member, peer)| {
+                let is_out_of_line = peer.gone || member.neighbour.is_none();
+                member.name == named && member.status.sensor_failed && is_out_of_line && !peer.is_silent()
+            })
+        };
+        if Side::BOTH.into_iter().any(answers_without_sensor) { Why::VoltageSensor(named) } else { why }
+    }
+
     pub fn refusal(&self, why: Why) -> Refusal {
         // A ledger knows only that it holds a worst case. The view may show whose silence that is for.
         let why = match why {
             Why::Short(_, Shortfall::Unknown) => self.layout().silence_on_feeder().unwrap_or(why),
-            why => why,
+            why => self.behind_silence(why),
         };
         why.refusal(self.slice(), self.id_in(why))
     }

@@ -3,20 +3,15 @@
 
 use crate::record::{Detail, Detour};
 use crate::situation::{Situation, Wishes};
-use crate::waits::{WITNESS_WATCH, WITNESS_WITHIN};
 use larkspur_grid::walk::across;
-use larkspur_grid::{EdgeIx, Position, Side, Slice};
-use larkspur_interlock::{Interlock, Lending, Request, Witness};
-use larkspur_mesh::{Time, View};
+use larkspur_grid::{EdgeIx, Side, Slice};
+use larkspur_interlock::{Interlock, Lending, Request};
+use larkspur_mesh::View;
 
 #[derive(Clone, Debug, Hash)]
 pub struct Detours {
     /// The switches one section further on than the neighbours.
     beyond: Vec<Beyond>,
-    /// For each side, when it was last seen live.
-    live_at: [Option<Time>; 2],
-    /// For each side, a witness that came in time.
-    witnesses: [Option<Witness>; 2],
     /// Its answer to a petition that is still in the view.
     lending: Option<Lending>,
     /// It needs to know whether a neighbour is silent.
@@ -48,7 +43,7 @@ impl Detours {
                 beyond.extend(edges.map(|&edge| Beyond { side, member, edge }));
             }
         }
-        Detours { beyond, live_at: [None; 2], witnesses: [None; 2], lending: None, is_petitioned: false }
+        Detours { beyond, lending: None, is_petitioned: false }
     }
 
     /// Whether a record that could be meant for this controller has anything in it.
@@ -60,10 +55,6 @@ impl Detours {
 
     pub fn step(&mut self, at: &Situation, wishes: &mut Wishes) {
         for side in Side::BOTH.into_iter().filter(|&side| at.is_live(side)) {
-            (self.live_at[side], self.witnesses[side]) = (Some(at.clock.now), None);
-            if at.peers[side].all.iter().any(|peer| peer.is_silent()) {
-                at.clock.waited(at.clock.now, WITNESS_WATCH);
-            }
             let is_escrow =
                 at.lock.feeds().is_some() && at.lock.booking().is_some_and(|own| own.ask.is_some());
             let members = &at.section(side).members;
@@ -84,42 +75,15 @@ impl Detours {
                 wishes.requests.extend(is_needed.then_some(Request::Lend(side, borrowing)));
             }
             wishes.requests.extend(detour.lending.map(|lending| Request::HearLoan(side, lending)));
-            let is_in_time = self.live_at[side].is_some_and(|live| at.clock.now - live < WITNESS_WITHIN);
-            let witness = detour.witness.filter(|witness| witness.round == silent && is_in_time);
-            self.witnesses[side] = witness.filter(|_| !at.is_live(side)).or(self.witnesses[side]);
-        }
-        for side in Side::BOTH {
-            let witness = self.witnesses[side].filter(|witness| is_given_up(at, side, witness));
-            wishes.requests.extend(witness.map(|witness| Request::Witnessed(side, witness)));
         }
     }
 
     /// What goes in this controller's record.
     pub fn post(&self, at: &Situation) -> Option<Detour> {
-        let witness = |side: Side| {
-            let silent = at.others(side).filter(|(.., peer)| peer.is_silent());
-            let mut closed =
-                silent.filter(|(_, member, _)| member.status.changes_beyond.is_some() && !member.holds_key());
-            closed
-                .find_map(|(ix, ..)| at.lock.witness(side, ix))
-                .filter(|_| !at.dark_for(side, WITNESS_WITHIN))
-        };
         let detour = Detour {
             borrowing: Side::BOTH.into_iter().find_map(|side| at.lock.borrowing(side)),
             lending: self.lending,
-            witness: Side::BOTH.into_iter().find_map(witness),
         };
         (detour != Detour::default()).then_some(detour)
     }
-}
-
-/// A permit can't be taken back, and a switch whose datagrams are only being lost may have been opened before the trip.
-/// So a witness is believed no sooner than it is needed, and not if word of an opening has come by another route.
-fn is_given_up(at: &Situation, side: Side, witness: &Witness) -> bool {
-    at.others(side).any(|(_, member, peer)| {
-        let edge = member.neighbour.and_then(|ix| at.slice().neighbours[ix].edge);
-        let has_opened =
-            || edge.and_then(|edge| at.view.get(edge)).is_some_and(|it| it.position == Position::Open);
-        member.name == witness.round && peer.gone && peer.is_silent() && !has_opened()
-    })
 }

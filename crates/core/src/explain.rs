@@ -140,6 +140,7 @@ impl Explainer {
             Some(bar) => bar == Why::Working && is_repaired,
         };
         let (why, ties) = found.filter(outranks_bar).unwrap_or((bar.unwrap_or(Why::Working), 0));
+        let why = at.behind_silence(why);
         let is_same = |last: &Answer| (last.why, last.ties) == (why, ties);
         let answer = self.answer.filter(is_same).or(self.lapsed.filter(is_same));
         let answer = answer.unwrap_or(Answer { why, id: None, ties, since: at.clock.now });

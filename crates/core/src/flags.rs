@@ -3,7 +3,8 @@
 use crate::clock::Clock;
 use crate::situation::{Situation, Wishes};
 use crate::waits::{CONTRADICTED_FOR, LONGEST_SHOT, RECLOSE_MARGIN, SUPPLY_STANDS_IN, ms};
-use larkspur_grid::Side;
+use larkspur_grid::walk::{Visit, across, is_section, walk};
+use larkspur_grid::{CellKind, Side};
 use larkspur_interlock::{Interlock, Member, Request, Stance, fed_last};
 use larkspur_mesh::{Cause, Flag, Reading, Time};
 
@@ -76,8 +77,10 @@ impl Flags {
         };
         // With no key yet, it can't tell who draws.
         let may_draw_unheard = |member: &Member| at.lock.is_unsure() && !section.members.is_current(member);
-        self.awaits_reclosers &=
-            at.others(side).any(|(ix, member, _)| is_unheard(ix) || may_draw_unheard(member));
+        self.awaits_reclosers = self.awaits_reclosers
+            && at.others(side).any(|(ix, member, _)| {
+                (is_unheard(ix) || may_draw_unheard(member)) && may_lead_to_recloser(at, side, member)
+            });
         self.awaits_members &= at
             .others(side)
             .any(|(ix, _, peer)| is_unheard(ix) && (self.opened_on_blip || !(is_overdue || peer.gone)));
@@ -88,7 +91,9 @@ impl Flags {
         if !sensed.voltage_failed {
             self.unproved_since = None;
             let has_opened = fed_last(at.reading, other).is_some_and(|it| it.cause != Cause::Supply);
-            return sensed.live && has_opened && at.dark_for(other, SUPPLY_STANDS_IN);
+            let has_stood = |side: Side| at.clock.waited(at.peers[side].changed_at, SUPPLY_STANDS_IN);
+            let is_tried = || at.section(side).is_untried() && Side::BOTH.into_iter().all(has_stood);
+            return sensed.live && ((has_opened && at.dark_for(other, SUPPLY_STANDS_IN)) || is_tried());
         }
         let is_seen_live = |side: Side| {
             at.others(side).any(|(_, member, peer)| {
@@ -101,4 +106,26 @@ impl Flags {
             sensed.live && !sensed.record.is_empty() && !sensed.record.flowing && is_vouched_for;
         at.clock.lasted(is_unproved, &mut self.unproved_since, CONTRADICTED_FOR)
     }
+}
+
+/// Whether this member, or a switch that it could feed in any layout, may close again by itself.
+fn may_lead_to_recloser(at: &Situation, side: Side, member: &Member) -> bool {
+    let (slice, here) = (at.slice(), usize::from(at.section(side).index));
+    let Some(edge) = member.neighbour.and_then(|ix| slice.neighbours[ix].edge) else { return true };
+    let (domain, edge) = (&slice.domain, usize::from(edge));
+    let kind = |cell: usize| &domain.cells[cell].kind;
+    let may_reclose = |edge: usize, from: usize| match kind(across(&domain.edges[edge], from)) {
+        CellKind::Source { .. } => false,
+        CellKind::Outside => true,
+        CellKind::Section { .. } => !domain.edges[edge].reclose_ms.is_empty(),
+    };
+    let first = Visit { cell: across(&domain.edges[edge], here), edge, from: None };
+    let mut seen = vec![false; domain.cells.len()];
+    seen[here] = true;
+    let has_recloser = |Visit { cell, .. }| {
+        domain.cells[cell].members.iter().any(|&onward| may_reclose(onward.into(), cell))
+    };
+    may_reclose(edge, here)
+        || (is_section(&domain.cells[first.cell])
+            && walk(domain, first, &mut seen, |_, _| true).into_iter().any(has_recloser))
 }

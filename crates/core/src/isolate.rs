@@ -4,7 +4,7 @@ use crate::clock::Clock;
 use crate::flags::Flags;
 use crate::reclosing::{Shots, awaits_supply};
 use crate::situation::{Condition, Situation, Wishes};
-use crate::waits::{ANNOUNCE_BY, UNSURE_PATIENCE, ms};
+use crate::waits::{ANNOUNCE_BY, DRIVER_TELLS_IN, UNSURE_PATIENCE, ms};
 use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_interlock::{Interlock, Report, Request, Stance};
@@ -23,13 +23,14 @@ impl RideThrough {
         for side in Side::BOTH {
             self.flags[side].follow(side, reading, lock, clock);
         }
-        lock.doubt_flags(self.flags.map(|flags| flags.are_in_doubt()));
+        lock.doubt_flags(self.flags.map(|flags| flags.are_in_doubt() || may_outrun_driver(reading)));
     }
 
     /// Tells the interlock what time has shown.
     pub fn count(&mut self, at: &Situation, wishes: &mut Wishes) {
         let (domain, flag_ms) = (&at.slice().domain, at.slice().edge().flag_ms.ceil() as u64);
         let ride_through = ms(domain.ride_through_ms.ceil() as u64);
+        let flags_show_in = ms(flag_ms) + if may_outrun_driver(at.reading) { DRIVER_TELLS_IN } else { ms(0) };
         let fed = at.lock.feeds().unwrap_or(Side::B);
         for side in [fed.other(), fed] {
             let section = at.section(side);
@@ -40,12 +41,12 @@ impl RideThrough {
             if at.lock.awaits_ride_through(side, at.reading) && at.dark_for(side, ride_through) {
                 wishes.request(Request::RiddenThrough(side));
             }
-            let wait = match section.bus {
-                Some(_) => ride_through,
-                None => self.shots[side].dead_time(at, side),
+            let is_over = || match section.bus {
+                Some(_) => at.dark_for(side, ride_through),
+                None => self.shots[side].has_outlasted_dead_time(at, side),
             };
             let is_trying = at.reading.reclosing || awaits_supply(at, side);
-            if !section.outage_stands() && !is_trying && at.dark_for(side, wait) {
+            if !section.outage_stands() && !is_trying && is_over() {
                 wishes.request(Request::OutageStands(side));
             }
             // A closed recloser knows that the sequence is not its own.
@@ -61,12 +62,17 @@ impl RideThrough {
             self.flags[side].settle(at, side, wishes);
             if !section.have_flags_shown()
                 && !self.flags[side].are_in_doubt()
-                && at.dark_for(side, ms(flag_ms))
+                && at.dark_for(side, flags_show_in)
             {
                 wishes.request(Request::FlagsShown(side));
             }
         }
     }
+}
+
+/// With no voltage sensor, it may hear of an outage from the members before its own driver has told of the current.
+fn may_outrun_driver(reading: &Reading) -> bool {
+    reading.sides.iter().all(|side| side.voltage_failed)
 }
 
 /// Why this closed switch should open, if it should.

@@ -2,15 +2,16 @@
 //! be flowing. If it is overloaded all the same, or by planned load, what was picked up from another feeder and flows
 //! through it is given up.
 
+use crate::patience::slowest_move;
 use crate::situation::{Situation, Wishes};
 use crate::unplanned::Unplanned;
 use crate::waits::{
-    ALLOWANCE_LAPSES_IN, ALLOWANCE_WATCH, GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN, LOAD_IS_PLACED_IN,
-    LOAD_STANDS_IN, PICKED_UP_FOR, ms,
+    ALLOWANCE_KEPT_FOR, ALLOWANCE_LAPSES_IN, ALLOWANCE_WATCH, GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR,
+    GRANTS_RECALLED_IN, LOAD_FALLS_IN, LOAD_IS_PLACED_IN, LOAD_STANDS_IN, PICKED_UP_FOR, ms,
 };
 use larkspur_grid::{Key, Side};
-use larkspur_interlock::{Blocks, Draw, Line, Request, Stance};
-use larkspur_mesh::{Automation, Motive, Time};
+use larkspur_interlock::{Blocks, Booking, Draw, Line, Request, Stance, fed_last};
+use larkspur_mesh::{Automation, Cause, Motive, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -32,7 +33,9 @@ pub struct LoadNotice {
     is_stalled: bool,
     /// To the section that it feeds: a switch at or above it measures load beyond the plan, or may and can't say so.
     above_plan: bool,
-    /// What has been booked there no longer fits some limit above.
+    /// That word may be kept away by a controller above, even one that may yet be back or be got round.
+    unheard: bool,
+    /// What has been booked there no longer fits some limit above, or may not.
     overbooked: bool,
     /// The same, for what is flowing, by this much.
     excess_watts: u32,
@@ -62,11 +65,16 @@ pub struct Overload {
     pub unplanned_watts: [u32; 2],
     /// The same, where that has not yet stood after a restart.
     pub unexplained_watts: [u32; 2],
+    /// Load that nobody can tell of may have taken the room. It grants nothing, and recalls what it has granted.
+    pub is_escrow_in_doubt: [bool; 2],
     own: Unplanned,
     /// That, or what the switches beyond measure if it is more. They are nearer, so less is hidden from them.
     beyond_watts: u32,
     /// Since it started, it has had a ledger to compare its flow with, and any excess has had time to stand.
     has_measured: bool,
+    /// Until then: the most that it has carried beyond its ledger, and since when that has not shown.
+    first_excess_watts: u32,
+    first_excess_gone_since: Option<Time>,
     /// Since when it has been overloaded, and its source.
     excess_since: Option<Time>,
     source_excess_since: Option<Time>,
@@ -77,8 +85,12 @@ pub struct Overload {
     /// The cut that it has chosen, and when.
     cut: Option<(Key, Time)>,
     given_up: Option<GivenUp>,
-    /// Its last step, if it then stood open with a booking.
+    /// Since when it has been the cut to make, on a feeder that only advises.
+    pub advised_since: Option<Time>,
+    /// Its last step, if it then had an escrow, or stood open with a booking.
     watched_at: Option<Time>,
+    /// When it woke with an escrow, if that was just now. It may have granted from that as it woke.
+    thawed_at: Option<Time>,
 }
 
 /// Load that this switch has opened to give up.
@@ -131,12 +143,24 @@ fn may_miss_word(at: &Situation, supply: Side) -> bool {
     at.stranded_by(supply).is_some() && (!at.is_bridged(supply) || at.layout().is_above_plan())
 }
 
+/// The holder above is missing, and has yet to be given up.
+fn awaits_word(at: &Situation, supply: Side) -> bool {
+    at.peers[supply].is_stalled(at.section(supply)) && at.stranded_by(supply).is_none()
+}
+
+/// It has kept this from before it tripped or a person opened it, so it was never judged beside the load that flows now.
+fn is_kept(at: &Situation, own: &Booking) -> bool {
+    let has_tripped = fed_last(at.reading, own.fed).is_some_and(|last| last.cause == Cause::Protection);
+    let was_opened = at.reading.hold.is_some() && !at.dark_for(own.fed, ALLOWANCE_KEPT_FOR);
+    at.stance() == Stance::Open && own.allowed().is_some() && (has_tripped || was_opened)
+}
+
 fn stated_watts(draw: Draw) -> u32 {
     if let Draw::UpTo(need) = draw { need.watts } else { 0 }
 }
 
 impl Overload {
-    pub fn step(&mut self, at: &Situation, wishes: &mut Wishes) {
+    pub fn step(&mut self, at: &Situation, keeps_escrow: bool, wishes: &mut Wishes) {
         let heard = |side: Side| at.notices(side).map(|notice| notice.load);
         let carrying = at.lock.feeds().filter(|&fed| at.is_live(fed) && at.stance() != Stance::Open);
         let (draw_watts, idle_beyond) = carrying.map_or((0, 0), |fed| {
@@ -152,9 +176,9 @@ impl Overload {
         self.beyond_watts =
             carrying.map_or(0, |fed| self.own.watts.max(told(at, fed, |notice| notice.unplanned_watts)));
         // An excess may have stood since long before the restart, and the step that brings the key may bring an ask too.
-        self.has_measured |= !at.lock.is_unsure() && (carrying.is_none() || watts <= self.own.watts);
-        let unexplained_watts = if self.has_measured { 0 } else { watts - self.own.watts.min(watts) };
-        (self.notices, self.unplanned_watts) = Default::default();
+        let unexplained_watts =
+            if self.has_measured { 0 } else { self.measure_first(at, carrying.is_some(), watts) };
+        (self.notices, self.unplanned_watts, self.is_escrow_in_doubt) = Default::default();
         self.given_up.take_if(|&mut GivenUp { fed: side, at: since, .. }| {
             let is_back =
                 at.is_live(side) && at.clock.waited(since.max(at.peers[side].changed_at), PICKED_UP_FOR);
@@ -165,7 +189,9 @@ impl Overload {
         let above = Side::BOTH.map(|side| match at.section(side).bus {
             _ if !at.is_live(side) || carrying == Some(side) => LoadNotice::default(),
             Some(bus) => self.share_source(at, side, bus.capacity_watts, flow_watts),
-            None => heard(side).find(|notice| notice.overbooked || notice.above_plan).unwrap_or_default(),
+            None => heard(side)
+                .find(|notice| notice.overbooked || notice.above_plan || notice.unheard)
+                .unwrap_or_default(),
         });
         self.unexplained_watts = [unexplained_watts; 2];
         for side in Side::BOTH.into_iter().filter(|&side| at.section(side).bus.is_some()) {
@@ -176,9 +202,17 @@ impl Overload {
                 sum(breakers(at, side).map(|notice| notice.unexplained_watts).chain([own]));
         }
         // Whoever still wants the room asks again, and is judged by what is measured.
-        let was_frozen = self.was_frozen(at);
+        let was_frozen = self.was_frozen(at, keeps_escrow);
+        self.thawed_at.take_if(|thawed| at.clock.waited(*thawed, GRANTS_RECALLED_IN));
+        if was_frozen && at.stance() != Stance::Open {
+            self.thawed_at = Some(at.clock.now);
+            at.clock.waited(at.clock.now, GRANTS_RECALLED_IN);
+        }
+        let is_unheard =
+            |supply: Side| above[supply].unheard || awaits_word(at, supply) || may_miss_word(at, supply);
         if at.lock.booking().is_some_and(|own| {
             was_frozen
+                || (is_kept(at, own) && is_unheard(own.fed.other()))
                 || (own.allowed().is_some_and(|has| has.watts > 0) && above[own.fed.other()].overbooked)
         }) {
             wishes.request(Request::Unbook);
@@ -199,7 +233,7 @@ impl Overload {
             }
         }
         let Some(fed) = carrying else {
-            (self.excess_since, self.asked_since, self.cut) = (None, None, None);
+            (self.excess_since, self.asked_since, self.cut, self.advised_since) = (None, None, None, None);
             return;
         };
         let (supply, rating_watts) = (fed.other(), at.lock.site().lines[fed].rating_watts);
@@ -228,9 +262,16 @@ impl Overload {
         let is_choosing = excess_watts > 0 && give_up.is_none() && at.layout().carries_picked_up_load(fed);
         let is_overbooked =
             self.beyond_watts > 0 && draw_watts.saturating_add(self.unplanned_watts[fed]) > rating_watts;
+        let unheard = is_unheard(supply);
+        self.is_escrow_in_doubt[fed] =
+            self.thawed_at.is_some() || (unheard && keeps_escrow && at.escrow(fed).is_some());
         self.notices[fed] = LoadNotice {
             above_plan: self.beyond_watts > 0 || above[supply].above_plan || may_miss_word(at, supply),
-            overbooked: is_overbooked || above[supply].overbooked || excess_watts > 0,
+            unheard,
+            overbooked: is_overbooked
+                || above[supply].overbooked
+                || excess_watts > 0
+                || self.is_escrow_in_doubt[fed],
             excess_watts: if is_choosing { 0 } else { excess_watts.max(above[supply].excess_watts) },
             give_up,
             ..LoadNotice::default()
@@ -238,6 +279,8 @@ impl Overload {
         for side in Side::BOTH.into_iter().filter(|&side| at.section(side).bus.is_none()) {
             self.notices[side].unplanned_watts = self.beyond_watts;
         }
+        let is_advised = give_up == Some(at.name()) && at.reading.automation == Automation::AdviseOnly;
+        self.advised_since = is_advised.then(|| self.advised_since.unwrap_or(at.clock.now));
         // Automation off stops only closes.
         let is_told_to_open = give_up == Some(at.name())
             && (at.authority().is_some() || at.reading.automation == Automation::Off);
@@ -250,6 +293,17 @@ impl Overload {
         if is_told_to_open {
             wishes.open(at, Motive::Overload);
         }
+    }
+
+    /// Returns the excess that has yet to stand or to go. A grant hides it until that load flows, or is told as idle.
+    fn measure_first(&mut self, at: &Situation, is_carrying: bool, watts: u32) -> u32 {
+        if !at.lock.is_unsure() {
+            self.first_excess_watts = if is_carrying { self.first_excess_watts.max(watts) } else { 0 };
+            let wait = LOAD_FALLS_IN + slowest_move(at.slice());
+            self.has_measured = self.first_excess_watts <= self.own.watts
+                || at.clock.lasted(watts <= self.own.watts, &mut self.first_excess_gone_since, wait);
+        }
+        if self.has_measured { 0 } else { self.first_excess_watts.max(watts).saturating_sub(self.own.watts) }
     }
 
     fn note_given_up(&mut self, at: &Situation, fed: Side, unplanned_watts: u32) {
@@ -269,8 +323,8 @@ impl Overload {
     }
 
     /// Whether it has slept on a booking, and so may have missed word that the room has gone.
-    fn was_frozen(&mut self, at: &Situation) -> bool {
-        let is_watching = at.stance() == Stance::Open && at.lock.booking().is_some();
+    fn was_frozen(&mut self, at: &Situation, keeps_escrow: bool) -> bool {
+        let is_watching = (keeps_escrow || at.stance() == Stance::Open) && at.lock.booking().is_some();
         let last = std::mem::replace(&mut self.watched_at, is_watching.then_some(at.clock.now));
         if is_watching {
             at.clock.waited(at.clock.now, ALLOWANCE_WATCH);
@@ -363,9 +417,18 @@ impl Overload {
         self.notices.iter().any(|notice| notice.above_plan)
     }
 
+    /// Room that it has booked can be used with no further ask, so word of load above the plan has to get through.
+    pub fn carries_idle_room(&self) -> bool {
+        self.notices.iter().any(|notice| notice.idle_watts > 0)
+    }
+
     /// What it carries to this side beyond the plan, with no margin.
     pub fn measured_watts(&self, at: &Situation, side: Side) -> u32 {
         if at.lock.feeds() == Some(side) { self.beyond_watts } else { 0 }
+    }
+
+    pub fn has_given_up(&self) -> bool {
+        self.given_up.is_some()
     }
 
     pub fn has_fallen(&self) -> bool {

@@ -28,13 +28,15 @@ pub struct Sources<'a> {
     pub is_opening: bool,
     /// The room that it keeps back for load above the plan is about to be given up.
     pub load_has_fallen: bool,
+    /// It has opened to relieve an overload.
+    pub has_given_up: bool,
 }
 
 impl Publisher {
     pub fn describe(
         &mut self,
         at: &Situation,
-        Sources { executor, ceder, offer, explainers, is_opening, load_has_fallen }: Sources,
+        Sources { executor, ceder, offer, explainers, is_opening, load_has_fallen, has_given_up }: Sources,
     ) -> Detail {
         let stance = at.stance();
         // The record changes anyway when the contacts land, so an operator's move adds no news before that.
@@ -70,6 +72,7 @@ impl Publisher {
         state.set(State::SETTLED, !open && ceder.is_settled());
         let is_above_plan = |side: Side| at.lock.forecast(side).unplanned_watts > 0 && !load_has_fallen;
         state.set(State::ABOVE_PLAN, offer.kept_back_watts > 0 || Side::BOTH.into_iter().any(is_above_plan));
+        state.set(State::LET_GO, !has_given_up && executor.borders_load_let_go(at));
         state.set(State::SAGS, offer.sags());
         let joins = joins(at, executor);
         state.set(State::JOINS, joins.is_some());
@@ -117,13 +120,17 @@ impl Publisher {
 fn mark(at: &Situation, side: Side, is_told: bool) -> Mark {
     let section = at.section(side);
     let blocks = section.members.own().stake.blocks;
+    // With no voltage sensor it passes none on, so a plan need not wait for one.
+    let passes_no_permit = !section.live
+        && at.lock.feeds() == Some(side)
+        && at.reading.sides.iter().all(|side| side.voltage_failed);
     match at.condition(side) {
         Condition::Faulted => Mark::Faulted,
         Condition::Lost(Why::Jammed(_)) => Mark::Jammed,
         _ if at.is_unusable(side) => Mark::Unreachable,
         _ if blocks.intersects(Blocks::HELD | Blocks::LOCKED) => Mark::Held,
         _ if blocks.contains(Blocks::HOT_LINE) => Mark::Tagged,
-        _ if is_told && !section.has_permit() => Mark::NoPermit,
+        _ if (is_told || passes_no_permit) && !section.has_permit() => Mark::NoPermit,
         _ => Mark::None,
     }
 }

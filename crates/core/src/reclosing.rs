@@ -47,6 +47,8 @@ pub struct Shots {
     above: Option<Protection>,
     /// The count of voltage changes, and when it last moved.
     seen: Option<(u32, Time)>,
+    /// The sum of the other members' counts, and when it last moved.
+    told: Option<(u32, Time)>,
     /// The recloses of the present sequence.
     recloses: usize,
     /// Fault current here ended in the last trip.
@@ -68,6 +70,8 @@ impl Shots {
         }
         self.seen =
             self.seen.filter(|&(changes, _)| changes == section.changes()).or(Some((section.changes(), now)));
+        let counts = at.others(side).fold(0, |sum, (_, member, _)| member.status.changes.wrapping_add(sum));
+        self.told = self.told.filter(|&(told, _)| told == counts).or(Some((counts, now)));
         if !section.live {
             self.faulted_now =
                 fell_together(at.reading) && at.reading.interruption.is_some_and(|it| it.after_fault);
@@ -115,11 +119,21 @@ impl Shots {
     pub fn expects_reclose(&self, at: &Situation, side: Side) -> bool {
         let supply = &at.section(side.other()).members;
         self.above.is_some_and(|above| above.dead_time(self.recloses).is_some())
-            && (self.faulted_now || supply.holder().is_none_or(|holder| supply.is_current(&supply[holder])))
+            && (self.faulted_now
+                || supply.holder().is_none_or(|holder| !supply.is_out_of_date(&supply[holder])))
+    }
+
+    /// The members must have seen no shot for that long either, since this switch's sensors may have died unnoticed.
+    pub fn has_outlasted_dead_time(&self, at: &Situation, side: Side) -> bool {
+        let dead_time = self.dead_time(at, side);
+        let is_said_live =
+            || at.others(side).any(|(_, member, peer)| member.status.live && !peer.is_silent());
+        let is_quiet = || self.told.is_some_and(|(_, since)| at.clock.waited(since, dead_time));
+        at.dark_for(side, dead_time) && (dead_time.is_zero() || (is_quiet() && !is_said_live()))
     }
 
     /// How long this outage may last and still end in a reclose.
-    pub fn dead_time(&self, at: &Situation, side: Side) -> Duration {
+    fn dead_time(&self, at: &Situation, side: Side) -> Duration {
         let longest_ms = match self.above {
             _ if has_opened(at, side) => 0,
             Some(above) => above.longest_ms.into(),

@@ -2,7 +2,7 @@
 
 use crate::why::{Id, Why};
 use larkspur_grid::{Phases, Position, Side};
-use larkspur_interlock::{Borrowing, Lending, Witness};
+use larkspur_interlock::{Borrowing, Lending};
 use serde::{Deserialize, Serialize};
 
 bitflags::bitflags! {
@@ -42,6 +42,8 @@ bitflags::bitflags! {
         const UNSENSED = 1 << 18;
         /// A tag waits for its relay to confirm that it won't reclose.
         const UNBLOCKED = 1 << 19;
+        /// It is open beside load that a tie has lately let go of, and that is still dark.
+        const LET_GO = 1 << 21;
     }
 }
 
@@ -112,7 +114,6 @@ pub struct Detail {
 pub struct Detour {
     pub borrowing: Option<Borrowing>,
     pub lending: Option<Lending>,
-    pub witness: Option<Witness>,
 }
 
 /// What others need to know of one side, to say why their own sections are dark.

@@ -188,14 +188,19 @@ impl<'a> Situation<'a> {
     }
 
     pub fn is_jammed(&self) -> bool {
-        let is_unread_supply = |side: Side| {
-            let section = self.section(side);
-            self.reading.sides[side].voltage_failed && section.bus.is_none() && section.live
-        };
         self.failed_at.is_some()
             || self.reading.local
             || self.reading.overdue == Some(Position::Closed)
-            || (Side::BOTH.into_iter().any(is_unread_supply) && self.stance() == Stance::Open)
+            || self.has_unread_supply()
+    }
+
+    /// It stands open, and can't close from a supply that only the members can see.
+    pub fn has_unread_supply(&self) -> bool {
+        let is_unread = |side: Side| {
+            let section = self.section(side);
+            self.reading.sides[side].voltage_failed && section.bus.is_none() && section.live
+        };
+        self.stance() == Stance::Open && Side::BOTH.into_iter().any(is_unread)
     }
 
     pub fn failed_since(&self, since: Time) -> bool {
@@ -359,7 +364,7 @@ impl<'a> Situation<'a> {
                 .map_or(Condition::Sound, Condition::Lost),
             _ if !section.outage_stands() => Condition::Suspect,
             // A slow flag, a failed sensor or an earlier current casts doubt in any outage, even a dip in supply.
-            _ if !section.has_permit() && !section.has_present_fault() => Condition::Suspect,
+            _ if !section.may_be_isolated() => Condition::Suspect,
             Verdict::Faulted { .. } => Condition::Faulted,
             Verdict::Awaiting(member)
                 if is_gone(member) || (has_waited(REPORT_PATIENCE) && has_rejoined(member)) =>
@@ -399,10 +404,9 @@ impl<'a> Situation<'a> {
 
     /// A member that leads to a fault and is not going to open.
     fn blocked_by(&self, side: Side) -> Option<Why> {
-        let ledger = self
-            .section(side)
-            .ledger()
-            .filter(|_| self.section(side).has_permit() || self.section(side).report() == Report::Into)?;
+        let section = self.section(side);
+        let is_on_path = section.report() == Report::Into && section.may_be_isolated();
+        let ledger = section.ledger().filter(|_| section.has_permit() || is_on_path)?;
         let leads_to_fault =
             |&ix: &usize| ledger[ix].draw.is_some_and(|draw| draw.blocks.contains(Blocks::FAULT));
         (0..ledger.len()).filter(leads_to_fault).find_map(|ix| {
@@ -429,7 +433,7 @@ impl<'a> Situation<'a> {
         !section.live
             && section.outage_stands()
             && (section.bus.is_some()
-                || matches!(section.verdict, Verdict::Faulted { .. })
+                || (matches!(section.verdict, Verdict::Faulted { .. }) && section.may_be_isolated())
                 || self.notices(side).any(|notice| notice.lost.is_some()))
     }
 

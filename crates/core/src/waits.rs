@@ -37,12 +37,6 @@ pub const HOP: Duration = ms(25);
 /// Waiting any longer for a reboot would leave no time for a second failure.
 pub const LONGEST_REBOOT_WAIT: Duration = ms(2600);
 
-/// A witness counts only this soon after the section was seen live. Holds allow a second, and a driver may take 130 ms
-/// to tell of the outage.
-pub const WITNESS_WITHIN: Duration = ms(850);
-/// Beside a silent member the voltage is looked at this often, so that little of that second is lost.
-pub const WITNESS_WATCH: Duration = ms(150);
-
 // Isolating
 
 /// A report that has not come by now is not coming, even if its sender is not silent.
@@ -59,6 +53,8 @@ pub const RECLOSE_MARGIN: Duration = ms(150);
 pub const DEAD_TIME_TOLERANCE: Duration = ms(15);
 /// Protection trips sooner than this after a reclose onto a fault.
 pub const LONGEST_SHOT: Duration = ms(160);
+/// A driver tells of an event once its relay's points have come, and have rested.
+pub const DRIVER_TELLS_IN: Duration = ms(250);
 /// Voltage that has lasted this long fed no fault, however late the driver tells of the trip.
 pub const SUPPLY_STANDS_IN: Duration = ms(300);
 /// A fault is located within 1 s of lockout, even by a switch that can't be sure of the lockout.
@@ -74,6 +70,8 @@ pub const JAM_REMEMBERED: Duration = ms(1500);
 pub const PLAN_GAP: Duration = ms(100);
 /// How long a switch whose supply section can't be restored waits for the island to be fed some other way.
 pub const BREAK_AWAY_AFTER: Duration = ms(1500);
+/// From the opening of the switch that isolates a fault until the breaker above has closed again, as a rule.
+pub const SUPPLY_RETURNS_IN: Duration = ms(400);
 /// The longest that a key or a reply is waited for.
 pub const JOB_PATIENCE: Duration = ms(4500);
 /// How long an ask is kept up with no answer.
@@ -84,9 +82,9 @@ pub const PREPARE_PATIENCE: Duration = ms(12_000);
 pub const REJOINS_IN: Duration = ms(500);
 /// A backup that has said nothing for this long is taken to be out of reach, unless its depth explains that.
 pub const ANSWER_PATIENCE: Duration = ms(2900);
-/// How long a setback lasts, the first and second time. The first may only have crossed news of more room.
-/// After that it lasts until there is more room, or a switch moves.
-pub const SETBACK_LASTS: [Duration; 2] = [ms(300), ms(3000)];
+/// How long a setback lasts, the first few times. The first may only have crossed news of more room, and the second is
+/// tested again before it is given as a reason. After these it lasts until there is more room, or a switch moves.
+pub const SETBACK_LASTS: [Duration; 3] = [ms(300), ms(2000), ms(3000)];
 /// Each change of a record is told to a whole domain, so a busy source's load is told no more often than this.
 pub const SOURCE_NEWS_GAP: Duration = ms(1000);
 
@@ -120,15 +118,19 @@ pub const GIVEN_UP_FOR: Duration = ms(900_000);
 pub const GIVEN_UP_TWICE_FOR: Duration = ms(60_000);
 /// Load that another switch has picked up, and has not given up in this time, fits there.
 pub const PICKED_UP_FOR: Duration = ms(10_000);
-/// A switch that stands open with an allowance looks this often for word that the room has gone.
+/// A switch that has an escrow, or stands open with an allowance, looks this often for word that the room has gone.
 pub const ALLOWANCE_WATCH: Duration = ms(1000);
 /// One that has not looked for this long was frozen.
 pub const ALLOWANCE_LAPSES_IN: Duration = ms(2000);
+/// Time for the switches below an escrow to hear that its grants are void.
+pub const GRANTS_RECALLED_IN: Duration = ms(500);
 
 // Orders
 
 /// An order is answered within 5 s, with a little left for the log.
 pub const ORDER_PATIENCE: Duration = ms(4700);
+/// What is left of that for a tag whose asker first waited its longest for a member.
+pub const TAG_PATIENCE: Duration = ms(3200);
 /// A close that nothing is known to stop goes on this long, which ends before `ask` gives up on it.
 pub const ORDER_OVERTIME: Duration = ms(8500);
 /// The usual time for news of a move to cross a feeder.
@@ -155,6 +157,8 @@ pub const APPROVAL_LASTS: Duration = ms(60_000);
 pub const HANDOVER_TAKES: Duration = ms(1500);
 /// How long its ask keeps its place for that room, which outlasts load above the plan leaving the books.
 pub const HANDOVER_WAITS_FOR: Duration = ms(4000);
+/// From a restart on its way until it has asked for that room again.
+pub const HANDOVER_ASKS_AGAIN_IN: Duration = ms(1500);
 /// How soon a transfer that was turned back is tried again.
 pub const RETRY_GAP: Duration = ms(200);
 /// A failure ends a wave everywhere, so it is held back this long to let the other branches finish.
@@ -172,6 +176,8 @@ pub const DIAGNOSE_AFTER: Duration = ms(400);
 pub const DIAGNOSIS_GAP: Duration = ms(200);
 /// Most outages are over by now, so a tie seldom has to tell a domain what lies beyond it.
 pub const LOOK_BEYOND_AFTER: Duration = ms(1200);
+/// Most dead times are over by now. A longer one is given as a cause, since `busy` is good for only 5 s.
+pub const DEAD_TIME_TOLD_AFTER: Duration = ms(2500);
 /// A cause that passes sooner than this was only news on its way. It is long enough to give up a member that was
 /// already dead when the outage began.
 pub const STEADY_FOR: Duration = ms(2800);

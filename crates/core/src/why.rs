@@ -70,6 +70,8 @@ pub enum Why {
     Unblocked(Key),
     /// An order's time is up, and no cause is known.
     Unanswered,
+    /// This device has tripped, and is in a dead time.
+    Reclosing(Key),
 }
 
 impl From<Denial> for Why {
@@ -111,6 +113,7 @@ impl Why {
             | Why::BothSidesLive
             | Why::NearFault(_)
             | Why::Blind(_)
+            | Why::Reclosing(_)
             | Why::SoleBackup(_)
             | Why::NotForThisSwitch => Reason::Unsafe,
         }
@@ -149,6 +152,7 @@ impl Why {
             | Why::AlsoAdvises(at)
             | Why::NearFault(at)
             | Why::VoltageSensor(at)
+            | Why::Reclosing(at)
             | Why::Blind(at) => Some(at),
             _ => None,
         }
@@ -271,6 +275,7 @@ impl Why {
             }
             Why::NoSupply => "There is no live supply to close from.".into(),
             Why::NearFault(at) => format!("There is a fault at or beyond {}, or there may be.", name(at)),
+            Why::Reclosing(at) => format!("{} has tripped for a fault, and is about to reclose.", name(at)),
             Why::Blind(at) => format!(
                 "{} may have missed fault current, through a failed fault sensor or a gap in reading its relay, so the fault may be here. It stays dark until a crew reports it repaired.",
                 name(at)

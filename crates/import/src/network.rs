@@ -20,6 +20,7 @@ pub struct Network {
     pub loads: Vec<Load>,
     pub supplies: Vec<Supply>,
     pub shunts: Vec<Shunt>,
+    pub capacitors: Vec<Capacitor>,
     pub earths: Vec<Earth>,
     /// The nominal voltages that the model uses, for buses that give none.
     pub levels_kv: Vec<f64>,
@@ -40,6 +41,7 @@ impl Network {
             loads: vec![],
             supplies: vec![],
             shunts: vec![],
+            capacitors: vec![],
             earths: vec![],
             levels_kv: vec![],
             may_hold_default_amps: false,
@@ -84,6 +86,8 @@ pub struct Branch {
     pub ends: [usize; 2],
     pub phases: Phases,
     pub impedance: Impedance,
+    /// A line's whole susceptance to earth, as in [`Capacitor`].
+    pub charging_siemens: f64,
     /// The lowest counts.
     pub ratings: Vec<Rating>,
     pub transformer: Option<Transformer>,
@@ -110,6 +114,7 @@ impl Branch {
             ends,
             phases: Phases::ABC,
             impedance: Impedance::Ohms(Complex64::ZERO),
+            charging_siemens: 0.0,
             ratings: vec![],
             transformer: None,
             switch: None,
@@ -281,6 +286,13 @@ pub struct Shunt {
     pub bus: usize,
     /// Of each phase of the balanced shunt that draws the same.
     pub siemens: Complex64,
+}
+
+/// A bank with all its steps in. It may be on or off.
+pub struct Capacitor {
+    pub bus: usize,
+    /// Of each phase of the balanced bank that gives the same.
+    pub siemens: f64,
 }
 
 /// A bus whose phases are joined to earth.

@@ -99,7 +99,9 @@ impl Report {
 
     pub(crate) fn capacitors(&mut self, count: usize) {
         if count > 0 {
-            self.assume(&format!("Capacitors are off: {count} in all."));
+            self.assume(&format!(
+                "Capacitors hold no voltage up, but ratings allow for their current: {count} in all."
+            ));
         }
     }
 

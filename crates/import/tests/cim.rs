@@ -375,3 +375,13 @@ fn switches_of_one_name_keep_their_ids_in_any_order() {
         objects.reverse();
     }
 }
+
+#[test]
+fn a_capacitor_or_a_lines_charging_lowers_the_rating_that_it_can_load() {
+    let kw = |objects: &str| with(objects).unwrap().switch("middle").rating_kw.unwrap();
+    let bank = format!("LinearShuntCompensator x bPerSection=0.02 sections=0 maximumSections=2; {AT_N3}");
+    // Each gives 4,000 kvar, where the switch has 6,235 kVA at the floor.
+    for objects in [&bank, "ACLineSegment l1 bch=0.04"] {
+        assert!(kw(objects) < 5000.0 && kw("ACLineSegment l1 bch=0") > 5500.0, "{objects}: {}", kw(objects));
+    }
+}

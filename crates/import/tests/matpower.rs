@@ -159,3 +159,14 @@ fn a_shunt_that_draws_power_is_a_load_and_a_capacitor_is_off() {
     };
     assert_eq!([with("0.2 -0.1"), with("0 0.1")], [(900.0, 300.0), (700.0, 200.0)]);
 }
+
+#[test]
+fn a_capacitor_or_a_lines_charging_lowers_the_rating_that_it_can_load() {
+    let kw = |from: &str, to: &str| {
+        import_text("a.m", &text("two_feeders.m").replace(from, to)).unwrap().switch("4-5").rating_kw.unwrap()
+    };
+    // 1,500 kvar at bus 5, where the branch has 2,000 kVA.
+    for (from, to) in [("-50\t0\t0\t0", "-50 0 0 1.5"), ("3\t5\t2\t1\t0", "3 5 2 1 0.3")] {
+        assert!(kw(from, to) < 1400.0 && kw(from, from) > 1800.0, "{to}: {}", kw(from, to));
+    }
+}

@@ -40,8 +40,7 @@ fn a_tie_saved_as_closed_is_refused_with_its_loop_until_it_is_named() {
 
 #[test]
 fn a_loop_with_no_switch_is_named() {
-    let inside = by_default(&format!("{TRUNK}; line l3 c a 100")).unwrap();
-    assert!(inside.noted("loop with no switch", "l2").ends_with("a.dss:5)"));
+    assert_refused(by_default(&format!("{TRUNK}; line l3 c a 100")), "a.dss:5", "\"l2\" closes a loop");
     assert_refused(by_default(&format!("{TRUNK}; switch C sub c")), "a.dss:8", "loop with no switch");
 }
 
@@ -155,4 +154,28 @@ fn switches_that_are_taken_as_breakers_have_the_dead_times_of_the_one_behind_the
         "New Transformer.t buses=[sub x] kvs=[10 10]; switch main x bar; New Recloser.r Line.main shots=2;
         switch A bar a; switch B bar b; load a 10";
     assert_eq!(by_default(parts).unwrap().switch("A").reclose_ms, [500.0]);
+}
+
+#[test]
+fn a_loop_of_lines_inside_a_section_is_refused_until_its_open_point_is_named() {
+    let parts = "switch B sub a; line p a b 400; line q a m 400; line r m b 100; load b 1000";
+    assert_refused(by_default(parts), "a.dss:5", "closes a loop inside one section");
+    let options = Options { ties: vec!["r".into()], ..Options::default() };
+    assert_eq!(circuit(parts, &options).unwrap().grid.sections().len(), 1);
+}
+
+#[test]
+fn a_loop_of_switchgear_alone_is_left_out() {
+    let jumper = |name, ends| format!("New Line.{name} {ends} r1=1e-4 x1=0 r0=1e-4 x0=0 length=1");
+    let jumpers = [jumper("p", "a b"), jumper("q", "a m"), jumper("r", "m b")].join(";");
+    by_default(&format!("switch B sub a; {jumpers}; load b 1000")).unwrap().noted("close a loop", "r");
+}
+
+#[test]
+fn load_that_no_section_has_does_not_lower_the_floor() {
+    let floor_pu = |more: &str| {
+        let parts = format!("switch B sub a; New Load.a bus1=a.1 phases=1 kv=5.77 kw=1000; {more}");
+        by_default(&parts).unwrap().grid.file().min_voltage_pu
+    };
+    assert_eq!(["", "load sub 1000", "line l x y 100; load y 1000"].map(floor_pu), [0.95; 3]);
 }

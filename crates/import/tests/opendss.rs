@@ -370,3 +370,14 @@ fn a_disabled_switch_is_a_tie_only_if_named_as_one() {
     let named = common::circuit(parts, &Options { ties: vec!["T".into()], ..Options::default() }).unwrap();
     assert_eq!(named.switch("T").normal, Position::Open);
 }
+
+#[test]
+fn a_reactance_that_is_given_at_a_lower_frequency_is_refused() {
+    for more in [
+        "New Transformer.t buses=[a b] kvs=[10 10] basefreq=50",
+        "New Linecode.c r1=1 x1=1 basefreq=50; New Line.l a b linecode=c",
+    ] {
+        assert_refused(by_default(&format!("{SPUR}; {more}")), "a.dss:4", "`basefreq`");
+        by_default(&format!("Set DefaultBaseFrequency=50; {SPUR}; {more}")).unwrap();
+    }
+}

@@ -231,3 +231,15 @@ fn a_transformer_in_a_tap_controllers_list_is_a_regulator() {
     ]);
     assert!(ring.unwrap().switch("onward").one_way);
 }
+
+#[test]
+fn a_capacitor_or_a_cables_charging_lowers_the_rating_that_it_can_load() {
+    // Each gives 2,000 kvar, where the line has 3,118 kVA at the floor.
+    for change in [
+        ("shunt", json!(0), json!({"bus": 20, "q_mvar": -1.0, "step": 1, "max_step": 2})),
+        ("line", json!(7), json!({"c_nf_per_km": 15915.0, "length_km": 1.0})),
+    ] {
+        let kw = with(std::slice::from_ref(&change)).unwrap().switch("ring west").rating_kw.unwrap();
+        assert!(kw < 2700.0, "{change:?}: {kw}");
+    }
+}

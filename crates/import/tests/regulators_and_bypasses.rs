@@ -29,8 +29,11 @@ fn a_line_regulator_holds_its_target_as_far_as_its_taps_go() {
 
 #[test]
 fn a_reversible_regulator_that_is_normally_fed_backwards_holds_its_first_winding() {
-    let turned = sagging("Edit RegControl.r reversible=yes revvreg=122.4").replace("[b c]", "[c b]");
-    assert_near(voltage_pu(&by_default(&turned).unwrap(), "d"), 1.02, 1e-4);
+    for (band, pu) in [(0.0, 1.02), (2.4, 1.01)] {
+        let control = format!("Edit RegControl.r reversible=yes revvreg=122.4 revband={band}");
+        let turned = sagging(&control).replace("[b c]", "[c b]");
+        assert_near(voltage_pu(&by_default(&turned).unwrap(), "d"), pu, 1e-4);
+    }
 }
 
 #[test]
@@ -161,4 +164,51 @@ fn a_regulator_on_one_phase_boosts_no_other() {
         New Line.jumpers phases=2 bus1=a.2.3 bus2=b.2.3 r1=1e-4 r0=1e-4 x1=0 x0=0";
     let imported = by_default(&format!("switch B sub a; {bank}; switch S b d; load d 100")).unwrap();
     assert_near(voltage_pu(&imported, "d"), 1.0, 1e-4);
+}
+
+/// 10 ohms beyond the regulator, a tie leads to 300 kW, and then to 1,000 more.
+fn with_a_far_tie(more: &str) -> String {
+    sagging(&format!(
+        "line far d e 390; Edit Line.far length=10; switch T e f; open line.T;
+        switch C sub g; load g 1000; switch S g f; load f 300; {more}"
+    ))
+}
+
+#[test]
+fn a_tie_beyond_a_regulator_takes_only_what_fits_at_the_set_point() {
+    // From 1 p.u., 900 kW through 10 ohms leave 0.9.
+    let parts = with_a_far_tie("Load.d.kw=10; load a2 5000");
+    let imported = by_default(&parts).unwrap();
+    assert_near(imported.switch("T").rating_kw.unwrap(), 850.0, 50.0);
+    imported.noted("at its set point", "T: 8");
+    let fixed = by_default(&format!("{parts}; Set controlmode=off")).unwrap();
+    assert!(fixed.switch("T").rating_kw.unwrap() > 5000.0);
+}
+
+#[test]
+fn two_ties_beyond_a_regulator_share_what_fits() {
+    let imported =
+        by_default(&with_a_far_tie("Load.d.kw=10; switch U e g; open line.U; Load.g.kw=300")).unwrap();
+    let both_kw: f64 = ["T", "U"].iter().map(|id| imported.switch(id).rating_kw.unwrap()).sum();
+    assert!((600.0..=900.0).contains(&both_kw), "{both_kw}");
+}
+
+#[test]
+fn a_tie_that_can_take_little_from_beyond_a_regulator_still_backs_that_side_up() {
+    let imported = by_default(&with_a_far_tie("Load.f.kw=1000")).unwrap();
+    let tie = imported.switch("T");
+    assert!(tie.one_way && tie.ends == ["f", "d"] && tie.rating_kw.unwrap() > 5000.0, "{tie:?}");
+}
+
+#[test]
+fn a_tie_that_feeds_a_regulator_backwards_takes_only_what_fits_at_its_reverse_set_point() {
+    let tie_kw = |volts: u32| {
+        let more =
+            format!("Edit RegControl.r reversible=yes revvreg={volts} revband=0; load b 400; load c 400");
+        let imported = reversing(&tied(&format!("{more}; Load.d.kw=10; load a 2000; Edit Line.l length=4")));
+        imported.switch("T").rating_kw.unwrap_or(f64::INFINITY)
+    };
+    // 810 kW lie before the line, and 2,000 beyond it. They lose 0.09 p.u. in it.
+    assert!((810.0..2810.0).contains(&tie_kw(116)), "{}", tie_kw(116));
+    assert!(tie_kw(123) > 2810.0, "{}", tie_kw(123));
 }

@@ -128,3 +128,109 @@ fn two_ties_on_one_branch_can_not_pass_its_rating_together() {
         assert_near(by_ties_kw.min(by_breaker_kw), 0.9 * 100.0 * KW_PER_AMP, 0.2);
     }
 }
+
+#[test]
+fn a_source_takes_no_more_than_leaves_its_other_feeders_above_the_floor_and_within_their_ratings() {
+    let spare_kw = |rural: &str| {
+        let parts = format!(
+            "{}; Edit Load.n kw=4000 kvar=3000; switch B bus a; load a 100; {}; switch BR bus r; {rural}; load far 1000",
+            transformer("t", "bus", 10_000, 10),
+            tied_at("a")
+        );
+        let imported = substation(&parts);
+        let south = imported.grid.sources().iter().find(|source| source.id != "north").unwrap();
+        south.capacity_kw.unwrap() - 1100.0
+    };
+    assert!(spare_kw("line l r far 900") > 4000.0);
+    // 8 ohms leave the far end at 0.912 p.u., and each 1,000 kW with its 750 kvar takes 0.008 from the busbar.
+    let low = spare_kw("line l r far 900; Edit Line.l length=8");
+    assert!((1000.0..1500.0).contains(&low), "{low}");
+    // 60 A carry 1,000 kW down to 0.962 p.u., and the far end is at 0.990.
+    let full = spare_kw("line l r far 60");
+    assert!((2500.0..3500.0).contains(&full), "{full}");
+}
+
+#[test]
+fn a_tie_is_rated_for_the_capacitors_and_cables_that_can_come_with_its_load() {
+    let tie_kw = |more: &str| {
+        let parts = format!("{NORTH}; switch B sub a; line l a b 100; {}; {more}", tied_at("b"));
+        rating_kw(&by_default(&parts).unwrap(), "Tb")
+    };
+    let (kva, kvar) = (0.9 * 100.0 * KW_PER_AMP, 900.0 * 1.05 * 1.05);
+    assert_near(tie_kw("New Capacitor.c bus1=n kv=10 kvar=900 enabled=no"), kva, 0.2);
+    for bank in [
+        "New Capacitor.c bus1=n kv=10 kvar=900",
+        "New Capacitor.c bus1=b kv=10 kvar=900",
+        "New Capacitor.c bus1=n kv=10 numsteps=2 kvar=[300 600]",
+        "New Capacitor.c bus1=n kv=10 cuf=23.873",
+        "New Capacitor.c bus1=n.1 phases=1 kv=5.7735 kvar=900",
+        "New Capacitor.c bus1=n bus2=f kv=10 kvar=900; New Reactor.f bus1=f x=0.01",
+        "New Line.cable n m r1=0.1 x1=0 r0=0.1 x0=0 c1=2387.3 c0=2387.3 length=10",
+    ] {
+        assert_near(tie_kw(bank).hypot(kvar), kva, 0.3);
+    }
+    let out_of_reach = "switch S n m; load m 2000; switch U m k; New Capacitor.c bus1=k kv=10 kvar=900";
+    assert_near(tie_kw(out_of_reach), kva, 0.2);
+}
+
+#[test]
+fn taps_do_not_raise_what_a_transformers_primary_can_carry() {
+    let capacity = |supply_pu: f64, taps: &str| {
+        let parts = format!(
+            "Vsource.source.pu={supply_pu}; {}; {taps}; switch B bus a; load a 100; {}",
+            transformer("t", "bus", 5000, 1),
+            tied_at("a")
+        );
+        capacity_kw(&substation(&parts))
+    };
+    for taps in
+        ["New RegControl.t transformer=t winding=2 vreg=122 ptratio=48.1125", "Transformer.t.taps=[1 1.07]"]
+    {
+        assert_near(capacity(0.95, taps) / capacity(1.0, taps), 0.95, 0.001);
+    }
+}
+
+#[test]
+fn a_transformer_on_a_feeder_is_rated_for_the_current_in_its_windings() {
+    let unit = |kv: f64| {
+        format!("New Transformer.t buses=[a b] kvs=[10 {kv}] kvas=[1000 1000] xhl=0.01 %loadloss=0")
+    };
+    let on_the_way = |kv| {
+        let parts = format!("{NORTH}; switch B sub a; {}; {}", unit(kv), tied_at("b"));
+        rating_kw(&by_default(&parts).unwrap(), "Tb")
+    };
+    assert_near(on_the_way(10.0) / on_the_way(10.5), 1.05, 0.001);
+    // 940 kW fill it at 0.94 p.u., so by then its section must read the floor.
+    let beside = format!("{NORTH}; switch B sub a; load a 1; {}; load b 940; {}", unit(10.5), tied_at("a"));
+    let grid = by_default(&beside).unwrap().grid;
+    assert!(grid.normal_branch(grid.section_index("a").unwrap()).voltage_pu * 0.94 <= 0.9);
+}
+
+/// A feeder at 0.912 p.u. on the station at `bus`.
+const RURAL: &str = "switch BR bus r; line l r far 900; Edit Line.l length=8; load far 1000";
+
+#[test]
+fn a_source_takes_no_more_than_leaves_the_next_substation_on_its_line_above_the_floor() {
+    let units = [transformer("t", "bus", 20_000, 1), transformer("u", "other", 20_000, 1)].join(";");
+    let imported = substation(&format!(
+        "New Line.above sub hv r1=0 x1=50 r0=0 x0=50 c1=0 c0=0 length=1 normamps=900; {}; {RURAL};
+        Edit Load.n kw=4000 kvar=3000; switch B other a; load a 100; {}",
+        units.replace("[sub", "[hv"),
+        tied_at("a")
+    ));
+    // Each 1,000 kW with its 750 kvar takes 0.008 p.u. from both busbars.
+    let other = imported.grid.sources().iter().find(|source| source.id == "other").unwrap();
+    assert!((400.0..1500.0).contains(&other.capacity_kw.unwrap()), "{:?}", other.capacity_kw);
+}
+
+#[test]
+fn the_losses_of_a_move_among_one_stations_feeders_can_not_sag_it_past_the_floor() {
+    let parts = format!(
+        "Vsource.source.basekv=69; {}; {RURAL}; switch B bus a; load a 4000; switch C bus c;
+        New Line.m c d r1=0.01 x1=9 r0=0.01 x0=9 c1=0 c0=0 length=1 normamps=900; switch T a d; open line.T",
+        transformer("t", "bus", 10_000, 15)
+    );
+    // The feeder is at 0.909 p.u., and 1,000 kvar lost in `m` would take 0.015 from it.
+    let spare_kw = capacity_kw(&by_default(&parts).unwrap()) - 5100.0;
+    assert!(spare_kw < 600.0, "{spare_kw}");
+}

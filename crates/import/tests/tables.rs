@@ -148,3 +148,8 @@ fn a_text_file_in_a_folder_is_read_if_it_is_a_table_and_listed_if_not() {
     assert_eq!(ring.grid.sources()[1].capacity_kw, Some(1200.0));
     assert!(ring.noted("else is in the folder", "").ends_with("notes.txt"));
 }
+
+#[test]
+fn a_switchs_x_is_refused_since_it_may_be_a_reactance() {
+    assert_refused(edited("x_ohm", "X"), "b.CSV:1", "name it `x_ohm`");
+}

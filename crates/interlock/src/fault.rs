@@ -132,7 +132,7 @@ pub fn last_voltage(members: &Members) -> Option<LastVoltage> {
     let passed =
         passed.filter(|age| age.spells == 0 && age.is_dated()).map(|age| LastVoltage::Healthy(age.most_ms));
     Some(passed.fold(given, LastVoltage::min))
-        .filter(|&it| have_reported(members) || it != LastVoltage::Sagging)
+        .filter(|&it| have_reported(members) || matches!(it, LastVoltage::Healthy(_)))
 }
 
 /// Every other member that may have carried a current has said what it saw.
@@ -152,6 +152,17 @@ pub fn carried_fault(reading: &Reading, members: [&Members; 2]) -> bool {
     };
     reading.interruption.is_some_and(|it| it.after_fault || it.cause == Cause::Protection)
         || Side::BOTH.into_iter().any(left_by_another)
+}
+
+/// A current of the last live spell that left the section by another member, and that none says it brought in.
+pub fn unclaimed_exit(members: &Members) -> Option<Age> {
+    let others =
+        || members.others().filter(|(_, member)| members.is_current(member)).map(|(_, it)| &it.status.stake);
+    if others().any(|stake| stake.report.may_be_into()) {
+        return None;
+    }
+    let exits = others().filter_map(|stake| stake.record?.seen(Flag::OutOf));
+    exits.filter(|age| age.spells == 0 && age.is_dated()).min_by_key(|age| age.rank())
 }
 
 /// The flag that a switch which [`carried_fault`] should show on this side.

@@ -60,6 +60,8 @@ pub enum Report {
 pub enum LastVoltage {
     /// No nearer fault was drawing current at some moment within this many ms of its end.
     Healthy(u16),
+    /// The last may have sagged throughout, but the one this many spells before it was healthy at some moment.
+    Earlier(u8),
     /// A nearer fault may have taken all the current throughout.
     Sagging,
 }
@@ -75,7 +77,11 @@ impl LastVoltage {
 
     /// Whether a fault that drew this current would have drawn a later one, had it still been there.
     pub fn disproves(self, current: Age) -> bool {
-        matches!(self, LastVoltage::Healthy(ago_ms) if (0, ago_ms) < current.rank())
+        match self {
+            LastVoltage::Healthy(ago_ms) => (0, ago_ms) < current.rank(),
+            LastVoltage::Earlier(spells) => spells < current.spells,
+            LastVoltage::Sagging => false,
+        }
     }
 }
 

@@ -10,7 +10,7 @@
 //!
 //! Read `interlock` first, and then `switch`. Each module uses only those before it in this list: `need`, `ledger`,
 //! `message`, `members`, `key`, `ceiling`, `memo`, `permit`, `fault`, `section`, `voltage`, `site`, `allowance`, `queue`, `tag`, `unsure`,
-//! `clearance`, `switch`, `interlock`. `request` is what it can be asked, and `loan` and `witness` go round a silent controller.
+//! `clearance`, `switch`, `interlock`. `request` is what it can be asked, and `loan` goes round a silent controller.
 
 mod allowance;
 mod ceiling;
@@ -31,9 +31,9 @@ mod section;
 mod site;
 mod switch;
 mod tag;
+mod tally;
 mod unsure;
 mod voltage;
-mod witness;
 
 pub use allowance::Booking;
 pub use fault::Verdict;
@@ -50,4 +50,3 @@ pub use section::Section;
 pub use site::Site;
 pub use switch::Stance;
 pub use tag::{commands as tag_commands, is_ordered as has_ordered_tag};
-pub use witness::Witness;

@@ -18,6 +18,8 @@ pub struct Member {
     offset: Option<u32>,
     /// The last that was measured, in any incarnation.
     earlier_offset: Option<u32>,
+    /// Its count had fallen behind when it was last lined up in the dark, so its permits may be for earlier outages.
+    pub(crate) has_slipped: bool,
 }
 
 impl Member {
@@ -31,6 +33,7 @@ impl Member {
             reply: Reply::default(),
             offset,
             earlier_offset: None,
+            has_slipped: false,
         }
     }
 
@@ -98,6 +101,7 @@ impl Members {
         for member in &mut self.all {
             let apart = member.status.changes.wrapping_sub(changes);
             let has_leapt = |offset: &mut u32| (apart.wrapping_sub(*offset) as i32).unsigned_abs() >= LEAP;
+            member.has_slipped &= !live;
             member.offset.take_if(|offset| member.neighbour.is_some() && has_leapt(offset));
         }
         // Our count has not moved since the probe left, so the member read its own at this same count.
@@ -107,7 +111,10 @@ impl Members {
             // A sensor that has failed unnoticed misses changes, and its member's permit is then for an earlier outage.
             let has_missed =
                 member.earlier_offset.is_some_and(|it| (1..LEAP).contains(&it.wrapping_sub(offset)));
-            if live || !has_missed || member.status.permits & 1 == 0 {
+            // A stand-in's count starts afresh with each incarnation, and its report is needed all the same.
+            let is_stand_in = member.status.sensor_failed;
+            member.has_slipped |= has_missed && is_stand_in;
+            if live || !has_missed || is_stand_in || member.status.permits & 1 == 0 {
                 member.earlier_offset = Some(*member.offset.get_or_insert(offset));
             }
         }
@@ -187,6 +194,11 @@ impl Members {
     /// Whether the member's status is about the section's present outage, or its present spell of being live.
     pub fn is_current(&self, member: &Member) -> bool {
         self.lag(member) == Some(0)
+    }
+
+    /// Whether the voltage is known to have changed since the member's status.
+    pub fn is_out_of_date(&self, member: &Member) -> bool {
+        self.lag(member).is_some_and(|lag| (1..LEAP).contains(&lag))
     }
 
     /// Whether the member has seen a change of voltage that this switch has yet to.

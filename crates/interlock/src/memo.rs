@@ -4,11 +4,14 @@
 
 use crate::ceiling::Ceiling;
 use crate::members::LEAP;
+use crate::tally::Tally;
 use larkspur_grid::Key;
 use larkspur_switchgear::{Flag, SideReading};
 
 /// The outages whose permits are kept.
 pub(crate) const PERMITS: u16 = 0x1FFF;
+/// Those that the driver's copy has room for.
+const STORED_PERMITS: u16 = 0xFF;
 /// Version 0.4.0 kept a flag in these two bits, and never set both.
 const FORMAT: u64 = 3 << 48;
 /// Two of its facts.
@@ -36,12 +39,17 @@ pub struct Memo {
     pub changes: u32,
     /// Bit n is set if the outage that began n changes ago has a permit.
     pub permits: u16,
+    /// The members' shared count, as of `changes`.
+    pub tally: Option<Tally>,
     /// Members beyond it have shown that the current which began this outage left through it.
     pub was_exit: bool,
     /// No fault current reached it before this outage, so its failed sensor hid nothing.
     pub missed_nothing: bool,
     /// The fault record of this outage is not to be believed. This outlasts a leap.
     pub in_doubt: bool,
+    /// The switch opened with its supply faulted and no current seen, and this side has not stood live since. The
+    /// fault may have been here, if its sensor is blind and doesn't say so. This outlasts any count.
+    pub is_untried: bool,
     /// It has announced a fault here, and must take that back before the section is used. This outlasts any count.
     pub located: bool,
     /// The voltage sensor has failed, so this count may stand for any number of outages.
@@ -85,6 +93,9 @@ impl Memo {
         if word & FORMAT == FORMAT {
             let has_ceiling = word & HAS_CEILING == HAS_CEILING;
             return Memo {
+                permits: common.permits & STORED_PERMITS,
+                is_untried: bit(40),
+                tally: Tally::decode(word >> 41),
                 was_not_fed: bit(45) && !has_ceiling,
                 in_doubt: bit(46),
                 was_fed: bit(47) && !has_ceiling,
@@ -111,7 +122,9 @@ impl Memo {
 
     pub fn encode(self) -> u64 {
         let ceiling = self.ceiling.filter(|_| self.has_room_for_ceiling());
-        let facts = u64::from(self.permits) << 32
+        let facts = u64::from(self.permits & STORED_PERMITS) << 32
+            | u64::from(self.is_untried) << 40
+            | Tally::encode(self.tally) << 41
             | ceiling.map_or(0, |Ceiling(code)| HAS_CEILING | u64::from(code) << 56)
             | u64::from(self.was_not_fed) << 45
             | u64::from(self.in_doubt) << 46
@@ -133,9 +146,11 @@ impl Memo {
             age => Memo {
                 changes,
                 permits: self.permits.checked_shl(age).unwrap_or(0) & PERMITS,
+                tally: self.tally.filter(|_| age < LEAP).map(|tally| tally.after(age)),
                 was_fed: self.was_fed,
                 was_not_fed: self.was_not_fed,
                 in_doubt: self.in_doubt && age >= LEAP,
+                is_untried: self.is_untried,
                 located: self.located,
                 lent_round: self.lent_round,
                 has_borrowed: self.has_borrowed,
@@ -159,6 +174,8 @@ impl Memo {
 
     /// Whether the driver's copy lacks something, or has run out and must not come true again when the count wraps.
     pub fn outdates(self, stored: u64) -> bool {
-        Memo::decode(stored).at(self.changes) != self || (stored != 0 && self.encode() == 0)
+        let storable = |memo: Memo| Memo { permits: memo.permits & STORED_PERMITS, ..memo };
+        storable(Memo::decode(stored).at(self.changes)) != storable(self)
+            || (stored != 0 && self.encode() == 0)
     }
 }

@@ -1,6 +1,7 @@
 //! What the members of a section tell each other. All of it is state: a newer message replaces an older one whole.
 
 use crate::ledger::{Answer, Ask, Entry, LastVoltage, Stake};
+use crate::tally::Tally;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,6 +27,7 @@ pub struct Status {
     pub asks: Vec<Ask>,
     /// Its count of the section's voltage changes, which says what outage the rest is about.
     pub changes: u32,
+    pub tally: Option<Tally>,
     pub live: bool,
     /// Its voltage sensor has failed, so those two are worked out and not read.
     pub sensor_failed: bool,
@@ -35,12 +37,12 @@ pub struct Status {
     pub close_pending: bool,
     /// A crew has told it that the section is repaired.
     pub repaired: bool,
+    /// It feeds a section whose members have yet to report, and they may have seen a current that it missed.
+    pub awaits_beyond: bool,
     /// Protection's trip caused the present outage.
     pub tripped: bool,
     /// From the member that was feeding the section as it went dark.
     pub last_voltage: Option<LastVoltage>,
-    /// While it is closed, unless it closed in this outage: its count on its other side.
-    pub changes_beyond: Option<u32>,
     /// It feeds a hot-line tag. A worst case in its draw only says that it may.
     pub leads_to_tag: bool,
     /// The ask that it is about to take round a silent holder.

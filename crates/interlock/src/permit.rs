@@ -2,6 +2,8 @@
 //!
 //! A permit says that a fault, a lost source or the controllers' own opening caused the outage, or that its hold has
 //! ended. It never turns false, so any member may keep and repeat it, and losing one costs only restoration.
+//!
+//! None goes round a silent switch, since a crew may have opened that just before the trip.
 
 use crate::members::LEAP;
 use crate::memo::Memo;
@@ -74,6 +76,15 @@ impl Interruptions {
             let counts = last.counts.map(|count| count.wrapping_sub(2));
             self.0[1] = Some(Interruption { counts, after_fault: false, repeated: false, ..last });
         }
+    }
+
+    /// The contacts were closed for all of the live spell that `last` ended, and of this many before it.
+    pub fn has_stayed_closed(&self, last: Interruption, spells: u8) -> bool {
+        let is_repeat = |spell: u8| {
+            let counts = last.counts.map(|count| count.wrapping_sub(2 * u32::from(spell)));
+            self.0.iter().flatten().any(|it| it.counts == counts && it.repeated)
+        };
+        last.repeated && (1..=spells).all(is_repeat)
     }
 
     pub fn issue_permits(&self, reading: &Reading, evidence: &Evidence, mut memos: [&mut Memo; 2]) {

@@ -3,7 +3,6 @@
 use crate::ledger::{Denial, Terms};
 use crate::loan::{Borrowing, Lending};
 use crate::need::Need;
-use crate::witness::Witness;
 use larkspur_grid::Side;
 use larkspur_switchgear::{Automation, Command};
 
@@ -46,8 +45,6 @@ pub enum Request {
     Announce(Side),
     /// This side has been live, with no fault current here, for longer than protection takes to trip.
     SupplyStands(Side),
-    /// A witness beyond a silent member said this, less than a second after this side was live.
-    Witnessed(Side, Witness),
     /// That member's count of voltage changes seems to have jumped, so measure its offset again.
     Realign(Side, usize),
     /// A census has stalled, so answer the one above with a worst case.
@@ -67,6 +64,8 @@ pub struct Forecast {
     pub measured_watts: u32,
     /// Flow that may yet prove to be unplanned too. An ask that doesn't fit beside it waits.
     pub unexplained_watts: u32,
+    /// Load above its plan may have taken the room that the switch holds in hand, so every ask waits.
+    pub is_escrow_in_doubt: bool,
 }
 
 impl Forecast {

@@ -5,10 +5,11 @@ use crate::fault::{self, Verdict};
 use crate::key::Custody;
 use crate::ledger::{Answer, Denial, Entry, LastVoltage, Report};
 use crate::loan::{Borrower, Lender};
-use crate::members::{Member, Members};
+use crate::members::{LEAP, Member, Members};
 use crate::memo::{Memo, PERMITS};
 use crate::message::Message;
 use crate::need::{Blocks, Bus, Need};
+use crate::tally::Tally;
 use larkspur_grid::{CellIx, Key, Side, Slice};
 use larkspur_switchgear::{Flag, SideReading};
 
@@ -35,12 +36,16 @@ pub struct Section {
     pub(crate) inherited_ceiling: Option<Ceiling>,
     pub(crate) borrower: Borrower,
     pub(crate) lender: Lender,
+    /// The count of the last outage before which this switch knew the voltage to have been healthy.
+    healthy_before: Option<u32>,
     /// What has been heard or waited for since the voltage last changed.
     pub(crate) since_change: SinceChange,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct SinceChange {
+    /// The change came before this start.
+    pub is_first: bool,
     pub repaired: bool,
     pub flags_shown: bool,
     pub outage_stands: bool,
@@ -90,6 +95,7 @@ impl Section {
             inherited_ceiling: None,
             borrower: Borrower::default(),
             lender: Lender::default(),
+            healthy_before: None,
             since_change: SinceChange::default(),
             members,
         }
@@ -111,6 +117,7 @@ impl Section {
         if (sensed.live, sensed.changes) != (self.live, self.memo.changes) {
             self.since_change = SinceChange { was_supply: is_supply, ..SinceChange::default() };
         }
+        self.since_change.is_first |= is_first;
         self.live = sensed.live;
         self.memo = if is_first { Memo::decode(sensed.memo) } else { self.memo }.at(sensed.changes);
         self.memo.sensor_failed = sensed.voltage_failed;
@@ -122,13 +129,49 @@ impl Section {
             self.lender.recall_from_memo(silent, &self.members);
         }
         self.members.line_up(sensed.live, sensed.changes);
+        if sensed.voltage_failed {
+            self.memo.tally = None;
+        } else if sensed.live {
+            self.memo.tally = Tally::agreed(&self.members, self.memo.tally);
+        }
         for (_, member) in self.members.others() {
+            if member.has_slipped || self.has_missed_a_spell(member) {
+                continue;
+            }
             let permits = self.members.lag(member).and_then(|lag| member.status.permits.checked_shl(lag));
             self.memo.permits |= permits.unwrap_or(0) & PERMITS & !u16::from(fed_last);
         }
         self.since_change.tripped |= self.members.current().any(|status| status.tripped);
         self.custody.exchange(&self.members);
         self.lender.follow_audit(&self.members);
+    }
+
+    /// Then what it takes for the present outage is an earlier one.
+    fn has_missed_a_spell(&self, member: &Member) -> bool {
+        let lag = self.members.lag(member).filter(|&lag| lag < LEAP);
+        let theirs = member.status.tally.zip(lag).map(|(tally, lag)| tally.after(lag));
+        theirs.zip(self.memo.tally).is_some_and(|(theirs, own)| theirs.is_behind(own))
+    }
+
+    /// The members have seen it live since the outage that this switch was in at its start.
+    pub(crate) fn was_live_unseen(&self) -> bool {
+        let Some(own) = self.memo.tally.filter(|_| self.since_change.is_first && !self.live) else {
+            return false;
+        };
+        self.members.current().filter_map(|status| status.tally).any(|theirs| own.is_behind(theirs))
+    }
+
+    /// A short dead time can end before word of a healthy voltage has arrived, so that is repeated in the next outage.
+    pub(crate) fn note_last_voltage(&mut self, found: LastVoltage) {
+        if self.memo.sensor_failed {
+            self.healthy_before = None;
+        } else if matches!(found, LastVoltage::Healthy(_)) {
+            self.healthy_before = Some(self.changes());
+        }
+        let spells = self.healthy_before.map(|then| self.changes().wrapping_sub(then) / 2);
+        let earlier = spells.and_then(|spells| u8::try_from(spells).ok()).map(LastVoltage::Earlier);
+        let known = [Some(found), earlier, self.since_change.last_voltage];
+        self.since_change.last_voltage = known.into_iter().flatten().min();
     }
 
     /// Brings the ledger and the verdict into line with the members' statuses. Returns whether the verdict changed.
@@ -181,9 +224,10 @@ impl Section {
         self.members.own().stake.report
     }
 
-    /// No member says that it may be drawing fault current.
+    /// No member says that it may be drawing fault current. Word that can't be dated may be about the present.
     pub fn is_live_and_sound(&self) -> bool {
-        self.live && self.members.current().all(|said| !said.stake.report.may_be_into())
+        let mut recent = self.members.iter().filter(|member| !self.members.is_out_of_date(member));
+        self.live && recent.all(|member| !member.status.stake.report.may_be_into())
     }
 
     /// A member has seen a later outage than this switch has, so what this one knows may be about an earlier.
@@ -199,6 +243,11 @@ impl Section {
     /// It is dark, and protection or a returning source is not about to energize it.
     pub fn outage_stands(&self) -> bool {
         self.has_permit() || self.since_change.outage_stands
+    }
+
+    /// It needs to be told once the voltage has stood.
+    pub fn is_untried(&self) -> bool {
+        self.memo.is_untried
     }
 
     /// Another switch fed it when it was last live.
@@ -217,9 +266,14 @@ impl Section {
     }
 
     /// This switch has located a fault here, or a member saw current go in until the outage.
-    pub fn has_present_fault(&self) -> bool {
+    fn has_present_fault(&self) -> bool {
         let newest = fault::newest(&self.members, |it| it.seen(Flag::Into));
-        self.memo.located || newest.is_some_and(|(_, age)| age.is_fresh())
+        self.memo.located || newest.is_some_and(|(_, age)| age.is_present())
+    }
+
+    /// No supply is about to come back by itself, or else it would come back onto a fault.
+    pub fn may_be_isolated(&self) -> bool {
+        self.has_permit() || self.has_present_fault()
     }
 
     pub fn may_announce(&self) -> bool {

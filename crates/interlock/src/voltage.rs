@@ -7,6 +7,7 @@
 
 use crate::members::LEAP;
 use crate::memo::Memo;
+use crate::permit::{fed_last, fell_together};
 use crate::section::Section;
 use larkspur_grid::{Position, Side};
 use larkspur_switchgear::{
@@ -101,7 +102,7 @@ impl Voltages {
         for side in Side::BOTH {
             let has_missed =
                 tripped_unseen == Some(side) || self.has_missed_a_spell(raw, side, sections, was_closed);
-            self.judge_sensor(side, raw, &sections[side], has_missed);
+            self.judge_sensor(side, raw, sections, has_missed);
         }
         let mut has_opened = was_closed && !self.closed;
         let failed = self.sides.map(|sensor| sensor.stand_in.is_some());
@@ -150,7 +151,8 @@ impl Voltages {
             share_voltage([a, b], sections);
         }
         for side in Side::BOTH {
-            let is_watched = self.closed && !failed[side.other()];
+            let is_watched =
+                self.closed && !failed[side.other()] && !is_dark_since_opening(raw, side.other());
             reading.sides[side] = self.sides[side].show(raw.sides[side], is_watched, self.closed);
         }
 
@@ -219,15 +221,18 @@ impl Voltages {
         let is_news =
             other.changes.wrapping_add(self.sides[side.other()].skew) != sections[side.other()].changes();
         let is_first = sections[side].members.own().number == 0;
+        // An earlier incarnation that saw the other side's present count also saw whether the switch stayed closed.
+        let is_unjudged = is_first && Memo::decode(other.memo).changes != other.changes;
         raw.contacts == Contacts::At(Position::Closed)
-            && (is_first || (was_closed && is_news))
+            && (is_unjudged || (was_closed && is_news))
             && sensed.changes == fall.counts[side]
             && (2..LEAP).contains(&other.changes.wrapping_sub(fall.counts[side.other()]))
     }
 
     /// A sensor that has failed is trusted again once it reads live. One that only reported a failure is also trusted
     /// when it takes that back, if the free key or the other side shows that it has missed nothing.
-    fn judge_sensor(&mut self, side: Side, raw: &Reading, section: &Section, missed_voltage: bool) {
+    fn judge_sensor(&mut self, side: Side, raw: &Reading, sections: &[Section; 2], missed_voltage: bool) {
+        let section = &sections[side];
         let is_watched = self.closed && self.sides[side.other()].stand_in.is_none();
         let (sensed, other, sensor) = (raw.sides[side], raw.sides[side.other()], &mut self.sides[side]);
         if sensed.live && !sensed.voltage_failed {
@@ -240,18 +245,25 @@ impl Voltages {
         let is_mended =
             !sensed.voltage_failed && (is_watched || section.has_free_key()) && !section.is_behind();
         sensor.stand_in.take_if(|it| is_mended && it.reported_at == Some(changes) && it.changes == changes);
-        let (members, heard_live) = (&section.members, section.members.heard_live() == Some(true));
+        // A closed switch has one voltage, so what the members on either side have seen, this sensor has missed.
+        let joined = || {
+            let is_joined = raw.contacts == Contacts::At(Position::Closed) && !other.live;
+            [section].into_iter().chain(is_joined.then_some(&sections[side.other()]))
+        };
+        let heard_live = joined().any(|it| it.members.heard_live() == Some(true));
+        let was_live_unseen =
+            section.was_live_unseen() || (fell_together(raw) && joined().any(Section::was_live_unseen));
         let has_just_failed = sensed.voltage_failed
             || missed_voltage
             || (raw.contacts == Contacts::At(Position::Closed) && sensed.record.flowing)
             || (raw.contacts == Contacts::At(Position::Closed) && other.live && !other.voltage_failed);
         let stored = Memo::read(sensed).at(sensed.changes);
-        let is_first = members.own().number == 0;
+        let is_first = section.members.own().number == 0;
         let has_missed_changes =
             || !self.closed && sensed.record.seen.is_none() && section.since_change.is_left_behind;
         let has_lost_count = match is_first {
             true => has_just_failed || stored.sensor_failed,
-            false if changes == section.changes() => heard_live || has_missed_changes(),
+            false if changes == section.changes() => heard_live || has_missed_changes() || was_live_unseen,
             false => has_just_failed && changes.wrapping_sub(section.changes()) >= 2,
         };
         if sensor.stand_in.is_none() && (has_just_failed || has_lost_count) {
@@ -305,6 +317,11 @@ impl Sensor {
         let memo = Memo { changes: memo.changes.wrapping_add(self.skew), ..memo }.encode();
         SideReading { changes: raw.changes.wrapping_add(self.skew), memo, ..raw }
     }
+}
+
+/// The switch's own opening darkened this side, which has been dark since. So it shows nothing of the other side's outage.
+fn is_dark_since_opening(raw: &Reading, side: Side) -> bool {
+    fed_last(raw, side).is_some_and(|it| it.cause != Cause::Supply)
 }
 
 fn follow_members(stand_in: &mut StandIn, section: &Section) {

@@ -10,6 +10,7 @@ pub enum Stream {
     Network,
     Machine,
     Crew,
+    Relay,
 }
 
 pub fn stream(seed: u64, stream: Stream, index: usize) -> Pcg64Mcg {

@@ -177,7 +177,7 @@ impl<P: Protocol> Controller<P> {
         }
         actions.extend(self.warnings.drain(..).map(|warning| Action::Event(Event::Warning(warning))));
         self.links.allow_for(now - self.next_wake);
-        let links_wake = self.links.transmit(now, self.pace.alert, &self.silent, &self.gossip.table, actions);
+        let links_wake = self.links.transmit(now, self.pace, &self.silent, &self.gossip.table, actions);
         let wakes = [
             self.step_at(reading),
             self.own.next_wake(witnesses),

@@ -5,7 +5,7 @@ use crate::link::{Class, Due, Link, Mood};
 use crate::pacing::{ROUTINE_HOPS, hops_in};
 use crate::radio::{DEFAULT_RADIO_KBPS, Radio};
 use crate::records::{Depth, Need, Pressure, Table};
-use crate::{Action, Incarnation, Secret, Time};
+use crate::{Action, Incarnation, Pace, Secret, Time};
 use larkspur_grid::{EdgeIx, Key, NeighbourIx, Slice};
 use serde::Serialize;
 use std::cmp::Reverse;
@@ -195,13 +195,13 @@ impl<S: PartialEq + Serialize> Links<S> {
     pub fn transmit<D: Copy + Serialize>(
         &mut self,
         now: Time,
-        alert: bool,
+        Pace { alert, watchful, .. }: Pace,
         silent: &[bool],
         table: &Table<D>,
         actions: &mut Vec<Action>,
     ) -> Time {
         self.route(now, table);
-        let mood = Mood { alert, strained: self.radio.is_strained(now) };
+        let mood = Mood { alert, watchful, strained: self.radio.is_strained(now) };
         let all_stale = std::mem::replace(&mut self.mood, mood) != mood;
         for (link, summary) in self.links.iter_mut().zip(&mut self.summaries) {
             if summary.answer_from <= now {

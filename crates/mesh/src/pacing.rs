@@ -44,6 +44,8 @@ pub const BYPASS_HELLO_GAP: Duration = ms(300);
 
 /// The time from the start of one round trip to the next probe, which is staggered by up to as much again when alert.
 pub const ALERT_PROBE_GAP: Duration = ms(200);
+pub const WATCHFUL_PROBE_GAP: Duration = ms(1_500);
+pub const WATCHFUL_PROBE_SPREAD: Duration = ms(300);
 pub const IDLE_PROBE_GAP: Duration = ms(5_000);
 pub const IDLE_PROBE_SPREAD: Duration = ms(1_200);
 /// The least time between answers to incarnations that have not proved themselves.

@@ -43,7 +43,7 @@ pub trait Protocol {
     fn unlogged(_detail: &Self::Detail) -> Option<Position> {
         None
     }
-    /// Why the section on this side is dark, if it is.
+    /// Why the section on this side is dark. If it is live, any advice to cut it off.
     fn why_dark(&self, side: Side) -> Option<Refusal>;
     /// Whether a tag, a hold or a fault stands on the section on this side, at any member. None while it can't tell.
     fn is_guarded(&self, _side: Side) -> Option<bool> {
@@ -95,6 +95,8 @@ pub struct Pace {
     pub wake: Option<Time>,
     /// The protocol depends on its neighbours now, so they are probed often and one that dies is soon silent.
     pub alert: bool,
+    /// It may have to act on their last word at any moment, so one that dies must be silent within 3 s.
+    pub watchful: bool,
     /// It has caught up after its start, as far as its neighbours allow.
     pub caught_up: bool,
 }

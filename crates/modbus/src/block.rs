@@ -2,13 +2,40 @@
 
 use crate::watch::{Look, MOST_SKEW};
 use larkspur_mesh::Time;
+use larkspur_switchgear::POLL_EVERY;
 use std::time::Duration;
 
 /// How often a control that has had no effect is sent again.
 pub const RETRY_EVERY: Duration = Duration::from_secs(1);
 
+/// A controller and its neighbours have this long to start.
+const RULED_OUT_WITHIN: Duration = Duration::from_secs(5);
+
+/// The block that new latches begin with is mostly lifted at once, and it can cost a relay its shots. So the relay is
+/// left as it is for a moment, while the driver is watching and could still block it before any reclose.
+#[derive(Clone, Copy, Debug)]
+pub struct Respite {
+    until: Time,
+    /// For two polls and a write, once a trip has shown.
+    time_to_block: Duration,
+}
+
+impl Respite {
+    pub fn new(now: Time, shortest_dead_time: Duration) -> Respite {
+        let time_to_block = shortest_dead_time.saturating_sub(MOST_SKEW + POLL_EVERY);
+        Respite { until: now + RULED_OUT_WITHIN, time_to_block }
+    }
+
+    fn is_ended_by(&self, look: &Look) -> bool {
+        let sample = look.polled.sample;
+        let is_too_slow = 3 * (look.ended - look.began) >= self.time_to_block;
+        sample.fault_current || sample.reclosing || is_too_slow || look.ended >= self.until
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Block {
+    respite: Option<Respite>,
     /// What was last sent, and when it was answered.
     sent: Option<(bool, Time)>,
     /// The relay took it, and has been in remote mode ever since.
@@ -19,6 +46,15 @@ pub struct Block {
 }
 
 impl Block {
+    pub fn new(respite: Option<Respite>) -> Block {
+        Block { respite, ..Block::default() }
+    }
+
+    /// Whether a block that is only a precaution need not be sent yet.
+    pub fn may_wait(&self) -> bool {
+        self.respite.is_some()
+    }
+
     pub fn is_due(&self, blocked: bool, now: Time) -> bool {
         let is_in_doubt = !self.is_taken && !self.is_confirmed;
         self.sent.is_none_or(|(sent, at)| sent != blocked || (is_in_doubt && now >= at + RETRY_EVERY))
@@ -26,10 +62,11 @@ impl Block {
 
     pub fn note_sent(&mut self, blocked: bool, is_taken: bool, now: Time) {
         *self =
-            Block { sent: Some((blocked, now)), is_taken, is_confirmed: false, reads_back: self.reads_back };
+            Block { sent: Some((blocked, now)), is_taken, reads_back: self.reads_back, ..Block::default() };
     }
 
     pub fn observe(&mut self, look: &Look) {
+        self.respite.take_if(|respite| respite.is_ended_by(look));
         let Some((blocked, at)) = self.sent else { return };
         let has_shown = look.began >= at + MOST_SKEW;
         let is_contradicted = has_shown && look.polled.reclosing_blocked == Some(!blocked);
@@ -62,6 +99,25 @@ mod tests {
         let polled =
             Polled { sample: Sample { local, ..Sample::default() }, reclosing_blocked, ..Polled::default() };
         Look { polled, began: Time(ms * 1000), ended: Time(ms * 1000) }
+    }
+
+    #[test]
+    fn a_precaution_waits_only_briefly_and_while_it_could_still_stop_a_reclose() {
+        let quiet = look(1000, false, None);
+        let showing = |sample| Look { polled: Polled { sample, ..quiet.polled }, ..quiet };
+        for (dead_ms, look, may_wait) in [
+            (300, quiet, true),
+            (120, quiet, false),
+            (300, look(5000, false, None), false),
+            (300, Look { began: Time(940_000), ..quiet }, false),
+            (300, showing(Sample { fault_current: true, ..Sample::default() }), false),
+            (300, showing(Sample { reclosing: true, ..Sample::default() }), false),
+        ] {
+            let mut block = Block::new(Some(Respite::new(Time(0), Duration::from_millis(dead_ms))));
+            block.observe(&look);
+            block.observe(&quiet);
+            assert_eq!((block.may_wait(), block.is_in_force()), (may_wait, false), "{dead_ms} {look:?}");
+        }
     }
 
     #[test]

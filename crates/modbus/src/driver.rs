@@ -1,5 +1,6 @@
 //! The driver's life: one connection after another, each with the page made anew.
 
+use crate::block::Respite;
 use crate::error::{Error, Failure};
 use crate::latches::Latches;
 use crate::map::{Control, Map};
@@ -10,6 +11,7 @@ use crate::setup::{Settings, Setup, Site, find_terminals};
 use crate::store::Store;
 use larkspur_grid::InputError;
 use larkspur_mesh::Time;
+use larkspur_node::clock::boottime;
 use larkspur_node::notice;
 use larkspur_node::port::{Gear, Progress};
 use std::convert::Infallible;
@@ -22,6 +24,8 @@ pub struct Driver {
     setup: Setup,
     latches: Latches,
     saver: Saver,
+    /// It ends with the first connection.
+    respite: Option<Respite>,
     /// When the relay was last seen to be working, if that is known.
     watched_until: Option<Time>,
     /// Why the relay was last lost, until it is back.
@@ -34,9 +38,17 @@ impl Driver {
         let map = Map::read(&settings.map, &site.switch, settings.serial)?;
         let store = Store::open(&settings.state, &site.switch.id)?;
         let mut latches = store.latches();
-        let setup = set_up(&settings, site, map, &mut latches)?;
+        let (setup, respite) = set_up(&settings, site, map, &mut latches)?;
         let watched_until = Gear::last_lease(&settings.page).map(|lease| lease.before(LEASE));
-        Ok(Driver { settings, setup, latches, saver: Saver::start(store), watched_until, trouble: None })
+        Ok(Driver {
+            settings,
+            setup,
+            latches,
+            saver: Saver::start(store),
+            respite,
+            watched_until,
+            trouble: None,
+        })
     }
 
     pub fn run(mut self) -> Result<Infallible, Error> {
@@ -49,7 +61,7 @@ impl Driver {
                     notice!("The switch has been provisioned anew");
                     let site = Site::read(&self.settings.folder)?;
                     let map = Map::read(&self.settings.map, &site.switch, self.settings.serial)?;
-                    self.setup = set_up(&self.settings, site, map, &mut self.latches)?;
+                    (self.setup, self.respite) = set_up(&self.settings, site, map, &mut self.latches)?;
                     continue;
                 }
                 Failure::Lost(cause) if self.trouble.as_ref() == Some(&cause) => {}
@@ -63,9 +75,10 @@ impl Driver {
 
     fn connect_and_serve(&mut self) -> Result<Infallible, Failure> {
         let Driver { settings, setup, latches, saver, .. } = self;
+        let respite = self.respite.take();
         let relay = Relay::connect(&setup.map, settings)?;
         let watched_until = self.watched_until.filter(|_| setup.map.counters_outlast_restart);
-        let mut session = Session::begin(relay, settings, setup, latches, saver, watched_until)?;
+        let mut session = Session::begin(relay, settings, setup, latches, saver, watched_until, respite)?;
         let Err(failure) = session.take_stock().and_then(|()| {
             notice!("Connected to the {:?} at {}", setup.map.model, settings.relay);
             self.trouble = None;
@@ -76,7 +89,12 @@ impl Driver {
     }
 }
 
-fn set_up(settings: &Settings, site: Site, map: Map, latches: &mut Latches) -> Result<Setup, Error> {
+fn set_up(
+    settings: &Settings,
+    site: Site,
+    map: Map,
+    latches: &mut Latches,
+) -> Result<(Setup, Option<Respite>), Error> {
     let (given, [a, b]) = (&settings.source_side, &site.ends);
     let Some(terminals) = find_terminals(site.places, given, latches.terminals) else {
         let cause = format!("{:?} joins {a:?} and {b:?}, not {given:?}", site.switch.id);
@@ -90,9 +108,10 @@ fn set_up(settings: &Settings, site: Site, map: Map, latches: &mut Latches) -> R
         notice!("The source side has changed. Each tag stays on its section");
     }
     let setup = Setup { site, map, terminals };
-    latches.follow_dead_times(setup.may_reclose());
+    let is_precaution = latches.follow_dead_times(setup.may_reclose());
+    let dead_time = setup.shortest_dead_time().filter(|_| is_precaution);
     if !setup.may_reclose() && setup.map.control(Control::BlockReclosing(true)).is_some() {
         notice!("The grid gives this switch no reclose_ms, so its relay is kept from reclosing");
     }
-    Ok(setup)
+    Ok((setup, dead_time.map(|dead_time| Respite::new(boottime(), dead_time))))
 }

@@ -70,9 +70,7 @@ pub struct Travel {
 /// What the relay said to a move.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// It may never have had it, and nothing has happened at the switch since.
-    None,
-    /// Or it is too late to send it again.
+    /// Or it gave no answer, and may have taken it.
     #[default]
     Taken,
     /// It tried and failed, which the contacts have yet to bear out.
@@ -113,6 +111,12 @@ impl Terminals {
 }
 
 impl Latches {
+    /// Counts just below those of the switch's last store would tell its neighbours that it had missed outages.
+    pub fn commissioned() -> Self {
+        let count = (larkspur_node::random::number() as u32).wrapping_mul(LEAP);
+        Self { counts: [count; 2], automation: Automation::Unset, ..Self::default() }
+    }
+
     /// Brings latches of format 1 up to date.
     pub fn upgrade(&mut self) {
         self.are_records_inherited = true;
@@ -125,7 +129,7 @@ impl Latches {
     }
 
     pub fn is_new(&self) -> bool {
-        self.last == Sample::default()
+        self.rest.position.is_none() && self.last == Sample::default()
     }
 
     /// Tags and memos are about sections, so they change places if the source side is corrected. Returns whether it was.
@@ -161,11 +165,6 @@ impl Latches {
         if rise.is_none() {
             self.leap();
         }
-        if let Some(travel) = self.travel.as_mut().filter(|travel| travel.reply == Reply::None)
-            && (sample != last || rise.is_none())
-        {
-            travel.reply = Reply::Taken;
-        }
         if sample.handle_down && !last.handle_down {
             self.set_hold(HoldCause::Handle);
         }
@@ -188,6 +187,7 @@ impl Latches {
         let lost_supply =
             |rise| now.lost_supply(&rest, rise) || (traps_key && now.closed_and_lost_supply(&rest, rise));
         let mut interrupted = rise.is_some_and(lost_supply).then_some((Cause::Supply, None));
+        let mut counts = self.counts;
         if is_open && may_have_opened {
             let cause = self.cause_of_opening(&rest, shown);
             if cause == Cause::Other {
@@ -196,22 +196,39 @@ impl Latches {
             interrupted = rise
                 .and_then(|rise| now.darkened_by_opening(&rest, rise, cause))
                 .map(|fed| (cause, Some(fed)));
+            // Either may have darkened the line. A loss of supply is the cautious one, since it gives no permit by itself.
+            // But one from above would pass a hold.
+            if interrupted.is_none()
+                && cause == Cause::Command
+                && self.hold.is_none()
+                && let Some(since) = rise.and_then(|rise| now.lost_supply_while_opening(&rest, rise))
+            {
+                interrupted = Some((Cause::Supply, None));
+                counts = Side::BOTH.map(|side| counts[side].wrapping_sub(since[side].into()));
+            }
         } else if is_open && rest.reclosing && !now.reclosing {
             // A dead time has ended with no reclose.
             if !rest.hot_line {
                 self.hold_unless_told_to_lock_out(self.travel);
             }
+        } else if !is_open
+            && now.live == [false; 2]
+            && self.cause_of_opening(&rest, shown) == Cause::Protection
+        {
+            // It has tripped, and reclosed with no supply.
+            let fed = rise.and_then(|rise| now.darkened_by_opening(&rest, rise, Cause::Protection));
+            interrupted = interrupted.or(fed.map(|fed| (Cause::Protection, Some(fed))));
         }
         let openings = rise.map_or(0, |rise| rise.openings);
         self.closed_since_fall &=
             rise.is_some() && openings == 0 && !is_open && now.voltage_failed == [false; 2];
         if let Some((cause, fed)) = interrupted {
-            let was_last = |last: Interruption| last.counts.map(|count| count.wrapping_add(2)) == self.counts;
+            let was_last = |last: Interruption| last.counts.map(|count| count.wrapping_add(2)) == counts;
             let repeated = self.closed_since_fall && self.interruption.is_some_and(was_last);
             // Only protection's own trip is known to have ended the current.
             let after_fault = cause == Cause::Protection;
-            self.interruption = Some(Interruption { cause, fed, counts: self.counts, after_fault, repeated });
-            self.closed_since_fall = cause == Cause::Supply;
+            self.interruption = Some(Interruption { cause, fed, counts, after_fault, repeated });
+            self.closed_since_fall = cause == Cause::Supply && !is_open;
         }
         let close_is_over = openings > 0 || now.handle_down;
         self.travel
@@ -273,12 +290,6 @@ impl Latches {
 
     /// Carries out a command that only sets a latch.
     pub fn obey(&mut self, command: Command) {
-        if let Some(travel) =
-            self.travel.as_mut().filter(|it| it.to == Position::Closed && it.reply == Reply::None)
-            && matches!(command, Command::Hold | Command::SetHotLine(_, true))
-        {
-            travel.reply = Reply::Taken;
-        }
         match command {
             Command::Hold if self.hold.is_none() => self.set_hold(HoldCause::Order),
             Command::Release(number) if number == self.hold_number && !self.last.handle_down => {
@@ -293,13 +304,20 @@ impl Latches {
     }
 
     /// Latches that are new to reclosing know of no tag, so they block it until the controller has ruled one out.
-    pub fn follow_dead_times(&mut self, may_reclose: bool) {
-        self.reclose_block |= may_reclose && !self.may_reclose;
+    /// Returns whether that precaution has just set the block.
+    pub fn follow_dead_times(&mut self, may_reclose: bool) -> bool {
+        let sets_block = may_reclose && !self.may_reclose && !self.reclose_block;
+        self.reclose_block |= sets_block;
         self.may_reclose = may_reclose;
+        sets_block
+    }
+
+    pub fn is_held_or_tagged(&self) -> bool {
+        self.hold.is_some() || self.hot_line != [false; 2]
     }
 
     pub fn blocks_reclosing(&self) -> bool {
-        self.hold.is_some() || self.hot_line != [false; 2] || self.reclose_block
+        self.is_held_or_tagged() || self.reclose_block
     }
 
     /// What a restart would find out again from the relay is shown at once. The rest is shown as it is `saved`.
@@ -318,7 +336,7 @@ impl Latches {
                 memo: saved.memos[side],
             }
         };
-        let travel = self.travel.or(saved.travel.filter(|travel| !sample.has_reached(travel.to)));
+        let travel = self.travel.or(saved.travel.filter(|_| saved.rest == self.rest));
         let contacts =
             sample.position.filter(|_| travel.is_none()).map_or(Contacts::Travelling, Contacts::At);
         Reading {

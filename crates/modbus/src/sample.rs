@@ -122,6 +122,19 @@ impl Sample {
             && self.live == [false; 2]
     }
 
+    /// The switch has opened, and its supply went before or after the contacts parted. Returns each side's changes
+    /// since the fall: the supply may be back, but the side that it fed is still dark.
+    pub fn lost_supply_while_opening(&self, earlier: &Sample, rise: Counters) -> Option<[u16; 2]> {
+        let together = rise.changes[Side::A].min(rise.changes[Side::B]);
+        let has_stayed_dark = |side: Side| rise.changes[side] == together && !self.live[side];
+        let has_fallen = earlier.position == Some(Position::Closed)
+            && earlier.live[Side::A] == earlier.live[Side::B]
+            && Side::BOTH.into_iter().all(|side| self.is_sound(earlier, side))
+            && together > 0
+            && Side::BOTH.into_iter().any(has_stayed_dark);
+        has_fallen.then(|| rise.changes.map(|changes| changes - together))
+    }
+
     /// The side whose every change is explained by this switch's own moves, of which the last left it dark. One sensor
     /// is enough: the switch fed the side that fell, or else the side opposite the one that stood.
     pub fn darkened_by_opening(&self, earlier: &Sample, rise: Counters, cause: Cause) -> Option<Side> {

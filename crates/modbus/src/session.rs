@@ -1,16 +1,16 @@
 //! The driver's work on one connection: showing the latches in the page, and turning commands into controls.
 
-use crate::block::{Block, RETRY_EVERY};
+use crate::block::{Block, RETRY_EVERY, Respite};
+use crate::controls::Controls;
 use crate::error::{Error, Failure};
-use crate::latches::{Latches, Reply, Travel};
+use crate::latches::{Latches, Reply};
 use crate::map::Control;
 use crate::relay::{Answer, Relay};
-use crate::sample::Sample;
 use crate::saver::Saver;
 use crate::setup::{Settings, Setup, Site};
 use crate::watch::Watch;
-use larkspur_grid::{Key, Position};
-use larkspur_mesh::{Command, Reading, Time};
+use larkspur_grid::Key;
+use larkspur_mesh::{Reading, Time};
 use larkspur_node::clock::boottime;
 use larkspur_node::notice;
 use larkspur_node::port::{Gear, Progress, doorbell};
@@ -34,19 +34,9 @@ pub struct Session<'d> {
     bell: UdpSocket,
     /// Until the latches have been brought up to date, the watch that came before this one is the last.
     has_taken_stock: bool,
-    unsent: Option<Unsent>,
-    /// What the relay showed when its indicator was last reset, and when that was.
-    last_reset: Option<(Sample, Time)>,
-    lock_out_at: Time,
+    controls: Controls,
     read_back_at: Time,
     published: Option<(Reading, Progress)>,
-}
-
-/// A move that waits for its travel to be saved, since the driver may die as soon as the relay has it.
-#[derive(Clone, Copy)]
-struct Unsent {
-    to: Position,
-    travel_before: Option<Travel>,
 }
 
 impl<'d> Session<'d> {
@@ -57,6 +47,7 @@ impl<'d> Session<'d> {
         latches: &'d mut Latches,
         saver: &'d mut Saver,
         watched_until: Option<Time>,
+        respite: Option<Respite>,
     ) -> Result<Self, Failure> {
         relay.check_moves()?;
         let watch = Watch::begin(latches, relay.poll()?, watched_until, setup.timing());
@@ -67,12 +58,10 @@ impl<'d> Session<'d> {
             latches,
             saver,
             watch,
-            block: Block::default(),
+            block: Block::new(respite),
             bell: UdpSocket::bind((loopback(setup.site.listen), 0)).map_err(Error::Socket)?,
             has_taken_stock: false,
-            unsent: None,
-            last_reset: None,
-            lock_out_at: Time(0),
+            controls: Controls::default(),
             read_back_at: Time(0),
             published: None,
         })
@@ -112,7 +101,7 @@ impl<'d> Session<'d> {
 
     /// Drops a move that was never sent. Returns until when the relay has now been watched.
     pub fn end(self, before: Option<Time>) -> Option<Time> {
-        if let Some(unsent) = self.unsent {
+        if let Some(unsent) = self.controls.unsent {
             self.latches.travel = unsent.travel_before;
         }
         if self.watch.is_stale() {
@@ -128,24 +117,22 @@ impl<'d> Session<'d> {
         self.poll()?;
         self.publish(gear);
         let life = gear.progress().life;
-        while self.watch.is_at_rest() && self.unsent.is_none() {
-            match gear.take(self.watch.look.began).map(|command| self.setup.to_relay(command)) {
-                Some(Command::Move(to)) => self.accept_move(to),
-                Some(command) => self.watch.obey(self.latches, command),
-                None => break,
-            }
+        while self.controls.may_take_a_command(&self.watch)
+            && let Some(command) = gear.take(self.watch.look.began)
+        {
+            self.controls.obey(&mut self.watch, self.latches, self.setup.to_relay(command));
         }
         if gear.progress().life != life && Site::read(&self.settings.folder)? != self.setup.site {
             return Err(Failure::Reprovisioned);
         }
-        self.consider_own_moves();
+        self.controls.consider_own_moves(boottime(), &mut self.watch, self.latches);
         self.latches.watermark = gear.watermark();
         let is_saved = self.saver.save(self.latches, gear.progress(), DISK_PATIENCE)?;
         gear.confirm_watermark(self.saver.saved.watermark);
         self.tend_block()?;
         self.tend_move(gear)?;
-        if is_saved {
-            self.tend_indicator()?;
+        if is_saved && self.controls.is_reset_due(boottime(), &self.watch, self.latches) {
+            self.reset_indicator()?;
         }
         self.publish(gear);
         Ok(())
@@ -184,51 +171,11 @@ impl<'d> Session<'d> {
         }
     }
 
-    fn accept_move(&mut self, to: Position) {
-        let sample = self.latches.last;
-        self.latches.move_refused = sample.local || (sample.handle_down && to == Position::Closed);
-        let sets_off = match self.latches.travel {
-            None => !sample.has_reached(to),
-            Some(travel) => travel.overdue && travel.to == Position::Open && to == Position::Open,
-        };
-        if sets_off && !self.latches.move_refused {
-            self.set_off(to);
-        }
-    }
-
-    fn set_off(&mut self, to: Position) {
-        // One that the relay may have had already is never sent unasked again.
-        let travel_before = self.latches.travel.map(|travel| Travel { reply: Reply::Taken, ..travel });
-        let reply = if travel_before.is_some() { Reply::Taken } else { Reply::None };
-        self.latches.travel = Some(Travel { to, reply, overdue: false });
-        self.watch.restart_travel_time();
-        self.unsent = Some(Unsent { to, travel_before });
-    }
-
-    /// The two moves that the driver makes unasked.
-    fn consider_own_moves(&mut self) {
-        let sample = self.latches.last;
-        if self.unsent.is_some() || !self.watch.is_at_rest() || sample.local {
-            return;
-        }
-        let is_dark = sample.live == [false; 2] && sample.voltage_failed == [false; 2];
-        let is_in_dead_time = sample.reclosing && sample.position == Some(Position::Open);
-        match self.latches.travel {
-            // Nothing else could end a move that was lost on its way. If the relay did have it, it ignores the second.
-            Some(lost) if lost.overdue && lost.reply == Reply::None => self.set_off(lost.to),
-            // A reclose with no supply would try nothing, and leave the fault joined to whatever feeds the line next.
-            None if is_dark && is_in_dead_time && boottime() >= self.lock_out_at => {
-                self.lock_out_at = boottime() + RETRY_EVERY;
-                self.set_off(Position::Open);
-            }
-            _ => {}
-        }
-    }
-
     fn tend_move(&mut self, gear: &mut Gear) -> Result<(), Failure> {
-        let Some(Unsent { to, travel_before }) = self.unsent else { return Ok(()) };
+        self.controls.refuse_late_close(boottime(), self.latches);
+        let Some(unsent) = self.controls.unsent else { return Ok(()) };
         if !self.watch.is_at_rest() || self.latches.last.local {
-            (self.unsent, self.latches.travel) = (None, travel_before);
+            (self.controls.unsent, self.latches.travel) = (None, unsent.travel_before);
             gear.let_move_lapse();
             return Ok(());
         }
@@ -237,20 +184,17 @@ impl<'d> Session<'d> {
             return Ok(());
         }
         self.relay.check_lease()?;
-        self.unsent = None;
-        let reply = match self.send(Control::Move(to)) {
+        self.controls.unsent = None;
+        let reply = match self.send(Control::Move(unsent.to)) {
             Ok(Answer::Taken | Answer::Unsure(_)) => Reply::Taken,
             Ok(Answer::Failed) => Reply::Failed,
             refusal @ (Ok(Answer::Refused(_)) | Err(Failure::Fatal(_))) => {
-                (self.latches.travel, self.latches.move_refused) = (travel_before, true);
+                unsent.note_reply(self.latches, None);
                 return refusal.map(drop);
             }
             Err(lost) => return Err(lost),
         };
-        if let Some(travel) = &mut self.latches.travel {
-            // An earlier one that it took may still land.
-            travel.reply = if travel_before.is_some() { Reply::Taken } else { reply };
-        }
+        unsent.note_reply(self.latches, Some(reply));
         Ok(())
     }
 
@@ -260,6 +204,9 @@ impl<'d> Session<'d> {
 
     fn tend_block(&mut self) -> Result<(), Failure> {
         let blocked = self.must_block();
+        if blocked && self.block.may_wait() && !self.latches.is_held_or_tagged() {
+            return Ok(());
+        }
         if self.block.is_due(blocked, boottime()) {
             let is_taken = self.send(Control::BlockReclosing(blocked))? == Answer::Taken;
             self.block.note_sent(blocked, is_taken && !self.latches.last.local, boottime());
@@ -272,21 +219,9 @@ impl<'d> Session<'d> {
         Ok(())
     }
 
-    /// The records are kept here, so the indicator is put out, for the next current to light it afresh.
-    fn tend_indicator(&mut self) -> Result<(), Failure> {
-        let sample = self.latches.last;
-        let is_due =
-            self.last_reset.is_none_or(|(then, at)| then != sample || boottime() >= at + RETRY_EVERY);
-        if sample.fault_towards != [false; 2] && !sample.fault_current && self.watch.is_at_rest() && is_due {
-            self.reset_indicator()?;
-        }
-        Ok(())
-    }
-
     fn reset_indicator(&mut self) -> Result<(), Failure> {
         self.send(Control::ResetFlags)?;
-        self.watch.note_reset(boottime());
-        self.last_reset = Some((self.latches.last, boottime()));
+        self.controls.note_reset(boottime(), &mut self.watch, self.latches);
         Ok(())
     }
 

@@ -88,6 +88,10 @@ impl Setup {
         !self.site.switch.reclose_ms.is_empty()
     }
 
+    pub fn shortest_dead_time(&self) -> Option<Duration> {
+        self.site.switch.reclose_ms.iter().map(|ms| Duration::from_secs_f64(ms / 1e3)).min()
+    }
+
     fn cross(&self, side: Side) -> Side {
         if self.terminals.crossed { side.other() } else { side }
     }

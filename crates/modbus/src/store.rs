@@ -2,7 +2,6 @@
 
 use crate::latches::Latches;
 use larkspur_grid::{InputError, json};
-use larkspur_switchgear::{Automation, Command};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -36,8 +35,7 @@ impl Store {
         if path.exists() {
             return Err(error(&path, "this switch is commissioned already"));
         }
-        let mut latches = Latches::default();
-        latches.obey(Command::SetAutomation(Automation::Unset));
+        let latches = Latches::commissioned();
         write(&folder, &path, &Saved { format: FORMAT, switch: switch.into(), latches })
     }
 
@@ -120,6 +118,16 @@ mod tests {
         drop(store);
         assert_eq!(Store::open(folder.path(), "N1").unwrap().latches(), latches);
         latches
+    }
+
+    #[test]
+    fn new_stores_of_one_switch_do_not_count_from_the_same_place() {
+        let counts = [(); 4].map(|()| {
+            let folder = tempfile::tempdir().unwrap();
+            Store::create(folder.path(), "N1").unwrap();
+            Store::open(folder.path(), "N1").unwrap().latches().counts[0]
+        });
+        assert!(counts.iter().any(|count| count.abs_diff(counts[0]) >= 1 << 16), "{counts:?}");
     }
 
     #[test]

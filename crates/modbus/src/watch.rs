@@ -14,8 +14,10 @@ use std::time::Duration;
 /// The most that one of a relay's points may lag another.
 pub const MOST_SKEW: Duration = Duration::from_millis(100);
 /// How long points that are at rest and don't agree are given, before they are taken as they stand.
-const DISAGREE_FOR: Duration = Duration::from_millis(400);
+const DISAGREE_FOR: Duration = Duration::from_millis(300);
+/// Points chatter if they pass both. A slow relay passes only the time, and shots that run together only the changes.
 const MAX_CHANGES_IN_AN_EVENT: u32 = 24;
+const LONGEST_EVENT: Duration = Duration::from_millis(1500);
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(1500);
 /// A relay that goes unwatched for longer may have been down, and one that is down counts nothing.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
@@ -43,6 +45,7 @@ pub struct Timing {
 }
 
 /// The points of one connection.
+#[derive(Clone)]
 pub struct Watch {
     pub look: Look,
     /// The points are known to have been renewed since then.
@@ -74,6 +77,8 @@ struct Gap {
 
 #[derive(Clone, Copy, Default)]
 struct Event {
+    /// The end of the poll before it.
+    since: Time,
     /// The end of the last poll that showed a change.
     changed_at: Time,
     changes: u32,
@@ -85,11 +90,29 @@ struct Event {
     /// How many separate pickups the polls caught.
     pickups: u16,
     saw_reclosing: bool,
+    /// How many live spells the recorder has taken it for, on each side.
+    spells: [u8; 2],
+    /// Between which times its last pickup was seen to end.
+    current_ended: Option<[Time; 2]>,
+    /// The same for the last three changes in each side's counter, oldest first.
+    turned: [[[Time; 2]; 3]; 2],
 }
 
 impl Event {
-    fn new(changed_at: Time) -> Event {
-        Event { changed_at, ..Event::default() }
+    fn new(since: Time) -> Event {
+        Event { since, changed_at: since, ..Event::default() }
+    }
+
+    fn note_times(&mut self, last: &Look, look: &Look) {
+        let (before, sample, between) = (last.polled.sample, look.polled.sample, [last.began, look.ended]);
+        if before.fault_current {
+            self.current_ended = Some(between);
+        }
+        for side in Side::BOTH {
+            for _ in 0..sample.counters.changes[side].wrapping_sub(before.counters.changes[side]).min(3) {
+                self.turned[side] = [self.turned[side][1], self.turned[side][2], between];
+            }
+        }
     }
 }
 
@@ -138,14 +161,17 @@ impl Watch {
         }
         let (sample, before) = (look.polled.sample, last.polled.sample);
         let is_slow = look.ended - last.began > SHORTEST_SHOT;
+        let mut spells = [0; 2];
         if self.gap.is_none() {
-            self.record(&before, is_slow);
+            spells = self.record(&before, is_slow);
             (latches.last.local, latches.last.hot_line) = (sample.local, sample.hot_line);
         }
         latches.saw_current |= sample.fault_current;
         if !sample.tells_the_same(&before) {
-            let event = self.event.get_or_insert(Event::new(look.ended));
+            let event = self.event.get_or_insert(Event::new(last.ended));
             (event.changed_at, event.changes) = (look.ended, event.changes + 1);
+            event.note_times(&last, &look);
+            event.spells = Side::BOTH.map(|side| event.spells[side].saturating_add(spells[side]));
             event.saw_indicator |= sample.newly_lit(&before).is_some();
             let rise = |side: Side| sample.counters.changes[side].wrapping_sub(before.counters.changes[side]);
             event.skipped_a_spell |=
@@ -155,7 +181,7 @@ impl Watch {
             event.pickups += u16::from(sample.fault_current && !before.fault_current);
             event.pickups = event.pickups.max(before.fault_current.into());
             event.saw_reclosing |= sample.reclosing && !before.reclosing;
-            if event.changes > MAX_CHANGES_IN_AN_EVENT {
+            if event.changes > MAX_CHANGES_IN_AN_EVENT && look.ended > event.since + LONGEST_EVENT {
                 return Err("its points never come to rest");
             }
         }
@@ -182,7 +208,7 @@ impl Watch {
         }
     }
 
-    fn record(&mut self, before: &Sample, is_slow: bool) {
+    fn record(&mut self, before: &Sample, is_slow: bool) -> [u8; 2] {
         let sample = self.look.polled.sample;
         // A counter and its voltage may change in either order.
         let rise = sample.since(&self.agreed);
@@ -193,7 +219,7 @@ impl Watch {
         let mut poll = self.poll(rise.unwrap_or_default().changes.map(u32::from), towards);
         // Its pickup may have slipped between the polls. A slow indicator doesn't say which.
         poll.pickup |= is_slow && towards.is_some() && self.timing.flag_time.is_zero();
-        self.recorder.observe(self.look.ended - Time(0), poll);
+        self.recorder.observe(self.look.ended - Time(0), poll)
     }
 
     fn feed_recorder(&mut self, towards: Option<Side>, tripped: Option<Side>) {
@@ -223,15 +249,19 @@ impl Watch {
         let sample = self.look.polled.sample;
         let is_half_told = sample.since(&latches.last).is_none()
             || sample.is_half_told(&latches.rest, saw_current, told_to_close);
-        let has_had_time =
-            self.look.began >= event.changed_at + DISAGREE_FOR && self.fresh_since >= Some(rested_at);
+        // Points may have frozen half way, but a close or a commanded open has to show before a slow heartbeat rules that out.
+        let has_landed = latches.travel.is_some_and(|travel| sample.has_reached(travel.to))
+            || (sample.has_reached(Position::Closed) && latches.last.position != sample.position);
+        let is_fresh = has_landed || self.fresh_since >= Some(rested_at);
+        let has_had_time = self.look.began >= event.changed_at + DISAGREE_FOR && is_fresh;
         !is_half_told || has_had_time || latches.is_new()
     }
 
     fn tell(&mut self, event: Event, latches: &mut Latches) -> Result<(), &'static str> {
         let (sample, before, gap) = (self.look.polled.sample, *latches, self.gap.take());
         (self.event, self.agreed) = (None, sample);
-        latches.saw_current |= event.saw_indicator || sample.newly_lit(&before.last).is_some();
+        latches.saw_current |=
+            event.saw_indicator || event.saw_reclosing || sample.newly_lit(&before.last).is_some();
         let is_counted = latches.observe(sample, gap.is_none_or(|gap| gap.is_counted));
         let has_shots_left = gap.is_none() && self.has_shots_left(event, &before.last);
         let has_opened = sample.counters.openings != before.last.counters.openings && !before.is_new();
@@ -241,8 +271,10 @@ impl Watch {
         }
         let was_unwatched = gap.is_some() || !is_counted || event.skipped_a_spell;
         if was_unwatched {
-            // New latches know nothing of what darkened a side, and a failed sensor lights nothing.
-            let is_unknown = before.is_new() || before.last.flags_failed || sample.flags_failed;
+            // New latches know nothing of what darkened a side, and a failed sensor lights nothing. Nor does a relay that is down.
+            let stood_open = [before.last, sample].iter().all(|it| it.has_reached(Position::Open));
+            let was_down = sample.since(&before.last).is_none() && !stood_open;
+            let is_unknown = before.is_new() || before.last.flags_failed || sample.flags_failed || was_down;
             let lit = if is_unknown { [true; 2] } else { sample.fault_towards };
             // Even counters that may have missed something are no reason to doubt a fault that is known.
             // Nor is an upgrade's own gap a reason to doubt the flags that the version before would have believed.
@@ -255,9 +287,14 @@ impl Watch {
                 !sample.live[side] && (latches.counts[side] == before.counts[side] || is_known(side))
             };
             self.recorder.resume(lit, Side::BOTH.map(stayed_dark));
+            if !is_counted && !stood_open && [before.last.live, sample.live] == [[false; 2]; 2] {
+                // A relay that was down for a whole live spell shows nothing of it.
+                self.recorder.doubt_exits();
+            }
             self.feed_recorder(sample.only_lit().filter(|_| sample.fault_current), None);
         }
         if !was_unwatched {
+            self.count_spells(event, &before.last);
             self.date_to_last_shot(event, &before.last);
         }
         let trip = latches.interruption.filter(|it| it.cause == Cause::Protection);
@@ -290,8 +327,27 @@ impl Watch {
         (event.saw_reclosing && opened == 1) || (is_too_few && (event.saw_reclosing || before.reclosing))
     }
 
+    /// The members of a section compare their records by live spells, so each must count the same.
+    fn count_spells(&mut self, event: Event, before: &Sample) {
+        let sample = self.look.polled.sample;
+        let Some(rise) = sample.since(before) else { return };
+        let stayed_closed =
+            rise.openings == 0 && [before, &sample].iter().all(|it| it.position == Some(Position::Closed));
+        let spells = |side: Side| (rise.changes[side] + u16::from(sample.live[side])) / 2;
+        for side in Side::BOTH {
+            // A sensor that counts less may be dead. A closed switch has one voltage, so the other serves.
+            let is_behind = stayed_closed && rise.changes[side] < rise.changes[side.other()];
+            let sensor = if is_behind { side.other() } else { side };
+            if rise.changes[sensor] > 0 && !sample.voltage_failed[sensor] {
+                let truly = spells(sensor).try_into().unwrap_or(u8::MAX);
+                self.recorder.recount(side, event.since - Time(0), event.spells[side], truly);
+            }
+        }
+    }
+
     /// A voltage or its counter that shows after its own current looks like a later live spell, and so ages the record.
     /// The whole event shows whether every spell in it had a current, or may have had one that nothing could show.
+    /// Failing that, its times show whether the last current came after the last break in the voltage, or may have.
     fn date_to_last_shot(&mut self, event: Event, before: &Sample) {
         let sample = self.look.polled.sample;
         let Some(rise) = sample.since(before) else { return };
@@ -301,21 +357,34 @@ impl Watch {
         if stayed_open || spells == 0 || sample.fault_current {
             return;
         }
+        let (skew, mut is_in_last) =
+            (self.timing.skew, event.pickups.max(event.saw_indicator.into()) >= spells);
+        let dark = || Side::BOTH.into_iter().filter(|&side| !sample.live[side]);
+        if sample.flags_failed && sample.position != Some(Position::Open) {
+            dark().for_each(|side| self.recorder.renew_doubts(side));
+        }
+        let blinks = || dark().filter(|&side| rise.changes[side] >= 3).map(|side| event.turned[side]);
+        if let Some([on_at, off_at]) = event.current_ended.filter(|_| blinks().next().is_some()) {
+            is_in_last |= blinks().any(|[fell, _, _]| on_at > fell[1] + skew);
+            if !is_in_last {
+                let may_be_in_last = blinks().all(|[_, rose, _]| off_at + skew > rose[0]);
+                dark().for_each(|side| self.recorder.backdate(side, off_at - Time(0), may_be_in_last));
+            }
+        }
         let records = self.recorder.records();
-        let aged = Side::BOTH.into_iter().filter(|&side| !sample.live[side]).find_map(|side| {
-            let (flag, age) = records[side].seen?;
+        let aged = dark().find_map(|side| {
+            let Some((flag, age)) = records[side].seen else {
+                // A slow indicator has yet to give its direction.
+                return records[side].missed_into.filter(|age| age.spells > 0).map(|_| None);
+            };
             let has_lost_its_indicator = !age.is_fresh() && records[side].missed_into.is_some();
-            (age.spells > 0 || has_lost_its_indicator).then_some(if flag == Flag::Into {
-                side
-            } else {
-                side.other()
-            })
+            let towards = if flag == Flag::Into { side } else { side.other() };
+            (age.spells > 0 || has_lost_its_indicator).then_some(Some(towards))
         });
-        let each_had_a_current = event.pickups.max(event.saw_indicator.into()) >= spells;
-        if each_had_a_current && aged.is_some() {
-            self.record_a_current(aged);
-        } else if !each_had_a_current && event.was_masked {
-            self.record_a_current(None);
+        match aged {
+            Some(towards) if is_in_last => self.record_a_current(towards),
+            _ if !is_in_last && event.was_masked => self.record_a_current(None),
+            _ => {}
         }
     }
 

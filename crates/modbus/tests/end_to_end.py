@@ -1,6 +1,7 @@
 """Real controllers and Modbus drivers against pymodbus relays. Usage: end_to_end.py LARKSPUR [PART OF A NAME]"""
 
 import asyncio
+import functools
 import json
 import os
 import random
@@ -91,23 +92,52 @@ async def each_driver_is_killed_as_its_relay_takes_the_move(site: Site) -> None:
     assert site.drivers["N1"].starts == site.drivers["T"].starts == 2
 
 
-async def cut_at_each_move(site: Site, delivered: bool) -> None:
+async def fault_and_cut_at_first_move(site: Site, switches: list[str], delivered: bool) -> None:
     await site.up()
-    at_first_move(site, "N1", delivered, lambda: cut_for_a_second(site, "N1"))
-    at_first_move(site, "T", delivered, lambda: cut_for_a_second(site, "T"))
+    for switch in switches:
+        at_first_move(site, switch, delivered, functools.partial(cut_for_a_second, site, switch))
     site.circuit.fault("n1")
-    await healed(site)
-    assert all("is lost" in site.drivers[switch].log.read_text() for switch in ["N1", "T"])
-
-
-@case
-async def each_connection_is_cut_with_the_move_on_its_way(site: Site) -> None:
-    await cut_at_each_move(site, False)
+    await site.until(lambda: all("is lost" in site.drivers[it].log.read_text() for it in switches), "each is cut")
 
 
 @case
 async def each_connection_is_cut_with_the_answer_on_its_way(site: Site) -> None:
-    await cut_at_each_move(site, True)
+    await fault_and_cut_at_first_move(site, ["N1", "T"], delivered=True)
+    await healed(site)
+
+
+@case
+async def an_open_that_is_lost_on_its_way_is_decided_on_again(site: Site) -> None:
+    await fault_and_cut_at_first_move(site, ["N1"], delivered=False)
+    await healed(site)
+
+
+@case
+async def a_slow_close_whose_answer_is_lost_is_sent_once(site: Site) -> None:
+    site.motor_ms["T"] = 6000
+    await fault_and_cut_at_first_move(site, ["T"], delivered=True)
+    await healed(site)
+
+
+@case
+async def a_close_that_is_lost_on_its_way_waits_for_a_person_to_end_it(site: Site) -> None:
+    await fault_and_cut_at_first_move(site, ["T"], delivered=False)
+    await asyncio.sleep(QUIET_S)
+    assert site.moves() == {"N1": ["open"]}, site.moves()
+    end_move = ["modbus", "end-move", *site.place("T")]
+    status, text = await site.run(*end_move)
+    assert status == 2 and "another driver" in text, text
+    await site.drivers["T"].stop()
+    # A person takes longer than any gap that the counters vouch for.
+    await asyncio.sleep(3)
+    assert await site.run(*end_move) == (0, "The move is forgotten, and the switch is held\n")
+    assert await site.run(*end_move) == (0, "No move was under way\n")
+    site.drivers["T"].wanted = True
+    await site.answers("switch T", "held", True)
+    await site.all_ready()
+    assert site.moves() == {"N1": ["open"]}, site.moves()
+    assert await site.order("close T") == "done"
+    await healed(site)
 
 
 @case
@@ -254,13 +284,21 @@ async def a_control_that_the_relay_lacks_is_named(site: Site) -> None:
 
 @case
 async def another_switch_s_relay_is_refused(site: Site) -> None:
-    # The relays have no serial number, so a register that stands still at 7 serves as one.
-    site.map["points"]["serial"] = site.map["points"]["load_changes"]
-    del site.map["points"]["amps"]
-    site.map["points"]["load_changes"] = {"table": "input_register", "address": 6}
     await site.install()
-    status, text = await site.run(*site.driver_words("BN"), "--serial", "8")
-    assert status == 2 and "this relay's is 7" in text, text
+    own, other = site.relays["BN"], site.relays["BS"]
+    own.address = other.address
+    status, text = await site.run(*site.driver_words("BN"))
+    assert status == 2 and all(str(word) in text for word in ["points.serial", own.serial, other.serial]), text
+    assert not other.blocked and not (site.folder / "BN.page").exists()
+
+
+@case
+async def a_relay_that_is_swapped_under_a_running_driver_is_not_moved(site: Site) -> None:
+    await site.up()
+    site.relays["N1"].serial = site.relays["BS"].serial
+    await site.until(lambda: "points.serial" in site.drivers["N1"].log.read_text(), "the driver refuses it")
+    _, text = await site.run("ask", "fleet", "open", "N1")
+    assert site.moves() == {}, text
 
 
 @case
@@ -308,6 +346,17 @@ async def a_relay_whose_dead_times_the_grid_lacks_does_not_reclose(site: Site) -
     site.circuit.fault("n1")
     await healed(site)
     assert site.relays["BN"].trips == 1
+
+
+@case
+async def new_latches_block_reclosing_while_a_neighbour_is_unheard(site: Site) -> None:
+    site.grid["switches"][0]["reclose_ms"] = [300]
+    await site.install()
+    site.launch("BN")
+    await site.until(lambda: site.relays["BN"].blocked, "reclosing is blocked")
+    for switch in ["N1", "T", "BS"]:
+        site.launch(switch)
+    await site.until(lambda: not site.relays["BN"].blocked, "reclosing is allowed")
 
 
 @case

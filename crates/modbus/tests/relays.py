@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+import zlib
 from collections.abc import Callable
 from typing import Any
 
@@ -23,6 +24,7 @@ class Relay:
 
     def __init__(self, circuit: "Circuit", spec: dict[str, Any], crossed: bool) -> None:
         self.circuit, self.id, self.kind = circuit, str(spec["id"]), str(spec["kind"])
+        self.serial = zlib.crc32(self.id.encode())
         self.ends: list[str] = spec["ends"][::-1] if crossed else spec["ends"]
         self.operate_ms: float = spec.get("operate_ms", 400 if self.kind == "switch" else 60)
         self.reclose_ms: list[float] = spec.get("reclose_ms", [])
@@ -115,13 +117,14 @@ class Relay:
             status = bits(*self.live, self.current_towards is not None, *self.indicator)
             counters = [int(time.monotonic() * 10), *self.changes, self.openings, self.trips]
             kw = -600 * (self.closed and self.live[0])
-            words[:9] = [word & 0xFFFF for word in [status, *counters, abs(kw) // 2, kw >> 16, kw]]
+            numbers = [abs(kw) // 2, kw >> 16, kw, self.serial >> 16, self.serial]
+            words[:11] = [word & 0xFFFF for word in [status, *counters, *numbers]]
         return None
 
     async def serve(self) -> None:
         """The driver connects through a wire that the test can cut."""
         flags = [[SimData(0, values=[False] * 16, datatype=DataType.BITS)] for _ in range(2)]
-        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (1, 9))
+        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (1, 11))
         device = SimDevice(1, (flags[0], flags[1], holding, inputs), action=self.access)
         self.server = ModbusTcpServer(device, address=("127.0.0.1", 0))
         await self.server.serve_forever(background=True)

@@ -47,6 +47,8 @@ class Site:
         self.larkspur, self.folder, self.network = larkspur, folder, network
         self.grid = json.loads((EXAMPLES / "two-feeders.grid.json").read_text())
         self.map = json.loads((EXAMPLES / "recloser.modbus.json").read_text())
+        # Motors that are slower than the grid says.
+        self.motor_ms: dict[str, float] = {}
         self.drivers: dict[str, Service] = {}
         self.nodes: dict[str, Service] = {}
 
@@ -65,6 +67,7 @@ class Site:
         (self.folder / "map.json").write_text(json.dumps(self.map))
         assert (await self.run("provision", "grid.json", "addresses.csv", "--out", "fleet"))[0] == 0
         for switch, relay in self.relays.items():
+            relay.operate_ms = self.motor_ms.get(switch, relay.operate_ms)
             await relay.serve()
             assert (await self.run("modbus", "commission", *self.place(switch)))[0] == 0
 
@@ -76,19 +79,21 @@ class Site:
 
     def driver_words(self, switch: str) -> list[str | Path]:
         relay = self.relays[switch]
-        wiring = ["--relay", relay.address, "--source-side", relay.ends[0]]
+        wiring = ["--relay", relay.address, "--serial", str(relay.serial), "--source-side", relay.ends[0]]
         return ["modbus", "run", *self.place(switch), *self.page(switch), "--map", self.folder / "map.json", *wiring]
 
     async def up(self) -> None:
         await self.install()
         await self.start()
 
+    def launch(self, switch: str) -> None:
+        log, node = self.folder / f"{switch}.log", self.larkspur.with_name("larkspur-node")
+        self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch))
+        self.nodes[switch] = Service(log, node, self.place(switch)[0], *self.page(switch))
+
     async def start(self) -> None:
-        node = self.larkspur.with_name("larkspur-node")
         for switch in self.relays:
-            log = self.folder / f"{switch}.log"
-            self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch))
-            self.nodes[switch] = Service(log, node, self.place(switch)[0], *self.page(switch))
+            self.launch(switch)
         await self.all_ready()
 
     async def down(self) -> None:

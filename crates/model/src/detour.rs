@@ -20,7 +20,6 @@ pub fn usual_request(world: &World) -> Option<(usize, Request)> {
                 Request::Borrow(side) => !lock.sections()[side].members.own().asks.is_empty(),
                 Request::Lend(side, _) => lock.feeds() == Some(side),
                 Request::HearLoan(side, _) => lock.borrowing(side).is_some(),
-                Request::Witnessed(side, _) => !lock.sections()[side].has_permit(),
                 _ => false,
             };
             is_wanted && world.is_true(by, request) && changes(lock, &world.field.plant.reading(by), request)

@@ -16,7 +16,6 @@ use std::time::Duration;
 const INSTANT: Duration = Duration::from_micros(100);
 /// The latest trip, and the time to sense it.
 const SUPPLY_STANDS_MS: f64 = 160.0;
-const WITNESS_WITHIN_MS: f64 = 1000.0;
 
 /// A sensor's count, and the truth, which a sensor that has failed doesn't follow.
 type Voltage = (u32, bool);
@@ -76,9 +75,6 @@ impl<'a> Field<'a> {
             Request::SupplyStands(side) => {
                 let ((_, is_live), since) = self.voltages[by][side];
                 is_live.then(|| since.max(self.fault_current_at[by]) + millis(SUPPLY_STANDS_MS))
-            }
-            Request::Witnessed(side, _) => {
-                lasts(side, false, WITNESS_WITHIN_MS).filter(|&until| self.now < until).map(|_| self.now)
             }
             _ => Some(self.now),
         }

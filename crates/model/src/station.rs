@@ -55,9 +55,8 @@ impl Station {
         tally: &mut Tally,
     ) -> Result<(Reading, Vec<Output>), Broken> {
         let in_hand = |lock: &Interlock| lock.booking().and_then(|booking| booking.allowed());
-        let permits = |lock: &Interlock| lock.sections().each_ref().map(Section::has_permit);
         let (lock, mut outputs) = (&mut self.lock, Vec::new());
-        let (reading, fed, had, permitted) = (lock.correct(&raw), lock.feeds(), in_hand(lock), permits(lock));
+        let (reading, fed, had) = (lock.correct(&raw), lock.feeds(), in_hand(lock));
         let step = || {
             lock.step(&reading, request.as_slice(), &mut outputs);
             assert!(!lock.has_met_second_key(), "a section has two keys");
@@ -82,10 +81,6 @@ impl Station {
         tally.count(Feat::Turn, fed.is_some() && lock.feeds() == fed.map(Side::other));
         tally.count(Feat::Escrow, is_granted && lock.stance() == Stance::Closed);
         tally.count(Feat::Loan, is_granted && matches!(request, Some(Request::HearLoan(..))));
-        tally.count(
-            Feat::Witnessed,
-            permits(lock) != permitted && matches!(request, Some(Request::Witnessed(..))),
-        );
         for &output in &outputs {
             tally.count(Feat::Located, matches!(output, Output::Located(_)));
             tally.count(Feat::Cleared, matches!(output, Output::Cleared(_)));
@@ -131,8 +126,6 @@ pub fn posts(lock: &Interlock, earlier: &[Request]) -> Vec<Request> {
             Request::Lend(Side::A, borrowing) => Some(Request::HearLoan(to, lock.lending(side, borrowing)?)),
             _ => None,
         }));
-        let witnesses = lock.sections()[side].members.others().filter_map(|(ix, _)| lock.witness(side, ix));
-        posts.extend(witnesses.map(|witness| Request::Witnessed(to, witness)));
     }
     posts
 }

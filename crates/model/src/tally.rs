@@ -14,8 +14,6 @@ pub enum Feat {
     Escrow,
     /// An allowance comes round a silent controller.
     Loan,
-    /// A permit does.
-    Witnessed,
     Located,
     Cleared,
     TagInForce,
@@ -25,7 +23,7 @@ pub enum Feat {
 }
 
 impl Feat {
-    pub const ALL: [(Feat, &str); 13] = [
+    pub const ALL: [(Feat, &str); 12] = [
         (Feat::Close, "closes"),
         (Feat::OperatorsClose, "by operators"),
         (Feat::DarkClose, "in the dark"),
@@ -33,7 +31,6 @@ impl Feat {
         (Feat::Turn, "turns"),
         (Feat::Escrow, "escrows"),
         (Feat::Loan, "loans"),
-        (Feat::Witnessed, "witnessed"),
         (Feat::Located, "located"),
         (Feat::Cleared, "cleared"),
         (Feat::TagInForce, "tags"),

@@ -156,8 +156,13 @@ impl<'a> Trace<'a> {
 
     /// The first promise that was broken.
     pub fn judge(&self) -> Result<(), Broken> {
-        let scenario =
-            Scenario { seed: 0, duration_ms: self.now_ms, network: Network::default(), events: vec![] };
+        let scenario = Scenario {
+            seed: 0,
+            duration_ms: self.now_ms,
+            network: Network::default(),
+            skew_ms: None,
+            events: vec![],
+        };
         let violations = check(self.grid, &scenario, &self.records).violations;
         // It is restoration, and not the interlock, that keeps a close from overtaking an opening.
         let is_judged = |violation: &Violation| {

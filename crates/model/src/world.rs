@@ -111,9 +111,6 @@ impl<'a> World<'a> {
     pub fn is_true(&self, by: usize, request: Request) -> bool {
         let is_genuine = match request {
             Request::Lend(..) | Request::HearLoan(..) => self.posts.contains(&request),
-            Request::Witnessed(_, witness) => {
-                self.posts.contains(&request) && self.running(self.arena.named(witness.round)).is_none()
-            }
             _ => true,
         };
         is_genuine && self.field.true_from(by, request).is_some_and(|from| from <= self.field.now)
@@ -156,10 +153,6 @@ impl<'a> World<'a> {
             Request::Repaired(side) => {
                 let repaired = self.arena.grid.ends(by)[side].section();
                 repaired.into_iter().for_each(|section| self.happen(Action::Repair { section }, true));
-            }
-            Request::Witnessed(_, witness) => {
-                let switch = self.arena.named(witness.round);
-                self.field.trace().set(Action::Pause { switch }, true);
             }
             Request::HotLine(side, false) => _ = self.field.trace().set_tag(by, side, false),
             _ => {}

@@ -45,6 +45,9 @@ pub struct Links {
     /// switches round the section were new.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub new_parts: Vec<String>,
+    /// Those of its sections that it tags when it starts with no note of them. Nobody was left to tell what had stood there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub first_tags: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +107,7 @@ impl Folder {
             operator_secret: keyring.operator(own.key),
             neighbours: slice.peers().map(link).collect(),
             new_parts: Vec::new(),
+            first_tags: Vec::new(),
         };
         Self { slice, links }
     }

@@ -16,7 +16,7 @@ mod operator_name;
 pub mod port;
 mod private_file;
 pub mod provision;
-mod random;
+pub mod random;
 mod runtime;
 pub mod seal;
 pub mod table;

@@ -7,12 +7,15 @@ use larkspur_grid::{Comms, Grid, InputError};
 use std::path::Path;
 
 const FORMAT: u64 = 1;
+const MOST_SKEW_MS: f64 = 100.0;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scenario {
     pub seed: u64,
     pub duration_ms: f64,
     pub network: Network,
+    /// In virtual time: each controller is behind the Modbus driver and a relay whose points lag by up to this.
+    pub skew_ms: Option<f64>,
     /// In the file's order, which need not be the order in time.
     pub events: Vec<Event>,
 }
@@ -93,7 +96,7 @@ impl Fields for Network {
 impl Scenario {
     /// No events, on the default network.
     pub fn quiet(duration_ms: f64) -> Scenario {
-        Scenario { seed: 0, duration_ms, network: Network::default(), events: Vec::new() }
+        Scenario { seed: 0, duration_ms, network: Network::default(), skew_ms: None, events: Vec::new() }
     }
 
     /// Reads a scenario file and validates it against the grid.
@@ -112,6 +115,11 @@ impl Scenario {
         let seed = object.optional("seed", Item::count)?.unwrap_or(0);
         let duration_ms = object.need("duration_ms")?.ms()?;
         let network = object.optional("network", Network::read)?.unwrap_or_default();
+        let skew = |item: &Item<'_>| match item.ms()? {
+            ms if ms <= MOST_SKEW_MS => Ok(ms),
+            _ => Err(item.expected("100 at most, as in a point map")),
+        };
+        let skew_ms = object.optional("skew_ms", skew)?;
         let events = object.optional("events", Item::list)?.unwrap_or_default();
         object.finish()?;
         let event = |item: &Item<'_>| match Event::read(&mut item.object()?, None)? {
@@ -125,6 +133,7 @@ impl Scenario {
             seed,
             duration_ms,
             network,
+            skew_ms,
             events: events.iter().map(event).collect::<Result<_, _>>()?,
         })
     }
@@ -146,10 +155,11 @@ impl Scenario {
 
     /// The file's text, one event a line.
     pub fn to_json(&self, grid: &Grid) -> String {
-        let Scenario { seed, duration_ms, network, events } = self;
+        let Scenario { seed, duration_ms, network, skew_ms, events } = self;
+        let skew = skew_ms.map(|ms| format!(" \"skew_ms\": {ms},")).unwrap_or_default();
         let events: Vec<_> = events.iter().map(|event| format!("\n    {}", event.to_json(grid))).collect();
         format!(
-            "{{\n  \"format\": {FORMAT}, \"seed\": {seed}, \"duration_ms\": {duration_ms},\n  \
+            "{{\n  \"format\": {FORMAT}, \"seed\": {seed}, \"duration_ms\": {duration_ms},{skew}\n  \
              \"network\": {},\n  \"events\": [{}\n  ]\n}}\n",
             to_json(network, grid),
             events.join(","),

@@ -58,6 +58,11 @@ impl Age {
         self.spells == 0 && self.least_ms == 0
     }
 
+    /// It is fresh, and not only because a slow indicator told of it late.
+    pub fn is_present(self) -> bool {
+        self.is_fresh() && self.is_dated()
+    }
+
     /// Its bounds are so far apart that a whole shot of another current fits between them.
     pub fn is_vague(self) -> bool {
         Duration::from_millis(self.most_ms.saturating_sub(self.least_ms).into()) > SHORTEST_SHOT

@@ -119,8 +119,10 @@ impl Recorder {
         Recorder { lags, sides: stored.map(tracks), last: Poll::default(), last_at: Duration::ZERO }
     }
 
-    /// Takes in every poll, whether or not its points agree yet. `now` is on any steady clock.
-    pub fn observe(&mut self, now: Duration, poll: Poll) {
+    /// Takes in every poll, whether or not its points agree yet. `now` is on any steady clock. Returns how many
+    /// live spells it has aged each side's records by.
+    pub fn observe(&mut self, now: Duration, poll: Poll) -> [u8; 2] {
+        let mut spells = [0; 2];
         let last = std::mem::replace(&mut self.last, poll);
         let last_at = std::mem::replace(&mut self.last_at, now);
         let skew = self.lags.skew;
@@ -129,7 +131,7 @@ impl Recorder {
             let stayed_closed = poll.closed && last.closed;
             let changed =
                 if stayed_closed { poll.changed[0].max(poll.changed[1]) } else { poll.changed[side] };
-            tracks.follow_voltage(now, skew, &poll, poll.is_live(side), changed);
+            spells[side] = tracks.follow_voltage(now, skew, &poll, poll.is_live(side), changed);
             if last.closed && !last.is_live(side) && poll.live[side.other()] {
                 // The supply may have come back before the switch opened, and a failed sensor have missed that spell.
                 tracks.quiet_ms = None;
@@ -150,6 +152,19 @@ impl Recorder {
             tracks.follow_current([last_at, now], self.lags, &poll, side);
             tracks.end_disproved(now, skew);
         }
+        spells
+    }
+
+    /// A voltage and its counter that show apart can make two live spells of one, or one of two. The polls after
+    /// `since` have `counted` some, and the counter has now come to rest on `truly` that many.
+    pub fn recount(&mut self, side: Side, since: Duration, counted: u8, truly: u8) {
+        for (_, track) in self.sides[side].each() {
+            let spells = track.age.spells;
+            track.age.spells = match track.on_at {
+                Some(on_at) if on_at >= since => spells.min(truly),
+                _ => spells.saturating_sub(counted).saturating_add(truly),
+            };
+        }
     }
 
     /// Takes in a current that has only just ended, and that the polls may have counted but couldn't date. With no
@@ -159,6 +174,35 @@ impl Recorder {
         self.observe(now, Poll { pickup: true, towards, ..poll });
         self.observe(now, poll);
         Side::BOTH.into_iter().for_each(|side| self.sides[side].pickups = counted[side]);
+    }
+
+    /// The side's last live spell passed with the fault sensor blind, so what it may have missed is of that spell.
+    pub fn renew_doubts(&mut self, side: Side) {
+        let tracks = &mut self.sides[side];
+        for missed in [&mut tracks.missed_into, &mut tracks.missed_out_of] {
+            *missed = Some(missed.filter(|track| track.age.is_fresh()).unwrap_or_default());
+        }
+    }
+
+    /// A pickup that ended by then was before the side's last live spell. If it `may_be_in_last`, that stays as a doubt.
+    pub fn backdate(&mut self, side: Side, ended_by: Duration, may_be_in_last: bool) {
+        let tracks = &mut self.sides[side];
+        let seen = tracks.seen.as_mut().map(|(flag, track)| (Some(*flag), track));
+        for (flag, track) in seen.into_iter().chain(tracks.undirected.as_mut().map(|track| (None, track))) {
+            if track.on_at.is_none_or(|at| at > ended_by) {
+                continue;
+            }
+            let doubt = Track { age: Age { spells: 0, least_ms: 0, ..track.age }, ..*track };
+            for (way, missed) in
+                [(Flag::Into, &mut tracks.missed_into), (Flag::OutOf, &mut tracks.missed_out_of)]
+            {
+                if may_be_in_last && flag.is_none_or(|flag| flag == way) {
+                    *missed = Some(doubt);
+                }
+            }
+            track.age.spells = track.age.spells.max(1);
+            tracks.quiet_ms = None;
+        }
     }
 
     /// Call it before the first poll after a gap. `lit` is for each side's indicator. With `stayed_dark`, the counters
@@ -174,6 +218,11 @@ impl Recorder {
             tracks.missed_into = into.then(Track::default);
             tracks.missed_out_of = out_of.then(Track::default);
         }
+    }
+
+    /// A current that another relay saw go into either side may have left by this switch. That accuses neither side.
+    pub fn doubt_exits(&mut self) {
+        self.sides.iter_mut().for_each(|tracks| tracks.missed_out_of = Some(Track::default()));
     }
 
     pub fn reset(&mut self, side: Side) {
@@ -235,7 +284,14 @@ impl Tracks {
         seen.into_iter().chain(into).chain(self.missed_out_of.iter_mut().map(|track| (Flag::OutOf, track)))
     }
 
-    fn follow_voltage(&mut self, now: Duration, skew: Duration, poll: &Poll, is_live: bool, changed: u32) {
+    fn follow_voltage(
+        &mut self,
+        now: Duration,
+        skew: Duration,
+        poll: &Poll,
+        is_live: bool,
+        changed: u32,
+    ) -> u8 {
         let was_live = self.live_since.is_some();
         if let Some(live_at) = self.active_at.filter(|_| was_live && (!is_live || changed >= 2)) {
             self.each().for_each(|(_, track)| track.date(live_at, now, skew));
@@ -257,6 +313,7 @@ impl Tracks {
         // Voltage that shows just after its own current, or after the other sensor's, is no new spell.
         let is_late_point = self.active_at.is_some_and(|at| now.saturating_sub(at) <= skew);
         let spells = changed / 2 + u32::from(is_live && !was_live && !is_late_point);
+        let spells = u8::try_from(spells).unwrap_or(u8::MAX);
         if spells > 0 {
             (self.quiet_ms, self.live_ms) = (None, u16::from(!is_live));
         }
@@ -264,7 +321,7 @@ impl Tracks {
             self.pickups = Pickups::default();
         }
         for (_, track) in self.each() {
-            track.age.spells = track.age.spells.saturating_add(spells.try_into().unwrap_or(u8::MAX));
+            track.age.spells = track.age.spells.saturating_add(spells);
         }
         if changed >= 2 && !is_live && poll.blind && poll.closed {
             // A whole live spell has fallen between two polls.
@@ -274,6 +331,7 @@ impl Tracks {
             self.live_since.get_or_insert(now);
             self.active_at = Some(now);
         }
+        spells
     }
 
     fn follow_current(&mut self, [last_at, now]: [Duration; 2], lags: Lags, poll: &Poll, side: Side) {

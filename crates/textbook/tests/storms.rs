@@ -37,8 +37,13 @@ fn two_of_three_come_back<P: Protocol>() {
     for seed in 0..20 {
         let fault = |head| Event::at(100.0, Action::fault(grid.section_index(head).unwrap()));
         let network = Network { loss: 0.05, late_share: 0.02, ..Network::default() };
-        let scenario =
-            Scenario { seed, duration_ms: 9000.0, network, events: ["a", "b", "c"].map(fault).into() };
+        let scenario = Scenario {
+            seed,
+            duration_ms: 9000.0,
+            network,
+            skew_ms: None,
+            events: ["a", "b", "c"].map(fault).into(),
+        };
         let (trace, report) = run::<P>(&grid, &scenario);
         assert_eq!(report.violations, []);
         let count = |is_it: fn(&Ev) -> bool| trace.iter().filter(|record| is_it(&record.ev)).count();

@@ -21,7 +21,7 @@ use crate::world::circuit::{Change, Fault};
 use crate::world::history::State;
 use larkspur_grid::{End, Grid, Position};
 use larkspur_scenario::{Cause, Scenario};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub struct Plant<'a> {
     pub world: World<'a>,
@@ -40,12 +40,14 @@ pub struct Plant<'a> {
     unproven: Vec<usize>,
     /// When each switch last closed on command.
     closes: FxHashMap<usize, f64>,
+    /// The switches whose last opening, trips apart, was overdue.
+    overdue: FxHashSet<usize>,
 }
 
 impl<'a> Plant<'a> {
     pub fn new(grid: &'a Grid, scenario: &'a Scenario) -> Self {
         Plant {
-            world: World::new(grid, scenario.network),
+            world: World::new(grid, scenario),
             harness: Harness::new(scenario),
             docket: Docket::default(),
             faults: Faults::default(),
@@ -59,6 +61,7 @@ impl<'a> Plant<'a> {
             outages: Outages::default(),
             unproven: Vec::new(),
             closes: FxHashMap::default(),
+            overdue: FxHashSet::default(),
         }
     }
 
@@ -87,6 +90,7 @@ impl<'a> Plant<'a> {
     fn remove_fault(&mut self, section: usize, is_burnt_clear: bool) {
         let world = &mut self.world;
         if world.circuit.faults.remove(&section).is_some_and(|fault| fault.drawing_since.is_some()) {
+            world.causes.missed(&world.circuit, &world.history, section, Vec::new(), world.now);
             world.causes.burnt_out(world.circuit.supply[section].feed, section, world.now);
         }
         self.faults.repaired(&self.world, &mut self.docket, section, is_burnt_clear);
@@ -129,6 +133,11 @@ impl<'a> Plant<'a> {
 
     pub fn command(&mut self, switch: usize, to: Position, sluggish_ms: f64) {
         let Plant { world, docket, operator, .. } = self;
+        let is_dark = world.grid.ends(switch).into_iter().all(|end| !world.circuit.is_live(end));
+        if world.has_drivers && to == Position::Open && is_dark && world.circuit.reclosing.contains(&switch) {
+            // A driver locks out a dead time that has no supply. Nothing moves.
+            return self.lock_out(switch);
+        }
         operator.orders.commanded(world, switch, to);
         let is_for_an_order = || operator.orders.may_need(world, switch);
         if to == Position::Open {
@@ -213,7 +222,9 @@ impl<'a> Plant<'a> {
 
     fn open(&mut self, switch: usize, cause: Cause, commanded_at: Option<f64>) -> Change {
         let Plant { world, operator, .. } = self;
-        let is_forced = cause != Cause::Command || world.is_overdue(switch);
+        let is_forced = cause != Cause::Command || (world.is_overdue(switch) && !world.has_drivers);
+        self.overdue.remove(&switch);
+        self.overdue.extend(world.is_overdue(switch).then_some(switch));
         let change = world.place(switch, false);
         world.note_outage(Origin::Opening(switch), &change);
         let is_ordered = operator.orders.obeyed(switch, commanded_at).is_some_and(|obeyed| obeyed.is_certain);
@@ -225,6 +236,25 @@ impl<'a> Plant<'a> {
             operator.holds.bind(world, switch);
         }
         change
+    }
+
+    /// A driver has held its switch as one that something else opened. Where nothing did, that keeps load dark for no cause.
+    pub fn driver_holds(&mut self, switch: usize) {
+        let Plant { world, docket, operator, .. } = self;
+        if world.circuit.closed[switch]
+            || operator.holds.is_forced_since(switch, world.circuit.moved_at[switch])
+        {
+            return;
+        }
+        if !self.overdue.contains(&switch) {
+            let sentence = format!(
+                "The driver of {:?} has held it, though no person opened it.",
+                world.switch_id(switch)
+            );
+            docket.record(Promise::Restore, world.now, Finding::Late(sentence));
+        }
+        operator.holds.force(world, switch, false);
+        self.lock_out(switch);
     }
 
     fn close(&mut self, switch: usize, asked: bool, commanded_at: Option<f64>) -> Change {

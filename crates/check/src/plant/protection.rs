@@ -4,6 +4,7 @@ use super::Plant;
 use crate::docket::Due;
 use crate::report::Promise;
 use crate::rules::harness::Harness;
+use crate::rules::restore;
 use crate::world::causes::Origin;
 use crate::world::circuit::Change;
 use crate::world::history::State;
@@ -88,6 +89,7 @@ impl Plant<'_> {
     pub fn reclose_due(&mut self, device: usize, since: f64) {
         if self.world.protection.dead_times.get(&device).is_some_and(|dead| dead.tripped_at == since) {
             Harness::no_reclose(&self.world, &mut self.docket, device, since);
+            restore::judge_block(&self.world, &mut self.docket, device, since);
             self.lock_out(device);
             self.wake();
         }

@@ -128,7 +128,7 @@ impl Excuse {
             Excuse::JustAfterATrip => "the opening could as well have come just after a trip",
             Excuse::NewHold => "the hold darkened nothing, and was under 2 s old",
             Excuse::OtherCause => "an order, a fault or a failure accounts for it",
-            Excuse::NewsKeptAway => "the reason had held, and word of the change could not arrive",
+            Excuse::NewsKeptAway => "the reason had held, and word of the change was slow",
             Excuse::NoFeeder => "the breaker is normally open, and heads no feeder",
         }
     }

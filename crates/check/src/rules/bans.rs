@@ -4,6 +4,7 @@
 //! keep to it or not, so it excuses deadlines without binding anyone.
 
 use super::holds::Holds;
+use super::overload::would_relieve;
 use super::request::Asked;
 use crate::docket::Finding;
 use crate::world::World;
@@ -37,6 +38,8 @@ struct Approval {
     window: [f64; 2],
     /// The tags and holds that bound its feeder when it was served. It is for no close that one of them forbade.
     bars: Vec<State>,
+    /// The switches whose opening would have relieved an overload when it was asked.
+    relief: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -66,10 +69,13 @@ fn effects(world: &World, asked: &Asked) -> Vec<(State, bool)> {
 impl Bans {
     pub fn asked(&mut self, world: &mut World, asked: &Asked) {
         if asked.kind == Request::Approve {
-            self.approvals
-                .entry(world.circuit.feeder(asked.controller))
-                .or_default()
-                .push(Approval { window: [world.now, STILL], bars: Vec::new() });
+            let switches = asked.feeder(world).into_iter().flat_map(|feeder| feeder.switches.iter().copied());
+            let relief = switches.filter(|&switch| would_relieve(world, switch)).collect();
+            self.approvals.entry(world.circuit.feeder(asked.controller)).or_default().push(Approval {
+                window: [world.now, STILL],
+                bars: Vec::new(),
+                relief,
+            });
         }
         for (ban, set) in effects(world, asked) {
             let state = self.bans.entry(ban).or_default().entry(asked.controller).or_default();
@@ -130,20 +136,22 @@ impl Bans {
         self.bans.get(&ban).is_some_and(|states| states.values().any(|state| state.binding))
     }
 
-    /// Whether a section beside the switch was dark at an `approve`, and only the controllers have darkened it since.
+    /// Whether a section beside the switch was dark at an `approve`, and only the controllers have darkened it since,
+    /// or opening it would have relieved an overload then, and still would.
     /// `bars` are the tags and holds that would forbid the move.
     fn is_approved(&self, world: &World, feeder: usize, switch: usize, bars: &[State]) -> bool {
         let covers = |approval: &Approval| {
             let [from, to] = approval.window;
             let was_forbidden = bars.iter().any(|bar| approval.bars.contains(bar));
-            !was_forbidden
-                && world.sections_at(switch).any(|section| {
-                    let is_new = world
-                        .causes
-                        .of(section)
-                        .is_some_and(|outage| outage.at > to && !matches!(outage.origin, Origin::Opening(_)));
-                    !is_new && world.history.touched(State::Dark(section), [from, to])
-                })
+            let is_relief = approval.relief.contains(&switch) && would_relieve(world, switch);
+            is_relief
+                || !was_forbidden
+                    && world.sections_at(switch).any(|section| {
+                        let is_new = world.causes.of(section).is_some_and(|outage| {
+                            outage.at > to && !matches!(outage.origin, Origin::Opening(_))
+                        });
+                        !is_new && world.history.touched(State::Dark(section), [from, to])
+                    })
         };
         world.history.holds(State::AdviseOnly(feeder))
             && self.approvals.get(&feeder).into_iter().flatten().any(covers)

@@ -76,7 +76,10 @@ impl Orders {
     pub fn take(&mut self, world: &World, controller: usize, index: usize) -> Order {
         let waiting = self.waiting.entry(controller).or_default();
         let order = waiting.remove(index);
-        waiting.retain(|other| other.asked.number > order.asked.number || !other.judged);
+        // Later orders may overtake a return to normal.
+        let is_overtaken = |other: &Order| other.asked.kind == Request::Normalize && !other.may_be_lost;
+        waiting
+            .retain(|other| other.asked.number > order.asked.number || !other.judged || is_overtaken(other));
         if waiting.is_empty() {
             self.waiting.remove(&controller);
         }
@@ -138,6 +141,11 @@ impl Orders {
     /// The order that a move's command was given for.
     pub fn obeyed(&self, switch: usize, commanded_at: Option<f64>) -> Option<Obeyed> {
         self.obeyed.get(&switch).copied().filter(|obeyed| Some(obeyed.at) == commanded_at)
+    }
+
+    /// Whether the switch's last command was given for this order.
+    pub fn was_commanded_for(&self, asked: &Asked) -> bool {
+        self.obeyed.get(&asked.controller).is_some_and(|obeyed| obeyed.asked.number == asked.number)
     }
 
     /// Its controller has been killed. An `open` that it had no time to read can't have caused the command that followed,

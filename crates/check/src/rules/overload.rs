@@ -89,6 +89,17 @@ impl Overloads {
     }
 }
 
+/// Whether the switch feeds load that was picked up through a tie, from a breaker whose tree that overloads.
+pub fn would_relieve(world: &World, switch: usize) -> bool {
+    let supply = |section: usize| world.circuit.supply[section];
+    let is_picked_up = |section| {
+        world.circuit.upstream(section).any(|above| !world.grid.is_normally_closed(supply(above).feed))
+    };
+    let mut fed =
+        world.sections_at(switch).filter(|&section| supply(section).live && supply(section).feed == switch);
+    fed.any(|section| is_picked_up(section) && !strains(world, supply(section).breaker).is_empty())
+}
+
 /// An overloaded switch or source, and one tie whose load flows through it.
 struct Strain {
     wrong: String,

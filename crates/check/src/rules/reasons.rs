@@ -20,10 +20,26 @@ pub fn grounds(
     since: f64,
     is_enough: impl Fn(&Grounds) -> bool,
 ) -> Grounds {
-    let since = since - ROUNDING_MS;
+    let among = |most_paths| among_paths(most_paths, world, faults, section, since - ROUNDING_MS, &is_enough);
+    match among(routes::PATHS_THROUGH_A_SECTION) {
+        // Before a reason is called false, many more paths are tried.
+        (grounds, true) if !is_enough(&grounds) => among(20 * routes::PATHS_THROUGH_A_SECTION).0,
+        (grounds, _) => grounds,
+    }
+}
+
+/// With whether other paths could add to them.
+fn among_paths(
+    most_paths: u32,
+    world: &World,
+    faults: &Faults,
+    section: usize,
+    since: f64,
+    is_enough: impl Fn(&Grounds) -> bool,
+) -> (Grounds, bool) {
     // A path through a fault that is not yet located is one that the controllers may still be waiting to hear about.
     let is_known = |other| faults.located_at(other).is_some_and(|at| at <= since) && world.is_faulted(other);
-    let search = routes::search_past(world, section, since, is_known);
+    let search = routes::search_past_up_to(most_paths, world, section, since, is_known);
     let mut all = of_section(world, faults, section, since);
     let clear_from = since.max(world.waiting(section).until).max(world.circuit.supply[section].since);
     let is_path = |route: &Route| route.shortfall_before(world, STILL).is_some_and(|short| !short.wiring);
@@ -35,19 +51,19 @@ pub fn grounds(
             && of_route(world, faults, route, since).is_empty()
     };
     if search.routes.iter().any(is_clear) {
-        return Grounds::default();
+        return (Grounds::default(), false);
     }
     let is_open = |route: &Route| !is_shut(world, faults, route, since) && is_path(route);
     all.add_if(!search.routes.iter().any(is_open), Reason::NoPath);
     for route in &search.routes {
         if is_enough(&all) {
-            return all;
+            return (all, false);
         }
         if is_path(route) {
             all.merge(&of_route(world, faults, route, since));
         }
     }
-    let is_hindered = |other: usize| world.hindered(End::Section(other)).until > since;
+    let is_hindered = |other: usize| world.silenced(End::Section(other)).until > since;
     if !all.has(Reason::Unreachable) && search.area.iter().any(|&other| is_hindered(other)) {
         all.add_if(has_unheard_fault(world, section, since, is_known, is_hindered), Reason::Unreachable);
     }
@@ -56,7 +72,7 @@ pub fn grounds(
         was_closed && world.sections_at(switch).any(|beside| world.has_shown_fault(beside))
     });
     all.add_if(is_joined_to_a_fault, Reason::Unsafe);
-    all
+    (all, search.gave_up)
 }
 
 /// Whether some path is shut only by faults of which word can't reach the section. Its controllers would see just the
@@ -82,7 +98,7 @@ fn of_section(world: &World, faults: &Faults, section: usize, since: f64) -> Gro
     let evidence = world.evidence_kept_away(section);
     grounds.evidence_lost = evidence.after(since) == Some(Excuse::EvidenceLost);
     let is_cut_off =
-        world.causes.crossed(section).any(|crossed| world.hindered(End::Section(crossed)).until > since);
+        world.causes.crossed(section).any(|crossed| world.silenced(End::Section(crossed)).until > since);
     grounds.add_if(is_cut_off || world.harsh_network().is_some(), Reason::Unreachable);
     let misread = world.misread(section).after(since);
     let has_slow_move = world.history.until(State::SlowMove(section)) > since;
@@ -97,10 +113,11 @@ fn of_section(world: &World, faults: &Faults, section: usize, since: f64) -> Gro
 fn of_route(world: &World, faults: &Faults, route: &Route, since: f64) -> Grounds {
     let (circuit, mut grounds) = (&world.circuit, Grounds::default());
     let ends = route.sections().map(End::Section).chain([End::Source(route.source)]);
-    let is_hindered = ends.into_iter().any(|end| world.hindered(end).until > since);
+    let is_hindered = ends.into_iter().any(|end| world.silenced(end).until > since);
     grounds.add_if(is_hindered, Reason::Unreachable);
     let has_dead_sensor = world.history.obstacle(route.sections().map(State::DeadSensor)).until > since;
-    grounds.add_if(has_dead_sensor, Reason::SwitchFailed);
+    let has_slow_move = world.history.obstacle(route.sections().map(State::SlowMove)).until > since;
+    grounds.add_if(has_dead_sensor || has_slow_move, Reason::SwitchFailed);
     grounds.add_if(has_dead_sensor, Reason::Unsafe);
     let to_feed = || {
         route
@@ -136,6 +153,8 @@ fn of_route(world: &World, faults: &Faults, route: &Route, since: f64) -> Ground
                 let advising = world.grid.feeders_of(switch).iter().copied();
                 let advising =
                     advising.filter(|&feeder| world.history.until(State::AdviseOnly(feeder)) > since);
+                let off = world.automation_against_opening(section, switch).filter(|_| !is_on_path(switch));
+                grounds.add_bars(world, off, since);
                 advising.for_each(|feeder| grounds.add_bar(State::AutomationOff(feeder)));
             }
             if switch == feed && (must_move || world.history.until(State::Held(switch)) > since) {

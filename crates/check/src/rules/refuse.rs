@@ -193,9 +193,7 @@ impl Refuse {
         if is_named(&grounds) || (spell.truly_refused && !spell.counted) {
             return spell.record(docket, world.now, Finding::Held);
         }
-        let is_cut_off = spell.truly_refused && grounds.has(Reason::Unreachable);
-        let excuse = (down.after(from).or_else(|| slow_way(world, section, from)))
-            .or(is_cut_off.then_some(Excuse::NewsKeptAway));
+        let excuse = down.after(from).or_else(|| slow_way(world, section, from));
         let finding = Finding::overdue(excuse, || {
             let (id, since) = (world.section_id(section), spell.since);
             match given
@@ -251,9 +249,9 @@ fn judge_reason(world: &World, faults: &Faults, section: usize, refusal: &Refusa
     };
     let went_dark = world.circuit.supply[section].since;
     let is_old_news = flaw(world, faults, section, reason, detail, went_dark - HEARING_MS).is_none();
-    let is_cut_off =
-        || flaw(world, faults, section, Reason::Unreachable, "", world.now - HEARING_MS).is_none();
-    let excuse = (is_old_news && is_cut_off()).then_some(Excuse::NewsKeptAway).or(misled(world, section));
+    // Silence can be noticed, and told as such. Word that is only slow can't.
+    let is_kept_away = is_old_news && slow_way(world, section, world.now - HEARING_MS).is_some();
+    let excuse = misled(world, section).or(is_kept_away.then_some(Excuse::NewsKeptAway));
     Finding::miss(excuse, || {
         let (id, by) = (world.section_id(section), world.switch_id(by));
         format!("{by:?} refused {id:?} as {reason} ({detail:?}), {wrong}. {}", world.outage_sentence(section))

@@ -9,6 +9,7 @@ use crate::report::Excuse;
 use crate::world::World;
 use crate::world::circuit::Island;
 use crate::world::history::{Obstacle, State};
+use crate::world::limits::Limits;
 use larkspur_grid::{End, Flow, Kind, Reason};
 use larkspur_scenario::Request;
 
@@ -146,7 +147,7 @@ impl Way {
         if let [(breaker, _)] = supplies[..]
             && let Ok(planned) = world.circuit.planned(breaker, |other| other == switch || is_closed(other))
         {
-            self.draw_on(world, breaker, &planned, since);
+            self.draw_on(world, world.limits.with_margin(), breaker, &planned, since);
         }
     }
 
@@ -172,30 +173,53 @@ impl Way {
         let is_off = !circuit.source_on[feeder.source]
             || feeder.switches.iter().any(|switch| circuit.reclosing.contains(switch));
         let is_foreign = |section: usize| grid.feeders()[grid.feeder_of(section)].breaker != feeder.breaker;
-        let mut carries_another = false;
+        let mut would_drop_load = false;
         for &tie in &unmet {
-            for carried in
-                world.sections_at(tie).filter(|&at| is_foreign(at) && circuit.supply[at].feed == tie)
-            {
+            let is_carried = |&at: &usize| is_foreign(at) && circuit.supply[at].feed == tie;
+            for carried in world.sections_at(tie).filter(is_carried) {
                 // What keeps that load from going home first stops the order too.
-                carries_another = true;
-                for section in grid.ancestry(carried).chain([carried]) {
-                    let feed = grid.normal_branch(section).switch;
-                    self.cross([End::Section(section)]);
-                    self.grounds.add_bars(world, world.bars_to_closing(feed), asked.at);
-                    self.grounds.add_if(
-                        world.history.holds(State::Jammed(feed)) && !circuit.closed[feed],
-                        Reason::SwitchFailed,
-                    );
-                }
+                would_drop_load |= self.way_home(world, faults, carried, asked.at);
             }
         }
         for reason in [Reason::Unsafe, Reason::NoPath] {
-            self.grounds.add_if(is_off || carries_another, reason);
+            self.grounds.add_if(is_off || would_drop_load, reason);
         }
         if let Ok(planned) = circuit.planned(feeder.breaker, |switch| grid.is_normally_closed(switch)) {
-            self.draw_on(world, feeder.breaker, &planned, asked.at);
+            // The grid file vouches for the normal layout at its planned loads.
+            let is_planned = circuit.loads.are_as_planned();
+            let limits =
+                if is_planned { world.limits.with_voltage_margin() } else { world.limits.with_margin() };
+            self.draw_on(world, limits, feeder.breaker, &planned, asked.at);
         }
+    }
+
+    /// Notes the way from a section to its normal source. Returns whether anything keeps it from being fed that way.
+    fn way_home(&mut self, world: &World, faults: &Faults, carried: usize, since: f64) -> bool {
+        let (grid, mut home) = (world.grid, Way::default());
+        let feeder = &grid.feeders()[grid.feeder_of(carried)];
+        for section in grid.ancestry(carried).chain([carried]) {
+            let feed = grid.normal_branch(section).switch;
+            home.cross([End::Section(section)]);
+            home.moves.extend((!world.circuit.closed[feed]).then_some(feed));
+            home.note_faults(world, faults, section);
+            home.grounds.add_bars(world, world.bars_to_closing(feed), since);
+            let is_fed_otherwise =
+                world.is_live(section) && world.circuit.supply[section].breaker != feeder.breaker;
+            let is_borrowed =
+                is_fed_otherwise && !world.circuit.upstream(section).any(|above| above == carried);
+            let is_waiting = !world.is_live(section) && world.waiting(section).until > since;
+            home.grounds.add_if(is_borrowed || is_waiting, Reason::Unsafe);
+            home.grounds.evidence_lost |=
+                !world.is_live(section) && world.evidence_kept_away(section).until > since;
+        }
+        home.grounds.add_if(world.history.until(State::SourceOff(feeder.source)) > since, Reason::NoPath);
+        if let Ok(planned) = world.circuit.planned(feeder.breaker, |switch| grid.is_normally_closed(switch)) {
+            home.draw_on(world, world.limits.with_margin(), feeder.breaker, &planned, since);
+        }
+        let grounds = home.grounds(world, since);
+        self.grounds.merge(&grounds);
+        self.cross(home.ends);
+        !grounds.is_empty()
     }
 
     /// Nobody can know of a fault that has never drawn current, so that is no reason.
@@ -208,13 +232,13 @@ impl Way {
         }
     }
 
-    fn draw_on(&mut self, world: &World, breaker: usize, planned: &Flow, since: f64) {
+    fn draw_on(&mut self, world: &World, limits: Limits, breaker: usize, planned: &Flow, since: f64) {
         self.cross([End::Source(planned.source)]);
         let others =
             world.team(End::Source(planned.source)).into_iter().flatten().filter(|&&other| other != breaker);
         let others = others
             .filter_map(|&other| world.circuit.planned(other, |switch| world.will_conduct(switch)).ok());
-        let short = world.limits.with_margin().shortfall(planned, others.map(|flow| flow.kw()).sum());
+        let short = limits.shortfall(planned, others.map(|flow| flow.kw()).sum());
         let (reserved, _) = reserve::shortfall(world, planned, since);
         self.grounds.add_if(short.capacity || reserved.capacity, Reason::NoCapacity);
         self.grounds.add_if(short.voltage || reserved.voltage, Reason::LowVoltage);

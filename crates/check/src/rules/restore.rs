@@ -1,10 +1,14 @@
 //! Restore: a healthy dark section is live again once one path to it has lasted 5 s.
 
+use super::HEARING_MS;
 use super::routes::{self, Route, step_obstacle};
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
 use crate::report::{Excuse, Promise};
 use crate::world::World;
-use crate::world::history::{Obstacle, STILL};
+use crate::world::causes::Origin;
+use crate::world::history::{NEVER, Obstacle, STILL, State};
+use crate::world::protection::may_be_tagged_itself;
+use larkspur_grid::End;
 
 use rustc_hash::FxHashMap;
 
@@ -123,6 +127,34 @@ impl Restore {
         let open = self.spells.values().filter(|spell| !spell.counted);
         open.for_each(|_| docket.excuse(Promise::Restore, Excuse::RunEnded));
     }
+}
+
+/// A device has locked out with dead times left. If only its block did that, a tag must have hung on something that it fed.
+pub fn judge_block(world: &World, docket: &mut Docket, device: usize, tripped_at: f64) {
+    let (grid, history) = (world.grid, &world.history);
+    let block = history.within(State::RecloseBlock(device), [tripped_at, world.now]).next();
+    let Some([blocked_at, _]) = block.filter(|_| !may_be_tagged_itself(grid, history, device, tripped_at))
+    else {
+        return;
+    };
+    let outage = world.causes.since(tripped_at).find(|outage| outage.origin == Origin::Trip(device));
+    let fed = outage.into_iter().flat_map(|outage| &outage.feeds).flat_map(|&feed| world.sections_at(feed));
+    let domain = grid.domain_feeders(device);
+    let domain = domain.iter().flat_map(|&feeder| grid.feeders()[feeder].sections.iter().copied());
+    let tagged_until = history.obstacle(fed.clone().chain(domain).map(State::Tagged)).until;
+    let from = tripped_at - HEARING_MS;
+    if tagged_until > from {
+        return;
+    }
+    let kept_away = Obstacle::latest(fed.map(|section| world.hindered(End::Section(section)))).after(from);
+    let excuse = kept_away.or(world.harsh_network()).filter(|_| tagged_until > NEVER);
+    let finding = Finding::overdue(excuse, || {
+        let id = world.switch_id(device);
+        format!(
+            "{id:?} locked out, since its reclosing has been blocked from {blocked_at:.0} ms, though no tag hangs."
+        )
+    });
+    docket.record(Promise::Restore, world.now, finding);
 }
 
 /// The excuse of the path that came nearest to being owed.

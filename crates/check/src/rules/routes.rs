@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 /// A meshed dark area has exponentially many paths, so only the lightest few through each section are tried.
-const PATHS_THROUGH_A_SECTION: u32 = 12;
+pub const PATHS_THROUGH_A_SECTION: u32 = 12;
 const LONGEST_ROUND_TRIP_MS: f64 = 4_000.0;
 
 /// Sections, each with the switch that feeds it on this path, from the dark one up to the breaker.
@@ -39,6 +39,16 @@ pub fn search(
     lit_after: f64,
     may_feed: impl Fn(usize, usize, f64) -> bool,
 ) -> Search {
+    search_up_to(PATHS_THROUGH_A_SECTION, world, target, lit_after, may_feed)
+}
+
+fn search_up_to(
+    most_paths: u32,
+    world: &World,
+    target: usize,
+    lit_after: f64,
+    may_feed: impl Fn(usize, usize, f64) -> bool,
+) -> Search {
     // Each label is a section, the label that it feeds, and the switch between the two.
     let mut labels = vec![(target, None::<(usize, usize)>)];
     let mut queue = BinaryHeap::from([Reverse((world.load_kw(target).abs().to_bits(), 0))]);
@@ -49,7 +59,7 @@ pub fn search(
         let visits = visits.entry(section).or_default();
         *visits += 1;
         found.area.extend((*visits == 1).then_some(section));
-        if *visits > PATHS_THROUGH_A_SECTION {
+        if *visits > most_paths {
             found.gave_up = true;
             continue;
         }
@@ -97,7 +107,9 @@ pub fn step_obstacle(world: &World, section: usize, switch: usize) -> Obstacle {
 
     // Until a jammed switch that had to open was free again, the section could not be taken alone.
     let stuck = world.boundary(section).map(|other| {
-        let jam = world.open_barred(other);
+        let jam = world.open_barred(other).or(world
+            .history
+            .obstacle(world.automation_against_opening(section, other).filter(|_| other != switch)));
         if world.circuit.closed[other] { jam } else { jam.at_most(world.circuit.moved_at[other]) }
     });
     let close_barred = world.close_barred(switch).at_most(
@@ -208,7 +220,17 @@ pub fn search_past(
     lit_after: f64,
     is_blocked: impl Fn(usize) -> bool,
 ) -> Search {
-    let mut found = search(world, target, lit_after, |_, section, _| !is_blocked(section));
+    search_past_up_to(PATHS_THROUGH_A_SECTION, world, target, lit_after, is_blocked)
+}
+
+pub fn search_past_up_to(
+    most_paths: u32,
+    world: &World,
+    target: usize,
+    lit_after: f64,
+    is_blocked: impl Fn(usize) -> bool,
+) -> Search {
+    let mut found = search_up_to(most_paths, world, target, lit_after, |_, section, _| !is_blocked(section));
     found.routes.retain(|route| !route.sections().any(&is_blocked));
     found
 }

@@ -5,7 +5,7 @@ use super::holds::Holds;
 use super::orders::{Order, Orders};
 use super::request::Asked;
 use super::{HEARING_MS, word};
-use crate::docket::{Docket, Due, Finding};
+use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
 use crate::report::{Excuse, Promise};
 use crate::world::World;
 use crate::world::causes::Origin;
@@ -55,7 +55,9 @@ impl TrueAnswers {
         let (asked, unmet) = (&order.asked, order.asked.unmet(world));
         let stray = unmet.iter().find(|&&switch| {
             // A return to normal is judged as a whole, so one of its switches may be undone before another is done.
-            let was_done = order.met || asked.kind == Request::Normalize;
+            let was_done = order.met
+                || asked.kind == Request::Normalize
+                || (orders.was_commanded_for(asked) && self.forced_at.get(&switch) > Some(&asked.at));
             !(was_done && self.was_undone(world, orders, asked, switch))
         });
         let finding = match (stray, unmet.is_empty()) {
@@ -127,7 +129,15 @@ impl TrueAnswers {
         let feeders = world.grid.domain_feeders(asked.controller);
         let sections =
             || feeders.iter().flat_map(|&feeder| world.grid.feeders()[feeder].sections.iter().copied());
-        let was_live = |section: usize| !world.history.touched(State::Dark(section), [asked.at; 2]);
+        // An opening that had been commanded already can't be called back.
+        let was_going_dark = |section: usize| {
+            world.causes.of(section).is_some_and(|outage| {
+                matches!(outage.origin, Origin::Opening(by) if outage.at - world.grid.operate_ms(by) + ROUNDING_MS < asked.at)
+            })
+        };
+        let was_live = |section: usize| {
+            !world.history.touched(State::Dark(section), [asked.at; 2]) && !was_going_dark(section)
+        };
         let Some(dark) = sections().find(|&section| !world.is_live(section) && was_live(section)) else {
             return docket.held(Promise::TrueAnswers);
         };

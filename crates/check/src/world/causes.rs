@@ -47,6 +47,8 @@ pub struct Outage {
     /// The switches that fed what it darkened, and those that carried fault current.
     pub feeds: Vec<usize>,
     pub carriers: Vec<usize>,
+    /// Those whose current lasted until it.
+    pub last_carriers: Vec<usize>,
 }
 
 /// One section's part in one outage.
@@ -192,6 +194,7 @@ impl Causes {
             traceless: Vec::new(),
             feeds,
             carriers: carriers.clone().collect(),
+            last_carriers: carriers.clone().collect(),
             wrong_flags: carriers
                 .filter_map(|switch| Some((switch, history.secretly_blind_since(switch)?)))
                 .collect(),
@@ -232,6 +235,9 @@ impl Causes {
             // Its start may be polled late too.
             self.blur(now, 2.0 * POLL_MS, |switch| shares_a_breaker(grid, circuit, switch, &change.drawing));
         }
+        for &fault in &change.stopped {
+            self.missed(circuit, history, fault, vec![fault], now);
+        }
         for &(switch, began) in &change.currents_ended {
             let seen_until = now.max(began + POLL_MS);
             let (failed_at, faults) = (history.secretly_blind_since(switch), change.stopped.clone());
@@ -243,6 +249,30 @@ impl Causes {
                 nearer: change.drawing.clone(),
                 faults,
             });
+        }
+    }
+
+    /// The current of the fault in `section` has ended with no outage. The flags that missed it are wrong in one that follows.
+    pub fn missed(
+        &mut self,
+        circuit: &Circuit,
+        history: &History,
+        section: usize,
+        faults: Vec<usize>,
+        now: f64,
+    ) {
+        for switch in circuit.upstream(section).map(|section| circuit.supply[section].feed) {
+            if let failed_at @ Some(_) = history.secretly_blind_since(switch) {
+                let (nearer, faults) = (Vec::new(), faults.clone());
+                self.overtaken.push(Overtaken {
+                    at: now,
+                    switch,
+                    failed_at,
+                    seen_until: now,
+                    nearer,
+                    faults,
+                });
+            }
         }
     }
 

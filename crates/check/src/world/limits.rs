@@ -40,6 +40,10 @@ impl<'a> Limits<'a> {
         if self.has_impedances { Limits { rating_share: 0.9, margin_pu: 0.01, ..self } } else { self }
     }
 
+    pub fn with_voltage_margin(self) -> Self {
+        Limits { rating_share: self.rating_share, ..self.with_margin() }
+    }
+
     pub fn rating_kw(&self, switch: usize) -> f64 {
         self.grid.switches()[switch].rating_kw.unwrap_or(f64::INFINITY) * self.rating_share + ROUNDING_KW
     }

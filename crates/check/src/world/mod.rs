@@ -17,7 +17,7 @@ use causes::{Causes, Origin};
 use circuit::{Change, Circuit};
 use history::{History, NEVER, Obstacle, STILL, State};
 use larkspur_grid::{End, Grid, Position};
-use larkspur_scenario::Network;
+use larkspur_scenario::{Network, Scenario};
 use limits::Limits;
 use protection::Protection;
 use rustc_hash::FxHashMap;
@@ -29,6 +29,8 @@ const SLOWEST_SWITCH_MS: f64 = 1_000.0;
 pub struct World<'a> {
     pub grid: &'a Grid,
     pub network: Network,
+    /// Each switch is behind a driver, which sets holds and locks out by rules of its own.
+    pub has_drivers: bool,
     pub now: f64,
     pub circuit: Circuit<'a>,
     pub history: History,
@@ -51,11 +53,12 @@ struct SlowMove {
 }
 
 impl<'a> World<'a> {
-    pub fn new(grid: &'a Grid, network: Network) -> Self {
+    pub fn new(grid: &'a Grid, scenario: &Scenario) -> Self {
         let (circuit, history, limits) = (Circuit::new(grid), History::default(), Limits::new(grid));
         World {
             grid,
-            network,
+            network: scenario.network,
+            has_drivers: scenario.skew_ms.is_some(),
             now: NEVER,
             circuit,
             history,
@@ -260,10 +263,14 @@ impl<'a> World<'a> {
     }
 
     /// The same for word of a move on its boundary, which may not be told until it is synced.
-    pub fn hindered(&self, end: End) -> Obstacle {
+    pub fn silenced(&self, end: End) -> Obstacle {
         let disks = self.team(end).into_iter().flatten().map(|&member| State::BadDisk(member));
-        let slow_move = end.section().map(State::SlowMove);
-        self.cut_off(end).or(self.history.obstacle(disks.chain(slow_move)))
+        self.cut_off(end).or(self.history.obstacle(disks))
+    }
+
+    /// The same, or a sluggish move in its island.
+    pub fn hindered(&self, end: End) -> Obstacle {
+        self.silenced(end).or(self.history.obstacle(end.section().map(State::SlowMove)))
     }
 
     /// Whether a controller's disk has been full since `t`.
@@ -292,6 +299,14 @@ impl<'a> World<'a> {
 
     pub fn feed_barred(&self, section: usize) -> Obstacle {
         self.history.obstacle(self.bars_to_feeding(section))
+    }
+
+    /// The feeders whose automation, while off, keeps the switch from opening for the section's outage.
+    pub fn automation_against_opening(&self, section: usize, switch: usize) -> impl Iterator<Item = State> {
+        let is_a_trip =
+            self.causes.of(section).is_some_and(|outage| matches!(outage.origin, Origin::Trip(_)));
+        let feeders = self.grid.feeders_of(switch).iter().filter(move |_| !is_a_trip);
+        feeders.map(|&feeder| State::AutomationOff(feeder))
     }
 
     /// What last kept the controllers from opening a switch by themselves.

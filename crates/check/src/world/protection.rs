@@ -81,11 +81,15 @@ impl Protection {
 
 /// Whether a hold or a hot-line tag may have locked the device out after `since`. The trace doesn't show the latch.
 pub fn may_be_tagged(grid: &Grid, history: &History, device: usize, since: f64) -> bool {
+    may_be_tagged_itself(grid, history, device, since) || history.until(State::RecloseBlock(device)) > since
+}
+
+/// The same, leaving out a block for a tag further on.
+pub fn may_be_tagged_itself(grid: &Grid, history: &History, device: usize, since: f64) -> bool {
     let tags = grid.ends(device).into_iter().filter_map(|end| end.section().map(State::Tagged));
     let ended_at = history.obstacle(tags.chain([State::Held(device)])).until;
     // A controller that stopped as the hold ended resets the latch when it runs again.
     let stops = [State::Starting(device), State::Paused(device)].into_iter();
     let stops = stops.flat_map(|stop| history.within(stop, [ended_at, ended_at + RESETTING_MS]));
     stops.map(|stop| stop[1]).fold(ended_at, f64::max) + RESETTING_MS > since
-        || history.until(State::RecloseBlock(device)) > since
 }

@@ -38,13 +38,17 @@ impl World<'_> {
             return false;
         };
         let is_read = |switch: &usize| !self.is_unread(section, *switch);
-        let leads_in = match self.causes.feeds(section).find(is_read) {
-            Some(nearest) => outage.carriers.contains(&nearest),
-            None => matches!(outage.origin, Origin::Trip(_)) || !outage.faults.is_empty(),
-        };
         let feed = self.causes.feeds(section).next();
-        let mut exits = self.boundary(section).filter(|&switch| Some(switch) != feed).filter(is_read);
-        leads_in && !exits.any(|exit| outage.carriers.contains(&exit))
+        let leads_here = |carriers: &[usize]| {
+            let leads_in = match self.causes.feeds(section).find(is_read) {
+                Some(nearest) => carriers.contains(&nearest),
+                None => matches!(outage.origin, Origin::Trip(_)) || !outage.faults.is_empty(),
+            };
+            let mut exits = self.boundary(section).filter(|&switch| Some(switch) != feed).filter(is_read);
+            leads_in && !exits.any(|exit| carriers.contains(&exit))
+        };
+        // A current that left it, and was then taken over, says nothing of the one that took it over.
+        leads_here(&outage.carriers) || leads_here(&outage.last_carriers)
     }
 
     /// A sensor that has recovered can't show a current that it missed, and a controller that starts later can't tell since when

@@ -112,14 +112,23 @@ fn a_slow_disk_excuses_restore_but_not_isolate() {
 }
 
 #[test]
-fn a_reason_may_be_old_news_while_word_is_kept_away() {
+fn a_reason_may_be_old_news_while_word_is_slow_but_not_in_a_silence() {
     let refused = format!("{ISOLATED}; 0 jam T for_ms=2000; 5000 refused N1 switch_failed n2 n3");
-    bench().excuses(
-        Refuse,
-        &format!("{refused}; 1900 cut N2 T; 6000 refused N1 unreachable n2 n3"),
-        Excuse::NewsKeptAway,
-    );
+    let with = |trouble: &str| format!("{refused}; {trouble}; 6000 refused N1 unreachable n2 n3");
+    bench().excuses(Refuse, &with("1900 slow N2 T delay_ms=4000"), Excuse::NewsKeptAway);
+    bench().breaks(Refuse, &with("1900 cut N2 T"), "does not hold");
     bench().breaks(Refuse, &refused, "does not hold");
+}
+
+#[test]
+fn a_sluggish_move_is_a_failed_switch_and_no_silence() {
+    let refused = |reason: &str| {
+        format!(
+            "{ISOLATED}; 0 sluggish T delay_ms=30000; 1600 command T closed; 5000 refused N1 {reason} n2 n3"
+        )
+    };
+    bench().set("BS", "rating_kw", 9000).keeps(Refuse, &refused("switch_failed"));
+    bench().set("BS", "rating_kw", 9000).breaks(Refuse, &refused("unreachable"), "does not hold");
 }
 
 #[test]

@@ -290,3 +290,17 @@ fn an_untag_lifts_no_tag_that_came_after_it_was_first_asked() {
                   4000 untag n2 age_ms=3000; 4010 served N1 untag; 5000 close N1; 5500 closes N1";
     bench().breaks(Promise::Holds, script, "has a hot-line tag");
 }
+
+#[test]
+fn an_approval_covers_the_relief_of_an_overload_that_stood_at_it() {
+    let script = |load_at: u32, opened: &str| {
+        format!(
+            "{}; 2000 closes T; 3000 advise_only BS; 3010 served BS advise_only; {load_at} load s1 kw=1500; \
+             6000 approve BS; 6010 served BS approve; 7000 opens {opened}",
+            crate::script::ISOLATED
+        )
+    };
+    bench().keeps(Holds, &script(4000, "T"));
+    bench().breaks(Holds, &script(6100, "T"), "unapproved");
+    bench().breaks(Holds, &script(4000, "S1"), "unapproved");
+}

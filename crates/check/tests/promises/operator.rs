@@ -177,3 +177,12 @@ fn a_return_to_normal_may_be_refused_for_what_keeps_another_feeder_s_load_on_it(
     bench().keeps(Operator, &format!("{carried}; 3100 refused BS held_open detail=N1~is~held."));
     bench().breaks(Operator, &format!("{carried}; 3100 refused BS no_capacity"), "does not hold");
 }
+
+#[test]
+fn a_return_to_normal_may_not_be_refused_for_load_that_could_go_home() {
+    let carried = format!("{}; 2000 closes T", crate::script::ISOLATED);
+    let refused = "9000 normalize BS; 9100 refused BS unsafe do=normalize";
+    bench().keeps(Operator, &format!("{carried}; {refused}"));
+    let repaired = "5000 repair n1; 5010 cleared BN n1; 5500 closes BN";
+    bench().breaks(Operator, &format!("{carried}; {repaired}; {refused}"), "nothing was in its way");
+}

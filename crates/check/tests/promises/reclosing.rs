@@ -145,3 +145,31 @@ fn a_lost_source_in_mid_sequence_does_not_bring_the_deadlines_forward() {
     reclosing().keeps(Locate, &format!("{script}; 4100 located BN n1"));
     reclosing().breaks(Locate, &format!("{script}; 4101 located BN n1"), "from 3100 ms");
 }
+
+#[test]
+fn a_block_that_locks_a_device_out_needs_a_tag() {
+    let script =
+        |tag: &str| format!("{tag}; 200 latch BN reclose_block; 9000 fault n1 trips=1; 9080 trips BN");
+    let (bench, tag) = (reclosing().until(11_000.0), "100 tag n3; 300 served N2 tag");
+    let is_blamed = |tag: &str| bench.judge(&script(tag)).violations.iter().any(|it| it.promise == Restore);
+    let lifted_at = |at: u32| format!("{tag}; {at} untag n3; {} served N2 untag", at + 10);
+    assert!(is_blamed("") && is_blamed(&lifted_at(7000)));
+    assert!(!is_blamed(tag) && !is_blamed(&lifted_at(7100)));
+    assert!(!is_blamed(&format!("{}; 900 cut N1 N2", lifted_at(1000))));
+}
+
+#[test]
+fn a_driver_may_lock_out_only_a_dead_time_that_has_no_supply() {
+    let script = |trouble: &str| format!("1000 fault n1; 1080 trips BN; {trouble}; 1300 command BN open");
+    let (bench, lost) = (|| reclosing().until(2000.0), "1100 source_off North");
+    assert_eq!(bench().with_drivers().judge(&script(lost)).exit_status(), 0);
+    bench().with_drivers().breaks(RideThrough, &script(""), "still reclosing");
+    bench().breaks(RideThrough, &script(lost), "was commanded");
+}
+
+#[test]
+fn a_driver_s_hold_that_no_person_caused_breaks_restore() {
+    let (bench, held) = (reclosing().with_drivers().until(2000.0), "1300 latch BN opened_elsewhere");
+    bench.breaks(Restore, &format!("1000 fault n1; 1080 trips BN; {held}"), "no person opened it");
+    assert_eq!(bench.judge(&format!("1080 trip BN; 1080 yields BN; {held}")).exit_status(), 0);
+}

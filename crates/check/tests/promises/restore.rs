@@ -117,3 +117,15 @@ fn a_sluggish_move_excuses_only_its_own_island() {
     bench.breaks(Restore, &slow("W1"), "\"n2\" is still dark");
     bench.excuses(Restore, &slow("T").replace("T open", "T closed"), Excuse::SlowSwitch);
 }
+
+#[test]
+fn automation_off_keeps_a_switch_from_opening_unless_protection_tripped() {
+    // T is closed, so n3 can come back through N2 only if T opens or s2 comes with it, for which BN has no room.
+    let bench = bench().set("BN", "rating_kw", 3000);
+    let moved =
+        "100 open N2; 500 opens N2; 510 served N2 open; 600 close T; 1000 closes T; 1010 served T close";
+    let lost = "3000 source_off South; 3100 release N2; 3110 served N2 release";
+    bench.breaks(Restore, &format!("{moved}; {lost}"), "\"n3\" is still dark");
+    let off = "2000 automation_off BS; 2010 served BS automation_off";
+    bench.excuses(Restore, &format!("{moved}; {off}; {lost}"), Excuse::Held);
+}

@@ -13,6 +13,7 @@ pub struct Bench {
     network: Value,
     scheduled: Vec<Value>,
     duration_ms: f64,
+    skew_ms: Option<f64>,
 }
 
 /// North -BN- n1 -N1- n2 -N2- n3 -(T)- s2 -S1- s1 -BS- South. Each section has 1 MW and each breaker 4 MW.
@@ -43,7 +44,7 @@ impl Bench {
             "switches": [],
         });
         switches.split(';').fold(
-            Bench { grid, network: json!({}), scheduled: Vec::new(), duration_ms: 20_000.0 },
+            Bench { grid, network: json!({}), scheduled: Vec::new(), duration_ms: 20_000.0, skew_ms: None },
             Bench::with,
         )
     }
@@ -78,6 +79,10 @@ impl Bench {
         Bench { duration_ms, ..self }
     }
 
+    pub fn with_drivers(self) -> Bench {
+        Bench { skew_ms: Some(100.0), ..self }
+    }
+
     pub fn scheduled(mut self, event: Value) -> Bench {
         self.scheduled.push(event);
         self
@@ -93,7 +98,8 @@ impl Bench {
         let grid = self.grid();
         let scenario =
             json!({"duration_ms": self.duration_ms, "network": self.network, "events": self.scheduled});
-        let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
+        let scenario =
+            Scenario { skew_ms: self.skew_ms, ..Scenario::parse(&scenario.to_string(), &grid).unwrap() };
         let mut records: Vec<Record> = script.split(';').flat_map(|step| records(&grid, step)).collect();
         if !script.contains("no_done") {
             records.push(Record { t: self.duration_ms, ev: Ev::Done });
@@ -190,6 +196,7 @@ fn records(grid: &Grid, step: &str) -> Vec<Record> {
         ("served", [by, request]) => json!({"by": by, "do": request}),
         ("command", [switch, to]) => json!({"switch": switch, "to": to}),
         ("lost", between) => json!({"between": between, "since_ms": t - 400.0}),
+        ("latch", [switch, latch]) => json!({"switch": switch, "latch": latch, "set": true}),
         ("ready", [by]) => json!({"by": by}),
         (_, [switch]) => return event(json!({"switch": switch})),
         _ => json!({}),

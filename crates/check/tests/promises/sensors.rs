@@ -255,3 +255,24 @@ fn a_verdict_that_the_faults_own_current_caused_is_not_taken_back() {
     bench().breaks(RightVerdicts, &format!("{by_chance}; {shown}; 3000 cleared BN n1"), "not been repaired");
     bench().excuses(RightVerdicts, &format!("{by_chance}; {shown}; 3000 cleared N1 n1"), Excuse::WrongFlag);
 }
+
+#[test]
+fn a_flag_that_missed_a_current_is_wrong_though_that_ended_before_the_outage() {
+    let taken_over =
+        "1000 fault n3; 1010 fault n2; 1080 trips BN; 1600 opens N2; 2500 closes T; 2580 trips BS";
+    bench().excuses(NoCloseOntoFault, &format!("900 blind N1 for_ms=120; {taken_over}"), Excuse::WrongFlag);
+    bench().breaks(NoCloseOntoFault, &format!("900 blind N1 for_ms=90; {taken_over}"), "had drawn current");
+    let repaired = "1000 fault n2; 1050 repair n2; 1090 source_off North; 1200 located BN n1";
+    bench().excuses(RightVerdicts, &format!("0 blind N1; {repaired}"), Excuse::WrongFlag);
+    bench().breaks(RightVerdicts, repaired, "healthy");
+}
+
+#[test]
+fn a_current_that_was_taken_over_clears_no_section_below_a_blind_switch() {
+    let script = |blind: &str| {
+        format!("1000 fault n3; 1030 fault n1; {blind}; 1080 trips BN; 1500 opens N1; 1500 opens N2")
+    };
+    let bench = bench().with("T2 n2 s2");
+    bench.excuses(Restore, &script("1050 blind N1 known=true"), Excuse::SensorFailed);
+    bench.breaks(Restore, &script(""), "\"n2\" is still dark");
+}

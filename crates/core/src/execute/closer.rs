@@ -1,5 +1,6 @@
 //! The last step of every switching order: book the supply, and close once the key has come.
 
+use crate::orders::Stall;
 use crate::patience::answer_takes;
 use crate::record::Room;
 use crate::situation::{Condition, Situation, Wishes};
@@ -97,13 +98,20 @@ impl Closer {
         self.is_asking(at) && matches!(room, Some(Room::Unreachable | Room::Unanswered))
     }
 
-    /// The view shows that its ask in the dark will only come round to itself.
-    pub fn requests_cut(&self, at: &Situation, supply: Side) -> Option<OrderId> {
+    /// Its close would make a ring in the dark, so the switch that feeds the section on this side is to open.
+    pub fn requests_cut(&self, at: &Situation, side: Side) -> Option<OrderId> {
         let Intent { fed, motive: Motive::Order(order), ask: Asking::Island } = self.intent else {
             return None;
         };
-        (fed != supply && self.is_asking(at) && !at.is_live(supply) && at.layout().would_loop())
-            .then_some(order)
+        let is_stuck = if side == fed {
+            // The free key is at a fault, which no key leaves. The cut frees another.
+            at.section(fed).ledger().is_none()
+                && matches!(Stall::at(at, fed), Some(Stall::For(Why::NearFault(_))))
+        } else {
+            // Its ask will only come round to itself.
+            self.is_asking(at)
+        };
+        (is_stuck && !at.is_live(side) && at.layout().would_loop()).then_some(order)
     }
 
     /// A newer plan may already have been cut down to the part that was granted. Once its cuts have opened, the ledger

@@ -10,6 +10,7 @@ mod break_away;
 mod closer;
 mod handover;
 mod job;
+mod precedence;
 mod review;
 
 pub use closer::{Asking, Closer, Intent, room_beside, room_to_feed};
@@ -24,6 +25,7 @@ use job::Job;
 use larkspur_grid::{Key, Side};
 use larkspur_interlock::{Need, Request, Stance, fed_last};
 use larkspur_mesh::{Cause, Motive};
+use precedence::Precedence;
 use review::Review;
 
 #[derive(Clone, Debug, Hash)]
@@ -42,6 +44,7 @@ pub struct Executor {
     /// Its booking is what was left of the allowance for its close, and no escrow.
     has_spare: bool,
     reservation: Reservation,
+    precedence: Precedence,
     /// How its last move of live load came to nothing.
     pub failure: Option<Why>,
     /// What its dark side is known to draw beyond its plan.
@@ -67,6 +70,7 @@ impl Executor {
             breaks_from: None,
             has_spare: false,
             reservation: Reservation::default(),
+            precedence: Precedence::default(),
             failure: None,
             kept_back_watts: 0,
             last_plan: seed,
@@ -196,7 +200,10 @@ impl Executor {
         if waits || is_too_soon || self.heard[near][from].replace(heading.plan) == Some(heading.plan) {
             return;
         }
-        let is_able = at.is_live(near) == (heading.preparing && !task.role.is_for_dark())
+        // Ties that each took the switch from the other, or from a close under way, would keep its section dark.
+        let is_taken = task.role.is_for_dark() && self.jobs().any(|job| job.from != Some((near, from)));
+        let is_able = !is_taken
+            && at.is_live(near) == (heading.preparing && !task.role.is_for_dark())
             && !(heading.preparing
                 && self.jobs().any(|job| job.from.is_none() || job.heading.purpose == Purpose::Cession))
             && match (task.role, at.stance()) {
@@ -320,9 +327,11 @@ impl Executor {
         planned.sort_by_key(|intent| self.closer.is_none_or(|closer| closer.intent.fed != intent.fed));
         self.lingers &=
             ordered.is_none() && planned.is_empty() && self.closer.as_ref().is_some_and(may_linger);
-        let intent = ordered
-            .or(planned.first().copied())
-            .or(self.closer.filter(|_| self.lingers).map(|closer| closer.intent));
+        let lingering = self.closer.filter(|_| self.lingers).map(|closer| closer.intent);
+        let planned = planned.first().copied().or(lingering);
+        self.jobs.iter().flatten().for_each(|job| self.precedence.follow(job));
+        let defers = self.precedence.defers(at, planned);
+        let intent = ordered.or(planned.filter(|_| !defers));
         let earlier = self.closer.take();
         self.closer =
             intent.filter(|_| at.stance() == Stance::Open).map(|intent| Closer::new(intent, earlier));
@@ -415,6 +424,14 @@ impl Executor {
 
     pub fn is_reclosing(&self) -> bool {
         self.jobs().any(|job| job.heading.purpose == Purpose::Reclose)
+    }
+
+    pub fn borders_load_let_go(&self, at: &Situation) -> bool {
+        self.precedence.borders_load_let_go(at)
+    }
+
+    pub fn watches_view(&self) -> bool {
+        self.precedence.is_late
     }
 
     pub fn is_idle(&self) -> bool {

@@ -159,7 +159,7 @@ impl Review<'_, '_> {
             // No key leaves a section that has been given up.
             || (key_to_come && at.is_unusable(side))
             || (key_to_come && job.heading.purpose == Purpose::Cession && self.has_lost_its_way(job))
-            || (is_close && at.why_held().is_some())
+            || (is_close && (at.why_held().is_some() || at.has_unread_supply()))
             || ((key_to_come || job.role == Role::Pass || job.role.is_for_dark()) && self.is_withdrawn(job))
             || Side::BOTH.into_iter().any(|key| at.leads(key) && self.is_stalled(job, key))
             || self.has_outlasted(job, if is_asking { GRANT_PATIENCE } else { JOB_PATIENCE })
@@ -220,7 +220,11 @@ impl Review<'_, '_> {
                         && !at.dark_for(key, HANDOVER_TAKES)
                 };
                 let has_failed = |closer: Closer| closer.failure.is_some_and(|(_, why)| !is_passing(why));
-                (!at.is_live(supply) && (at.is_unusable(supply) || at.clock.waited(job.since, wait)))
+                // The supply's key is with an operator's join, whose ask waits behind this close.
+                let is_in_the_way =
+                    at.lock.has_asks_queued() && matches!(Stall::at(at, supply), Some(Stall::Behind(_)));
+                (!at.is_live(supply)
+                    && (at.is_unusable(supply) || is_in_the_way || at.clock.waited(job.since, wait)))
                     || self.closer.is_some_and(|closer| has_failed(closer) || closer.is_asking_in_vain(at))
                     || at.failed_since(job.since)
                     || at.stance() != Stance::Open

@@ -5,7 +5,7 @@ use crate::situation::Situation;
 use crate::waits::DIAGNOSIS_GAP;
 use crate::why::Why;
 use larkspur_grid::Side;
-use larkspur_mesh::Time;
+use larkspur_mesh::{Refusal, Time};
 
 /// An answer has to fit in a datagram.
 const MOST_LETTERS: usize = 200;
@@ -15,11 +15,25 @@ const MOST_LETTERS: usize = 200;
 pub struct Advisor {
     /// What follows the reason why the section is dark.
     pub sentences: String,
+    /// The section is live, and is to be given up for an overload once that is approved.
+    pub relief: Option<Refusal>,
     /// The view's count of changes when that was written, and the time.
     basis: Option<(u64, Time)>,
 }
 
 impl Advisor {
+    pub fn advise_relief(&mut self, at: &Situation, side: Side, is_advised: bool) {
+        self.relief = (is_advised && at.lock.feeds() == Some(side)).then(|| {
+            let mut advice = at.refusal(at.layout().why_automation_off(at.slice().own.into()));
+            advice.detail = format!(
+                "Its supply is overloaded. {} Its controllers would open {}, which cuts it off.",
+                advice.detail,
+                at.slice().edge().id
+            );
+            advice
+        });
+    }
+
     pub fn step(&mut self, at: &Situation, side: Side, why: Option<Why>) {
         let Some(Why::AdviseOnly(breaker)) = why else { return *self = Advisor::default() };
         let changes = at.view.changes();

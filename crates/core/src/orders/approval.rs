@@ -59,11 +59,13 @@ struct Readied {
     since: Time,
     /// For each side that it is for, its count of voltage changes then, and whether a repair had been reported.
     outages: [Option<(u32, bool)>; 2],
+    /// When the switch began to advise its own opening for an overload, if it had by then and still does.
+    relief: Option<Time>,
     /// Each section's epoch then.
     epochs: [Option<u64>; 2],
     /// The tags and holds that it has last seen.
     bars: Bars,
-    /// A tag or a hold of this switch has been lifted since.
+    /// A tag or a hold has been lifted since, by this switch or by one that has said so.
     has_lifted: bool,
     /// Something has happened that allows moves which were not advised. That is for good.
     is_spent: bool,
@@ -82,8 +84,14 @@ struct Bars {
 }
 
 impl Approvals {
-    /// `own` is the wave that this breaker has given the word for.
-    pub fn step(&mut self, at: &Situation, waves: &Waves, own: Option<u32>) -> Approval {
+    /// `own` is the wave that this breaker has given the word for, and `relief` since when the switch has advised opening for an overload.
+    pub fn step(
+        &mut self,
+        at: &Situation,
+        waves: &Waves,
+        own: Option<u32>,
+        relief: Option<Time>,
+    ) -> Approval {
         if at.reading.automation != Automation::AdviseOnly {
             *self = Approvals::default();
             return Approval::None;
@@ -104,7 +112,7 @@ impl Approvals {
                 None => (Automation::On, None),
             };
             let from = &mut self.0[side];
-            from.follow(at, waves, side, word);
+            from.follow(at, waves, side, word, relief);
             if setting != Automation::AdviseOnly {
                 (from.readied, from.given) = (None, None);
             }
@@ -119,7 +127,7 @@ impl Approvals {
         }
     }
 
-    /// For each side, the newest approval from there, if this switch has lifted a tag or a hold since.
+    /// For each side, the newest approval from there, if it knows that a tag or a hold has been lifted since.
     pub fn overtaken(&self) -> [Option<u32>; 2] {
         self.0.map(|from| from.readied.or(from.given).filter(|it| it.has_lifted).map(|it| it.wave))
     }
@@ -132,7 +140,7 @@ impl Approvals {
 }
 
 impl FromSide {
-    fn follow(&mut self, at: &Situation, waves: &Waves, side: Side, word: Option<u32>) {
+    fn follow(&mut self, at: &Situation, waves: &Waves, side: Side, word: Option<u32>, relief: Option<Time>) {
         let wave = waves.followed(side);
         let is_known = |id: u32| [self.readied, self.given].iter().flatten().any(|known| known.wave == id);
         if let Some((wave, WaveKind::Approve(Consent { order, age_ms }))) =
@@ -144,13 +152,17 @@ impl FromSide {
             for side in Side::BOTH.into_iter().filter(|&side| at.peers[side].changed_at > asked_at) {
                 readied.outages[side] = None;
             }
+            readied.relief = relief.filter(|&since| since <= asked_at);
             (self.readied, self.has_had_one) = (Some(readied), true);
         }
         self.given = self.readied.take_if(|readied| word == Some(readied.wave)).or(self.given);
         self.readied.take_if(|readied| wave.is_none_or(|wave| wave.id != readied.wave));
         for slot in [&mut self.readied, &mut self.given] {
             slot.take_if(|readied| at.clock.waited(readied.since, APPROVAL_LASTS));
-            slot.iter_mut().for_each(|readied| readied.watch(at, side));
+            if let Some(readied) = slot {
+                readied.watch(at, side);
+                readied.relief.take_if(|since| Some(*since) != relief);
+            }
         }
     }
 
@@ -185,6 +197,7 @@ impl Readied {
             order,
             since: at.clock.now,
             outages,
+            relief: None,
             epochs: Side::BOTH.map(|side| at.section(side).members.epoch()),
             bars: Bars::count(at, from),
             has_lifted: false,
@@ -202,17 +215,20 @@ impl Readied {
         // What was lifted just before the approval may be heard of just after it. Only its own switch knows which came first.
         let is_settled = self.is_inherited || at.clock.waited(self.since, NEWS_PATIENCE);
         let bars = Bars::count(at, from);
-        self.has_lifted |= bars.own < self.bars.own;
+        // A switch that drops out says why in the same signal, or the one below would break away from it.
+        self.has_lifted |= bars.own < self.bars.own || is_overtaken(at, self.wave);
         self.is_spent |= Side::BOTH.into_iter().any(is_newly_repaired)
             || self.has_lifted
-            || is_overtaken(at, self.wave)
             || bars.beyond < self.bars.beyond
             || (is_settled && bars.reached < self.bars.reached);
         self.bars = bars;
     }
 
-    /// A side is still dark as it was then, and neither has gone dark or been repaired since.
+    /// A side is still dark as it was then, and neither has gone dark or been repaired since. Or the same overload stands.
     fn covers(&self, at: &Situation) -> bool {
+        if Side::BOTH.into_iter().all(|side| at.is_live(side)) {
+            return self.relief.is_some();
+        }
         // Until it has opened, a switch has one voltage, so either sensor serves for both sides.
         let counts = |side: Side| at.stance() == Stance::Open || !at.reading.sides[side].voltage_failed;
         let mut dark = Side::BOTH.into_iter().filter(|&side| !at.is_live(side) && counts(side)).peekable();

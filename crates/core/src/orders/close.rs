@@ -156,7 +156,12 @@ fn side_to_join(at: &Situation) -> Side {
     // It can't close from a side whose voltage it can't read, but it can close into one.
     let is_unread = |side: Side| at.reading.sides[side].voltage_failed && at.section(side).bus.is_none();
     let unread = Side::BOTH.into_iter().find(|&side| is_unread(side) && !is_unread(side.other()));
-    unstuck.or(unread).or(last).or(at.lock.site().normal_feed()).unwrap_or(Side::B)
+    let feed = |side: Side| {
+        let members = &at.section(side).members;
+        at.slice().neighbours[members[members.holder()?].neighbour?].edge.map(usize::from)
+    };
+    let away = || at.layout().side_away_from_fault(Side::BOTH.map(feed));
+    unstuck.or(unread).or_else(away).or(last).or(at.lock.site().normal_feed()).unwrap_or(Side::B)
 }
 
 /// Why the close can't even be asked for.

@@ -5,7 +5,7 @@ use super::wave::Waves;
 use crate::record::State;
 use crate::signal::WaveKind;
 use crate::situation::{Situation, Wishes};
-use crate::waits::ORDER_PATIENCE;
+use crate::waits::{ORDER_PATIENCE, TAG_PATIENCE};
 use crate::why::Why;
 use larkspur_grid::{Position, Side};
 use larkspur_interlock::{Request, Stance, has_ordered_tag};
@@ -78,14 +78,13 @@ pub fn set_hot_line(
     } else if at.reading.overdue == Some(Position::Closed) {
         Turn::Waiting(Why::Jammed(at.name()))
     } else {
-        match at.others(side).find(|(.., peer)| peer.gone) {
-            // The asker may have waited for that member too, before it sent the order.
-            Some((_, member, _)) if at.clock.waited(pending.asked.earliest, ORDER_PATIENCE) => {
-                Turn::Over(Err(Why::Silent(member.name)))
-            }
-            Some((_, member, _)) => Turn::Waiting(Why::Silent(member.name)),
-            None => Turn::Waiting(unblocked_elsewhere(at).unwrap_or(Why::Unanswered)),
-        }
+        let silent =
+            at.others(side).find(|(.., peer)| peer.gone).map(|(_, member, _)| Why::Silent(member.name));
+        let why = silent.or_else(|| unblocked_elsewhere(at)).unwrap_or(Why::Unanswered);
+        // The asker may have waited for a member before it sent the order.
+        let is_due = at.clock.waited(pending.asked.earliest, ORDER_PATIENCE);
+        let has_had_time = silent.is_some() || at.clock.waited(pending.given_at, TAG_PATIENCE);
+        if is_due && has_had_time { Turn::Over(Err(why)) } else { Turn::Waiting(why) }
     }
 }
 

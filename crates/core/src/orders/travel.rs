@@ -12,8 +12,8 @@ use larkspur_mesh::{Cause, Effect, Hold, HoldCause, Time};
 pub enum Stroke {
     #[default]
     None,
-    /// With the latches that an opening would change.
-    Closing { since: Time, interrupted_at: Option<[u32; 2]>, hold: Option<Hold> },
+    /// With the latches that an opening would change, and each side's count of voltage changes.
+    Closing { since: Time, interrupted_at: Option<[u32; 2]>, hold: Option<Hold>, counts: [u32; 2] },
     /// An earlier incarnation commanded it, either way. Only an opening has both sides live.
     Inherited { interrupted_at: Option<[u32; 2]>, was_live: bool },
 }
@@ -36,7 +36,8 @@ impl Stroke {
         *self = match (before, at.stance()) {
             (Stroke::Closing { .. }, Stance::Closing) => before,
             (_, Stance::Closing) => {
-                Stroke::Closing { since: at.clock.now, interrupted_at: latched.0, hold: latched.1 }
+                let counts = at.reading.sides.map(|side| side.changes);
+                Stroke::Closing { since: at.clock.now, interrupted_at: latched.0, hold: latched.1, counts }
             }
             (Stroke::Inherited { .. }, Stance::Moving) => before,
             (_, Stance::Moving) => {
@@ -62,14 +63,16 @@ impl Stroke {
                 wishes.effects.push(Effect::ClosedUnseen);
                 Some(Ok(()))
             }
-            (Stroke::Closing { since, interrupted_at, hold }, Stance::Open) => {
+            (Stroke::Closing { since, interrupted_at, hold, counts }, Stance::Open) => {
                 let opened_by = latched.1.filter(|_| latched.1 != hold).map(|hold| hold.cause);
                 if latched.0 != interrupted_at || opened_by == Some(HoldCause::Other) {
                     wishes.effects.push(Effect::ClosedUnseen);
                     return Some(Ok(()));
                 }
-                let is_dead = Side::BOTH.into_iter().all(|side| !at.is_live(side));
-                let may_have_landed = is_dead && at.clock.now - since > at.operate_time() + ms(1);
+                let has_stayed_live =
+                    |side: Side| at.is_live(side) && at.reading.sides[side].changes == counts[side];
+                let may_have_been_dead = !Side::BOTH.into_iter().any(has_stayed_live);
+                let may_have_landed = may_have_been_dead && at.clock.now - since > at.operate_time() + ms(1);
                 Some(Err(match opened_by {
                     // It may have landed unseen, and on a dead switch the handle leaves the same trace either way.
                     Some(HoldCause::Handle) if may_have_landed => Why::CloseUnlogged,

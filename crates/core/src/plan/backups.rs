@@ -6,7 +6,7 @@ use super::supply::connected;
 use crate::record::{Room, State};
 use crate::why::Why;
 use larkspur_grid::walk::{Visit, is_section, walk};
-use larkspur_grid::{CellKind, Key, Phases, Reason, Side};
+use larkspur_grid::{CellKind, Edge, Key, Phases, Reason, Side};
 use larkspur_interlock::{Line, Need, Shortfall};
 
 pub struct Backups<'a> {
@@ -125,7 +125,13 @@ impl<'a> Backups<'a> {
             let lack = if sags { Shortfall::Voltage } else { lack };
             // An offer leaves out the losses which more load would add, and so does the edge of the view.
             // With no offer, another domain may be shorter still.
-            let is_unknown = ((comes_from_outside || is_offer) && has_losses)
+            // Of a load that is many times the rating, the bound on losses is a large part of the figure.
+            let is_far_too_much = |edge: &Edge| {
+                edge.key == at
+                    && matches!(lack, Shortfall::Watts(watts) if watts / 4 > Line::feeding(edge, Side::B).rating_watts)
+            };
+            let is_unknown = (has_losses
+                && (comes_from_outside || is_offer || layout.domain.edges.iter().any(is_far_too_much)))
                 || (comes_from_outside && !has_offer)
                 || is_above_plan
                 || is_behind;
@@ -148,10 +154,13 @@ impl<'a> Backups<'a> {
         };
         let by_offer = words.find(|why| comes_from_outside && is_news(why)).or(by_offer);
         let Some(by_offer) = by_offer else { return by_view };
+        // The ledgers' bound on losses explains that much, so it is no sign of what a silent controller has booked.
+        let is_just_short = matches!(layout.details[inlet].room, Some(Room::Watts(room)) if short(room.saturating_add(room / 20)).is_none());
         let mut feeder = self.sections.iter().filter(|visit| self.live.head(visit.cell) == Some(head));
         match (feeder.find_map(|visit| layout.silence_in(visit.cell)), by_offer.reason()) {
             _ if comes_from_outside || is_above_plan => Some(by_offer),
             (Some(Why::Silent(at)), Reason::NoCapacity) if by_view.is_some() => Some(Why::RoomBookedBy(at)),
+            (Some(_), Reason::NoCapacity) if has_losses && is_just_short => Some(by_offer),
             (Some(silence), _) => Some(silence),
             (None, Reason::Unreachable) => limited.and(Some(by_offer)),
             (None, _) if layout.details[head].other_feeders_watts > 0 => Some(by_offer),

@@ -132,6 +132,17 @@ impl Layout<'_> {
                     .filter(|&edge| self.closed[edge])
                     .map(|edge| self.why_automation_off(edge))
             })
+            .or_else(|| {
+                // A tie that may not open, and joins the section to one that may not be fed.
+                let is_in_the_way = |&edge: &usize| {
+                    self.closed[edge]
+                        && must_move(edge)
+                        && self.domain.edges[edge].feeders.len() > 1
+                        && self.has(edge, State::AUTOMATION_OFF)
+                        && !self.has(edge, State::MAY_CUT)
+                };
+                self.members(cell).find(is_in_the_way).map(|edge| self.why_automation_off(edge))
+            })
             .or_else(|| stuck(State::JAMMED).map(|edge| Why::Jammed(name(edge))))
     }
 

@@ -50,7 +50,8 @@ impl Layout<'_> {
         let enough = cuts.clone().filter(|visit| beyond[visit.cell].1 >= excess_watts);
         let cut =
             enough.min_by_key(|visit| beyond[visit.cell]).or(cuts.max_by_key(|visit| beyond[visit.cell].1));
-        cut.map(|visit| visit.edge)
+        // With nothing that may open by itself, this switch's own opening is advised.
+        cut.map(|visit| visit.edge).or(self.has(self.own, State::ADVISES).then_some(self.own))
     }
 
     pub fn carries_picked_up_load(&self, fed: Side) -> bool {

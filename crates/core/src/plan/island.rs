@@ -5,12 +5,52 @@ use super::supply::exported;
 use crate::record::State;
 use crate::why::Why;
 use larkspur_grid::Side;
-use larkspur_grid::walk::{Visit, is_section, side_at};
+use larkspur_grid::walk::{Visit, is_section, side_at, walk};
 use larkspur_interlock::{Line, Need, Shortfall};
 
 impl Layout<'_> {
     pub fn silence_in_island(&self, side: Side) -> Option<Why> {
         self.island(side).into_iter().find_map(|visit| self.silence_in(visit.cell))
+    }
+
+    /// For a close between two dark sections that is near a fault which is not isolated: the side whose key can be had.
+    /// `feeds` has the switch that feeds each side, which frees that key if it opens to break a ring.
+    pub fn side_away_from_fault(&self, feeds: [Option<usize>; 2]) -> Option<Side> {
+        let is_joined =
+            Side::BOTH.map(|side| self.island(side).iter().any(|visit| self.is_faulted(visit.cell)));
+        let breaks_ring = |feed: usize| {
+            let mut cut = self.clone();
+            cut.closed[feed] = false;
+            self.would_loop() && !cut.would_loop()
+        };
+        Side::BOTH.into_iter().find(|&side| {
+            is_joined[side.other()] && (!is_joined[side] || feeds[side].is_some_and(breaks_ring))
+        })
+    }
+
+    /// The load that ties have let go of, and that is still dark, if any is no part of the island on this side.
+    pub fn watts_let_go_beside(&self, side: Side) -> Option<u32> {
+        let mut seen = vec![false; self.domain.cells.len()];
+        self.island(side).iter().for_each(|visit| seen[visit.cell] = true);
+        let mut let_go = Vec::new();
+        for edge in (0..self.details.len()).filter(|&edge| self.has(edge, State::LET_GO)) {
+            let ends = self.domain.edges[edge].ends.map(usize::from);
+            for cell in ends.into_iter().filter(|&cell| self.reads_dark(edge, cell)) {
+                if !seen[cell] {
+                    let start = Visit { cell, edge, from: None };
+                    let_go.extend(walk(self.domain, start, &mut seen, |_, next| self.closed[next.edge]));
+                }
+            }
+        }
+        // Load in another domain may be of any size.
+        let watts = |visit: &Visit| {
+            if self.is_outside(visit.cell) {
+                u32::MAX
+            } else {
+                Need::of(&self.domain.cells[visit.cell].kind).watts
+            }
+        };
+        let_go.iter().map(watts).reduce(u32::saturating_add)
     }
 
     pub fn leaves_view(&self, side: Side) -> bool {

@@ -170,6 +170,22 @@ impl<'a> Layout<'a> {
         self.members(cell).find(|&member| self.is_given_up(cell, member))
     }
 
+    /// Beside a dead member, one that has restarted can join no census, so it and the rest give each other up. The dead
+    /// one is told by having been given up by them all.
+    pub fn silent_beside(&self, blamed: usize) -> Option<usize> {
+        let judges = |cell: usize, member: usize| {
+            self.members(cell).filter(|&judge| self.gives_up(cell, judge, member)).count()
+        };
+        let cell =
+            match self.domain.edges[blamed].ends.map(usize::from).map(|cell| (cell, judges(cell, blamed))) {
+                [(cell, 1..), (_, 0)] | [(_, 0), (cell, 1..)] => cell,
+                _ => return None,
+            };
+        let suspects = self.members(cell).filter(|&member| self.gives_up(cell, blamed, member));
+        let silent = suspects.max_by_key(|&member| judges(cell, member))?;
+        (judges(cell, silent) > judges(cell, blamed)).then_some(silent)
+    }
+
     /// A switch shows as jammed. If its controller has died since, the jam may be long over.
     pub fn why_stuck(&self, edge: usize) -> Why {
         let Edge { key, ends, .. } = self.domain.edges[edge];
@@ -196,7 +212,20 @@ impl<'a> Layout<'a> {
                 (false, false) => 0,
             }
         };
-        let set_at = breakers.max_by_key(strictness).unwrap_or(edge);
+        // The switch copies the setting from those that feed its sections, and they show whose it has yet to drop.
+        let hands_it_down = |&breaker: &usize| {
+            self.domain.edges[edge].ends.iter().any(|&end| {
+                let feed = self.normal_feeders[usize::from(end)].map(usize::from);
+                feed.is_some_and(|feed| {
+                    self.has(feed, State::AUTOMATION_OFF)
+                        && self.domain.edges[feed].feeders == self.domain.edges[breaker].feeders
+                })
+            })
+        };
+        let is_only_feeder = self.domain.edges[edge].feeders.len() == 1;
+        let suspects =
+            breakers.filter(|breaker| is_only_feeder || strictness(breaker) > 0 || hands_it_down(breaker));
+        let Some(set_at) = suspects.max_by_key(strictness) else { return Why::Working };
         let shown_by = if self.has(set_at, State::AUTOMATION_OFF) { set_at } else { edge };
         self.why_not_automatic(shown_by, self.domain.edges[set_at].key)
     }

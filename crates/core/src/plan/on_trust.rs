@@ -42,7 +42,7 @@ impl Layout<'_> {
     /// its island could take the room that this one needs to come back.
     fn is_sure_to_return(&self) -> bool {
         let feeders = &self.domain.edges[self.own].feeders;
-        let harmless = DARK | State::SAGS | State::SETTLED | State::MAY_CUT;
+        let harmless = DARK | State::SAGS | State::SETTLED | State::MAY_CUT | State::LET_GO;
         let is_free = |ix: usize| {
             let (edge, detail) = (&self.domain.edges[ix], self.details[ix]);
             let is_sound = !self.unheard[ix]

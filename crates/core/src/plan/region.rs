@@ -211,8 +211,10 @@ impl<'a> Region<'a> {
         let (way, wait_ms) = match self.holder[from] {
             Some(_) => (Way { visit, room: u32::MAX, close: None }, RESTORED_SUPPLY_MS),
             None => {
-                let coming =
-                    layout.reads_dark(edge, from) || self.supplies[from].is_some_and(|supply| supply.coming);
+                // The planner reads its own supply before the view shows the close that fed it.
+                let is_traced_dark =
+                    edge != layout.own && self.supplies[from].is_some_and(|supply| supply.coming);
+                let coming = layout.reads_dark(edge, from) || is_traced_dark;
                 (self.inlet(edge, cell)?, if coming { COMING_SUPPLY_MS } else { 0 })
             }
         };

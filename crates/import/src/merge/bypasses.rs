@@ -25,14 +25,17 @@ pub fn take_out(circuit: &mut Circuit, stations: &Stations, report: &mut Report)
     }
 }
 
+/// It is switchgear, a busbar or a jumper.
+pub fn is_short(circuit: &Circuit, link: &Link) -> bool {
+    !link.switch.is_some_and(|it| it.implied)
+        && !link.is_transformer
+        && link.z.norm() * circuit.nodes[link.ends[0]].kv.powi(2) < SHORT_OHMS
+}
+
 /// It is open, and switchgear alone leads from one of its ends to the other, through a device or out of a substation.
 fn is_bypass(circuit: &Circuit, stations: &Stations, index: usize) -> bool {
     let link = &circuit.links[index];
-    let is_short = |link: &Link| {
-        !link.switch.is_some_and(|it| it.implied)
-            && !link.is_transformer
-            && link.z.norm() * circuit.nodes[link.ends[0]].kv.powi(2) < SHORT_OHMS
-    };
+    let is_short = |link: &Link| is_short(circuit, link);
     let inside = link.ends.map(|bus| stations.holds(bus));
     if link.closed
         || link.named

@@ -25,6 +25,8 @@ pub struct Node {
     pub kv: f64,
     /// kW and kvar.
     pub load: Complex64,
+    /// What its capacitors and its half of each line give at nominal voltage. It is no part of `load`.
+    pub leading_kvar: f64,
     /// The part that is not spread evenly over three phases.
     pub unbalanced_kw: f64,
     pub customers: u32,
@@ -38,6 +40,7 @@ impl Node {
             kv: bus.kv.unwrap_or(1.0),
             bus,
             load: Complex64::ZERO,
+            leading_kvar: 0.0,
             unbalanced_kw: 0.0,
             customers: 0,
             load_place: None,
@@ -63,6 +66,10 @@ impl Circuit {
         levels::spread(&mut network);
         let Network { name, place, buses, branches, mut loads, supplies, shunts, rates_power, .. } = network;
         let mut nodes: Vec<Node> = buses.into_iter().map(Node::new).collect();
+        let charging = branches.iter().flat_map(|it| it.ends.map(|bus| (bus, it.charging_siemens / 2.0)));
+        for (bus, siemens) in network.capacitors.iter().map(|it| (it.bus, it.siemens)).chain(charging) {
+            nodes[bus].leading_kvar += siemens.max(0.0) * nodes[bus].kv.powi(2) * 1e3;
+        }
         for shunt in shunts {
             let power = shunt.siemens.conj() * nodes[shunt.bus].kv.powi(2) * 1e3;
             report.taken_as_load(&shunt.place, &shunt.id);

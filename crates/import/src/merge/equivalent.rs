@@ -36,8 +36,8 @@ pub struct Section<'a> {
     pub margin: f64,
 }
 
-/// For each link, the way from the centre of the section at its first end to that at its second.
-pub fn legs(circuit: &Circuit, sections: &[Section]) -> Vec<Leg> {
+/// For each link, the way to each of its ends from the centre of the section there.
+pub fn legs(circuit: &Circuit, sections: &[Section]) -> Vec<[Leg; 2]> {
     let stars: Vec<Star> = sections.iter().map(Star::new).collect();
     let mut debts = HashMap::new();
     for star in &stars {
@@ -58,10 +58,7 @@ pub fn legs(circuit: &Circuit, sections: &[Section]) -> Vec<Leg> {
             outwards[terminal.link][side] = Leg { z: arm.z * centre.powi(2), gain };
         }
     }
-    let links = circuit.links.iter().zip(outwards);
-    links
-        .map(|(link, [first, second])| first.then(link.leg_from(link.ends[0])).then(second.reversed()))
-        .collect()
+    outwards
 }
 
 /// What a flow in kW and kvar takes from the square of a voltage in per unit, halved.

@@ -7,8 +7,9 @@ use num_complex::Complex64;
 
 #[derive(Clone)]
 pub struct Feed {
-    /// With the last regulator at its lowest tap, at its setting and at its highest tap.
-    voltages: [Thevenin; 3],
+    /// With the last regulator at its lowest tap, at its setting and at its highest tap. The last is on the rating of
+    /// the winding that fills first, which no tap raises.
+    voltages: [Thevenin; 4],
     /// These two are of the part that serves this bus alone.
     pub kva: f64,
     own_z: Complex64,
@@ -57,7 +58,7 @@ impl Feed {
     pub fn new(supply: &Supply, kv: f64) -> Feed {
         let voltage = Thevenin { no_load_pu: supply.voltage_pu, z: supply.ohms / (kv * kv) };
         Feed {
-            voltages: [voltage; 3],
+            voltages: [voltage; 4],
             kva: supply.kva,
             own_z: voltage.z,
             upstream: vec![],
@@ -67,16 +68,20 @@ impl Feed {
     }
 
     pub fn through(&self, link: &Link, from: usize) -> Feed {
-        let [lowest, _, highest] = self.voltages;
+        let [lowest, _, highest, winding] = self.voltages;
+        let (leg, winding_pu) = (link.leg_from(from), link.winding_pu(from));
+        let winding = winding.through(winding_pu, leg.z * winding_pu.powi(2));
         let voltages = match link.regulator {
             Some(regulator) if from == link.ends[0] => [
                 lowest.through(regulator.gains[0], link.z),
                 Thevenin { no_load_pu: regulator.target_pu, z: -regulator.compensation },
                 highest.through(regulator.gains[1], link.z),
+                winding,
             ],
             _ => {
-                let leg = link.leg_from(from);
-                self.voltages.map(|voltage| voltage.through(leg.gain, leg.reversed().z))
+                let [lowest, set, highest, _] =
+                    self.voltages.map(|it| it.through(leg.gain, leg.reversed().z));
+                [lowest, set, highest, winding]
             }
         };
         let mut feed =
@@ -112,7 +117,7 @@ impl Feed {
             let z = joined.z + larger(a.z - own.z, b.z - others.z);
             (Thevenin { no_load_pu: joined.pu, z }, joined)
         };
-        let (voltages, joined) = ([0, 1, 2].map(|tap| both(tap).0), both(1).1);
+        let (voltages, joined) = ([0, 1, 2, 3].map(|tap| both(tap).0), both(1).1);
         for upstream in other.upstream {
             if self.upstream.iter().all(|it| it.part != upstream.part) {
                 self.upstream.push(upstream);
@@ -130,11 +135,22 @@ impl Feed {
 
     /// Under a load in kW and kvar. `whole_load` gives all that an upstream part carries.
     pub fn voltage_pu(&self, load: Complex64, whole_load: impl Fn(&Shared) -> Complex64) -> f64 {
-        let fall = |sent_pu: f64, it: &Upstream| voltage_beyond(sent_pu, it.z, whole_load(&it.part) - load);
-        let left = self.upstream.iter().fold(1.0, fall);
-        let [lowest, set, highest] = self.voltages;
+        let left = self.left_by_others(load, whole_load);
+        let [lowest, set, highest, _] = self.voltages;
         let [lowest, highest] = [lowest, highest].map(|it| voltage_beyond(it.no_load_pu * left, it.z, load));
         voltage_beyond(set.no_load_pu, set.z, load).max(lowest).min(highest)
+    }
+
+    /// The same, on the rating of the winding that fills first.
+    pub fn winding_pu(&self, load: Complex64, whole_load: impl Fn(&Shared) -> Complex64) -> f64 {
+        let [.., winding] = self.voltages;
+        voltage_beyond(winding.no_load_pu * self.left_by_others(load, whole_load), winding.z, load)
+    }
+
+    /// The part of its supply's voltage that the other load on the upstream parts leaves.
+    fn left_by_others(&self, load: Complex64, whole_load: impl Fn(&Shared) -> Complex64) -> f64 {
+        let fall = |sent_pu: f64, it: &Upstream| voltage_beyond(sent_pu, it.z, whole_load(&it.part) - load);
+        self.upstream.iter().fold(1.0, fall)
     }
 
     /// How far its voltage falls if it goes from `load` to taking as much of `more` as its rating allows.

@@ -4,18 +4,23 @@
 use super::Model;
 use super::draft::round;
 use super::equivalent::{HIGHEST_PU, z_for_drop};
+use super::sections::Part;
 use crate::Report;
 use larkspur_grid::{End, Grid, GridFile};
 use num_complex::Complex64;
 
 const LEAST_GAP_PU: f64 = 0.0005;
 
+/// In the normal layout. 0 if it has no load.
+pub fn lowest_load_pu(model: &Model, part: &Part) -> f64 {
+    let loaded = part.buses.iter().filter(|&&(bus, _)| model.circuit.nodes[bus].load != Complex64::ZERO);
+    loaded.map(|&(bus, _)| model.voltages[bus]).reduce(f64::min).unwrap_or(0.0)
+}
+
 pub fn make_up(grid: Grid, model: &Model, report: &mut Report) -> GridFile {
     let mut gaps_pu = vec![];
     for (section, part) in model.tree.parts.iter().enumerate() {
-        let loaded = part.buses.iter().filter(|&&(bus, _)| model.circuit.nodes[bus].load != Complex64::ZERO);
-        let lowest_pu = loaded.map(|&(bus, _)| model.voltages[bus]).reduce(f64::min).unwrap_or(0.0);
-        let gap_pu = lowest_pu.min(model.floor_pu) - grid.normal_branch(section).voltage_pu;
+        let gap_pu = lowest_load_pu(model, part).min(model.floor_pu) - grid.normal_branch(section).voltage_pu;
         gaps_pu.push(if gap_pu > LEAST_GAP_PU { gap_pu } else { 0.0 });
     }
     let mut added = vec![];

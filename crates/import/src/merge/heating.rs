@@ -2,6 +2,7 @@
 //! power at a lower voltage or power factor.
 
 use super::Model;
+use super::parallel::larger;
 use num_complex::Complex64;
 
 pub struct Heating {
@@ -12,6 +13,8 @@ pub struct Heating {
     total: Complex64,
     /// The angle of the impedance of all the feeders' lines together.
     line_angle: f64,
+    /// From the highest voltage to the lowest, as a share of that.
+    most_fall: f64,
 }
 
 /// Losses turn a feeder's current by no more than this many radians before it collapses or reaches its floor.
@@ -28,17 +31,15 @@ impl Heating {
         let mut loads: Vec<Complex64> = loaded().map(|bus| model.circuit.nodes[bus].load).collect();
         let total = loads.iter().sum();
         loads.iter_mut().for_each(|load| load.im = load.im.abs());
-        loads.sort_by(|a, b| b.arg().total_cmp(&a.arg()));
-        let mut worst_first = vec![Complex64::ZERO];
-        loads.into_iter().for_each(|load| worst_first.push(worst_first[worst_first.len() - 1] + load));
         let lowest_pu = loaded().map(|bus| model.voltages[bus]).fold(model.floor_pu, f64::min);
         let lines = model.interiors.iter().flat_map(|it| &it.points).map(|point| point.z);
         let entries = model.tree.parts.iter().map(|part| model.circuit.links[part.entry].z);
         let line_angle = lines.chain(entries).sum::<Complex64>().arg();
         Heating {
             line_angle,
+            most_fall: buses().map(|bus| model.voltages[bus]).fold(1.0, f64::max) / lowest_pu - 1.0,
             lowest_pu: (!model.circuit.rates_power).then_some(lowest_pu),
-            worst_first,
+            worst_first: running_totals(loads),
             total,
         }
     }
@@ -50,7 +51,11 @@ impl Heating {
 
     /// With the loads of the worst power factor, each at the lowest voltage. Losses then add no current.
     pub fn worst_kw(&self, kva: f64, voltage_pu: f64) -> f64 {
-        self.fill_kw(kva * self.lowest_pu.unwrap_or(voltage_pu).min(1.0))
+        self.fill_kw(self.at_lowest_kva(kva, voltage_pu))
+    }
+
+    pub fn at_lowest_kva(&self, kva: f64, voltage_pu: f64) -> f64 {
+        kva * self.lowest_pu.unwrap_or(voltage_pu).min(1.0)
     }
 
     /// The same, for a flow that is measured at a busbar, whose voltage is known. There the flow holds the lines'
@@ -67,17 +72,48 @@ impl Heating {
         (busbar_kva * (angle + turn).cos()).max(at_floor_kw)
     }
 
+    /// This many kW of the loads with the worst power factor, or all of them.
+    pub fn worst_load(&self, kw: f64) -> Complex64 {
+        let fitting = self.worst_first.partition_point(|sum| sum.re <= kw).max(1);
+        let sum = self.worst_first[fitting - 1];
+        self.worst_first.get(fitting).map_or(sum, |next| sum + (next - sum) * (kw - sum.re) / (next - sum).re)
+    }
+
+    /// The most that lines can lose in carrying this much, before its voltage reaches the floor.
+    pub fn most_lost_kw(&self, kw: f64) -> f64 {
+        kw * self.most_fall * self.line_angle.cos()
+    }
+
+    /// As [`Heating::worst_load`], but what lines lose in carrying `carried_kw` can be part of it.
+    pub fn worst_with_losses(&self, kw: f64, carried_kw: f64) -> Complex64 {
+        let lost_kw = self.most_lost_kw(carried_kw).min(kw);
+        let lost = Complex64::new(lost_kw, lost_kw * self.line_angle.tan());
+        larger(self.worst_load(kw), self.worst_load(kw - lost_kw) + lost)
+    }
+
     /// The least kW that the loads can make this many kVA with.
     fn fill_kw(&self, kva: f64) -> f64 {
-        let fitting = self.worst_first.partition_point(|sum| sum.norm() <= kva).max(1);
-        let sum = self.worst_first[fitting - 1];
-        let Some(&next) = self.worst_first.get(fitting) else {
-            return kva * power_factor(sum).unwrap_or(1.0);
-        };
-        // The part of the next load that fills the rating.
-        let (load, along) = (next - sum, (sum * (next - sum).conj()).re);
-        let part = ((along * along + load.norm_sqr() * (kva * kva - sum.norm_sqr())).sqrt() - along)
-            / load.norm_sqr();
-        sum.re + part * load.re
+        let all = self.worst_first[self.worst_first.len() - 1];
+        filled_kw(&self.worst_first, kva).unwrap_or(kva * power_factor(all).unwrap_or(1.0))
     }
+}
+
+/// From the worst power factor to the best. The first is 0.
+pub fn running_totals(mut loads: Vec<Complex64>) -> Vec<Complex64> {
+    loads.sort_by(|a, b| b.arg().total_cmp(&a.arg()));
+    let mut sums = vec![Complex64::ZERO];
+    loads.into_iter().for_each(|load| sums.push(sums[sums.len() - 1] + load));
+    sums
+}
+
+/// Where running totals reach this many kVA, if they do.
+pub fn filled_kw(sums: &[Complex64], kva: f64) -> Option<f64> {
+    let fitting = sums.partition_point(|sum| sum.norm() <= kva);
+    let next = *sums.get(fitting)?;
+    let Some(&sum) = sums[..fitting].last() else { return Some(0.0) };
+    // The part of the next load that fills the rating.
+    let (load, along) = (next - sum, (sum * (next - sum).conj()).re);
+    let part =
+        ((along * along + load.norm_sqr() * (kva * kva - sum.norm_sqr())).sqrt() - along) / load.norm_sqr();
+    Some(sum.re + part * load.re)
 }

@@ -3,18 +3,30 @@
 use super::Model;
 use super::equivalent::{self, Section};
 use super::feed::voltage_beyond;
+use super::heating::Heating;
 use super::link::Leg;
 use super::ratings::OVERLOAD_MARGIN;
 use super::regulators::LEAST_PU;
+use super::sag;
 use super::sections::Part;
 use larkspur_grid::End;
 use num_complex::Complex64;
 use std::collections::{BTreeSet, HashMap};
 
-const LEAST_SAG_PU: f64 = 0.0005;
+pub const LEAST_SAG_PU: f64 = 0.0005;
 
 /// For each link, from its first end to its second.
 pub fn legs(model: &Model) -> Vec<Leg> {
+    let links = model.circuit.links.iter().zip(halves(model));
+    let mut legs: Vec<Leg> = links
+        .map(|(link, [first, second])| first.then(link.leg_from(link.ends[0])).then(second.reversed()))
+        .collect();
+    add_sags(model, &mut legs);
+    legs
+}
+
+/// As [`equivalent::legs`].
+pub fn halves(model: &Model) -> Vec<[Leg; 2]> {
     let Model { circuit, tree, .. } = model;
     let (mut sections, mut can_sag) = (vec![], vec![]);
     for (part, interior) in tree.parts.iter().zip(&model.interiors) {
@@ -31,9 +43,7 @@ pub fn legs(model: &Model) -> Vec<Leg> {
         let margin = if is_tied && !circuit.rates_power { margin(model, part) } else { 1.0 };
         sections.push(Section { interior, feeds: feeds.collect(), lowest_pu, margin });
     }
-    let mut legs = equivalent::legs(circuit, &sections);
-    add_sags(model, &mut legs);
-    legs
+    equivalent::legs(circuit, &sections)
 }
 
 /// A load draws more current as its voltage falls, so a line that is nearly full passes its rating before its section
@@ -42,7 +52,7 @@ fn margin(model: &Model, part: &Part) -> f64 {
     let (mut lowest_pu, mut fullest) = (f64::INFINITY, 0.0_f64);
     for &(bus, by) in &part.buses {
         let (link, voltage_pu) = (&model.circuit.links[by.unwrap_or(part.entry)], model.voltages[bus]);
-        let loading = model.flows_with_losses[bus].norm() / voltage_pu / link.kva;
+        let loading = model.flows_with_losses[bus].norm() / voltage_pu / link.kva_at(bus);
         if loading <= 1.0 {
             fullest = fullest.max(loading * OVERLOAD_MARGIN).min(1.0);
         }
@@ -56,13 +66,15 @@ fn margin(model: &Model, part: &Part) -> f64 {
 
 /// A source in the grid keeps its voltage, and a real busbar sags under the load that it picks up. So each breaker
 /// on the way to a tie takes the impedance behind its busbar, with a ratio that undoes that under normal load. The
-/// ratio also takes off the most that the other breakers' transfers can.
+/// ratio also takes off the most that the other breakers' transfers can, at this station or another.
 fn add_sags(model: &Model, legs: &mut [Leg]) {
     let Model { circuit, stations, flows_with_losses: flows, .. } = model;
     let within_reach = within_reach(model);
-    for (station, most_pu) in
-        stations.sources.iter().zip(model.sags_pu()).filter(|&(_, sag)| sag > LEAST_SAG_PU)
-    {
+    let rooms = sag::rooms(model, &Heating::new(model), model.floor_pu);
+    for ((station, most_pu), room) in stations.sources.iter().zip(model.sags_pu()).zip(rooms) {
+        if most_pu + room.shared_pu <= LEAST_SAG_PU {
+            continue;
+        }
         let load: Complex64 = station.buses.iter().map(|&bus| flows[bus]).sum();
         let links =
             station.buses.iter().flat_map(|&bus| circuit.links_at(bus).map(move |(index, _)| (bus, index)));
@@ -79,7 +91,8 @@ fn add_sags(model: &Model, legs: &mut [Leg]) {
             let lost =
                 link.leg_from(bus).reversed().z * flows[far].norm_sqr() / model.voltages[far].powi(2) / 1e3;
             let flow = if link.closed { flows[far] + lost } else { Complex64::ZERO };
-            let gain = (sent_pu - others_pu).max(LEAST_PU) / voltage_beyond(sent_pu, z, flow).max(LEAST_PU);
+            let gain = (sent_pu - others_pu - room.shared_pu).max(LEAST_PU)
+                / voltage_beyond(sent_pu, z, flow).max(LEAST_PU);
             let sag = Leg { z, gain };
             legs[index] =
                 if bus == link.ends[0] { sag.then(legs[index]) } else { legs[index].then(sag.reversed()) };

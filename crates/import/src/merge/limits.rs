@@ -4,11 +4,13 @@
 //! could use the same spare, they share it equally, since a grid has no limit on their sum.
 
 use super::Model;
+use super::capacitors::Capacitors;
 use super::draft::Draft;
 use super::feed::{Feed, Shared};
 use super::heating::Heating;
 use super::interior::Interior;
 use super::link::Link;
+use super::sag::{self, Room};
 use larkspur_grid::{End, Grid};
 use num_complex::Complex64;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -61,7 +63,10 @@ struct Finder<'a> {
     draft: &'a Draft,
     grid: &'a Grid,
     heating: Heating,
+    /// These two are of each station.
     sags_pu: Vec<f64>,
+    rooms: Vec<Room>,
+    capacitors: Capacitors,
     /// For each breaker, those that its feeder is tied to. All go by their links.
     tied_to: HashMap<usize, Vec<usize>>,
     limits: Limits,
@@ -73,12 +78,15 @@ pub fn find(model: &Model, draft: &Draft, grid: &Grid) -> Limits {
         links: vec![Limit::NONE; model.circuit.links.len()],
         sources: vec![Limit::NONE; grid.sources().len()],
     };
+    let heating = Heating::new(model);
     let mut finder = Finder {
         model,
         draft,
         grid,
-        heating: Heating::new(model),
+        rooms: sag::rooms(model, &heating, grid.file().min_voltage_pu),
+        heating,
         sags_pu: model.sags_pu(),
+        capacitors: Capacitors::new(model),
         tied_to: ties(draft, grid),
         limits,
     };
@@ -114,18 +122,25 @@ impl Finder<'_> {
     fn limit(&self, kva: f64, ends: [usize; 2], flow: Complex64, station: Option<usize>) -> Limit {
         let voltage_pu = self.model.voltages[ends[0]].max(self.model.voltages[ends[1]]);
         let normal_kw = self.heating.normal_kw(kva, voltage_pu, flow);
-        let worst_kw = match station {
+        let (lagging_kw, least_kva) = match station {
             Some(station) => {
                 let busbar_pu = self.model.voltages[self.model.stations.sources[station].buses[0]];
-                self.heating.worst_at_busbar_kw(kva, busbar_pu, self.sags_pu[station])
+                let sag_pu = self.sags_pu[station];
+                (self.heating.worst_at_busbar_kw(kva, busbar_pu, sag_pu), kva * (busbar_pu - sag_pu).min(1.0))
             }
-            None => self.heating.worst_kw(kva, voltage_pu),
+            None => (self.heating.worst_kw(kva, voltage_pu), self.heating.at_lowest_kva(kva, voltage_pu)),
         };
+        let least_kva = least_kva.max(self.heating.at_lowest_kva(kva, voltage_pu));
+        let worst_kw =
+            self.capacitors.limit_kw(lagging_kw, least_kva, ends.map(|bus| self.model.tree.home[bus]));
         Limit { normal_kw, worst_kw: worst_kw.min(normal_kw) }
     }
 
     fn of_line(&self, line: &Link, flow: Complex64, station: Option<usize>) -> Limit {
-        self.limit(line.kva, line.ends, flow, station).within(line.stated_kw)
+        let limit = |kva| self.limit(kva, line.ends, flow, station).within(line.stated_kw);
+        // Either end may be at the floor.
+        let least_kva = line.kva_at(line.ends[0]).min(line.kva_at(line.ends[1]));
+        Limit { worst_kw: limit(least_kva).worst_kw, ..limit(line.kva) }
     }
 
     /// Where this link is a breaker.
@@ -248,9 +263,34 @@ impl Finder<'_> {
             stations.iter().flat_map(|&it| self.model.stations.sources[it].buses.clone()).collect();
         // What lies further up carries the transformers' losses too, so the busbar's figures don't hold there.
         let station = other.is_none().then_some(stations[0]);
-        let limit = |flow| self.limit(kva, [buses[0]; 2], flow, station).within(kw);
+        let spare_kw = match station {
+            Some(station) => self.rooms[station].own_kw,
+            None if stations.len() > 1 => {
+                stations.iter().filter_map(|&it| self.rooms[it].shared_kw).reduce(f64::min)
+            }
+            None => None,
+        };
+        let limit = |flow: Complex64| {
+            let limit = |kva| self.limit(kva, [buses[0]; 2], flow, station).within(kw);
+            let share = station.map_or(1.0, |it| self.winding_share(it, kva));
+            let rated = Limit { worst_kw: limit(kva * share).worst_kw, ..limit(kva) };
+            rated.within(spare_kw.map(|spare_kw| flow.re + spare_kw))
+        };
         let parts = self.share(&users, other.unwrap_or_default() + self.busbar_load(&buses), limit);
         sources.into_iter().zip(parts).for_each(|(source, part)| self.limits.sources[source].lower_to(part));
+    }
+
+    /// Taps hold a busbar up, but not the primary. This is the share of its rating at the busbar's voltage that a full
+    /// station can give.
+    fn winding_share(&self, number: usize, kva: f64) -> f64 {
+        let (station, shared) = (&self.model.stations.sources[number], self.model.shared_loads());
+        if !station.feed.is_transformed || !kva.is_finite() {
+            return 1.0;
+        }
+        let (load, worst) = (self.model.station_load(number), self.heating.worst_load(kva));
+        let full = Complex64::from_polar(kva.min((load + self.model.total_load()).norm()), worst.arg());
+        let winding_pu = station.feed.winding_pu(full, |part| shared[part] + full - load);
+        (winding_pu / (self.model.voltages[station.buses[0]] - self.sags_pu[number]).min(1.0)).min(1.0)
     }
 
     /// The transformers of a station, and the switchgear between them and its breakers.
@@ -307,7 +347,7 @@ impl Finder<'_> {
     fn share_upstream(&mut self) {
         let mut shared: BTreeMap<&Shared, (f64, Vec<usize>)> = BTreeMap::new();
         for (number, station) in self.model.stations.sources.iter().enumerate() {
-            for upstream in station.feed.upstream.iter().filter(|it| it.kva.is_finite()) {
+            for upstream in &station.feed.upstream {
                 shared.entry(&upstream.part).or_insert((upstream.kva, vec![])).1.push(number);
             }
         }

@@ -1,5 +1,6 @@
 //! A branch, or several in parallel, in per unit on 1 MVA and its buses' nominal voltages.
 
+use super::feed::voltage_beyond;
 use super::levels::to_line;
 use crate::Place;
 use crate::network::{Branch, Duty, Impedance, Rating, SQRT_3, Switch};
@@ -18,6 +19,8 @@ pub struct Link {
     /// The second end's voltage over the first's, with no load.
     pub gain: f64,
     pub is_transformer: bool,
+    /// The rated voltage of each end's winding. 1 for a line.
+    pub wound_pu: [f64; 2],
     /// These three are as in [`crate::network::Transformer`].
     pub spans_phases: bool,
     pub no_load: Complex64,
@@ -51,6 +54,13 @@ pub struct Regulator {
     pub side_is_known: bool,
 }
 
+impl Regulator {
+    /// Taps stop anywhere in the band round a target, so its foot is the safe guess.
+    pub fn foot_pu(&self, target_pu: f64) -> f64 {
+        target_pu - self.band_pu / 2.0
+    }
+}
+
 /// A gain, with the impedance that lies before it.
 #[derive(Clone, Copy)]
 pub struct Leg {
@@ -63,6 +73,11 @@ impl Leg {
 
     pub fn then(self, next: Leg) -> Leg {
         Leg { z: self.z + next.z / self.gain.powi(2), gain: self.gain * next.gain }
+    }
+
+    /// The voltage at its end, where it delivers `flow`.
+    pub fn deliver(self, sent_pu: f64, flow: Complex64) -> f64 {
+        voltage_beyond(sent_pu, self.z, flow) * self.gain
     }
 
     pub fn reversed(self) -> Leg {
@@ -123,6 +138,7 @@ impl Link {
             z,
             gain,
             is_transformer,
+            wound_pu: [0, 1].map(wound_pu),
             spans_phases: transformer.is_some_and(|it| it.spans_phases),
             no_load: transformer.map_or(Complex64::ZERO, |it| it.no_load),
             shared_kva: transformer.and_then(|it| it.shared_kva),
@@ -154,6 +170,17 @@ impl Link {
         if bus == self.ends[0] { Leg { z: self.z / self.gain.powi(2), gain: self.gain } } else { backwards }
     }
 
+    /// With 1 p.u. at this end, the voltage of the winding that is lower for its rating. That one fills first.
+    pub fn winding_pu(&self, bus: usize) -> f64 {
+        let near = usize::from(bus == self.ends[1]);
+        (1.0 / self.wound_pu[near]).min(self.leg_from(bus).gain / self.wound_pu[1 - near])
+    }
+
+    /// Its rating for a flow at this end at nominal voltage.
+    pub fn kva_at(&self, bus: usize) -> f64 {
+        self.kva * self.winding_pu(bus).min(1.0)
+    }
+
     /// Lines and transformers work side by side. Real switches do only as the poles of one switch.
     pub fn works_with(&self, other: &Link) -> bool {
         let are_lines = [self, other].iter().all(|link| link.switch.is_some_and(|switch| switch.implied));
@@ -172,13 +199,14 @@ impl Link {
         let Some(mut regulator) = self.regulator else { return };
         if let Some(target_pu) = regulator.reverse_pu.filter(|_| notices) {
             // What is now its second end is the one that it was built to be fed from.
-            regulator =
-                Regulator { target_pu, compensation: Complex64::ZERO, may_reverse: true, ..regulator };
+            let (reverse_pu, compensation) = (Some(regulator.target_pu), Complex64::ZERO);
+            regulator = Regulator { target_pu, reverse_pu, compensation, may_reverse: true, ..regulator };
         } else if regulator.side_is_known {
             return;
         }
         (self.ends, self.z, self.gain) =
             ([self.ends[1], self.ends[0]], self.z / self.gain.powi(2), 1.0 / self.gain);
+        self.wound_pu.reverse();
         regulator.gains = [1.0 / regulator.gains[1], 1.0 / regulator.gains[0]];
         self.regulator = Some(regulator);
     }

@@ -1,6 +1,8 @@
 //! From a network of buses to a grid of sections.
 
+mod boosts;
 mod bypasses;
+mod capacitors;
 mod circuit;
 mod controls;
 mod draft;
@@ -15,11 +17,13 @@ mod interior;
 mod levels;
 mod limits;
 mod link;
+mod loops;
 mod losses;
 mod parallel;
 mod placeholders;
 mod ratings;
 mod regulators;
+mod sag;
 mod sections;
 mod sources;
 mod turning;
@@ -28,11 +32,13 @@ mod voltage;
 use crate::network::Network;
 use crate::{Error, Options, Report};
 use circuit::Circuit;
+use feed::Shared;
 use interior::Interior;
 use larkspur_grid::{Grid, GridFile, Kind, Phases, Position};
 use num_complex::Complex64;
 use sections::Tree;
 use sources::Stations;
+use std::collections::BTreeMap;
 
 /// The network in sections, with its normal layout solved.
 struct Model {
@@ -56,9 +62,23 @@ struct Model {
 impl Model {
     /// For each station, how far its busbar can fall under the load that it picks up.
     fn sags_pu(&self) -> Vec<f64> {
-        let total: Complex64 = self.tree.parts.iter().map(|part| part.load).sum();
-        let load = |buses: &[usize]| buses.iter().map(|&bus| self.flows_with_losses[bus]).sum();
-        self.stations.sources.iter().map(|station| station.feed.sag_pu(load(&station.buses), total)).collect()
+        let total = self.total_load();
+        let stations = self.stations.sources.iter().enumerate();
+        stations.map(|(number, station)| station.feed.sag_pu(self.station_load(number), total)).collect()
+    }
+
+    fn total_load(&self) -> Complex64 {
+        self.tree.parts.iter().map(|part| part.load).sum()
+    }
+
+    fn station_load(&self, station: usize) -> Complex64 {
+        self.stations.sources[station].buses.iter().map(|&bus| self.flows_with_losses[bus]).sum()
+    }
+
+    /// All that each part above the stations carries.
+    fn shared_loads(&self) -> BTreeMap<Shared, Complex64> {
+        let loads: Vec<_> = (0..self.stations.sources.len()).map(|it| self.station_load(it)).collect();
+        self.stations.shared_loads(&loads)
     }
 }
 
@@ -75,11 +95,12 @@ pub fn into_grid(mut network: Network, options: &Options, report: &mut Report) -
     bypasses::take_out(&mut circuit, &stations, report);
     controls::fit_to_stations(&mut circuit, &stations, report);
     let mut tree = sections::find(&mut circuit, &stations, report)?;
+    loops::check_none(&circuit, &stations, &tree)?;
     controls::check_reclosers(&circuit, &tree)?;
     if may_hold_default_amps {
         placeholders::drop_default_amps(&mut circuit, &tree, report);
     }
-    let unbalanced_share = voltage::unbalanced_share(&circuit, &stations);
+    let unbalanced_share = voltage::unbalanced_share(&circuit, &stations, &tree);
     let floor_pu =
         options.min_voltage_pu.unwrap_or(GridFile::new("").min_voltage_pu).max(regulators::LEAST_PU);
     losses::add_to_loads(&mut circuit, &stations, &mut tree, floor_pu, report);

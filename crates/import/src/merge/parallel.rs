@@ -61,6 +61,9 @@ pub fn combine(members: Vec<Link>) -> Link {
         };
         Regulator {
             target_pu: regulators.iter().map(|it| it.target_pu).fold(f64::INFINITY, f64::min),
+            reverse_pu: first
+                .reverse_pu
+                .and(regulators.iter().filter_map(|it| it.reverse_pu).reduce(f64::min)),
             band_pu: regulators.iter().map(|it| it.band_pu).fold(0.0, f64::max),
             compensation: regulators.iter().map(|it| it.compensation).sum::<Complex64>()
                 / regulators.len() as f64,
@@ -78,6 +81,10 @@ pub fn combine(members: Vec<Link>) -> Link {
         kva: whole.kva,
         stated_kw: stated_kw.is_finite().then_some(stated_kw),
         is_transformer: members.iter().any(|it| it.is_transformer),
+        wound_pu: [0, 1].map(|end| {
+            let wound_pu = |it: &Link| it.wound_pu[usize::from(it.ends[1] == ends[end])];
+            members.iter().map(wound_pu).fold(0.0, f64::max)
+        }),
         no_load: members.iter().map(|it| it.no_load).sum(),
         shared_kva: members.iter().map(|it| it.shared_kva).sum(),
         regulator,

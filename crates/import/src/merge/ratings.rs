@@ -1,6 +1,7 @@
 //! Gives the grid its ratings, and fills in those that it must have.
 
 use super::Model;
+use super::boosts;
 use super::circuit::Circuit;
 use super::draft::{Draft, round};
 use super::floors;
@@ -85,7 +86,7 @@ pub fn settle(
             _ => rating(limit, takes_transfers, source_kw[index], &source.id, &circuit.place, report),
         };
     }
-    validate(file)
+    validate(boosts::limit_ties(validate(file)?, model, &links, |switch| ruled[switch].is_some(), report))
 }
 
 /// What `--rating` gives each switch by name.

@@ -8,7 +8,7 @@ use super::sources::Stations;
 use crate::Report;
 use num_complex::Complex64;
 
-const SWEEPS: usize = 12;
+pub const SWEEPS: usize = 12;
 /// Keeps the sweeps finite on a feeder that collapses, which is refused later.
 pub const LEAST_PU: f64 = 0.5;
 
@@ -29,13 +29,8 @@ pub fn settle(
     let mut voltages = vec![1.0_f64; circuit.nodes.len()];
     let mut flows: Vec<Complex64> = vec![];
     for _ in 0..SWEEPS {
-        flows = circuit.nodes.iter().map(|node| node.load).collect();
-        for (bus, by) in tree.outwards().rev() {
-            let (link, flow) = (&circuit.links[by], flows[bus]);
-            let from = link.across(bus);
-            flows[from] +=
-                flow + link.leg_from(from).reversed().z * flow.norm_sqr() / voltages[bus].powi(2) / 1e3;
-        }
+        flows =
+            add_up(circuit, tree.outwards(), circuit.nodes.iter().map(|node| node.load).collect(), &voltages);
         let loads: Vec<Complex64> = stations
             .sources
             .iter()
@@ -49,11 +44,9 @@ pub fn settle(
         for (bus, by) in tree.outwards() {
             let link = &mut circuit.links[by];
             let leg = link.leg_from(link.across(bus));
-            voltages[bus] =
-                (voltage_beyond(voltages[link.across(bus)], leg.z, flows[bus]) * leg.gain).max(LEAST_PU);
+            voltages[bus] = voltage_at(bus, link, &voltages, flows[bus]);
             if let Some(regulator) = link.regulator.filter(|_| bus == link.ends[1]) {
-                // Taps stop anywhere in the band, so its foot is the safe guess.
-                let foot_pu = regulator.target_pu - regulator.band_pu / 2.0;
+                let foot_pu = regulator.foot_pu(regulator.target_pu);
                 let wanted_pu = voltage_beyond(foot_pu, -regulator.compensation, flows[bus]);
                 link.gain =
                     (leg.gain * wanted_pu / voltages[bus]).max(regulator.gains[0]).min(regulator.gains[1]);
@@ -63,6 +56,27 @@ pub fn settle(
     }
     describe(circuit, stations, tree, report);
     (voltages, flows)
+}
+
+/// Adds to each bus's load all that it sends on, with the losses. `outwards` is as [`Tree::outwards`].
+pub fn add_up(
+    circuit: &Circuit,
+    outwards: impl DoubleEndedIterator<Item = (usize, usize)>,
+    mut flows: Vec<Complex64>,
+    voltages: &[f64],
+) -> Vec<Complex64> {
+    for (bus, by) in outwards.rev() {
+        let (link, flow) = (&circuit.links[by], flows[bus]);
+        let from = link.across(bus);
+        flows[from] +=
+            flow + link.leg_from(from).reversed().z * flow.norm_sqr() / voltages[bus].powi(2) / 1e3;
+    }
+    flows
+}
+
+/// Of a bus that takes `flow` through `link`.
+pub fn voltage_at(bus: usize, link: &Link, voltages: &[f64], flow: Complex64) -> f64 {
+    link.leg_from(link.across(bus)).deliver(voltages[link.across(bus)], flow).max(LEAST_PU)
 }
 
 fn describe(circuit: &Circuit, stations: &Stations, tree: &Tree, report: &mut Report) {

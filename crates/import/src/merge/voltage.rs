@@ -2,14 +2,16 @@
 
 use super::circuit::Circuit;
 use super::draft::round;
+use super::sections::Tree;
 use super::sources::Stations;
 use crate::{Options, Report};
 use larkspur_grid::{GridFile, Phases};
 
-/// The share of the load that is not spread evenly over three phases, or that three phases don't reach.
-pub fn unbalanced_share(circuit: &Circuit, stations: &Stations) -> f64 {
+/// The share of the sections' load that is not spread evenly over three phases, or that three phases don't reach.
+pub fn unbalanced_share(circuit: &Circuit, stations: &Stations, tree: &Tree) -> f64 {
     let (mut total_kw, mut unbalanced_kw) = (0.0, 0.0);
-    for (node, phases) in circuit.nodes.iter().zip(circuit.phases_from(&stations.busbars())) {
+    let reaching = circuit.phases_from(&stations.busbars());
+    for (node, phases) in tree.outwards().map(|(bus, _)| (&circuit.nodes[bus], reaching[bus])) {
         let lacks_a_phase = phases != Phases::ABC && phases != Phases::NONE;
         total_kw += node.load.re;
         unbalanced_kw += if lacks_a_phase { node.load.re } else { node.unbalanced_kw };

@@ -1,11 +1,10 @@
-//! Its part in going round a silent controller, as borrower, lender or witness.
+//! Its part in going round a silent controller, as borrower or lender.
 
 use super::Interlock;
 use crate::loan::{Borrowing, Lending};
 use crate::memo::{Initial, Memo};
 use crate::need::Line;
 use crate::section::Section;
-use crate::witness::Witness;
 use larkspur_grid::Side;
 use larkspur_grid::walk::side_at;
 use larkspur_switchgear::Reading;
@@ -65,21 +64,5 @@ impl Interlock {
 
     pub fn lending(&self, side: Side, borrowing: &Borrowing) -> Option<Lending> {
         self.sections[side].lender.answer(borrowing)
-    }
-
-    /// What it has to tell those beyond a silent member on this side.
-    pub fn witness(&self, side: Side, silent: usize) -> Option<Witness> {
-        let section = &self.sections[side];
-        Witness::of(&section.members, silent).filter(|_| section.has_permit() && section.since_change.tripped)
-    }
-
-    pub(super) fn hear_witness(&mut self, side: Side, witness: Witness) {
-        let Section { memo, members, since_change, live: false, .. } = &mut self.sections[side] else {
-            return;
-        };
-        if witness.is_of_outage(members) {
-            memo.permit(memo.changes);
-            since_change.tripped = true;
-        }
     }
 }

@@ -10,7 +10,9 @@ use crate::request::Output;
 use crate::section::Section;
 use crate::switch::{Latch, Stance};
 use larkspur_grid::Side;
-use larkspur_switchgear::{Age, Cause, FaultRecord, Flag, LONGEST_SHOT, Reading, SHORTEST_SHOT};
+use larkspur_switchgear::{
+    Age, Cause, FaultRecord, Flag, Interruption, LONGEST_SHOT, Reading, SHORTEST_SHOT,
+};
 
 impl Interlock {
     pub(super) fn weigh_evidence(&mut self, reading: &Reading, out: &mut Vec<Output>) {
@@ -20,6 +22,7 @@ impl Interlock {
             self.repeat_verdict(side, reading, out);
             self.forget_hearsay(side, reading);
             self.weigh_record(side, reading, out);
+            self.weigh_alibi(side, reading);
         }
         let is_tripped = |section: &Section| section.since_change.tripped;
         let is_shared = fell_together(reading) && self.sections.iter().any(is_tripped);
@@ -57,7 +60,8 @@ impl Interlock {
 
     /// Notes what the members, and the key that it traps, show of its own record of a dark side.
     fn weigh_record(&mut self, side: Side, reading: &Reading, out: &mut Vec<Output>) {
-        // A fault beyond a breaker trips it, so one that is blind misses nothing in any other outage.
+        // A fault beyond a breaker trips it, so one that is blind misses nothing in any other outage. That fails if the
+        // outage cut a current short.
         let is_on_source = self.sections.iter().any(|section| section.bus.is_some());
         let record = reading.sides[side].record;
         let was_blind = record.missed_into.is_some() && record.missed_out_of.is_some();
@@ -65,7 +69,8 @@ impl Interlock {
             .into_iter()
             .filter_map(|side| fed_last(reading, side))
             .any(|it| it.cause != Cause::Protection);
-        let is_cleared = (is_on_source && was_blind && is_untripped)
+        let has_seen_current = record.seen.is_some_and(|(_, age)| age.spells == 0);
+        let is_cleared = (is_on_source && was_blind && is_untripped && !has_seen_current)
             || self.sections.iter().any(|section| fault::is_cleared_from_above(reading, &section.members));
         // No current goes towards the supply, so the relay has its terminals crossed.
         let is_reversed = Side::BOTH.into_iter().any(|side| {
@@ -74,10 +79,11 @@ impl Interlock {
                 && !sensed.voltage_failed
                 && sensed.record.seen(Flag::Into).is_some_and(|age| age.spells == 0)
         });
-        let last_voltage = self.last_voltage(side, reading);
+        if let Some(found) = self.last_voltage(side, reading) {
+            self.sections[side].note_last_voltage(found);
+        }
         let Section { memo, live: false, since_change, .. } = &mut self.sections[side] else { return };
         memo.missed_nothing |= is_cleared && since_change.flags_shown;
-        since_change.last_voltage = since_change.last_voltage.into_iter().chain(last_voltage).min();
         let is_repaired = record.is_reset && since_change.flag_reset;
         memo.in_doubt = (memo.in_doubt || (is_reversed && record.seen.is_some())) && !is_repaired;
         let is_seen = reading.interruption.is_some_and(|it| it.after_fault);
@@ -89,6 +95,24 @@ impl Interlock {
             let has_missed = implied == Some(Flag::Into) && !record.seen.is_some_and(is_fresh);
             if has_missed && !std::mem::replace(&mut since_change.told_of_miss, true) {
                 out.push(Output::FlagsMissed);
+            }
+        }
+    }
+
+    /// If its supply is blamed again as soon as it has closed, the fault is more likely behind it.
+    fn weigh_alibi(&mut self, side: Side, reading: &Reading) {
+        let is_supply_blamed = matches!(self.sections[side.other()].verdict, Verdict::Faulted { .. });
+        let section = &mut self.sections[side];
+        if section.memo.sensor_failed {
+            // Nothing would show that the side had stood live.
+            section.memo.is_untried = false;
+        } else if is_supply_blamed && fell_together(reading) && section.report() == Report::FedCleanly {
+            match (self.switch.stance(), section.since_change.last_voltage) {
+                (Stance::Open, _) => section.memo.is_untried = true,
+                // The side was live for a moment before the current began.
+                (Stance::Closed, Some(LastVoltage::Healthy(_))) => section.memo.is_untried = false,
+                (Stance::Closed, Some(_)) => section.memo.in_doubt |= section.memo.is_untried,
+                _ => {}
             }
         }
     }
@@ -106,8 +130,15 @@ impl Interlock {
     /// At its start it can't tell whether its sensor has died and missed a live spell. So it keeps no permit that it
     /// only heard of: whoever earned that will say so again.
     fn forget_hearsay(&mut self, side: Side, reading: &Reading) {
+        let is_on_source = self.sections.iter().any(|section| section.bus.is_some());
         let section = &mut self.sections[side];
-        let is_first_hand = reading.interruption.is_some_and(|it| it.counts[side] == section.changes());
+        // They may have forgotten an old outage, so one that it latched keeps its permit if a tally can date that.
+        let is_dated = section.memo.tally.is_some();
+        let saw_cause = |it: &Interruption| it.cause != Cause::Supply || it.after_fault || is_on_source;
+        let is_first_hand = reading
+            .interruption
+            .filter(|it| is_dated || saw_cause(it))
+            .is_some_and(|it| it.counts[side] == section.changes());
         if section.members.own().number == 0 && !section.live && !is_first_hand && !section.memo.located {
             section.memo.permits = 0;
         }
@@ -122,6 +153,7 @@ impl Interlock {
             above.bus.is_some() || loan::is_ruled_out(&beyond.members, &above.members, fell_with_supply);
         // Current that passed to another branch may yet show that the voltage was healthy.
         let is_word_whole = !fell_with_supply || above.bus.is_some() || fault::have_reported(&above.members);
+        let is_at_source = above.bus.is_some();
         let record = self.record(side, reading);
         let into = record.seen(Flag::Into);
         let is_void = record.is_empty() && !reading.sides[side].record.is_empty();
@@ -132,18 +164,24 @@ impl Interlock {
             (*located, section.memo.located, section.since_change.owes_word) = (None, false, false);
             out.push(Output::Cleared(side));
         }
-        if section.live {
+        if section.live || section.was_live_unseen() {
             return section.memo != before;
         }
         // A current that ended before its outage is announced only once word from above could have disproved it.
         let since = section.since_change;
         let has_word = (since.last_voltage.is_some() && is_word_whole) || since.may_announce;
         let is_unrefuted = has_word && !before.located && !reading.flags_failed;
-        let is_borne_out = into.is_some_and(|age| age.is_fresh() || is_unrefuted);
+        // With no nearer fault to take it over, the current has ended unless the sensor has. That stays dark, but is no verdict.
+        let may_have_been_overtaken = !is_at_source && !since.supply_stood && since.may_announce;
+        let is_borne_out = into.is_some_and(|age| {
+            age.is_present()
+                || (is_unrefuted && (!is_cut_short(reading, side, age) || may_have_been_overtaken))
+        });
         let is_certain = section.verdict == Verdict::Faulted { certain: true };
         let is_repaired = (is_certain || matches!(section.verdict, Verdict::Doubtful(_)))
             && section.is_repaired()
             && section.report().may_be_into()
+            && section.members.current().all(|said| !said.awaits_beyond)
             && knows_all_draws;
         // Its current passed right through. The record that shows so may not last as long as this one.
         let is_spent = into.is_some()
@@ -203,7 +241,7 @@ impl Interlock {
         record.missed_out_of.take_if(|age| is_void(age, Flag::Into));
         // A sensor may have failed unnoticed, so only a current that was seen takes a verdict back.
         let last_voltage = self.sections[side].since_change.last_voltage;
-        let last_voltage = last_voltage.filter(|&it| !memo.located || it != LastVoltage::UNDISTURBED);
+        let last_voltage = last_voltage.filter(|it| !memo.located || matches!(it, LastVoltage::Healthy(1..)));
         let is_disproved = |age: Age| last_voltage.is_some_and(|it| it.disproves(age));
         let has_been_live_since = |age: Age| !memo.located || age.spells > 0;
         record
@@ -213,6 +251,13 @@ impl Interlock {
         let beyond = self.sections[side.other()].since_change.last_voltage;
         record.missed_out_of.take_if(|age| beyond.or(last_voltage).is_some_and(|it| it.disproves(*age)));
         record.is_reset &= !memo.missed_nothing;
+        // It fed the section beyond until both fell, so what left that section had passed here, though nothing watched.
+        let is_unwatched_exit =
+            record.missed_out_of.is_some() && record.missed_into.is_none() && record.seen.is_none();
+        if is_unwatched_exit && memo.was_not_fed && fell_together(reading) {
+            record.seen =
+                fault::unclaimed_exit(&self.sections[side.other()].members).map(|age| (Flag::OutOf, age));
+        }
         if memo.was_exit {
             record.seen = Some((Flag::OutOf, Age::default()));
         }
@@ -233,10 +278,7 @@ impl Interlock {
         let has_tripped = interruption.cause == Cause::Protection;
         let quiet_ms = raw.quiet_ms.filter(|&ms| !has_tripped || u128::from(ms) >= SHORTEST_SHOT.as_millis());
         let before = quiet_ms.map_or(LastVoltage::Sagging, LastVoltage::Healthy);
-        // If it cut the voltage off again before any trip could have come, only its sensor says that the current ended.
-        let is_cut_short =
-            interruption.cause != Cause::Supply && u128::from(raw.live_ms) < LONGEST_SHOT.as_millis();
-        let may_have_lasted = |age: Age| age.is_fresh() || (is_cut_short && age.spells == 0);
+        let may_have_lasted = |age: Age| age.is_fresh() || is_cut_short(reading, side, age);
         if has_tripped || raw.seen(Flag::Into).is_some_and(may_have_lasted) {
             return Some(before);
         }
@@ -246,7 +288,9 @@ impl Interlock {
         } else {
             let above = fault::last_voltage(&supply.members).filter(|_| fell_together(reading))?;
             // One that has stayed closed since the outage before passed on the whole spell.
-            if interruption.repeated { above } else { above.within(raw.live_ms) }
+            let spells = if let LastVoltage::Earlier(spells) = above { spells } else { 0 };
+            let has_stayed_closed = self.interruptions.has_stayed_closed(interruption, spells);
+            if has_stayed_closed { above } else { above.within(raw.live_ms) }
         };
         // Nothing above a blind breaker can vouch for it.
         let record = if supply.bus.is_some() { raw } else { self.record(side, reading) };
@@ -254,7 +298,8 @@ impl Interlock {
         if !section.have_flags_shown() {
             None
         } else if record.missed_into.is_some_and(is_unrefuted) {
-            Some(LastVoltage::Sagging)
+            // Word of when a current began above is true, whether or not it then passed this switch.
+            Some(if supplied == LastVoltage::UNDISTURBED { LastVoltage::Sagging } else { supplied })
         } else if raw.seen(Flag::Into).is_some_and(is_unrefuted) {
             Some(before)
         } else {
@@ -269,6 +314,7 @@ impl Interlock {
         if !sensed.live {
             return;
         }
+        self.sections[side].memo.is_untried = false;
         if sensed.voltage_failed
             && !sensed.record.is_empty()
             && !sensed.record.flowing
@@ -287,4 +333,12 @@ impl Interlock {
             && !section.has_permit()
             && !section.since_change.ridden_through
     }
+}
+
+/// The switch cut the voltage off again before any trip could have come, so only its sensor says that this current ended.
+fn is_cut_short(reading: &Reading, side: Side, current: Age) -> bool {
+    let has_opened = fed_last(reading, side)
+        .is_some_and(|it| matches!(it.cause, Cause::Command | Cause::Handle | Cause::Other));
+    let was_brief = u128::from(reading.sides[side].record.live_ms) < LONGEST_SHOT.as_millis();
+    has_opened && was_brief && current.spells == 0 && !current.is_fresh()
 }

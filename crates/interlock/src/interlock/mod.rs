@@ -156,7 +156,6 @@ impl Interlock {
                 let Section { borrower, members, .. } = &mut self.sections[side];
                 borrower.hear(members, lending);
             }
-            Request::Witnessed(side, witness) => self.hear_witness(side, witness),
             Request::Hold => self.switch.latch(Latch::Hold, out),
             Request::Release => {
                 reading.hold.iter().for_each(|hold| self.switch.latch(Latch::Release(hold.number), out))

@@ -2,6 +2,7 @@
 
 use super::Interlock;
 use crate::allowance::Booking;
+use crate::fault;
 use crate::ledger::{Ask, Draw, Report, Stake};
 use crate::loan;
 use crate::memo::Memo;
@@ -35,7 +36,6 @@ impl Interlock {
             let since =
                 self.tagged_since[side].filter(|_| stake.blocks == last.stake.blocks).unwrap_or(number);
             self.tagged_since[side] = stake.is_tagged().then_some(since);
-            let shares_its_fate = section.live || permit::fell_together(reading);
             let status = Status {
                 epoch: section.members.epoch(),
                 key_found: section.custody.found,
@@ -45,15 +45,17 @@ impl Interlock {
                 stake,
                 asks,
                 changes: section.changes(),
+                tally: section.memo.tally,
                 live: section.live,
                 sensor_failed: section.memo.sensor_failed,
                 permits: section.memo.permits,
                 close_pending: self.stance() == Stance::Closing && self.switch.is_busy(reading),
                 repaired: section.since_change.repaired,
+                awaits_beyond: !section.live
+                    && self.feeds() == Some(side.other())
+                    && !fault::have_reported(&self.sections[side.other()].members),
                 tripped: section.since_change.tripped,
                 last_voltage: section.since_change.last_voltage,
-                changes_beyond: (self.stance() == Stance::Closed && !reading.reclosing && shares_its_fate)
-                    .then(|| self.sections[side.other()].changes()),
                 leads_to_tag: self.feeds() == Some(side.other())
                     && tag::hangs_within(&self.sections[side.other()]),
                 petition: section.borrower.wanted().map(|(id, _)| id),

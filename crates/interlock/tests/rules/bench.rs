@@ -105,8 +105,12 @@ impl Bench {
 
     /// Changes the plant, which then stays so for 80 ms. Nobody has read that yet.
     pub fn plant<R>(&mut self, change: impl FnOnce(&mut Circuit, &Grid, &mut Reach) -> R) {
+        self.plant_for(80, change);
+    }
+
+    pub fn plant_for<R>(&mut self, ms: u64, change: impl FnOnce(&mut Circuit, &Grid, &mut Reach) -> R) {
         change(&mut self.circuit, &self.grid, &mut Reach::new(&self.grid));
-        self.wait(80);
+        self.wait(ms);
     }
 
     /// A fault draws current until protection trips. Nobody has read that yet.

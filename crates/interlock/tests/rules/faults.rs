@@ -4,7 +4,8 @@ use larkspur_grid::{Kind, Position, Switch};
 use larkspur_interlock::Authority::{Automatic, Operator};
 use larkspur_interlock::{Request, Terms, Verdict};
 use larkspur_lab::Sensor;
-use larkspur_switchgear::{Command, Reading};
+use larkspur_switchgear::{Age, Command, FaultRecord, Interruption, Reading};
+use std::mem::discriminant;
 
 #[test]
 fn no_length_of_time_is_a_repair() {
@@ -378,6 +379,26 @@ fn a_verdict_outlasts_a_gap_that_leaves_its_record_only_a_doubt() {
 }
 
 #[test]
+fn a_current_that_a_driver_missed_has_passed_its_switch_only_if_it_left_the_section_beyond() {
+    for (faulted, verdict) in [("a3", Verdict::Sound), ("a2", Verdict::Doubtful(0))] {
+        let mut bench = Bench::new(line());
+        bench.frozen.push(A1);
+        bench.fault(faulted);
+        let mut reading = bench.reading(A1);
+        let doubt = Some(Age::default());
+        reading.sides[A].record = FaultRecord { missed_out_of: doubt, ..FaultRecord::NONE };
+        reading.sides[B].record = FaultRecord { missed_into: doubt, ..FaultRecord::NONE };
+        reading.interruption =
+            reading.interruption.map(|it| Interruption { fed: None, after_fault: false, ..it });
+        bench.late.push((A1, reading));
+        bench.frozen.clear();
+        bench.restart(A1);
+        bench.settle();
+        assert_eq!(discriminant(&bench.locks[BA].sections()[B].verdict), discriminant(&verdict), "{faulted}");
+    }
+}
+
+#[test]
 fn no_switch_closes_from_a_supply_that_is_drawing_fault_current() {
     for is_faulted in [false, true] {
         let mut bench = ready_to_transfer(line());
@@ -422,4 +443,64 @@ fn a_key_from_a_census_that_heard_a_flag_clears_nothing_until_that_flag_is_heard
     let section = &bench.locks[claimant].sections()[A];
     assert!(section.members[section.members.me()].holds_key());
     assert_ne!(section.verdict, Verdict::Sound);
+}
+
+#[test]
+fn a_current_that_ended_before_its_breaker_cut_a_blip_short_gives_no_verdict_and_no_close() {
+    let mut bench = Bench::new(line());
+    bench.ask(BA, Request::Open);
+    bench.plant_for(30, |circuit, grid, reach| {
+        circuit.set_faulted(grid, 0, true, reach);
+        circuit.command(BA, Command::Move(Position::Closed), reach);
+        circuit.land(grid, BA, reach)
+    });
+    bench.plant_for(30, |circuit, grid, reach| circuit.set_faulted(grid, 0, false, reach));
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BA, reach));
+    bench.settle();
+    bench.ask(BA, Request::Announce(B));
+    assert!(!bench.has_located(BA, B));
+    assert!(!bench.books_and_closes(BA, B, Operator));
+}
+
+#[test]
+fn a_member_that_missed_a_live_spell_gives_no_permit_to_one_that_has_restarted() {
+    let mut bench = Bench::new(line());
+    bench.ask(A2, Request::Open);
+    assert!(bench.locks[T].sections()[A].has_permit());
+    bench.frozen.push(A2);
+    bench.plant(|circuit, grid, reach| {
+        circuit.set_voltage_sensor(A2, B, Sensor::Failed { known: false }, reach);
+        circuit.command(T, Command::Move(Position::Closed), reach);
+        circuit.land(grid, T, reach)
+    });
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BB, reach));
+    bench.frozen.clear();
+    [A2, T].into_iter().for_each(|by| bench.restart(by));
+    bench.settle();
+    assert!(!bench.locks[A2].sections()[B].has_permit());
+}
+
+#[test]
+fn a_member_whose_slow_flag_may_yet_show_has_not_reported() {
+    let mut file = line();
+    file.switches[A1].flag_ms = 200.0;
+    let mut bench = Bench::new(file);
+    bench.fault("a1");
+    bench.settle();
+    assert!(matches!(bench.locks[BA].sections()[B].verdict, Verdict::Awaiting(_)));
+    bench.ask(A1, Request::FlagsShown(A));
+    assert!(bench.has_located(BA, B));
+}
+
+#[test]
+fn a_switch_vouches_for_no_voltage_while_its_slow_flag_may_yet_show() {
+    let mut file = line();
+    file.switches[BA].flag_ms = 200.0;
+    let mut bench = Bench::new(file);
+    let has_vouched = |bench: &Bench| bench.locks[BA].sections()[B].members.own().last_voltage.is_some();
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BA, reach));
+    bench.settle();
+    assert!(!has_vouched(&bench));
+    bench.ask(BA, Request::FlagsShown(B));
+    assert!(has_vouched(&bench));
 }

@@ -1,8 +1,8 @@
 use crate::bench::*;
 use larkspur_grid::Side::{A, B};
 use larkspur_grid::{GridFile, Kind, Position, Section, Switch};
-use larkspur_interlock::Authority::{Automatic, Operator};
-use larkspur_interlock::{Need, Request, Stance, Terms};
+use larkspur_interlock::Authority::Automatic;
+use larkspur_interlock::{Need, Request, Terms};
 use larkspur_switchgear::Command;
 
 /// BB has opened and A2 is frozen, so T has asked in vain to feed b1.
@@ -206,43 +206,6 @@ fn a_loan_stands_until_the_ledger_above_has_booked_the_audit() {
     (bench.frozen, bench.cut) = (vec![], vec![[A2, LATERAL]]);
     bench.settle();
     assert_eq!(bench.booked_kw(LATERAL, A), 300);
-}
-
-#[test]
-fn a_witness_gives_a_permit_only_for_the_outage_that_it_saw() {
-    let mut bench = Bench::new(line());
-    bench.frozen.push(A2);
-    bench.fault("a2");
-    bench.settle();
-    let (silent, _) = bench.locks[A1].sections()[B].members.others().next().unwrap();
-    let witnessed = Request::Witnessed(A, bench.locks[A1].witness(B, silent).unwrap());
-    bench.ask(T, witnessed);
-    assert!(bench.locks[T].sections()[A].has_permit());
-    bench.plant(|circuit, grid, reach| {
-        circuit.set_faulted(grid, 1, false, reach);
-        circuit.command(BA, Command::Move(Position::Closed), reach);
-        circuit.land(grid, BA, reach);
-        circuit.pull_handle(grid, A2, reach)
-    });
-    bench.ask(T, witnessed);
-    assert!(!bench.locks[T].sections()[A].has_permit());
-}
-
-#[test]
-fn a_witness_gives_no_permit_across_a_switch_that_closed_in_the_dark() {
-    let mut bench = Bench::new(line());
-    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, A1, reach));
-    bench.fault("b1");
-    bench.settle();
-    bench.ask(A2, Request::Open);
-    bench.pass_key(A2, B, T);
-    bench.ask(BB, Request::Repaired(A));
-    bench.book(T, A, Terms::InTheDark);
-    bench.ask(T, Request::Close(A, Operator));
-    assert_eq!(bench.locks[T].stance(), Stance::Closed);
-    let (silent, _) = bench.locks[BB].sections()[A].members.others().next().unwrap();
-    bench.ask(A2, Request::Witnessed(B, bench.locks[BB].witness(A, silent).unwrap()));
-    assert!(!bench.locks[A2].sections()[B].has_permit());
 }
 
 #[test]

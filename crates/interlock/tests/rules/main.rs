@@ -6,3 +6,4 @@ mod capacity;
 mod faults;
 mod holds;
 mod loans;
+mod restarts;

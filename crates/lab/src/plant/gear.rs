@@ -192,7 +192,7 @@ impl Gear {
         }
     }
 
-    fn set_hold(&mut self, cause: HoldCause) {
+    pub fn set_hold(&mut self, cause: HoldCause) {
         (self.hold, self.hold_number) = (Some(cause), self.hold_number.wrapping_add(1));
         self.lock_out();
     }

@@ -14,6 +14,8 @@ pub struct Machine<P: Protocol> {
     pub process: Option<Process<P>>,
     pub disk: Disk,
     pub has_run: bool,
+    /// It starts on this disk as soon as its driver opens the port.
+    pub starts_on: Option<larkspur_scenario::Disk>,
     pub rng: Pcg64Mcg,
 }
 
@@ -45,7 +47,7 @@ pub enum Input {
 impl<P: Protocol> Machine<P> {
     pub fn new(seed: u64, switch: usize) -> Self {
         let rng = stream(seed, Stream::Machine, switch);
-        Machine { process: None, disk: Disk::default(), has_run: false, rng }
+        Machine { process: None, disk: Disk::default(), has_run: false, starts_on: None, rng }
     }
 }
 

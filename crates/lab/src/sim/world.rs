@@ -9,8 +9,11 @@ use crate::agenda::Agenda;
 use crate::prefetch::prefetch;
 use crate::time::millis;
 use crate::{Cue, Delivery, Director, Network, News, Plant};
-use larkspur_mesh::{Action, Asked, Boot, Controller, Event, Incarnation, Protocol, Refusal, Time};
-use larkspur_scenario::{Disk, Ev, Scenario};
+use larkspur_mesh::{
+    Action, Asked, Boot, Controller, Event, Incarnation, Order, OrderId, Protocol, Refusal, Time,
+};
+use larkspur_scenario::{self as scenario, Disk, Ev, Scenario};
+use larkspur_switchgear::POLL_EVERY;
 use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +21,8 @@ use std::time::Duration;
 /// Every action takes this long, so a kill or a pause can fall between any two, or between a reading and its command.
 const ACTION_TIME: Duration = Duration::from_micros(1);
 const POWER_ON_SPREAD_US: u64 = 200_000;
+/// How long a driver waits before it connects again.
+const RECONNECT_MS: f64 = 100.0;
 const LONGEST_START_UP: Duration = Duration::from_secs(120);
 /// What a socket holds for a process that isn't reading it.
 const SOCKET_DATAGRAMS: usize = 256;
@@ -32,6 +37,8 @@ enum Due {
     Turn,
     Alarm,
     Sync,
+    /// With when it was first asked.
+    Order(OrderId, Order, Time),
 }
 
 pub struct World<'a, P: Protocol> {
@@ -53,6 +60,7 @@ pub struct World<'a, P: Protocol> {
 
 impl<'a, P: Protocol> World<'a, P> {
     pub fn new(fleet: &'a Fleet<'a>, scenario: &'a Scenario, observer: &'a mut dyn Observer) -> Self {
+        let plant = Plant::new(fleet.grid, scenario.seed);
         World {
             fleet,
             scenario,
@@ -60,7 +68,10 @@ impl<'a, P: Protocol> World<'a, P> {
             agenda: Agenda::default(),
             turns: VecDeque::new(),
             machines: (0..fleet.slices.len()).map(|switch| Machine::new(scenario.seed, switch)).collect(),
-            plant: Plant::new(fleet.grid, scenario.seed),
+            plant: match scenario.skew_ms {
+                Some(skew_ms) => plant.with_drivers(millis(skew_ms), scenario.seed),
+                None => plant,
+            },
             network: Network::new(scenario.network, scenario.seed),
             stage: Stage::new(fleet.grid, observer),
             news: News::default(),
@@ -74,13 +85,14 @@ impl<'a, P: Protocol> World<'a, P> {
         self.play(started)
     }
 
-    /// This world at the end of its start-up, for another scenario with the same seed and network.
+    /// This world at the end of its start-up, for another scenario with the same seed, network and skew.
     pub fn copy<'b>(&self, scenario: &'b Scenario, observer: &'b mut dyn Observer) -> Option<World<'b, P>>
     where
         'a: 'b,
         P: Clone,
     {
-        if (scenario.seed, scenario.network) != (self.scenario.seed, self.scenario.network) {
+        let start = |it: &Scenario| (it.seed, it.network, it.skew_ms);
+        if start(scenario) != start(self.scenario) {
             return None;
         }
         Some(World {
@@ -182,8 +194,9 @@ impl<'a, P: Protocol> World<'a, P> {
                 Cue::Deliver(Delivery::Link(change)) => self.network.change(change),
                 Cue::Kill { switch } => {
                     let machine = &mut self.machines[switch];
-                    machine.process = None;
+                    (machine.process, machine.starts_on) = (None, None);
                     machine.disk.crash(&mut machine.rng);
+                    self.plant.note_kill(switch);
                 }
                 Cue::Restart { switch, disk, .. } => self.start(switch, disk),
                 Cue::Pause { switch } | Cue::Resume { switch } => {
@@ -197,9 +210,18 @@ impl<'a, P: Protocol> World<'a, P> {
                     self.book_sync(switch);
                 }
                 Cue::Deliver(Delivery::Order { switch, id, order, age }) => {
-                    self.stir(switch, Some(Input::Order(id, order, self.now.before(age))))
+                    self.deliver(switch, id, order, self.now.before(age))
                 }
             }
+        }
+    }
+
+    /// A crew that raises the handle gives its order once the controller shows that.
+    fn deliver(&mut self, switch: usize, id: OrderId, order: Order, asked: Time) {
+        if self.plant.reading(switch).handle_down && !self.plant.circuit().reading(switch).handle_down {
+            self.agenda.push(self.now + POLL_EVERY, (switch, Due::Order(id, order, asked)));
+        } else {
+            self.stir(switch, Some(Input::Order(id, order, asked)));
         }
     }
 
@@ -208,12 +230,28 @@ impl<'a, P: Protocol> World<'a, P> {
             self.stage.record(self.now, ev);
         }
         while let Some(switch) = self.news.readings.pop() {
-            self.stir(switch, None);
+            match self.machines[switch].starts_on.take() {
+                Some(disk) => self.start(switch, disk),
+                None => self.stir(switch, None),
+            }
+        }
+        while let Some(switch) = self.news.lost.pop() {
+            if let (Some(director), Some(_)) = (&mut self.stage.director, &self.machines[switch].process) {
+                let stop = scenario::Event::at(
+                    0.0,
+                    scenario::Action::Kill { switch, disk: Disk::Kept, clock_back_ms: 0.0 },
+                );
+                director.inject(self.now, scenario::Event { for_ms: Some(RECONNECT_MS), ..stop });
+            }
         }
     }
 
     fn start(&mut self, switch: usize, disk: Disk) {
         let machine = &mut self.machines[switch];
+        if !self.plant.open_port(self.now, switch) {
+            machine.starts_on = Some(disk);
+            return;
+        }
         let logged = machine.disk.recover(disk);
         if std::mem::replace(&mut machine.has_run, true) {
             self.stage.record(
@@ -290,6 +328,10 @@ impl<'a, P: Protocol> World<'a, P> {
                     if durable { Input::Synced(token) } else { Input::LogFailed(token) }
                 }));
                 process.stirred = true;
+            }
+            Due::Order(id, order, asked) => {
+                self.deliver(switch, id, order, asked);
+                return Ok(());
             }
             _ => return Ok(()),
         }

@@ -6,7 +6,7 @@ use larkspur_grid::Side;
 use larkspur_mesh::{Order, OrderId};
 use larkspur_node::Error;
 use larkspur_node::inquiry::{Console, OrdersReport};
-use larkspur_node::operator::{Client, Contact, FirstAsked, OperatorName};
+use larkspur_node::operator::{Client, Contact, FirstAsked, GivenId, OperatorName};
 use miette::IntoDiagnostic;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -134,12 +134,20 @@ struct SectionOrder {
 struct Id {
     /// An order that is repeated with the same id acts once [default: random]
     #[arg(long)]
-    id: Option<u64>,
+    id: Option<GivenId>,
 }
 
 impl Id {
     fn or_fresh(&self) -> OrderId {
-        self.id.map_or_else(Client::fresh_order_id, OrderId)
+        self.id.map_or_else(Client::fresh_order_id, |given| given.id)
+    }
+
+    /// A repeat keeps its first asking, unless it can end nothing. Each automation setting ends the others.
+    fn date(&self, console: Console, order: Order) -> Console {
+        match self.id.and_then(|given| given.asked) {
+            Some(asked) if !matches!(order, Order::Open | Order::HotLine(_, true)) => console.dated(asked),
+            _ => console,
+        }
     }
 }
 
@@ -193,18 +201,16 @@ fn ask(mut console: Console, question: Question, json: bool) -> Result<(String, 
     Ok((text, true))
 }
 
-fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(String, bool), Error> {
-    let mut to_switch =
-        |SwitchOrder { to, id }, order| console.order(&to.contact(&console)?, id.or_fresh(), order);
+fn give(console: Console, instruction: Instruction, json: bool) -> Result<(String, bool), Error> {
     let report = match instruction {
-        Instruction::Open(of) => to_switch(of, Order::Open),
-        Instruction::Close(of) => to_switch(of, Order::Close),
-        Instruction::Release(of) => to_switch(of, Order::Release),
-        Instruction::Normalize(of) => to_switch(of, Order::Normalize),
-        Instruction::Automation { mode: Mode::On, of } => to_switch(of, Order::Automation(true)),
-        Instruction::Automation { mode: Mode::Off, of } => to_switch(of, Order::Automation(false)),
-        Instruction::Automation { mode: Mode::Advise, of } => to_switch(of, Order::AdviseOnly),
-        Instruction::Approve(of) => to_switch(of, Order::Approve),
+        Instruction::Open(of) => of.give(console, Order::Open),
+        Instruction::Close(of) => of.give(console, Order::Close),
+        Instruction::Release(of) => of.give(console, Order::Release),
+        Instruction::Normalize(of) => of.give(console, Order::Normalize),
+        Instruction::Automation { mode: Mode::On, of } => of.give(console, Order::Automation(true)),
+        Instruction::Automation { mode: Mode::Off, of } => of.give(console, Order::Automation(false)),
+        Instruction::Automation { mode: Mode::Advise, of } => of.give(console, Order::AdviseOnly),
+        Instruction::Approve(of) => of.give(console, Order::Approve),
         Instruction::Tag(of) => of.give(console, |side| Order::HotLine(side, true)),
         Instruction::Untag(of) => of.give(console, |side| Order::HotLine(side, false)),
         Instruction::Repaired { of, .. } => of.give(console, Order::Repaired),
@@ -212,9 +218,16 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(S
     Ok((text_or_json(&report, json), report.done))
 }
 
+impl SwitchOrder {
+    fn give(&self, console: Console, order: Order) -> Result<OrdersReport, Error> {
+        let contact = self.to.contact(&console)?;
+        self.id.date(console, order).order(&contact, self.id.or_fresh(), order)
+    }
+}
+
 impl SectionOrder {
     fn give(&self, console: Console, order: fn(Side) -> Order) -> Result<OrdersReport, Error> {
-        console.repeating(self.id.id.is_some()).order_for_section(
+        self.id.date(console, order(Side::A)).repeating(self.id.id.is_some()).order_for_section(
             &self.section,
             self.at.as_deref(),
             self.id.or_fresh(),

@@ -3,6 +3,7 @@
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_grid::{GridFile, Kind, Position, Section, Side, Switch};
 use larkspur_mesh::{Automation, Command};
+use larkspur_node::port::DiskFault;
 use serde_json::json;
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -216,6 +217,52 @@ fn an_old_disk_brings_back_no_hold_that_was_released() {
     assert_eq!(rack.ask("switch T")["held"], false);
 }
 
+#[test]
+fn an_old_disk_confirms_no_later_tag() {
+    let mut rack = Rack::up();
+    let is_confirmed = |rack: &Rack| {
+        let mut said = String::new();
+        eventually(|| {
+            said = rack.larkspur("ask fleet why n2 --json --wait-ms 500").1;
+            said.contains("tagged_at")
+        });
+        let why: serde_json::Value = serde_json::from_str(&said).unwrap();
+        assert_ne!(why["tagged_at"], why["unconfirmed_at"]);
+        why["tagged_at"] == json!(["T"])
+    };
+    // A tag that was done stays confirmed beside a dead controller, once it is noted.
+    eventually(|| {
+        rack.start_all();
+        assert_eq!(rack.order("tag n2 --at T"), "done");
+        rack.kill("N1");
+        rack.restart("T");
+        is_confirmed(&rack)
+    });
+    let backup = take_image(&mut rack, "T").files;
+    let restore_disk = |rack: &mut Rack| {
+        rack.kill("T");
+        backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        rack.start("T");
+        rack.await_ready("T");
+    };
+    assert_eq!(rack.order("untag n2"), "done");
+    restore_disk(&mut rack);
+    rack.kill("N1");
+    assert_eq!(rack.order("tag n2 --at T"), "refused unreachable");
+    assert!(!is_confirmed(&rack));
+    restore_disk(&mut rack);
+    assert!(!is_confirmed(&rack));
+
+    // Nor does it confirm the tag that it hangs again on a new computer.
+    rack.kill("T");
+    page(&rack, "T").write_all_at(&[0; 8], WATERMARK_AT).unwrap();
+    rack.set_latch("T", Command::SetHotLine(Side::A, false));
+    backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    rack.start("T");
+    rack.await_ready("T");
+    assert!(!is_confirmed(&rack));
+}
+
 /// All that a computer holds: its disk, and the watermark in its switchgear's store. Nothing was latched.
 struct Image {
     files: Vec<(PathBuf, Vec<u8>)>,
@@ -290,6 +337,47 @@ fn an_old_image_gets_its_tag_back_though_it_was_held_and_restarted_while_alone()
     rack.start_all();
     eventually(|| rack.ask("switch T")["sides"][0]["hot_line_tag"] == true);
     assert_eq!(rack.ask("switch T")["held"], true);
+}
+
+/// T's tag is kept by BS alone. T is restored from an image without it, and is held open while BS is down.
+fn hold_an_old_image(is_n1_up: bool, disk: DiskFault) -> Rack {
+    let mut rack = Rack::up();
+    let image = take_image(&mut rack, "T");
+    rack.kill("N1");
+    assert_eq!(rack.order("tag n2 --at T"), "refused unreachable");
+    await_notes(&rack, &["BS"]);
+    rack.kill("BS");
+    restore_image(&mut rack, "T", &image);
+    rack.set_disk("T", disk);
+    if is_n1_up {
+        rack.start("N1");
+    }
+    rack.start("T");
+    eventually(|| rack.ask("switch T")["held"] == false);
+    rack.order("open T");
+    assert_eq!(rack.ask("switch T")["held"], true);
+    rack
+}
+
+#[test]
+fn an_old_image_gets_its_tag_back_though_it_was_held_while_alone_and_could_not_write_its_disk() {
+    let mut rack = hold_an_old_image(false, DiskFault { full: true, ..DiskFault::default() });
+    rack.kill("T");
+    rack.set_disk("T", DiskFault::default());
+    rack.start_all();
+    eventually(|| rack.ask("switch T")["sides"][0]["hot_line_tag"] == true);
+}
+
+#[test]
+fn an_old_image_gets_its_tag_back_though_it_was_held_beside_another_neighbour_and_lost_its_disk() {
+    let mut rack = hold_an_old_image(true, DiskFault::default());
+    await_notes(&rack, &["N1"]);
+    rack.kill("T");
+    fs::remove_dir_all(rack.folder("T").join("disk")).unwrap();
+    rack.start("T");
+    await_word(&rack, "T", "N1");
+    rack.start_all();
+    eventually(|| rack.ask("switch T")["sides"][0]["hot_line_tag"] == true);
 }
 
 #[test]
@@ -388,6 +476,77 @@ fn the_hold_of_a_tie_that_leaves_the_grid_or_gets_a_new_id_becomes_tags() {
     eventually(|| {
         rack.ask("why n2")["tagged_at"] == json!(["N1"]) && rack.ask("why s1")["tagged_at"] == json!(["BS"])
     });
+}
+
+#[test]
+fn switches_that_get_new_ids_together_with_all_their_neighbours_start_tagged_once() {
+    let mut file = two_feeders();
+    let mut rack = Rack::install(file.clone());
+    // The fleet had other ids, so nobody is left to tell what stood there.
+    file.switches.iter_mut().for_each(|switch| switch.id += "old");
+    rack.provision_at(&file, |id| id.trim_end_matches("old"));
+    let steps = rack.provision(&two_feeders());
+    for id in ["BN", "N1", "T", "BS"] {
+        rack.set_latch(id, Command::SetAutomation(Automation::Unset));
+    }
+    rack.start_all();
+    for section in ["n1", "n2", "s1"] {
+        eventually(|| {
+            rack.ask(&format!("why {section}"))["tagged_at"].as_array().is_some_and(|at| at.len() == 2)
+        });
+    }
+    assert!(steps.iter().any(|step| step["switch"] == "BN" && step["tags"] == json!(["n1"])));
+    await_notes(&rack, &["BN"]);
+    assert_eq!(rack.order("untag n1"), "done");
+    rack.restart("BN");
+    assert_eq!(rack.ask("switch BN")["sides"][1]["hot_line_tag"], false);
+
+    // A later computer's tags go no further than its own sections.
+    assert_eq!([rack.order("untag n2"), rack.order("untag s1")], ["done"; 2]);
+    replace_computers(&mut rack, &["BN"]);
+    eventually(|| rack.ask("why n1")["tagged_at"] != json!([]));
+    await_word(&rack, "BN", "N1");
+    assert_eq!(rack.ask("switch N1")["sides"][1]["hot_line_tag"], false);
+}
+
+#[test]
+fn switches_that_exchange_their_ids_tag_their_sections() {
+    let mut rack = Rack::install(two_feeders());
+    let mut file = two_feeders();
+    (file.switches[1].id, file.switches[2].id) = ("T".into(), "N1".into());
+    rack.provision(&file);
+    rack.provision(&two_feeders());
+    rack.start_all();
+    assert_eq!(rack.ask("switch N1")["sides"][1]["hot_line_tag"], true);
+    assert_eq!(rack.ask("switch BN")["sides"][1]["hot_line_tag"], true);
+}
+
+#[test]
+fn a_section_that_loses_every_switch_round_it_is_tagged_once_by_those_that_bound_its_line_now() {
+    // X, Y and Z cut n2 in four, and the tag hangs on a part that N1 and T never bordered.
+    let mut file = two_feeders();
+    file.sections.extend(["x", "y", "z"].map(|id| Section::new(id, 10.0)));
+    file.switches[2].ends[0] = "z".into();
+    for (id, ends) in [("X", ["n2", "x"]), ("Y", ["x", "y"]), ("Z", ["y", "z"])] {
+        file.switches.push(Switch::new(id, ends, Kind::Switch, Position::Closed));
+    }
+    let mut rack = Rack::install(file.clone());
+    rack.provision(&file);
+    rack.start_all();
+    assert_eq!(rack.order("tag y --at Y"), "done");
+    let steps = rack.provision(&two_feeders());
+    ["X", "Y", "Z"].into_iter().for_each(|id| rack.kill(id));
+    ["N1", "T", "BN", "BS"].into_iter().for_each(|id| rack.restart(id));
+    let tags = |rack: &Rack, id: &str| {
+        let switch = rack.ask(&format!("switch {id}"));
+        [0, 1].map(|side| switch["sides"][side]["hot_line_tag"] == true)
+    };
+    assert_eq!([tags(&rack, "N1"), tags(&rack, "T")], [[false, true], [true, false]]);
+    assert!(steps.iter().any(|step| step["switch"] == "T" && step["tags"] == json!(["n2"])));
+    await_notes(&rack, &["T"]);
+    assert_eq!(rack.order("untag n2"), "done");
+    rack.restart("T");
+    assert_eq!(tags(&rack, "T"), [false; 2]);
 }
 
 #[test]

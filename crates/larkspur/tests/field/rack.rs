@@ -118,8 +118,13 @@ impl Rack {
 
     /// Returns the steps that are left to take.
     pub fn provision(&self, file: &GridFile) -> Vec<Value> {
+        self.provision_at(file, |id| id)
+    }
+
+    /// `installed` gives the id of the switchgear that each switch stands for.
+    pub fn provision_at(&self, file: &GridFile, installed: fn(&str) -> &str) -> Vec<Value> {
         let [a, b] = self.network;
-        let row = |id: &str| format!("{id},127.{a}.{b}.{}:7400\n", self.index(id) + 1);
+        let row = |id: &str| format!("{id},127.{a}.{b}.{}:7400\n", self.index(installed(id)) + 1);
         let rows: String = file.switches.iter().map(|switch| row(&switch.id)).collect();
         fs::write(self.directory.path().join("addresses.csv"), format!("switch,address\n{rows}")).unwrap();
         fs::write(self.directory.path().join("grid.json"), file.to_json()).unwrap();

@@ -1,6 +1,8 @@
 //! An order acts once, and its repeat tells what came of it, though its controller has died or could not log it.
 
 use crate::rack::{Rack, eventually};
+use larkspur_mesh::OrderId;
+use larkspur_node::operator::{FirstAsked, GivenId};
 use larkspur_node::port::DiskFault;
 use serde_json::json;
 use std::fs;
@@ -42,6 +44,60 @@ fn a_repeated_tag_hangs_nothing_while_the_controller_that_took_it_is_down() {
     assert_eq!(rack.order("tag n2 --id 7"), "done");
     assert_eq!(rack.ask("switch T")["sides"][0]["hot_line_tag"], false);
     assert_eq!(rack.order("open T --id 7"), "done");
+}
+
+/// Gives an order while the controller is down, and returns the command that the error says to repeat it with.
+fn order_unheard(rack: &mut Rack, id: &str, order: &str) -> String {
+    rack.kill(id);
+    let (status, error) = rack.larkspur(&format!("ask fleet {order} --wait-ms 100"));
+    assert_eq!(status, 2);
+    rack.start_all();
+    let words = error.split_whitespace().skip_while(|&word| word != "--id");
+    format!("{order} {}", Vec::from_iter(words).join(" "))
+}
+
+#[test]
+fn a_repeat_that_no_controller_knows_ends_nothing_newer_than_its_first_asking() {
+    let mut rack = Rack::up();
+    let (close, untag) =
+        (order_unheard(&mut rack, "N1", "close N1"), order_unheard(&mut rack, "T", "untag n2 --at T"));
+    assert_eq!([rack.order("open N1"), rack.order("tag n2 --at T")], ["done"; 2]);
+    assert_eq!(rack.order(&untag), "refused held_open");
+    assert_eq!(rack.order("untag n2"), "done");
+    assert_eq!(rack.order(&close), "refused held_open");
+    // This is from before the machine was started, and its order's id is 5.
+    assert_eq!(rack.order("release N1 --id 100000000000000000000005"), "refused held_open");
+    assert_eq!(rack.order("release N1 --id 5"), "refused held_open");
+    assert_eq!(rack.ask("switch N1")["held"], true);
+}
+
+#[test]
+fn a_repeated_setting_that_no_controller_knows_ends_no_later_one() {
+    let mut rack = Rack::up();
+    for (first, later) in [("advise", "off"), ("off", "advise")] {
+        let repeat = order_unheard(&mut rack, "BN", &format!("automation {first} BN"));
+        assert_eq!(rack.order(&format!("automation {later} BN")), "done");
+        assert_eq!(rack.order(&repeat), "refused held_open");
+    }
+}
+
+#[test]
+fn a_setting_that_a_repeat_has_made_is_newer_than_an_order_asked_in_between() {
+    let rack = Rack::up();
+    let [off, on] = [("off", 1), ("on", 2)].map(|(mode, id)| {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        format!("automation {mode} BN --id {}", GivenId { id: OrderId(id), asked: Some(FirstAsked::now()) })
+    });
+    assert_eq!(rack.order(&off), "done");
+    assert_eq!(rack.order(&on), "refused held_open");
+}
+
+#[test]
+fn a_repeat_that_no_controller_knows_sets_its_protection() {
+    let mut rack = Rack::up();
+    let open = order_unheard(&mut rack, "N1", "open N1");
+    assert_eq!(rack.order(&open), "done");
+    assert_eq!(rack.ask("switch N1")["held"], true);
 }
 
 /// Leaves its log as a kill does that comes between acting on its second order and answering it.

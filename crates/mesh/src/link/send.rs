@@ -38,11 +38,12 @@ pub type Due = [(Class, Time); 5];
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Mood {
     pub alert: bool,
+    pub watchful: bool,
     pub strained: bool,
 }
 
 impl<S: PartialEq + Serialize> Link<S> {
-    pub fn due(&self, Mood { alert, strained }: Mood) -> Due {
+    pub fn due(&self, Mood { alert, watchful, strained }: Mood) -> Due {
         let strained = strained && self.by_radio;
         let spaced_at = if strained { self.clocks.sent_at() + STRAINED_GAP } else { Time(0) };
         let unsent = self.hello_unsent || self.signal.is_unsent();
@@ -56,7 +57,8 @@ impl<S: PartialEq + Serialize> Link<S> {
         } else if records != Time::NEVER && self.outbox.is_flying() {
             Time::NEVER
         } else {
-            self.watch.probe_at(alert && self.outbox.shares() != [false; 2], self.patience())
+            let shares_section = self.outbox.shares() != [false; 2];
+            self.watch.probe_at(alert && shares_section, watchful && shares_section, self.patience())
         };
         let is_urgent = self.signal.is_urgent() && self.repeats_signal();
         let first = if self.hello_unsent || self.signal.is_urgent() { Class::First } else { Class::Routine };

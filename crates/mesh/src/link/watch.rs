@@ -128,11 +128,14 @@ impl Watch {
     }
 
     /// When to probe, if nothing else is waiting for an answer. One takes `patience` as a rule.
-    pub fn probe_at(&self, alert: bool, patience: Duration) -> Time {
+    pub fn probe_at(&self, alert: bool, watchful: bool, patience: Duration) -> Time {
         match self.asks {
             0 => {
-                let [gap, spread] =
-                    if alert { [ALERT_PROBE_GAP; 2] } else { [IDLE_PROBE_GAP, IDLE_PROBE_SPREAD] };
+                let [gap, spread] = match (alert, watchful) {
+                    (true, _) => [ALERT_PROBE_GAP; 2],
+                    (false, true) => [WATCHFUL_PROBE_GAP, WATCHFUL_PROBE_SPREAD],
+                    (false, false) => [IDLE_PROBE_GAP, IDLE_PROBE_SPREAD],
+                };
                 self.reached_at + self.queueing * 2 + gap + spread * u32::from(self.stagger) / 256
             }
             1 => self.last_asked_at + (patience * if alert { 1 } else { 2 }).max(self.queueing),

@@ -169,22 +169,6 @@ fn only_the_handle_the_relay_s_own_word_or_a_person_ends_a_close_that_never_land
 }
 
 #[test]
-fn a_lost_close_is_not_sent_again_once_anything_has_happened() {
-    for change in 0..3 {
-        let mut truth = Truth::new();
-        truth.after(&[TRIP]);
-        truth.latches.travel = Some(Travel { to: Closed, reply: Reply::None, overdue: false });
-        match change {
-            0 => truth.happen(Event::Supply(false)),
-            1 => truth.counted = false,
-            _ => truth.latches.obey(Command::SetHotLine(Side::B, true)),
-        }
-        truth.after(&[]);
-        assert_eq!(truth.latches.travel, told(Closed));
-    }
-}
-
-#[test]
 fn a_slow_mechanism_that_darkens_its_load_on_the_way_is_latched_once_at_rest() {
     let mut truth = Truth::new();
     truth.happen(PANEL);
@@ -195,6 +179,14 @@ fn a_slow_mechanism_that_darkens_its_load_on_the_way_is_latched_once_at_rest() {
 }
 
 #[test]
+fn a_dark_switch_in_travel_with_its_counters_at_zero_is_not_taken_for_a_new_one() {
+    let mut latches = Latches::default();
+    latches.observe(Sample { position: Some(Open), ..Sample::default() }, true);
+    assert!(latches.observe(Sample::default(), true));
+    assert!(latches.observe(Sample { position: Some(Closed), ..Sample::default() }, true));
+}
+
+#[test]
 fn a_tag_and_the_end_of_a_refused_move_show_only_once_they_are_saved() {
     let mut truth = Truth::new();
     truth.after(&[TRIP]);
@@ -202,6 +194,16 @@ fn a_tag_and_the_end_of_a_refused_move_show_only_once_they_are_saved() {
     truth.latches.obey(Command::SetHotLine(Side::B, true));
     let reading = truth.latches.reading(&saved);
     assert_eq!((reading.contacts, reading.sides[1].hot_line), (Contacts::Travelling, false));
+}
+
+#[test]
+fn a_close_that_trips_is_shown_whole_before_it_is_saved() {
+    let mut truth = Truth::new();
+    truth.after(&[TRIP]);
+    truth.latches.travel = told(Closed);
+    let saved = truth.latches;
+    let whole = truth.after(&[Event::Close, TRIP]);
+    assert_eq!((whole.contacts, truth.latches.reading(&saved)), (Contacts::At(Open), whole));
 }
 
 #[test]
@@ -219,7 +221,7 @@ fn the_relay_s_own_tag_is_shown_apart_from_the_ordered_one() {
 fn latches_that_are_new_to_reclosing_block_it_until_the_controller_lifts_that() {
     let mut latches = Latches::default();
     for (may_reclose, is_blocked) in [(true, true), (true, false), (false, false), (true, true)] {
-        latches.follow_dead_times(may_reclose);
+        assert_eq!(latches.follow_dead_times(may_reclose), is_blocked);
         assert_eq!(latches.blocks_reclosing(), is_blocked);
         latches.obey(Command::BlockReclosing(false));
     }

@@ -1,6 +1,7 @@
 //! The latches against a relay whose points are each 0, 50 or 100 ms late, in virtual time.
 
 use super::*;
+use crate::controls::Controls;
 use crate::latches::{Reply, Travel};
 use Position::{Closed, Open};
 use larkspur_switchgear::{Age, HoldCause};
@@ -70,6 +71,7 @@ struct Bench {
     /// The points and the heartbeat stand still between these times.
     frozen_ms: [u64; 2],
     poll_ms: u64,
+    heartbeat_ms: u64,
     load_amps: Option<u32>,
     now_ms: u64,
     reset_ms: u64,
@@ -87,6 +89,7 @@ impl Bench {
             failed: None,
             frozen_ms: [0; 2],
             poll_ms: POLL_MS,
+            heartbeat_ms: 100,
             load_amps: None,
             now_ms: 0,
             reset_ms: 0,
@@ -121,7 +124,8 @@ impl Bench {
                 (true, false, 0);
         }
         let amps = self.load_amps.map(|amps| if late(3).live == [true; 2] { amps } else { 0 });
-        let polled = Polled { sample, heartbeat: (now / 100) as u16, amps, ..Polled::default() };
+        let polled =
+            Polled { sample, heartbeat: (now / self.heartbeat_ms) as u16, amps, ..Polled::default() };
         let at = Time(self.now_ms * 1000);
         Look { polled, began: at, ended: at }
     }
@@ -274,6 +278,36 @@ fn a_close_is_never_over_on_points_that_stand_still_nor_after_any_time() {
 }
 
 #[test]
+fn a_move_that_was_never_answered_is_not_sent_again() {
+    for (steps, to) in [(&[(500, Panel)][..], Closed), (&[], Open)] {
+        let (mut bench, mut controls) = (Bench::new(steps), Controls::default());
+        bench.run_until(2000);
+        controls.obey(bench.watch.as_mut().unwrap(), &mut bench.latches, Command::Move(to));
+        assert!(controls.unsent.take().is_some());
+        bench.away_until(2500, true);
+        assert_eq!(bench.run_until(5000).overdue, Some(to));
+        controls.consider_own_moves(Time(5_000_000), bench.watch.as_mut().unwrap(), &mut bench.latches);
+        assert!(controls.unsent.is_none(), "{to:?}");
+    }
+}
+
+#[test]
+fn a_close_that_waits_long_for_the_disk_is_refused_and_an_open_is_not() {
+    for (steps, to) in [(&[(500, Panel)][..], Closed), (&[], Open)] {
+        let (mut bench, mut controls) = (Bench::new(steps), Controls::default());
+        bench.run_until(2000);
+        let (watch, latches) = (bench.watch.as_mut().unwrap(), &mut bench.latches);
+        controls.obey(watch, latches, Command::Move(to));
+        let refusals = [3_200_000, 3_300_000].map(|us| {
+            controls.refuse_late_close(Time(us), latches);
+            latches.move_refused
+        });
+        assert_eq!(refusals, [false, to == Closed]);
+        assert_eq!((controls.unsent.is_some(), latches.travel.is_some()), (to == Open, to == Open));
+    }
+}
+
+#[test]
 fn an_open_that_lands_while_the_relay_is_out_of_reach_is_no_hold() {
     for away_ms in [1500, 60_000] {
         let mut bench = Bench::new(&[(1000, SetOff), (1400, Land(Open))]);
@@ -314,6 +348,65 @@ fn an_indicator_that_lit_unwatched_is_only_a_doubt() {
 }
 
 #[test]
+fn an_unlit_indicator_clears_nothing_if_the_counters_show_that_the_relay_was_down() {
+    for was_down in [false, true] {
+        let mut bench = Bench::new(&[(2000, Supply(false))]);
+        bench.run_until(1000);
+        if was_down {
+            bench.history[1].1.counters = bench.history[0].1.counters;
+        }
+        bench.away_until(4000, true);
+        let doubts = bench.run_until(5000).sides.map(|side| side.record.missed_out_of.is_some());
+        assert_eq!(doubts, [was_down; 2]);
+    }
+}
+
+#[test]
+fn a_closed_switch_may_have_passed_a_current_in_a_long_gap_in_the_dark() {
+    for (away_ms, is_doubted) in [(1900, false), (2100, true)] {
+        let mut bench = Bench::new(&[(1000, Supply(false))]);
+        bench.run_until(2000);
+        bench.away_until(2000 + away_ms, true);
+        let record = bench.run_until(5000).sides[0].record;
+        assert_eq!((record.missed_out_of.is_some(), record.missed_into), (is_doubted, None));
+    }
+}
+
+#[test]
+fn a_dead_time_bears_out_trips_whose_pickups_and_indicator_slow_polls_missed() {
+    let steps = [(1010, Trip { recloses: true }), (1160, Reclose), (1240, LOCKOUT)];
+    let reading = Bench { poll_ms: 120, ..Bench::new(&steps) }.run_until(3000);
+    assert_eq!((cause(&reading), reading.hold), (Some(Cause::Protection), None));
+}
+
+#[test]
+fn a_trip_is_latched_though_the_switch_has_reclosed_in_the_dark_before_its_points_rest() {
+    with_every_lag(&[&FIRST_TRIP[..], &[(1160, Supply(false)), (1230, Reclose)]].concat(), |bench| {
+        let end = bench.run_until(2000);
+        cause(&end) == Some(Cause::Protection) && end.interruption.unwrap().fed == Some(Side::B)
+    });
+}
+
+#[test]
+fn shots_that_run_together_are_no_chatter_and_chatter_ends_the_connection() {
+    let shot = |at: u64, recloses| [(at, Reclose), (at, Current(true)), (at + 80, Trip { recloses })];
+    let steps = [&FIRST_TRIP[..], &shot(1180, true), &shot(1360, true), &shot(1540, false)].concat();
+    let mut bench =
+        Bench { lags_ms: [0, 10, 20, 30, 40, 50, 60, 70, 85, 100], poll_ms: 5, ..Bench::new(&steps) };
+    let end = bench.run_until(2500);
+    assert_eq!((cause(&end), end.hold), (Some(Cause::Protection), None));
+
+    let mut watch = bench.watch.take().unwrap();
+    let lost_at = (2520..5000).step_by(20).find(|&ms| {
+        bench.now_ms = ms;
+        let mut look = bench.look();
+        look.polled.sample.flags_failed = ms % 40 == 0;
+        watch.observe(&mut bench.latches, look).is_err()
+    });
+    assert_eq!(lost_at, Some(4020));
+}
+
+#[test]
 fn new_latches_doubt_every_dark_side() {
     let reading = Bench::new(&[(0, Panel)]).run_until(1000);
     assert_eq!(reading.sides.map(|side| side.record.missed_into.is_some()), [false, true]);
@@ -326,6 +419,23 @@ fn points_that_lag_too_far_are_waited_for_while_they_disagree() {
         ..Bench::new(&[(1000, Current(true)), (1080, LOCKOUT)])
     };
     assert_eq!(cause(&bench.run_until(2000)), Some(Cause::Protection));
+}
+
+#[test]
+fn a_move_shows_within_half_a_second_though_the_points_never_agree_and_the_heartbeat_is_slow() {
+    let flicker = [(1100, Current(true)), (1140, Current(false)), (1400, Land(Open))];
+    for (steps, to) in [(&flicker[..], Open), (&[(0, Panel), (1400, Land(Closed))], Closed)] {
+        let mut bench = Bench { lags_ms: [100; 10], heartbeat_ms: 1000, ..Bench::new(steps) };
+        if to == Closed {
+            // The load side's sensor is dead, and doesn't say so.
+            let dead = bench.history[1].1;
+            let last = &mut bench.history[2].1;
+            (last.live, last.counters) = (dead.live, dead.counters);
+        }
+        bench.run_until(1300);
+        bench.command(to);
+        assert_eq!(bench.run_until(1860).contacts, Contacts::At(to));
+    }
 }
 
 #[test]
@@ -420,6 +530,23 @@ fn a_current_in_the_last_shot_is_dated_to_that_shot() {
 }
 
 #[test]
+fn a_current_after_a_short_dip_is_dated_to_it_or_may_be() {
+    let steps = [(1000, Supply(false)), (1100, Supply(true)), (1100, Current(true)), (1180, Supply(false))];
+    with_every_lag(&steps, |bench| {
+        let end = bench.run_until(2000);
+        is_fresh(&end) || end.sides[1].record.missed_into.is_some_and(Age::is_fresh)
+    });
+}
+
+#[test]
+fn a_current_before_a_short_dead_time_is_never_dated_after_it() {
+    let steps = [(1000, Current(true)), (1080, Supply(false)), (1180, Supply(true)), (1260, Supply(false))];
+    with_every_lag(&steps, |bench| {
+        bench.run_until(2000).sides[1].record.seen.is_some_and(|(_, age)| !age.is_fresh())
+    });
+}
+
+#[test]
 fn a_current_that_the_last_shot_lacked_is_dated_earlier() {
     for dead_ms in [300, 1000] {
         let shot = [(1080 + dead_ms, Supply(true)), (1160 + dead_ms, Supply(false))];
@@ -429,11 +556,44 @@ fn a_current_that_the_last_shot_lacked_is_dated_earlier() {
 }
 
 #[test]
+fn a_record_ages_by_one_for_each_shot_whichever_points_are_late() {
+    let shot = |at: u64| [(at, Supply(true)), (at + 70, Supply(false))];
+    for last_at in [1550, 2000] {
+        let steps = [[(1000, Current(true)), (1080, Supply(false))], shot(1400), shot(last_at)].concat();
+        with_every_lag(&steps, |bench| {
+            let ages = bench.run_until(2600).sides.map(|side| side.record.seen.map(|(_, age)| age.spells));
+            ages == [Some(2); 2]
+        });
+    }
+}
+
+#[test]
 fn an_open_that_lands_as_the_supply_returns_is_the_command_s() {
     with_every_lag(&[(500, Supply(false)), (1000, Supply(true)), (1060, Land(Open))], |bench| {
         bench.command(Open);
         cause(&bench.run_until(2000)) == Some(Cause::Command)
     });
+}
+
+#[test]
+fn a_supply_that_goes_while_a_switch_opens_is_latched_only_if_no_person_opened_it() {
+    let lost = [(1000, SetOff), (1260, Supply(false)), (1400, Land(Open))];
+    let just_after = [(1000, SetOff), (1400, Land(Open)), (1400, Supply(false))];
+    let back = [&lost[..], &[(1420, Supply(true))]].concat();
+    let latched = |bench: &mut Bench| bench.run_until(2200).interruption.map(|it| (it.cause, it.counts));
+    for steps in [&lost[..], &just_after, &back] {
+        with_every_lag(steps, |bench| {
+            let fallen = bench.shown[0].sides.map(|side| side.changes + 1);
+            bench.command(Open);
+            latched(bench) == Some((Cause::Supply, fallen))
+        });
+    }
+    assert_eq!(latched(&mut Bench::new(&lost)), None, "a person opened it");
+    let mut ordered = Bench::new(&lost);
+    ordered.run_until(900);
+    ordered.latches.obey(Command::Hold);
+    ordered.command(Open);
+    assert_eq!(latched(&mut ordered), None, "its hold may be what darkened the line");
 }
 
 #[test]

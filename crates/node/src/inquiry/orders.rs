@@ -2,7 +2,7 @@
 
 use super::{Console, text};
 use crate::Error;
-use crate::operator::{Contact, Outcome};
+use crate::operator::{Contact, FirstAsked, GivenId, Outcome};
 use larkspur_grid::Reason;
 use larkspur_mesh::{Order, OrderId};
 use serde::Serialize;
@@ -27,13 +27,16 @@ pub struct OrderReport {
 
 impl Console {
     pub fn order(&mut self, contact: &Contact, id: OrderId, order: Order) -> Result<OrdersReport, Error> {
-        let outcome = self.client.order(contact, id, order).map_err(|silence| unanswered(silence, id))?;
+        let asked = self.client.first_asked();
+        let outcome =
+            self.client.order(contact, id, order).map_err(|silence| unanswered(silence, id, asked))?;
         Ok(OrdersReport::of(vec![OrderReport::new(id, &contact.id, outcome)]))
     }
 }
 
-pub(super) fn unanswered(silence: Error, id: OrderId) -> Error {
-    Error::Unanswered(format!("{silence}. The order may have been taken: repeat it with --id {}", id.0))
+pub(super) fn unanswered(silence: Error, id: OrderId, asked: FirstAsked) -> Error {
+    let id = GivenId { id, asked: Some(asked) };
+    Error::Unanswered(format!("{silence}. The order may have been taken: repeat it with --id {id}"))
 }
 
 impl OrdersReport {

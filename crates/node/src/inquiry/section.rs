@@ -109,6 +109,9 @@ impl SectionReport {
             (Some(true), Some(true), _) => {
                 (SectionState::Live, None, "It has supply, though a controller still has it as faulted.")
             }
+            (Some(true), _, Some(advice)) if best.voltage() == Some(true) => {
+                (SectionState::Live, None, advice.detail.as_str())
+            }
             (Some(true), ..) => (SectionState::Live, None, "It has supply."),
             (_, Some(true), _) => {
                 (SectionState::Faulted, None, "It is confirmed as faulted, and awaits repair.")

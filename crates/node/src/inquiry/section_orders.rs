@@ -254,7 +254,7 @@ impl Console {
     }
 
     fn lost_at(&self, canvass: &Canvass, witness: &Witness) -> Error {
-        let error = unanswered(self.client.silence(canvass.contact(witness)), canvass.id);
+        let error = unanswered(self.client.silence(canvass.contact(witness)), canvass.id, canvass.asked);
         match (canvass.order)(witness.side) {
             Order::HotLine(_, false) => error,
             // The others may never have heard of it.

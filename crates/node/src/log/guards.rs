@@ -20,8 +20,8 @@ pub struct Guards {
     pub watermark: u64,
     pub kept: [Option<Kept>; 16],
     pub kept_orders: [Option<KeptOrder>; 16],
-    /// Neighbours that may keep a deposit which this computer has never seen, and the watermark that it may claim to each.
-    pub unsettled: [Option<(Key, u64)>; 16],
+    /// For each neighbour, the watermark that a life may claim to it if the one that it finds is provisional.
+    pub claims: [Option<(Key, u64)>; 16],
 }
 
 /// An order that this life of a neighbour acted on, and had not logged.
@@ -70,6 +70,8 @@ pub struct SideGuards {
     /// A tag, a hold or a fault stands on it, at any member.
     pub is_guarded: bool,
     pub has_tag: bool,
+    /// That tag has been in force.
+    pub is_confirmed: bool,
     /// That tag stands for whatever guarded the line before its boundary changed.
     pub is_inherited: bool,
 }

@@ -1,6 +1,7 @@
 //! What a controller keeps on its disk: its switch's operations, the orders that it has taken, and its guards.
 
 mod directory;
+mod elsewhere;
 mod file;
 mod former;
 mod guards;
@@ -13,6 +14,7 @@ mod tests;
 mod writer;
 
 pub(crate) use directory::Directory;
+pub(crate) use elsewhere::ElsewhereLog;
 pub(crate) use guards::{Deposit, GuardLog, Guards, Kept, KeptOrder, Latched, SideGuards, TagOn};
 pub(crate) use moves::Moves;
 pub use operation::{Operation, Why};
@@ -42,7 +44,7 @@ pub(crate) enum OrderRecord {
     Served(OrderId, Result<(), Reason>),
     /// An earlier life took it, and what came of it is unknown for good.
     Interrupted(OrderId, Order),
-    /// Another controller round the same section has done it.
+    /// Another controller round the same section has done it. It goes to the [`ElsewhereLog`].
     DoneElsewhere(OrderId, Order),
 }
 

@@ -12,17 +12,34 @@ const DRIFT_PARTS: u64 = 2000;
 /// Names this process's clock. Zero is a controller's own.
 static CLOCK: LazyLock<u64> = LazyLock::new(|| random::number().max(1));
 
+/// Added to each of the caller's moments, since an order may be older than the start of the caller's machine.
+const LEAD: Duration = Duration::from_secs(1 << 32);
+
 /// When a person decided on an order, such as the moment of select. The order ends no protection that is newer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct FirstAsked(pub(super) Time);
+pub struct FirstAsked(Time);
 
 impl FirstAsked {
     pub fn now() -> Self {
-        Self(clock::steady())
+        Self::at(clock::steady())
+    }
+
+    pub(super) fn at(moment: Time) -> Self {
+        Self(moment + LEAD)
     }
 
     pub fn ago(age: Duration) -> Self {
-        Self(clock::steady().before(age))
+        Self(Self::now().0.before(age))
+    }
+
+    /// In milliseconds since 1970, for another process to take up.
+    pub(super) fn wall_ms(self) -> u64 {
+        Time(clock::wall_us(0)).before(Self::now().0 - self.0).0 / 1000
+    }
+
+    /// A moment that is yet to come counts as now.
+    pub(super) fn from_wall_ms(ms: u64) -> Self {
+        Self::ago(Time(clock::wall_us(0)) - Time(ms.saturating_mul(1000)))
     }
 }
 
@@ -37,7 +54,7 @@ pub struct Dates {
 
 impl Dates {
     pub fn new(FirstAsked(asked): FirstAsked, ticket_came: Time, sent: Time) -> Self {
-        Self { clock: *CLOCK, asked, ticket_came, sent }
+        Self { clock: *CLOCK, asked, ticket_came: ticket_came + LEAD, sent: sent + LEAD }
     }
 
     /// The ticket was issued before it came, and the call was sent before it arrived, however long either took.

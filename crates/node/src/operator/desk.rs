@@ -152,7 +152,11 @@ impl Desk {
         match (call.request, call.dates) {
             (Request::Order(id, order), Some(dates)) => match self.locate(order, call.section) {
                 Ok(order) => {
-                    let asked = dates.on_own_clock(Time(ticket.issued_us), now);
+                    let mut asked = dates.on_own_clock(Time(ticket.issued_us), now);
+                    // Its repeat keeps its first asking, for what it may end. The setting that it makes is new all the same.
+                    if matches!(order, Order::Automation(false) | Order::AdviseOnly) {
+                        asked.latest = now;
+                    }
                     self.take(now, caller, id, order, call.name, asked);
                 }
                 Err(refusal) => self.answer(now, caller, &Answer::Order(Outcome::Refused(refusal))),
@@ -249,17 +253,6 @@ impl Desk {
     pub fn order(&self, id: OrderId) -> Option<KnownOrder> {
         let taken = self.find(id)?;
         Some(KnownOrder { order: taken.order, was_taken: !matches!(taken.progress, Progress::DoneElsewhere) })
-    }
-
-    /// Whether a `tag` on this side was done, and no `untag` may have acted since.
-    pub fn has_done_tag(&self, side: Side) -> bool {
-        let says = |taken: &Taken| match (taken.order, &taken.progress) {
-            (Order::HotLine(about, true), Progress::Over(Outcome::Done)) if about == side => Some(true),
-            (_, Progress::Over(Outcome::Refused(_))) => None,
-            (Order::HotLine(about, false), _) if about == side => Some(false),
-            _ => None,
-        };
-        self.orders.iter().rev().find_map(says).unwrap_or(false)
     }
 
     /// When an order that is under way was first asked. Any other is older than everything.

@@ -8,6 +8,7 @@ mod dating;
 mod desk;
 mod forwarder;
 mod messages;
+mod repeat;
 mod roster;
 mod switchboard;
 #[cfg(test)]
@@ -21,6 +22,7 @@ pub use dating::FirstAsked;
 pub(crate) use desk::{Caller, Desk};
 pub use forwarder::Forwarder;
 pub use messages::{Answer, KnownOrder, NeighbourStatus, Outcome, Request, SideStatus, Status, ViewAnswer};
+pub use repeat::GivenId;
 pub use roster::{ROSTER_FILE, Roster};
 pub use switchboard::{CallId, Switchboard};
 pub(crate) use wire::is_call;

@@ -71,7 +71,7 @@ impl Switchboard {
 
     /// An order counts as first asked now.
     pub fn call(&mut self, to: &Contact, request: Request) -> CallId {
-        self.call_dated(to, request, FirstAsked((self.clock)()))
+        self.call_dated(to, request, FirstAsked::at((self.clock)()))
     }
 
     pub fn call_dated(&mut self, to: &Contact, request: Request, asked: FirstAsked) -> CallId {

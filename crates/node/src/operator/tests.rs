@@ -262,18 +262,6 @@ fn an_order_about_a_section_goes_by_the_controllers_own_sides() {
 }
 
 #[test]
-fn a_tag_that_was_done_stays_so_while_a_second_is_under_way_and_until_an_untag() {
-    let mut pair = Pair::new();
-    pair.call(Request::Order(OrderId(1), Order::HotLine(Side::A, true)));
-    assert!(!pair.desk.has_done_tag(Side::A));
-    pair.serve(1);
-    pair.call(Request::Order(OrderId(2), Order::HotLine(Side::A, true)));
-    assert!(pair.desk.has_done_tag(Side::A));
-    pair.call(Request::Order(OrderId(3), Order::HotLine(Side::A, false)));
-    assert!(!pair.desk.has_done_tag(Side::A));
-}
-
-#[test]
 fn an_unknown_outcome_is_still_unknown_after_a_restart() {
     let mut pair = Pair::new();
     pair.call(OPEN);

@@ -1,6 +1,7 @@
 //! Turns a grid and an address list into a folder for each controller, or brings such folders up to date.
 
 mod addresses;
+mod orphans;
 mod steps;
 
 pub use addresses::{parse_addresses, read_addresses};
@@ -14,6 +15,7 @@ use crate::private_file::read_limited;
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_mesh::Secret;
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
@@ -51,11 +53,13 @@ pub fn provision(
     directory.try_lock().map_err(|_| Error::file(fleet, "it is being provisioned, or is in use by a run"))?;
     let (mut pending, roster_path) = (Pending::read(fleet)?, fleet.join(ROSTER_FILE));
     let earlier = grid.switches().par_iter().map(|switch| earlier_links(fleet, &switch.id));
+    let roster = roster_path.exists().then(|| Roster::read(&roster_path)).transpose()?;
     let writer = Writer {
         grid,
         addresses,
         fleet,
-        roster: roster_path.exists().then(|| Roster::read(&roster_path)).transpose()?,
+        heirs: orphans::heirs(roster.as_ref().map_or(&[], Roster::contacts), grid),
+        roster,
         earlier: earlier.collect::<Result<_, _>>()?,
         keyring: Keyring::random(),
     };
@@ -71,7 +75,11 @@ pub fn provision(
     Roster::new(folders.iter().map(Folder::contact).collect()).write(fleet)?;
     rustix::fs::syncfs(&directory).in_file(fleet)?;
 
-    let steps = pending.steps(fleet, |id| grid.switch_index(id));
+    let mut steps = pending.steps(fleet, |id| grid.switch_index(id));
+    for step in steps.iter_mut().filter(|step| step.action != Action::Stop) {
+        step.tags.clone_from(&folders[writer.index(&step.switch)].links.first_tags);
+        step.tags.retain(|section| step.action == Action::Start || writer.heirs.contains(section));
+    }
     let unchanged = folders.len() - steps.iter().filter(|step| step.action != Action::Stop).count();
     let rollout = Rollout { unchanged, steps };
     if list(&rollout) {
@@ -94,6 +102,8 @@ struct Writer<'a> {
     fleet: &'a Path,
     /// Of the last provisioning that was finished.
     roster: Option<Roster>,
+    /// The sections that may hold a line whose tags and holds nobody is left to tell of.
+    heirs: BTreeSet<String>,
     earlier: Vec<Option<Links>>,
     keyring: Keyring,
 }
@@ -145,7 +155,10 @@ impl Writer<'_> {
         let address_of = |neighbour: &Neighbour| self.addresses[self.index(&neighbour.id)];
         let mut folder = Folder::new(Arc::new(slice), self.addresses[switch], &self.keyring, address_of);
         folder.links.new_parts = self.new_parts(switch, &folder.slice);
+        folder.links.first_tags = self.first_tags(switch, &folder.slice);
         let links = &mut folder.links;
+        // It has a tag of its own to start with. To inherit there too would pass every later tag through the whole change.
+        links.new_parts.retain(|part| !links.first_tags.contains(part));
         if let Some(earlier) = &self.earlier[switch] {
             links.operator_secret = earlier.operator_secret;
         }
@@ -174,6 +187,15 @@ impl Writer<'_> {
             }
         }
         parts
+    }
+
+    /// These stay listed too.
+    fn first_tags(&self, switch: usize, slice: &Slice) -> Vec<String> {
+        let listed = self.earlier[switch].as_ref().map_or(&[][..], |links| &links.first_tags);
+        let cells = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)]);
+        let sections = cells.into_iter().filter(|cell| matches!(cell.kind, CellKind::Section { .. }));
+        let ids = sections.map(|section| section.id.clone());
+        ids.filter(|id| listed.contains(id) || self.heirs.contains(id)).collect()
     }
 
     /// It joins a fleet that has been provisioned before.

@@ -29,6 +29,9 @@ pub struct Step {
     /// Both of its ends have new names, so its driver can't tell which is which.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub driver: bool,
+    /// The sections that it tags as it starts, since no controller is left that knows what stood there.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tags: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -116,6 +119,7 @@ impl Pending {
             folder: folder_of(fleet, &switch),
             switch,
             driver,
+            tags: Vec::new(),
         };
         changes.into_iter().map(step).collect()
     }
@@ -132,7 +136,7 @@ impl std::fmt::Display for Rollout {
             return Ok(());
         }
         writeln!(f, "Take these steps one at a time, and wait for each controller to be ready:")?;
-        for (number, Step { action, switch, folder, driver }) in (1..).zip(&self.steps) {
+        for (number, Step { action, switch, folder, driver, tags }) in (1..).zip(&self.steps) {
             let action = format!("{action:?}").to_lowercase();
             writeln!(f, "{number:>5}. {action:<7} {}  {}", switch.escape_debug(), folder.display())?;
             if *driver {
@@ -141,6 +145,16 @@ impl std::fmt::Display for Rollout {
                     "       Both of its ends have new names. Correct its driver's --source-side first."
                 )?;
             }
+            for section in tags {
+                writeln!(f, "       It hangs a tag on {section:?}.")?;
+            }
+        }
+        if self.steps.iter().any(|step| !step.tags.is_empty()) {
+            writeln!(
+                f,
+                "Some sections lose every switch round them, so their tags, holds and automation settings are lost.\n\
+                 Ask for those before you stop those switches, and set them again. Then untag each section that may be energized."
+            )?;
         }
         writeln!(f, "Then give every operator and gateway the new operator.json.")
     }

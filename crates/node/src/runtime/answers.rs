@@ -57,7 +57,7 @@ impl<P: Protocol> Node<P> {
     fn tag(&self, side: Side, reading: &Reading) -> Option<Tag> {
         match self.controller.protocol().tag(side) {
             // It stays in force through restarts and silences, though they keep it from being confirmed afresh.
-            Some(_) if reading.sides[side].hot_line && self.desk.has_done_tag(side) => Some(Tag::InForce),
+            Some(_) if reading.sides[side].hot_line && self.is_tag_confirmed[side] => Some(Tag::InForce),
             Some(own) => Some(own),
             None => reading.sides[side].hot_line.then_some(Tag::Copy),
         }

@@ -1,7 +1,9 @@
 //! The controller's logs, written without holding up the protocol.
 
 use crate::error::Doing;
-use crate::log::{Bell, Directory, GuardLog, Log, Moves, Operation, OrderLog, OrderRecord, Turn};
+use crate::log::{
+    Bell, Directory, ElsewhereLog, GuardLog, Log, Moves, Operation, OrderLog, OrderRecord, Turn,
+};
 use crate::port::DiskFault;
 use crate::{Error, memory};
 use larkspur_grid::Key;
@@ -29,6 +31,7 @@ pub struct Disk {
     token: Option<SyncToken>,
     recovered: Option<Operation>,
     orders: OrderLog,
+    elsewhere: ElsewhereLog,
     bell: Bell,
     warnings: Vec<String>,
 }
@@ -40,12 +43,13 @@ impl Disk {
         let (directory, bell) = (Directory::new(folder), Bell::new().doing("watch the disk")?);
         let (operations, mut last) = Log::open(&directory, owner, 1, Some(bell.clone()))?;
         let (orders, taken) = OrderLog::open(&directory, owner, Some(bell.clone()))?;
+        let (elsewhere, told) = ElsewhereLog::open(&directory, owner, Some(bell.clone()))?;
         let guards = GuardLog::open(&directory, owner, Some(bell.clone()))?;
         let (moves, recovered) = (Moves::new(clock_offset_ms), last.pop());
-        Ok((
-            Self { moves, guards, operations, token: None, recovered, orders, bell, warnings: Vec::new() },
-            taken,
-        ))
+        let (token, warnings) = Default::default();
+        let disk = Self { moves, guards, operations, token, recovered, orders, elsewhere, bell, warnings };
+        // An order of its own replaces word of another's with the same id.
+        Ok((disk, [told, taken].concat()))
     }
 
     /// It becomes readable when [`Disk::advance`] has something to say.
@@ -59,14 +63,24 @@ impl Disk {
     }
 
     pub fn log_orders(&mut self, queue: &mut VecDeque<OrderRecord>, now: Time) {
-        queue.drain(..).for_each(|record| self.orders.push(record, now));
+        for record in queue.drain(..) {
+            match record {
+                OrderRecord::DoneElsewhere(id, order) => self.elsewhere.push(id, order),
+                _ => self.orders.push(record, now),
+            }
+        }
     }
 
     pub fn next_wake(&self) -> Option<Time> {
-        [self.operations.next_wake(), self.orders.next_wake(), self.guards.next_wake()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.operations.next_wake(),
+            self.orders.next_wake(),
+            self.elsewhere.next_wake(),
+            self.guards.next_wake(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Starts the writes that are due, and returns one thing that has come of them.
@@ -81,6 +95,9 @@ impl Disk {
             }
             ended.record.into_iter().for_each(|operation| self.moves.put_back(operation));
             return Some(Logged::NoOperation(token));
+        }
+        if let Some(told) = self.elsewhere.advance(now, fault, &mut self.warnings) {
+            return Some(Logged::Earlier(told));
         }
         Some(match self.orders.advance(now, fault, &mut self.warnings)? {
             Turn::Act(id, order) => Logged::Order(id, order),
@@ -111,10 +128,46 @@ impl Disk {
     }
 
     pub fn is_failing(&self) -> bool {
-        self.operations.is_failing() || self.orders.is_failing() || self.guards.is_failing()
+        self.operations.is_failing()
+            || self.orders.is_failing()
+            || self.elsewhere.is_failing()
+            || self.guards.is_failing()
     }
 
     pub fn take_warnings(&mut self) -> impl Iterator<Item = String> + use<> {
         std::mem::take(&mut self.warnings).into_iter()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use larkspur_grid::Side;
+
+    #[test]
+    fn a_restart_forgets_no_order_however_many_were_done_elsewhere_since() {
+        let (folder, owner) = (tempfile::tempdir().unwrap(), Key::of("T"));
+        let own = |id| OrderRecord::Taken(OrderId(id), Order::Release);
+        let told = |id| OrderRecord::DoneElsewhere(OrderId(id), Order::HotLine(Side::A, true));
+        let (mut disk, _) = Disk::open(folder.path(), owner, 0).unwrap();
+        let settle = |disk: &mut Disk, last| {
+            disk.log_orders(&mut VecDeque::from([own(last)]), Time(0));
+            while !matches!(disk.advance(Time(0), DiskFault::default()), Some(Logged::Order(..))) {
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+        };
+        settle(&mut disk, 0);
+        for round in 1..=4 {
+            disk.log_orders(&mut (0..300).map(|it| told(1000 * round + it)).collect(), Time(0));
+            settle(&mut disk, round);
+        }
+        while disk.elsewhere.has_unwritten() {
+            disk.advance(Time(0), DiskFault::default());
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        drop(disk);
+        let (_, recalled) = Disk::open(folder.path(), owner, 0).unwrap();
+        assert!(recalled.contains(&own(0)));
+        assert!((4044..4300).all(|id| recalled.contains(&told(id))));
     }
 }

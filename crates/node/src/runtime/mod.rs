@@ -71,6 +71,8 @@ struct Node<P: Protocol> {
     withdrawn: Option<Entry>,
     disk: Disk,
     boundaries: Boundaries,
+    /// For each side: the tag that hangs there has been in force.
+    is_tag_confirmed: [bool; 2],
     desk: Desk,
     /// Orders that are done, and whose answers wait for their records.
     untold: Vec<OrderId>,
@@ -111,18 +113,19 @@ impl<P: Protocol> Node<P> {
         let (disk, orders) = Disk::open(&launch.folder.join(DISK), key, launch.clock_offset_ms)?;
         socket.wake_for(disk.descriptor())?;
         let (reading, boundaries) = (await_gear(&mut port, &mut socket, key)?, Boundaries::of(&slice));
+        let mut losses = boundaries.untold(&links.first_tags, disk.guards.newest());
         if let Some(noted) = disk.guards.newest() {
-            let mut losses = boundaries.left_by_neighbours(noted, &slice);
             let own = boundaries.losses(noted, &reading, reading.sides.map(P::has_tag), port.watermark());
-            losses.retain(|loss| !own.contains(loss));
-            for loss in losses.into_iter().chain(own) {
-                reporter.warn(loss.warning(&slice));
-                loss.commands::<P>(&reading)
-                    .into_iter()
-                    .try_for_each(|command| port.command_aside(command))?;
-            }
-            await_gear(&mut port, &mut socket, key)?;
+            losses.extend(
+                boundaries.left_by_neighbours(noted, &slice).into_iter().filter(|it| !own.contains(it)),
+            );
+            losses.extend(own);
         }
+        for loss in losses {
+            reporter.warn(loss.warning(&slice));
+            loss.commands::<P>(&reading).into_iter().try_for_each(|command| port.command_aside(command))?;
+        }
+        await_gear(&mut port, &mut socket, key)?;
 
         let secrets: Vec<Secret> = links.neighbours.iter().map(|link| link.secret).collect();
         let logged = disk.recovered().map(|operation| operation.entry);
@@ -149,6 +152,11 @@ impl<P: Protocol> Node<P> {
             next_ring: Time(0),
             step_by: Time::NEVER,
             withdrawn: None,
+            is_tag_confirmed: boundaries.confirmed(
+                disk.guards.newest(),
+                reading.sides.map(P::has_tag),
+                boot.watermark,
+            ),
             disk,
             boundaries,
             desk: Desk::new(key, sections, links.operator_secret, incarnation, orders),

@@ -4,20 +4,22 @@
 //! line it was for. So every switch that was on that boundary hangs a tag of its own, and the same for a hold or a fault.
 
 use super::Node;
-use super::keeper::Keeper;
+use super::keeper::{Keeper, PROVISIONAL};
 use crate::Error;
 use crate::codec::{digest, encode_onto};
 use crate::events::Report;
 use crate::log::{Deposit, Guards, Kept, Latched, SideGuards};
 use larkspur_grid::{CellKind, Key, Position, Side, Slice};
-use larkspur_mesh::{Automation, Command, Contacts, Protocol, Reading};
+use larkspur_mesh::{Automation, Command, Contacts, Protocol, Reading, Tag};
 
-/// How far the watermark rises with a new deposit. An image from before then stays below it through some 170 starts.
+/// How far the watermark rises with a new deposit. That is far more than a start adds, so a note from before then shows its age.
 const DEPOSIT_LEAP: u64 = 1 << 17;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
     Boundary(Side),
+    /// The switches that were round the section have left, with all that knew of their latches.
+    Untold(Side),
     Tag(Side),
     Hold,
     Mode(Automation),
@@ -53,8 +55,21 @@ impl Boundaries {
         Side::BOTH.map(|side| self.noted(side, noted).is_none_or(|old| old.is_inherited))
     }
 
+    /// For each side, whether the tag there was noted as in force. An old note may be about an earlier tag,
+    /// and a tag that has to be hung again is a new one.
+    pub fn confirmed(self, noted: Option<Guards>, has_tag: [bool; 2], watermark: u64) -> [bool; 2] {
+        let noted = noted.filter(|noted| watermark.abs_diff(noted.watermark) < DEPOSIT_LEAP);
+        Side::BOTH.map(|side| has_tag[side] && self.noted(side, noted).is_some_and(|old| old.is_confirmed))
+    }
+
     /// What to note now, with no watermark. A section keeps its `last` note while the protocol can't tell.
-    fn guards<P: Protocol>(self, keeper: &Keeper<P>, reading: &Reading, last: Option<Guards>) -> Guards {
+    fn guards<P: Protocol>(
+        self,
+        keeper: &Keeper<P>,
+        reading: &Reading,
+        is_confirmed: [bool; 2],
+        last: Option<Guards>,
+    ) -> Guards {
         let side = |side: Side| {
             let was_guarded = self.noted(side, last).is_some_and(|last| last.is_guarded);
             SideGuards {
@@ -62,6 +77,7 @@ impl Boundaries {
                 section: self.sections[side],
                 is_guarded: self.digests[side].is_some() && keeper.is_guarded(side).unwrap_or(was_guarded),
                 has_tag: P::has_tag(reading.sides[side]),
+                is_confirmed: is_confirmed[side],
                 is_inherited: keeper.restorer.is_inherited[side],
             }
         };
@@ -77,7 +93,7 @@ impl Boundaries {
                 None => Default::default(),
             },
             kept_orders: keeper.kept_orders(),
-            unsettled: keeper.unsettled(),
+            claims: keeper.claims(),
         }
     }
 
@@ -93,6 +109,13 @@ impl Boundaries {
             |&side: &Side| self.digests[side].is_some() && self.noted(side, Some(noted)).is_none();
         let changed = Side::BOTH.into_iter().filter(has_changed).map(Loss::Boundary);
         if noted.kept.iter().flatten().any(has_left) { changed.collect() } else { Vec::new() }
+    }
+
+    /// `first_tags` are the ids of sections. Each is tagged once, since a tag is noted with its boundary.
+    pub fn untold(self, first_tags: &[String], noted: Option<Guards>) -> Vec<Loss> {
+        let is_listed = |side: Side| first_tags.iter().any(|id| Key::of(id) == self.sections[side]);
+        let is_due = |&side: &Side| is_listed(side) && self.noted(side, noted).is_none();
+        Side::BOTH.into_iter().filter(is_due).map(Loss::Untold).collect()
     }
 
     /// All but `noted` is what the switchgear holds now.
@@ -132,21 +155,37 @@ impl<P: Protocol> Node<P> {
         let (latched, last) = (keeper.restorer.latched::<P>(reading), keeper.deposit);
         let is_same = latched == last.map_or(Latched::default(), |last| last.latched);
         let (watermark, flag) = (self.port.watermark(), self.port.watermark() & 1);
-        if watermark == 0 || (is_same && watermark >= keeper.restorer.caught_up_to) {
+        let (mark, claimed) = (keeper.mark(), keeper.highest_claim());
+        let is_marked_right =
+            watermark & PROVISIONAL == mark && last.is_none_or(|last| last.watermark & PROVISIONAL == mark);
+        if watermark == 0 || (is_same && is_marked_right && watermark >= claimed) {
             return;
         }
         let is_empty = latched == Latched::default();
-        // A leap at each start would carry an old image past later deposits.
+        // What a start finds latched was deposited before.
         let leap = if is_same || is_empty || self.is_first_step { 0 } else { DEPOSIT_LEAP };
-        self.raise_watermark((watermark.max(keeper.restorer.caught_up_to) & !1).saturating_add(leap) | flag);
-        let deposit = Deposit { watermark: self.port.watermark(), latched };
-        self.controller.protocol_mut().deposit = Some(deposit);
+        self.raise_watermark((watermark.max(claimed) & !1).saturating_add(leap) | flag);
+        // Most switches never have a protection, and their neighbours need keep nothing.
+        if last.is_some() || !is_empty {
+            let deposit = Deposit { watermark: self.port.watermark(), latched };
+            self.controller.protocol_mut().deposit = Some(deposit);
+        }
     }
 
     /// Call it before any answer goes out, so that no restart takes back a lift that was told "done".
     pub(super) fn note_guards(&mut self, reading: &Reading) -> Result<(), Error> {
         let last = self.disk.guards.newest();
-        let guards = self.boundaries.guards(self.controller.protocol(), reading, last);
+        // An old image's tag may have been lifted since, and its blocks with it.
+        if self.controller.protocol().has_been_behind {
+            self.controller.protocol_mut().has_been_behind = false;
+            self.is_tag_confirmed = [false; 2];
+        }
+        let keeper = self.controller.protocol();
+        for side in Side::BOTH {
+            self.is_tag_confirmed[side] |= keeper.tag(side) == Some(Tag::InForce);
+            self.is_tag_confirmed[side] &= P::has_tag(reading.sides[side]);
+        }
+        let guards = self.boundaries.guards(keeper, reading, self.is_tag_confirmed, last);
         // A watermark of 0 says that the switchgear has none, and a low one would pass for the truth.
         if last.is_some_and(|last| last.latched() != guards.latched()) && self.port.watermark() > 0 {
             self.raise_watermark(self.port.watermark());
@@ -158,10 +197,10 @@ impl<P: Protocol> Node<P> {
         Ok(())
     }
 
-    /// To at least this, and always above what it was. The lowest bit is the controller's flag.
+    /// To at least this, and always above what it was. The lowest bit is the controller's flag, and the next the keeper's.
     pub(super) fn raise_watermark(&mut self, at_least: u64) {
-        let next = (self.port.watermark() | 1).saturating_add(1) | (at_least & 1);
-        let watermark = at_least.max(next);
+        let above = (at_least.max(self.port.watermark()) | PROVISIONAL | 1).saturating_add(1);
+        let watermark = above | self.controller.protocol().mark() | (at_least & 1);
         self.port.set_watermark(watermark);
         self.reporter.add(Report::Watermark(watermark));
     }
@@ -170,7 +209,9 @@ impl<P: Protocol> Node<P> {
 impl Loss {
     pub fn commands<P: Protocol>(self, reading: &Reading) -> Vec<Command> {
         match self {
-            Loss::Boundary(side) | Loss::Tag(side) => P::tag_commands(side, reading.sides[side]),
+            Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => {
+                P::tag_commands(side, reading.sides[side])
+            }
             Loss::Hold => vec![Command::Hold],
             Loss::Mode(mode) => vec![Command::SetAutomation(mode)],
         }
@@ -185,6 +226,11 @@ impl Loss {
             Loss::Boundary(side) => format!(
                 "the boundary of {0:?} has changed while a tag, a hold or a fault stood on that line, so a tag now hangs \
                  on it. Untag {0:?} once it may be energized",
+                section(side)
+            ),
+            Loss::Untold(side) => format!(
+                "no controller is left that knows whether a tag or a hold stood on {0:?}, so a tag now hangs on it. Untag \
+                 {0:?} once it may be energized",
                 section(side)
             ),
             Loss::Tag(side) => again(&format!("the tag on {:?}", section(side))),
@@ -210,6 +256,7 @@ mod tests {
             section: Key::of("a"),
             is_guarded: false,
             has_tag: false,
+            is_confirmed: false,
             is_inherited: false,
         };
         let other = SideGuards { boundary: [2; 8], section: Key::of("b"), is_guarded, has_tag, ..free };
@@ -220,7 +267,7 @@ mod tests {
             watermark: 100,
             kept: Default::default(),
             kept_orders: Default::default(),
-            unsettled: Default::default(),
+            claims: Default::default(),
         }
     }
 

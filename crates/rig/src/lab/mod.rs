@@ -69,6 +69,9 @@ impl<'a> Lab<'a> {
         out: &'a Path,
         settings: &'a Settings,
     ) -> Result<Lab<'a>> {
+        if scenario.skew_ms.is_some() {
+            return Err(crate::Error("the scenario has skew_ms, which only sim can play".into()));
+        }
         let (key, own_host) = match &settings.hosts {
             Some(hosts) => (hosts.key.clone(), None),
             None => {

@@ -15,6 +15,7 @@ use crate::{Findings, Trial};
 use larkspur_generate::small_grid;
 use larkspur_grid::Grid;
 use larkspur_lab::{Engine, Player};
+use larkspur_scenario::Scenario;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -26,12 +27,14 @@ pub struct Swarm {
     pub profile: Profile,
     /// Strike this grid, in place of a small one for each seed.
     pub grid: Option<Arc<Grid>>,
+    /// Each scenario's `skew_ms`.
+    pub skew_ms: Option<f64>,
 }
 
 impl Swarm {
     /// Every kind of trouble, on small grids.
     pub fn new(engine: Engine) -> Swarm {
-        Swarm { engine, profile: Profile::All, grid: None }
+        Swarm { engine, profile: Profile::All, grid: None, skew_ms: None }
     }
 
     /// The trial of one seed. Some of its events are aimed by rehearsing it, so it depends on the protocol too.
@@ -47,7 +50,8 @@ impl Swarm {
             .clone()
             .unwrap_or_else(|| Arc::new(equipment::equip(small_grid(seed), self.profile, &mut rng)));
         let mut script = script::Script::new(&grid, self.profile, &mut rng);
-        let mut trial = Trial { grid: grid.clone(), scenario: script.trouble(seed) };
+        let scenario = Scenario { skew_ms: self.skew_ms, ..script.trouble(seed) };
+        let mut trial = Trial { grid: grid.clone(), scenario };
         after_start_up(self.engine, &trial.clone(), |player| {
             aim::add_aimed_events(player, &mut trial, &mut script);
             script.heal(&mut trial.scenario);

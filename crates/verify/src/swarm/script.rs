@@ -79,6 +79,7 @@ impl<'a> Script<'a> {
             seed,
             duration_ms: f64::from(spell_ms + 3000),
             network: network::draw(self.profile, self.rng),
+            skew_ms: None,
             events,
         }
     }

@@ -253,3 +253,22 @@ fn a_feeder_whose_tie_feeds_round_another_s_fault_refuses_as_its_sole_backup() {
         assert_refused_with_no_move(&run, 4000, Reason::Unsafe);
     }
 }
+
+#[test]
+fn load_that_a_tie_has_let_go_of_keeps_its_room_through_a_restart() {
+    let grid = grid(
+        "North; South",
+        "a1 300; a2 100; a3 200; d1 100; d2 200",
+        "BA North a1 700; A1 a1 a2; A2 a2 a3; T a3 a1; BD South d1 2000; D1 d1 d2; TD d2 a1",
+    );
+    for (switch, down_ms) in [("A2", 1000), ("A1", 8000), ("BA", 3000), ("T", 100), ("T", 1000)] {
+        let events = format!(
+            r#"500 fault section=a2; 3000 repair section=a2; 5000 fault section=d1; 12000 normalize switch=BA;
+            12000 kill switch={switch} for_ms={down_ms} on={{"ev":"position","switch":"T"}}"#
+        );
+        for run in play(&grid, &events, 28_000) {
+            assert_eq!(run.dark_at(11_900), ["d1", "d2"]);
+            assert_eq!(run.dark_at(28_000), ["d1", "d2"], "{switch} was down for {down_ms} ms");
+        }
+    }
+}

@@ -142,6 +142,38 @@ fn an_escrow_is_given_up_beyond_a_dead_controller_that_could_hide_load_above_its
 }
 
 #[test]
+fn an_escrow_grants_nothing_once_word_of_its_trunk_is_too_old() {
+    let grid = grid(
+        "North; South",
+        "a1 100; a2 500; b1 100; b2 100; b3 100; b4 100",
+        "BA North a1 4000; A1 a1 a2; T a2 b4; B3 b3 b4; B2 b2 b3; B1 b1 b2; BB South b1 1000",
+    );
+    // The load rises 0.9 s before the death, which is too late for it to have been told of.
+    for dead in ["BB", "B1", "B2"] {
+        for fault_ms in [5500, 6000, 7000, 8000] {
+            let events =
+                format!("1000 load section=b1 kw=600; 1900 kill switch={dead}; {fault_ms} fault section=a1");
+            for run in play(&grid, &events, 16_000) {
+                assert_eq!(run.dark_at(16_000), ["a1", "a2"]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_grant_from_an_escrow_is_recalled_when_its_trunk_falls_silent() {
+    let grid = grid(
+        "North; South",
+        "a1 100; a2 500; b1 100; b2 100; b3 100; b4 100",
+        "BA North a1 4000; A1 a1 a2 operate_ms=1000; T a2 b4 operate_ms=1000; B3 b3 b4; B2 b2 b3; B1 b1 b2; BB South b1 1000",
+    );
+    for run in play(&grid, "1000 load section=b1 kw=600; 1900 kill switch=B2; 4000 fault section=a1", 16_000)
+    {
+        assert_eq!(run.dark_at(16_000), ["a1", "a2"]);
+    }
+}
+
+#[test]
 fn load_above_its_plan_counts_against_the_rating_of_a_switch_that_is_lent_round() {
     let grid = grid(
         "North; South capacity_kw=9000",
@@ -171,5 +203,38 @@ fn load_above_its_plan_counts_against_the_voltage_floor() {
         for run in play(&grid, &format!("1000 load section={load}; 12000 fault section=a1"), 20_000) {
             assert_eq!(run.dark_at(20_000), dark, "{load}");
         }
+    }
+}
+
+#[test]
+fn a_section_that_is_repaired_while_it_is_being_isolated_goes_back_to_its_own_feeder() {
+    let grid = grid(
+        "North; South",
+        "a1 100; a2 100; a3 100; b1 100",
+        "BA North a1 4000; A1 a1 a2 operate_ms=1000; A2 a2 a3 operate_ms=30; T a2 b1; BB South b1 600",
+    );
+    for run in
+        play(&grid, "1000 fault section=a2; 1200 load section=a3 kw=600; 1500 repair section=a2", 12_000)
+    {
+        assert_eq!(run.dark_at(12_000), [""; 0]);
+        assert!(!run.moves_since(0).contains(&"closes T".to_owned()));
+    }
+}
+
+#[test]
+fn on_a_feeder_that_only_advises_an_overload_is_relieved_once_that_is_approved() {
+    let grid = grid(
+        "North; South",
+        "n1 100; n2 500; s1 100",
+        "BN North n1 4000; N1 n1 n2; T n2 s1; BS South s1 4000",
+    );
+    let before = "500 fault section=n1; 4000 advise_only switch=BS";
+    let overload = "6000 load section=s1 kw=3700";
+    for run in play(&grid, &format!("{before}; {overload}; 12000 approve switch=BS"), 20_000) {
+        assert_eq!(run.moves_since(4000), ["opens T"]);
+        assert_eq!(run.dark_at(12_000), ["n1"]);
+    }
+    for run in play(&grid, &format!("{before}; 5000 approve switch=BS; {overload}"), 20_000) {
+        assert_eq!(run.moves_since(4000), [""; 0], "an approval covers no later overload");
     }
 }

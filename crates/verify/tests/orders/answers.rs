@@ -1,6 +1,7 @@
 //! An answer says no more than is known.
 
-use super::{line, run};
+use super::{line, run, with, with_lateral};
+use serde_json::json;
 
 #[test]
 fn a_close_that_may_have_landed_before_the_handle_came_is_an_unknown_outcome() {
@@ -43,4 +44,35 @@ fn a_tag_that_was_held_up_for_a_dead_member_is_answered_within_5_s_of_its_asking
     let story = run(&line(3), r#"0 kill A3; 3000 tag a2 {"age_ms":1500}"#);
     assert_eq!(story.answers, ["A2 tag: unreachable"]);
     assert!(story.answered_at[0] <= 6500.0, "{story:?}");
+}
+
+#[test]
+fn a_tag_that_was_held_up_for_a_member_that_is_back_is_answered_within_5_s_of_its_asking() {
+    let grid = with(line(4), "A1", "reclose_ms", json!([500]));
+    let story = run(&grid, r#"0 kill A1; 1400 kill A4 {"for_ms":2000}; 3000 tag a3 {"age_ms":1500}"#);
+    assert_eq!(story.answers, ["A3 tag: unreachable"]);
+    assert!(story.answered_at[0] <= 6500.0, "{story:?}");
+}
+
+#[test]
+fn after_a_restart_beside_a_dead_controller_only_that_one_is_called_silent() {
+    let mut grid = with(with_lateral(line(2), "x", "b1", 100), "A2", "kind", "recloser".into());
+    grid = with(grid, "A1", "reclose_ms", json!([300]));
+    let tie = json!({"id": "U", "ends": ["x", "a2"], "kind": "switch", "normal": "open"});
+    grid["switches"].as_array_mut().unwrap().push(tie);
+    grid = with_lateral(grid, "y", "a2", 100);
+    let story = run(&grid, r#"500 kill U; 1000 kill A2 {"for_ms":500}; 4500 source_off SA; 15000 close T"#);
+    let mut silences = story.sentences.iter().filter(|said| said.contains("The controller of")).peekable();
+    assert!(silences.peek().is_some(), "{story:?}");
+    assert!(silences.all(|said| said.contains("The controller of U ")), "{story:?}");
+}
+
+#[test]
+fn a_close_that_may_have_landed_in_the_dark_is_not_refused_because_supply_has_come_since() {
+    let story = run(
+        &line(3),
+        r#"0 hand_open A3; 500 open A2; 3000 close A3; 3200 pause A3 {"for_ms":3500}; 4600 hand_open A3; 5300 close A2"#,
+    );
+    assert!(story.answers.contains(&"A3 close: unreachable".into()), "{story:?}");
+    assert!(story.has_said("Outcome unknown: the switch was open again"), "{story:?}");
 }

@@ -2,7 +2,7 @@
 
 use super::rdf::Object;
 use super::{Reader, ohms, phases_named};
-use crate::network::{Load, Shunt, Supply};
+use crate::network::{Capacitor, Load, Shunt, Supply};
 use crate::{Error, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
@@ -66,23 +66,34 @@ impl<'a> Reader<'a> {
     }
 
     /// Returns whether the shunt draws power. If not, it is a capacitor.
-    pub(super) fn read_reactor(&mut self, object: &Object, report: &mut Report) -> Result<bool, Error> {
+    pub(super) fn read_shunt(&mut self, object: &Object, report: &mut Report) -> Result<bool, Error> {
         let admittance = |holder: &Object, [g, b]: [&str; 2]| -> Result<Complex64, Error> {
             Ok(Complex64::new(holder.number(g)?.unwrap_or(0.0), holder.number(b)?.unwrap_or(0.0)))
         };
         let stated = [object.number("sections")?, object.number("normalSections")?];
         let sections = stated.into_iter().flatten().reduce(f64::max).or(object.number("maximumSections")?);
-        let mut siemens = admittance(object, ["gPerSection", "bPerSection"])? * sections.unwrap_or(1.0);
+        let each = admittance(object, ["gPerSection", "bPerSection"])?;
+        let mut siemens = each * sections.unwrap_or(1.0);
+        let mut leading =
+            each.im * object.number("maximumSections")?.unwrap_or(1.0).max(sections.unwrap_or(0.0));
         for point in self.graph.parts(object, "NonlinearShuntCompensatorPoint") {
+            let step = admittance(point, ["g", "b"])?;
+            leading += step.im.max(0.0);
             if point.number("sectionNumber")? <= sections.or(Some(f64::INFINITY)) {
-                siemens += admittance(point, ["g", "b"])?;
+                siemens += step;
             }
         }
+        leading += object.number("capacitiveRating")?.filter(|&ohms| ohms > 0.0).map_or(0.0, f64::recip);
         let siemens = Complex64::new(siemens.re.max(0.0), siemens.im.min(0.0));
-        if siemens == Complex64::ZERO || !(self.is_available(object, report)? & self.is_connected(object)?) {
+        if (siemens == Complex64::ZERO && leading <= 0.0) || !self.is_available(object, report)? {
             return Ok(false);
         }
         let [bus] = self.ends(object)?;
+        // A control may connect it.
+        self.network.capacitors.push(Capacitor { bus, siemens: leading });
+        if siemens == Complex64::ZERO || !self.is_connected(object)? {
+            return Ok(false);
+        }
         self.network.shunts.push(Shunt {
             id: object.name().into(),
             place: object.place.clone(),

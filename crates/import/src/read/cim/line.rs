@@ -37,8 +37,22 @@ impl Reader<'_> {
             Some(impedance) => line.impedance = impedance,
             None => report.no_impedance(&line.place, &line.id),
         }
+        line.charging_siemens = self.charging_siemens(object, code)?;
         self.network.branches.push(line);
         Ok(())
+    }
+
+    /// The greater of a line's own and its code's.
+    fn charging_siemens(&self, line: &Object, code: Option<&Object>) -> Result<f64, Error> {
+        let mut per_length = 0.0;
+        if let Some(code) = code {
+            per_length = code.number("bch")?.unwrap_or(0.0);
+            for entry in self.graph.parts(code, "PhaseImpedanceData") {
+                // Those between phases are negative, and add to what a balanced voltage draws.
+                per_length += entry.number("b")?.unwrap_or(0.0).abs() / 3.0;
+            }
+        }
+        Ok(line.number("bch")?.unwrap_or(0.0).max(per_length * line.number("length")?.unwrap_or(0.0)))
     }
 
     fn by_matrix(&self, code: &Object, phases: usize, length: f64) -> Result<Option<Impedance>, Error> {

@@ -63,7 +63,7 @@ pub fn read(paths: &[PathBuf], allowance: &mut Allowance, report: &mut Report) -
             | "SynchronousMachine"
             | "PowerElectronicsConnection" => injections.push(object),
             "LinearShuntCompensator" | "NonlinearShuntCompensator" | "StaticVarCompensator" => {
-                capacitors += usize::from(!reader.read_reactor(object, report)?)
+                capacitors += usize::from(!reader.read_shunt(object, report)?)
             }
             "Ground" | "GroundDisconnector" => reader.read_earth(object)?,
             "ConnectivityNode" | "TopologicalNode" | "BusbarSection" | "Junction" => {}

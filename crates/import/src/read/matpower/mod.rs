@@ -6,7 +6,9 @@ mod table;
 mod tokens;
 
 use super::files::Allowance;
-use crate::network::{Branch, Bus, Impedance, Load, Network, Rating, SQRT_3, Supply, Switch, Transformer};
+use crate::network::{
+    Branch, Bus, Capacitor, Impedance, Load, Network, Rating, SQRT_3, Supply, Switch, Transformer,
+};
 use crate::{Error, Place, Report};
 use num_complex::Complex64;
 use std::collections::HashMap;
@@ -53,6 +55,7 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
             report.taken_as_load(&place, &id);
             network.loads.push(Load::new(id, place.clone(), bus, shunt));
         }
+        network.capacitors.push(Capacitor { bus, siemens: shunt_mvar * mw_scale / (kv * kv_scale).powi(2) });
         if kind == ISOLATED {
             report.out_of_service(&place, &format!("bus {number}"), power.re);
         } else {
@@ -103,13 +106,14 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     }
     report.generation(&generated_kw);
 
-    for (place, [from, to, r, x, _, mva, _, _, ratio, _, status]) in rows::<11>(&variables, "branch", &file)?
+    for (place, [from, to, r, x, b, mva, _, _, ratio, _, status]) in rows::<11>(&variables, "branch", &file)?
     {
         let ends = [bus_numbered(from, &place)?, bus_numbered(to, &place)?];
         let rated_kv = ends.map(|bus| buses[bus].1[9] * kv_scale);
         let tap = if ratio == 0.0 { 1.0 } else { 1.0 / ratio };
         network.branches.push(Branch {
             impedance: Impedance::PerUnit(Complex64::new(r, x) / (base_mva * mw_scale)),
+            charging_siemens: b * base_mva * mw_scale / (rated_kv[0] * rated_kv[1]),
             ratings: Vec::from_iter(
                 (mva > 0.0 && mva.is_finite()).then_some(Rating::Kva(mva * 1e3 * mw_scale)),
             ),

@@ -1,11 +1,12 @@
 //! The impedances of sources and reactors, each of which can be given in several ways. The last way counts.
 
-use super::script::Script;
+use super::script::{Script, key};
+use crate::Error;
 use crate::network::{Impedance, SQRT_3};
 use num_complex::Complex64;
 use powerio_dist::dss::{RawObject, Value};
 
-fn last_of<'a>(object: &'a RawObject, names: &[&str]) -> Option<&'a str> {
+pub fn last_of<'a>(object: &'a RawObject, names: &[&str]) -> Option<&'a str> {
     object.props.iter().filter_map(|it| it.name.as_deref()).rfind(|name| names.contains(name))
 }
 
@@ -89,4 +90,22 @@ pub fn of_reactor(script: &Script, reactor: &RawObject, phases: usize) -> Option
         None => script.number(reactor, "r")?.into(),
     };
     Some(Impedance::uncoupled(phases, own))
+}
+
+/// OpenDSS raises a reactance that is given at a lower frequency than the circuit's.
+pub fn check_frequencies(script: &Script) -> Result<(), Error> {
+    let hertz = script.history.options.hertz;
+    let branches = ["line", "transformer", "autotrans", "reactor"].map(|class| script.raw.of_class(class));
+    for object in branches.into_iter().flatten() {
+        let code = object.get("linecode").and_then(|name| script.raw.find("linecode", &name.text));
+        for holder in code.into_iter().chain([object]) {
+            if let Some(own) = script.number(holder, "basefreq").filter(|&own| own < hertz) {
+                return Err(script.place(holder).error(format!(
+                    "`basefreq` of {} is {own} Hz, and the circuit runs at {hertz} Hz. Set DefaultBaseFrequency, or give its reactance at {hertz} Hz",
+                    key(holder)
+                )));
+            }
+        }
+    }
+    Ok(())
 }

@@ -56,8 +56,8 @@ fn properties(class: &str) -> Option<[&'static str; 2]> {
             ["phases kvar kv r x z z1 lmh rmatrix xmatrix normamps", "bus1 bus2 conn z0 z2 rcurve lcurve"]
         }
         "regcontrol" => [
-            "winding vreg band ptratio ctprim r x maxtapchange revvreg revthreshold",
-            "transformer delay tapdelay debugtrace inversetime eventlog ptphase reversible revband revr revx \
+            "winding vreg band ptratio ctprim r x maxtapchange revvreg revband revthreshold",
+            "transformer delay tapdelay debugtrace inversetime eventlog ptphase reversible revr revx \
             revdelay revneutral rev_z cogen",
         ],
         "swtcontrol" => ["switchedterm", "switchedobj action lock delay normal state"],

@@ -43,6 +43,7 @@ struct Reader<'a> {
 pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Result<Network, Error> {
     let script = Script::run(path, allowance, report)?;
     script.raw.objects.iter().try_for_each(|object| known::audit(&script, object, report))?;
+    impedance::check_frequencies(&script)?;
     let file = Place::file(path);
     let name = script.raw.circuit_name.as_deref();
     let name = name.ok_or_else(|| file.error("there is no `New Circuit` here: name the master file"))?;
@@ -171,6 +172,12 @@ impl Reader<'_> {
         };
         let mut branch = self.branch(object, [&line.bus_from, &line.bus_to], &nodes);
         branch.impedance = Impedance::of_line(live.len(), entry);
+        let susceptance = |i: usize, j: usize| {
+            let half = |matrix: &[Vec<f64>]| matrix.get(i).and_then(|row| row.get(j)).map_or(0.0, |&it| it);
+            (half(&code.b_from) + half(&code.b_to)) * line.length * if i == j { 1.0 } else { -0.5 }
+        };
+        let pairs = live.iter().flat_map(|&i| live.iter().map(move |&j| (i, j)));
+        branch.charging_siemens = pairs.map(|(i, j)| susceptance(i, j)).sum::<f64>() / 3.0;
         let amps = line.extras.get("normamps").and_then(|amps| amps.as_f64());
         let is_real = |&amps: &f64| amps > 0.0 && (amps != OPENDSS_AMPS || self.states_amps(object));
         branch.ratings.extend(amps.filter(is_real).map(Rating::Amps));
@@ -224,26 +231,30 @@ impl Reader<'_> {
         let network = &self.network;
         let mut in_use: HashSet<usize> = network.branches.iter().flat_map(|branch| branch.ends).collect();
         in_use.extend(network.loads.iter().map(|it| it.bus).chain(network.supplies.iter().map(|it| it.bus)));
-        let (mut capacitors, mut series_reactors) = (0, vec![]);
+        let (mut capacitors, mut series_reactors) = (vec![], vec![]);
         for object in self.script.raw.of_class("reactor").chain(self.script.raw.of_class("capacitor")) {
             let is_series = !self.ends_on_earth(object, "bus2");
             match is_series.then(|| self.bare(object, report)).flatten() {
                 Some(branch) => {
-                    series_reactors.extend((object.class == "reactor").then_some(branch.ends));
+                    match object.class.as_str() {
+                        "reactor" => series_reactors.push(branch.ends),
+                        _ => capacitors.push((object, Some(branch.ends))),
+                    }
                     self.add_conductor(branch, report);
                 }
                 None if object.class == "reactor" => self.read_shunt_reactor(object),
-                None => capacitors += 1,
+                None => capacitors.push((object, None)),
             }
         }
-        // A reactor that is reached only through a capacitor tunes or earths that bank, and is off with it.
+        // A reactor that is reached only through a capacitor tunes or earths that bank, and is no load.
         while let Some(at) =
             series_reactors.iter().position(|ends| ends.iter().any(|bus| in_use.contains(bus)))
         {
             in_use.extend(series_reactors.swap_remove(at));
         }
-        let shunts = self.network.shunts.len();
         self.network.shunts.retain(|shunt| in_use.contains(&shunt.bus));
-        report.capacitors(capacitors + shunts - self.network.shunts.len());
+        capacitors.retain(|(_, ends)| ends.is_none_or(|ends| !ends.iter().all(|bus| in_use.contains(bus))));
+        report.capacitors(capacitors.len());
+        capacitors.into_iter().for_each(|(object, _)| self.read_capacitor(object));
     }
 }

@@ -128,13 +128,15 @@ fn regulation(
     let ratio = number("ptratio", 60.0);
     let pu_per_volt = ratio / if is_wye { to.v_ref / SQRT_3 } else { to.v_ref };
     let limits = tap_limits(script, object, number("winding", 1.0) as usize, unit.windings.len());
+    // One band stands for both directions.
+    let wider_volts = (number("revband", 3.0) - number("band", 3.0)).max(0.0);
     Ok(Regulation {
         target_pu: number("vreg", 120.0) * pu_per_volt,
         band_pu: number("band", 3.0) * pu_per_volt,
         compensation_ohms: Complex64::new(number("r", 0.0), number("x", 0.0)) * ratio
             / number("ctprim", 300.0),
         taps: limits.map(|tap| tap / from.tap),
-        reverse_pu: turns.then(|| number("revvreg", 120.0) * pu_per_volt),
+        reverse_pu: turns.then(|| (number("revvreg", 120.0) - wider_volts / 2.0) * pu_per_volt),
         turning_kw: if turns { number("revthreshold", OPENDSS_TURNING_KW) } else { f64::INFINITY },
         may_reverse: false,
         side_is_known: true,

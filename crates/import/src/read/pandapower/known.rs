@@ -17,9 +17,9 @@ pub const NUMBERS: &str = "vn_kv bus element from_bus to_bus hv_bus mv_bus lv_bu
 pub const FLAGS: &str = "in_service closed slack oltc tap_phase_shifter tap2_phase_shifter";
 pub const TEXTS: &str = "name type et geo tap_side tap2_side tap_changer_type tap2_changer_type";
 
-/// Labels, shunt branches, angles, and settings for fault studies, optimal flows and loads that vary with voltage.
+/// Labels, leakage, angles, and settings for fault studies, optimal flows and loads that vary with voltage.
 pub const HARMLESS: &str = "std_type zone subnet voltLvl substation profile phys_type description uuid origin_id \
-    origin_class equipment c_nf_per_km g_us_per_km shift_degree shift_mv_degree shift_lv_degree \
+    origin_class equipment g_us_per_km shift_degree shift_mv_degree shift_lv_degree \
     va_degree vector_group vk_mv_percent vkr_mv_percent tap_min tap_max tap2_min tap2_max autoTap autoTapSide \
     id_characteristic_table min_vm_pu max_vm_pu controllable slack_weight min_p_mw min_q_mvar max_q_mvar \
     const_z_percent const_i_percent const_z_p_percent const_i_p_percent const_z_q_percent const_i_q_percent \

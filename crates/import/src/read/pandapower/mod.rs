@@ -5,7 +5,7 @@ mod tables;
 
 use super::files::Allowance;
 use crate::network::{
-    Branch, Bus, Duty, Impedance, Load, Network, Rating, Regulation, Supply, Switch, Transformer,
+    Branch, Bus, Capacitor, Duty, Impedance, Load, Network, Rating, Regulation, Supply, Switch, Transformer,
 };
 use crate::{Error, Place, Report};
 use num_complex::Complex64;
@@ -87,7 +87,9 @@ impl<'a> Reader<'a> {
     fn read_lines(&mut self) -> Result<(), Error> {
         for row in self.tables.rows("line") {
             let per_km = Complex64::new(row.number("r_ohm_per_km")?, row.number("x_ohm_per_km")?);
+            let farads = row.optional("c_nf_per_km").unwrap_or(0.0) * row.number("length_km")? / 1e9;
             let line = Branch {
+                charging_siemens: std::f64::consts::TAU * self.tables.hertz * farads * row.factor("parallel"),
                 impedance: Impedance::Ohms(per_km * row.number("length_km")? / row.factor("parallel")),
                 ratings: Vec::from_iter(
                     row.optional("max_i_ka")
@@ -262,7 +264,12 @@ impl<'a> Reader<'a> {
                 row.optional("vn_kv").zip(self.network.buses[bus].kv).map_or(1.0, |(own, kv)| own / kv);
             let power =
                 Complex64::new(mw.max(0.0), mvar.max(0.0)) * 1e3 * row.factor("step") / rated_pu.powi(2);
-            capacitors += usize::from(mvar < 0.0);
+            if mvar < 0.0 {
+                capacitors += 1;
+                let kv = self.network.buses[bus].kv.unwrap_or(1.0) * rated_pu;
+                let steps = row.factor("step").max(row.factor("max_step"));
+                self.network.capacitors.push(Capacitor { bus, siemens: -mvar * steps / kv.powi(2) });
+            }
             if is_live && power != Complex64::ZERO {
                 report.taken_as_load(&row.place, &row.id());
                 self.add_load(row, bus, power);

@@ -49,6 +49,7 @@ pub struct Tables {
     by_name: BTreeMap<String, Vec<Row>>,
     /// Of a switch's `z_ohm`, r over x.
     pub switch_rx_ratio: f64,
+    pub hertz: f64,
 }
 
 impl Tables {
@@ -72,6 +73,7 @@ impl Tables {
         let mut tables = Tables {
             by_name: BTreeMap::new(),
             switch_rx_ratio: options.map_or(2.0, |it| it.switch_rx_ratio),
+            hertz: entries.get("f_hz").and_then(|it| it.get().parse().ok()).unwrap_or(60.0),
         };
         let mut cells = 0;
         for (name, entry) in entries

@@ -56,7 +56,10 @@ pub fn read(paths: &[PathBuf], allowance: &mut Allowance, report: &mut Report) -
     let sources_are_listed = !reader.network.supplies.is_empty();
     for sheet in switches {
         sheet.require(&["id", "from", "to", "normal"])?;
-        sheet.pass_over("load_kw load_kvar customers priority capacity_kw kv voltage_pu", report);
+        if sheet.has("x") && !sheet.has("y") && !sheet.has("x_ohm") {
+            return Err(sheet.header.error("a switch has no `x`. If that is its reactance, name it `x_ohm`"));
+        }
+        sheet.pass_over("load_kw load_kvar customers priority capacity_kw kv voltage_pu x y", report);
         sheet.rows().try_for_each(|row| reader.read_switch(&row, sources_are_listed, report))?;
     }
     Ok(reader.network)

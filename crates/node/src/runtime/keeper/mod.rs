@@ -4,8 +4,8 @@
 //! depositor's watermark, which only rises. A later life that has found a lower one has latches from before the deposit,
 //! so it can't have lifted anything in it. Nothing that it says is heard until it has latched the deposit again.
 //!
-//! An old image raises its watermark too. So what it claims to a neighbour stays where it was, through restarts, until that
-//! neighbour keeps nothing from an earlier life.
+//! An old image raises its watermark too. So a watermark is provisional until no neighbour keeps anything from an earlier
+//! life. A life that finds a provisional one claims only what its note shows, and with no note claims nothing.
 
 mod restorer;
 
@@ -23,6 +23,13 @@ use std::time::Duration;
 /// How many of a controller's unlogged orders each neighbour keeps. They share a datagram with the protocol's signal.
 const KEPT_ORDERS: usize = 8;
 
+/// The watermark's bit that marks it as provisional. It is saved with the latches, so it outlasts the disk.
+pub const PROVISIONAL: u64 = 2;
+
+fn is_provisional(watermark: u64) -> bool {
+    watermark & PROVISIONAL != 0
+}
+
 /// What goes with each of the protocol's signals.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rider {
@@ -30,12 +37,26 @@ pub struct Rider {
     caught_up_to: u64,
     deposit: Option<Deposit>,
     /// What the receiver deposited in an earlier life, and has yet to catch up with.
-    owed: Option<Deposit>,
+    owed: Option<Owed>,
     /// The receiver's life whose deposit the sender keeps.
     keeps_for: Option<Incarnation>,
     unlogged: Vec<(OrderId, Order)>,
     /// What the receiver could not log in its earlier lives.
     forgotten: Vec<(OrderId, Order)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Owed {
+    life: Incarnation,
+    deposit: Deposit,
+}
+
+impl Owed {
+    /// A provisional deposit may be an old image's, which never knew of the other.
+    fn replaces(self, other: Owed) -> bool {
+        self.deposit.watermark >= other.deposit.watermark
+            && (self.life == other.life || !is_provisional(self.deposit.watermark))
+    }
 }
 
 #[derive(Clone, Default)]
@@ -44,8 +65,10 @@ struct Neighbour {
     life: Option<Incarnation>,
     kept: Option<Kept>,
     is_behind: bool,
-    /// This switch's watermark at the first start since the two were last settled.
-    found: u64,
+    /// This switch lacks nothing that it had deposited there by this watermark.
+    claim: u64,
+    /// The deposit that it last handed back.
+    owed: Option<Owed>,
     /// It keeps no deposit of this switch's earlier lives.
     is_settled: bool,
     /// Oldest first.
@@ -63,6 +86,8 @@ pub struct Keeper<P> {
     pub unlogged: Vec<(OrderId, Order)>,
     /// Such orders of earlier lives, for the driver to take.
     pub recalled: Vec<(OrderId, Order)>,
+    /// A neighbour has shown these latches to be old. The driver clears it.
+    pub has_been_behind: bool,
     life: Incarnation,
     slice: Arc<Slice>,
     neighbours: Vec<Neighbour>,
@@ -72,12 +97,10 @@ impl<P: Protocol> Keeper<P> {
     /// Takes up the watermark that this life has found, and what an earlier one noted of its neighbours.
     pub fn resume(&mut self, found: u64, noted: Option<Guards>) {
         for (neighbour, known) in self.neighbours.iter_mut().zip(self.slice.neighbours.iter()) {
-            neighbour.found = found;
+            let mut claims = noted.iter().flat_map(|noted| noted.claims).flatten();
+            let noted_claim = claims.find(|&(key, _)| key == known.key).map_or(0, |(_, claim)| claim);
+            neighbour.claim = if is_provisional(found) { found.min(noted_claim) } else { found };
             let Some(noted) = &noted else { continue };
-            if let Some((_, claim)) = noted.unsettled.into_iter().flatten().find(|&(key, _)| key == known.key)
-            {
-                neighbour.found = found.min(claim);
-            }
             neighbour.kept = noted.kept.into_iter().flatten().find(|kept| kept.owner == known.key);
             neighbour.orders =
                 noted.kept_orders.into_iter().flatten().filter(|kept| kept.owner == known.key).collect();
@@ -94,16 +117,40 @@ impl<P: Protocol> Keeper<P> {
         std::array::from_fn(|place| all.get(place).copied())
     }
 
-    pub fn unsettled<const N: usize>(&self) -> [Option<(Key, u64)>; N] {
-        let all = self.neighbours.iter().zip(self.slice.neighbours.iter());
-        let mut unsettled = all
-            .filter(|(neighbour, _)| !neighbour.is_settled)
-            .map(|(neighbour, known)| (known.key, self.claim_to(neighbour)));
-        std::array::from_fn(|_| unsettled.next())
+    /// What a later life may claim to each neighbour.
+    pub fn claims<const N: usize>(&self) -> [Option<(Key, u64)>; N] {
+        let deposited = self.deposit.map_or(0, |deposit| deposit.watermark);
+        let mut all = self.neighbours.iter().zip(self.slice.neighbours.iter()).map(|(neighbour, known)| {
+            (known.key, if neighbour.is_settled { neighbour.claim.max(deposited) } else { neighbour.claim })
+        });
+        std::array::from_fn(|_| all.next())
     }
 
-    fn claim_to(&self, neighbour: &Neighbour) -> u64 {
-        neighbour.found.max(self.restorer.caught_up_to)
+    pub fn highest_claim(&self) -> u64 {
+        self.neighbours.iter().map(|neighbour| neighbour.claim).max().unwrap_or(0)
+    }
+
+    /// What the watermark's [`PROVISIONAL`] bit is to be.
+    pub fn mark(&self) -> u64 {
+        if self.neighbours.iter().all(|neighbour| neighbour.is_settled) { 0 } else { PROVISIONAL }
+    }
+
+    fn take_back(&mut self, from: NeighbourIx, owed: Owed) {
+        let mut taken_back = self.neighbours.iter().filter_map(|neighbour| neighbour.owed);
+        if !taken_back.any(|other| other.replaces(owed)) {
+            self.restorer.catch_up_with(owed.deposit.latched);
+            self.has_been_behind = true;
+        }
+        self.neighbours[from].owed = Some(owed);
+    }
+
+    /// Call it once all that was handed back is latched.
+    fn raise_claims(&mut self) {
+        let owed = |neighbour: &Neighbour| neighbour.owed.map_or(0, |owed| owed.deposit.watermark);
+        let to_all = self.neighbours.iter().map(owed).filter(|&it| !is_provisional(it)).max().unwrap_or(0);
+        for neighbour in &mut self.neighbours {
+            neighbour.claim = neighbour.claim.max(owed(neighbour)).max(to_all);
+        }
     }
 
     pub fn kept_orders<const N: usize>(&self) -> [Option<KeptOrder>; N] {
@@ -154,9 +201,12 @@ impl<P: Protocol> Keeper<P> {
         let neighbour = &self.neighbours[to];
         let of_earlier_lives = neighbour.orders.iter().filter(|kept| Some(kept.life) != neighbour.life);
         Rider {
-            caught_up_to: self.claim_to(neighbour),
+            caught_up_to: neighbour.claim,
             deposit: self.deposit,
-            owed: neighbour.kept.filter(|_| neighbour.is_behind).map(|kept| kept.deposit),
+            owed: neighbour
+                .kept
+                .filter(|_| neighbour.is_behind)
+                .map(|Kept { life, deposit, .. }| Owed { life, deposit }),
             keeps_for: neighbour.kept.map(|kept| kept.life),
             unlogged: self.unlogged[self.unlogged.len().saturating_sub(KEPT_ORDERS)..].to_vec(),
             forgotten: of_earlier_lives.map(|kept| (kept.id, kept.order)).collect(),
@@ -175,6 +225,7 @@ impl<P: Protocol> Protocol for Keeper<P> {
             deposit: None,
             unlogged: Vec::new(),
             recalled: Vec::new(),
+            has_been_behind: false,
             life: incarnation,
             neighbours: vec![Neighbour::default(); slice.neighbours.len()],
             slice,
@@ -184,8 +235,8 @@ impl<P: Protocol> Protocol for Keeper<P> {
     fn hear(&mut self, from: NeighbourIx, life: Incarnation, (rider, signal): Self::Signal) {
         self.neighbours[from].life = Some(life);
         self.neighbours[from].is_settled = rider.keeps_for.is_none_or(|life| life == self.life);
-        if let Some(owed) = rider.owed.filter(|owed| owed.watermark > self.neighbours[from].found) {
-            self.restorer.catch_up_with(owed);
+        if let Some(owed) = rider.owed.filter(|owed| owed.deposit.watermark > self.neighbours[from].claim) {
+            self.take_back(from, owed);
         }
         self.keep_orders(from, life, &rider);
         self.keep_deposit(from, life, &rider);
@@ -197,6 +248,9 @@ impl<P: Protocol> Protocol for Keeper<P> {
     fn step(&mut self, inputs: &Inputs<'_, Self::Detail>, effects: &mut Vec<Effect>) -> Pace {
         for (id, order) in self.restorer.orders_due::<P>(&inputs.reading) {
             self.inner.order(inputs.now, id, order, Asked::at(inputs.now));
+        }
+        if self.restorer.has_caught_up() {
+            self.raise_claims();
         }
         let pace = self.inner.step(inputs, effects);
         effects.retain(|effect| !matches!(effect, Effect::Served(id, _) if self.restorer.end_order(*id)));

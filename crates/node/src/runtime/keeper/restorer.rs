@@ -1,14 +1,12 @@
 //! Sets the protections that the neighbours show this switch to lack. It gives them as orders, so each is dated now, and no
 //! older order lifts it.
 
-use crate::log::{Deposit, Latched, TagOn};
+use crate::log::{Latched, TagOn};
 use crate::runtime::relatch::{Loss, is_restrictive};
 use larkspur_grid::{CellKind, Key, Position, Side, Slice};
 use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading};
 
 pub struct Restorer {
-    /// The watermark of the newest deposit that this life has latched again.
-    pub caught_up_to: u64,
     /// For each side: the tag there was hung because a section's boundary changed.
     pub is_inherited: [bool; 2],
     /// For each side: the section there may be part of the same old line as the other.
@@ -18,7 +16,6 @@ pub struct Restorer {
     /// None for a source.
     sections: [Option<Key>; 2],
     heads_feeder: bool,
-    catching_up_to: u64,
     /// What the latches are to have, and were last seen to lack.
     wanted: Vec<Loss>,
     given: Vec<(OrderId, Loss)>,
@@ -30,13 +27,11 @@ impl Restorer {
         let cells = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)]);
         let sections = cells.map(|cell| (!matches!(cell.kind, CellKind::Source { .. })).then_some(cell.key));
         Self {
-            caught_up_to: 0,
             is_inherited: [false; 2],
             is_new_part: [false; 2],
             found_lacking: Vec::new(),
             sections,
             heads_feeder: sections.contains(&None) && slice.edge().normal == Position::Closed,
-            catching_up_to: 0,
             wanted: Vec::new(),
             given: Vec::new(),
             last_id: OrderId(random),
@@ -60,11 +55,7 @@ impl Restorer {
         self.wanted.is_empty()
     }
 
-    pub(super) fn catch_up_with(&mut self, Deposit { watermark, latched }: Deposit) {
-        if watermark <= self.catching_up_to {
-            return;
-        }
-        self.catching_up_to = watermark;
+    pub(super) fn catch_up_with(&mut self, latched: Latched) {
         for (side_then, tag) in Side::BOTH.into_iter().zip(latched.tags) {
             let Some(tag) = tag else { continue };
             // The ends may have been swapped since, or the section renamed.
@@ -75,8 +66,10 @@ impl Restorer {
             }
         }
         self.wanted.extend(latched.is_held.then_some(Loss::Hold));
-        self.wanted.retain(|loss| !matches!(loss, Loss::Mode(_)));
-        self.wanted.extend(latched.mode.filter(|_| self.heads_feeder).map(Loss::Mode));
+        if let Some(mode) = latched.mode.filter(|_| self.heads_feeder) {
+            self.wanted.retain(|loss| !matches!(loss, Loss::Mode(_)));
+            self.wanted.push(Loss::Mode(mode));
+        }
     }
 
     /// A neighbour has inherited a tag on this section. A new part beyond it may have been cut from the same line.
@@ -95,12 +88,11 @@ impl Restorer {
     /// It must see every reading.
     pub(super) fn orders_due<P: Protocol>(&mut self, reading: &Reading) -> Vec<(OrderId, Order)> {
         self.wanted.retain(|&loss| match loss {
-            Loss::Boundary(side) | Loss::Tag(side) => !P::has_tag(reading.sides[side]),
+            Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => !P::has_tag(reading.sides[side]),
             Loss::Hold => reading.hold.is_none() && reading.contacts != Contacts::At(Position::Closed),
             Loss::Mode(mode) => reading.automation != mode,
         });
         if self.has_caught_up() {
-            self.caught_up_to = self.caught_up_to.max(self.catching_up_to);
             for side in Side::BOTH {
                 self.is_inherited[side] &= P::has_tag(reading.sides[side]);
             }
@@ -127,7 +119,7 @@ impl Restorer {
 
 fn order_for(loss: Loss) -> Order {
     match loss {
-        Loss::Boundary(side) | Loss::Tag(side) => Order::HotLine(side, true),
+        Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => Order::HotLine(side, true),
         Loss::Hold => Order::Open,
         Loss::Mode(Automation::AdviseOnly) => Order::AdviseOnly,
         Loss::Mode(_) => Order::Automation(false),

@@ -1,0 +1,93 @@
+//! A transfer lowers its busbar, and so every feeder on it. A close is judged only on its own feeder, so the source's
+//! capacity has to stand for the others.
+
+use super::Model;
+use super::feed::Shared;
+use super::heating::Heating;
+use num_complex::Complex64;
+use std::collections::BTreeMap;
+
+const HALVINGS: usize = 24;
+
+/// `most` itself, if that fits.
+pub fn most_that_fits(most: f64, fits: impl Fn(f64) -> bool) -> f64 {
+    if fits(most) {
+        return most;
+    }
+    let (mut low, mut high) = (0.0, most);
+    for _ in 0..HALVINGS {
+        let middle = (low + high) / 2.0;
+        *if fits(middle) { &mut low } else { &mut high } = middle;
+    }
+    low
+}
+
+/// What a station and the parts above it can take before a load on it reaches its floor, or a line its rating.
+pub struct Room {
+    /// These two are None if all would fit.
+    pub own_kw: Option<f64>,
+    /// Of each part that it shares with another station.
+    pub shared_kw: Option<f64>,
+    /// How far other stations can lower its busbar within that.
+    pub shared_pu: f64,
+}
+
+/// For each station.
+pub fn rooms(model: &Model, heating: &Heating, floor_pu: f64) -> Vec<Room> {
+    let (stations, shared) = (&model.stations.sources, model.shared_loads());
+    let mut loads_kw = vec![0.0; stations.len()];
+    model.tree.parts.iter().for_each(|part| loads_kw[part.source] += part.load.re);
+    let total_kw: f64 = loads_kw.iter().sum();
+    let mut below: BTreeMap<&Shared, Vec<f64>> = BTreeMap::new();
+    for (station, &kw) in stations.iter().zip(&loads_kw) {
+        station.feed.upstream.iter().for_each(|it| below.entry(&it.part).or_default().push(kw));
+    }
+    let outside_kw =
+        |loads_kw: &[f64]| if loads_kw.len() > 1 { total_kw - loads_kw.iter().sum::<f64>() } else { 0.0 };
+    let outside_kw: BTreeMap<&Shared, f64> =
+        below.iter().map(|(&part, it)| (part, outside_kw(it).max(0.0))).collect();
+    let room = |number: usize| {
+        let (feed, load) = (&stations[number].feed, model.station_load(number));
+        let allowed_pu = allowed_sag_pu(model, number, floor_pu);
+        let voltage_pu =
+            |more: &dyn Fn(&Shared) -> Complex64| feed.voltage_pu(load, |part| shared[part] + more(part));
+        let by_others_pu = |kw: f64| {
+            let more = |part: &Shared| {
+                let kw = kw.min(outside_kw[part]);
+                heating.worst_with_losses(kw, kw)
+            };
+            voltage_pu(&|_| Complex64::ZERO) - voltage_pu(&more)
+        };
+        let shared_kw = most_that_fits(total_kw, |kw| by_others_pu(kw) <= allowed_pu / 2.0);
+        let shared_pu = by_others_pu(shared_kw).max(0.0);
+        // Load that moves among its own feeders adds only losses.
+        let most_kw = total_kw - loads_kw[number] + heating.most_lost_kw(total_kw);
+        let own_kw = most_that_fits(most_kw, |kw| {
+            feed.sag_pu(load, heating.worst_with_losses(kw, load.re + kw)) <= allowed_pu - shared_pu
+        });
+        Room {
+            own_kw: (own_kw < most_kw).then_some(own_kw),
+            shared_kw: (shared_kw < total_kw).then_some(shared_kw),
+            shared_pu,
+        }
+    };
+    (0..stations.len()).map(room).collect()
+}
+
+fn allowed_sag_pu(model: &Model, station: usize, floor_pu: f64) -> f64 {
+    let Model { circuit, stations, tree, voltages, .. } = model;
+    let busbar_pu = voltages[stations.sources[station].buses[0]];
+    let mut allowed_pu = f64::INFINITY;
+    for part in tree.parts.iter().filter(|part| part.source == station) {
+        for &(bus, by) in part.buses.iter().filter(|&&(bus, _)| !stations.is_secondary(circuit, bus)) {
+            let full_at_pu =
+                model.flows_with_losses[bus].norm() / circuit.links[by.unwrap_or(part.entry)].kva_at(bus);
+            let can_fill = !circuit.rates_power && full_at_pu <= voltages[bus];
+            let least_pu = if can_fill { floor_pu.max(full_at_pu) } else { floor_pu };
+            // Loads draw more as they fall, so the far end falls further than the busbar.
+            let share = (least_pu / busbar_pu).min(1.0).powi(3);
+            allowed_pu = allowed_pu.min((voltages[bus] - least_pu) * share);
+        }
+    }
+    allowed_pu.max(super::impedances::LEAST_SAG_PU)
+}

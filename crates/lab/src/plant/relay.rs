@@ -1,0 +1,107 @@
+//! A relay as Modbus shows it: each point is late by a time of its own.
+
+use larkspur_grid::{Position, Side};
+use larkspur_mesh::{Contacts, Reading, Time};
+use larkspur_modbus::logic::{Counters, Polled, Sample};
+use larkspur_switchgear::Poll;
+use rand::Rng;
+use rand_pcg::Pcg64Mcg;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Copies one point.
+type Point = fn(&mut Polled, &Polled);
+
+const POINTS: [Point; 15] = [
+    |to, from| to.sample.position = from.sample.position,
+    |to, from| to.sample.live[0] = from.sample.live[0],
+    |to, from| to.sample.live[1] = from.sample.live[1],
+    |to, from| to.sample.counters.changes[0] = from.sample.counters.changes[0],
+    |to, from| to.sample.counters.changes[1] = from.sample.counters.changes[1],
+    |to, from| to.sample.counters.openings = from.sample.counters.openings,
+    |to, from| to.sample.counters.trips = from.sample.counters.trips,
+    |to, from| to.sample.fault_current = from.sample.fault_current,
+    |to, from| to.sample.fault_towards = from.sample.fault_towards,
+    |to, from| to.sample.voltage_failed = from.sample.voltage_failed,
+    |to, from| to.sample.flags_failed = from.sample.flags_failed,
+    |to, from| to.sample.reclosing = from.sample.reclosing,
+    |to, from| to.sample.handle_down = from.sample.handle_down,
+    |to, from| to.sample.local = from.sample.local,
+    |to, from| (to.amps, to.kw) = (from.amps, from.kw),
+];
+
+#[derive(Clone)]
+pub struct Relay {
+    lags: [Duration; POINTS.len()],
+    heartbeat_us: u64,
+    /// Neither auxiliary contact is made while it travels.
+    shows_travel: bool,
+    /// What was true from each time on, as far back as a point may lag.
+    history: VecDeque<(Time, Polled)>,
+    truth: Polled,
+    is_closed: bool,
+}
+
+impl Relay {
+    pub fn new(skew: Duration, rng: &mut Pcg64Mcg) -> Relay {
+        Relay {
+            // A third of the points are on time and a third take all of it, so that the worst cases come up.
+            lags: POINTS.map(|_| skew.mul_f64(rng.random_range(-1.0..2.0_f64).clamp(0.0, 1.0))),
+            heartbeat_us: if rng.random() { 100_000 } else { 1_000_000 },
+            shows_travel: rng.random(),
+            history: VecDeque::new(),
+            truth: Polled::default(),
+            is_closed: false,
+        }
+    }
+
+    /// From `now` on the switch is as its `reading` and `points` say, whose `towards` lights the indicator.
+    pub fn follow(&mut self, now: Time, reading: &Reading, points: Poll, is_in_cycle: bool) {
+        let before = self.truth.sample;
+        let has_opened = std::mem::replace(&mut self.is_closed, points.closed) && !points.closed;
+        let position = if points.closed { Position::Closed } else { Position::Open };
+        let sample = Sample {
+            position: (!self.shows_travel || reading.contacts != Contacts::Travelling).then_some(position),
+            live: points.live,
+            voltage_failed: reading.sides.map(|side| side.voltage_failed),
+            fault_current: points.pickup,
+            fault_towards: Side::BOTH.map(|side| before.fault_towards[side] || points.towards == Some(side)),
+            flags_failed: reading.flags_failed,
+            reclosing: is_in_cycle,
+            handle_down: reading.handle_down,
+            local: reading.local,
+            hot_line: false,
+            counters: Counters {
+                changes: reading.sides.map(|side| side.changes as u16),
+                openings: before.counters.openings.wrapping_add(has_opened.into()),
+                trips: before.counters.trips,
+            },
+        };
+        self.truth =
+            Polled { sample, amps: Some(reading.load_amps), kw: Some(reading.load_kw), ..self.truth };
+        self.history.push_back((now, self.truth));
+    }
+
+    /// It shows from the next [`Relay::follow`].
+    pub fn count_trip(&mut self) {
+        self.truth.sample.counters.trips = self.truth.sample.counters.trips.wrapping_add(1);
+    }
+
+    /// It shows from the next [`Relay::follow`].
+    pub fn reset_indicator(&mut self) {
+        self.truth.sample.fault_towards = [false; 2];
+    }
+
+    pub fn poll(&mut self, now: Time) -> Polled {
+        let longest = self.lags.into_iter().max().unwrap_or_default();
+        while self.history.get(1).is_some_and(|&(at, _)| at + longest <= now) {
+            self.history.pop_front();
+        }
+        let mut polled = self.history[0].1;
+        for (at, truth) in self.history.iter().skip(1) {
+            let shown = POINTS.iter().zip(self.lags).filter(|&(_, lag)| *at + lag <= now);
+            shown.for_each(|(copy, _)| copy(&mut polled, truth));
+        }
+        Polled { heartbeat: (now.0 / self.heartbeat_us) as u16, ..polled }
+    }
+}

@@ -1,0 +1,101 @@
+//! When the relay is told to move, and to put its indicator out. It does no I/O and reads no clock.
+
+use crate::block::RETRY_EVERY;
+use crate::latches::{Latches, Reply, Travel};
+use crate::sample::Sample;
+use crate::watch::Watch;
+use larkspur_grid::Position;
+use larkspur_mesh::{Command, Time};
+use std::time::Duration;
+
+/// How long a close may wait for the disk. A new hold binds closes from 2 s on, and word of it needs the rest.
+const CLOSE_WAITS_FOR: Duration = Duration::from_millis(1250);
+
+#[derive(Clone, Copy, Default)]
+pub struct Controls {
+    pub unsent: Option<Unsent>,
+    /// What the relay showed when its indicator was last reset, and when that was.
+    last_reset: Option<(Sample, Time)>,
+    lock_out_at: Time,
+}
+
+/// A move that waits for its travel to be saved, since the driver may die as soon as the relay has it.
+#[derive(Clone, Copy)]
+pub struct Unsent {
+    pub to: Position,
+    pub travel_before: Option<Travel>,
+    taken_at: Time,
+}
+
+impl Controls {
+    pub fn may_take_a_command(&self, watch: &Watch) -> bool {
+        watch.is_at_rest() && self.unsent.is_none()
+    }
+
+    pub fn obey(&mut self, watch: &mut Watch, latches: &mut Latches, command: Command) {
+        let Command::Move(to) = command else { return watch.obey(latches, command) };
+        let sample = latches.last;
+        latches.move_refused = sample.local || (sample.handle_down && to == Position::Closed);
+        let sets_off = match latches.travel {
+            None => !sample.has_reached(to),
+            Some(travel) => travel.overdue && travel.to == Position::Open && to == Position::Open,
+        };
+        if sets_off && !latches.move_refused {
+            self.set_off(watch, latches, to);
+        }
+    }
+
+    fn set_off(&mut self, watch: &mut Watch, latches: &mut Latches, to: Position) {
+        let travel_before = latches.travel.replace(Travel { to, reply: Reply::Taken, overdue: false });
+        watch.restart_travel_time();
+        self.unsent = Some(Unsent { to, travel_before, taken_at: watch.look.began });
+    }
+
+    /// What the close was decided on may no longer hold. It is refused, since another try would be as slow.
+    pub fn refuse_late_close(&mut self, now: Time, latches: &mut Latches) {
+        let is_late = |it: &mut Unsent| it.to == Position::Closed && now > it.taken_at + CLOSE_WAITS_FOR;
+        if let Some(late) = self.unsent.take_if(is_late) {
+            late.note_reply(latches, None);
+        }
+    }
+
+    /// The one move that the driver makes unasked. It repeats none: the relay may have had it, and tripped since.
+    pub fn consider_own_moves(&mut self, now: Time, watch: &mut Watch, latches: &mut Latches) {
+        let sample = latches.last;
+        if !self.may_take_a_command(watch) || sample.local {
+            return;
+        }
+        let is_dark = sample.live == [false; 2] && sample.voltage_failed == [false; 2];
+        let is_in_dead_time = sample.reclosing && sample.position == Some(Position::Open);
+        // A reclose with no supply would try nothing, and leave the fault joined to whatever feeds the line next.
+        if is_dark && is_in_dead_time && latches.travel.is_none() && now >= self.lock_out_at {
+            self.lock_out_at = now + RETRY_EVERY;
+            self.set_off(watch, latches, Position::Open);
+        }
+    }
+
+    /// The records are kept here, so the indicator is put out, for the next current to light it afresh.
+    pub fn is_reset_due(&self, now: Time, watch: &Watch, latches: &Latches) -> bool {
+        let sample = latches.last;
+        let is_due = self.last_reset.is_none_or(|(then, at)| then != sample || now >= at + RETRY_EVERY);
+        sample.fault_towards != [false; 2] && !sample.fault_current && watch.is_at_rest() && is_due
+    }
+
+    pub fn note_reset(&mut self, now: Time, watch: &mut Watch, latches: &Latches) {
+        watch.note_reset(now);
+        self.last_reset = Some((latches.last, now));
+    }
+}
+
+impl Unsent {
+    /// `reply` is None if the relay refused it.
+    pub fn note_reply(self, latches: &mut Latches, reply: Option<Reply>) {
+        match (reply, &mut latches.travel) {
+            (None, _) => (latches.travel, latches.move_refused) = (self.travel_before, true),
+            // An earlier one that it took may still land.
+            (Some(_), Some(travel)) if self.travel_before.is_some() => travel.reply = Reply::Taken,
+            (Some(reply), Some(travel)) => travel.reply = reply,
+            (Some(_), None) => {}
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! The controllers behind the Modbus driver's own logic, on relays whose points lag.
+
+use larkspur_check::Promise;
+use larkspur_core::Healer;
+use larkspur_lab::{engine, simulate};
+use larkspur_scenario::{Ev, Scenario};
+use larkspur_verify::{Trial, cases};
+
+fn one_fault(seed: u64, skew_ms: Option<f64>) -> Trial {
+    let trial = cases::named("one-fault").unwrap().trial;
+    Trial { scenario: Scenario { seed, skew_ms, ..trial.scenario }, ..trial }
+}
+
+/// A poll that is held up just as a switch moves makes its position late: see known-issues/modbus/a-position-is-shown-late.
+#[test]
+fn one_fault_breaks_no_promise_whichever_points_are_late_but_for_a_stalled_poll() {
+    let mut stalled = 0;
+    for seed in 0..200 {
+        let outcome = one_fault(seed, Some(100.0)).run(engine::<Healer>());
+        let broken: Vec<Promise> = outcome.report.violations.iter().map(|it| it.promise).collect();
+        assert!(
+            outcome.failure.is_none() || broken == [Promise::OwnSwitch],
+            "seed {seed}: {:?}",
+            outcome.failure
+        );
+        stalled += broken.len();
+    }
+    assert!(stalled <= 6, "{stalled} positions were late");
+}
+
+#[test]
+fn a_controller_hears_of_a_trip_only_once_its_points_have_rested() {
+    let wait_ms = |skew_ms| {
+        let Trial { grid, scenario } = one_fault(1, skew_ms);
+        let trace = simulate::<Healer>(&grid, &scenario).unwrap();
+        let first = |is_it: fn(&Ev) -> bool| trace.iter().find(|it| it.t > 0.0 && is_it(&it.ev)).unwrap().t;
+        first(|ev| matches!(ev, Ev::View { .. })) - first(|ev| matches!(ev, Ev::Position { .. }))
+    };
+    assert!(wait_ms(None) < 50.0);
+    assert!((100.0..400.0).contains(&wait_ms(Some(100.0))));
+}
