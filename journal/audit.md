@@ -113,7 +113,7 @@ Two faults of the audit showed, and it was not changed after the runs:
 
 ## The amended promises
 
-The audit was extended from the contract and the manual alone. It lost its own "Catch up" rule, which no page promises and which
+The audit was extended from the promises and the manual alone. It lost its own "Catch up" rule, which no page promises and which
 failed a controller for not knowing what a neighbour had learnt 20 ms before. It lost its excuses for Restart, and for Holds beyond the first section.
 
 | question | chosen | what else was tried |
@@ -207,7 +207,7 @@ time, the checker puts 8.4 MW down to controllers that were down.
   their switch within 213 ms of the thaw.
 
 Before 799213a, most Refuse cases that were read are a `held_open` that stands for about 4 s after the hold has ended. The checker's True answers case in
-seed 3 is a close that a later open undid, which the contract allows. A first reclosing run, on the code of about b7e6a56, is left out: other work
+seed 3 is a close that a later open undid, which the promises allow. A first reclosing run, on the code of about b7e6a56, is left out: other work
 shared its lab's machine. It cleared temporary faults with no repair, and closed twice onto a section still located after its fault had gone.
 
 ### Undisturbed whole storms

@@ -105,4 +105,4 @@ Most became a file: [open-pole-ignored](bugs/open-pole-ignored.md), [protection-
 [split-source-gains-capacity](bugs/split-source-gains-capacity.md), [semicolon-id-runs-in-a-spreadsheet](bugs/semicolon-id-runs-in-a-spreadsheet.md), [address-line-number-with-crlf](bugs/address-line-number-with-crlf.md), [sim-overwrites-a-live-trace](bugs/sim-overwrites-a-live-trace.md), [background-cluster-dies-in-silence](bugs/background-cluster-dies-in-silence.md), [neighbour-bytes-hang-a-controller](bugs/neighbour-bytes-hang-a-controller.md),
 [busy-through-a-long-dead-time](bugs/busy-through-a-long-dead-time.md), [corrected-source-side-moves-a-tag](bugs/corrected-source-side-moves-a-tag.md), [page-queue-ends-a-later-hold](bugs/page-queue-ends-a-later-hold.md), [p1-release-preview-hides-load](bugs/p1-release-preview-hides-load.md), [p19-small-things](bugs/p19-small-things.md) and [upgrade-on-a-full-disk-restarts-versions](bugs/upgrade-on-a-full-disk-restarts-versions.md).
 
-These have none: a send buffer that dead neighbours' unresolved addresses may fill, one inversion of priority in 7,208 runs, a gateway at storm scale, and a real power cut.
+These have no fix and no test: a stalled census that [may blame a running member](bugs/a5-discarded-repair-report-is-done.md), a send buffer that dead neighbours' unresolved addresses may fill, one inversion of priority in 7,208 runs, a gateway at storm scale, and a real power cut.

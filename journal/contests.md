@@ -153,7 +153,7 @@ The room then rose again. Two more rules threw away an ask or a plan that was go
 | A denial ends no plan that the granted part covers | Faults over 2.8 s in gusts: 425, then 418, which is within the noise |
 | All three, in gusts on two network seeds | Groups that miss Restore: 13 of 974, then 8. The same load is on time |
 
-Six more of those 13 misses are one conflict in the contract. A closed tie has automation off on its other feeder, and the source is lost. Restore counts on
+Six more of those 13 misses are one conflict in the promises. A closed tie has automation off on its other feeder, and the source is lost. Restore counts on
 opening that tie, and Ride-through forbids it. In some of them the tie could be turned round and both feeders fed. We left them dark.
 
 ## Two ways to drop moved load

@@ -52,7 +52,7 @@ that had come back booked the room twice.
 This was [taken out](bugs/an-unheard-handle-just-before-a-trip.md), since it could feed a line behind a handle.
 
 While a switch stays closed its two counts rise together, so a member above can name a trip by the silent switch's own count. A crew might
-have pulled that switch's handle first, and the contract allows for that only if the trip came within a second. So a witness counts only
+have pulled that switch's handle first, and the promises allow for that only if the trip came within a second. So a witness counts only
 within 980 ms of the section's last being seen live.
 
 It is kept until the silent switch has been given up, and dropped if the view shows that switch open. Believed at once, it let half a second

@@ -79,7 +79,7 @@ longer. The shortcut is wrong if a hold ends a current that two overlapping faul
 
 The checker was wrong by the letter in a few cases, each argued in its commit. One was the four closes "onto a fault": a section
 that was repaired while live stayed located, though one that came live a millisecond after its repair did not. That diagnosis is from
-the earlier trace and a hand-written one; the dense swarm never drew the case.
+the earlier trace and one written for it; the dense swarm never drew the case.
 
 ## Guesses after restarts
 

@@ -9,7 +9,7 @@ so it can't test that claim. The model of 0.3.0 drove the whole controller, and 
 
 | option | result |
 | --- | --- |
-| A clockless judge of its own, as in 0.3.0 | Dropped. The contract now has times in it (65 ms of current, a trip within 1 s, a hold 2 s old), and two copies would drift. |
+| A clockless judge of its own, as in 0.3.0 | Dropped. The promises now have times in them (65 ms of current, a trip within 1 s, a hold 2 s old), and two copies would drift. |
 | **The simulator's plant, and `check` on the trace** | A walk of 600 moves, judged, takes under 1 ms. It also found six wrong or doubtful verdicts of the checker. |
 
 The checker wants orders and timed conditions. So the model writes an order when its effect shows in the switchgear, calls a

@@ -4,13 +4,13 @@
 
 0.3.0 fed a dark section unless word of a hold arrived, so a lost word was a hazard and a restart needed guesses:
 [418 lines of them](holds.md). With one controller dead, the line behind a pulled handle was live again in 2 s. A breaker that its
-panel opened was closed within 65 ms. The contract now asks for the opposite: feed only on evidence.
+panel opened was closed within 65 ms. The promises now ask for the opposite: feed only on evidence.
 
 A prototype against 0.3.0 had shown the price, on 4 to 6 storms a row:
 
 | | 0.3.0 | prototype |
 | --- | --- | --- |
-| Closes that fed a held section, in 8,000 `holds` seeds | 27 | 9, all within the contract's first exception |
+| Closes that fed a held section, in 8,000 `holds` seeds | 27 | 9, all within the promises' first exception |
 | On time: faults only; reboots; 2% dead | 99.45%; 98.23%; 90.98% | 99.42%; 98.38%; 89.28% |
 
 ## The mechanism

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The contract judges every refusal when it is given, and again whenever things change. The first explainer of the new
+Every refusal is judged when it is given, and again whenever things change. The first explainer of the new
 controller reused the planner's picture of the grid and spoke 700 ms into an outage. It failed Refuse in 153 of 3,000 swarm runs:
 
 | cause | runs |

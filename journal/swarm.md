@@ -72,7 +72,7 @@ We had written that capacity kept for a dead controller had no mend. Half of tho
 | A replay that passes is a mend. | Any change of timing made about 15 unrelated cases pass. Only fresh seeds count, and a regression is replayed with five seeds. |
 | A member that woke late was not watching its dead neighbour, so we kept the links alert for longer (seed 8019861). | It was alert. It had taken its own freeze for a queue, and spaced its probes by seconds. |
 | A view that shows an overload is stale. | The bound on losses can show one in a layout that fits. Four seeds in 100,000 then looped. Only the load counts now. |
-| A million seeds with no safety failure means that there is none. | A denser profile broke Holds once in 15,000 seeds, and a reviewer broke Voltage with [one capacitor](allowances.md#capacitors), which no swarm grid has. |
+| A million seeds with no safety failure means that there is none. | A denser profile broke Holds once in 15,000 seeds, and a review broke Voltage with [one capacitor](allowances.md#capacitors), which no swarm grid has. |
 
 Two fresh millions then failed 41 and 53 times, where 0.2.0 had failed 99. The checker had one more excuse, which one seed had needed. Of the 41, shrunk:
 

@@ -4,7 +4,7 @@
 
 **Two worlds.** In one, A2's controller is dead and the breaker above trips. In the other, all of A2's datagrams are lost, and its handle is pulled 180 ms before that trip. Every other controller
 reads and hears the same in both, but for when the line beyond went dark. With no common clock that differs by less than a datagram may be late. In the first world the sections beyond have a
-healthy path and reachable controllers, so the brief wants them restored. In the second they must stay dark.
+healthy path and reachable controllers, so they ought to be restored. In the second they must stay dark.
 
 **Fix.** The safer action: no permit goes round a silent switch, and [the witness](../detours.md#permits) is gone. Restore doesn't bind there, since the sections that the outage crossed are not together.
 

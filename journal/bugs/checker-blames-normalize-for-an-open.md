@@ -1,6 +1,6 @@
 # The checker blamed a `normalize` for an operator's open
 
-**Found.** By a tester of this round's fixes, on real processes. 0.4.0 had it right.
+**Found.** By a tester of the fixes, on real processes. 0.4.0 had it right.
 
 **Cause.** The new check after a served `normalize` looked for other orders only in the breaker's domain, and the section was
 fed from outside it.

@@ -1,6 +1,6 @@
 # Two separate overloads locked load out for a minute
 
-**Found.** By a tester of this round's fixes, on real processes. 0.4.0 had it right.
+**Found.** By a tester of the fixes, on real processes. 0.4.0 had it right.
 
 **Cause.** The rule against hunting took any second give-up within 10 s of a close as that close's doing.
 

@@ -1,6 +1,6 @@
 # Two handovers at once left a return to normal half done
 
-**Found.** By a tester of this round's fixes, on real processes. 0.4.0 had it right.
+**Found.** By a tester of the fixes, on real processes. 0.4.0 had it right.
 
 **Cause.** The breaker where one handover waited asked to keep its draw. That ask stood behind the other handover, which took
 part of the draw to another feeder, so it was denied and never made again.

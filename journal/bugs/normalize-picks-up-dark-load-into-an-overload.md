@@ -1,6 +1,6 @@
 # A slow handover let dark load into an overload
 
-**Found.** By a tester of this round's fixes, on real processes. 0.4.0 does the same. With a switch of 900 ms, a `normalize`
+**Found.** By a tester of the fixes, on real processes. 0.4.0 does the same. With a switch of 900 ms, a `normalize`
 ended with 1,400 kW on a breaker of 1,310.
 
 **Cause.** The flow fell when the tie opened, while the booking stood. That read as load above the plan going away, which is

@@ -8,7 +8,7 @@
 
 **Fix.** On a bench each controller reads its own wait for a core from `/proc/self/schedstat` at each step. A wait of over 250 ms
 goes in the trace as `starved`, and the run exits 2. The checker also exits 1 for an "always" promise with no time limit however
-slow the harness was, as the contract says; it used to exit 2.
+slow the harness was, as the promises say; it used to exit 2.
 
 **Test.** `starved_controllers_are_not_blamed_for_being_late_but_are_for_a_close_that_joins_two_sources` failed before; two unit
 tests cover the reading and the limit. A storm of 300 controllers on two cores of a machine with a load of 130 reported a wait of

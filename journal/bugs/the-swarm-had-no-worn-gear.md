@@ -1,4 +1,4 @@
-# The swarm and the judges missed what a tester found by hand
+# The swarm and the judges missed what a tester's scripts found
 
 **Found by** a tester of the core, whose finds 80,000 swarm runs had not met: a failed voltage sensor with a second fault or a repair, an untag just after an approval, and a close behind a slow open.
 

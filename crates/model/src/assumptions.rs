@@ -24,7 +24,7 @@ pub fn may_happen(action: Action, circuit: &Circuit, trace: &Trace, under_way: &
             && trace.records.iter().any(|record| is_own_verdict(&record.ev))
     };
     match action {
-        // In the contract this ends the hold, so a close from before the pull would be no wrong.
+        // By the promises this ends the hold, so a close from before the pull would be no wrong.
         Action::Release { switch } => !under_way.closes.contains(&switch),
         // A pull that darkens nothing can't stop a close that another controller has in hand.
         Action::HandOpen { switch } if circuit.position(switch) == Position::Open => {

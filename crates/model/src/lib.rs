@@ -3,7 +3,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `arena`, `grids` | a small grid with its slices and links |
-//! | `trace`, `assumptions` | a run in the contract's terms, and the verdict on it; what may not happen |
+//! | `trace`, `assumptions` | a run in the promises' terms, and the verdict on it; what may not happen |
 //! | `moves`, `field`, `station`, `world` | the state, and all that can happen to it |
 //! | `menu`, `errand`, `detour` | the moves to choose from, and chains of requests that lead to a close |
 //! | `run`, `walk`, `search` | one run; long random runs; every run within a bound |

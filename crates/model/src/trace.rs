@@ -1,4 +1,4 @@
-//! A run in the contract's terms, and the checker's verdict on it.
+//! A run in the promises' terms, and the checker's verdict on it.
 //!
 //! The interlock knows no orders, so each is written here at the moment that its effect shows in the switchgear.
 

@@ -149,7 +149,7 @@ impl<'a> World<'a> {
             return Ok(());
         }
         match request {
-            // The crew's word is what the contract calls a repair. A fault that they missed is a new one.
+            // The crew's word is what the promises call a repair. A fault that they missed is a new one.
             Request::Repaired(side) => {
                 let repaired = self.arena.grid.ends(by)[side].section();
                 repaired.into_iter().for_each(|section| self.happen(Action::Repair { section }, true));
@@ -212,7 +212,7 @@ impl<'a> World<'a> {
         }
     }
 
-    /// In the contract's terms, a controller that lets time pass is paused, and a link that does is cut.
+    /// In the promises' terms, a controller that lets time pass is paused, and a link that does is cut.
     fn wait(&mut self, ms: u16) {
         let is_held_up =
             |by: usize| self.running(by).is_none() || self.has_commands(by) || self.is_behind(by);
