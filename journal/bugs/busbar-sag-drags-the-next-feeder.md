@@ -16,4 +16,4 @@ ended below it in OpenDSS, down to 0.875 p.u. Now none of 120 does.
 **Cost.** Less load is restored at a soft busbar. One whose feeder is already at the floor takes almost none from other substations, and nor do those on its line.
 The first fix left all twelve public grids as they were. [The table](regulator-keeps-its-boost.md) has the cost of the second, with other fixes.
 
-**Left.** A capacity is never below the normal flow, so [worse load in place of a station's own](a-full-line-takes-worse-load.md) can still sag it further.
+**Left.** A capacity is never below the normal flow. [Worse load in place of a station's own](a-full-line-takes-worse-load.md) is kept off it only where that would pass a rating, so it can still sag a busbar further than was allowed for. No case shows that.

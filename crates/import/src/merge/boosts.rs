@@ -3,8 +3,8 @@
 //! what fits at the set point, wherever that load lies.
 
 use super::Model;
-use super::draft::round;
-use super::floors::lowest_load_pu;
+use super::draft::turn_round;
+use super::floors::lowest_loads_pu;
 use super::heating::Heating;
 use super::impedances;
 use super::link::{Leg, Link};
@@ -72,8 +72,7 @@ pub fn limit_ties(
             continue;
         }
         if only_from == Some(1) {
-            switch.ends.reverse();
-            switch.ratio = round(1.0 / switch.ratio, 5);
+            turn_round(switch);
         }
         switch.one_way |= only_from.is_some();
         switch.rating_kw = kw.map(f64::floor).or(switch.rating_kw);
@@ -115,10 +114,10 @@ impl<'a> Finder<'a> {
             reverse_pu[bus] = held_pu * link.leg_from(from).gain;
         }
         let (heating, halves) = (Heating::new(model), impedances::halves(model));
-        let floor_pu = |(section, part)| {
-            lowest_load_pu(model, part).min(grid.file().min_voltage_pu).max(grid.floor_pu(section))
+        let floor_pu = |(section, lowest_pu): (usize, f64)| {
+            lowest_pu.min(grid.file().min_voltage_pu).max(grid.floor_pu(section))
         };
-        let floors_pu = tree.parts.iter().enumerate().map(floor_pu).collect();
+        let floors_pu = lowest_loads_pu(model).into_iter().enumerate().map(floor_pu).collect();
         let mut finder = Finder {
             model,
             grid,

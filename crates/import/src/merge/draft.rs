@@ -20,6 +20,12 @@ pub struct Draft {
     pub stations: Vec<usize>,
 }
 
+/// Swaps its ends.
+pub fn turn_round(switch: &mut Switch) {
+    switch.ends.reverse();
+    switch.ratio = round(1.0 / switch.ratio, 5);
+}
+
 pub fn round(number: f64, places: i32) -> f64 {
     let scale = 10_f64.powi(places);
     // Adding 0 turns -0 into 0.

@@ -69,12 +69,9 @@ fn margin(model: &Model, part: &Part) -> f64 {
 /// ratio also takes off the most that the other breakers' transfers can, at this station or another.
 fn add_sags(model: &Model, legs: &mut [Leg]) {
     let Model { circuit, stations, flows_with_losses: flows, .. } = model;
-    let within_reach = within_reach(model);
+    let (within_reach, shared) = (within_reach(model), model.shared_loads());
     let rooms = sag::rooms(model, &Heating::new(model), model.floor_pu);
     for ((station, most_pu), room) in stations.sources.iter().zip(model.sags_pu()).zip(rooms) {
-        if most_pu + room.shared_pu <= LEAST_SAG_PU {
-            continue;
-        }
         let load: Complex64 = station.buses.iter().map(|&bus| flows[bus]).sum();
         let links =
             station.buses.iter().flat_map(|&bus| circuit.links_at(bus).map(move |(index, _)| (bus, index)));
@@ -84,7 +81,8 @@ fn add_sags(model: &Model, legs: &mut [Leg]) {
             let others = breakers.iter().filter(|it| it.1 != index).filter_map(|it| within_reach.get(&it.1));
             let feeders: BTreeSet<usize> = others.flatten().copied().collect();
             let more: Complex64 = feeders.into_iter().map(|first| flows[first]).sum();
-            let others_pu = if more == Complex64::ZERO { 0.0 } else { station.feed.sag_pu(load, more) };
+            let others_pu =
+                if more == Complex64::ZERO { 0.0 } else { station.feed.sag_pu(load, more).max(0.0) };
             // If the others can fill the station, this one can add nothing.
             let z = if most_pu - others_pu > LEAST_SAG_PU { station.feed.z() } else { Complex64::ZERO };
             let far = link.across(bus);
@@ -93,11 +91,29 @@ fn add_sags(model: &Model, legs: &mut [Leg]) {
             let flow = if link.closed { flows[far] + lost } else { Complex64::ZERO };
             let gain = (sent_pu - others_pu - room.shared_pu).max(LEAST_PU)
                 / voltage_beyond(sent_pu, z, flow).max(LEAST_PU);
-            let sag = Leg { z, gain };
+            let without_pu = |gone| station.feed.voltage_pu(load - gone, |part| shared[part] - gone);
+            let top_pu = without_pu(flow).min(without_pu(load)) - others_pu - room.shared_pu;
+            let bottom_pu = sent_pu - most_pu - room.shared_pu;
+            let sag = no_higher_than(Leg { z, gain }, sent_pu, [top_pu, bottom_pu]);
+            if sag.z == Complex64::ZERO && (1.0 - sag.gain) * sent_pu <= LEAST_SAG_PU {
+                continue;
+            }
             legs[index] =
                 if bus == link.ends[0] { sag.then(legs[index]) } else { legs[index].then(sag.reversed()) };
         }
     }
+}
+
+/// Taps keep a busbar from rising when load goes, and a compensator lowers it then. So this gives the leg that starts
+/// at no more than `top_pu` with no flow, and still reaches `bottom_pu` at the flow where `sag` does.
+fn no_higher_than(sag: Leg, sent_pu: f64, [top_pu, bottom_pu]: [f64; 2]) -> Leg {
+    let unloaded_pu = sent_pu * sag.gain;
+    if unloaded_pu - top_pu <= LEAST_SAG_PU {
+        return sag;
+    }
+    let share = if top_pu > bottom_pu { (top_pu - bottom_pu) / (unloaded_pu - bottom_pu) } else { 0.0 };
+    let gain = top_pu.max(LEAST_PU) / sent_pu;
+    Leg { z: sag.z * share * sag.gain / gain, gain }
 }
 
 /// For each breaker's link, the feeders of other stations that it is tied to, each by its first bus.

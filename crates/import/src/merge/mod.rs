@@ -10,6 +10,7 @@ mod earths;
 mod equivalent;
 mod feed;
 mod floors;
+mod full;
 mod heating;
 mod ids;
 mod impedances;

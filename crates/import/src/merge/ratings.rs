@@ -5,6 +5,7 @@ use super::boosts;
 use super::circuit::Circuit;
 use super::draft::{Draft, round};
 use super::floors;
+use super::full;
 use super::limits::{self, Limit};
 use super::regulators::LEAST_PU;
 use crate::options::select;
@@ -86,7 +87,9 @@ pub fn settle(
             _ => rating(limit, takes_transfers, source_kw[index], &source.id, &circuit.place, report),
         };
     }
-    validate(boosts::limit_ties(validate(file)?, model, &links, |switch| ruled[switch].is_some(), report))
+    let is_stated = |switch: usize| ruled[switch].is_some();
+    let file = full::limit_ties(validate(file)?, model, (&links, &limits), &is_stated, report);
+    validate(boosts::limit_ties(validate(file)?, model, &links, is_stated, report))
 }
 
 /// What `--rating` gives each switch by name.

@@ -17,6 +17,9 @@ use tables::{Row, Tables};
 /// A branch, and which of its two ends.
 type BranchEnd = (usize, usize);
 
+/// From the highest tap to the lowest, on a changer with the usual range of a tenth each way.
+const LOWEST_TAP_SHARE: f64 = 0.9 / 1.1;
+
 struct Reader<'a> {
     tables: &'a Tables,
     network: Network,
@@ -137,14 +140,26 @@ impl<'a> Reader<'a> {
         let tap = raised(row, side) / raised(row, "hv");
         // With no ratio of its own, a transformer with a tap changer is a regulator, whatever it is set to.
         let has_taps = row.optional("tap_step_percent").is_some_and(|percent| percent != 0.0);
-        let regulates =
-            row.says("oltc") || (has_taps && rated_kv[0] == rated_kv[1]) || self.has_tap_control(row);
+        let control = self.tap_control(row);
+        let regulates = row.says("oltc") || (has_taps && rated_kv[0] == rated_kv[1]) || control.is_some();
+        let branch = self.branch(row, ["hv_bus", &format!("{side}_bus")])?;
+        let bus_kv = self.network.buses[branch.ends[1]].kv.unwrap_or(rated_kv[1]);
+        let regulation = match control.and_then(|control| lowest_held_pu(&control, side)) {
+            // The control may take the taps down from where they were saved. It gets no credit for raising them.
+            Some(pu) => Regulation {
+                target_pu: pu * bus_kv / rated_kv[1],
+                taps: [tap * LOWEST_TAP_SHARE, tap],
+                side_is_known: true,
+                ..Regulation::held_at(tap)
+            },
+            None => Regulation::held_at(tap),
+        };
         let first_kva = row.optional("sn_hv_mva").map(|mva| mva * 1e3);
         let kw = row.optional("pfe_kw").unwrap_or(0.0).max(0.0);
         let kva = row.optional("i0_percent").unwrap_or(0.0) / 100.0 * first_kva.unwrap_or(mva * 1e3);
         let no_load = Complex64::new(kw, (kva * kva - kw * kw).max(0.0).sqrt()) * row.factor("parallel");
         let transformer = Transformer {
-            regulation: regulates.then_some(Regulation::held_at(tap)),
+            regulation: regulates.then_some(regulation),
             no_load: if side == "mv" { Complex64::ZERO } else { no_load },
             shared_kva: first_kva,
             ..Transformer::new(rated_kv, tap)
@@ -153,13 +168,13 @@ impl<'a> Reader<'a> {
             impedance: Impedance::PerUnit(per_unit * raised(row, side).powi(2)),
             ratings: vec![Rating::Kva(mva * 1e3 * usable(row))],
             transformer: Some(transformer),
-            ..self.branch(row, ["hv_bus", &format!("{side}_bus")])?
+            ..branch
         })
     }
 
-    fn has_tap_control(&self, transformer: &Row) -> bool {
+    fn tap_control(&self, transformer: &Row) -> Option<Value> {
         let controllers = self.tables.rows("controller").iter().filter_map(Row::object);
-        controllers.filter(|(class, _)| class.contains("Tap")).any(|(_, control)| {
+        controllers.filter(|(class, _)| class.contains("Tap")).map(|(_, control)| control).find(|control| {
             let mut indices = ["element_index", "tid"].iter().map(|name| &control[name]);
             indices.any(|index| wholes(index).contains(&transformer.index))
         })
@@ -324,6 +339,12 @@ fn wholes(value: &Value) -> Vec<i64> {
         Value::String(text) => serde_json::from_str(text).map(|inner| wholes(&inner)).unwrap_or_default(),
         number => Vec::from_iter(number.as_i64()),
     }
+}
+
+/// The foot of a tap control's band, if it holds this side.
+fn lowest_held_pu(control: &Value, side: &str) -> Option<f64> {
+    let number = |name: &str| control[name].as_f64().or(control[name]["_object"].as_f64());
+    number("vm_lower_pu").or(number("vm_set_pu")).filter(|_| control["side"] == side)
 }
 
 /// How many times one circuit's rating the branch may carry.

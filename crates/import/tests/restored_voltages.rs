@@ -1,0 +1,88 @@
+//! Restorations that OpenDSS or pandapower solves below the floor, each beside one that is sound.
+
+mod common;
+
+use common::{Imported, import_text, text};
+
+/// Whether the grid has every section of this breaker at its floor or above, with these switches moved.
+fn allows(imported: &Imported, breaker: &str, moved: &[&str]) -> bool {
+    let grid = &imported.grid;
+    let is_closed =
+        |it: usize| grid.is_normally_closed(it) != moved.contains(&grid.switches()[it].id.as_str());
+    let flow = grid.flow(grid.switch_index(breaker).unwrap(), is_closed).unwrap();
+    flow.branches.iter().all(|it| it.voltage_pu >= grid.floor_pu(it.section))
+}
+
+fn opendss(parts: &str) -> Imported {
+    let statement = |part: &str| match part.split_whitespace().collect::<Vec<_>>()[..] {
+        ["switch", name, from, to] => format!("New Line.{name} {from} {to} switch=yes normamps=1200\n"),
+        ["line", from, to, x, km] => {
+            format!(
+                "New Line.l{to} {from} {to} r1=0.3 x1={x} r0=0.3 x0={x} c1=0 c0=0 length={km} normamps=600\n"
+            )
+        }
+        ["load", bus, kw, pf] => format!("New Load.{bus} bus1={bus} kv=12.47 kw={kw} pf={pf}\n"),
+        _ => format!("{part}\n"),
+    };
+    let script: String = parts.split(';').map(str::trim).map(statement).collect();
+    import_text("a.dss", &format!("{script}Open Line.T 1")).unwrap()
+}
+
+fn substation(pu: f64, mva: u32, kva: u32, control: &str) -> String {
+    format!(
+        "New Circuit.c basekv=69 bus1=hv pu={pu} mvasc3={mva} mvasc1={mva};
+        New Transformer.sub buses=[hv bar] kvs=[69 12.47] kvas=[{kva} {kva}] normhkva={kva} xhl=9 %loadloss=.6;
+        New RegControl.r transformer=sub winding=2 band=2 ptratio=60 {control}"
+    )
+}
+
+#[test]
+fn a_compensators_lift_goes_with_the_load_of_a_faulted_feeder() {
+    let restores = |km: u32| {
+        let imported = opendss(&format!(
+            "{}; switch BA bar a0; line a0 a1 .4 .5; load a1 6000 .95; switch A1 a1 a2; load a2 1500 .95;
+            switch BB bar b0; line b0 b1 .4 {km}; load b1 1000 .95; switch T b1 a2",
+            substation(1.02, 2000, 15_000, "vreg=120 ctprim=600 r=6 x=3")
+        ));
+        allows(&imported, "BB", &["A1", "T"])
+    };
+    // With 17 km, OpenDSS has 0.873 p.u.
+    assert_eq!([restores(10), restores(17)], [true, false]);
+}
+
+#[test]
+fn a_regulated_busbar_does_not_rise_when_its_feeder_loses_load() {
+    let restores = |km: u32| {
+        let imported = opendss(&format!(
+            "{}; switch BA bar a0; line a0 a1 .4 .3; switch A1 a1 w; load w 4500 .85; switch A2 w a2; load a2 1500 .95;
+            switch A3 a1 b0; line b0 b1 .4 {km}; load b1 500 .95; switch T b1 a2",
+            substation(1.0, 300, 10_000, "vreg=124")
+        ));
+        allows(&imported, "BA", &["A1", "A2", "T"])
+    };
+    // With 26 km, OpenDSS has 0.846 p.u.
+    assert_eq!([restores(15), restores(26)], [true, false]);
+}
+
+#[test]
+fn a_section_that_a_capacitor_holds_up_keeps_the_whole_floor() {
+    let restores = |km: u32| {
+        let imported = opendss(&format!(
+            "New Circuit.c basekv=12.47 bus1=bar mvasc3=1e5 mvasc1=1e5; switch BA bar a0; line a0 a1 .6 14;
+            load a1 500 .85; New Capacitor.c bus1=a1 kv=12.47 kvar=1500; switch A1 a1 a2; load a2 1500 .85;
+            switch BB bar b0; line b0 b1 .4 1; load b1 500 .95; line b1 b2 .6 {km}; switch T b2 a2"
+        ));
+        allows(&imported, "BB", &["A1", "T"])
+    };
+    // With 17 km, OpenDSS has 0.861 p.u., where it normally has 0.941.
+    assert_eq!([restores(8), restores(17)], [true, false]);
+}
+
+#[test]
+fn a_tie_beyond_a_pandapower_regulator_is_rated_for_its_controls_band() {
+    let rating_kw = |model: &str| import_text("a.json", model).unwrap().switch("T").rating_kw.unwrap();
+    let controlled = text("regulated.json");
+    let with_fixed_taps = controlled.replace("DiscreteTapControl", "ConstControl");
+    // pandapower has 0.847 p.u. with the 1,500 kW beyond the tie.
+    assert!(rating_kw(&controlled) < 1500.0 && rating_kw(&with_fixed_taps) > 1500.0);
+}
