@@ -72,7 +72,7 @@ export const release = (network, at) => mayEnergize(network, network.switches[at
 function mayGiveUp(network, breaker) {
   if (network.inMode(breaker, "advising").length === 0) return false;
   const beyond = network.switchesOf(breaker).flatMap((at) => network.fedThrough(at));
-  const pickedUp = [...new Set(beyond)].filter((node) => network.isBackfed(node));
+  const pickedUp = [...network.fedByTies()].filter((node) => beyond.includes(node));
   return pickedUp.length > 0 && `To relieve an overload, the controllers may cut off ${who(network, pickedUp)}.`;
 }
 
@@ -104,9 +104,8 @@ export const automationOff = (network, breaker) =>
 /** @param {Network} network @param {number} breaker */
 export function normalize(network, breaker) {
   const { normal, supply } = network;
-  const moved = [...network.nodes.keys()].filter(
-    (node) => network.isBackfed(node) && [normal, supply].some((it) => it.breaker[node] === breaker),
-  );
+  const own = [...network.fedByTies()].filter((node) => [normal, supply].some((it) => it.breaker[node] === breaker));
+  const moved = [...new Set(own.flatMap((node) => network.fedThrough(supply.via[node])))];
   return say(
     mayEnergize(network, network.endsOf(breaker)),
     moved.length > 0 && `It opens before it closes, so supply blinks on ${who(network, moved)}.`,

@@ -165,6 +165,11 @@ export class Network {
     return this.#island(fed, at);
   }
 
+  /** The sections whose supply passes a tie, be it to another feeder or within their own. */
+  fedByTies() {
+    return new Set(this.switches.flatMap(({ tie }, at) => (tie ? this.fedThrough(at) : [])));
+  }
+
   /** The dark sections that this switch would join if it closed. @param {number} at */
   energizedBy(at) {
     const dark = this.switches[at].ends.filter((end) => this.isDark(end));

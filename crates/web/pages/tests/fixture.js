@@ -48,3 +48,25 @@ export function writeCrowdedGrid(path) {
   writeFileSync(path, JSON.stringify(grid));
   return path;
 }
+
+/** A tie joins two branches of the northern feeder, and another joins its end to the southern one. */
+export function writeLoopedGrid(path) {
+  const grid = {
+    format: 1,
+    name: "Looped",
+    sources: [{ id: "North" }, { id: "South" }],
+    sections: ["n1", "n2", "n3", "n4", "s1", "s2"].map((id) => ({ id, load_kw: 100 })),
+    switches: [
+      line("BN", "North", "n1", { kind: "breaker", rating_kw: 4000 }),
+      line("N1", "n1", "n2"),
+      line("N2", "n2", "n3"),
+      line("N3", "n1", "n4"),
+      line("L", "n3", "n4", { normal: "open" }),
+      line("BS", "South", "s1", { kind: "breaker", rating_kw: 4000 }),
+      line("S1", "s1", "s2"),
+      line("T", "n3", "s2", { normal: "open" }),
+    ],
+  };
+  writeFileSync(path, JSON.stringify(grid));
+  return path;
+}

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { find, lacks, larkspur, shows } from "./browser.js";
 import { cluster, SETTLES_IN_MS } from "./cluster.js";
-import { writeCrowdedGrid } from "./fixture.js";
+import { writeCrowdedGrid, writeLoopedGrid } from "./fixture.js";
 
 /**
  * Selects and operates in one turn of the page, so that nothing changes in between. Returns the sections that the
@@ -101,6 +101,20 @@ describe("on an overloaded backup that only advises", async () => {
     lab.strike({ do: "load", section: "s1", kw: 1200 });
     await lab.operate("BS", "Automation off");
     await shows(lab.page, "#outages", "n2");
+  });
+});
+
+describe("with load on a tie within its own feeder, and another feeder's behind it", async () => {
+  const lab = await cluster(writeLoopedGrid);
+
+  test("a return to normal names all that it blinks", async () => {
+    lab.strike({ do: "fault", section: "s1" });
+    await shows(lab.page, "#lines", "T closes");
+    lab.strike({ do: "fault", section: "n2" });
+    await shows(lab.page, "#lines", "L closes");
+    await lab.quiet(SETTLES_IN_MS);
+    await lab.select("BN", "Return to normal");
+    await shows(lab.page, "#confirm p", "supply blinks on n3 and s2 (");
   });
 });
 
