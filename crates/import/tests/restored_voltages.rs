@@ -65,6 +65,22 @@ fn a_regulated_busbar_does_not_rise_when_its_feeder_loses_load() {
 }
 
 #[test]
+fn a_busbar_does_not_rise_for_load_that_moves_to_another_of_its_feeders() {
+    let restores = |km: u32| {
+        let imported = opendss(&format!(
+            "New Circuit.c basekv=69 bus1=hv pu=1.04 mvasc3=1000 mvasc1=1000;
+            New Transformer.sub buses=[hv bar] kvs=[69 12.47] kvas=[10000 10000] normhkva=10000 xhl=9 %loadloss=.6;
+            switch BA bar a0; line a0 a1 .4 .3; switch A1 a1 f; load f 100 .95; switch A4 f w; load w 4000 .85;
+            switch A2 f a2; load a2 1000 .95; switch A3 a1 b0; line b0 b1 .4 {km}; load b1 500 .95; switch T b1 a2;
+            switch BC bar c0; line c0 c1 .4 .3; load c1 200 .85; switch T2 c1 w; Open Line.T2 1"
+        ));
+        allows(&imported, "BA", &["A1", "A2", "T"])
+    };
+    // With 26 km and `w` on BC, OpenDSS has 0.871 p.u.
+    assert_eq!([restores(15), restores(26)], [true, false]);
+}
+
+#[test]
 fn a_section_that_a_capacitor_holds_up_keeps_the_whole_floor() {
     let restores = |km: u32| {
         let imported = opendss(&format!(

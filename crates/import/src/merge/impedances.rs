@@ -9,7 +9,6 @@ use super::ratings::OVERLOAD_MARGIN;
 use super::regulators::LEAST_PU;
 use super::sag;
 use super::sections::Part;
-use larkspur_grid::End;
 use num_complex::Complex64;
 use std::collections::{BTreeSet, HashMap};
 
@@ -71,7 +70,9 @@ fn add_sags(model: &Model, legs: &mut [Leg]) {
     let Model { circuit, stations, flows_with_losses: flows, .. } = model;
     let (within_reach, shared) = (within_reach(model), model.shared_loads());
     let rooms = sag::rooms(model, &Heating::new(model), model.floor_pu);
-    for ((station, most_pu), room) in stations.sources.iter().zip(model.sags_pu()).zip(rooms) {
+    for (number, ((station, most_pu), room)) in
+        stations.sources.iter().zip(model.sags_pu()).zip(rooms).enumerate()
+    {
         let load: Complex64 = station.buses.iter().map(|&bus| flows[bus]).sum();
         let links =
             station.buses.iter().flat_map(|&bus| circuit.links_at(bus).map(move |(index, _)| (bus, index)));
@@ -79,7 +80,8 @@ fn add_sags(model: &Model, legs: &mut [Leg]) {
         for &(bus, index) in &breakers {
             let (link, sent_pu) = (&circuit.links[index], model.voltages[bus]);
             let others = breakers.iter().filter(|it| it.1 != index).filter_map(|it| within_reach.get(&it.1));
-            let feeders: BTreeSet<usize> = others.flatten().copied().collect();
+            let feeders: BTreeSet<usize> =
+                others.flatten().filter(|head| head.source != number).map(|head| head.buses[0].0).collect();
             let more: Complex64 = feeders.into_iter().map(|first| flows[first]).sum();
             let others_pu =
                 if more == Complex64::ZERO { 0.0 } else { station.feed.sag_pu(load, more).max(0.0) };
@@ -92,7 +94,12 @@ fn add_sags(model: &Model, legs: &mut [Leg]) {
             let gain = (sent_pu - others_pu - room.shared_pu).max(LEAST_PU)
                 / voltage_beyond(sent_pu, z, flow).max(LEAST_PU);
             let without_pu = |gone| station.feed.voltage_pu(load - gone, |part| shared[part] - gone);
-            let top_pu = without_pu(flow).min(without_pu(load)) - others_pu - room.shared_pu;
+            // What another feeder of this station takes from it stays on the busbar, while it feeds through a second tie.
+            let is_sibling = |head: &&Part| head.source == number && head.entry != index;
+            let can_stay =
+                within_reach.get(&index).is_some_and(|heads| heads.len() > 1 && heads.iter().any(is_sibling));
+            let shed = if can_stay { Complex64::ZERO } else { flow };
+            let top_pu = without_pu(shed).min(without_pu(load)) - others_pu - room.shared_pu;
             let bottom_pu = sent_pu - most_pu - room.shared_pu;
             let sag = no_higher_than(Leg { z, gain }, sent_pu, [top_pu, bottom_pu]);
             if sag.z == Complex64::ZERO && (1.0 - sag.gain) * sent_pu <= LEAST_SAG_PU {
@@ -116,23 +123,19 @@ fn no_higher_than(sag: Leg, sent_pu: f64, [top_pu, bottom_pu]: [f64; 2]) -> Leg 
     Leg { z: sag.z * share * sag.gain / gain, gain }
 }
 
-/// For each breaker's link, the feeders of other stations that it is tied to, each by its first bus.
-fn within_reach(model: &Model) -> HashMap<usize, Vec<usize>> {
+/// For each breaker's link, the feeders that it is tied to, each by its first section.
+fn within_reach(model: &Model) -> HashMap<usize, Vec<&Part>> {
     let Model { circuit, tree, .. } = model;
     let mut heads: Vec<&Part> = vec![];
     for part in &tree.parts {
         heads.push(part.parent.section().map_or(part, |parent| heads[parent]));
     }
-    let mut within_reach: HashMap<usize, Vec<usize>> = HashMap::new();
+    let mut within_reach: HashMap<usize, Vec<&Part>> = HashMap::new();
     for (tie, link) in circuit.links.iter().enumerate().filter(|(_, link)| !link.closed) {
         let Some([a, b]) = tree.ends_of(link) else { continue };
         for (near, far) in [(a, b), (b, a)] {
-            let (station, breaker) = match near {
-                End::Source(station) => (station, tie),
-                End::Section(part) => (heads[part].source, heads[part].entry),
-            };
-            let feeder = far.section().map(|part| heads[part]).filter(|head| head.source != station);
-            within_reach.entry(breaker).or_default().extend(feeder.map(|head| head.buses[0].0));
+            let breaker = near.section().map_or(tie, |part| heads[part].entry);
+            within_reach.entry(breaker).or_default().extend(far.section().map(|part| heads[part]));
         }
     }
     within_reach
