@@ -280,7 +280,15 @@ impl Interlock {
         let before = quiet_ms.map_or(LastVoltage::Sagging, LastVoltage::Healthy);
         let may_have_lasted = |age: Age| age.is_fresh() || is_cut_short(reading, side, age);
         if has_tripped || raw.seen(Flag::Into).is_some_and(may_have_lasted) {
-            return Some(before);
+            // Its own current says nothing against word of an earlier spell, if it passed that spell on.
+            let is_passed_on = |above: &LastVoltage| match *above {
+                LastVoltage::Earlier(spells) => {
+                    fell_together(reading) && self.interruptions.has_stayed_closed(interruption, spells)
+                }
+                _ => false,
+            };
+            let earlier = fault::last_voltage(&supply.members).filter(is_passed_on);
+            return Some(earlier.map_or(before, |earlier| earlier.min(before)));
         }
         let supplied = if supply.bus.is_some() || section.since_change.supply_stood {
             // It is at the head of the outage, so only its own sensor says that no current flowed.
