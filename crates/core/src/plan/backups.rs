@@ -23,6 +23,14 @@ fn loading<'a>(layout: &'a Layout<'a>, live: &[Visit], with: Need) -> Loading<'a
     Loading::new(layout, live, |cell| connected(layout, cell).plus(with))
 }
 
+impl Layout<'_> {
+    /// On the way to the source that this open switch would feed the section on one side from.
+    pub fn silence_on_supply(&self, fed: Side) -> Option<Why> {
+        let dark = usize::from(self.domain.edges[self.own].ends[fed]);
+        Backups::new(self, dark).silence_from(self.across(self.own, dark))
+    }
+}
+
 impl<'a> Backups<'a> {
     /// `dark` is a section that is known to be dark, whatever the view says.
     pub fn new(layout: &'a Layout<'a>, dark: usize) -> Backups<'a> {
@@ -75,8 +83,7 @@ impl<'a> Backups<'a> {
         if is_section(&layout.domain.cells[supply]) && !self.is_live(supply) {
             return self.who_hides_its_feed(supply);
         }
-        let above = |&cell: &usize| Some(layout.across(self.live.feeder_of(cell)?, cell));
-        let silence = std::iter::successors(Some(supply), above).find_map(|cell| layout.silence_in(cell));
+        let silence = self.silence_from(supply);
         // The supply's own feed may still have an approval, which is for an older outage.
         let awaits_approval = || {
             let state = layout.details[inlet.edge].state;
@@ -87,6 +94,12 @@ impl<'a> Backups<'a> {
         let ban =
             ban.or(layout.ban_in(supply)).or_else(awaits_approval).filter(|_| !layout.closed[inlet.edge]);
         silence.or(ban).or_else(|| self.lack(path, self.live.head(supply).unwrap_or(inlet.edge)))
+    }
+
+    /// On the way from a live section to its source.
+    fn silence_from(&self, supply: usize) -> Option<Why> {
+        let above = |&cell: &usize| Some(self.layout.across(self.live.feeder_of(cell)?, cell));
+        std::iter::successors(Some(supply), above).find_map(|cell| self.layout.silence_in(cell))
     }
 
     /// A section reads live and the view has no feed for it, so a silent switch has closed.

@@ -64,8 +64,8 @@ impl Layout<'_> {
         ways.filter(|&(edge, far)| self.closed[edge] && self.is_outside(far)).collect()
     }
 
-    pub fn has_silence(&self) -> bool {
-        (0..self.domain.cells.len()).any(|cell| self.silence_in(cell).is_some())
+    pub fn any_silence(&self) -> Option<Why> {
+        (0..self.domain.cells.len()).find_map(|cell| self.silence_in(cell))
     }
 
     /// It can't add up the load on a source, or on a switch in another domain. It takes an open breaker's island to have
