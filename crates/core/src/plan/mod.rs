@@ -15,6 +15,7 @@ mod on_trust;
 mod region;
 mod routes;
 mod search;
+mod stuck;
 mod supply;
 mod tasks;
 
@@ -43,7 +44,9 @@ impl Layout<'_> {
     pub fn plan(self, goal: Goal) -> Option<SwitchingOrder> {
         let layout = self.for_goal(goal);
         let region = Region::new(&layout, goal);
-        let order = tasks::of(&region, &search::best(&region));
+        let best = search::best(&region);
+        let through_stuck = best.picks.is_empty().then(|| layout.plan_through_stuck(goal)).flatten();
+        let order = through_stuck.unwrap_or_else(|| tasks::of(&region, &best));
         (order.role != Role::Pass || order.tasks.iter().any(|tasks| !tasks.is_empty())).then_some(order)
     }
 

@@ -1,0 +1,11 @@
+# A switch in local mode stranded its island
+
+**Found by** a tester of the controllers, on relays and in `sim`. A closed switch in local mode lay between an isolated fault and the only tie. The whole island stayed dark, and `busy` stood for ever.
+
+**Cause.** Plans stop at a switch that can't open, and take all beyond it as a fixed load. So they saw no tie there, though feeding backwards through it moves only its key.
+
+**Fix.** Where that finds no supply, the planner tries again with such switches. It takes the plan only if each of them just turns round. See `core/src/plan/stuck.rs`.
+
+**Test.** The regression of this name. **Cost.** A second search, in an island that has such a switch and no other supply.
+
+**Not covered:** with ties on both sides of it, or room for only a part, the best plan may be one that opens it. No other plan is then sought.
