@@ -10,4 +10,4 @@
 
 **Cost.** Such a switch waits for the trunk. On 4 cut-down storms from seed 31000 the on-time share did not move: 87.8% with 2% dead, and 98.1 to 98.2% with reboots.
 
-**Still open:** `safety/kept-room-outlasts-word-of-its-trunk`. A silence is noticed only after up to 7 s where no escrow makes the trunk watchful. Closing that takes three times the probes on every feeder.
+A silence was still noticed only after up to 7 s: see [kept-room-outlasts-word-of-its-trunk](kept-room-outlasts-word-of-its-trunk.md).

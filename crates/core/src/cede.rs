@@ -4,7 +4,7 @@
 //! For some seconds after, it may move that load once to other backups.
 
 use crate::execute::Executor;
-use crate::overload::own_notice;
+use crate::overload::beyond_plan;
 use crate::signal::Purpose;
 use crate::situation::{Situation, Wishes};
 use crate::waits::{CEDE_WITHIN, CESSION_GAP, GIVE_WAY_WITHIN, RIVAL_BOOKS_IN};
@@ -103,7 +103,7 @@ impl Ceder {
 
     fn cede(&mut self, at: &Situation, fed: Side, executor: &mut Executor, wishes: &mut Wishes) {
         // Its plan says nothing of what the other backups would then carry.
-        if own_notice(at, fed).unplanned_watts() > 0 {
+        if beyond_plan(at, fed) > 0 {
             return;
         }
         let changes = at.view.changes();

@@ -9,7 +9,7 @@ use crate::waits::{
     ALLOWANCE_KEPT_FOR, ALLOWANCE_LAPSES_IN, ALLOWANCE_WATCH, GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR,
     GRANTS_RECALLED_IN, LOAD_FALLS_IN, LOAD_IS_PLACED_IN, LOAD_STANDS_IN, PICKED_UP_FOR, ms,
 };
-use larkspur_grid::{Key, Side};
+use larkspur_grid::{Key, NeighbourIx, Side};
 use larkspur_interlock::{Blocks, Booking, Draw, Line, Request, Stance, fed_last};
 use larkspur_mesh::{Automation, Cause, Motive, Time};
 use serde::{Deserialize, Serialize};
@@ -44,10 +44,6 @@ pub struct LoadNotice {
 }
 
 impl LoadNotice {
-    pub fn unplanned_watts(self) -> u32 {
-        self.unplanned_watts
-    }
-
     pub fn is_overbooked(self) -> bool {
         self.overbooked
     }
@@ -56,6 +52,13 @@ impl LoadNotice {
 /// What this switch last told the section on this side.
 pub fn own_notice(at: &Situation, side: Side) -> LoadNotice {
     at.peers[side].all[at.section(side).members.me()].notice.load
+}
+
+/// What the island on this side draws beyond its plan, even if that has yet to stand, as just after a close.
+pub fn beyond_plan(at: &Situation, fed: Side) -> u32 {
+    let flow_watts = at.reading.load_kw.saturating_mul(1000);
+    let now = at.draw(fed).map_or(0, |draw| flow_watts.saturating_sub(draw.watts));
+    own_notice(at, fed).unplanned_watts.max(now)
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -132,6 +135,13 @@ fn told(at: &Situation, fed: Side, watts: fn(&LoadNotice) -> u32) -> u32 {
     sum(heard.map(|(.., peer)| watts(&peer.notice.load)))
 }
 
+/// What is booked for members that don't answer. Their load may have been switched off since.
+fn unheard_watts(at: &Situation, fed: Side) -> u32 {
+    let ledger = at.section(fed).ledger().unwrap_or_default();
+    let missing = at.others(fed).filter(|(.., peer)| peer.is_missing());
+    sum(missing.filter_map(|(ix, ..)| Some(ledger.get(ix)?.watts())))
+}
+
 /// The last word of each of a source's other breakers. An excess stands until newer word, and a breaker that has just
 /// restarted is believed before its count of voltage changes is lined up.
 fn breakers<'a>(at: &Situation<'a>, source: Side) -> impl Iterator<Item = LoadNotice> + use<'a> {
@@ -146,6 +156,13 @@ fn may_miss_word(at: &Situation, supply: Side) -> bool {
 /// The holder above is missing, and has yet to be given up.
 fn awaits_word(at: &Situation, supply: Side) -> bool {
     at.peers[supply].is_stalled(at.section(supply)) && at.stranded_by(supply).is_none()
+}
+
+/// The neighbour that would bring word of load above its plan. Any switch from here down may open and close again on
+/// what it drew, with no ask, so a silence there has to be known already.
+pub fn word_comes_from(at: &Situation) -> Option<NeighbourIx> {
+    let supply = at.section(at.lock.feeds()?.other());
+    supply.members[supply.members.holder()?].neighbour
 }
 
 /// It has kept this from before it tripped or a person opened it, so it was never judged beside the load that flows now.
@@ -237,8 +254,12 @@ impl Overload {
             return;
         };
         let (supply, rating_watts) = (fed.other(), at.lock.site().lines[fed].rating_watts);
+        // A silent member can't say what is idle, which would hide as much load beyond the plan from the switches above.
+        let hides_load = self.beyond_watts > 0 || above[supply].above_plan;
+        let unused_watts = booked_watts.saturating_sub(flow_watts);
+        let unheard_idle = if hides_load { unused_watts.min(unheard_watts(at, fed)) } else { 0 };
         self.notices[supply].idle_watts =
-            stated(supply).saturating_sub(draw_watts).saturating_add(idle_beyond);
+            sum([stated(supply).saturating_sub(draw_watts), idle_beyond, unheard_idle].into_iter());
         self.unplanned_watts[fed] = with_margin(at, self.beyond_watts, rating_watts);
 
         let own_excess = excess(at, flow_watts, rating_watts).max(self.silent_excess(at, fed));

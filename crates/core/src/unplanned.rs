@@ -17,6 +17,8 @@ pub struct Unplanned {
     booked_watts: u32,
     /// Since when the measure has been above it, and below.
     since: [Option<Time>; 2],
+    /// The highest measure since it has been below, and the flow then.
+    highest: (u32, u32),
     /// The flow has fallen with the measure, even if a close has raised it since.
     pub has_fallen: bool,
 }
@@ -44,11 +46,16 @@ impl Unplanned {
         let was_booked = std::mem::replace(&mut self.booked_watts, booked_watts);
         below.take_if(|_| self.has_fallen && was_booked < booked_then && booked_watts > was_booked);
         below.take_if(|_| has_caught_up && (!had_fallen || booked_watts > was_booked));
+        if below.is_none() || watts >= self.highest.0 {
+            self.highest = (watts, flow_watts);
+        }
         if at.clock.lasted(watts > self.watts, above, LOAD_STANDS_IN)
             | at.clock.lasted(watts < self.watts, below, falls_in)
             | (watts == self.watts)
         {
-            *self = Unplanned { watts, flow_watts, booked_watts, since: [None; 2], has_fallen: false };
+            // It falls only as far as has stood for the whole wait. A booking may have come just now.
+            let (watts, flow_watts) = self.highest;
+            *self = Unplanned { watts, flow_watts, booked_watts, ..Unplanned::default() };
         }
     }
 }

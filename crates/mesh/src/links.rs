@@ -19,6 +19,7 @@ pub struct Links<S> {
     /// Most polls concern one link, and these spare them a look at the others.
     summaries: Box<[Summary]>,
     mood: Mood,
+    watches: Option<NeighbourIx>,
     radio: Radio,
     /// The link that sends first when the radio is next free, so that none starves.
     turn: NeighbourIx,
@@ -176,6 +177,7 @@ impl<S: PartialEq + Serialize> Links<S> {
             links,
             bypasses: rounds.map(|round| Bypass { round, peer_started_at: None }).collect(),
             mood: Mood::default(),
+            watches: None,
             radio: Radio::new(DEFAULT_RADIO_KBPS),
             turn: 0,
         }
@@ -195,20 +197,22 @@ impl<S: PartialEq + Serialize> Links<S> {
     pub fn transmit<D: Copy + Serialize>(
         &mut self,
         now: Time,
-        Pace { alert, watchful, .. }: Pace,
+        Pace { alert, watchful, watches, .. }: Pace,
         silent: &[bool],
         table: &Table<D>,
         actions: &mut Vec<Action>,
     ) -> Time {
         self.route(now, table);
         let mood = Mood { alert, watchful, strained: self.radio.is_strained(now) };
-        let all_stale = std::mem::replace(&mut self.mood, mood) != mood;
-        for (link, summary) in self.links.iter_mut().zip(&mut self.summaries) {
+        let all_stale = (self.mood, self.watches) != (mood, watches);
+        (self.mood, self.watches) = (mood, watches);
+        let mood_for = |to| Mood { watchful: watchful || watches == Some(to), ..mood };
+        for (to, (link, summary)) in self.links.iter_mut().zip(&mut self.summaries).enumerate() {
             if summary.answer_from <= now {
                 link.answer_now(now);
             }
             if summary.stale || all_stale || summary.answer_from <= now {
-                *summary = Summary::of(link, mood);
+                *summary = Summary::of(link, mood_for(to));
             }
         }
         loop {
@@ -245,7 +249,7 @@ impl<S: PartialEq + Serialize> Links<S> {
             if link.by_radio {
                 self.radio.charge(now, bytes.len());
             }
-            self.summaries[to] = Summary::of(link, mood);
+            self.summaries[to] = Summary::of(link, mood_for(to));
             self.turn = to + 1;
             actions.push(Action::Send { to, bytes });
         }

@@ -104,7 +104,7 @@ impl<const POLLS_FIRST: bool> Protocol for Poller<POLLS_FIRST> {
         self.refuse(inputs, effects);
         let alert =
             Side::BOTH.into_iter().any(|side| !reading.sides[side].live && self.refused[side].is_none());
-        Pace { wake: self.wake(now), alert, watchful: false, caught_up: self.cells.is_caught_up() }
+        Pace { wake: self.wake(now), alert, caught_up: self.cells.is_caught_up(), ..Pace::default() }
     }
 
     fn signal(&self, to: NeighbourIx) -> Vec<Word> {

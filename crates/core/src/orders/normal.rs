@@ -2,7 +2,7 @@
 //! prepared before anything opens. The feeder's other switches only say when they are closed again.
 
 use crate::execute::Executor;
-use crate::overload::own_notice;
+use crate::overload::beyond_plan;
 use crate::plan::Goal;
 use crate::record::Room;
 use crate::signal::Purpose;
@@ -149,7 +149,7 @@ impl Return {
         }
         let [normal, fed_feeder] = [side, fed].map(|side| feeder_of(at, at.section(side).index));
         if self.blinks < MOST_BLINKS && at.clock.waited(self.next_try, Duration::ZERO) {
-            let unplanned_watts = own_notice(at, fed).unplanned_watts();
+            let unplanned_watts = beyond_plan(at, fed);
             let goal = Goal { cut_loose: true, normal, unplanned_watts, ..Goal::restore(fed) };
             let mut plan = at.layout().plan_whole(goal);
             // A part whose normal supply is still dark blinks twice, but only if it must.
