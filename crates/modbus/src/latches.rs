@@ -24,6 +24,9 @@ pub struct Latches {
     /// A pickup or an indicator has shown since `rest`.
     #[serde(default)]
     pub saw_current: bool,
+    /// An open has been asked for at the panel, and the contacts have yet to follow.
+    #[serde(default)]
+    awaits_panel_open: bool,
     pub counts: [u32; 2],
     /// Format 1 had these in place of the records.
     #[serde(default, skip_serializing)]
@@ -168,6 +171,7 @@ impl Latches {
         if sample.handle_down && !last.handle_down {
             self.set_hold(HoldCause::Handle);
         }
+        self.awaits_panel_open |= sample.has_panel_open_since(&last);
         if sample.position.is_some() {
             self.follow_contacts();
         }
@@ -219,6 +223,7 @@ impl Latches {
             let fed = rise.and_then(|rise| now.darkened_by_opening(&rest, rise, Cause::Protection));
             interrupted = interrupted.or(fed.map(|fed| (Cause::Protection, Some(fed))));
         }
+        self.follow_panel_open(shown);
         let openings = rise.map_or(0, |rise| rise.openings);
         self.closed_since_fall &=
             rise.is_some() && openings == 0 && !is_open && now.voltage_failed == [false; 2];
@@ -234,6 +239,16 @@ impl Latches {
         self.travel
             .take_if(|travel| now.has_reached(travel.to) || (travel.to == Position::Closed && close_is_over));
         (self.lost_count, self.saw_current) = (false, now.fault_current);
+    }
+
+    /// Whoever asked for it relies on the open switch, though a command or a trip may have got there first.
+    fn follow_panel_open(&mut self, shown: Option<Counters>) {
+        let is_open = self.last.position == Some(Position::Open);
+        if self.awaits_panel_open && is_open && !self.last.handle_down {
+            self.set_hold(HoldCause::Other);
+        }
+        let has_stayed_closed = !is_open && shown.is_some_and(|shown| shown.openings == 0);
+        self.awaits_panel_open &= has_stayed_closed;
     }
 
     /// Holds a switch that stands locked out, unless `travel`, a hold or a tag explains that.
@@ -257,7 +272,7 @@ impl Latches {
             Cause::Handle
         } else if trips == openings.max(1) && is_borne_out && !self.lost_count {
             Cause::Protection
-        } else if is_awaited && !self.last.local && openings <= 1 {
+        } else if is_awaited && !self.last.local && !self.awaits_panel_open && openings <= 1 {
             Cause::Command
         } else {
             Cause::Other

@@ -24,7 +24,7 @@ enum Needed {
     Never,
 }
 
-const POINTS: [(&str, Role, Needed); 28] = [
+const POINTS: [(&str, Role, Needed); 29] = [
     ("closed", Role::Status, Needed::Always),
     ("open", Role::Status, Needed::Always),
     ("local", Role::Status, Needed::Always),
@@ -45,6 +45,7 @@ const POINTS: [(&str, Role, Needed); 28] = [
     ("load_changes", Role::Counter, Needed::Always),
     ("openings", Role::Counter, Needed::Always),
     ("trips", Role::Counter, Needed::IfItTrips),
+    ("panel_opens", Role::Counter, Needed::Never),
     ("serial", Role::Counter, Needed::Never),
     ("amps", Role::Measurement, Needed::Never),
     ("kw", Role::Measurement, Needed::Never),
@@ -273,6 +274,7 @@ impl Map {
                 openings: counter("openings"),
                 trips: counter("trips"),
             },
+            panel_opens: self.points.get("panel_opens").map(|point| point.counter(image)),
         };
         Polled {
             sample,

@@ -21,6 +21,8 @@ pub struct Sample {
     pub local: bool,
     pub hot_line: bool,
     pub counters: Counters,
+    /// Opens that were asked for by anything but the driver or protection. None if the relay doesn't count them.
+    pub panel_opens: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,15 @@ impl Sample {
         let agrees = |side: Side| (rise.changes[side] % 2 == 1) == has_turned(side);
         let is_forward = rise.changes.into_iter().chain([rise.openings, rise.trips]).all(|by| by <= MAX_RISE);
         (is_forward && Side::BOTH.into_iter().all(agrees)).then_some(rise)
+    }
+
+    /// A counter that has fallen to 0 has only been reset. One that has fallen to more may have counted since.
+    pub fn has_panel_open_since(&self, earlier: &Sample) -> bool {
+        match (earlier.panel_opens, self.panel_opens) {
+            (Some(then), Some(0)) => then == u16::MAX,
+            (Some(then), Some(now)) => now != then,
+            _ => false,
+        }
     }
 
     fn is_sound(&self, earlier: &Sample, side: Side) -> bool {

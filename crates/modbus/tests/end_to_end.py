@@ -283,6 +283,18 @@ async def a_control_that_the_relay_lacks_is_named(site: Site) -> None:
 
 
 @case
+async def a_switch_that_is_opened_at_its_panel_on_its_way_open_is_held(site: Site) -> None:
+    await site.up()
+    at_first_move(site, "N1", True, site.relays["N1"].open_at_panel)
+    site.circuit.fault("n1")
+    await site.answers("switch N1", "held", True)
+    site.circuit.faults.clear()
+    await site.run("ask", "fleet", "repaired", "n1")
+    await asyncio.sleep(QUIET_S)
+    assert "close" not in site.relays["N1"].moves and "n2" not in site.circuit.paths, site.moves()
+
+
+@case
 async def another_switch_s_relay_is_refused(site: Site) -> None:
     await site.install()
     own, other = site.relays["BN"], site.relays["BS"]

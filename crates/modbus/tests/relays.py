@@ -30,7 +30,7 @@ class Relay:
         self.reclose_ms: list[float] = spec.get("reclose_ms", [])
         self.closed = self.shows_closed = spec["normal"] == "closed"
         self.live, self.changes, self.indicator = [True, True], [65_535, 7], [False, False]
-        self.openings = self.trips = self.shots = 0
+        self.openings = self.trips = self.panel_opens = self.shots = 0
         self.local = self.refuses = self.frozen = self.cut = self.blocked = self.moving = False
         self.ignores_controls = self.lacks_single_writes = self.tagged = False
         self.answer_s = 0.0
@@ -82,6 +82,11 @@ class Relay:
         if self.current_towards is not None:
             self.circuit.hazards.append(f"{self.id} closed onto a fault")
 
+    def open_at_panel(self) -> None:
+        self.panel_opens += 1
+        self.lock_out()
+        self.place(False)
+
     def cut_wires(self) -> None:
         for wire in list(self.wires):
             wire.transport.abort()
@@ -117,14 +122,14 @@ class Relay:
             status = bits(*self.live, self.current_towards is not None, *self.indicator)
             counters = [int(time.monotonic() * 10), *self.changes, self.openings, self.trips]
             kw = -600 * (self.closed and self.live[0])
-            numbers = [abs(kw) // 2, kw >> 16, kw, self.serial >> 16, self.serial]
-            words[:11] = [word & 0xFFFF for word in [status, *counters, *numbers]]
+            numbers = [abs(kw) // 2, kw >> 16, kw, self.serial >> 16, self.serial, self.panel_opens]
+            words[:12] = [word & 0xFFFF for word in [status, *counters, *numbers]]
         return None
 
     async def serve(self) -> None:
         """The driver connects through a wire that the test can cut."""
         flags = [[SimData(0, values=[False] * 16, datatype=DataType.BITS)] for _ in range(2)]
-        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (1, 11))
+        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (1, 12))
         device = SimDevice(1, (flags[0], flags[1], holding, inputs), action=self.access)
         self.server = ModbusTcpServer(device, address=("127.0.0.1", 0))
         await self.server.serve_forever(background=True)

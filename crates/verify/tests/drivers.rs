@@ -1,6 +1,5 @@
 //! The controllers behind the Modbus driver's own logic, on relays whose points lag.
 
-use larkspur_check::Promise;
 use larkspur_core::Healer;
 use larkspur_lab::{engine, simulate};
 use larkspur_scenario::{Ev, Scenario};
@@ -11,21 +10,12 @@ fn one_fault(seed: u64, skew_ms: Option<f64>) -> Trial {
     Trial { scenario: Scenario { seed, skew_ms, ..trial.scenario }, ..trial }
 }
 
-/// A poll that is held up just as a switch moves makes its position late: see known-issues/modbus/a-position-is-shown-late.
 #[test]
-fn one_fault_breaks_no_promise_whichever_points_are_late_but_for_a_stalled_poll() {
-    let mut stalled = 0;
+fn one_fault_breaks_no_promise_whichever_points_are_late() {
     for seed in 0..200 {
         let outcome = one_fault(seed, Some(100.0)).run(engine::<Healer>());
-        let broken: Vec<Promise> = outcome.report.violations.iter().map(|it| it.promise).collect();
-        assert!(
-            outcome.failure.is_none() || broken == [Promise::OwnSwitch],
-            "seed {seed}: {:?}",
-            outcome.failure
-        );
-        stalled += broken.len();
+        assert!(outcome.failure.is_none(), "seed {seed}: {:?}", outcome.failure);
     }
-    assert!(stalled <= 6, "{stalled} positions were late");
 }
 
 #[test]

@@ -25,7 +25,9 @@ const POINTS: [Point; 15] = [
     |to, from| to.sample.voltage_failed = from.sample.voltage_failed,
     |to, from| to.sample.flags_failed = from.sample.flags_failed,
     |to, from| to.sample.reclosing = from.sample.reclosing,
-    |to, from| to.sample.handle_down = from.sample.handle_down,
+    |to, from| {
+        (to.sample.handle_down, to.sample.panel_opens) = (from.sample.handle_down, from.sample.panel_opens)
+    },
     |to, from| to.sample.local = from.sample.local,
     |to, from| (to.amps, to.kw) = (from.amps, from.kw),
 ];
@@ -76,6 +78,7 @@ impl Relay {
                 openings: before.counters.openings.wrapping_add(has_opened.into()),
                 trips: before.counters.trips,
             },
+            panel_opens: before.panel_opens.or(Some(0)),
         };
         self.truth =
             Polled { sample, amps: Some(reading.load_amps), kw: Some(reading.load_kw), ..self.truth };
@@ -85,6 +88,11 @@ impl Relay {
     /// It shows from the next [`Relay::follow`].
     pub fn count_trip(&mut self) {
         self.truth.sample.counters.trips = self.truth.sample.counters.trips.wrapping_add(1);
+    }
+
+    /// It shows from the next [`Relay::follow`].
+    pub fn count_panel_open(&mut self) {
+        self.truth.sample.panel_opens = self.truth.sample.panel_opens.map(|count| count.wrapping_add(1));
     }
 
     /// It shows from the next [`Relay::follow`].

@@ -28,6 +28,8 @@ enum Step {
     Panel,
     /// A relay's `trips` may count one from the panel.
     CountTrip,
+    /// The relay counts an open that is asked for at its panel.
+    CountPanel,
     SetOff,
     Land(Position),
 }
@@ -35,7 +37,8 @@ use Step::*;
 
 /// What is true at the relay, from each time on.
 fn truth(steps: &[(u64, Step)]) -> Vec<(u64, Sample)> {
-    let mut now = Sample { position: Some(Closed), live: [true; 2], ..Sample::default() };
+    let mut now =
+        Sample { position: Some(Closed), live: [true; 2], panel_opens: Some(0), ..Sample::default() };
     let (mut history, mut closed) = (vec![(0, now)], true);
     for &(at, step) in steps {
         let (was_closed, was_live) = (closed, now.live);
@@ -48,6 +51,7 @@ fn truth(steps: &[(u64, Step)]) -> Vec<(u64, Sample)> {
             Reclose => closed = true,
             Panel => (closed, now.reclosing) = (false, false),
             CountTrip => now.counters.trips += 1,
+            CountPanel => now.panel_opens = now.panel_opens.map(|count| count + 1),
             SetOff => now.position = None,
             Land(to) => closed = to == Closed,
         }
@@ -114,6 +118,7 @@ impl Bench {
             reclosing: late(5).reclosing,
             flags_failed: late(3).flags_failed,
             counters: late(2).counters,
+            panel_opens: late(7).panel_opens,
             ..Sample::default()
         };
         (sample.counters.openings, sample.counters.trips) =
@@ -236,6 +241,39 @@ fn a_commanded_opening_is_latched_as_such_after_its_travel() {
         let end = bench.run_until(2000);
         (end.contacts, cause(&end), end.hold) == (Contacts::At(Open), Some(Cause::Command), None)
     });
+}
+
+#[test]
+fn an_open_at_the_panel_is_held_though_the_switch_was_told_to_open() {
+    let before_a_slow_motor = [(1000, CountPanel), (1400, Land(Open))];
+    for steps in [before_a_slow_motor, [(1200, Panel), (1200, CountPanel)]] {
+        with_every_lag(&steps, |bench| {
+            bench.command(Open);
+            let end = bench.run_until(2000);
+            let is_right = |it: &Reading| it.contacts != Contacts::At(Open) || is_held(it);
+            cause(&end) == Some(Cause::Other) && bench.shown.iter().all(is_right)
+        });
+    }
+}
+
+#[test]
+fn an_open_at_the_panel_holds_a_switch_that_has_just_opened() {
+    let mut bench = Bench::new(&[(1400, Land(Open)), (1700, CountPanel)]);
+    bench.run_until(1000);
+    bench.command(Open);
+    assert!(!is_held(&bench.run_until(1690)));
+    assert!(is_held(&bench.run_until(2000)));
+}
+
+#[test]
+fn a_panel_s_counter_that_is_reset_or_new_to_the_map_holds_nothing() {
+    for (before, after) in [(Some(3), Some(0)), (None, Some(3))] {
+        let mut bench = Bench::new(&[(1400, Land(Open))]);
+        (bench.history[0].1.panel_opens, bench.history[1].1.panel_opens) = (before, after);
+        bench.run_until(1000);
+        bench.command(Open);
+        assert_eq!(bench.run_until(2000).hold, None);
+    }
 }
 
 #[test]
