@@ -97,7 +97,14 @@ fn set_up(
 ) -> Result<(Setup, Option<Respite>), Error> {
     let (given, [a, b]) = (&settings.source_side, &site.ends);
     let Some(terminals) = find_terminals(site.places, given, latches.terminals) else {
-        let cause = format!("{:?} joins {a:?} and {b:?}, not {given:?}", site.switch.id);
+        let id = &site.switch.id;
+        let cause = match site.ends.contains(given) {
+            false => format!("{id:?} joins {a:?} and {b:?}, not {given:?}"),
+            true => format!(
+                "both sections of {id:?} have changed, and {given:?} is now at its other end. Correct \
+                 --source-side, or if it is right, swap the switch's `ends` in the grid"
+            ),
+        };
         return Err(InputError::new("the source side", cause).into());
     };
     let source = if terminals.crossed { b } else { a };

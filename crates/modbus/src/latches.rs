@@ -101,10 +101,18 @@ pub struct Terminals {
 impl Terminals {
     /// How well it fits the way that it was wired `before`. A section's switches outrank its name, which a new import
     /// may pass on to the next section.
-    pub fn likeness(&self, before: &Terminals) -> (usize, usize) {
+    fn likeness(&self, before: &Terminals) -> (usize, usize) {
         let pairs = || self.sections.into_iter().zip(before.sections);
         let boundaries = pairs().filter(|(now, then)| now.boundary == then.boundary).count();
         (boundaries, pairs().filter(|(now, then)| now.name == then.name).count())
+    }
+
+    /// Each terminal is known to be where it was `before`. One name alone may have passed along the line to the other
+    /// end, so the order of the switch's ends must bear it out.
+    pub fn is_wired_as(&self, before: &Terminals) -> bool {
+        let (boundaries, names) = self.likeness(before);
+        let is_borne_out = boundaries > 0 || names == 2 || self.crossed == before.crossed;
+        is_borne_out && (boundaries, names) > self.reversed().likeness(before)
     }
 
     pub fn reversed(mut self) -> Terminals {
@@ -137,10 +145,8 @@ impl Latches {
 
     /// Tags and memos are about sections, so they change places if the source side is corrected. Returns whether it was.
     pub fn connect(&mut self, terminals: Terminals) -> bool {
-        let is_reversed = self
-            .terminals
-            .replace(terminals)
-            .is_some_and(|old| terminals.reversed().likeness(&old) > terminals.likeness(&old));
+        let is_reversed =
+            self.terminals.replace(terminals).is_some_and(|old| terminals.reversed().is_wired_as(&old));
         if is_reversed {
             self.hot_line.reverse();
             self.memos.reverse();

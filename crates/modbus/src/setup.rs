@@ -8,7 +8,6 @@ use crate::watch::Timing;
 use larkspur_grid::{Edge, Key, Side};
 use larkspur_node::folder::Folder;
 use larkspur_switchgear::{Command, Reading, move_due_in};
-use std::cmp::Ordering;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -124,11 +123,7 @@ pub fn find_terminals(ends: [Place; 2], source_side: &str, before: Option<Termin
     let Some(before) = before.filter(|before| before.given == given) else {
         return [straight, crossed].into_iter().find(|it| it.sections[Side::A].name == given);
     };
-    match straight.likeness(&before).cmp(&crossed.likeness(&before)) {
-        Ordering::Greater => Some(straight),
-        Ordering::Less => Some(crossed),
-        Ordering::Equal => None,
-    }
+    [straight, crossed].into_iter().find(|it| it.is_wired_as(&before))
 }
 
 #[cfg(test)]
@@ -155,7 +150,10 @@ mod tests {
             (["north B,N", "south N,T"], Some(false)),
             (["n0 B,N", "n1 N,T"], Some(false)),
             (["n2 B,N", "n1 N,T"], Some(false)),
-            (["n2 N,Y", "n1b X,N"], Some(true)),
+            (["n1b X,N", "n2 N,Y"], Some(false)),
+            (["n2 N,Y", "n1 X,N"], Some(true)),
+            (["n2 X,N", "n3 N,Y"], None),
+            (["n0 X,N", "n1 N,Y"], None),
             (["n1b X,N", "n2a N,Y"], None),
         ] {
             let after = find(ends, "n1", before);
@@ -166,6 +164,13 @@ mod tests {
             latches.connect(before.unwrap());
             assert!(!latches.connect(after), "each latch stays at its terminal");
         }
+    }
+
+    #[test]
+    fn a_tag_stays_at_its_terminal_when_the_source_side_is_given_the_other_end_s_old_name() {
+        let (mut latches, before) = (Latches::default(), find(ENDS, "n1", None));
+        latches.connect(before.unwrap());
+        assert!(!latches.connect(find(["n2 X,N", "n3 N,Y"], "n2", before).unwrap()));
     }
 
     #[test]
