@@ -65,10 +65,9 @@ impl Controls {
         if !self.may_take_a_command(watch) || sample.local {
             return;
         }
-        let is_dark = sample.live == [false; 2] && sample.voltage_failed == [false; 2];
         let is_in_dead_time = sample.reclosing && sample.position == Some(Position::Open);
         // A reclose with no supply would try nothing, and leave the fault joined to whatever feeds the line next.
-        if is_dark && is_in_dead_time && latches.travel.is_none() && now >= self.lock_out_at {
+        if latches.has_no_supply() && is_in_dead_time && latches.travel.is_none() && now >= self.lock_out_at {
             self.lock_out_at = now + RETRY_EVERY;
             self.set_off(watch, latches, Position::Open);
         }

@@ -27,6 +27,9 @@ pub struct Latches {
     /// An open has been asked for at the panel, and the contacts have yet to follow.
     #[serde(default)]
     awaits_panel_open: bool,
+    /// That side's sensor read dead while the contacts joined it to a live one, and has shown no voltage since.
+    #[serde(default)]
+    reads_dead: [bool; 2],
     pub counts: [u32; 2],
     /// Format 1 had these in place of the records.
     #[serde(default, skip_serializing)]
@@ -176,6 +179,10 @@ impl Latches {
         }
         if sample.handle_down && !last.handle_down {
             self.set_hold(HoldCause::Handle);
+        }
+        for side in Side::BOTH {
+            let is_joined_to_live = sample.position == Some(Position::Closed) && sample.live[side.other()];
+            self.reads_dead[side] = !sample.live[side] && (self.reads_dead[side] || is_joined_to_live);
         }
         self.awaits_panel_open |= sample.has_panel_open_since(&last);
         if sample.position.is_some() {
@@ -331,6 +338,15 @@ impl Latches {
         self.reclose_block |= sets_block;
         self.may_reclose = may_reclose;
         sets_block
+    }
+
+    /// Both sides are dark, and no sensor that may face the supply is known to be dead.
+    pub fn has_no_supply(&self) -> bool {
+        let took_the_current = |side: Side| matches!(self.records[side].seen, Some((Flag::Into, _)));
+        let may_hide_supply = |side: Side| self.reads_dead[side] && !took_the_current(side);
+        self.last.live == [false; 2]
+            && self.last.voltage_failed == [false; 2]
+            && !Side::BOTH.into_iter().any(may_hide_supply)
     }
 
     pub fn is_held_or_tagged(&self) -> bool {

@@ -330,6 +330,22 @@ fn a_move_that_was_never_answered_is_not_sent_again() {
 }
 
 #[test]
+fn a_dead_time_is_locked_out_for_a_lost_supply_and_not_for_a_sensor_that_was_dead_before() {
+    let supply_goes = [&FIRST_TRIP[..], &[(1500, Supply(false))]].concat();
+    for (steps, dead, locks_out) in
+        [(&FIRST_TRIP[..], Side::A, false), (&FIRST_TRIP[..], Side::B, false), (&supply_goes, Side::B, true)]
+    {
+        let (mut bench, mut controls) = (Bench::new(steps), Controls::default());
+        for (_, sample) in &mut bench.history {
+            (sample.live[dead], sample.counters.changes[dead]) = (false, 0);
+        }
+        bench.run_until(2500);
+        controls.consider_own_moves(Time(2_500_000), bench.watch.as_mut().unwrap(), &mut bench.latches);
+        assert_eq!(controls.unsent.is_some(), locks_out, "{dead:?}");
+    }
+}
+
+#[test]
 fn a_close_that_waits_long_for_the_disk_is_refused_and_an_open_is_not() {
     for (steps, to) in [(&[(500, Panel)][..], Closed), (&[], Open)] {
         let (mut bench, mut controls) = (Bench::new(steps), Controls::default());
