@@ -148,7 +148,7 @@ impl<P: Protocol> Controller<P> {
         at_rest.into_iter().for_each(|position| self.gossip.table.set_own_contacts(position));
         self.alarm.read(now, &reading);
         let witnesses = self.witnesses();
-        self.own.poll(now, at_rest, witnesses, actions);
+        self.own.poll(now, at_rest, reading.contacts_in_doubt, witnesses, actions);
         if let Some(stamp) = self.own.held_before() {
             self.gossip.table.bound_earlier_incarnations(stamp);
         }
@@ -297,7 +297,7 @@ impl<P: Protocol> Controller<P> {
         self.ready_by.is_none()
     }
 
-    /// None while the position is not yet in the log.
+    /// None while the position is in doubt, or not yet in the log.
     pub fn own_switch(&self) -> Option<Entry> {
         self.own.shown()
     }

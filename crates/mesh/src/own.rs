@@ -124,11 +124,12 @@ impl Own {
         self.unlogged.push_back(position);
     }
 
-    /// `at_rest` is None while the contacts travel.
+    /// `at_rest` is None while the contacts travel. A position that is in doubt is not shown.
     pub fn poll(
         &mut self,
         now: Time,
         at_rest: Option<Position>,
+        is_in_doubt: bool,
         witnesses: Witnesses,
         actions: &mut Vec<Action>,
     ) {
@@ -162,7 +163,7 @@ impl Own {
             (self.log, self.outranked) = (Log::Appending { since: now }, false);
             actions.push(Action::Append(SyncToken(Entry { position, version })));
         }
-        let shown = self.logged.filter(|_| self.is_logged());
+        let shown = self.logged.filter(|_| self.is_logged() && !is_in_doubt);
         if std::mem::replace(&mut self.shown, shown) != shown {
             actions.push(Action::Event(match shown {
                 Some(Entry { position, version }) => Event::View { edge: self.edge, position, version },

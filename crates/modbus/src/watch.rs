@@ -429,6 +429,17 @@ impl Watch {
         }
     }
 
+    /// An event is told only once it is whole, which can take longer than an old position may be shown.
+    fn may_have_moved(&self, latches: &Latches) -> bool {
+        let Some(event) = self.event else { return false };
+        let (now, told) = (self.look.polled.sample, latches.rest);
+        let stands_elsewhere = now.position.is_some() && now.position != told.position;
+        let has_opened =
+            now.counters.openings != told.counters.openings || now.counters.trips != told.counters.trips;
+        let may_trip = event.pickups > 0 || event.saw_indicator;
+        stands_elsewhere || has_opened || may_trip
+    }
+
     pub fn reading(&self, latches: &Latches, saved: &Latches) -> Reading {
         let Polled { amps, kw, .. } = self.load;
         let mut reading = Reading {
@@ -436,6 +447,7 @@ impl Watch {
             load_kw: kw.unwrap_or(0),
             amps_unknown: amps.is_none(),
             kw_unknown: kw.is_none(),
+            contacts_in_doubt: self.may_have_moved(latches),
             ..latches.reading(saved)
         };
         // Nobody told it to move, so it may come to rest either way.

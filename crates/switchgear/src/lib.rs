@@ -22,6 +22,8 @@ pub fn move_due_in(operate_time: Duration) -> Duration {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reading {
     pub contacts: Contacts,
+    /// The contacts may have moved, in an event that the switchgear has yet to tell.
+    pub contacts_in_doubt: bool,
     /// Protection has opened the contacts and will close them again. False once it has locked out.
     pub reclosing: bool,
     pub handle_down: bool,
@@ -69,6 +71,7 @@ impl Reading {
     pub const fn resting(contacts: Contacts, live: bool) -> Reading {
         Reading {
             contacts,
+            contacts_in_doubt: false,
             reclosing: false,
             handle_down: false,
             local: false,

@@ -66,6 +66,7 @@ fn reading(n: u32) -> Reading {
         flags_failed: n % 11 == 1,
         move_refused: n % 19 == 1,
         move_lapsed: false,
+        contacts_in_doubt: n % 37 == 1,
         overdue: [None, Some(Position::Open), Some(Position::Closed)][pick(3)],
         reclose_block: n % 3 == 2,
         reclose_unblocked: n % 23 == 1,
