@@ -9,11 +9,8 @@ use crate::agenda::Agenda;
 use crate::prefetch::prefetch;
 use crate::time::millis;
 use crate::{Cue, Delivery, Director, Network, News, Plant};
-use larkspur_mesh::{
-    Action, Asked, Boot, Controller, Event, Incarnation, Order, OrderId, Protocol, Refusal, Time,
-};
+use larkspur_mesh::{Action, Asked, Boot, Controller, Event, Incarnation, Protocol, Refusal, Time};
 use larkspur_scenario::{self as scenario, Disk, Ev, Scenario};
-use larkspur_switchgear::POLL_EVERY;
 use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,8 +34,6 @@ enum Due {
     Turn,
     Alarm,
     Sync,
-    /// With when it was first asked.
-    Order(OrderId, Order, Time),
 }
 
 pub struct World<'a, P: Protocol> {
@@ -210,18 +205,9 @@ impl<'a, P: Protocol> World<'a, P> {
                     self.book_sync(switch);
                 }
                 Cue::Deliver(Delivery::Order { switch, id, order, age }) => {
-                    self.deliver(switch, id, order, self.now.before(age))
+                    self.stir(switch, Some(Input::Order(id, order, self.now.before(age))))
                 }
             }
-        }
-    }
-
-    /// A crew that raises the handle gives its order once the controller shows that.
-    fn deliver(&mut self, switch: usize, id: OrderId, order: Order, asked: Time) {
-        if self.plant.reading(switch).handle_down && !self.plant.circuit().reading(switch).handle_down {
-            self.agenda.push(self.now + POLL_EVERY, (switch, Due::Order(id, order, asked)));
-        } else {
-            self.stir(switch, Some(Input::Order(id, order, asked)));
         }
     }
 
@@ -328,10 +314,6 @@ impl<'a, P: Protocol> World<'a, P> {
                     if durable { Input::Synced(token) } else { Input::LogFailed(token) }
                 }));
                 process.stirred = true;
-            }
-            Due::Order(id, order, asked) => {
-                self.deliver(switch, id, order, asked);
-                return Ok(());
             }
             _ => return Ok(()),
         }
