@@ -173,6 +173,12 @@ impl Sample {
         });
         // A trip's own current shows which side it fed, whatever has since become of the supply.
         let has_tripped = cause == Cause::Protection && moves > 0 && !self.flags_failed;
-        by_voltages.or(self.only_lit().filter(|&fed| has_tripped && fell(fed)))
+        // It has trapped that side's key all along, so only a dip in its own supply can have added changes there.
+        let fell_after_dips = |fed: Side| {
+            let has_opened = was_closed && self.position == Some(Position::Open);
+            let with_dips = moves..=moves + rise.changes[fed.other()];
+            has_opened && !is_blind(fed) && !self.live[fed] && with_dips.contains(&rise.changes[fed])
+        };
+        by_voltages.or(self.only_lit().filter(|&fed| has_tripped && (fell(fed) || fell_after_dips(fed))))
     }
 }

@@ -360,7 +360,10 @@ impl Watch {
         let (skew, mut is_in_last) =
             (self.timing.skew, event.pickups.max(event.saw_indicator.into()) >= spells);
         let dark = || Side::BOTH.into_iter().filter(|&side| !sample.live[side]);
-        if sample.flags_failed && sample.position != Some(Position::Open) {
+        // If both sides fell, nothing shows which way a trip's current went.
+        let tripped_as_both_fell =
+            rise.trips > 0 && dark().filter(|&side| rise.changes[side] > 0).count() == 2;
+        if sample.flags_failed && (sample.position != Some(Position::Open) || tripped_as_both_fell) {
             dark().for_each(|side| self.recorder.renew_doubts(side));
         }
         let blinks = || dark().filter(|&side| rise.changes[side] >= 3).map(|side| event.turned[side]);
@@ -447,9 +450,12 @@ impl Watch {
             load_kw: kw.unwrap_or(0),
             amps_unknown: amps.is_none(),
             kw_unknown: kw.is_none(),
-            contacts_in_doubt: self.may_have_moved(latches),
             ..latches.reading(saved)
         };
+        // A lockout that is under way, or a slow disk, hides a position that the contacts have reached.
+        let stands = |position| latches.travel.is_none_or(|travel| travel.to == position);
+        let is_hidden = reading.contacts == Contacts::Travelling && latches.last.position.is_some_and(stands);
+        reading.contacts_in_doubt = is_hidden || self.may_have_moved(latches);
         // Nobody told it to move, so it may come to rest either way.
         if reading.contacts == Contacts::Travelling && latches.travel.is_none() && self.is_overdue() {
             reading.overdue = Some(Position::Closed);

@@ -518,6 +518,20 @@ fn an_open_in_a_dead_time_is_under_way_until_the_relay_has_locked_out() {
 }
 
 #[test]
+fn a_trip_just_after_a_dip_is_protection_s() {
+    let steps = [(1000, Supply(false)), (1100, Supply(true)), (1100, Current(true)), (1180, LOCKOUT)];
+    with_every_lag(&steps, |bench| cause(&bench.run_until(2000)) == Some(Cause::Protection));
+}
+
+#[test]
+fn a_blind_trip_just_before_a_dip_may_have_left_either_side() {
+    let mut bench = Bench::new(&[(1080, LOCKOUT), (1110, Supply(false))]);
+    bench.history.iter_mut().for_each(|(_, sample)| sample.flags_failed = true);
+    let end = bench.run_until(2000);
+    assert!(end.sides.iter().all(|side| side.record.missed_out_of.is_some()), "{end:?}");
+}
+
+#[test]
 fn a_trip_as_the_supply_returns_is_protection_s() {
     let steps = [(500, Supply(false)), (1000, Supply(true)), (1000, Current(true)), (1080, LOCKOUT)];
     with_every_lag(&steps, |bench| cause(&bench.run_until(2000)) == Some(Cause::Protection));

@@ -278,7 +278,7 @@ fn the_page_is_laid_out_as_documented() {
     let bytes = std::fs::read(page.path()).unwrap();
     let words: Vec<u64> = bytes.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect();
     assert_eq!(words[..5], [0x3330_5241_4547_4B4C, 0x0102_0304_0506, 0, 0xFFFF_7F00_0001, 1000]);
-    assert_eq!(words[8..14], [6, 77, 0x1_0101_0101, 0x1_0103_0101, 0xFFFF_FFFE_0000_0200, 0x1_0101_0001]);
+    assert_eq!(words[8..14], [6, 77, 0x1_0301_0101, 0x1_0103_0101, 0xFFFF_FFFE_0000_0200, 0x1_0101_0001]);
     assert_eq!(
         words[14..20],
         [0xFFFF_FFFE_0101_0101, 0x3_0101_0202, 0xFFFF_FFFE, 0, 1 << 31, 0x7FFF_FFFF << 32]
