@@ -434,13 +434,11 @@ impl Watch {
 
     /// An event is told only once it is whole, which can take longer than an old position may be shown.
     fn may_have_moved(&self, latches: &Latches) -> bool {
-        let Some(event) = self.event else { return false };
         let (now, told) = (self.look.polled.sample, latches.rest);
         let stands_elsewhere = now.position.is_some() && now.position != told.position;
         let has_opened =
             now.counters.openings != told.counters.openings || now.counters.trips != told.counters.trips;
-        let may_trip = event.pickups > 0 || event.saw_indicator;
-        stands_elsewhere || has_opened || may_trip
+        !self.is_at_rest() && (stands_elsewhere || has_opened)
     }
 
     pub fn reading(&self, latches: &Latches, saved: &Latches) -> Reading {
@@ -450,6 +448,7 @@ impl Watch {
             load_kw: kw.unwrap_or(0),
             amps_unknown: amps.is_none(),
             kw_unknown: kw.is_none(),
+            event_untold: !self.is_at_rest(),
             ..latches.reading(saved)
         };
         // A lockout that is under way, or a slow disk, hides a position that the contacts have reached.

@@ -22,7 +22,9 @@ pub fn move_due_in(operate_time: Duration) -> Duration {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reading {
     pub contacts: Contacts,
-    /// The contacts may have moved, in an event that the switchgear has yet to tell.
+    /// Something has happened that the switchgear has yet to tell, so the rest may be out of date.
+    pub event_untold: bool,
+    /// The contacts seem to have left the position that was last shown.
     pub contacts_in_doubt: bool,
     /// Protection has opened the contacts and will close them again. False once it has locked out.
     pub reclosing: bool,
@@ -71,6 +73,7 @@ impl Reading {
     pub const fn resting(contacts: Contacts, live: bool) -> Reading {
         Reading {
             contacts,
+            event_untold: false,
             contacts_in_doubt: false,
             reclosing: false,
             handle_down: false,

@@ -94,7 +94,7 @@ impl Orders {
             let closed_before = self.closed_before.get_or_insert_with(|| at.layout().closed);
             pending.wave.take_if(|_| is_displaced);
             // A breaker that may have tripped would find its feeder normal.
-            let may_lead = !is_displaced && (pending.wave.is_some() || !at.reading.contacts_in_doubt);
+            let may_lead = !is_displaced && (pending.wave.is_some() || !at.reading.event_untold);
             let turn = match may_lead.then(|| pending.lead(WaveKind::Normalize, at, around.waves)) {
                 None => Turn::Waiting(Why::Unanswered),
                 // The reply is older than the view.
@@ -207,7 +207,7 @@ impl Orders {
                 // A close that waits is met by any move that lands, even if a fault undoes that before its turn.
                 (_, Some(Ok(())), _) => Travel::Landed,
                 (Travel::NotBegun, Some(Err(why)), _) if place == 0 && !is_new => Travel::Failed(why),
-                (Travel::NotBegun, ..) if at.reading.contacts_in_doubt => Travel::NotBegun,
+                (Travel::NotBegun, ..) if at.reading.event_untold => Travel::NotBegun,
                 (Travel::NotBegun, _, Stance::Closed) if !at.reading.reclosing => Travel::Needless,
                 (Travel::Needless, _, Stance::Opening | Stance::Closing) => Travel::NotBegun,
                 (Travel::Landed, _, Stance::Opening) if place > 0 && !is_beside_fault() => Travel::NotBegun,
