@@ -10,7 +10,7 @@ use crate::saver::Saver;
 use crate::setup::{Settings, Setup, Site};
 use crate::watch::Watch;
 use larkspur_grid::Key;
-use larkspur_mesh::{Reading, Time};
+use larkspur_mesh::{Command, Reading, Time};
 use larkspur_node::clock::boottime;
 use larkspur_node::notice;
 use larkspur_node::port::{Gear, Progress, doorbell};
@@ -72,6 +72,10 @@ impl<'d> Session<'d> {
         while !(self.has_taken_stock && self.saver.save(self.latches, Progress::default(), DISK_PATIENCE)?) {
             self.poll()?;
             self.has_taken_stock |= self.watch.is_at_rest();
+        }
+        // Latches from an old copy may know nothing of the tag that it was blocked for. The controller lifts it if none hangs.
+        if !self.must_block() && self.is_found_blocked()? {
+            self.latches.obey(Command::BlockReclosing(true));
         }
         self.tend_block()?;
         if self.watch.is_at_rest() && !self.latches.last.fault_current {
@@ -200,6 +204,15 @@ impl<'d> Session<'d> {
 
     fn must_block(&self) -> bool {
         !self.setup.may_reclose() || self.latches.blocks_reclosing() || self.saver.saved.blocks_reclosing()
+    }
+
+    fn is_found_blocked(&mut self) -> Result<bool, Failure> {
+        if let Some(is_blocked) = self.watch.look.polled.reclosing_blocked {
+            return Ok(is_blocked);
+        }
+        // Two separate controls may each keep what was once written to them.
+        Ok(self.relay.read_back(Control::BlockReclosing(true))? == Some(true)
+            && self.relay.read_back(Control::BlockReclosing(false))? == Some(false))
     }
 
     fn tend_block(&mut self) -> Result<(), Failure> {

@@ -372,6 +372,22 @@ async def new_latches_block_reclosing_while_a_neighbour_is_unheard(site: Site) -
 
 
 @case
+async def a_block_that_the_latches_know_nothing_of_stays_until_the_controller_lifts_it(site: Site) -> None:
+    site.grid["switches"][0]["reclose_ms"] = [300]
+    await site.up()
+    latches = site.folder / "BN.state/latches.json"
+    await site.until(lambda: '"reclose_block": false' in latches.read_text(), "the first block is lifted")
+    for service in [site.nodes["BN"], site.drivers["BN"]]:
+        await service.stop()
+    await site.until(lambda: not site.relays["BN"].wires, "the connection has ended")
+    site.relays["BN"].blocked = site.drivers["BN"].wanted = True
+    await site.until(lambda: '"reclose_block": true' in latches.read_text(), "the block is kept")
+    assert site.relays["BN"].blocked
+    site.nodes["BN"].wanted = True
+    await site.until(lambda: not site.relays["BN"].blocked, "reclosing is allowed")
+
+
+@case
 async def swapped_ends_are_followed_when_only_the_controller_is_restarted(site: Site) -> None:
     await site.up()
     site.grid["switches"][1]["ends"] = site.grid["switches"][1]["ends"][::-1]
