@@ -267,7 +267,11 @@ impl Watch {
             now.voltage_failed[side]
                 || (!now.live[side] && now.counters.changes[side] == then.counters.changes[side])
         };
-        let is_undated = event.pickups > 0 && saw_nothing(Side::A) != saw_nothing(Side::B);
+        // The section that the current came out of is for another switch to judge.
+        let needs_word = |side: Side| {
+            saw_nothing(side) && !saw_nothing(side.other()) && now.only_lit() != Some(side.other())
+        };
+        let is_undated = event.pickups > 0 && Side::BOTH.into_iter().any(needs_word);
         if is_undated { self.timing.skew + NEWS_TAKES } else { Duration::ZERO }
     }
 
