@@ -6,8 +6,9 @@ use larkspur_node::operator::{FirstAsked, GivenId};
 use larkspur_node::port::DiskFault;
 use serde_json::json;
 use std::fs;
+use std::time::Duration;
 
-const FULL: DiskFault = DiskFault { full: true, delay: std::time::Duration::ZERO };
+const FULL: DiskFault = DiskFault { full: true, delay: Duration::ZERO };
 
 fn restart_with_room(rack: &mut Rack, id: &str) {
     rack.kill(id);
@@ -84,12 +85,14 @@ fn a_repeated_setting_that_no_controller_knows_ends_no_later_one() {
 #[test]
 fn a_setting_that_a_repeat_has_made_is_newer_than_an_order_asked_in_between() {
     let rack = Rack::up();
-    let [off, on] = [("off", 1), ("on", 2)].map(|(mode, id)| {
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        format!("automation {mode} BN --id {}", GivenId { id: OrderId(id), asked: Some(FirstAsked::now()) })
+    let [off, on] = [("off", 1, 7200), ("on", 2, 3600)].map(|(mode, id, age_s)| {
+        let asked = Some(FirstAsked::ago(Duration::from_secs(age_s)));
+        format!("automation {mode} BN --id {}", GivenId { id: OrderId(id), asked })
     });
     assert_eq!(rack.order(&off), "done");
+    // If the setting bore its order's date, only the controller's start would be in the way, which is told as `unreachable`.
     assert_eq!(rack.order(&on), "refused held_open");
+    assert_eq!(rack.ask("switch BN")["automation_off"], true);
 }
 
 #[test]
