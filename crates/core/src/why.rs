@@ -72,6 +72,8 @@ pub enum Why {
     Unanswered,
     /// This device has tripped, and is in a dead time.
     Reclosing(Key),
+    /// This switch's controller has started since an approval was first asked.
+    Restarted(Key),
 }
 
 impl From<Denial> for Why {
@@ -98,6 +100,7 @@ impl Why {
             | Why::EvidenceLost
             | Why::Overdue(_)
             | Why::Unanswered
+            | Why::Restarted(_)
             | Why::CloseUnlogged => Reason::Unreachable,
             Why::Jammed(_) | Why::VoltageSensor(_) | Why::Unblocked(_) | Why::LogFailed => {
                 Reason::SwitchFailed
@@ -153,6 +156,7 @@ impl Why {
             | Why::NearFault(at)
             | Why::VoltageSensor(at)
             | Why::Reclosing(at)
+            | Why::Restarted(at)
             | Why::Blind(at) => Some(at),
             _ => None,
         }
@@ -241,6 +245,10 @@ impl Why {
             Why::NoAnswerThrough(at) => {
                 format!("A controller between {} and its source does not answer.", name(at))
             }
+            Why::Restarted(at) => format!(
+                "The controller of {} has restarted since this order was first asked, so it can't tell whether its outage is newer.",
+                name(at)
+            ),
             Why::Unanswered => {
                 "The other controllers had not all answered when its time was up. They may be busy, or one may be down.".into()
             }

@@ -192,8 +192,12 @@ impl Operator {
         self.answers.refused(world, docket, &order, refusal);
         let mut grounds = order.way.grounds(world, asked.at);
         grounds.add_bars(world, self.may_be_newer(world, &asked), asked.first_at);
-        let has_restarted = world.history.until(State::Starting(by)) > asked.first_at - SENSING_MS;
-        grounds.add_if(has_restarted && refusal.detail.contains("has restarted"), Reason::Unreachable);
+        let has_restarted =
+            |switch| world.history.until(State::Starting(switch)) > asked.first_at - SENSING_MS;
+        // Every switch that an approval reaches has to date it.
+        let named = said_to_have_restarted(world, &refusal.detail);
+        let dater = named.filter(|&switch| switch == by || asked.kind == Request::Approve);
+        grounds.add_if(dater.is_some_and(has_restarted), Reason::Unreachable);
         // The answer may be to a repeat of a request that was lost, and that has waited longer.
         grounds.add_if(number.is_some() || order.may_be_lost, Reason::Busy);
         let finding = grounds.flaw(world, refusal.reason, &refusal.detail).map_or(Finding::Held, |flaw| {
@@ -296,4 +300,9 @@ impl Operator {
         let open = self.orders.all().filter(|order| !order.judged);
         open.for_each(|_| docket.excuse(Promise::Operator, Excuse::RunEnded));
     }
+}
+
+fn said_to_have_restarted(world: &World, detail: &str) -> Option<usize> {
+    let (id, _) = detail.strip_prefix("The controller of ")?.split_once(" has restarted")?;
+    world.grid.switch_index(id)
 }

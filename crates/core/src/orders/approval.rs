@@ -9,10 +9,10 @@ use super::wave::{Waves, normal_feeder};
 use crate::record::State;
 use crate::signal::WaveKind;
 use crate::situation::{Approval, Situation};
-use crate::waits::{APPROVAL_LASTS, NEWS_PATIENCE, ms};
+use crate::waits::{APPROVAL_LASTS, NEWS_PATIENCE, RETRY_GAP, ms};
 use larkspur_grid::{EdgeIx, Side};
 use larkspur_interlock::Stance;
-use larkspur_mesh::{Automation, OrderId, Time};
+use larkspur_mesh::{Asked, Automation, OrderId, Time};
 use serde::{Deserialize, Serialize};
 
 /// For each side, the approvals that have come from there.
@@ -23,15 +23,31 @@ pub struct Approvals([FromSide; 2]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Consent {
     order: OrderId,
-    /// How long before the wave set out it was first asked. It is for no outage that is younger.
+    /// How long ago it was first asked. It is for no outage that is younger.
     age_ms: u32,
 }
 
 impl Consent {
     pub(super) fn of(pending: &Pending, at: &Situation) -> Consent {
-        let age_ms = (at.clock.now - pending.asked.earliest).as_millis().try_into().unwrap_or(u32::MAX);
-        Consent { order: pending.id, age_ms }
+        Consent { order: pending.id, age_ms: age_ms(pending.asked, at) }
     }
+
+    /// A wave can be held up on its way, so the breaker keeps its age up to date.
+    pub(super) fn refresh(&mut self, asked: Asked, at: &Situation) {
+        if at.clock.waited(asked.earliest + ms(self.age_ms.into()), RETRY_GAP) {
+            self.age_ms = age_ms(asked, at);
+            at.clock.waited(at.clock.now, RETRY_GAP);
+        }
+    }
+
+    /// By the clock of a switch that has just heard it.
+    pub(super) fn asked_at(self, at: &Situation) -> Time {
+        at.clock.now.before(ms(self.age_ms.into()))
+    }
+}
+
+fn age_ms(asked: Asked, at: &Situation) -> u32 {
+    (at.clock.now - asked.earliest).as_millis().try_into().unwrap_or(u32::MAX)
 }
 
 /// The word to go, from the switch that normally feeds a section.
@@ -50,6 +66,19 @@ struct FromSide {
     given: Option<Readied>,
     /// This incarnation has had an approval from there, so it needs nobody's word for one.
     has_had_one: bool,
+    news: News,
+}
+
+/// When it last learnt of each thing that spends an approval. One that comes late may have been first asked before that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct News {
+    bars: Option<Bars>,
+    is_repaired: [bool; 2],
+    has_own_report: [bool; 2],
+    /// Of a tag or a hold of its own, or a repair report that it took itself.
+    own_lift_at: Time,
+    other_lift_at: Time,
+    repair_at: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -141,18 +170,23 @@ impl Approvals {
 
 impl FromSide {
     fn follow(&mut self, at: &Situation, waves: &Waves, side: Side, word: Option<u32>, relief: Option<Time>) {
+        self.news.watch(at, side);
         let wave = waves.followed(side);
         let is_known = |id: u32| [self.readied, self.given].iter().flatten().any(|known| known.wave == id);
-        if let Some((wave, WaveKind::Approve(Consent { order, age_ms }))) =
-            wave.map(|wave| (wave.id, wave.kind))
+        if let Some((wave, WaveKind::Approve(consent))) = wave.map(|wave| (wave.id, wave.kind))
             && !is_known(wave)
         {
-            let mut readied = Readied::new(at, side, wave, order);
-            let asked_at = at.clock.now.before(ms(age_ms.into()));
+            let mut readied = Readied::new(at, side, wave, consent.order);
+            let asked_at = consent.asked_at(at);
             for side in Side::BOTH.into_iter().filter(|&side| at.peers[side].changed_at > asked_at) {
                 readied.outages[side] = None;
             }
             readied.relief = relief.filter(|&since| since <= asked_at);
+            readied.has_lifted = self.news.own_lift_at > asked_at;
+            // A fresh approval may follow a lift more closely than word of that lift does.
+            let is_late = at.clock.now - asked_at > NEWS_PATIENCE;
+            readied.is_spent =
+                self.news.repair_at > asked_at || (is_late && self.news.other_lift_at > asked_at);
             (self.readied, self.has_had_one) = (Some(readied), true);
         }
         self.given = self.readied.take_if(|readied| word == Some(readied.wave)).or(self.given);
@@ -186,6 +220,29 @@ impl FromSide {
         let covers = |readied: &Readied| readied.covers(at);
         let given = self.given.filter(covers).map(|given| (given, true));
         given.or(self.readied.filter(covers).map(|readied| (readied, false)))
+    }
+}
+
+impl News {
+    fn watch(&mut self, at: &Situation, from: Side) {
+        let bars = Bars::count(at, from);
+        let before = self.bars.replace(bars).unwrap_or(bars);
+        if bars.own < before.own {
+            self.own_lift_at = at.clock.now;
+        }
+        if bars.reached < before.reached || bars.beyond < before.beyond {
+            self.other_lift_at = at.clock.now;
+        }
+        for side in Side::BOTH {
+            let is_repaired = at.section(side).is_repaired();
+            if !std::mem::replace(&mut self.is_repaired[side], is_repaired) && is_repaired {
+                self.repair_at = at.clock.now;
+            }
+            let has_own_report = at.section(side).members.own().repaired;
+            if !std::mem::replace(&mut self.has_own_report[side], has_own_report) && has_own_report {
+                self.own_lift_at = at.clock.now;
+            }
+        }
     }
 }
 

@@ -181,7 +181,10 @@ impl Pending {
     /// Sends a wave down the feeder, and waits for its replies.
     pub fn lead(&mut self, kind: WaveKind, at: &Situation, waves: &Waves) -> Turn {
         let OrderId(id) = self.id;
-        let wave = *self.wave.get_or_insert(Wave { id: (id ^ id >> 32 ^ at.clock.now.0) as u32, kind });
-        waves.outcome(wave).map_or(Turn::Waiting(Why::Unanswered), Turn::Over)
+        let wave = self.wave.get_or_insert(Wave { id: (id ^ id >> 32 ^ at.clock.now.0) as u32, kind });
+        if let WaveKind::Approve(consent) = &mut wave.kind {
+            consent.refresh(self.asked, at);
+        }
+        waves.outcome(*wave).map_or(Turn::Waiting(Why::Unanswered), Turn::Over)
     }
 }

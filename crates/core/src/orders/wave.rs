@@ -19,9 +19,29 @@ pub struct Waves([Option<Followed>; 2]);
 struct Followed {
     wave: Wave,
     since: Time,
+    /// It is an approval that was first asked before this start.
+    is_from_before_start: bool,
     failing_since: Option<Time>,
     reply: Option<Result<(), Why>>,
     normal: Return,
+}
+
+impl Followed {
+    fn new(wave: Wave, at: &Situation) -> Followed {
+        let since = at.clock.now;
+        let is_from_before_start = match wave.kind {
+            WaveKind::Approve(consent) => consent.asked_at(at) < at.started_at,
+            _ => false,
+        };
+        Followed {
+            wave,
+            since,
+            is_from_before_start,
+            failing_since: None,
+            reply: None,
+            normal: Return::new(since),
+        }
+    }
 }
 
 impl Waves {
@@ -30,7 +50,7 @@ impl Waves {
     }
 
     pub fn outcome(&self, wave: Wave) -> Option<Result<(), Why>> {
-        self.0.iter().flatten().find(|followed| followed.wave == wave)?.reply
+        self.0.iter().flatten().find(|followed| followed.wave.id == wave.id)?.reply
     }
 
     /// The wave that has come from this side.
@@ -66,13 +86,15 @@ impl Waves {
                 }
                 None => led,
             };
-            let since = at.clock.now;
-            let fresh =
-                |wave| Followed { wave, since, failing_since: None, reply: None, normal: Return::new(since) };
-            self.0[side] =
-                incoming.map(|wave| self.0[side].filter(|last| last.wave == wave).unwrap_or(fresh(wave)));
+            self.0[side] = incoming.map(|wave| match self.0[side] {
+                Some(last) if last.wave.id == wave.id => Followed { wave, ..last },
+                _ => Followed::new(wave, at),
+            });
             let Some(followed) = &mut self.0[side] else { continue };
             let own = match (followed.wave.kind, normal_feed) {
+                (WaveKind::Approve(_), _) if followed.is_from_before_start && is_in_outage(at) => {
+                    Err(Why::Restarted(at.name()))
+                }
                 (WaveKind::Automation(Automation::On) | WaveKind::Approve(_), _) => Ok(true),
                 (WaveKind::Automation(setting), _) => {
                     let at_rest = matches!(at.stance(), Stance::Open | Stance::Closed) && !at.is_busy();
@@ -97,6 +119,10 @@ impl Waves {
             executor.call_off(Purpose::ReturnToNormal);
         }
     }
+}
+
+fn is_in_outage(at: &Situation) -> bool {
+    Side::BOTH.into_iter().any(|side| !at.is_live(side))
 }
 
 /// The other member that feeds the section on this side in the normal layout.

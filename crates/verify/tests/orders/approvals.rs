@@ -15,6 +15,45 @@ fn a_tag_or_a_hold_that_is_lifted_after_an_approval_needs_a_new_one() {
 }
 
 #[test]
+fn a_delayed_approval_covers_no_lift_or_repair_since_its_first_asking() {
+    for (before, since) in [
+        ("1000 fault a1; 2000 tag a2", "untag a2"),
+        ("1000 fault a1; 2000 tag a3", "untag a3"),
+        ("1000 fault a1; 2000 open T", "release T"),
+        ("1000 fault a3", "repair a3"),
+    ] {
+        for (comes_at, age_ms) in [(10_300, 600), (16_000, 6100), (16_000, 9000)] {
+            let events = format!("0 advise_only A1; {before}; 10000 {since}");
+            let late = format!(r#"{events}; {comes_at} approve A1 {{"age_ms":{age_ms}}}"#);
+            assert_eq!(run(&line(3), &late).moves_from(10_000.0), NONE, "{late}");
+        }
+        let timely =
+            format!(r#"0 advise_only A1; {before}; 10000 {since}; 16000 approve A1 {{"age_ms":4000}}"#);
+        assert_ne!(run(&line(3), &timely).moves_from(10_000.0), NONE, "{timely}");
+    }
+}
+
+#[test]
+fn an_approval_that_is_held_up_on_its_way_down_the_feeder_covers_no_lift_meanwhile() {
+    let events =
+        r#"0 advise_only A1; 1000 fault a1; 2000 open T; 9900 cut link {"between":["A1","A2"],"for_ms":900}"#;
+    let story = run(&line(3), &format!("{events}; 10000 approve A1; 10400 release T"));
+    assert!(story.answers.contains(&"A1 approve: done".into()));
+    assert!(!story.moves_from(10_000.0).contains(&"T closed".into()));
+}
+
+#[test]
+fn an_approval_that_a_switch_in_the_outage_cannot_date_for_its_restart_is_refused() {
+    let events =
+        r#"0 advise_only A1; 1000 fault a1; 6000 kill A2 {"for_ms":500}; 9000 approve A1 {"age_ms":4000}"#;
+    let story = run(&line(3), events);
+    assert_eq!(story.answers[1], "A1 approve: unreachable");
+    assert!(story.has_said("A2 has restarted"));
+    assert_eq!(story.moves_from(5000.0), NONE);
+    assert_ne!(run(&line(3), &format!("{events}; 15000 approve A1")).moves_from(15_000.0), NONE);
+}
+
+#[test]
 fn an_approval_that_a_repair_has_ended_does_not_come_back_with_a_restart() {
     for id in ["A2", "T"] {
         let restart = format!(r#"15000 kill {id} {{"for_ms":300}}"#);
