@@ -1,11 +1,14 @@
 //! A store that is old or new, or a change of grid, loses no protection that anything else remembers.
 
 use crate::rack::{Rack, eventually, two_feeders};
-use larkspur_grid::{GridFile, Kind, Position, Section, Side, Switch};
+use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Side, Switch};
 use larkspur_mesh::{Automation, Command};
 use larkspur_node::port::DiskFault;
+use larkspur_node::provision::provision;
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
@@ -15,7 +18,7 @@ fn protect(rack: &Rack, order: &str, noted_by: &[&str]) {
     await_notes(rack, noted_by);
 }
 
-fn await_notes(rack: &Rack, noted_by: &[&str]) {
+pub fn await_notes(rack: &Rack, noted_by: &[&str]) {
     let note = |id: &str| fs::read(rack.folder(id).join("disk/guards.last")).unwrap_or_default();
     eventually(|| noted_by.iter().all(|id| !note(id).is_empty()));
 }
@@ -558,4 +561,46 @@ fn a_new_breaker_with_only_a_tie_below_it_does_not_take_the_other_feeders_settin
         rack.ask("switch BS")["automation_off"] == false || rack.ask("switch BS")["advise_only"] == true
     });
     assert_eq!(rack.ask("switch BS")["advise_only"], false);
+}
+
+#[test]
+fn an_id_that_goes_to_another_pole_has_the_sections_at_its_old_pole_tagged() {
+    // The new switch in n2 takes the id T, and the tie is X from now on. The sections' names stay, or move up with the ids.
+    for names in [["n2a", "n2", "s1"], ["n2", "s1", "n2a"]] {
+        let rack = Rack::install(split());
+        rack.provision(&two_feeders());
+        let mut file = split();
+        (file.switches[4].id, file.switches[2].id) = ("T".into(), "X".into());
+        let ids = file.sections.iter_mut().map(|section| &mut section.id);
+        for name in ids.chain(file.switches.iter_mut().flat_map(|switch| &mut switch.ends)) {
+            if let Some(place) = ["n2a", "n2", "s1"].iter().position(|old| old == name) {
+                *name = names[place].into();
+            }
+        }
+        let steps = rack.provision_at(&file, |id| match id {
+            "T" => "X",
+            "X" => "T",
+            id => id,
+        });
+        let tags = |id: &str| &steps.iter().find(|step| step["switch"] == id).unwrap()["tags"];
+        assert_eq!(*tags("X"), json!(names[1..]));
+        assert_eq!(*tags("T"), json!(names[..2]));
+    }
+}
+
+#[test]
+fn a_section_is_tagged_that_loses_its_switches_in_two_provisionings_before_any_step_is_listed() {
+    let (fleet, mut file) = (tempfile::tempdir().unwrap(), two_feeders());
+    let addresses = [1, 2, 3, 4].map(|host| SocketAddr::from(([127, 0, 0, host], 7400)));
+    let run = |file: &GridFile, is_listed: bool| {
+        provision(&Grid::new(file.clone()).unwrap(), &addresses, fleet.path(), |_| is_listed).unwrap().steps
+    };
+    run(&file, true);
+    file.switches[0].id = "BNx".into();
+    assert!(run(&file, false).iter().all(|step| step.tags.is_empty()));
+    file.switches[1].id = "N1x".into();
+    let steps = run(&file, true);
+    let tags = steps.iter().filter(|step| !step.tags.is_empty()).map(|step| (&step.switch, &step.tags));
+    assert_eq!(json!(BTreeMap::from_iter(tags)), json!({"BNx": ["n1"], "N1x": ["n1"]}));
+    assert_eq!(run(&file, true), []);
 }

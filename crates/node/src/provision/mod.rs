@@ -14,6 +14,7 @@ use crate::operator::{ROSTER_FILE, Roster};
 use crate::private_file::read_limited;
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_mesh::Secret;
+use orphans::Place;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File};
@@ -54,11 +55,14 @@ pub fn provision(
     let (mut pending, roster_path) = (Pending::read(fleet)?, fleet.join(ROSTER_FILE));
     let earlier = grid.switches().par_iter().map(|switch| earlier_links(fleet, &switch.id));
     let roster = roster_path.exists().then(|| Roster::read(&roster_path)).transpose()?;
+    let last_grid = roster.as_ref().map(|roster| roster.contacts().iter().map(Place::of).collect());
+    pending.grids.extend(last_grid);
+    pending.grids.dedup();
     let writer = Writer {
         grid,
         addresses,
         fleet,
-        heirs: orphans::heirs(roster.as_ref().map_or(&[], Roster::contacts), grid),
+        heirs: pending.grids.iter().flat_map(|old| orphans::heirs(old, grid, addresses)).collect(),
         roster,
         earlier: earlier.collect::<Result<_, _>>()?,
         keyring: Keyring::random(),

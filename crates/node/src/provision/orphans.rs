@@ -3,20 +3,44 @@
 //! switch whose id has gone to another place, since its neighbours take that for the same switch.
 
 use crate::operator::Contact;
-use larkspur_grid::Grid;
+use larkspur_grid::{Grid, Switch};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
-/// The switches round each section, by its name at the last provisioning.
-type Boundaries<'a> = BTreeMap<&'a str, Vec<&'a Contact>>;
+/// Where a switch was at an earlier provisioning.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    id: String,
+    address: SocketAddr,
+    sections: [String; 2],
+    sources: [String; 2],
+}
 
-/// The sections of `grid` that may hold an orphan's line. `old` are the switches of the last provisioning.
-pub fn heirs(old: &[Contact], grid: &Grid) -> BTreeSet<String> {
+impl Place {
+    pub fn of(contact: &Contact) -> Self {
+        let Contact { id, address, sections, sources, .. } = contact.clone();
+        Self { id, address, sections, sources }
+    }
+}
+
+/// The switches round each section, by its name then.
+type Boundaries<'a> = BTreeMap<&'a str, Vec<&'a Place>>;
+
+/// The sections of `grid` that may hold an orphan's line. `old` are the switches of an earlier provisioning, and
+/// `addresses` are in the order of the grid's switches.
+pub fn heirs(old: &[Place], grid: &Grid, addresses: &[SocketAddr]) -> BTreeSet<String> {
     let mut boundaries = Boundaries::new();
     for switch in old {
         sections_of(switch).for_each(|section| boundaries.entry(section).or_default().push(switch));
     }
-    let has_moved = |switch: &Contact| has_moved(switch, &boundaries, grid);
-    let leaves = |switch: &Contact| grid.switch_index(&switch.id).is_none() || has_moved(switch);
+    let handovers = handovers(old, grid, addresses);
+    let renumbered = BTreeSet::from_iter(handovers.iter().flat_map(|(old, new)| [&old.id, &new.id]));
+    let has_moved = |switch: &Place| {
+        let is_renumbered = renumbered.contains(&switch.id) && grid.switch_index(&switch.id).is_some();
+        is_renumbered || has_moved(switch, &boundaries, grid)
+    };
+    let leaves = |switch: &Place| grid.switch_index(&switch.id).is_none() || has_moved(switch);
     let is_orphan = |section: &str| {
         let round = &boundaries[section];
         round.iter().all(|switch| leaves(switch)) || round.iter().any(|switch| has_moved(switch))
@@ -41,11 +65,24 @@ pub fn heirs(old: &[Contact], grid: &Grid) -> BTreeSet<String> {
         let gone = boundaries[section].iter().filter(|switch| leaves(switch));
         to_visit.extend(gone.flat_map(|switch| sections_of(switch)).filter(|&beyond| joined.insert(beyond)));
     }
-    heirs.into_iter().chain(joined).map(str::to_owned).collect()
+    // The sections' names may have moved with the ids, and an old id at a new pole inherits nothing.
+    let at_those_poles = grid.switches().iter().filter(|switch| renumbered.contains(&switch.id));
+    let beside_poles = at_those_poles.flat_map(|switch| &switch.ends).map(String::as_str);
+    heirs.into_iter().chain(joined).chain(beside_poles).map(str::to_owned).collect()
+}
+
+/// An address stands for a pole. These are the poles whose id has changed, where the old id is still in use or the new one was before.
+fn handovers<'a>(old: &'a [Place], grid: &'a Grid, addresses: &[SocketAddr]) -> Vec<(&'a Place, &'a Switch)> {
+    let now_at = BTreeMap::from_iter(addresses.iter().zip(grid.switches()));
+    let old_ids = BTreeSet::from_iter(old.iter().map(|switch| &switch.id));
+    let poles = old.iter().filter_map(|old| Some((old, *now_at.get(&old.address)?)));
+    let is_reused =
+        |old: &Place, new: &Switch| grid.switch_index(&old.id).is_some() || old_ids.contains(&new.id);
+    poles.filter(|(old, new)| old.id != new.id && is_reused(old, new)).collect()
 }
 
 /// Its id has left a section that is still there, for another that was there before. A split or a merger does only one of those.
-fn has_moved(old: &Contact, boundaries: &Boundaries, grid: &Grid) -> bool {
+fn has_moved(old: &Place, boundaries: &Boundaries, grid: &Grid) -> bool {
     let Some(switch) = grid.switch_index(&old.id) else { return false };
     let ends = &grid.switches()[switch].ends;
     let has_left = |end: &String| !ends.contains(end) && grid.section_index(end).is_some();
@@ -54,6 +91,6 @@ fn has_moved(old: &Contact, boundaries: &Boundaries, grid: &Grid) -> bool {
 }
 
 /// Its ends, but for a source.
-fn sections_of(switch: &Contact) -> impl Iterator<Item = &str> {
+fn sections_of(switch: &Place) -> impl Iterator<Item = &str> {
     switch.sections.iter().filter(|&end| !switch.sources.contains(end)).map(String::as_str)
 }

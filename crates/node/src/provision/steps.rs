@@ -1,6 +1,7 @@
 //! What is left to do in the field, which is kept in the fleet's directory until it has been listed.
 
 use super::folder_of;
+use super::orphans::Place;
 use crate::Error;
 use crate::error::InFile;
 use crate::private_file::{FORMAT, read_json, to_json};
@@ -79,6 +80,9 @@ pub struct Pending {
     format: u32,
     /// By switch.
     pub changes: BTreeMap<String, Change>,
+    /// The grids that the field may be running: the last whose steps were listed, and each one since.
+    #[serde(default)]
+    pub grids: Vec<Vec<Place>>,
 }
 
 impl Pending {
@@ -87,7 +91,7 @@ impl Pending {
         if path.try_exists().in_file(&path)? {
             read_json(&path, MAX_PENDING_MIB)
         } else {
-            Ok(Self { format: FORMAT, changes: BTreeMap::new() })
+            Ok(Self { format: FORMAT, changes: BTreeMap::new(), grids: Vec::new() })
         }
     }
 
