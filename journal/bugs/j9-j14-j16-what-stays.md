@@ -9,6 +9,5 @@ driver does, [before the version is shown](version-shown-before-its-watermark.md
 **J14, a close that the checker called falsely served.** Its trace was not kept, and it was not reproduced. A real fault of that kind has
 [since been fixed](close-done-behind-an-overdue-open.md), but nothing shows that it is the same.
 
-**J16, a repair report that a restart loses.** It is real, and is kept as `a-restart-loses-a-repair-report`. The section stays dark, which is the safer side. A copy in the
-controller's note was considered and not built: an old image would bring it back, and could clear a later fault. The gateway's repeats are
+**J16, a repair report that a restart loses.** It is real, and has [since been fixed](a-restart-loses-a-repair-report.md). The gateway's repeats are
 [by design](gateway-loses-events.md).

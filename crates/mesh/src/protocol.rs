@@ -1,7 +1,7 @@
 //! The seam between a healing protocol and the links, view and log beneath it.
 
 use crate::{Asked, Command, Motive, Order, OrderId, Reading, Refusal, SensorFault, SideReading, Time, View};
-use larkspur_grid::{CellIx, NeighbourIx, Position, Side, Slice};
+use larkspur_grid::{CellIx, Key, NeighbourIx, Position, Side, Slice};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fmt::Debug;
 use std::sync::Arc;
@@ -49,6 +49,14 @@ pub trait Protocol {
     fn is_guarded(&self, _side: Side) -> Option<bool> {
         None
     }
+    /// What a later incarnation should know of the outage on this side, where `noted` is what it was to know so far.
+    fn outage(&self, _side: Side, _noted: Option<Outage>) -> Option<Outage> {
+        None
+    }
+    /// Whether this very outage is known to stand, and has had a repair report that this incarnation lacks.
+    fn lacks_repair(&self, _side: Side, _noted: Outage) -> bool {
+        false
+    }
     /// Whether these latches hold a tag that was hung at this switch, and that an order can lift.
     fn has_tag(_sensed: SideReading) -> bool {
         false
@@ -70,6 +78,18 @@ pub enum Tag {
     /// It hangs here, but some switch that could energize the section is not known to have heard of it.
     Unconfirmed,
     InForce,
+}
+
+/// One outage of a section that fault current has entered. A voltage sensor that dies unnoticed keeps its count through
+/// the next outage, so two switches' counts name it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outage {
+    /// This switch's count of the section's voltage changes.
+    pub changes: u32,
+    /// The member that has the record of the current, and its own count.
+    pub entry: (Key, u32),
+    /// A crew has told this switch that the section is repaired.
+    pub is_repaired: bool,
 }
 
 /// How long a neighbour may leave repeats unanswered before it counts as silent.

@@ -20,7 +20,7 @@ mod wave;
 
 pub use advice::Advisor;
 pub use approval::{Approvals, Consent, Word};
-pub use repair::judge_repair;
+pub use repair::{follow_outage, judge_repair, lacks_repair};
 pub use stall::Stall;
 pub use wave::Waves;
 

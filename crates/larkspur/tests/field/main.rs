@@ -9,6 +9,7 @@ mod orders;
 mod questions;
 mod rack;
 mod real_switchgear;
+mod repairs;
 mod repeats;
 mod rolling_change;
 mod sections;

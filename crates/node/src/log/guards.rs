@@ -5,8 +5,8 @@ use super::ring::Record;
 use super::{Bell, Directory, Log, RETRY_GAP};
 use crate::Error;
 use crate::port::DiskFault;
-use larkspur_grid::Key;
-use larkspur_mesh::{Automation, Incarnation, Order, OrderId, Time};
+use larkspur_grid::{Key, Side};
+use larkspur_mesh::{Automation, Incarnation, Order, OrderId, Outage, Time};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +74,13 @@ pub struct SideGuards {
     pub is_confirmed: bool,
     /// That tag stands for whatever guarded the line before its boundary changed.
     pub is_inherited: bool,
+    pub outage: Option<Outage>,
+}
+
+impl SideGuards {
+    fn repaired(&self) -> Option<Outage> {
+        self.outage.filter(|outage| outage.is_repaired)
+    }
 }
 
 impl Guards {
@@ -84,7 +91,7 @@ impl Guards {
 
     fn is_empty(&self) -> bool {
         !self.latched().contains(&true)
-            && self.sides.iter().all(|side| !side.is_guarded)
+            && self.sides.iter().all(|side| !side.is_guarded && side.repaired().is_none())
             && self.kept.iter().all(Option::is_none)
             && self.kept_orders.iter().all(Option::is_none)
     }
@@ -102,6 +109,7 @@ pub struct GuardLog {
     log: Log<Guards>,
     /// What the file holds, or is being given.
     written: Option<Guards>,
+    synced: Option<Guards>,
     newest: Option<Guards>,
     retry_at: Time,
 }
@@ -110,7 +118,7 @@ impl GuardLog {
     pub fn open(directory: &Directory, owner: Key, bell: Option<Bell>) -> Result<Self, Error> {
         let (log, mut records) = Log::open(directory, owner, 1, bell)?;
         let newest = records.pop();
-        Ok(Self { log, written: newest, newest, retry_at: Time(0) })
+        Ok(Self { log, written: newest, synced: newest, newest, retry_at: Time(0) })
     }
 
     pub fn newest(&self) -> Option<Guards> {
@@ -131,10 +139,20 @@ impl GuardLog {
                 self.log.begin(self.newest, now + fault.delay);
             }
             let Some(ended) = self.log.advance(now, fault, warnings) else { return };
-            if !ended.is_synced {
+            if ended.is_synced {
+                self.synced = ended.record;
+            } else {
                 (self.written, self.retry_at) = (None, now + RETRY_GAP);
             }
         }
+    }
+
+    /// It has been given a repair report on this side, and is still writing that or has yet to begin.
+    pub fn is_repair_ahead(&self, side: Side) -> bool {
+        let repaired = |guards: Option<Guards>| guards?.sides[side].repaired();
+        repaired(self.newest).is_some()
+            && repaired(self.newest) != repaired(self.synced)
+            && !self.is_failing()
     }
 
     fn has_job(&self) -> bool {

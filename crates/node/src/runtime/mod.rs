@@ -17,9 +17,9 @@ use crate::port::{DiskFault, Port, doorbell, rung_for};
 use crate::{Error, Launch, clock, random};
 use disk::{Disk, Logged};
 use keeper::Keeper;
-use larkspur_grid::{CellIx, Key};
+use larkspur_grid::{CellIx, Key, Side};
 use larkspur_mesh::{
-    Action, Automation, Boot, Controller, Entry, Event, Incarnation, MAX_DATAGRAM, OrderId, Protocol,
+    Action, Automation, Boot, Controller, Entry, Event, Incarnation, MAX_DATAGRAM, Order, OrderId, Protocol,
     Reading, Secret, SensorFault, Time,
 };
 use relatch::Boundaries;
@@ -141,6 +141,7 @@ impl<P: Protocol> Node<P> {
         keeper.resume(found, disk.guards.newest());
         keeper.restorer.is_new_part = sections.map(|key| links.new_parts.iter().any(|id| Key::of(id) == key));
         keeper.restorer.is_inherited = boundaries.inherited(disk.guards.newest());
+        keeper.outages = boundaries.outages(disk.guards.newest());
         Ok(Self {
             controller,
             began,
@@ -315,16 +316,29 @@ impl<P: Protocol> Node<P> {
             Event::Cleared(cell) => drop(self.faulted.remove(cell)),
             Event::Sensor(fault, true) => self.wrong_sensors.push(*fault),
             Event::Sensor(fault, false) => self.wrong_sensors.retain(|wrong| wrong != fault),
-            Event::Served(id, Ok(())) if self.disk.is_order_ahead(*id) => self.untold.push(*id),
+            Event::Served(id, Ok(()))
+                if self.disk.is_order_ahead(*id) || self.repaired_side(*id).is_some() =>
+            {
+                self.untold.push(*id)
+            }
             Event::Served(id, result) => self.desk.handle_served(now, *id, result),
             _ => {}
         }
         self.reporter.add_event(event);
     }
 
+    /// The side that this order reports repaired, if it is such a report.
+    fn repaired_side(&self, id: OrderId) -> Option<Side> {
+        if let Order::Repaired(side) = self.desk.order(id)?.order { Some(side) } else { None }
+    }
+
     fn serve_operators(&mut self, now: Time, reading: Reading) {
         for id in std::mem::take(&mut self.untold) {
-            if self.disk.is_order_ahead(id) && now - self.desk.asked(id).latest < RECORD_PATIENCE {
+            let is_unnoted =
+                self.repaired_side(id).is_some_and(|side| self.disk.guards.is_repair_ahead(side));
+            if (self.disk.is_order_ahead(id) || is_unnoted)
+                && now - self.desk.asked(id).latest < RECORD_PATIENCE
+            {
                 self.untold.push(id);
             } else {
                 self.desk.handle_served(now, id, &Ok(()));

@@ -10,7 +10,7 @@ use crate::codec::{digest, encode_onto};
 use crate::events::Report;
 use crate::log::{Deposit, Guards, Kept, Latched, SideGuards};
 use larkspur_grid::{CellKind, Key, Position, Side, Slice};
-use larkspur_mesh::{Automation, Command, Contacts, Protocol, Reading, Tag};
+use larkspur_mesh::{Automation, Command, Contacts, Outage, Protocol, Reading, Tag};
 
 /// How far the watermark rises with a new deposit. That is far more than a start adds, so a note from before then shows its age.
 const DEPOSIT_LEAP: u64 = 1 << 17;
@@ -55,6 +55,10 @@ impl Boundaries {
         Side::BOTH.map(|side| self.noted(side, noted).is_none_or(|old| old.is_inherited))
     }
 
+    pub fn outages(self, noted: Option<Guards>) -> [Option<Outage>; 2] {
+        Side::BOTH.map(|side| self.noted(side, noted)?.outage)
+    }
+
     /// For each side, whether the tag there was noted as in force. An old note may be about an earlier tag,
     /// and a tag that has to be hung again is a new one.
     pub fn confirmed(self, noted: Option<Guards>, has_tag: [bool; 2], watermark: u64) -> [bool; 2] {
@@ -79,6 +83,7 @@ impl Boundaries {
                 has_tag: P::has_tag(reading.sides[side]),
                 is_confirmed: is_confirmed[side],
                 is_inherited: keeper.restorer.is_inherited[side],
+                outage: keeper.outages[side],
             }
         };
         Guards {
@@ -258,6 +263,7 @@ mod tests {
             has_tag: false,
             is_confirmed: false,
             is_inherited: false,
+            outage: None,
         };
         let other = SideGuards { boundary: [2; 8], section: Key::of("b"), is_guarded, has_tag, ..free };
         Guards {

@@ -14,7 +14,7 @@ pub use restorer::Restorer;
 use crate::log::{Deposit, Guards, Kept, KeptOrder, Latched};
 use larkspur_grid::{Key, NeighbourIx, Position, Side, Slice};
 use larkspur_mesh::{
-    Asked, Effect, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Refusal, Tag, Time, View,
+    Asked, Effect, Incarnation, Inputs, Order, OrderId, Outage, Pace, Protocol, Refusal, Tag, Time, View,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -88,6 +88,11 @@ pub struct Keeper<P> {
     pub recalled: Vec<(OrderId, Order)>,
     /// A neighbour has shown these latches to be old. The driver clears it.
     pub has_been_behind: bool,
+    /// For each side. Only the member that has a fault's record can act on a repair report, and it may be down. So the
+    /// report is noted with its outage, and a later life takes it again once that member shows the same outage.
+    pub outages: [Option<Outage>; 2],
+    /// For each side: the last step has found that the time for that has come.
+    is_repair_due: [bool; 2],
     life: Incarnation,
     slice: Arc<Slice>,
     neighbours: Vec<Neighbour>,
@@ -197,6 +202,21 @@ impl<P: Protocol> Keeper<P> {
         neighbour.kept = rider.deposit.or(lifted).map(|deposit| Kept { owner, life, deposit });
     }
 
+    fn is_without_repair(&self, side: Side) -> bool {
+        self.outages[side].is_some_and(|noted| self.inner.lacks_repair(side, noted))
+    }
+
+    fn give_repairs(&mut self, now: Time) {
+        for side in Side::BOTH {
+            // A member may have spoken since the last step.
+            if self.is_repair_due[side] && self.is_without_repair(side) {
+                // It is noted again if the protocol takes it.
+                self.outages[side].iter_mut().for_each(|noted| noted.is_repaired = false);
+                self.inner.order(now, self.restorer.id_for_repair(), Order::Repaired(side), Asked::at(now));
+            }
+        }
+    }
+
     fn rider(&self, to: NeighbourIx) -> Rider {
         let neighbour = &self.neighbours[to];
         let of_earlier_lives = neighbour.orders.iter().filter(|kept| Some(kept.life) != neighbour.life);
@@ -226,6 +246,8 @@ impl<P: Protocol> Protocol for Keeper<P> {
             unlogged: Vec::new(),
             recalled: Vec::new(),
             has_been_behind: false,
+            outages: [None; 2],
+            is_repair_due: [false; 2],
             life: incarnation,
             neighbours: vec![Neighbour::default(); slice.neighbours.len()],
             slice,
@@ -252,7 +274,13 @@ impl<P: Protocol> Protocol for Keeper<P> {
         if self.restorer.has_caught_up() {
             self.raise_claims();
         }
-        let pace = self.inner.step(inputs, effects);
+        self.give_repairs(inputs.now);
+        let mut pace = self.inner.step(inputs, effects);
+        self.outages = Side::BOTH.map(|side| self.inner.outage(side, self.outages[side]));
+        self.is_repair_due = Side::BOTH.map(|side| self.is_without_repair(side));
+        if self.is_repair_due.contains(&true) {
+            pace.wake = Some(inputs.now);
+        }
         effects.retain(|effect| !matches!(effect, Effect::Served(id, _) if self.restorer.end_order(*id)));
         pace
     }

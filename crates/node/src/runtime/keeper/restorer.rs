@@ -18,7 +18,8 @@ pub struct Restorer {
     heads_feeder: bool,
     /// What the latches are to have, and were last seen to lack.
     wanted: Vec<Loss>,
-    given: Vec<(OrderId, Loss)>,
+    /// A repair report is given with none.
+    given: Vec<(OrderId, Option<Loss>)>,
     last_id: OrderId,
 }
 
@@ -99,16 +100,22 @@ impl Restorer {
         }
         let mut due = Vec::new();
         for &loss in &self.wanted {
-            let is_given = self.given.iter().any(|&(_, given)| given == loss);
+            let is_given = self.given.iter().any(|&(_, given)| given == Some(loss));
             if is_given || (loss == Loss::Hold && reading.contacts == Contacts::Travelling) {
                 continue;
             }
             self.last_id = OrderId(self.last_id.0.wrapping_add(1));
-            self.given.push((self.last_id, loss));
+            self.given.push((self.last_id, Some(loss)));
             self.found_lacking.push(loss);
             due.push((self.last_id, order_for(loss)));
         }
         due
+    }
+
+    pub(super) fn id_for_repair(&mut self) -> OrderId {
+        self.last_id = OrderId(self.last_id.0.wrapping_add(1));
+        self.given.push((self.last_id, None));
+        self.last_id
     }
 
     /// Whether the order was one of its own. One that has set nothing is given again.
