@@ -16,3 +16,6 @@ whatever their names. `pending-steps.json` keeps every grid since steps were las
 `a_section_is_tagged_that_loses_its_switches_in_two_provisionings_before_any_step_is_listed`.
 
 **Cost.** Switches that only exchange their addresses start tagged too. A change of ids, names and addresses all at once can't be told from a change of addresses alone.
+
+The same tester's `renumbered-sections-reverse-a-driver` needs a step to name the driver also when a switch's only old name has changed ends
+(`a_switch_whose_only_old_name_has_changed_ends_has_its_driver_named`).

@@ -1,14 +1,11 @@
 //! A store that is old or new, or a change of grid, loses no protection that anything else remembers.
 
 use crate::rack::{Rack, eventually, two_feeders};
-use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Side, Switch};
+use larkspur_grid::{GridFile, Kind, Position, Section, Side, Switch};
 use larkspur_mesh::{Automation, Command};
 use larkspur_node::port::DiskFault;
-use larkspur_node::provision::provision;
 use serde_json::json;
-use std::collections::BTreeMap;
 use std::fs;
-use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
@@ -586,21 +583,4 @@ fn an_id_that_goes_to_another_pole_has_the_sections_at_its_old_pole_tagged() {
         assert_eq!(*tags("X"), json!(names[1..]));
         assert_eq!(*tags("T"), json!(names[..2]));
     }
-}
-
-#[test]
-fn a_section_is_tagged_that_loses_its_switches_in_two_provisionings_before_any_step_is_listed() {
-    let (fleet, mut file) = (tempfile::tempdir().unwrap(), two_feeders());
-    let addresses = [1, 2, 3, 4].map(|host| SocketAddr::from(([127, 0, 0, host], 7400)));
-    let run = |file: &GridFile, is_listed: bool| {
-        provision(&Grid::new(file.clone()).unwrap(), &addresses, fleet.path(), |_| is_listed).unwrap().steps
-    };
-    run(&file, true);
-    file.switches[0].id = "BNx".into();
-    assert!(run(&file, false).iter().all(|step| step.tags.is_empty()));
-    file.switches[1].id = "N1x".into();
-    let steps = run(&file, true);
-    let tags = steps.iter().filter(|step| !step.tags.is_empty()).map(|step| (&step.switch, &step.tags));
-    assert_eq!(json!(BTreeMap::from_iter(tags)), json!({"BNx": ["n1"], "N1x": ["n1"]}));
-    assert_eq!(run(&file, true), []);
 }

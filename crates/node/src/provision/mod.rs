@@ -136,7 +136,10 @@ impl Writer<'_> {
             Err(_) => Urgency::Membership,
         };
         let old = self.roster.as_ref().and_then(|roster| roster.find(id));
-        let driver = old.is_some_and(|old| !old.sections.iter().any(|end| new_ends.contains(end)));
+        let driver = old.is_some_and(|old| {
+            let has_name_in_place = Side::BOTH.into_iter().any(|side| old.sections[side] == new_ends[side]);
+            !has_name_in_place && !old.sections.iter().all(|end| new_ends.contains(end))
+        });
         Some(Change { urgency, action: Action::Restart, driver })
     }
 

@@ -27,7 +27,7 @@ pub struct Step {
     pub action: Action,
     pub switch: String,
     pub folder: PathBuf,
-    /// Both of its ends have new names, so its driver can't tell which is which.
+    /// Neither of its ends has kept its name, so its driver can't tell which is which.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub driver: bool,
     /// The sections that it tags as it starts, since no controller is left that knows what stood there.
@@ -146,7 +146,7 @@ impl std::fmt::Display for Rollout {
             if *driver {
                 writeln!(
                     f,
-                    "       Both of its ends have new names. Correct its driver's --source-side first."
+                    "       Neither of its ends has kept its name. Correct its driver's --source-side first."
                 )?;
             }
             for section in tags {

@@ -169,3 +169,36 @@ fn a_switch_whose_ends_are_both_renamed_has_its_driver_named() {
     let steps = try_provision(&file, fleet.path(), true).unwrap().steps;
     assert_eq!(Vec::from_iter(steps.iter().filter(|step| step.driver).map(|step| &step.switch)), ["N"]);
 }
+
+#[test]
+fn a_switch_whose_only_old_name_has_changed_ends_has_its_driver_named() {
+    let (mut file, fleet) = (with_spur(&row_of_feeders(2)), tempdir().unwrap());
+    steps(&file, fleet.path());
+    let ends = file.switches.iter_mut().flat_map(|switch| &mut switch.ends);
+    for id in ends.chain(file.sections.iter_mut().map(|section| &mut section.id)) {
+        match id.as_str() {
+            "a0" => *id = "spur".into(),
+            "spur" => *id = "beyond".into(),
+            _ => {}
+        }
+    }
+    let steps = try_provision(&file, fleet.path(), true).unwrap().steps;
+    assert_eq!(Vec::from_iter(steps.iter().filter(|step| step.driver).map(|step| &step.switch)), ["N"]);
+}
+
+#[test]
+fn a_section_is_tagged_that_loses_its_switches_in_two_provisionings_before_any_step_is_listed() {
+    let (mut file, fleet) = (row_of_feeders(2), tempdir().unwrap());
+    steps(&file, fleet.path());
+    let round =
+        Vec::from_iter((0..file.switches.len()).filter(|&it| file.switches[it].ends.contains(&"a0".into())));
+    for &switch in &round {
+        file.switches[switch].id.push('x');
+        try_provision(&file, fleet.path(), false).unwrap();
+    }
+    let listed = try_provision(&file, fleet.path(), true).unwrap().steps;
+    let tagging = listed.iter().filter(|step| step.tags.contains(&"a0".into())).map(|step| &step.switch);
+    assert!(round.len() > 1);
+    assert_eq!(BTreeSet::from_iter(tagging), round.iter().map(|&it| &file.switches[it].id).collect());
+    assert_eq!(steps(&file, fleet.path()), []);
+}

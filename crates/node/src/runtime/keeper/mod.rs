@@ -77,6 +77,17 @@ struct Neighbour {
     handed_back: Vec<(OrderId, Order)>,
 }
 
+/// Those that may keep an old deposit come first, in case there is no room for all.
+fn claims<'a, const N: usize>(
+    neighbours: impl Iterator<Item = (Key, &'a Neighbour)> + Clone,
+    deposited: u64,
+) -> [Option<(Key, u64)>; N] {
+    let unsettled = neighbours.clone().filter(|(_, it)| !it.is_settled).map(|(key, it)| (key, it.claim));
+    let settled = neighbours.filter(|(_, it)| it.is_settled).map(|(key, it)| (key, it.claim.max(deposited)));
+    let mut all = unsettled.chain(settled);
+    std::array::from_fn(|_| all.next())
+}
+
 /// A protocol, with the deposits on top of its signals.
 pub struct Keeper<P> {
     pub inner: P,
@@ -125,10 +136,7 @@ impl<P: Protocol> Keeper<P> {
     /// What a later life may claim to each neighbour.
     pub fn claims<const N: usize>(&self) -> [Option<(Key, u64)>; N] {
         let deposited = self.deposit.map_or(0, |deposit| deposit.watermark);
-        let mut all = self.neighbours.iter().zip(self.slice.neighbours.iter()).map(|(neighbour, known)| {
-            (known.key, if neighbour.is_settled { neighbour.claim.max(deposited) } else { neighbour.claim })
-        });
-        std::array::from_fn(|_| all.next())
+        claims(self.slice.neighbours.iter().map(|known| known.key).zip(&self.neighbours), deposited)
     }
 
     pub fn highest_claim(&self) -> u64 {
@@ -329,5 +337,18 @@ impl<P: Protocol> Protocol for Keeper<P> {
 
     fn tag(&self, side: Side) -> Option<Tag> {
         self.inner.tag(side)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_neighbour_that_may_have_missed_a_lift_is_the_last_to_lose_its_place_in_the_note() {
+        let settled = Neighbour { is_settled: true, claim: 4, ..Neighbour::default() };
+        let unheard = Neighbour { claim: 8, ..Neighbour::default() };
+        let all = [("A", &settled), ("B", &settled), ("C", &unheard)].map(|(id, it)| (Key::of(id), it));
+        assert_eq!(claims(all.into_iter(), 12), [Some((Key::of("C"), 8)), Some((Key::of("A"), 12))]);
     }
 }
