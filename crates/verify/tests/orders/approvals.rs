@@ -39,7 +39,7 @@ fn an_approval_that_is_held_up_on_its_way_down_the_feeder_covers_no_lift_meanwhi
         r#"0 advise_only A1; 1000 fault a1; 2000 open T; 9900 cut link {"between":["A1","A2"],"for_ms":900}"#;
     let story = run(&line(3), &format!("{events}; 10000 approve A1; 10400 release T"));
     assert!(story.answers.contains(&"A1 approve: done".into()));
-    assert!(!story.moves_from(10_000.0).contains(&"T closed".into()));
+    assert!(!story.moves_from(10_000.0).contains(&"T closed"));
 }
 
 #[test]
