@@ -212,11 +212,14 @@ impl Field {
     }
 
     fn tell_operations(&mut self, watch: usize, status: &Status, offset: Offset, operations: Vec<Operation>) {
-        let Watch { contact, told, .. } = &self.watches[watch];
+        let Watch { contact, told, status: last_poll, .. } = &self.watches[watch];
+        // A controller that didn't answer may have been frozen, and then logged a move only when it woke.
+        let has_watched = last_poll.is_some();
         let Some(((told, life), own)) = told.zip(status.own) else { return };
         for Operation { entry, at_us, .. } in operations {
             if entry.version > told.version && entry.version <= own.version {
                 let dated = offset.date(at_us).filter(|_| life == status.life);
+                let dated = dated.map(|moment| Moment { valid: moment.valid && has_watched, ..moment });
                 let moment = dated.unwrap_or(Moment { valid: false, ..Moment::now() });
                 let point = Point { of: contact.key, kind: Kind::Position };
                 self.news.push(News::Value(point, Some(position_code(entry.position)), moment));

@@ -1,6 +1,7 @@
 use super::*;
 use larkspur_grid::Position;
 use larkspur_mesh::{Contacts, Hold, HoldCause, Order, Reading, Secret, Tag};
+use larkspur_node::log::Why;
 use larkspur_node::operator::{FirstAsked, Outcome, SideStatus};
 
 /// Section n1 lies between A and B.
@@ -230,4 +231,22 @@ fn a_gateway_that_wakes_long_after_a_command_does_not_send_it_again() {
     let mut field = ordered(Order::Open);
     play(&mut field, 30_000..30_100, polls([Some(status(A, true)), None]));
     assert!(field.calls.values().all(|waiting| !matches!(waiting.purpose, Purpose::Order(..))));
+}
+
+#[test]
+fn a_move_that_was_logged_in_a_silence_has_an_invalid_time() {
+    let is_valid = |answers_between: bool| {
+        let at =
+            |version| Status { own: Some(Entry { position: Position::Closed, version }), ..status(A, true) };
+        let mut field = field();
+        told(&mut field, vec![(A, Some(at(1))), (A, answers_between.then(|| at(1)))], "A", Kind::Position);
+        field.news.clear();
+        let (entry, now) = (Entry { position: Position::Open, version: 2 }, Timestamp::now());
+        let at_us = now.as_microsecond() as u64;
+        let offset = Offset::of_poll(SignedDuration::from_millis(1), now, at_us);
+        field.tell_operations(A, &at(2), offset, vec![Operation { entry, at_us, why: Why::Unrecorded }]);
+        let [News::Value(_, _, moment)] = &field.news[..] else { panic!("one position is told") };
+        moment.valid
+    };
+    assert_eq!([is_valid(true), is_valid(false)], [true, false]);
 }
