@@ -212,6 +212,11 @@ impl Need {
         (self.load_watts <= limit_watts).then(|| limit_watts.saturating_sub(self.watts))
     }
 
+    /// It is a part of the normal layout, and its load alone is within the limit.
+    pub(crate) fn is_normal_within(self, limit_watts: u32) -> bool {
+        !self.abnormal && self.load_watts <= limit_watts
+    }
+
     pub(crate) fn has_leading_vars_of(self, other: Need) -> bool {
         self.leading_vars >= other.leading_vars
     }

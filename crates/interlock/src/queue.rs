@@ -386,6 +386,8 @@ impl Case<'_, '_> {
             let admits = |need| {
                 let carried = self.load_with(ledger, need);
                 let line = site.lines[up.fed];
+                // The limit is what is left beside bounds on losses, which a part of the normal layout may pass.
+                let limit = limit.filter(|&limit| !carried.is_normal_within(limit));
                 within(carried.watts, limit.unwrap_or(u32::MAX))
                     .and(self.fits_measured(need, carried, line.rating_watts))
                     .and(line.admits(carried))
