@@ -351,7 +351,9 @@ impl Executor {
             wishes.request(Request::Unbook);
         }
         let is_settling = self.is_settling(at);
-        self.closer.iter_mut().for_each(|closer| closer.step(at, is_settling, self.kept_back_watts, wishes));
+        // What that load drew when this switch gave it up is older news, and would turn it back after it had blinked.
+        let kept_back_watts = if self.books_measured_load() { 0 } else { self.kept_back_watts };
+        self.closer.iter_mut().for_each(|closer| closer.step(at, is_settling, kept_back_watts, wishes));
     }
 
     /// Turns round and hands free keys on, towards an operator's close or else along the plan.
@@ -420,6 +422,14 @@ impl Executor {
     /// It has let go of the live load on this side, and gives up its allowance once that load is fed again.
     pub fn is_handing_over(&self, at: &Situation, fed: Side) -> bool {
         at.stance() == Stance::Open && self.jobs[fed].as_ref().is_some_and(|job| job.keeps_allowance)
+    }
+
+    /// It is to take live load over, and asks for all that this is measured to draw before anything opens.
+    fn books_measured_load(&self) -> bool {
+        self.jobs().any(|job| {
+            job.heading.purpose.moves_live_load()
+                && matches!(job.role, Role::Close { booking: Booking::Ahead | Booking::AheadIfItFits(_), .. })
+        })
     }
 
     pub fn is_reclosing(&self) -> bool {
