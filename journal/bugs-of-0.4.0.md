@@ -31,7 +31,7 @@ A link is the bug's file. A name in `code` is a [known issue](../README.md#known
 
 | id | bug | where |
 | --- | --- | --- |
-| A1 | A healthy section is located | [a-recalled-flag](bugs/a-recalled-flag.md), [two-dead-sensors-give-a-verdict-and-take-it-back](bugs/two-dead-sensors-give-a-verdict-and-take-it-back.md), `a-second-dead-sensor-gives-a-false-verdict` |
+| A1 | A healthy section is located | [a-recalled-flag](bugs/a-recalled-flag.md), [two-dead-sensors-give-a-verdict-and-take-it-back](bugs/two-dead-sensors-give-a-verdict-and-take-it-back.md), [a-stand-in-miscounts-its-own-shots](bugs/a-stand-in-miscounts-its-own-shots.md) |
 | A2 | A `normalize` drops load | [a-normalize-that-drops-load](bugs/a-normalize-that-drops-load.md), [normalize-loses-its-room-in-a-restart](bugs/normalize-loses-its-room-in-a-restart.md) |
 | A3 | A close lands and is refused | [landed-close-is-refused](bugs/landed-close-is-refused.md), [an-inherited-close-lands-and-trips-unseen](bugs/an-inherited-close-lands-and-trips-unseen.md) |
 | A4, A5 | An order's outcome is hidden or false | [a-kill-hides-a-done-order](bugs/a-kill-hides-a-done-order.md), [a4-refused-automation-off-stays-set](bugs/a4-refused-automation-off-stays-set.md), [a5-discarded-repair-report-is-done](bugs/a5-discarded-repair-report-is-done.md) |

@@ -14,7 +14,10 @@ pub fn trace_origin(at: &Situation, side: Side, earlier: Option<Why>) -> Option<
     if at.section(side).has_permit() {
         return None;
     }
-    let Some(interruption) = fed_last(at.reading, side) else { return undated_origin(at, side, earlier) };
+    let Some(interruption) = fed_last(at.reading, side) else {
+        let binds = at.section(side).members.own().stake.blocks.intersects(Blocks::HELD | Blocks::LOCKED);
+        return binds.then(|| Why::Held(at.name())).or_else(|| undated_origin(at, side, earlier));
+    };
     match interruption.cause {
         Cause::Supply => {
             let told = fell_together(at.reading).then(|| told_origin(at, side.other())).flatten();

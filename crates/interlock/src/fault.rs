@@ -7,7 +7,7 @@ use crate::members::{Member, Members};
 use crate::message::Papers;
 use crate::permit::{fed_last, fell_together};
 use larkspur_grid::Side;
-use larkspur_switchgear::{Age, Cause, FaultRecord, Flag, Reading};
+use larkspur_switchgear::{Age, Cause, FaultRecord, Flag, Length, Reading};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Verdict {
@@ -70,7 +70,12 @@ pub fn judge(members: &Members, papers: Option<&Papers>) -> Verdict {
     let missed_in = newest(members, |it| it.missed_into)
         .filter(|&(_, into)| exit(into, |it| it.seen(Flag::OutOf).filter(|out| out.is_dated())).is_none());
     let blind = match (seen_in, missed_in) {
-        (None, None) if newest_in.is_some_and(|into| outnumbers_exits(members, into)) => seen_out,
+        (None, None)
+            if newest_in
+                .is_some_and(|into| outnumbers_exits(members, into) || outlasts_exits(members, into.1)) =>
+        {
+            seen_out
+        }
         (None, None) => return Verdict::Sound,
         (None, missed_in) => missed_in,
         (Some((_, into)), _) => exit(into, |it| it.missed_out_of),
@@ -96,6 +101,17 @@ fn outnumbers_exits(members: &Members, (entry, into): (usize, Age)) -> bool {
     let left: u32 = exits.map(|it| u32::from(it.pickups.max(1))).sum();
     let entered = members[entry].status.stake.record.map_or(0, |it| u32::from(it.pickups));
     into.spells == 0 && into.is_vague() && entered > left.max(1)
+}
+
+/// Nor can they cut one short. What went in for longer than it left fed a fault here.
+fn outlasts_exits(members: &Members, into: Age) -> bool {
+    let exits = members.current().filter_map(|status| status.stake.record?.seen(Flag::OutOf));
+    let at_most = |out: Age| match out.length {
+        Length::Brief { most, .. } => Some(u32::from(most)),
+        Length::AtLeast(_) | Length::AtMost(_) => None,
+    };
+    let left_ms: Option<u32> = exits.filter(|out| out.spells == 0).map(at_most).sum();
+    into.spells == 0 && left_ms.zip(into.length.least()).is_some_and(|(left, entered)| left < entered.into())
 }
 
 /// Another member that has reset its record in this outage.
@@ -189,7 +205,10 @@ pub fn report(
     let (live, interrupted) = (reading.sides[side].live, implied_flag(reading, side));
     // Any other record may be left from an earlier fault, with a newer flag about to show.
     let is_final = live || flags_shown;
-    if record.seen(Flag::Into).is_some_and(|age| is_final || age.is_fresh()) {
+    if record.flowing && !live {
+        // The side is live after all, and the members have yet to tell of this current.
+        Report::Pending
+    } else if record.seen(Flag::Into).is_some_and(|age| is_final || age.is_fresh()) {
         Report::Into
     } else if !is_final {
         Report::Pending

@@ -24,10 +24,13 @@ pub fn fed_last(reading: &Reading, side: Side) -> Option<Interruption> {
 
 /// The switchgear can't show how this side's outage began, and nothing shows that the switch was not feeding it.
 pub fn may_have_fed_undated(reading: &Reading, side: Side, memo: Memo) -> bool {
-    let is_undated = |it: Interruption| {
-        it.fed != Some(side.other()) && reading.sides[side].changes.wrapping_sub(it.counts[side]) >= LEAP
+    // A driver keeps its last interruption through any that it can't make out, so an old one shows nothing.
+    let fed_the_other_way = |it: Interruption| {
+        it.fed == Some(side.other())
+            && Side::BOTH.into_iter().any(|end| it.counts[end] == reading.sides[end].changes)
     };
-    let is_unknown = reading.sides[side].voltage_failed || reading.interruption.is_none_or(is_undated);
+    let is_unknown =
+        reading.sides[side].voltage_failed || !reading.interruption.is_some_and(fed_the_other_way);
     memo.was_fed || (is_unknown && !memo.was_not_fed)
 }
 

@@ -38,6 +38,8 @@ pub struct Section {
     pub(crate) lender: Lender,
     /// The count of the last outage before which this switch knew the voltage to have been healthy.
     healthy_before: Option<u32>,
+    /// A member has restarted since the last step, so its count can't be compared with its earlier one.
+    pub(crate) has_lost_a_count: bool,
     /// What has been heard or waited for since the voltage last changed.
     pub(crate) since_change: SinceChange,
 }
@@ -96,6 +98,7 @@ impl Section {
             borrower: Borrower::default(),
             lender: Lender::default(),
             healthy_before: None,
+            has_lost_a_count: false,
             since_change: SinceChange::default(),
             members,
         }
@@ -103,8 +106,10 @@ impl Section {
 
     /// Returns whether this is a new incarnation of the member.
     pub(crate) fn hear(&mut self, from: usize, incarnation: u64, message: Message) -> bool {
+        let was_known = self.members[from].incarnation.is_some();
         let is_new = self.members.hear(from, incarnation, message);
         if is_new {
+            self.has_lost_a_count |= was_known;
             self.custody.enter_epoch(from);
             self.denied[from].clear();
         }
@@ -118,7 +123,7 @@ impl Section {
             self.since_change = SinceChange { was_supply: is_supply, ..SinceChange::default() };
         }
         self.since_change.is_first |= is_first;
-        self.live = sensed.live;
+        (self.live, self.has_lost_a_count) = (sensed.live, false);
         self.memo = if is_first { Memo::decode(sensed.memo) } else { self.memo }.at(sensed.changes);
         self.memo.sensor_failed = sensed.voltage_failed;
         self.latched_ceiling = Memo::decode(sensed.memo).at(sensed.changes).ceiling;
@@ -144,6 +149,12 @@ impl Section {
         self.since_change.tripped |= self.members.current().any(|status| status.tripped);
         self.custody.exchange(&self.members);
         self.lender.follow_audit(&self.members);
+    }
+
+    /// A member has restarted, and no tally could show that it saw a live spell which this switch missed.
+    pub(crate) fn has_lost_a_witness(&self) -> bool {
+        let is_blank = |member: &Member| !member.is_lined_up() && member.status.tally.is_none();
+        self.has_lost_a_count && self.members.others().any(|(_, member)| is_blank(member))
     }
 
     /// Then what it takes for the present outage is an earlier one.

@@ -11,7 +11,7 @@ use crate::permit::{fed_last, fell_together};
 use crate::section::Section;
 use larkspur_grid::{Position, Side};
 use larkspur_switchgear::{
-    Age, Cause, Command, Contacts, FaultRecord, Flag, Interruption, Reading, SideReading,
+    Age, Cause, Command, Contacts, FaultRecord, Flag, Hold, HoldCause, Interruption, Reading, SideReading,
 };
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -19,6 +19,10 @@ pub struct Voltages {
     sides: [Sensor; 2],
     /// Where the contacts last stood.
     closed: bool,
+    /// The last reading was of a dead time.
+    reclosing: bool,
+    /// Its hold when the contacts last stood.
+    hold: Option<Hold>,
     interruption: Option<Interruption>,
     /// The counts in the switchgear's own record of that, as of when a sensor was last failed. They date nothing.
     undated: Option<Option<[u32; 2]>>,
@@ -89,13 +93,26 @@ impl Voltages {
         is_closing: bool,
     ) -> Reading {
         let was_closed = self.closed;
+        let was_reclosing = std::mem::replace(&mut self.reclosing, raw.reclosing);
+        let has_new_current = Side::BOTH.map(|side| {
+            let (into, before) = (raw.sides[side].record.seen(Flag::Into), self.sides[side].record);
+            // A slow indicator may only be giving an earlier pickup its direction.
+            into.is_some_and(Age::is_present)
+                && into != before.seen(Flag::Into)
+                && before.missed_into.is_none()
+        });
         let may_have_fed = |fed: Side| {
             let read_dark = self.sides[fed].stand_in.is_some_and(|stand_in| !stand_in.live);
-            is_closing || (was_closed && read_dark && raw.sides[fed.other()].live)
+            let has_reclosed = was_reclosing && has_new_current[fed];
+            is_closing || has_reclosed || (was_closed && read_dark && raw.sides[fed.other()].live)
         };
         let tripped_unseen =
             feeds.filter(|&fed| may_have_fed(fed) && self.has_drawn_current_unseen(raw, fed, &sections[fed]));
+        let is_held_by_hand = raw.hold.is_some_and(|it| it.cause != HoldCause::Order);
+        let was_opened_by_hand =
+            is_held_by_hand && raw.hold != self.hold && raw.contacts == Contacts::At(Position::Open);
         if let Contacts::At(position) = raw.contacts {
+            self.hold = raw.hold;
             self.closed = position == Position::Closed;
             Side::BOTH.into_iter().for_each(|side| self.sides[side].record = raw.sides[side].record);
         }
@@ -111,7 +128,12 @@ impl Voltages {
             let agrees = |side: Side| failed[side] || it.counts[side] == raw.sides[side].changes;
             it.cause != Cause::Supply && failed.contains(&false) && Side::BOTH.into_iter().all(agrees)
         };
-        let opening = raw.interruption.filter(is_dated);
+        // One that doesn't explain a person's hold is older than that, unless the fed side's own count says otherwise.
+        let is_last = |it: &Interruption| {
+            let is_persons = matches!(it.cause, Cause::Handle | Cause::Other);
+            is_persons || !is_held_by_hand || it.fed.is_some_and(|fed| !failed[fed])
+        };
+        let opening = raw.interruption.filter(is_dated).filter(is_last);
         let mut reading = *raw;
         for side in Side::BOTH {
             let (other, section) = (raw.sides[side.other()], &sections[side]);
@@ -122,15 +144,22 @@ impl Voltages {
                     stand_in.turn(other.live);
                     if was_closed && missed < LEAP {
                         stand_in.changes = stand_in.changes.wrapping_add(missed & !1);
+                    } else if !was_closed && missed == 1 && !other.live && has_new_current[side] {
+                        // The current shows that the supply fell after the close.
+                        stand_in.add_shots(2);
                     } else if !was_closed && (u32::from(other.live) + 1..LEAP).contains(&missed) {
                         // Nothing shows which of the other side's changes came before the close.
                         stand_in.changes = stand_in.changes.wrapping_add(2 * LEAP);
                     }
                 } else if !self.closed && (feeds == Some(side) || section.has_free_key()) {
                     // With the key here, only this switch can have energized it. A driver may show no shot at all.
+                    let may_have_been_supplied = was_closed && (missed > 0 || failed[side.other()]);
+                    let may_have_been_live = !stand_in.live && (is_closing || may_have_been_supplied);
                     let shots = match section.members.lead() {
-                        _ if tripped_unseen == Some(side) => 2,
-                        _ if is_closing => 0,
+                        _ if tripped_unseen == Some(side) || (was_opened_by_hand && may_have_been_live) => 2,
+                        // One shot's record can be just like the last one's.
+                        _ if was_reclosing && other.live && has_run_out_of_shots(raw) => 2,
+                        _ if is_closing || raw.reclosing => 0,
                         (lead, false) if !stand_in.live && stand_in.changes == section.changes() => lead & !1,
                         _ => 0,
                     };
@@ -139,6 +168,9 @@ impl Voltages {
                     has_opened |= shots > 0;
                 } else if has_opened && opening.is_some_and(|it| it.fed == Some(side)) {
                     stand_in.turn(false);
+                } else if section.has_lost_a_count && section.has_permit() {
+                    // That member may have been its only witness of a live spell, and would take the old permit.
+                    stand_in.changes = stand_in.changes.wrapping_add(2 * LEAP);
                 } else if stand_in.changes == section.changes() {
                     follow_members(stand_in, section);
                 }
@@ -177,8 +209,9 @@ impl Voltages {
                 after_fault: false,
                 repeated: false,
             };
+            // A driver may never show the contacts closed in a shot, but the fed side's own count dates that.
             let opening = opening
-                .filter(|it| has_opened && it.fed.is_some_and(has_fallen))
+                .filter(|it| it.fed.is_some_and(|fed| has_fallen(fed) && (has_opened || !failed[fed])))
                 .map(|it| Interruption { counts, ..it });
             self.interruption = opening.or(fell.then_some(supply)).or(self.interruption);
             self.undated = Some(raw_counts);
@@ -317,6 +350,13 @@ impl Sensor {
         let memo = Memo { changes: memo.changes.wrapping_add(self.skew), ..memo }.encode();
         SideReading { changes: raw.changes.wrapping_add(self.skew), memo, ..raw }
     }
+}
+
+/// It has locked out with nothing to block a reclose.
+fn has_run_out_of_shots(raw: &Reading) -> bool {
+    let is_tagged = raw.sides.iter().any(|side| side.hot_line || side.panel_tag);
+    let is_blocked = raw.hold.is_some() || raw.reclose_block || is_tagged;
+    raw.contacts == Contacts::At(Position::Open) && !raw.reclosing && !is_blocked
 }
 
 /// The switch's own opening darkened this side, which has been dark since. So it shows nothing of the other side's outage.

@@ -22,6 +22,21 @@ pub enum Length {
     AtLeast(u8),
     /// It fell between two polls, and only a slow indicator showed it. So it may be much older than its age says.
     AtMost(u8),
+    /// It lasted `least`, and all the currents of its live spell together lasted `most`, which is less than any shot.
+    Brief {
+        least: u8,
+        most: u8,
+    },
+}
+
+impl Length {
+    /// The least that it lasted, if a poll or a trip showed it.
+    pub fn least(self) -> Option<u8> {
+        match self {
+            Length::AtLeast(least) | Length::Brief { least, .. } => Some(least),
+            Length::AtMost(_) => None,
+        }
+    }
 }
 
 impl Default for Length {
@@ -75,7 +90,7 @@ impl Age {
 
     /// Whether `spells` and `most_ms` say how old it is at most.
     pub fn is_dated(self) -> bool {
-        matches!(self.length, Length::AtLeast(_))
+        self.length.least().is_some()
     }
 
     /// Whether this current lasted as long as `other`, as far as polls can tell. One that has no date is told from
@@ -83,8 +98,9 @@ impl Age {
     pub fn lasted_as_long_as(self, other: Age) -> bool {
         let is_as_new = !other.is_dated() || self.rank() <= (other.spells, other.most_ms);
         match (self.length, other.length) {
-            (Length::AtLeast(long), Length::AtMost(short))
-            | (Length::AtMost(short), Length::AtLeast(long)) => is_as_new && long < short,
+            (long, Length::AtMost(short)) | (Length::AtMost(short), long) if long.least().is_some() => {
+                is_as_new && long.least() < Some(short)
+            }
             _ => is_as_new,
         }
     }

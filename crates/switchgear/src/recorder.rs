@@ -90,6 +90,8 @@ struct Pickups {
     long: u8,
     /// The poll before the last one began.
     off_at: Duration,
+    /// The most that they have lasted together. It is kept only where points lag, and up to a shot.
+    flowed: Duration,
 }
 
 /// One current, and the polls that date its end.
@@ -112,7 +114,12 @@ impl Recorder {
             missed_out_of: record.missed_out_of.map(track),
             quiet_ms: record.quiet_ms,
             live_ms: record.live_ms,
-            pickups: Pickups { all: record.pickups, long: record.pickups, off_at: Duration::ZERO },
+            pickups: Pickups {
+                all: record.pickups,
+                long: record.pickups,
+                off_at: Duration::ZERO,
+                flowed: SHORTEST_SHOT,
+            },
             is_reset: record.is_reset,
             ..Tracks::default()
         };
@@ -148,6 +155,11 @@ impl Recorder {
                 tracks.pickups.off_at = last_at;
             } else if last.pickup && !poll.pickup && now >= tracks.pickups.off_at + SHORTEST_SHOT {
                 tracks.pickups.long = tracks.pickups.all.min(tracks.pickups.long.saturating_add(1));
+            }
+            let gap = now.saturating_sub(last_at);
+            let may_have_missed = gap > LONGEST_GAP && tracks.pickups.all > 0 && last.is_live(side);
+            if !skew.is_zero() && (poll.pickup || last.pickup || may_have_missed) {
+                tracks.pickups.flowed = SHORTEST_SHOT.min(tracks.pickups.flowed + gap);
             }
             tracks.follow_current([last_at, now], self.lags, &poll, side);
             tracks.end_disproved(now, skew);
@@ -410,7 +422,7 @@ impl Tracks {
         let is_into = matches!(self.seen, Some((Flag::Into, _)));
         let pickups = if is_into { self.pickups.long } else { self.pickups.all };
         FaultRecord {
-            seen: self.seen.map(|(flag, track)| (flag, track.age)),
+            seen: self.seen.map(|(flag, track)| (flag, self.pickups.bound(flag, track))),
             missed_into: newest(self.missed_into),
             missed_out_of: newest(self.missed_out_of),
             quiet_ms: self.quiet_ms.filter(|_| self.seen.is_some()),
@@ -418,6 +430,20 @@ impl Tracks {
             pickups: pickups.min(MOST_PICKUPS),
             flowing: false,
             is_reset: self.is_reset,
+        }
+    }
+}
+
+impl Pickups {
+    /// The age of the last current. If it has left the section and ended, that says whether they were all brief.
+    fn bound(self, flag: Flag, Track { age, off_at, .. }: Track) -> Age {
+        let is_brief = self.all > 0 && !self.flowed.is_zero() && self.flowed < SHORTEST_SHOT;
+        let most = u8::try_from(millis(self.flowed)).unwrap_or(u8::MAX);
+        match age.length {
+            Length::AtLeast(least) if is_brief && least < most && flag == Flag::OutOf && off_at.is_some() => {
+                Age { length: Length::Brief { least, most }, ..age }
+            }
+            _ => age,
         }
     }
 }

@@ -1,5 +1,5 @@
 use larkspur_grid::Side::{A, B};
-use larkspur_switchgear::{Age, FaultRecord, Flag, Lags, Poll, Recorder};
+use larkspur_switchgear::{Age, FaultRecord, Flag, Lags, Length, Poll, Recorder};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -162,4 +162,20 @@ fn an_indicator_that_lights_after_its_trip_is_no_new_current() {
     let tripped = recorder.records();
     recorder.observe(Duration::from_millis(400), Poll { towards: Some(B), ..Poll::default() });
     assert_eq!(recorder.records(), tripped);
+}
+
+#[test]
+fn currents_that_left_are_brief_only_if_together_they_were_shorter_than_any_shot() {
+    let most = |pickup: &[(u64, u64)]| {
+        let pickup = pickup.iter().map(|&(from, to)| from..to).collect();
+        let points = Points { pickup, ..faulted(1000..1030, &[(1080, 9000)]) };
+        match play(SKEW, &points, 2000).records()[A].seen(Flag::OutOf).unwrap().length {
+            Length::Brief { most, .. } => Some(most),
+            _ => None,
+        }
+    };
+    assert_eq!(most(&[(1000, 1030)]), Some(36));
+    assert_eq!(most(&[(1000, 1020), (1040, 1060)]), Some(51));
+    assert_eq!(most(&[(1000, 1030), (1040, 1080)]), None);
+    assert_eq!(most(&[(1000, 1065)]), None);
 }

@@ -4,6 +4,7 @@ use super::Interlock;
 use crate::fault::{self, Verdict};
 use crate::ledger::{LastVoltage, Report};
 use crate::loan;
+use crate::members::LEAP;
 use crate::memo::Memo;
 use crate::permit::{self, Evidence, fed_last, fell_together};
 use crate::request::Output;
@@ -20,7 +21,9 @@ impl Interlock {
             fault::carried_fault(reading, self.sections.each_ref().map(|section| &section.members));
         for side in Side::BOTH {
             self.repeat_verdict(side, reading, out);
-            self.forget_hearsay(side, reading);
+            if self.sections[side].members.own().number == 0 {
+                self.forget_hearsay(side, reading);
+            }
             self.weigh_record(side, reading, out);
             self.weigh_alibi(side, reading);
         }
@@ -30,7 +33,9 @@ impl Interlock {
         for side in Side::BOTH {
             let section = &mut self.sections[side];
             let feeds = self.switch.feeds() == Some(side);
-            if section.live && !self.switch.is_unsure() {
+            // A member whose driver lags may be telling of the voltage that this switch's hold has just ended.
+            let is_hearsay = section.memo.sensor_failed && reading.hold.is_some();
+            if section.live && !self.switch.is_unsure() && !is_hearsay {
                 (section.memo.was_fed, section.memo.was_not_fed) = (feeds && has_stand_in, !feeds);
             }
             // A close counts from its command, unless it comes to nothing.
@@ -58,6 +63,14 @@ impl Interlock {
         );
     }
 
+    /// Call it before the sections sense `reading`. A driver can tell of a whole live spell at once, and whatever
+    /// voltage a side had while the switch trapped its key came through the switch.
+    pub(super) fn note_what_it_fed(&mut self, reading: &Reading) {
+        let Some(fed) = self.switch.feeds() else { return };
+        let memo = &mut self.sections[fed].memo;
+        memo.was_not_fed &= !(1..LEAP).contains(&reading.sides[fed].changes.wrapping_sub(memo.changes));
+    }
+
     /// Notes what the members, and the key that it traps, show of its own record of a dark side.
     fn weigh_record(&mut self, side: Side, reading: &Reading, out: &mut Vec<Output>) {
         // A fault beyond a breaker trips it, so one that is blind misses nothing in any other outage. That fails if the
@@ -79,13 +92,17 @@ impl Interlock {
                 && !sensed.voltage_failed
                 && sensed.record.seen(Flag::Into).is_some_and(|age| age.spells == 0)
         });
+        // With no sensor at all, the switchgear saw no live spell to raise a doubt of.
+        let has_no_sensor = reading.flags_failed && reading.sides.iter().all(|side| side.voltage_failed);
+        let was_unwatched = has_no_sensor && record.seen.is_none() && self.switch.stance() != Stance::Open;
         if let Some(found) = self.last_voltage(side, reading) {
             self.sections[side].note_last_voltage(found);
         }
         let Section { memo, live: false, since_change, .. } = &mut self.sections[side] else { return };
         memo.missed_nothing |= is_cleared && since_change.flags_shown;
         let is_repaired = record.is_reset && since_change.flag_reset;
-        memo.in_doubt = (memo.in_doubt || (is_reversed && record.seen.is_some())) && !is_repaired;
+        memo.in_doubt =
+            (memo.in_doubt || was_unwatched || (is_reversed && record.seen.is_some())) && !is_repaired;
         let is_seen = reading.interruption.is_some_and(|it| it.after_fault);
         if self.carried_fault && !is_seen && since_change.flags_shown {
             let implied = fault::implied_flag(reading, side);
@@ -127,9 +144,9 @@ impl Interlock {
         }
     }
 
-    /// At its start it can't tell whether its sensor has died and missed a live spell. So it keeps no permit that it
-    /// only heard of: whoever earned that will say so again.
-    fn forget_hearsay(&mut self, side: Side, reading: &Reading) {
+    /// At its start, or that of a member with no tally, it can't tell whether its sensor has died and missed a live
+    /// spell. So it keeps no permit that it only heard of: whoever earned that will say so again.
+    pub(super) fn forget_hearsay(&mut self, side: Side, reading: &Reading) {
         let is_on_source = self.sections.iter().any(|section| section.bus.is_some());
         let section = &mut self.sections[side];
         // They may have forgotten an old outage, so one that it latched keeps its permit if a tally can date that.
@@ -139,7 +156,7 @@ impl Interlock {
             .interruption
             .filter(|it| is_dated || saw_cause(it))
             .is_some_and(|it| it.counts[side] == section.changes());
-        if section.members.own().number == 0 && !section.live && !is_first_hand && !section.memo.located {
+        if !section.live && !is_first_hand && !section.memo.located {
             section.memo.permits = 0;
         }
     }
@@ -200,7 +217,8 @@ impl Interlock {
             .is_some_and(|(member, _)| member == section.members.me());
         if is_repaired || is_spent || has_cleared || is_void {
             if !std::mem::replace(&mut section.since_change.flag_reset, true) {
-                section.since_change.owes_word = is_repaired && into.is_some();
+                // A crash can lose the latch of a verdict, and a failed sensor then leave its record only a doubt.
+                section.since_change.owes_word = is_repaired && (into.is_some() || before.sensor_failed);
                 self.switch.latch(Latch::ResetFlag(side, changes), out);
             }
         } else if is_certain

@@ -96,7 +96,11 @@ impl Interlock {
     pub fn step(&mut self, reading: &Reading, requests: &[Request], out: &mut Vec<Output>) -> bool {
         let told = out.len();
         let is_first = self.sections[Side::A].members.own().number == 0;
+        self.note_what_it_fed(reading);
         for side in Side::BOTH {
+            if self.sections[side].has_lost_a_witness() {
+                self.forget_hearsay(side, reading);
+            }
             self.sections[side].sense(
                 reading.sides[side],
                 is_first,

@@ -152,7 +152,9 @@ impl Interlock {
         // Its fault stays booked through each shot, since the supply could be opened before word of the trip arrived.
         // So does a located one, until the voltage has stood, and one whose trip a stand-in may not have heard of.
         let may_be_cut_off = self.recloses() || section.memo.sensor_failed;
-        if section.live && (section.memo.located || (may_be_cut_off && section.report() == Report::Into)) {
+        let is_undated = section.memo.sensor_failed && reading.sides[fed].record.missed_into.is_some();
+        let has_current = is_undated || (may_be_cut_off && section.report() == Report::Into);
+        if section.live && (section.memo.located || has_current) {
             return Blocks::FAULT;
         }
         let is_covered = section.live || section.has_permit() || permit::vouches_for(reading, fed);

@@ -2,9 +2,9 @@ use crate::bench::*;
 use larkspur_grid::Side::{A, B};
 use larkspur_grid::{Kind, Position, Switch};
 use larkspur_interlock::Authority::{Automatic, Operator};
-use larkspur_interlock::{Request, Terms, Verdict};
+use larkspur_interlock::{Output, Request, Terms, Verdict};
 use larkspur_lab::Sensor;
-use larkspur_switchgear::{Age, Command, FaultRecord, Interruption, Reading};
+use larkspur_switchgear::{Age, Command, FaultRecord, Interruption, Length, Reading};
 use std::mem::discriminant;
 
 #[test]
@@ -503,4 +503,33 @@ fn a_switch_vouches_for_no_voltage_while_its_slow_flag_may_yet_show() {
     assert!(!has_vouched(&bench));
     bench.ask(BA, Request::FlagsShown(B));
     assert!(has_vouched(&bench));
+}
+
+#[test]
+fn a_current_in_is_not_cleared_by_a_shorter_one_out_that_lagging_points_make_look_as_new() {
+    for (most, is_sound) in [(64, true), (40, false)] {
+        let mut bench = Bench::new(line());
+        bench.frozen = vec![BA, A1];
+        bench.fault("a2");
+        let (mut entry, mut exit) = (bench.reading(BA), bench.reading(A1));
+        entry.sides[B].record.seen.as_mut().unwrap().1.length = Length::AtLeast(60);
+        exit.sides[A].record.seen.as_mut().unwrap().1.length = Length::Brief { least: 20, most };
+        (bench.late, bench.frozen) = (vec![(BA, entry), (A1, exit)], Vec::new());
+        bench.settle();
+        assert_eq!(bench.locks[BA].sections()[B].verdict == Verdict::Sound, is_sound);
+    }
+}
+
+#[test]
+fn a_repair_is_announced_though_a_crash_lost_the_verdict_and_the_voltage_sensor_has_failed() {
+    let mut bench = Bench::new(line());
+    bench.fault("a1");
+    bench.settle();
+    assert!(bench.has_located(BA, B));
+    bench.plant(|circuit, _, reach| circuit.command(BA, Command::Remember(B, 0), reach));
+    bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(BA, B, Sensor::Failed { known: true }, reach));
+    bench.restart(BA);
+    bench.settle();
+    bench.ask(BA, Request::Repaired(B));
+    assert!(bench.outputs.contains(&(BA, Output::Cleared(B))));
 }

@@ -24,8 +24,11 @@ fn reading(n: u32) -> Reading {
         most_ms: !n as u16,
         ..Age::default()
     };
-    let seen =
-        |n: u32| Age { length: [Length::AtLeast, Length::AtMost][n as usize % 2]((n / 4) as u8), ..age(n) };
+    let brief = |least: u8| Length::Brief { least, most: least % 65 + 1 };
+    let seen = |n: u32| Age {
+        length: [Length::AtLeast, Length::AtMost, brief, Length::AtMost][n as usize % 4]((n / 4) as u8),
+        ..age(n)
+    };
     let side = |changes: u32| SideReading {
         live: changes % 2 == 1,
         changes,

@@ -1,0 +1,14 @@
+# An old permit outlasts a live spell that nobody counted
+
+**Found by** a tester of the Modbus driver. A switch with a failed voltage sensor missed a live spell that a handle ended, and its old permit let a tie feed the line behind the handle.
+
+| cause | fix | regression |
+| --- | --- | --- |
+| Its close, or the supply's return, came in one reading with the handle | That counts as a live spell | `a-stand-in-misses-its-own-close`, `a-frozen-stand-in-is-tripped-at-its-panel` |
+| Its old trip was then dated to the new outage | An opening that doesn't explain a person's hold is not dated afresh | `a-breakers-dead-sensor-feeds-behind-its-handle` |
+| The member that it followed restarted | With a permit and no key, its count leaps | `a-stand-in-loses-its-only-witness` |
+| Its sensor had died unnoticed, and that member lost its tally | It drops the permits that it only heard of | `an-open-ties-old-permit` |
+
+**Left.** Two of the tester's 36 cases: `two-dead-sensors-keep-an-old-permit`.
+
+**Cost.** The leap voids its permit and its record, which can leave a section dark: 1 run in 1,500 of `switchgear`, kept as `a-restart-beside-a-dead-sensor-leaves-a-doubt`.
