@@ -165,9 +165,15 @@ impl Sample {
                 && matches!(cause, Cause::Protection | Cause::Command)
                 && rise.changes[fed] == moves + 1
         };
+        // It closed in the dark, and tripped when the supply came.
+        let tripped_on_arrival = |fed: Side| {
+            let has_arrived = earlier.live == [false; 2] && rise.changes[fed.other()] == 1;
+            has_arrived && cause == Cause::Protection && self.position == Some(Position::Open) && fell(fed)
+        };
         let by_voltages = Side::BOTH.into_iter().filter(|_| moves > 0).find(|&fed| {
             let supply = fed.other();
             opened_on_return(fed)
+                || tripped_on_arrival(fed)
                 || (stood(supply) && (fell(fed) || is_blind(fed)))
                 || (is_blind(supply) && fell(fed))
         });

@@ -315,6 +315,9 @@ impl Watch {
             self.count_spells(event, &before.last);
             self.date_to_last_shot(event, &before.last);
         }
+        if sample.flags_failed && latches.interruption == before.interruption {
+            self.doubt_unexplained_trip(&before.last);
+        }
         let trip = latches.interruption.filter(|it| it.cause == Cause::Protection);
         // With a dead voltage sensor, one trip's interruption is just like the last one's.
         let is_new = trip != before.interruption || latches.rest.counters.trips != before.rest.counters.trips;
@@ -327,6 +330,15 @@ impl Watch {
             return Err("its counters contradict its voltages, or have been reset");
         }
         Ok(())
+    }
+
+    /// Neither an indicator nor the voltages show which way a trip's current went, so each side that fell may have had it.
+    fn doubt_unexplained_trip(&mut self, before: &Sample) {
+        let sample = self.look.polled.sample;
+        let Some(rise) = sample.since(before).filter(|rise| rise.trips > 0) else { return };
+        for side in Side::BOTH.into_iter().filter(|&side| !sample.live[side] && rise.changes[side] > 0) {
+            self.recorder.renew_doubts(side);
+        }
     }
 
     /// Whether the relay has been in its cycle, and can't have used all the grid's dead times.
@@ -378,10 +390,7 @@ impl Watch {
         let (skew, mut is_in_last) =
             (self.timing.skew, event.pickups.max(event.saw_indicator.into()) >= spells);
         let dark = || Side::BOTH.into_iter().filter(|&side| !sample.live[side]);
-        // If both sides fell, nothing shows which way a trip's current went.
-        let tripped_as_both_fell =
-            rise.trips > 0 && dark().filter(|&side| rise.changes[side] > 0).count() == 2;
-        if sample.flags_failed && (sample.position != Some(Position::Open) || tripped_as_both_fell) {
+        if sample.flags_failed && sample.position != Some(Position::Open) {
             dark().for_each(|side| self.recorder.renew_doubts(side));
         }
         let blinks = || dark().filter(|&side| rise.changes[side] >= 3).map(|side| event.turned[side]);

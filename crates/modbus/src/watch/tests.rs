@@ -532,6 +532,13 @@ fn a_blind_trip_just_before_a_dip_may_have_left_either_side() {
 }
 
 #[test]
+fn a_blind_trip_just_after_a_dip_leaves_a_doubt() {
+    let mut bench = Bench::new(&[(1000, Supply(false)), (1060, Supply(true)), (1140, LOCKOUT)]);
+    bench.history.iter_mut().for_each(|(_, sample)| sample.flags_failed = true);
+    assert!(bench.run_until(2000).sides[1].record.missed_into.is_some_and(Age::is_fresh));
+}
+
+#[test]
 fn a_trip_as_the_supply_returns_is_protection_s() {
     let steps = [(500, Supply(false)), (1000, Supply(true)), (1000, Current(true)), (1080, LOCKOUT)];
     with_every_lag(&steps, |bench| cause(&bench.run_until(2000)) == Some(Cause::Protection));
