@@ -12,7 +12,7 @@ restart does no more with a report than a freeze would.
 
 **Wrong guesses.** To name the outage by this switch's count alone. A sensor that dies unnoticed keeps that through the repair and the next fault, so an old disk would clear that fault.
 
-**Tests.** Those in `field/repairs.rs` failed before.
+**Tests.** Those in `field/repairs.rs` failed before. The last also fails if the other member's count is left out of the comparison.
 
 **Cost.** On a slow disk the answer waits for two records. The report is still kept in memory alone if this switch never heard the other in this outage, or if either
 one's voltage sensor has failed: `a-restart-loses-an-undated-repair-report`. `sim` has no `guards.log`, and loses the report as before.

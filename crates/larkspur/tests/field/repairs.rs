@@ -2,6 +2,8 @@
 
 use crate::lost_latches::await_notes;
 use crate::rack::{Rack, eventually};
+use larkspur_grid::{Position, Side};
+use larkspur_mesh::Command;
 use larkspur_node::port::DiskFault;
 use std::fs;
 use std::time::Duration;
@@ -59,15 +61,19 @@ fn a_report_on_an_old_disk_clears_no_later_fault_though_its_switch_has_missed_th
     eventually(|| rack.ask("why n2")["state"] == "live");
 
     rack.kill("T");
+    rack.commands();
     rack.fault("n2", true);
     backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    eventually(|| rack.position("BN") == "open" || rack.position("N1") == "open");
+    eventually(|| rack.position("N1") == "open" && rack.position("BN") == "closed");
     rack.shift_counts("T", [2u32.wrapping_neg(), 0]);
+    // What N1 remembers of T's count would give the sensor away, and so would T's tally.
+    rack.kill("N1");
+    rack.set_latch("T", Command::Remember(Side::A, 0));
     rack.start_all();
     eventually(|| rack.ask("why n2")["state"] == "faulted" && rack.ask("why n1")["state"] == "live");
-    rack.commands();
-    rack.restart("T");
+    // A wrong close would follow at once, so a stall here can only hide one.
     std::thread::sleep(Duration::from_secs(2));
-    assert_eq!(rack.commands(), []);
+    let commands = rack.commands();
+    assert!(commands.iter().all(|&(id, to)| to == Position::Open || id == "BN"), "{commands:?}");
     assert_eq!(rack.ask("why n2")["state"], "faulted");
 }
