@@ -71,7 +71,7 @@ Where the list gave a seed, 0.4.0 made its files again, and 0.5.0 played them.
 | --- | --- | --- |
 | J1 | Six untraced unsafe runs | Five pass. `a-handle-and-a-restart-cut-a-ride-through-short` |
 | J2 | The model's walks with failed sensors | CI now makes them, and counts the breaks in `model-walks.txt` |
-| J3 | Seven runs with failed sensors | Five pass. `a-breaker-goes-blind-after-a-blip`, `slow-indicators-leave-a-false-doubt` |
+| J3 | Seven runs with failed sensors | Five pass. [a-breaker-goes-blind-after-a-blip](bugs/a-breaker-goes-blind-after-a-blip.md), `slow-indicators-leave-a-false-doubt` |
 | J4, J7, J11, J14 | The model's assumptions; pauses; orders falsely served | [j4-j7-j11-j14-checked-again](bugs/j4-j7-j11-j14-checked-again.md) |
 | J5 | A device further up recloses | [a-device-further-up-recloses-into-a-tag](bugs/a-device-further-up-recloses-into-a-tag.md) |
 | J6 | Import passes limits | [j6-import-passes-limits-under-sag](bugs/j6-import-passes-limits-under-sag.md) |

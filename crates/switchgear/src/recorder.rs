@@ -317,7 +317,7 @@ impl Tracks {
             let blind = self.blind.take().or(poll.blind.then(Track::default));
             if blind.is_some() && poll.closed {
                 (self.missed_into, self.missed_out_of) = (blind, blind);
-            } else if matches!(self.seen, Some((Flag::Into, _))) {
+            } else if matches!(self.seen, Some((Flag::Into, _))) || self.undirected.is_some() {
                 // Its own opening is no sign of a fault, but one that was known may have drawn current until then.
                 self.missed_into = blind.or(self.missed_into);
             }
