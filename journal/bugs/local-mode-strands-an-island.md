@@ -8,4 +8,6 @@
 
 **Test.** The regression of this name. **Cost.** A second search, in an island that has such a switch and no other supply.
 
+**It caused a bug,** which a tester of the fixes found: `normalize` could not turn the switch back. A move of live load now tries the same. The regression is `normalize-turns-a-local-switch-back`.
+
 **Not covered:** with ties on both sides of it, or room for only a part, the best plan may be one that opens it. No other plan is then sought.

@@ -87,6 +87,10 @@ impl Layout<'_> {
         let region = Region::new(&layout, goal);
         let best = search::best(&region);
         let order = tasks::of(&region, &best);
-        if order.whole { Ok(order) } else { Err(diagnose::why_left_out(&region, &best.loading)) }
+        if order.whole {
+            return Ok(order);
+        }
+        let through_stuck = layout.plan_through_stuck(goal).filter(|order| order.whole);
+        through_stuck.ok_or_else(|| diagnose::why_left_out(&region, &best.loading))
     }
 }
