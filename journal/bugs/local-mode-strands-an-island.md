@@ -8,6 +8,7 @@
 
 **Test.** The regression of this name. **Cost.** A second search, in an island that has such a switch and no other supply.
 
-**It caused a bug,** which a tester of the fixes found: `normalize` could not turn the switch back. A move of live load now tries the same. The regression is `normalize-turns-a-local-switch-back`.
+**It caused two bugs,** which a tester of the fixes found. First, `normalize` could not turn the switch back. A move of live load now tries the same. The regression is `normalize-turns-a-local-switch-back`.
+Second, beside another stuck switch the load beyond it was counted twice, so a switch that had turned round could not turn back. That load now comes off the fixed load. The regression is `a-jam-behind-a-local-switch`.
 
 **Not covered:** with ties on both sides of it, or room for only a part, the best plan may be one that opens it. No other plan is then sought.

@@ -5,7 +5,8 @@ use super::region::{Goal, Region};
 use super::search;
 use super::tasks::{self, SwitchingOrder};
 use crate::record::State;
-use larkspur_grid::walk::{Visit, side_at};
+use larkspur_grid::walk::{Visit, side_at, walk};
+use larkspur_interlock::Need;
 
 impl Layout<'_> {
     /// A plan that feeds the island backwards through such switches, and asks nothing else of them.
@@ -32,14 +33,29 @@ impl Layout<'_> {
         for visit in stuck {
             layout.details[visit.edge].state -= State::JAMMED;
         }
-        for above in stuck.iter().filter_map(|visit| visit.from) {
+        for visit in stuck {
+            let Some(above) = visit.from else { continue };
             let is_fixed = |edge: usize| self.closed[edge] && layout.has(edge, State::JAMMED | State::UNSURE);
-            if self.silence_in(above).is_none() && !self.members(above).any(is_fixed) {
-                for member in self.members(above) {
-                    layout.details[member].fixed_watts[side_at(&self.domain.edges[member], above)] = 0;
+            let has_other = self.silence_in(above).is_some() || self.members(above).any(is_fixed);
+            let freed_watts = self.watts_beyond(*visit);
+            for member in self.members(above) {
+                let side = side_at(&self.domain.edges[member], above);
+                let fixed = &mut layout.details[member].fixed_watts[side];
+                if !has_other {
+                    *fixed = 0;
+                } else if *fixed < u32::MAX {
+                    *fixed = fixed.saturating_sub(freed_watts);
                 }
             }
         }
         layout
+    }
+
+    /// The planned load that this closed switch joins to the section above it.
+    fn watts_beyond(&self, start: Visit) -> u32 {
+        let enters = |_, next: Visit| self.closed[next.edge] && next.edge != start.edge;
+        let beyond = walk(self.domain, start, &mut vec![false; self.domain.cells.len()], enters);
+        let loads = beyond.iter().map(|visit| Need::of(&self.domain.cells[visit.cell].kind));
+        loads.fold(Need::default(), Need::plus).watts
     }
 }
