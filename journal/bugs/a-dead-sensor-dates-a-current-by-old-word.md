@@ -5,11 +5,8 @@
 **Cause.** A side with a dead sensor has no count of its own, and takes its neighbours'. Two drivers may tell one shot `skew_ms` and two polls apart. If this one was first, its controller compared the new current
 with the neighbours' word of the outage before.
 
-**Fix.** If the side that a current may have gone into counted nothing, and the other did, the driver tells it `skew_ms` and 100 ms later.
+**Fix.** It is the controller's: the stand-in for a failed sensor no longer judges a new current by old reports.
 
-**Tests.** The regressions `skew-a-ties-dead-sensor-locates-too-soon` and `skew-a-reclosers-dead-sensor-hides-a-nearer-fault`. They broke on 3 and 20 seeds of 20, and now on none of 30.
+**Tests.** The regressions `skew-a-ties-dead-sensor-locates-too-soon` and `skew-a-reclosers-dead-sensor-hides-a-nearer-fault`. They broke on 3 and 20 seeds of 20, and now on none of 40.
 
-**Left.** This is a wait, and no proof: a neighbour's stalled poll, or a slow or lost datagram, can still outlast it. With both sensors dead the wait made wrong verdicts more common, so it is not applied.
-On 1,000 seeds of the swarm's `sensors` it changed nothing beyond chance.
-
-**Cost.** 200 ms for each shot, at such a switch only. Waiting for a dead supply side too made a refusal 10 ms late, and gained nothing.
+**Taken out.** The driver first told such a current 200 ms later, so that its neighbours came first. That passed both cases, but it was a wait and no proof, and it added nothing once the stand-in was mended.

@@ -15,8 +15,6 @@ use std::time::Duration;
 pub const MOST_SKEW: Duration = Duration::from_millis(100);
 /// How long points that are at rest and don't agree are given, before they are taken as they stand.
 const DISAGREE_FOR: Duration = Duration::from_millis(300);
-/// Two polls at a neighbour, and a hop.
-const NEWS_TAKES: Duration = Duration::from_millis(100);
 /// Points chatter if they pass both. A slow relay passes only the time, and shots that run together only the changes.
 const MAX_CHANGES_IN_AN_EVENT: u32 = 24;
 const LONGEST_EVENT: Duration = Duration::from_millis(1500);
@@ -243,7 +241,7 @@ impl Watch {
 
     fn is_whole(&self, event: Event, latches: &Latches) -> bool {
         let rested_at = event.changed_at + self.timing.skew;
-        if self.look.began < rested_at + self.head_start(event, latches) || self.fresh_since.is_none() {
+        if self.look.began < rested_at || self.fresh_since.is_none() {
             return false;
         }
         let told_to_close = latches.travel.is_some_and(|travel| travel.to == Position::Closed);
@@ -257,22 +255,6 @@ impl Watch {
         let is_fresh = has_landed || self.fresh_since >= Some(rested_at);
         let has_had_time = self.look.began >= event.changed_at + DISAGREE_FOR && is_fresh;
         !is_half_told || has_had_time || latches.is_new()
-    }
-
-    /// A side with a dead voltage sensor dates a current by its neighbours' counts, so their drivers must tell it first.
-    /// With both dead nothing has shown the neighbours that its last word is old, so it must not wait.
-    fn head_start(&self, event: Event, latches: &Latches) -> Duration {
-        let (now, then) = (self.look.polled.sample, latches.last);
-        let saw_nothing = |side: Side| {
-            now.voltage_failed[side]
-                || (!now.live[side] && now.counters.changes[side] == then.counters.changes[side])
-        };
-        // The section that the current came out of is for another switch to judge.
-        let needs_word = |side: Side| {
-            saw_nothing(side) && !saw_nothing(side.other()) && now.only_lit() != Some(side.other())
-        };
-        let is_undated = event.pickups > 0 && Side::BOTH.into_iter().any(needs_word);
-        if is_undated { self.timing.skew + NEWS_TAKES } else { Duration::ZERO }
     }
 
     fn tell(&mut self, event: Event, latches: &mut Latches) -> Result<(), &'static str> {
