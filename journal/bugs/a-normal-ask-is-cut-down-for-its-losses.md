@@ -8,4 +8,4 @@
 
 **Test.** The regression of this name, which failed on 10 of 10 network seeds. **Cost.** None known.
 
-**Still open:** `the-normal-layout-is-a-kw-short`, which has a capacitor. `holds` seed 900746 gives the same answer on a source with two feeders, and has not been traced.
+**Still open:** `the-normal-layout-is-a-kw-short`, which has a capacitor. `the-normal-layout-is-short-at-its-source` has two feeders on one source.
