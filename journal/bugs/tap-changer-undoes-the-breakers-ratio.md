@@ -13,3 +13,5 @@ reaches the busbar's lowest voltage at the same flow (`no_higher_than` in `merge
 **Test.** `a_regulated_busbar_does_not_rise_when_its_feeder_loses_load`, which also demands that a shorter transfer is allowed.
 
 **Cost.** Such a feeder reads lower under its normal load, by less than its busbar can sag.
+With the fixes for [a compensator's lift](compensated-busbar-falls-with-its-load.md), [sibling feeders](load-on-a-sibling-feeder-keeps-the-busbar-down.md), [capacitors' floors](capacitor-lowers-a-sections-floor.md)
+and the others of that round, a tester measured less kW restored on random models: 2.2% on 620 ordinary ones, 5.0% on 476 stressed ones, and about 7% with compensated substations.

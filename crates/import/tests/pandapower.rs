@@ -243,3 +243,50 @@ fn a_capacitor_or_a_cables_charging_lowers_the_rating_that_it_can_load() {
         assert!(kw < 2700.0, "{change:?}: {kw}");
     }
 }
+
+fn controller(index: u32, class: &str, settings: Value) -> (&'static str, Value, Value) {
+    ("controller", json!(index), json!({"object": {"_class": class, "_object": settings.to_string()}}))
+}
+
+/// The source's voltage, with these controls on both of its transformers.
+fn busbar_pu(controls: &[Value]) -> f64 {
+    let control = |(settings, index): (&Value, u32)| {
+        let mut settings = settings.clone();
+        (settings["element_index"], settings["side"]) = (json!([0, 1]), json!("lv"));
+        controller(index, "DiscreteTapControl", settings)
+    };
+    with(&controls.iter().zip(0..).map(control).collect::<Vec<_>>()).unwrap().grid.sources()[0].voltage_pu
+}
+
+#[test]
+fn a_tap_control_of_a_trafo3w_leaves_the_trafo_of_that_index_alone() {
+    for key in ["element", "trafotable"] {
+        assert_near(busbar_pu(&[json!({key: "trafo", "vm_lower_pu": 0.98})]), 0.98, 1e-3);
+        assert_near(busbar_pu(&[json!({key: "trafo3w", "vm_lower_pu": 0.98})]), 1.0195, 1e-4);
+    }
+}
+
+#[test]
+fn the_lowest_of_a_transformers_bands_counts() {
+    assert_near(busbar_pu(&[json!({"vm_lower_pu": 1.01}), json!({"vm_lower_pu": 0.98})]), 0.98, 1e-3);
+    assert_near(
+        busbar_pu(&[json!({"vm_lower_pu": {"_class": "array", "_object": [0.98, 0.98]}})]),
+        0.98,
+        1e-3,
+    );
+}
+
+#[test]
+fn a_controller_that_changes_a_set_point_is_refused_while_it_is_in_service() {
+    let compensator = controller(4, "VmSetTapControl", json!({"output_element": "controller"}));
+    assert_refused(with(std::slice::from_ref(&compensator)), "controller 4", "set point");
+    with(&[compensator, ("controller", json!(4), json!({"in_service": false}))]).unwrap();
+}
+
+#[test]
+fn a_tap_control_that_moves_a_feeder_to_hold_another_winding_is_refused() {
+    let control =
+        controller(4, "DiscreteTapControl", json!({"element_index": 0, "side": "hv", "vm_lower_pu": 1}));
+    let taps = ("trafo", json!(0), json!({"tap_side": "hv"}));
+    assert_refused(with(&[control, taps]), "controller 4", "moves the lv side");
+}

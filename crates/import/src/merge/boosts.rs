@@ -3,6 +3,7 @@
 //! what fits at the set point, wherever that load lies.
 
 use super::Model;
+use super::capacitors::{CAPACITOR_PU, Capacitors};
 use super::draft::turn_round;
 use super::floors::lowest_loads_pu;
 use super::heating::Heating;
@@ -42,7 +43,8 @@ struct Finder<'a> {
     first_held: Vec<Option<usize>>,
     /// For each such held bus, it and all beyond it, as in [`super::sections::Tree::outwards`].
     beyond: HashMap<usize, Vec<(usize, usize)>>,
-    /// For each bus, what the regulators above it add for a line's drop. They take that back when load goes.
+    /// For each bus, what the regulators above it add for a line's drop. They take that back when load goes, and
+    /// more if the current then leads.
     lifts_pu: Vec<f64>,
     /// By switch and feeding side, the voltage there above which a regulator that it feeds backwards holds its set point.
     ceilings_pu: HashMap<(usize, usize), f64>,
@@ -97,6 +99,7 @@ impl<'a> Finder<'a> {
         let Model { circuit, tree, voltages, .. } = model;
         let (mut first_held, mut lifts_pu) = (vec![None; voltages.len()], vec![0.0; voltages.len()]);
         let mut beyond: HashMap<usize, Vec<_>> = HashMap::new();
+        let capacitors = Capacitors::new(model);
         // The set point of any regulator in the bus's own section that it would feed backwards, as seen from the bus.
         let mut reverse_pu = vec![f64::INFINITY; voltages.len()];
         for (bus, by) in tree.outwards() {
@@ -107,6 +110,12 @@ impl<'a> Finder<'a> {
             if let Some(regulator) = link.regulator.filter(|_| holds(link, bus)) {
                 first_held[bus] = first_held[bus].or(Some(bus));
                 lifts_pu[bus] += (voltages[bus] - regulator.foot_pu(regulator.target_pu)).max(0.0);
+                let is_elsewhere =
+                    |&it: &usize| grid.ancestry(it).all(|above| tree.home[bus] != Some(End::Section(above)));
+                let elsewhere = (0..tree.parts.len()).filter(is_elsewhere).map(End::Section);
+                let kvar =
+                    model.leading_kvar[bus] * CAPACITOR_PU.powi(2) + capacitors.leading_kvar(elsewhere);
+                lifts_pu[bus] += regulator.compensation.im.max(0.0) * kvar / 1e3;
                 let reverse = regulator.reverse_pu.filter(|_| regulator.may_reverse);
                 held_pu = reverse.map_or(held_pu, |pu| held_pu.min(regulator.foot_pu(pu)));
             }

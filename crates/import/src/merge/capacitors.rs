@@ -1,13 +1,24 @@
 //! A transfer can take capacitors or cables along, without the load that used their kvar up. Their current heats too.
 
 use super::Model;
+use super::circuit::Circuit;
 use super::heating::{filled_kw, running_totals};
+use super::sections::Tree;
 use larkspur_grid::End;
 use num_complex::Complex64;
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// A capacitor gives more at a higher voltage. It is taken at this one.
-const CAPACITOR_PU: f64 = 1.05;
+pub const CAPACITOR_PU: f64 = 1.05;
+
+/// As [`Model::leading_kvar`].
+pub fn kvar_beyond(circuit: &Circuit, tree: &Tree) -> Vec<f64> {
+    let mut kvar: Vec<f64> = circuit.nodes.iter().map(|node| node.leading_kvar).collect();
+    for (bus, by) in tree.outwards().rev() {
+        kvar[circuit.links[by].across(bus)] += kvar[bus];
+    }
+    kvar
+}
 
 #[derive(Default)]
 struct Place {
@@ -44,6 +55,11 @@ impl Capacitors {
         let lagging = leading_first.iter().skip(1).position(|sum| sum.im <= 0.0);
         leading_first.truncate(lagging.map_or(usize::MAX, |at| at + 2));
         Capacitors { places, leading_first }
+    }
+
+    /// The most that these sections and busbars can lead by: those that lead are fed, and no others.
+    pub fn leading_kvar(&self, ends: impl Iterator<Item = End>) -> f64 {
+        ends.filter_map(|end| self.places.get(&end)).map(|place| place.load.im.max(0.0)).sum()
     }
 
     /// Lowers `kw` to what something between these ends can carry within `kva`, whichever capacitors are on.

@@ -1,15 +1,17 @@
 //! What a bus sees when it looks towards the supply.
 
-use super::link::Link;
+use super::link::{Link, Regulator};
 use super::parallel::{Path, larger, side_by_side};
 use crate::network::Supply;
 use num_complex::Complex64;
 
 #[derive(Clone)]
 pub struct Feed {
-    /// With the last regulator at its lowest tap, at its setting and at its highest tap. The last is on the rating of
-    /// the winding that fills first, which no tap raises.
+    /// With the last regulator at its lowest tap, at the foot of its band and at its highest tap. The last is on the
+    /// rating of the winding that fills first, which no tap raises.
     voltages: [Thevenin; 4],
+    /// The last on each way to this bus, with the gain from there.
+    regulators: Vec<(Regulator, f64)>,
     /// These two are of the part that serves this bus alone.
     pub kva: f64,
     own_z: Complex64,
@@ -59,6 +61,7 @@ impl Feed {
         let voltage = Thevenin { no_load_pu: supply.voltage_pu, z: supply.ohms / (kv * kv) };
         Feed {
             voltages: [voltage; 4],
+            regulators: vec![],
             kva: supply.kva,
             own_z: voltage.z,
             upstream: vec![],
@@ -74,7 +77,7 @@ impl Feed {
         let voltages = match link.regulator {
             Some(regulator) if from == link.ends[0] => [
                 lowest.through(regulator.gains[0], link.z),
-                Thevenin { no_load_pu: regulator.target_pu, z: -regulator.compensation },
+                Thevenin { no_load_pu: regulator.foot_pu(regulator.target_pu), z: -regulator.compensation },
                 highest.through(regulator.gains[1], link.z),
                 winding,
             ],
@@ -86,6 +89,10 @@ impl Feed {
         };
         let mut feed =
             Feed { voltages, is_transformed: self.is_transformed || link.is_transformer, ..self.clone() };
+        match link.regulator {
+            Some(regulator) if from == link.ends[0] => feed.regulators = vec![(regulator, 1.0)],
+            _ => feed.regulators.iter_mut().for_each(|(_, gain)| *gain *= leg.gain),
+        }
         feed.kva = self.kva.min(link.kva);
         feed.own_z += link.z;
         if let Some(kva) = link.shared_kva {
@@ -125,6 +132,7 @@ impl Feed {
         }
         Feed {
             voltages,
+            regulators: [self.regulators, other.regulators].concat(),
             kva: joined.kva,
             own_z: joined.z,
             upstream: self.upstream,
@@ -145,6 +153,11 @@ impl Feed {
     pub fn winding_pu(&self, load: Complex64, whole_load: impl Fn(&Shared) -> Complex64) -> f64 {
         let [.., winding] = self.voltages;
         voltage_beyond(winding.no_load_pu * self.left_by_others(load, whole_load), winding.z, load)
+    }
+
+    /// As [`Regulator::top_pu`].
+    pub fn top_pu(&self, load: Complex64) -> f64 {
+        self.regulators.iter().map(|(regulator, gain)| regulator.top_pu(load) * gain).fold(0.0, f64::max)
     }
 
     /// The part of its supply's voltage that the other load on the upstream parts leaves.

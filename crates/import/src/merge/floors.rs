@@ -1,6 +1,6 @@
 //! A grid lets a close leave a section as low as its normal voltage, where that is below the floor. A merged section
-//! can read lower than it is, as can one that capacitors hold up, and would so lower its own floor. The ties that can
-//! feed it make up the difference.
+//! can read lower than it is, as can one that capacitors or taps hold up, and would so lower its own floor. The ties
+//! that can feed it make up the difference.
 
 use super::Model;
 use super::draft::round;
@@ -12,9 +12,10 @@ use num_complex::Complex64;
 
 const LEAST_GAP_PU: f64 = 0.0005;
 
-/// Each section's lowest load in the normal layout, with every capacitor on. 0 if it has no load.
+/// Each section's lowest load in the normal layout, with every capacitor on and every regulator at the top of its band.
+/// 0 if it has no load.
 pub fn lowest_loads_pu(model: &Model) -> Vec<f64> {
-    let rises_pu = capacitor_rises_pu(model);
+    let rises_pu = rises_pu(model);
     let lowest_pu = |part: &Part| {
         let loaded = part.buses.iter().filter(|&&(bus, _)| model.circuit.nodes[bus].load != Complex64::ZERO);
         loaded.map(|&(bus, _)| model.voltages[bus] + rises_pu[bus]).reduce(f64::min).unwrap_or(0.0)
@@ -22,22 +23,25 @@ pub fn lowest_loads_pu(model: &Model) -> Vec<f64> {
     model.tree.parts.iter().map(lowest_pu).collect()
 }
 
-/// For each bus, the most that capacitors add to the voltage that it has without them.
-fn capacitor_rises_pu(model: &Model) -> Vec<f64> {
+/// For each bus, the most that capacitors and taps add to the voltage that it was solved at.
+fn rises_pu(model: &Model) -> Vec<f64> {
     let Model { circuit, stations, tree, voltages, .. } = model;
-    let mut kvar: Vec<f64> = circuit.nodes.iter().map(|node| node.leading_kvar).collect();
-    for (bus, by) in tree.outwards().rev() {
-        kvar[circuit.links[by].across(bus)] += kvar[bus];
-    }
+    let kvar = &model.leading_kvar;
     let rise_pu = |z: Complex64, kvar: f64, bus: usize| z.im.max(0.0) * kvar / 1e3 / voltages[bus];
     let mut rises_pu = vec![0.0; voltages.len()];
-    for station in &stations.sources {
+    for (number, station) in stations.sources.iter().enumerate() {
         let kvar: f64 = station.buses.iter().map(|&bus| kvar[bus]).sum();
-        station.buses.iter().for_each(|&bus| rises_pu[bus] = rise_pu(station.feed.z(), kvar, bus));
+        let top_pu = station.feed.top_pu(model.station_load(number));
+        for &bus in &station.buses {
+            rises_pu[bus] = rise_pu(station.feed.z(), kvar, bus).max(top_pu - voltages[bus]);
+        }
     }
     for (bus, by) in tree.outwards() {
         let (link, from) = (&circuit.links[by], circuit.links[by].across(bus));
         rises_pu[bus] = rises_pu[from] + rise_pu(link.leg_from(from).reversed().z, kvar[bus], bus);
+        if let Some(regulator) = link.regulator.filter(|_| bus == link.ends[1]) {
+            rises_pu[bus] = rises_pu[bus].max(regulator.top_pu(model.flows_with_losses[bus]) - voltages[bus]);
+        }
     }
     rises_pu
 }

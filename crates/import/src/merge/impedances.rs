@@ -1,14 +1,16 @@
 //! Gives each switch the impedance and ratio of all that lies between the centres of its sections.
 
 use super::Model;
+use super::capacitors::Capacitors;
 use super::equivalent::{self, Section};
-use super::feed::voltage_beyond;
+use super::feed::{Shared, voltage_beyond};
 use super::heating::Heating;
 use super::link::Leg;
 use super::ratings::OVERLOAD_MARGIN;
 use super::regulators::LEAST_PU;
 use super::sag;
 use super::sections::Part;
+use larkspur_grid::End;
 use num_complex::Complex64;
 use std::collections::{BTreeSet, HashMap};
 
@@ -50,13 +52,11 @@ pub fn halves(model: &Model) -> Vec<[Leg; 2]> {
 fn margin(model: &Model, part: &Part) -> f64 {
     let (mut lowest_pu, mut fullest) = (f64::INFINITY, 0.0_f64);
     for &(bus, by) in &part.buses {
-        let (link, voltage_pu) = (&model.circuit.links[by.unwrap_or(part.entry)], model.voltages[bus]);
-        let loading = model.flows_with_losses[bus].norm() / voltage_pu / link.kva_at(bus);
-        if loading <= 1.0 {
+        if let Some(loading) = model.loading(bus, by.unwrap_or(part.entry)) {
             fullest = fullest.max(loading * OVERLOAD_MARGIN).min(1.0);
         }
         if model.circuit.nodes[bus].load != Complex64::ZERO {
-            lowest_pu = lowest_pu.min(voltage_pu);
+            lowest_pu = lowest_pu.min(model.voltages[bus]);
         }
     }
     let reading_pu = if lowest_pu.is_finite() { lowest_pu } else { model.voltages[part.buses[0].0] };
@@ -70,6 +70,7 @@ fn add_sags(model: &Model, legs: &mut [Leg]) {
     let Model { circuit, stations, flows_with_losses: flows, .. } = model;
     let (within_reach, shared) = (within_reach(model), model.shared_loads());
     let rooms = sag::rooms(model, &Heating::new(model), model.floor_pu);
+    let capacitors = Capacitors::new(model);
     for (number, ((station, most_pu), room)) in
         stations.sources.iter().zip(model.sags_pu()).zip(rooms).enumerate()
     {
@@ -77,6 +78,13 @@ fn add_sags(model: &Model, legs: &mut [Leg]) {
         let links =
             station.buses.iter().flat_map(|&bus| circuit.links_at(bus).map(move |(index, _)| (bus, index)));
         let breakers: Vec<(usize, usize)> = links.filter(|&(_, index)| model.routes[index]).collect();
+        // A leading current runs a compensator's taps below its set point.
+        let tied = breakers.iter().filter_map(|it| within_reach.get(&it.1)).flatten().map(|head| head.source);
+        let sources: BTreeSet<usize> = tied.chain([number]).collect();
+        let sections =
+            (0..model.tree.parts.len()).filter(|&it| sources.contains(&model.tree.parts[it].source));
+        let leading =
+            Complex64::I * capacitors.leading_kvar(sections.map(End::Section).chain([End::Source(number)]));
         for &(bus, index) in &breakers {
             let (link, sent_pu) = (&circuit.links[index], model.voltages[bus]);
             let others = breakers.iter().filter(|it| it.1 != index).filter_map(|it| within_reach.get(&it.1));
@@ -93,13 +101,20 @@ fn add_sags(model: &Model, legs: &mut [Leg]) {
             let flow = if link.closed { flows[far] + lost } else { Complex64::ZERO };
             let gain = (sent_pu - others_pu - room.shared_pu).max(LEAST_PU)
                 / voltage_beyond(sent_pu, z, flow).max(LEAST_PU);
-            let without_pu = |gone| station.feed.voltage_pu(load - gone, |part| shared[part] - gone);
-            // What another feeder of this station takes from it stays on the busbar, while it feeds through a second tie.
-            let is_sibling = |head: &&Part| head.source == number && head.entry != index;
-            let can_stay =
-                within_reach.get(&index).is_some_and(|heads| heads.len() > 1 && heads.iter().any(is_sibling));
-            let shed = if can_stay { Complex64::ZERO } else { flow };
-            let top_pu = without_pu(shed).min(without_pu(load)) - others_pu - room.shared_pu;
+            // While it feeds through a second tie, what another feeder takes from it stays on all that the two share.
+            let heads = within_reach.get(&index).filter(|heads| heads.len() > 1);
+            let takers = || heads.into_iter().flatten().filter(|it| it.entry != index).map(|it| it.source);
+            let stays_on = |part: &Shared| {
+                takers().any(|taker| stations.sources[taker].feed.upstream.iter().any(|it| it.part == *part))
+            };
+            let without_pu = |gone| {
+                let whole_load =
+                    |part: &Shared| if stays_on(part) { shared[part] } else { shared[part] - gone };
+                station.feed.voltage_pu(load - gone, whole_load)
+            };
+            let shed = if takers().any(|taker| taker == number) { Complex64::ZERO } else { flow };
+            let least_pu = without_pu(shed).min(without_pu(load)).min(without_pu(load + leading));
+            let top_pu = least_pu - others_pu - room.shared_pu;
             let bottom_pu = sent_pu - most_pu - room.shared_pu;
             let sag = no_higher_than(Leg { z, gain }, sent_pu, [top_pu, bottom_pu]);
             if sag.z == Complex64::ZERO && (1.0 - sag.gain) * sent_pu <= LEAST_SAG_PU {

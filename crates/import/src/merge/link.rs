@@ -59,6 +59,12 @@ impl Regulator {
     pub fn foot_pu(&self, target_pu: f64) -> f64 {
         target_pu - self.band_pu / 2.0
     }
+
+    /// The most that its control can hold under this load. 0 if its taps don't move.
+    pub fn top_pu(&self, load: Complex64) -> f64 {
+        let top_pu = voltage_beyond(self.target_pu + self.band_pu / 2.0, -self.compensation, load);
+        if self.gains[0] < self.gains[1] { top_pu } else { 0.0 }
+    }
 }
 
 /// A gain, with the impedance that lies before it.
@@ -112,7 +118,7 @@ impl Link {
         };
         let regulator = transformer.and_then(|it| it.regulation).map(|setting| Regulator {
             target_pu: setting.target_pu * wound_pu(1),
-            band_pu: setting.band_pu,
+            band_pu: setting.band_pu * wound_pu(1),
             compensation: setting.compensation_ohms / (kv[1] * kv[1]),
             gains: setting.taps.map(|tap| tap * untapped),
             reverse_pu: setting.reverse_pu.map(|pu| pu * wound_pu(0)),

@@ -50,9 +50,11 @@ struct Model {
     interiors: Vec<Interior>,
     /// For each link: [`Tree::transfer_routes`].
     routes: Vec<bool>,
-    /// These five have a value for each bus.
+    /// These six have a value for each bus.
     flows: Vec<Complex64>,
     flows_with_losses: Vec<Complex64>,
+    /// What the capacitors and lines at it and beyond it give at nominal voltage.
+    leading_kvar: Vec<f64>,
     voltages: Vec<f64>,
     phases: Vec<Phases>,
     is_behind_regulator: Vec<bool>,
@@ -74,6 +76,15 @@ impl Model {
 
     fn station_load(&self, station: usize) -> Complex64 {
         self.stations.sources[station].buses.iter().map(|&bus| self.flows_with_losses[bus]).sum()
+    }
+
+    /// How full the link that feeds a bus normally is. One that only capacitors keep within its rating counts as full.
+    /// None if it is overloaded even with them.
+    fn loading(&self, bus: usize, link: usize) -> Option<f64> {
+        let most_kva = self.circuit.links[link].kva_at(bus) * self.voltages[bus];
+        let flow = self.flows_with_losses[bus];
+        let given_kvar = (self.leading_kvar[bus] * capacitors::CAPACITOR_PU.powi(2)).min(flow.im.max(0.0));
+        ((flow - Complex64::I * given_kvar).norm() <= most_kva).then(|| (flow.norm() / most_kva).min(1.0))
     }
 
     /// All that each part above the stations carries.
@@ -113,6 +124,7 @@ pub fn into_grid(mut network: Network, options: &Options, report: &mut Report) -
         tree.parts.iter().map(|part| Interior::new(&circuit, &tree, part, &flows, &routes)).collect();
     let (phases, is_behind_regulator) =
         (circuit.phases_from(&stations.busbars()), regulators::buses_behind(&circuit, &tree));
+    let leading_kvar = capacitors::kvar_beyond(&circuit, &tree);
     let model = Model {
         circuit,
         stations,
@@ -121,6 +133,7 @@ pub fn into_grid(mut network: Network, options: &Options, report: &mut Report) -
         routes,
         flows,
         flows_with_losses,
+        leading_kvar,
         voltages,
         phases,
         is_behind_regulator,

@@ -80,10 +80,8 @@ fn allowed_sag_pu(model: &Model, station: usize, floor_pu: f64) -> f64 {
     let mut allowed_pu = f64::INFINITY;
     for part in tree.parts.iter().filter(|part| part.source == station) {
         for &(bus, by) in part.buses.iter().filter(|&&(bus, _)| !stations.is_secondary(circuit, bus)) {
-            let full_at_pu =
-                model.flows_with_losses[bus].norm() / circuit.links[by.unwrap_or(part.entry)].kva_at(bus);
-            let can_fill = !circuit.rates_power && full_at_pu <= voltages[bus];
-            let least_pu = if can_fill { floor_pu.max(full_at_pu) } else { floor_pu };
+            let loading = model.loading(bus, by.unwrap_or(part.entry)).filter(|_| !circuit.rates_power);
+            let least_pu = loading.map_or(floor_pu, |loading| floor_pu.max(loading * voltages[bus]));
             // Loads draw more as they fall, so the far end falls further than the busbar.
             let share = (least_pu / busbar_pu).min(1.0).powi(3);
             allowed_pu = allowed_pu.min((voltages[bus] - least_pu) * share);

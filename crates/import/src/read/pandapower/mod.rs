@@ -1,5 +1,6 @@
 //! Networks saved by `pandapower.to_json`.
 
+mod controls;
 mod known;
 mod tables;
 
@@ -9,10 +10,9 @@ use crate::network::{
 };
 use crate::{Error, Place, Report};
 use num_complex::Complex64;
-use serde_json::Value;
 use std::collections::HashMap;
 use std::path::Path;
-use tables::{Row, Tables};
+use tables::{Row, Tables, wholes};
 
 /// A branch, and which of its two ends.
 type BranchEnd = (usize, usize);
@@ -36,6 +36,7 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     let mut reader = Reader { tables: &tables, network, buses: HashMap::new(), ends: HashMap::new() };
     reader.read_buses(report)?;
     reader.read_lines()?;
+    controls::check_set_points(&tables)?;
     reader.read_transformers(report)?;
     reader.read_switches(report)?;
     reader.read_loads(report)?;
@@ -140,14 +141,16 @@ impl<'a> Reader<'a> {
         let tap = raised(row, side) / raised(row, "hv");
         // With no ratio of its own, a transformer with a tap changer is a regulator, whatever it is set to.
         let has_taps = row.optional("tap_step_percent").is_some_and(|percent| percent != 0.0);
-        let control = self.tap_control(row);
-        let regulates = row.says("oltc") || (has_taps && rated_kv[0] == rated_kv[1]) || control.is_some();
+        let controls = controls::of_transformer(self.tables, row);
+        controls::check_side(self.tables, &controls, row, side)?;
+        let regulates = row.says("oltc") || (has_taps && rated_kv[0] == rated_kv[1]) || !controls.is_empty();
         let branch = self.branch(row, ["hv_bus", &format!("{side}_bus")])?;
         let bus_kv = self.network.buses[branch.ends[1]].kv.unwrap_or(rated_kv[1]);
-        let regulation = match control.and_then(|control| lowest_held_pu(&control, side)) {
+        let regulation = match controls::band_pu(&controls, side) {
             // The control may take the taps down from where they were saved. It gets no credit for raising them.
-            Some(pu) => Regulation {
-                target_pu: pu * bus_kv / rated_kv[1],
+            Some([foot_pu, top_pu]) => Regulation {
+                target_pu: (foot_pu + top_pu) / 2.0 * bus_kv / rated_kv[1],
+                band_pu: (top_pu - foot_pu) * bus_kv / rated_kv[1],
                 taps: [tap * LOWEST_TAP_SHARE, tap],
                 side_is_known: true,
                 ..Regulation::held_at(tap)
@@ -169,14 +172,6 @@ impl<'a> Reader<'a> {
             ratings: vec![Rating::Kva(mva * 1e3 * usable(row))],
             transformer: Some(transformer),
             ..branch
-        })
-    }
-
-    fn tap_control(&self, transformer: &Row) -> Option<Value> {
-        let controllers = self.tables.rows("controller").iter().filter_map(Row::object);
-        controllers.filter(|(class, _)| class.contains("Tap")).map(|(_, control)| control).find(|control| {
-            let mut indices = ["element_index", "tid"].iter().map(|name| &control[name]);
-            indices.any(|index| wholes(index).contains(&transformer.index))
         })
     }
 
@@ -329,22 +324,6 @@ impl<'a> Reader<'a> {
         report.generation(&generated_kw);
         Ok(())
     }
-}
-
-/// A Python or a NumPy integer, or a list, array or index of them.
-fn wholes(value: &Value) -> Vec<i64> {
-    match value {
-        Value::Object(wrapped) => wrapped.get("_object").map(wholes).unwrap_or_default(),
-        Value::Array(items) => items.iter().flat_map(wholes).collect(),
-        Value::String(text) => serde_json::from_str(text).map(|inner| wholes(&inner)).unwrap_or_default(),
-        number => Vec::from_iter(number.as_i64()),
-    }
-}
-
-/// The foot of a tap control's band, if it holds this side.
-fn lowest_held_pu(control: &Value, side: &str) -> Option<f64> {
-    let number = |name: &str| control[name].as_f64().or(control[name]["_object"].as_f64());
-    number("vm_lower_pu").or(number("vm_set_pu")).filter(|_| control["side"] == side)
 }
 
 /// How many times one circuit's rating the branch may carry.

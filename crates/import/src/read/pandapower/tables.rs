@@ -129,6 +129,21 @@ fn without_nan(text: String) -> String {
     String::from_utf8(bytes).unwrap_or(text)
 }
 
+/// A Python or a NumPy number, or a list, array or index of them.
+pub fn numbers(value: &Value) -> Vec<f64> {
+    match value {
+        Value::Object(wrapped) => wrapped.get("_object").map(numbers).unwrap_or_default(),
+        Value::Array(items) => items.iter().flat_map(numbers).collect(),
+        Value::String(text) => serde_json::from_str(text).map(|inner| numbers(&inner)).unwrap_or_default(),
+        number => Vec::from_iter(number.as_f64()),
+    }
+}
+
+/// Those of the [`numbers`] that are whole.
+pub fn wholes(value: &Value) -> Vec<i64> {
+    numbers(value).into_iter().filter(|number| number.fract() == 0.0).map(|number| number as i64).collect()
+}
+
 fn label(value: &Value) -> String {
     match value {
         Value::String(text) => text.trim().into(),
