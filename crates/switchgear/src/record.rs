@@ -22,7 +22,7 @@ pub enum Length {
     AtLeast(u8),
     /// It fell between two polls, and only a slow indicator showed it. So it may be much older than its age says.
     AtMost(u8),
-    /// It lasted `least`, and all the currents of its live spell together lasted `most`, which is less than any shot.
+    /// It lasted `least`, and all the currents of its live spell together lasted `most`, which is less than any shot can look.
     Brief {
         least: u8,
         most: u8,

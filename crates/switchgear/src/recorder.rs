@@ -14,6 +14,8 @@ pub const TIMING_POLL_EVERY: Duration = Duration::from_millis(5);
 const LONGEST_GAP: Duration = Duration::from_millis(40);
 /// Protection trips for no current that is shorter.
 pub const SHORTEST_SHOT: Duration = Duration::from_millis(65);
+/// A relay that renews its points every 50 ms can show a whole shot for that long. What is brief has to be shorter.
+const BRIEF: Duration = Duration::from_millis(49);
 /// Protection ends a fault current within this.
 pub const LONGEST_SHOT: Duration = Duration::from_millis(140);
 /// Longer than protection takes to trip, and two polls.
@@ -437,7 +439,7 @@ impl Tracks {
 impl Pickups {
     /// The age of the last current. If it has left the section and ended, that says whether they were all brief.
     fn bound(self, flag: Flag, Track { age, off_at, .. }: Track) -> Age {
-        let is_brief = self.all > 0 && !self.flowed.is_zero() && self.flowed < SHORTEST_SHOT;
+        let is_brief = self.all > 0 && !self.flowed.is_zero() && self.flowed <= BRIEF;
         let most = u8::try_from(millis(self.flowed)).unwrap_or(u8::MAX);
         match age.length {
             Length::AtLeast(least) if is_brief && least < most && flag == Flag::OutOf && off_at.is_some() => {

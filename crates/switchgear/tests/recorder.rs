@@ -165,7 +165,7 @@ fn an_indicator_that_lights_after_its_trip_is_no_new_current() {
 }
 
 #[test]
-fn currents_that_left_are_brief_only_if_together_they_were_shorter_than_any_shot() {
+fn currents_that_left_are_brief_only_if_together_they_were_shorter_than_any_shot_can_look() {
     let most = |pickup: &[(u64, u64)]| {
         let pickup = pickup.iter().map(|&(from, to)| from..to).collect();
         let points = Points { pickup, ..faulted(1000..1030, &[(1080, 9000)]) };
@@ -175,7 +175,8 @@ fn currents_that_left_are_brief_only_if_together_they_were_shorter_than_any_shot
         }
     };
     assert_eq!(most(&[(1000, 1030)]), Some(36));
-    assert_eq!(most(&[(1000, 1020), (1040, 1060)]), Some(51));
+    assert_eq!(most(&[(1000, 1010), (1040, 1050)]), Some(31));
     assert_eq!(most(&[(1000, 1030), (1040, 1080)]), None);
     assert_eq!(most(&[(1000, 1065)]), None);
+    assert_eq!(most(&[(1000, 1050)]), None, "a scan of 50 ms can show a whole shot so");
 }

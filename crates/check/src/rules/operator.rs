@@ -196,7 +196,9 @@ impl Operator {
             |switch| world.history.until(State::Starting(switch)) > asked.first_at - SENSING_MS;
         // Every switch that an approval reaches has to date it.
         let named = said_to_have_restarted(world, &refusal.detail);
-        let dater = named.filter(|&switch| switch == by || asked.kind == Request::Approve);
+        let approved = asked.feeder(world).filter(|_| asked.kind == Request::Approve);
+        let dater =
+            named.filter(|switch| *switch == by || approved.is_some_and(|it| it.switches.contains(switch)));
         grounds.add_if(dater.is_some_and(has_restarted), Reason::Unreachable);
         // The answer may be to a repeat of a request that was lost, and that has waited longer.
         grounds.add_if(number.is_some() || order.may_be_lost, Reason::Busy);

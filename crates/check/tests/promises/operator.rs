@@ -186,3 +186,15 @@ fn a_return_to_normal_may_not_be_refused_for_load_that_could_go_home() {
     let repaired = "5000 repair n1; 5010 cleared BN n1; 5500 closes BN";
     bench().breaks(Operator, &format!("{carried}; {repaired}; {refused}"), "nothing was in its way");
 }
+
+#[test]
+fn an_approval_may_be_refused_for_a_restart_on_its_own_feeder_alone() {
+    let blaming = |switch: &str| {
+        format!(
+            "1000 approve BN; 1100 kill {switch} for_ms=100; 1300 ready {switch};
+             4000 refused BN unreachable do=approve detail=The~controller~of~{switch}~has~restarted"
+        )
+    };
+    bench().keeps(Operator, &blaming("N1"));
+    bench().breaks(Operator, &blaming("BS"), "does not hold");
+}
