@@ -12,3 +12,7 @@
 **Left.** Two of the tester's 36 cases: `two-dead-sensors-keep-an-old-permit`.
 
 **Cost.** The leap voids its permit and its record, which can leave a section dark: 1 run in 1,500 of `switchgear`, kept as `a-restart-beside-a-dead-sensor-leaves-a-doubt`.
+
+Dropping heard permits costs more. A reboot in an outage, with every sensor sound, can leave load dark: `one-restart-in-an-outage-loses-the-permit`. So can the restart of a member whose sensor has failed: `a-stand-ins-restart-wipes-the-ties-permit`.
+
+**Tried.** Keeping the permit beside a member whose sensor has failed mends the second, and fed a line behind a handle. That run is now the regression `an-old-permit-beside-a-restarted-stand-in`.

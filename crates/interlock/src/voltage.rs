@@ -36,6 +36,8 @@ struct Sensor {
     skew: u32,
     /// The switchgear's record in the last reading with the contacts at rest.
     record: FaultRecord,
+    /// The sensor's own count in that reading.
+    changes: u32,
     stand_in: Option<StandIn>,
 }
 
@@ -102,8 +104,11 @@ impl Voltages {
                 && before.missed_into.is_none()
         });
         let may_have_fed = |fed: Side| {
-            let read_dark = self.sides[fed].stand_in.is_some_and(|stand_in| !stand_in.live);
-            let has_reclosed = was_reclosing && has_new_current[fed];
+            let sensor = self.sides[fed];
+            let read_dark = sensor.stand_in.is_some_and(|stand_in| !stand_in.live);
+            // A sound sensor may have counted that current's spell while the contacts were travelling.
+            let has_counted = sensor.stand_in.is_none() && raw.sides[fed].changes != sensor.changes;
+            let has_reclosed = was_reclosing && has_new_current[fed] && !has_counted;
             is_closing || has_reclosed || (was_closed && read_dark && raw.sides[fed.other()].live)
         };
         let tripped_unseen =
@@ -114,7 +119,9 @@ impl Voltages {
         if let Contacts::At(position) = raw.contacts {
             self.hold = raw.hold;
             self.closed = position == Position::Closed;
-            Side::BOTH.into_iter().for_each(|side| self.sides[side].record = raw.sides[side].record);
+            for (sensor, sensed) in self.sides.iter_mut().zip(raw.sides) {
+                (sensor.record, sensor.changes) = (sensed.record, sensed.changes);
+            }
         }
         for side in Side::BOTH {
             let has_missed =
