@@ -12,4 +12,4 @@ Just before the fix one of the 101 seeds was late (186), and none is now.
 
 **Cost.** None measured.
 
-**Still open.** Another of the model's faults, on Line 37, is late for a contest on a deep backup. It is late on 4 of 100 network seeds. The import check's own seed is not one of them, so that check excuses no fault. It keeps the name `core/late-on-oberrhein`.
+**Still open.** Another of the model's faults, on Line 37, is late for a contest on a deep backup. It is late on 4 of 100 network seeds. Which fault meets such a seed in the import check changes with the controller, and that check expects it by its number. It keeps the name `core/late-on-oberrhein`.

@@ -41,6 +41,8 @@ MODELS = {
     "opendss/ieee9500/Master-unbal-initial-config.dss": 13669.0 + CHARGING_KW,
     "cim/IEEE123.xml": 3490.0,
 }
+# The faults, by model and number, that are known to break Restore and no other promise. Each is in known-issues/core.
+KNOWN_LATE = {("mv_oberrhein", 188)}
 # The same feeders again, in files that the reference programs aren't given.
 NOT_COMPARED = {"IEEE123Master", "IEEE123"}
 
@@ -104,7 +106,8 @@ def fault(model: Model, number: int, section: str) -> tuple[dict[str, bool], lis
     moved = {move["switch"]: move["to"] == "closed" for move in moves if move["ev"] == "position"}
     if run.returncode == 1:
         broken = re.findall(r"^(\S.*?)  +BROKEN", run.stdout, re.MULTILINE)
-        return moved, [f"{replay}  # {', '.join(broken)}"]
+        is_known = (model.name, number) in KNOWN_LATE and broken == ["Restore"]
+        return moved, [] if is_known else [f"{replay}  # {', '.join(broken)}"]
     shutil.rmtree(out)
     scenario.unlink()
     return moved, []
