@@ -12,5 +12,5 @@ Three storms on a slightly earlier build starved as well, and were 96.5%, 94.7% 
 0.5.0 has 6, 46 and 24. But each ran its own scenarios, plant and checker, and 0.4.0's plant was kinder and its checker laxer. Some of the rise is real: a section that
 may be faulted now stays dark, as in `a-second-fault-as-a-switch-closes-strands-its-load`.
 
-**The last fixes brought bugs that strand or delay load.** New testers found nine such regressions within half an hour. Those that could be narrowed were.
-Where narrowing fed a line behind a handle, the safe rule stayed, and the stranded load is a known issue. One showed only on bench relays, since `sim`'s lags are constant.
+**The last fixes brought bugs that strand or delay load.** Testers of those fixes found nine such regressions. Those that could be narrowed were.
+Where narrowing fed a line behind a handle, the safe rule stayed, and the stranded load is a known issue. One showed only on simulated relays that renew their points in scans, since `sim`'s lags are constant.

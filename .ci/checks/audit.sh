@@ -16,7 +16,7 @@ audit() { python3 -m audit --controllers 600 "$@"; }
 # One case is known to break, and no other may.
 audit_reclosing() {
   audit --sim --reclosing --out "$out/simreclosing" "$@" | tee "$out/reclosing.txt" || test $? -eq 1
-  grep -E '^[A-Z][a-z ]+, at [0-9]+ ms: ' "$out/reclosing.txt" | diff known-issues/audit.txt -
+  grep -E '^[^,]+, at -?[0-9]+ ms: ' "$out/reclosing.txt" | diff known-issues/audit.txt -
 }
 runs=()
 for way in sim untimed; do

@@ -176,6 +176,7 @@ fn currents_that_left_are_brief_only_if_together_they_were_shorter_than_any_shot
     };
     assert_eq!(most(&[(1000, 1030)]), Some(36));
     assert_eq!(most(&[(1000, 1010), (1040, 1050)]), Some(31));
+    assert_eq!(most(&[(1000, 1020), (1040, 1060)]), None);
     assert_eq!(most(&[(1000, 1030), (1040, 1080)]), None);
     assert_eq!(most(&[(1000, 1065)]), None);
     assert_eq!(most(&[(1000, 1050)]), None, "a scan of 50 ms can show a whole shot so");

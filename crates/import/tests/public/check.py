@@ -41,8 +41,8 @@ MODELS = {
     "opendss/ieee9500/Master-unbal-initial-config.dss": 13669.0 + CHARGING_KW,
     "cim/IEEE123.xml": 3490.0,
 }
-# The faults, by model and number, that are known to break Restore and no other promise. Each is in known-issues/core.
-KNOWN_LATE = {("mv_oberrhein", 188)}
+# The faults, by model and number, that are expected to break Restore alone, each with the ms until its load is back.
+KNOWN_LATE = {("mv_oberrhein", 188): 5433}
 # The same feeders again, in files that the reference programs aren't given.
 NOT_COMPARED = {"IEEE123Master", "IEEE123"}
 
@@ -104,10 +104,12 @@ def fault(model: Model, number: int, section: str) -> tuple[dict[str, bool], lis
         return {}, [f"{replay}  # {run.stderr}"]
     moves = [json.loads(line) for line in (out / "trace.jsonl").read_text().splitlines() if '"cause"' in line]
     moved = {move["switch"]: move["to"] == "closed" for move in moves if move["ev"] == "position"}
+    broken = re.findall(r"^(\S.*?)  +BROKEN", run.stdout, re.MULTILINE)
+    if late_ms := KNOWN_LATE.get((model.name, number)):
+        is_as_known = broken == ["Restore"] and re.search(rf"Time to restore .* max {late_ms} ms", run.stdout)
+        return moved, [] if is_as_known else [f"{replay}  # it is not as KNOWN_LATE says"]
     if run.returncode == 1:
-        broken = re.findall(r"^(\S.*?)  +BROKEN", run.stdout, re.MULTILINE)
-        is_known = (model.name, number) in KNOWN_LATE and broken == ["Restore"]
-        return moved, [] if is_known else [f"{replay}  # {', '.join(broken)}"]
+        return moved, [f"{replay}  # {', '.join(broken)}"]
     shutil.rmtree(out)
     scenario.unlink()
     return moved, []
