@@ -1,4 +1,4 @@
-"""The two-feeder example as a running cluster."""
+"""A running cluster, of the two-feeder example unless a case gives its own grid."""
 
 import json
 import subprocess
@@ -27,10 +27,10 @@ class Cluster:
         return ran.stdout
 
 
-def main(shows_bug: Callable[[Cluster], bool]) -> None:
+def main(shows_bug: Callable[[Cluster], bool], grid: Path = GRID) -> None:
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(Path(sys.argv[1]) / "larkspur", Path(folder) / "lab")
-        cluster.command("cluster", "up", GRID, cluster.folder, "--no-web").check_returncode()
+        cluster.command("cluster", "up", grid, cluster.folder, "--no-web").check_returncode()
         try:
             is_wrong = shows_bug(cluster)
         finally:
