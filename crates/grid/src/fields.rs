@@ -60,6 +60,7 @@ fn check_source(source: &Source) -> Result<(), String> {
 fn check_section(section: &Section) -> Result<(), String> {
     within("load_kw", section.load_kw, KW)?;
     within("load_kvar", section.load_kvar, KVAR)?;
+    within("der_kw", section.der_kw, KW)?;
     check_phases(section.phases)?;
     check_place(section.x, section.y)
 }

@@ -52,6 +52,9 @@ pub struct Section {
     pub load_kw: f64,
     #[serde(default, skip_serializing_if = "is_default")]
     pub load_kvar: f64,
+    /// The most that its solar and other generation can give. No plan counts on it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub der_kw: f64,
     #[serde(default, deserialize_with = "whole", skip_serializing_if = "is_default")]
     pub customers: u32,
     #[serde(default, deserialize_with = "whole", skip_serializing_if = "is_default")]

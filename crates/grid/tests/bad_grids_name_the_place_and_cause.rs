@@ -154,3 +154,12 @@ fn a_negative_zero_gives_the_same_slices_as_zero() {
     let signed = GOOD.replace("600", r#"600, "load_kvar": -0.0"#).replace("4000", r#"4000, "x_ohm": -0.0"#);
     assert_eq!(Grid::from_json(&signed).unwrap().slices(), Grid::from_json(GOOD).unwrap().slices());
 }
+
+#[test]
+fn generation_is_saved_and_changes_no_slice() {
+    let grid = Grid::from_json(&GOOD.replace("600", r#"600, "der_kw": 250"#)).unwrap();
+    assert!(grid.file().to_json().contains(r#""der_kw":250.0"#));
+    assert_eq!(grid.slices(), Grid::from_json(GOOD).unwrap().slices());
+    let error = Grid::from_json(&GOOD.replace("600", r#"600, "der_kw": -1"#)).unwrap_err();
+    assert!(error.to_string().contains("der_kw is -1.0, and must be from 0"), "{error}");
+}
