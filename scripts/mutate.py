@@ -1,6 +1,11 @@
 #!/usr/bin/env python3
 """Takes out each safety rule in turn, and prints the first check that catches that.
 
+scripts/mutants/ has each rule and its removal. `find` is an expression in `file`, under crates/, and `replace` is one
+of the same type. `find` must occur once, or else the first is taken that follows `after`, which must occur once.
+A rule that only backs another up is taken out `along_with` it, or else `redundant` says why nothing can miss it.
+`untested` is for a rule that matters, and whose removal no check reaches yet.
+
 A copy of the source is built once, with every removal behind a switch that an environment variable turns on.
 Exits with 1 if a removal goes uncaught, and with 2 if a pattern no longer applies. What fails on the untouched
 source is other checks' to report, and catches nothing here.
@@ -182,9 +187,9 @@ class Copy:
 
 
 def load(names: list[str]) -> list[Mutant]:
-    table = tomllib.loads((ROOT / "scripts" / "mutants.toml").read_text())
+    table = tomllib.loads("\n".join(file.read_text() for file in sorted((ROOT / "scripts" / "mutants").glob("*.toml"))))
     if unknown := set(names) - set(table):
-        raise SetupError(f"scripts/mutants.toml has no {', '.join(sorted(unknown))}")
+        raise SetupError(f"scripts/mutants/ has no {', '.join(sorted(unknown))}")
     mutants = [Mutant(name, **fields) for name, fields in table.items()]
     return [mutant for mutant in mutants if not names or (mutant.along_with or mutant.name) in names]
 
@@ -219,7 +224,7 @@ def try_all(mutants: list[Mutant], cores: int, folder: Path) -> int:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="mutants of scripts/mutants.toml (default: all)")
+    parser.add_argument("names", nargs="*", help="mutants of scripts/mutants/ (default: all)")
     parser.add_argument("--cores", type=int, default=os.cpu_count(), help="how many to use (default: all)")
     parser.add_argument("--apply-only", action="store_true", help="only check that every pattern still applies")
     args = parser.parse_args()

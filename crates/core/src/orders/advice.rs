@@ -1,9 +1,9 @@
 //! Puts into words the switching that a feeder on advise only would carry out.
 
+use crate::messages::why::Why;
 use crate::plan::Advice;
 use crate::situation::Situation;
 use crate::waits::DIAGNOSIS_GAP;
-use crate::why::Why;
 use larkspur_grid::Side;
 use larkspur_mesh::{Refusal, Time};
 

@@ -3,29 +3,23 @@
 //! Its wave readies each switch for the outage that stands there. Only when all have replied does the breaker give the
 //! word to go, so no late datagram can approve a newer outage, and no plan is made for a part of the feeder.
 
+use super::mode::normal_feeder;
 use super::normal::feeder_of;
 use super::pending::Pending;
-use super::wave::{Waves, normal_feeder};
-use crate::record::State;
-use crate::signal::WaveKind;
+use super::wave::Waves;
+use crate::messages::automation::{Consent, Word};
+use crate::messages::record::State;
+use crate::messages::signal::WaveKind;
+use crate::orders::waits::{APPROVAL_LASTS, NEWS_PATIENCE, RETRY_GAP};
 use crate::situation::{Approval, Situation};
-use crate::waits::{APPROVAL_LASTS, NEWS_PATIENCE, RETRY_GAP, ms};
+use crate::waits::ms;
 use larkspur_grid::{EdgeIx, Side};
 use larkspur_interlock::Stance;
 use larkspur_mesh::{Asked, Automation, OrderId, Time};
-use serde::{Deserialize, Serialize};
 
 /// For each side, the approvals that have come from there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Approvals([FromSide; 2]);
-
-/// What the wave carries of the order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Consent {
-    order: OrderId,
-    /// How long ago it was first asked. It is for no outage that is younger.
-    age_ms: u32,
-}
 
 impl Consent {
     pub(super) fn of(pending: &Pending, at: &Situation) -> Consent {
@@ -48,15 +42,6 @@ impl Consent {
 
 fn age_ms(asked: Asked, at: &Situation) -> u32 {
     (at.clock.now - asked.earliest).as_millis().try_into().unwrap_or(u32::MAX)
-}
-
-/// The word to go, from the switch that normally feeds a section.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Word {
-    wave: u32,
-    order: OrderId,
-    /// The section is still in the outage that was approved. A member that has restarted can't tell that itself.
-    is_same_outage: bool,
 }
 
 /// A new approval may yet be refused, so it replaces the last only when its own word comes.

@@ -1,14 +1,14 @@
 //! The return to normal. Each closed tie of the feeder hands its live island over, as a switching order that is
 //! prepared before anything opens. The feeder's other switches only say when they are closed again.
 
-use crate::execute::Executor;
-use crate::overload::beyond_plan;
+use crate::capacity::overload::beyond_plan;
+use crate::messages::record::Room;
+use crate::messages::signal::Purpose;
+use crate::messages::why::Why;
+use crate::orders::waits::{BRANCH_PATIENCE, NEWS_PATIENCE, ON_TRUST_AFTER, RETRY_GAP};
 use crate::plan::Goal;
-use crate::record::Room;
-use crate::signal::Purpose;
 use crate::situation::Situation;
-use crate::waits::{BRANCH_PATIENCE, NEWS_PATIENCE, ON_TRUST_AFTER, RETRY_GAP};
-use crate::why::Why;
+use crate::switching::execute::Executor;
 use larkspur_grid::{CellIx, CellKind, FeederIx, Position, Reason, Side};
 use larkspur_interlock::Stance;
 use larkspur_mesh::{Contacts, Time};

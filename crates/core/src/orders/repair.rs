@@ -1,6 +1,6 @@
 //! A crew's word that a section is repaired. It waits behind no other order.
 
-use crate::liveness::Peers;
+use crate::situation::liveness::Peers;
 use larkspur_grid::{Key, Reason};
 use larkspur_interlock::{Member, Report, Section};
 use larkspur_mesh::{Asked, Outage, Refusal, SideReading};

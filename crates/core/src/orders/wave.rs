@@ -1,12 +1,12 @@
 //! Orders for a whole feeder. A wave runs down the normal layout from the breaker, and the replies run back up.
 
-use super::mode;
+use super::mode::{self, normal_feeder};
 use super::normal::Return;
-use crate::execute::Executor;
-use crate::signal::{Purpose, Wave, WaveKind};
+use crate::messages::signal::{Purpose, Wave, WaveKind};
+use crate::messages::why::Why;
+use crate::orders::waits::{BRANCH_PATIENCE, NEWS_PATIENCE, ROOM_PATIENCE};
 use crate::situation::Situation;
-use crate::waits::{BRANCH_PATIENCE, NEWS_PATIENCE, ROOM_PATIENCE};
-use crate::why::Why;
+use crate::switching::execute::Executor;
 use larkspur_grid::Side;
 use larkspur_interlock::Stance;
 use larkspur_mesh::{Automation, Time};
@@ -123,12 +123,6 @@ impl Waves {
 
 fn is_in_outage(at: &Situation) -> bool {
     Side::BOTH.into_iter().any(|side| !at.is_live(side))
-}
-
-/// The other member that feeds the section on this side in the normal layout.
-pub fn normal_feeder(at: &Situation, side: Side) -> Option<usize> {
-    let feeder = at.lock.site().normal_feeders[side];
-    at.others(side).find(|(_, member, _)| Some(member.name) == feeder).map(|(ix, ..)| ix)
 }
 
 /// None until every switch below has replied, or one has failed.

@@ -4,9 +4,9 @@ use super::backups::Backups;
 use super::layout::Layout;
 use super::region::Goal;
 use super::routes::Clear;
-use crate::record::State;
-use crate::signal::{Role, Tasks};
-use crate::why::Why;
+use crate::messages::record::State;
+use crate::messages::signal::{Role, Tasks};
+use crate::messages::why::Why;
 use larkspur_grid::walk::{Visit, is_section, side_at, walk};
 use larkspur_grid::{CellKind, Key, Reason, Side};
 

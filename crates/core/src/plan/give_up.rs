@@ -1,7 +1,7 @@
 //! Which picked-up load to give up when its supply is overloaded.
 
-use super::Layout;
-use crate::record::State;
+use super::layout::Layout;
+use crate::messages::record::State;
 use larkspur_grid::walk::{Visit, walk};
 use larkspur_grid::{CellKind, Key, Side};
 use larkspur_interlock::Need;

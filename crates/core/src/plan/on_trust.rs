@@ -1,9 +1,11 @@
 //! The last resort of a return to normal: dark sections above the island have no room while the tie feeds it, and the tie
 //! waits for them. Nothing can be booked ahead, so the tie lets go on the ground that the normal layout fits.
 
-use super::{Goal, Layout, SwitchingOrder};
-use crate::record::{Mark, State};
-use crate::signal::{Booking, Role, Tasks};
+use super::layout::Layout;
+use super::region::Goal;
+use super::tasks::SwitchingOrder;
+use crate::messages::record::{Mark, State};
+use crate::messages::signal::{Booking, Role, Tasks};
 use larkspur_grid::Position;
 use std::sync::Arc;
 

@@ -5,8 +5,8 @@
 
 use super::backups::Backups;
 use super::layout::Layout;
-use crate::record::{Beyond, Room, State};
-use crate::why::Why;
+use crate::messages::record::{Beyond, Room, State};
+use crate::messages::why::Why;
 use larkspur_grid::walk::{Visit, side_at, walk};
 use larkspur_grid::{Cell, CellKind, Phases, Reason, Side};
 use larkspur_interlock::{Line, Need, Shortfall};

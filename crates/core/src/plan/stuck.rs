@@ -4,7 +4,7 @@ use super::layout::Layout;
 use super::region::{Goal, Region};
 use super::search;
 use super::tasks::{self, SwitchingOrder};
-use crate::record::State;
+use crate::messages::record::State;
 use larkspur_grid::walk::{Visit, side_at, walk};
 use larkspur_interlock::Need;
 

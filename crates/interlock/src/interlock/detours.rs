@@ -1,8 +1,8 @@
 //! Its part in going round a silent controller, as borrower or lender.
 
 use super::Interlock;
+use crate::evidence::memo::{Initial, Memo};
 use crate::loan::{Borrowing, Lending};
-use crate::memo::{Initial, Memo};
 use crate::need::Line;
 use crate::section::Section;
 use larkspur_grid::Side;

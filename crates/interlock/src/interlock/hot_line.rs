@@ -1,7 +1,7 @@
 //! The switchgear's hot-line latches: its own tags, copies of the other members', and the block for those further on.
 
 use super::Interlock;
-use crate::fault::Verdict;
+use crate::evidence::fault::Verdict;
 use crate::need::Blocks;
 use crate::request::Output;
 use crate::switch::{Latch, Stance};

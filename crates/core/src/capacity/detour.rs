@@ -1,0 +1,89 @@
+//! Going round a silent controller. What the interlocks on its two sides have to say to each other rides in their
+//! records, which reach the whole domain by any route.
+
+use crate::messages::record::{Detail, Detour};
+use crate::situation::{Situation, Wishes};
+use larkspur_grid::walk::across;
+use larkspur_grid::{EdgeIx, Side, Slice};
+use larkspur_interlock::{Interlock, Lending, Request};
+use larkspur_mesh::View;
+
+#[derive(Clone, Debug, Hash)]
+pub struct Detours {
+    /// The switches one section further on than the neighbours.
+    beyond: Vec<Beyond>,
+    /// Its answer to a petition that is still in the view.
+    lending: Option<Lending>,
+    /// It needs to know whether a neighbour is silent.
+    pub is_petitioned: bool,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Beyond {
+    side: Side,
+    /// The neighbour in between, as a member of the section on that side.
+    member: usize,
+    edge: EdgeIx,
+}
+
+impl Detours {
+    pub fn new(lock: &Interlock, slice: &Slice) -> Detours {
+        let mut beyond = Vec::new();
+        for side in Side::BOTH {
+            let section = &lock.sections()[side];
+            for (member, neighbour) in section.members.others().filter(|_| section.bus.is_none()) {
+                let Some(between) = neighbour.neighbour.and_then(|ix| slice.neighbours[ix].edge) else {
+                    continue;
+                };
+                let far = across(&slice.domain.edges[usize::from(between)], section.index.into());
+                let edges = slice.domain.cells[far]
+                    .members
+                    .iter()
+                    .filter(|&&edge| edge != between && edge != slice.own);
+                beyond.extend(edges.map(|&edge| Beyond { side, member, edge }));
+            }
+        }
+        Detours { beyond, lending: None, is_petitioned: false }
+    }
+
+    /// Whether a record that could be meant for this controller has anything in it.
+    pub fn has_post(&self, view: &dyn View<Detail>) -> bool {
+        self.beyond
+            .iter()
+            .any(|beyond| view.get(beyond.edge).is_some_and(|known| known.detail.detour.is_some()))
+    }
+
+    pub fn step(&mut self, at: &Situation, wishes: &mut Wishes) {
+        for side in Side::BOTH.into_iter().filter(|&side| at.is_live(side)) {
+            let is_escrow =
+                at.lock.feeds().is_some() && at.lock.booking().is_some_and(|own| own.ask.is_some());
+            let members = &at.section(side).members;
+            let is_cut_off = members.holder().is_some_and(|holder| at.peers[side].all[holder].is_silent());
+            wishes.requests.extend(
+                (is_cut_off && !members.own().asks.is_empty() && !is_escrow).then_some(Request::Borrow(side)),
+            );
+        }
+        (self.lending, self.is_petitioned) = (None, false);
+        for &Beyond { side, member, edge } in &self.beyond {
+            let Some(detour) = at.view.get(edge).and_then(|known| known.detail.detour) else { continue };
+            let (silent, peer) = (at.name_of(side, member), &at.peers[side].all[member]);
+            if let Some(borrowing) = detour.borrowing.filter(|borrowing| borrowing.round == silent) {
+                self.lending = self.lending.or(at.lock.lending(side, &borrowing));
+                self.is_petitioned |= borrowing.petition.is_some();
+                // A switch that answers will relay the ask itself, and a loan would book it twice.
+                let is_needed = peer.is_silent() || borrowing.petition.is_none();
+                wishes.requests.extend(is_needed.then_some(Request::Lend(side, borrowing)));
+            }
+            wishes.requests.extend(detour.lending.map(|lending| Request::HearLoan(side, lending)));
+        }
+    }
+
+    /// What goes in this controller's record.
+    pub fn post(&self, at: &Situation) -> Option<Detour> {
+        let detour = Detour {
+            borrowing: Side::BOTH.into_iter().find_map(|side| at.lock.borrowing(side)),
+            lending: self.lending,
+        };
+        (detour != Detour::default()).then_some(detour)
+    }
+}

@@ -1,0 +1,28 @@
+//! The waits of `capacity`.
+
+use crate::waits::ms;
+use std::time::Duration;
+
+/// A feeder that has been dark takes its escrow again once any restoration on it is over.
+pub const ESCROW_SETTLES: Duration = ms(8000);
+pub const ESCROW_RETRY: Duration = ms(20_000);
+
+/// A flow counts once it has stood for this long, which lets inrush and news of a close pass.
+pub const LOAD_STANDS_IN: Duration = ms(1000);
+pub const LOAD_FALLS_IN: Duration = ms(2000);
+/// The switches beyond measure the same excess at the same time, and their word of where it lies takes a few hops.
+pub const LOAD_IS_PLACED_IN: Duration = ms(200);
+/// Longer than a booking waits for its close.
+pub const LOAD_UNEXPLAINED_FOR: Duration = ms(15_000);
+/// How long load that was given up is taken to draw what it did then.
+pub const GIVEN_UP_FOR: Duration = ms(900_000);
+/// How long load that was given up twice running is left alone, whatever the room.
+pub const GIVEN_UP_TWICE_FOR: Duration = ms(60_000);
+/// Load that another switch has picked up, and has not given up in this time, fits there.
+pub const PICKED_UP_FOR: Duration = ms(10_000);
+/// A switch that has an escrow, or stands open with an allowance, looks this often for word that the room has gone.
+pub const ALLOWANCE_WATCH: Duration = ms(1000);
+/// One that has not looked for this long was frozen.
+pub const ALLOWANCE_LAPSES_IN: Duration = ms(2000);
+/// Time for the switches below an escrow to hear that its grants are void.
+pub const GRANTS_RECALLED_IN: Duration = ms(500);

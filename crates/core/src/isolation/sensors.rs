@@ -1,0 +1,66 @@
+//! Tells the operators when one of this switch's sensors is wrong, and when it is right again.
+
+use crate::isolation::waits::LONGEST_SHOT;
+use crate::situation::Situation;
+use crate::waits::CONTRADICTED_FOR;
+use larkspur_grid::Side;
+use larkspur_interlock::{Report, Stance, Verdict};
+use larkspur_mesh::{Effect, Reading, SensorFault, Time};
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Sensors {
+    contradicted_since: [Option<Time>; 2],
+    voltage_told: [bool; 2],
+    flags_told: Option<SensorFault>,
+    /// A faulted section's count of voltage changes, while this switch is all that says that the fault is there.
+    alibi: Option<(Side, u32)>,
+}
+
+impl Sensors {
+    pub fn note_missed_fault(&mut self, effects: &mut Vec<Effect>) {
+        self.tell_of_flags(Some(SensorFault::MissedFault), effects);
+    }
+
+    /// `raw` is the switchgear's own reading.
+    pub fn report(&mut self, at: &Situation, raw: &Reading, effects: &mut Vec<Effect>) {
+        for side in Side::BOTH {
+            let is_contradicted = at.is_live(side) && !raw.sides[side].live;
+            let is_wrong =
+                at.clock.lasted(is_contradicted, &mut self.contradicted_since[side], CONTRADICTED_FOR)
+                    || raw.sides[side].voltage_failed
+                    || (self.voltage_told[side] && at.reading.sides[side].voltage_failed);
+            if std::mem::replace(&mut self.voltage_told[side], is_wrong) != is_wrong {
+                effects.push(Effect::Sensor(SensorFault::Voltage(side), is_wrong));
+            }
+        }
+        if raw.sides.iter().any(|side| side.record.flowing) && !raw.flags_failed {
+            self.tell_of_flags(None, effects);
+        } else if self.has_fault_on_both_sides(at) && self.flags_told.is_none() {
+            self.tell_of_flags(Some(SensorFault::MayHaveMissedFault), effects);
+        }
+    }
+
+    /// It showed no current out of one faulted section, and then a close found a fault in the section that it had
+    /// fed. Two faults would look the same, so the first section stays isolated.
+    fn has_fault_on_both_sides(&mut self, at: &Situation) -> bool {
+        let is_faulted = |side: Side| matches!(at.section(side).verdict, Verdict::Faulted { .. });
+        let fed_cleanly =
+            Side::BOTH.into_iter().find(|&side| at.section(side).report() == Report::FedCleanly);
+        let supply = fed_cleanly.map(Side::other).filter(|&supply| is_faulted(supply));
+        self.alibi = supply.map(|supply| (supply, at.section(supply).changes())).or(self.alibi);
+        self.alibi.take_if(|&mut (supply, changes)| {
+            let fed = supply.other();
+            at.section(supply).changes() != changes
+                || (at.is_live(fed) && at.clock.waited(at.peers[fed].changed_at, 2 * LONGEST_SHOT))
+        });
+        self.alibi.is_some() && at.stance() == Stance::Open && Side::BOTH.into_iter().all(is_faulted)
+    }
+
+    fn tell_of_flags(&mut self, fault: Option<SensorFault>, effects: &mut Vec<Effect>) {
+        let told = std::mem::replace(&mut self.flags_told, fault);
+        if told != fault {
+            effects.extend(told.map(|told| Effect::Sensor(told, false)));
+            effects.extend(fault.map(|fault| Effect::Sensor(fault, true)));
+        }
+    }
+}

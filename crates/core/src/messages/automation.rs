@@ -1,0 +1,40 @@
+//! What switches tell each other of a feeder's automation setting, and of approvals.
+
+use larkspur_mesh::{Automation, OrderId};
+use serde::{Deserialize, Serialize};
+
+/// What a switch, and those below it, remember of the setting. A later variant is the better witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Remembered {
+    Nothing,
+    /// A tie's may be that of its other feeder, if it has not heard this one's since it started.
+    ByTie(Automation),
+    OnFeeder(Automation),
+}
+
+impl Remembered {
+    pub fn rank(self) -> (u8, u8) {
+        match self {
+            Remembered::Nothing => (0, 0),
+            Remembered::ByTie(setting) => (1, setting as u8),
+            Remembered::OnFeeder(setting) => (2, setting as u8),
+        }
+    }
+}
+
+/// What the wave carries of the order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Consent {
+    pub order: OrderId,
+    /// How long ago it was first asked. It is for no outage that is younger.
+    pub age_ms: u32,
+}
+
+/// The word to go, from the switch that normally feeds a section.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Word {
+    pub wave: u32,
+    pub order: OrderId,
+    /// The section is still in the outage that was approved. A member that has restarted can't tell that itself.
+    pub is_same_outage: bool,
+}

@@ -1,0 +1,35 @@
+//! What a switch says of load that exceeds its plan.
+
+use larkspur_grid::Key;
+use serde::{Deserialize, Serialize};
+
+/// All of it is zero but `idle_watts`, unless some load exceeds its plan or a breaker has just restarted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LoadNotice {
+    /// To its supply: the part of its draw that is booked and not flowing, such as an escrow.
+    pub idle_watts: u32,
+    /// To its supply. It goes down too, so that a member which has died is found to be silent.
+    pub unplanned_watts: u32,
+    /// To its supply: the furthest switch that carries most of that, and how much.
+    pub heaviest: Option<(Key, u32)>,
+    /// To a source's other breakers.
+    pub unexplained_watts: u32,
+    pub flow_watts: u32,
+    pub is_stalled: bool,
+    /// To the section that it feeds: a switch at or above it measures load beyond the plan, or may and can't say so.
+    pub above_plan: bool,
+    /// That word may be kept away by a controller above, even one that may yet be back or be got round.
+    pub unheard: bool,
+    /// What has been booked there no longer fits some limit above, or may not.
+    pub overbooked: bool,
+    /// The same, for what is flowing, by this much.
+    pub excess_watts: u32,
+    /// The switch at or beyond that section which is to open, or to choose a cut beyond itself.
+    pub give_up: Option<Key>,
+}
+
+impl LoadNotice {
+    pub fn is_overbooked(self) -> bool {
+        self.overbooked
+    }
+}

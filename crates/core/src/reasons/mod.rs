@@ -1,0 +1,5 @@
+//! Why a section is dark.
+
+pub mod account;
+pub mod explain;
+mod waits;

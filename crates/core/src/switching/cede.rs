@@ -1,0 +1,128 @@
+//! When a switch that restores load makes room for rivals.
+//!
+//! It takes a last look before it closes, when it may still leave load dark for more, or more important, load.
+//! For some seconds after, it may move that load once to other backups.
+
+use crate::capacity::overload::beyond_plan;
+use crate::messages::signal::Purpose;
+use crate::situation::{Situation, Wishes};
+use crate::switching::execute::Executor;
+use crate::switching::waits::{CEDE_WITHIN, CESSION_GAP, GIVE_WAY_WITHIN, RIVAL_BOOKS_IN};
+use larkspur_grid::Side;
+use larkspur_interlock::Stance;
+use larkspur_mesh::{Motive, Time};
+
+/// Each try books room that a dark island may need.
+const MOST_CESSIONS: u8 = 3;
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Ceder {
+    /// What it feeds, or was last about to.
+    load: Option<Load>,
+    /// The view's count of changes at its last search, and the time.
+    searched: Option<(u64, Time)>,
+    tried: u64,
+    cessions: u8,
+    /// For each side: since when the controllers have been free to restore it.
+    restorable_since: [Option<Time>; 2],
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Load {
+    fed: Side,
+    /// The section's count of voltage changes during the outage that this switch ends.
+    outage: u32,
+    /// When that began, for as long as the load may be moved.
+    interrupted_at: Option<Time>,
+    is_settled: bool,
+    has_given_way: bool,
+}
+
+impl Ceder {
+    /// Runs before the executor, so that it comes before a close.
+    pub fn step(&mut self, at: &Situation, executor: &mut Executor, wishes: &mut Wishes) {
+        self.follow_load(at, executor);
+        for side in Side::BOTH {
+            let is_restorable = !at.must_stay_dark(side) && at.authority().is_some();
+            self.restorable_since[side] =
+                is_restorable.then(|| self.restorable_since[side].unwrap_or(at.clock.now));
+        }
+        let Some(Load { fed, interrupted_at, is_settled, has_given_way, .. }) = self.load else { return };
+        if at.authority().is_none() {
+            return;
+        }
+        match at.stance() {
+            Stance::Open if !has_given_way && !is_settled => self.give_way(at, fed, executor, wishes),
+            Stance::Closed if interrupted_at.is_some() && at.is_live(fed) && executor.is_idle() => {
+                self.cede(at, fed, executor, wishes)
+            }
+            _ => {}
+        }
+    }
+
+    fn follow_load(&mut self, at: &Situation, executor: &Executor) {
+        // A later outage is a new matter.
+        self.load.take_if(|load| at.section(load.fed).changes().wrapping_sub(load.outage) > 1);
+        let handed_over = Side::BOTH.into_iter().find(|&side| executor.is_handing_over(at, side));
+        let closing =
+            executor.closer.map(|closer| (closer.intent.fed, closer.intent.motive != Motive::Restoration));
+        if let Some((fed, is_settled)) = handed_over.map(|fed| (fed, true)).or(closing)
+            && !at.is_live(fed)
+            && self.load.is_none_or(|load| load.fed != fed || (is_settled && !load.is_settled))
+        {
+            let (outage, interrupted_at) =
+                (at.section(fed).changes(), (!is_settled).then_some(at.peers[fed].changed_at));
+            let load = Load { fed, outage, interrupted_at, is_settled, has_given_way: false };
+            *self = Ceder { load: Some(load), restorable_since: self.restorable_since, ..Ceder::default() };
+        }
+        if let Some(load) = &mut self.load {
+            let is_lost = at.is_live(load.fed) && at.lock.feeds() != Some(load.fed);
+            load.interrupted_at.take_if(|since| {
+                is_lost || self.cessions >= MOST_CESSIONS || at.clock.waited(*since, CEDE_WITHIN)
+            });
+        }
+    }
+
+    fn give_way(&mut self, at: &Situation, fed: Side, executor: &mut Executor, wishes: &mut Wishes) {
+        let is_about_to_close =
+            executor.closer.is_some_and(|closer| closer.is_ready(at, executor.expects_relief(at, fed)));
+        if !is_about_to_close
+            || at.is_live(fed)
+            || self.restorable_since[fed].is_none_or(|since| at.clock.waited(since, GIVE_WAY_WITHIN))
+            || self.searched.replace((at.view.changes(), at.clock.now)).is_some()
+        {
+            return;
+        }
+        if let Some(mut order) = at.layout().give_way(fed) {
+            wishes.mark("a close gave way to a rival");
+            order.yield_tenths = order.yield_tenths.max((RIVAL_BOOKS_IN.as_millis() / 100) as u8);
+            self.load.iter_mut().for_each(|load| load.has_given_way = true);
+            executor.begin(at, fed, order, Purpose::Restoration);
+        }
+    }
+
+    fn cede(&mut self, at: &Situation, fed: Side, executor: &mut Executor, wishes: &mut Wishes) {
+        // Its plan says nothing of what the other backups would then carry.
+        if beyond_plan(at, fed) > 0 {
+            return;
+        }
+        let changes = at.view.changes();
+        if !self.searched.is_none_or(|(seen, when)| seen != changes && at.clock.waited(when, CESSION_GAP)) {
+            return;
+        }
+        self.searched = Some((changes, at.clock.now));
+        if let Some(order) = at.layout().cede(fed, &mut self.tried) {
+            wishes.mark("a switch set out to cede its backup");
+            (self.cessions, self.tried) = (self.cessions + 1, 0);
+            executor.begin(at, fed, order, Purpose::Cession);
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.load.is_some_and(|load| load.is_settled)
+    }
+
+    pub fn watches_view(&self) -> bool {
+        self.load.is_some_and(|load| load.interrupted_at.is_some())
+    }
+}

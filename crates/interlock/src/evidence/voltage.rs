@@ -1,0 +1,397 @@
+//! Stands in for a voltage sensor that has failed, so that every other module reads counts that follow the section.
+//!
+//! A failed sensor reads dead and stops counting, so what was known of one outage would be read for the next. In its
+//! place, a closed switch reads its other side, the holder of a key knows that the section is dark, and any other
+//! switch follows the members. The count leaps whenever the stand-in may have lost its place, which voids every
+//! permit, flag and offset that was named by the old one.
+
+use crate::evidence::memo::Memo;
+use crate::evidence::permit::{fed_last, fell_together};
+use crate::members::LEAP;
+use crate::section::Section;
+use larkspur_grid::{Position, Side};
+use larkspur_switchgear::{
+    Age, Cause, Command, Contacts, FaultRecord, Flag, Hold, HoldCause, Interruption, Reading, SideReading,
+};
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Voltages {
+    sides: [Sensor; 2],
+    /// Where the contacts last stood.
+    closed: bool,
+    /// The last reading was of a dead time.
+    reclosing: bool,
+    /// Its hold when the contacts last stood.
+    hold: Option<Hold>,
+    interruption: Option<Interruption>,
+    /// The counts in the switchgear's own record of that, as of when a sensor was last failed. They date nothing.
+    undated: Option<Option<[u32; 2]>>,
+    /// The side whose key it trapped when it first read the interruption with these counts.
+    fed: Option<([u32; 2], Option<Side>)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+struct Sensor {
+    /// The count that is shown, less the sensor's own.
+    skew: u32,
+    /// The switchgear's record in the last reading with the contacts at rest.
+    record: FaultRecord,
+    /// The sensor's own count in that reading.
+    changes: u32,
+    stand_in: Option<StandIn>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct StandIn {
+    live: bool,
+    changes: u32,
+    /// The memo as the interlock wrote it. The driver's copy has no permits, since its count can't date them.
+    memo: u64,
+    /// The switchgear's record as it last was, and the count of the outage that it is about, if that is known.
+    record: FaultRecord,
+    record_of: Option<u32>,
+    /// The count at which the sensor reported its own failure, if that was in the dark and no count was lost.
+    reported_at: Option<u32>,
+}
+
+impl StandIn {
+    /// The switchgear can't age a record of a side whose voltage it doesn't see, so an old one would pass for new.
+    fn date(&mut self, raw: FaultRecord, is_watched: bool, is_closed: bool) -> FaultRecord {
+        let is_news = std::mem::replace(&mut self.record, raw).seen != raw.seen;
+        if is_watched || is_news || raw.flowing {
+            // Current that flows in the dark is in a live spell that the members have yet to tell of.
+            let changes_to_come = if self.live { 1 } else { 2 * u32::from(raw.flowing && !is_watched) };
+            self.record_of = Some(self.changes.wrapping_add(changes_to_come));
+        }
+        // Current that left through an open switch may have ended with the side still live, and nothing shows how long ago.
+        self.record_of.take_if(|_| (self.live || is_news) && !is_closed && raw.seen(Flag::OutOf).is_some());
+        if self.record_of.is_some_and(|outage| outage.wrapping_sub(self.changes) <= 2) {
+            return raw;
+        }
+        // One that can't be dated is only a doubt, which is as new as any other record.
+        let doubt = |way: Flag| raw.seen(way).or(raw.missed(way)).map(|_| Age::default());
+        FaultRecord { seen: None, missed_into: doubt(Flag::Into), missed_out_of: doubt(Flag::OutOf), ..raw }
+    }
+
+    /// The switch energized the side and darkened it again between two readings, which its own record has followed.
+    fn add_shots(&mut self, changes: u32) {
+        let was_dated = self.record_of == Some(self.changes);
+        self.changes = self.changes.wrapping_add(changes);
+        self.record_of = if was_dated { Some(self.changes) } else { self.record_of };
+    }
+
+    fn turn(&mut self, live: bool) {
+        (self.changes, self.live) = (self.changes.wrapping_add(u32::from(self.live != live)), live);
+    }
+}
+
+impl Voltages {
+    /// `feeds` is the side whose key the switch traps, and `is_closing` that it has yet to see its close land.
+    pub fn correct(
+        &mut self,
+        raw: &Reading,
+        sections: &[Section; 2],
+        feeds: Option<Side>,
+        is_closing: bool,
+    ) -> Reading {
+        let was_closed = self.closed;
+        let was_reclosing = std::mem::replace(&mut self.reclosing, raw.reclosing);
+        let has_new_current = Side::BOTH.map(|side| {
+            let (into, before) = (raw.sides[side].record.seen(Flag::Into), self.sides[side].record);
+            // A slow indicator may only be giving an earlier pickup its direction.
+            into.is_some_and(Age::is_present)
+                && into != before.seen(Flag::Into)
+                && before.missed_into.is_none()
+        });
+        let may_have_fed = |fed: Side| {
+            let sensor = self.sides[fed];
+            let read_dark = sensor.stand_in.is_some_and(|stand_in| !stand_in.live);
+            // A sound sensor may have counted that current's spell while the contacts were travelling.
+            let has_counted = sensor.stand_in.is_none() && raw.sides[fed].changes != sensor.changes;
+            let has_reclosed = was_reclosing && has_new_current[fed] && !has_counted;
+            is_closing || has_reclosed || (was_closed && read_dark && raw.sides[fed.other()].live)
+        };
+        let tripped_unseen =
+            feeds.filter(|&fed| may_have_fed(fed) && self.has_drawn_current_unseen(raw, fed, &sections[fed]));
+        let is_held_by_hand = raw.hold.is_some_and(|it| it.cause != HoldCause::Order);
+        let was_opened_by_hand =
+            is_held_by_hand && raw.hold != self.hold && raw.contacts == Contacts::At(Position::Open);
+        if let Contacts::At(position) = raw.contacts {
+            self.hold = raw.hold;
+            self.closed = position == Position::Closed;
+            for (sensor, sensed) in self.sides.iter_mut().zip(raw.sides) {
+                (sensor.record, sensor.changes) = (sensed.record, sensed.changes);
+            }
+        }
+        for side in Side::BOTH {
+            let has_missed =
+                tripped_unseen == Some(side) || self.has_missed_a_spell(raw, side, sections, was_closed);
+            self.judge_sensor(side, raw, sections, has_missed);
+        }
+        let mut has_opened = was_closed && !self.closed;
+        let failed = self.sides.map(|sensor| sensor.stand_in.is_some());
+        // An opening is latched whatever the sensors, and a sound one dates it.
+        let is_dated = |it: &Interruption| {
+            let agrees = |side: Side| failed[side] || it.counts[side] == raw.sides[side].changes;
+            it.cause != Cause::Supply && failed.contains(&false) && Side::BOTH.into_iter().all(agrees)
+        };
+        // One that doesn't explain a person's hold is older than that, unless the fed side's own count says otherwise.
+        let is_last = |it: &Interruption| {
+            let is_persons = matches!(it.cause, Cause::Handle | Cause::Other);
+            is_persons || !is_held_by_hand || it.fed.is_some_and(|fed| !failed[fed])
+        };
+        let opening = raw.interruption.filter(is_dated).filter(is_last);
+        let mut reading = *raw;
+        for side in Side::BOTH {
+            let (other, section) = (raw.sides[side.other()], &sections[side]);
+            let missed = other.changes.wrapping_add(self.sides[side.other()].skew);
+            let missed = missed.wrapping_sub(sections[side.other()].changes());
+            if let Some(stand_in) = &mut self.sides[side].stand_in {
+                if self.closed && !failed[side.other()] {
+                    stand_in.turn(other.live);
+                    if was_closed && missed < LEAP {
+                        stand_in.changes = stand_in.changes.wrapping_add(missed & !1);
+                    } else if !was_closed && missed == 1 && !other.live && has_new_current[side] {
+                        // The current shows that the supply fell after the close.
+                        stand_in.add_shots(2);
+                    } else if !was_closed && (u32::from(other.live) + 1..LEAP).contains(&missed) {
+                        // Nothing shows which of the other side's changes came before the close.
+                        stand_in.changes = stand_in.changes.wrapping_add(2 * LEAP);
+                    }
+                } else if !self.closed && (feeds == Some(side) || section.has_free_key()) {
+                    // With the key here, only this switch can have energized it. A driver may show no shot at all.
+                    let may_have_been_supplied = was_closed && (missed > 0 || failed[side.other()]);
+                    let may_have_been_live = !stand_in.live && (is_closing || may_have_been_supplied);
+                    let shots = match section.members.lead() {
+                        _ if tripped_unseen == Some(side) || (was_opened_by_hand && may_have_been_live) => 2,
+                        // One shot's record can be just like the last one's.
+                        _ if was_reclosing && other.live && has_run_out_of_shots(raw) => 2,
+                        _ if is_closing || raw.reclosing => 0,
+                        (lead, false) if !stand_in.live && stand_in.changes == section.changes() => lead & !1,
+                        _ => 0,
+                    };
+                    stand_in.turn(false);
+                    stand_in.add_shots(shots);
+                    has_opened |= shots > 0;
+                } else if has_opened && opening.is_some_and(|it| it.fed == Some(side)) {
+                    stand_in.turn(false);
+                } else if section.has_lost_a_count && section.has_permit() {
+                    // That member may have been its only witness of a live spell, and would take the old permit.
+                    stand_in.changes = stand_in.changes.wrapping_add(2 * LEAP);
+                } else if stand_in.changes == section.changes() {
+                    follow_members(stand_in, section);
+                }
+            }
+        }
+        if let [Some(a), Some(b)] = self.sides.each_mut().map(|sensor| sensor.stand_in.as_mut())
+            && was_closed
+            && self.closed
+        {
+            share_voltage([a, b], sections);
+        }
+        for side in Side::BOTH {
+            let is_watched =
+                self.closed && !failed[side.other()] && !is_dark_since_opening(raw, side.other());
+            reading.sides[side] = self.sides[side].show(raw.sides[side], is_watched, self.closed);
+        }
+
+        let raw_counts = raw.interruption.map(|it| it.counts);
+        if self.undated.is_none() && self.interruption.is_none() {
+            self.interruption = raw.interruption;
+        }
+        if failed.contains(&true) {
+            let counts = reading.sides.map(|side| side.changes);
+            let has_fallen = |side: Side| {
+                !reading.sides[side].live
+                    && (1..LEAP).contains(&counts[side].wrapping_sub(sections[side].changes()))
+            };
+            let fell = was_closed
+                && self.closed
+                && failed.contains(&false)
+                && Side::BOTH.into_iter().all(has_fallen);
+            let supply = Interruption {
+                cause: Cause::Supply,
+                fed: feeds,
+                counts,
+                after_fault: false,
+                repeated: false,
+            };
+            // A driver may never show the contacts closed in a shot, but the fed side's own count dates that.
+            let opening = opening
+                .filter(|it| it.fed.is_some_and(|fed| has_fallen(fed) && (has_opened || !failed[fed])))
+                .map(|it| Interruption { counts, ..it });
+            self.interruption = opening.or(fell.then_some(supply)).or(self.interruption);
+            self.undated = Some(raw_counts);
+        } else if self.undated != Some(raw_counts) {
+            let shift =
+                |counts: [u32; 2]| Side::BOTH.map(|side| counts[side].wrapping_add(self.sides[side].skew));
+            self.interruption = raw.interruption.map(|it| Interruption { counts: shift(it.counts), ..it });
+            self.undated = None;
+        }
+        Reading { interruption: self.directed(feeds), ..reading }
+    }
+
+    /// A relay can't tell which way it was feeding when its supply went. The key that it then trapped can.
+    fn directed(&mut self, feeds: Option<Side>) -> Option<Interruption> {
+        let interruption = self.interruption?;
+        let known = self.fed.filter(|&(counts, _)| counts == interruption.counts);
+        let (_, fed) = *self.fed.insert(known.unwrap_or((interruption.counts, feeds)));
+        Some(Interruption { fed: interruption.fed.or(fed), ..interruption })
+    }
+
+    /// The contacts are open again with a new record, though that side's count has not moved.
+    fn has_drawn_current_unseen(&self, raw: &Reading, side: Side, section: &Section) -> bool {
+        let (sensed, sensor) = (raw.sides[side], self.sides[side]);
+        let is_news = sensed.record != sensor.record && !sensed.record.is_empty();
+        let is_uncounted =
+            sensor.stand_in.is_some() || sensed.changes.wrapping_add(sensor.skew) == section.changes();
+        raw.contacts == Contacts::At(Position::Open) && is_news && is_uncounted
+    }
+
+    /// Both sides fell together, and only the other has counted a live spell since, though the switch has stayed closed.
+    fn has_missed_a_spell(
+        &self,
+        raw: &Reading,
+        side: Side,
+        sections: &[Section; 2],
+        was_closed: bool,
+    ) -> bool {
+        let (sensed, other) = (raw.sides[side], raw.sides[side.other()]);
+        let Some(fall) = raw.interruption.filter(|it| it.cause == Cause::Supply) else { return false };
+        let is_news =
+            other.changes.wrapping_add(self.sides[side.other()].skew) != sections[side.other()].changes();
+        let is_first = sections[side].members.own().number == 0;
+        // An earlier incarnation that saw the other side's present count also saw whether the switch stayed closed.
+        let is_unjudged = is_first && Memo::decode(other.memo).changes != other.changes;
+        raw.contacts == Contacts::At(Position::Closed)
+            && (is_unjudged || (was_closed && is_news))
+            && sensed.changes == fall.counts[side]
+            && (2..LEAP).contains(&other.changes.wrapping_sub(fall.counts[side.other()]))
+    }
+
+    /// A sensor that has failed is trusted again once it reads live. One that only reported a failure is also trusted
+    /// when it takes that back, if the free key or the other side shows that it has missed nothing.
+    fn judge_sensor(&mut self, side: Side, raw: &Reading, sections: &[Section; 2], missed_voltage: bool) {
+        let section = &sections[side];
+        let is_watched = self.closed && self.sides[side.other()].stand_in.is_none();
+        let (sensed, other, sensor) = (raw.sides[side], raw.sides[side.other()], &mut self.sides[side]);
+        if sensed.live && !sensed.voltage_failed {
+            if let Some(stand_in) = sensor.stand_in.take() {
+                sensor.skew = stand_in.changes.wrapping_add(2 * LEAP).wrapping_sub(sensed.changes);
+            }
+            return;
+        }
+        let changes = sensed.changes.wrapping_add(sensor.skew);
+        let is_mended =
+            !sensed.voltage_failed && (is_watched || section.has_free_key()) && !section.is_behind();
+        sensor.stand_in.take_if(|it| is_mended && it.reported_at == Some(changes) && it.changes == changes);
+        // A closed switch has one voltage, so what the members on either side have seen, this sensor has missed.
+        let joined = || {
+            let is_joined = raw.contacts == Contacts::At(Position::Closed) && !other.live;
+            [section].into_iter().chain(is_joined.then_some(&sections[side.other()]))
+        };
+        let heard_live = joined().any(|it| it.members.heard_live() == Some(true));
+        let was_live_unseen =
+            section.was_live_unseen() || (fell_together(raw) && joined().any(Section::was_live_unseen));
+        let has_just_failed = sensed.voltage_failed
+            || missed_voltage
+            || (raw.contacts == Contacts::At(Position::Closed) && sensed.record.flowing)
+            || (raw.contacts == Contacts::At(Position::Closed) && other.live && !other.voltage_failed);
+        let stored = Memo::read(sensed).at(sensed.changes);
+        let is_first = section.members.own().number == 0;
+        let has_missed_changes =
+            || !self.closed && sensed.record.seen.is_none() && section.since_change.is_left_behind;
+        let has_lost_count = match is_first {
+            true => has_just_failed || stored.sensor_failed,
+            false if changes == section.changes() => heard_live || has_missed_changes() || was_live_unseen,
+            false => has_just_failed && changes.wrapping_sub(section.changes()) >= 2,
+        };
+        if sensor.stand_in.is_none() && (has_just_failed || has_lost_count) {
+            let (live, changes) = match has_lost_count {
+                true => (heard_live, changes.wrapping_add(2 * LEAP)),
+                false => (section.live, section.changes()),
+            };
+            // Out of date, a permit could end a hold.
+            let memo = Memo { changes, permits: 0, ..stored }.encode();
+            let record_of = (!has_lost_count).then_some(changes.wrapping_add(live.into()));
+            let reported_at = (sensed.voltage_failed && !live && !has_lost_count).then_some(changes);
+            let record = sensed.record;
+            sensor.stand_in = Some(StandIn { live, changes, memo, record, record_of, reported_at });
+        }
+    }
+
+    /// Puts the switchgear's own counts back into a command.
+    pub fn translate(&mut self, command: &mut Command) {
+        match command {
+            Command::ResetFlag(side, changes) => *changes = changes.wrapping_sub(self.sides[*side].skew),
+            Command::Remember(side, word) => {
+                let (sensor, mut memo) = (&mut self.sides[*side], Memo::decode(*word));
+                if let Some(stand_in) = &mut sensor.stand_in {
+                    stand_in.memo = *word;
+                    memo = Memo { permits: 0, ..memo };
+                }
+                *word = Memo { changes: memo.changes.wrapping_sub(sensor.skew), ..memo }.encode();
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Sensor {
+    fn show(&mut self, raw: SideReading, is_watched: bool, is_closed: bool) -> SideReading {
+        if let Some(stand_in) = &mut self.stand_in {
+            let (record, StandIn { live, changes, memo, .. }) =
+                (stand_in.date(raw.record, is_watched, is_closed), *stand_in);
+            self.skew = changes.wrapping_sub(raw.changes);
+            return SideReading {
+                live,
+                changes,
+                memo,
+                record,
+                flag: record.flag(live),
+                voltage_failed: true,
+                ..raw
+            };
+        }
+        let memo = Memo::read(raw);
+        let memo = Memo { changes: memo.changes.wrapping_add(self.skew), ..memo }.encode();
+        SideReading { changes: raw.changes.wrapping_add(self.skew), memo, ..raw }
+    }
+}
+
+/// It has locked out with nothing to block a reclose.
+fn has_run_out_of_shots(raw: &Reading) -> bool {
+    let is_tagged = raw.sides.iter().any(|side| side.hot_line || side.panel_tag);
+    let is_blocked = raw.hold.is_some() || raw.reclose_block || is_tagged;
+    raw.contacts == Contacts::At(Position::Open) && !raw.reclosing && !is_blocked
+}
+
+/// The switch's own opening darkened this side, which has been dark since. So it shows nothing of the other side's outage.
+fn is_dark_since_opening(raw: &Reading, side: Side) -> bool {
+    fed_last(raw, side).is_some_and(|it| it.cause != Cause::Supply)
+}
+
+fn follow_members(stand_in: &mut StandIn, section: &Section) {
+    match (section.members.lead(), section.members.heard_live()) {
+        ((lead @ 1.., live), _) => {
+            (stand_in.changes, stand_in.live) = (stand_in.changes.wrapping_add(lead), live)
+        }
+        (_, Some(live)) if live != stand_in.live && (live || !section.members.is_said_live()) => {
+            (stand_in.changes, stand_in.live) = (stand_in.changes.wrapping_add(2 * LEAP), live);
+        }
+        _ => {}
+    }
+}
+
+/// A closed switch has one voltage, so what the members on one side have just seen holds for the other side too.
+fn share_voltage(mut stand_ins: [&mut StandIn; 2], sections: &[Section; 2]) {
+    let moved = Side::BOTH.map(|side| stand_ins[side].changes.wrapping_sub(sections[side].changes()));
+    let Some(told) = Side::BOTH.into_iter().find(|&side| moved[side] != 0 && moved[side.other()] == 0) else {
+        return;
+    };
+    let (live, untold) = (stand_ins[told].live, told.other());
+    stand_ins[untold].turn(live);
+    if moved[told] < LEAP {
+        stand_ins[untold].changes = stand_ins[untold].changes.wrapping_add(moved[told] & !1);
+    }
+}
