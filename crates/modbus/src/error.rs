@@ -7,6 +7,8 @@ pub enum Error {
     Input(#[from] InputError),
     #[error(transparent)]
     Node(#[from] larkspur_node::Error),
+    #[error(transparent)]
+    Port(#[from] larkspur_node::port::Error),
     #[error("can't set up its sockets: {0}")]
     Socket(std::io::Error),
 }

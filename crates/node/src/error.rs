@@ -30,6 +30,12 @@ impl Error {
     }
 }
 
+impl From<larkspur_port::Error> for Error {
+    fn from(larkspur_port::Error { path, cause }: larkspur_port::Error) -> Self {
+        Self::File { path, cause }
+    }
+}
+
 pub(crate) trait InFile<T> {
     /// Names the file that a failure is about.
     fn in_file(self, path: &Path) -> Result<T, Error>;

@@ -1,7 +1,6 @@
 mod address_list;
 mod events;
 mod folder;
-mod port;
 mod provisioning;
 mod topology;
 

@@ -3,12 +3,15 @@
 //! Readings and commands both live in the page, so neither can be lost. A doorbell datagram only says "look".
 //! docs/switchgear-port.md gives the layout and the rules.
 
+pub mod clock;
 mod controller;
+mod error;
 mod gear;
 mod page;
 mod registers;
 
 pub use controller::Port;
+pub use error::Error;
 pub use gear::{Gear, Lease, Progress};
 pub use registers::DiskFault;
 
