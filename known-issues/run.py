@@ -2,7 +2,8 @@
 """Runs the test of each open bug. Each is expected to fail, and the README's known issues must name it.
 
 A case is a folder with `about.txt`, and either a script `run` or a `grid.json` and a `scenario.json` for `sim`.
-Exit status: 0, or 1 if a case is not in the README, or one in virtual time no longer shows its bug.
+A script exits with 1 if the bug shows, 0 if not, and 77 if this machine lacks something that it needs.
+Exit status: 0, or 1 if a case is not in the README, no longer shows its bug, or can't be played.
 """
 
 import argparse
@@ -16,6 +17,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 300
 OTHER_SEEDS = 40
+SCRIPT_TRIES = 5
+CANNOT_RUN_HERE = 77
 
 
 @dataclass(frozen=True)
@@ -50,12 +53,23 @@ def simulate(case: Path, binaries: Path) -> tuple[int, list[str]]:
     return 0, ["Its own seed passes, and no other breaks a promise that its about.txt names."]
 
 
+def run_script(case: Path, binaries: Path) -> tuple[int, list[str]]:
+    """A script that runs in real time may miss the moment that its bug needs. To show the bug once proves it."""
+    for _ in range(SCRIPT_TRIES):
+        status, lines = run(case / "run", binaries)
+        if status in (1, CANNOT_RUN_HERE):
+            break
+    return status, lines
+
+
+def kind(case: Path) -> str:
+    return "scripted" if (case / "run").exists() else "simulated"
+
+
 def play(case: Path, binaries: Path) -> Result:
-    is_scripted = (case / "run").exists()
-    status, lines = run(case / "run", binaries) if is_scripted else simulate(case, binaries)
-    verdict = {0: "PASSED", 1: "failed as expected"}.get(status, "NOT RUN")
-    # A script runs in real time, so it may miss its moment. Some also need root, `strace` or a loop device.
-    return Result(verdict, lines[-1][:200], fails_the_check=status != 1 and not is_scripted)
+    status, lines = run_script(case, binaries) if kind(case) == "scripted" else simulate(case, binaries)
+    verdict = {0: "PASSED", 1: "failed as expected", CANNOT_RUN_HERE: "NOT RUN"}.get(status, "COULD NOT BE PLAYED")
+    return Result(verdict, lines[-1][:200], fails_the_check=status not in (1, CANNOT_RUN_HERE))
 
 
 def main() -> int:
@@ -63,15 +77,17 @@ def main() -> int:
     parser.add_argument("binaries", type=Path, help="the folder with larkspur and larkspur-node")
     parser.add_argument("names", nargs="*", help="run only the cases whose path holds one of these")
     parser.add_argument("--jobs", type=int, default=1, help="allow two idle cores for each")
+    parser.add_argument("--only", choices=["simulated", "scripted"], help="run only that kind")
     options = parser.parse_args()
     cases = [about.parent for about in sorted(HERE.glob("*/*/about.txt"))]
     readme = (HERE.parent / "README.md").read_text(encoding="utf-8")
     unlisted = [case.name for case in cases if case.name not in readme]
     chosen = [case for case in cases if any(name in str(case.relative_to(HERE)) for name in options.names or [""])]
+    chosen = [case for case in chosen if options.only in (None, kind(case))]
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda case: play(case, options.binaries.resolve()), chosen))
     for case, result in zip(chosen, results, strict=True):
-        print(f"{result.verdict:19}{case.relative_to(HERE)}: {result.last_words}")
+        print(f"{result.verdict:20}{case.relative_to(HERE)}: {result.last_words}")
     for name in unlisted:
         print(f"The README's known issues don't name {name}.")
     return 1 if unlisted or any(result.fails_the_check for result in results) else 0

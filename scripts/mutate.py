@@ -16,6 +16,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tomllib
@@ -25,7 +26,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-PATIENCE_S = 150
+# Of CPU, so that a busy machine changes nothing. No check needs a quarter of it.
+PATIENCE_S = 600
 SWITCH = """
 fn mutant(name: &str) -> bool {
     static ON: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("MUTANT").unwrap_or_default());
@@ -53,6 +55,7 @@ class Check:
 
 
 SOUND_WALK = "walk --brief --without blind,flag_reset,dead_voltage_sensor"
+SWARM = "verify swarm --profile switchgear --seeds 100 --keep 0"
 MODEL_GRIDS = (
     "one-tie",
     "junction",
@@ -81,7 +84,8 @@ CHECKS = [
         Check("model", "model", "larkspur-model", ("interlock",), f"{SOUND_WALK} --seed 200 --seeds 2500 --grid {grid}")
         for grid in MODEL_GRIDS
     ),
-    Check("swarm", "larkspur", "larkspur", ("core",), "verify swarm --profile switchgear --seeds 1500 --keep 0"),
+    # In pieces, so that it stops at the first new failure.
+    *(Check("swarm", "larkspur", "larkspur", ("core",), f"{SWARM} --from {first}") for first in range(0, 1500, 100)),
     Check("regressions", "verify", "regressions", ("core",)),
 ]
 # A failed test, a finding of the model, and a row of the swarm's table with a count under "broken".
@@ -171,13 +175,10 @@ class Copy:
     def failures(self, check: Check, mutant: str, threads: int) -> set[str]:
         """The tests that fail, or the promises that the model finds broken. A run that never ends catches nothing."""
         env = os.environ | {"MUTANT": mutant, "RAYON_NUM_THREADS": str(threads), "RUST_TEST_THREADS": str(threads)}
-        command = [self.programs[check.target], *check.arguments.split()]
+        command = ["prlimit", f"--cpu={PATIENCE_S}", self.programs[check.target], *check.arguments.split()]
         cwd = self.folder / "crates" / check.crate
-        try:
-            ran = subprocess.run(
-                command, cwd=cwd, env=env, capture_output=True, text=True, timeout=PATIENCE_S, check=False
-            )
-        except subprocess.TimeoutExpired:
+        ran = subprocess.run(command, cwd=cwd, env=env, capture_output=True, text=True, check=False)
+        if ran.returncode == -signal.SIGKILL:
             print(f"warning: {mutant}: {check.title} stopped after {PATIENCE_S} s", file=sys.stderr)
             return set()
         found = {"".join(groups) for groups in FAILURE.findall(ran.stdout)}
@@ -198,14 +199,19 @@ def try_all(mutants: list[Mutant], cores: int, folder: Path) -> int:
     """Returns the exit status."""
     checks = [check for check in CHECKS if any(mutant.crate in check.sees for mutant in mutants)]
     copy = Copy(folder, patch(mutants), checks, cores)
-    untouched = {check: copy.failures(check, "", cores) for check in checks}
+    with ThreadPoolExecutor(cores) as pool:
+        untouched = dict(zip(checks, pool.map(lambda check: copy.failures(check, "", 4), checks), strict=True))
+    # Any change of timing can move an open bug from one piece of the swarm to another.
+    pieces = [check for check in checks if check.title == "swarm"]
+    in_any_piece = {failure for piece in pieces for failure in untouched[piece]}
+    untouched |= {piece: in_any_piece for piece in pieces}
     for check, failures in untouched.items():
         if failures:
             print(f"warning: untouched, {check.title} fail, which is left out: {sorted(failures)}", file=sys.stderr)
 
     def catch(mutant: Mutant) -> str:
         for check in checks:
-            if mutant.crate in check.sees and (new := copy.failures(check, mutant.name, 1) - untouched[check]):
+            if mutant.crate in check.sees and (new := copy.failures(check, mutant.name, 4) - untouched[check]):
                 return f"{check.title}: {min(new)}"
         return ""
 

@@ -1,13 +1,8 @@
 #!/usr/bin/env bash
-# The searches that are too long for `cargo test`.
-set -euo pipefail
-cd "$(dirname "$0")/../.."
+# The hard cases, the crash sweep and a whole storm, at sizes that are too long for `cargo test`.
+. "$(dirname "$0")/../paths.sh"
 
-cargo build --release -p larkspur
-larkspur="${CARGO_TARGET_DIR:-target}/release/larkspur"
-failures="${CARGO_TARGET_DIR:-target}/failures"
-
-"$larkspur" verify cases --seeds 100 --out "$failures"
-"$larkspur" verify sweep --out "$failures"
-known-issues/swarms.py "$larkspur"
-cargo test -p larkspur-verify --test storm -- --ignored
+ignored_tests --test storm -- &
+"$release/larkspur" verify cases --seeds 100 --out "$target/failures"
+"$release/larkspur" verify sweep --out "$target/failures"
+wait $!

@@ -1,25 +1,12 @@
 #!/usr/bin/env bash
-# Type-checks and lints the pages, then uses them in headless Chromium and Firefox against the real command.
-# Then runs the demo.
-set -euo pipefail
-cd "$(dirname "$0")/../.."
+# Uses the pages in headless Chromium and Firefox against the real command. Then runs the demo.
+. "$(dirname "$0")/../paths.sh"
 
-browsers=(chromium firefox-esr)
-if ! which "${browsers[@]}" pgrep >/dev/null; then
-  apt-get update -qq
-  apt-get install -y -qq "${browsers[@]}" procps
-fi
-cargo build --release --locked -p larkspur
-LARKSPUR="$(realpath "${CARGO_TARGET_DIR:-target}/release/larkspur")"
-export LARKSPUR
-
+export LARKSPUR=$release/larkspur
 cd crates/web/pages
-npm ci --no-audit --no-fund
-npx tsc
-npx biome ci --error-on-warnings
 # Each file starts a browser and real controllers, whose page takes no orders once it is 1.8 s behind. So each gets four cores.
 at_once=$((($(nproc) + 3) / 4))
-for browser in "${browsers[@]}"; do printf "BROWSER=$browser node --test %s\n" tests/*.test.js; done |
+for browser in chromium firefox-esr; do printf "BROWSER=$browser node --test %s\n" tests/*.test.js; done |
   xargs -P "$at_once" -L 1 env
 
 out=$(mktemp -d)

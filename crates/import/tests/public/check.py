@@ -1,6 +1,7 @@
 """Imports the public models, faults every section, and compares the power flows with other programs'.
 
 Usage: check.py TARGET_FOLDER GRIDS_FOLDER OUT_FOLDER
+The faults that break a promise go to OUT_FOLDER/broken.txt, to be compared with the known issues.
 """
 
 import csv
@@ -18,6 +19,7 @@ from pathlib import Path
 from references import Changes, Matpower, OpenDss, Pandapower, Solution
 
 TARGET, GRIDS, OUT = map(Path, sys.argv[1:])
+BROKEN = OUT / "broken.txt"
 STORM_NETWORK = {"loss": 0.05, "late_share": 0.02, "late_ms": 800}
 MOST_LOSS_ERROR = 0.001
 MOST_VOLTAGE_ERROR_PU = 0.0005
@@ -41,8 +43,6 @@ MODELS = {
     "opendss/ieee9500/Master-unbal-initial-config.dss": 13669.0 + CHARGING_KW,
     "cim/IEEE123.xml": 3490.0,
 }
-# The faults, by model and number, that are expected to break Restore alone, each with the ms until its load is back.
-KNOWN_LATE = {("mv_oberrhein", 188): 5433}
 # The same feeders again, in files that the reference programs aren't given.
 NOT_COMPARED = {"IEEE123Master", "IEEE123"}
 
@@ -105,11 +105,12 @@ def fault(model: Model, number: int, section: str) -> tuple[dict[str, bool], lis
     moves = [json.loads(line) for line in (out / "trace.jsonl").read_text().splitlines() if '"cause"' in line]
     moved = {move["switch"]: move["to"] == "closed" for move in moves if move["ev"] == "position"}
     broken = re.findall(r"^(\S.*?)  +BROKEN", run.stdout, re.MULTILINE)
-    if late_ms := KNOWN_LATE.get((model.name, number)):
-        is_as_known = broken == ["Restore"] and re.search(rf"Time to restore .* max {late_ms} ms", run.stdout)
-        return moved, [] if is_as_known else [f"{replay}  # it is not as KNOWN_LATE says"]
     if run.returncode == 1:
-        return moved, [f"{replay}  # {', '.join(broken)}"]
+        slowest = "".join(re.findall(r"Time to restore .*( max \d+ ms)", run.stdout))
+        with BROKEN.open("a") as file:
+            print(f"{model.name}, fault {number}: {', '.join(broken)};{slowest}", file=file)
+        print(f"{replay}  # {', '.join(broken)}", flush=True)
+        return moved, []
     shutil.rmtree(out)
     scenario.unlink()
     return moved, []
@@ -179,6 +180,8 @@ def main() -> int:
     exact = ["| case | restorations | losses, worst error | voltage, worst error |"]
     merged = ["| model | losses | lowest | restorations | losses | lowest | true lowest | blind | fullest line |"]
     failures = []
+    OUT.mkdir(parents=True, exist_ok=True)
+    BROKEN.write_text("")
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for name, published_kw in MODELS.items():
             model = Model(GRIDS / name)

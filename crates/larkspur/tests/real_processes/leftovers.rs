@@ -66,7 +66,8 @@ fn a_run_needs_fewer_open_files_than_it_has_controllers() {
     succeed(dir.path(), &["generate", "utility", "--controllers", "120", "--out", "g.json"]);
     fs::write(dir.path().join("s.json"), r#"{"duration_ms": 100}"#).unwrap();
     let script = r#"ulimit -n 64 && exec "$0" run g.json s.json --out out"#;
-    let output = Command::new("sh").args(["-c", script, LARKSPUR]).current_dir(dir.path()).output().unwrap();
+    let output =
+        Command::new("sh").args(["-c", script, &program()]).current_dir(dir.path()).output().unwrap();
     assert_eq!(
         count(&dir.path().join("out"), serde_json::json!({"ev": "done"})),
         1,

@@ -1,0 +1,7 @@
+#!/usr/bin/env bash
+# Audits a storm on real processes, where all binds but lateness.
+. "$(dirname "$0")/../paths.sh"
+
+export LARKSPUR=$release/larkspur
+mkdir -p "$target/audit"
+python3 -m audit --controllers 600 --untimed --out "$target/audit/untimed"

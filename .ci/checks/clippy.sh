@@ -1,0 +1,10 @@
+#!/usr/bin/env bash
+# Rust's formatter and linter, on tests too.
+. "$(dirname "$0")/../paths.sh"
+
+cargo fmt --all --check
+# Apart, or it would wait for the tests' build.
+export CARGO_TARGET_DIR=$target/clippy
+cargo clippy --workspace --all-targets --locked -- -D warnings
+# Alone it has no `snapshot` feature, so no token is Clone.
+cargo check --locked -p larkspur-interlock

@@ -1,0 +1,6 @@
+#!/usr/bin/env bash
+# A hundred storms on one fleet, whose memory must not grow.
+. "$(dirname "$0")/../paths.sh"
+
+export LARKSPUR=$release/larkspur
+ignored_tests --test real_processes -- --nocapture growth::

@@ -1,0 +1,5 @@
+#!/usr/bin/env bash
+# The open bugs that have a script. Each is expected to fail.
+. "$(dirname "$0")/../paths.sh"
+
+known-issues/run.py "$release" --only scripted --jobs "$(nproc)"

@@ -1,0 +1,20 @@
+# shellcheck shell=bash disable=SC2034
+# Sourced by every script in .ci. It says where `prepare.sh` leaves the programs.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+release=$target/release
+venv=$target/venv
+export PYTHONDONTWRITEBYTECODE=1
+# Each build is made once, and nobody steps through it.
+export CARGO_INCREMENTAL=0 CARGO_PROFILE_DEV_DEBUG=false
+if [ -z "${LARKSPUR_GRIDS:-}" ] && [ -d ../shared/grids ]; then
+  LARKSPUR_GRIDS=$(realpath ../shared/grids)
+  export LARKSPUR_GRIDS
+fi
+
+# Runs tests that `cargo test` leaves out. The whole workspace is named so that nothing is built again with other features.
+ignored_tests() { cargo test --workspace --locked --no-fail-fast "$@" --ignored; }
+
+# Compares the findings of one search, on standard input, with those that are known.
+expect() { python3 known-issues/expected.py "$@"; }

@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# Installs and builds all that the checks use, so that none of them does. Usage: prepare.sh rust|tools|release|tests
+. "$(dirname "$0")/paths.sh"
+
+# Each program, and the Debian package that has it.
+declare -A packages=(
+  [chromium]=chromium [firefox-esr]=firefox-esr [ip]=iproute2 [pgrep]=procps [shellcheck]=shellcheck [strace]=strace
+)
+
+install_packages() {
+  local missing=()
+  for program in "${!packages[@]}"; do
+    command -v "$program" >/dev/null || missing+=("${packages[$program]}")
+  done
+  [ "${#missing[@]}" -eq 0 ] && return
+  apt-get update -qq
+  DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}"
+}
+
+case $1 in
+rust)
+  cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
+  cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
+  cargo fetch --locked --quiet
+  ;;
+tools)
+  install_packages &
+  python3 -m venv "$venv"
+  "$venv/bin/pip" install -q --requirement .ci/requirements.txt
+  (cd crates/web/pages && npm ci --no-audit --no-fund)
+  wait $!
+  ;;
+release) cargo build --release --locked --workspace --exclude larkspur-model --bins --examples ;;
+tests) cargo test --workspace --locked --no-run ;;
+esac
