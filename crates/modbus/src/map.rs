@@ -1,8 +1,7 @@
 //! The point map: where one model of relay keeps what the driver needs.
 
 use crate::point::{Image, Point, Role, Table};
-use crate::sample::{Counters, Sample};
-use crate::watch::MOST_SKEW;
+use larkspur_driver::{Control, Counters, MOST_SKEW, Model, Polled, Sample};
 use larkspur_grid::{Edge, InputError, Kind, Position, json};
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -60,10 +59,10 @@ const POINTS: [(&str, Role, Needed); 29] = [
 #[serde(deny_unknown_fields, expecting = "a point map: an object with a format, a model and points")]
 pub struct Map {
     format: u32,
-    pub model: String,
+    model: String,
     /// The relay's counters keep their values when it restarts.
     #[serde(default)]
-    pub counters_outlast_restart: bool,
+    counters_outlast_restart: bool,
     /// The most that one of its points lags another.
     #[serde(default = "most_skew_ms")]
     skew_ms: u64,
@@ -100,25 +99,6 @@ fn each_point_once<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeMa
     deserializer.deserialize_map(Points)
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Control {
-    Move(Position),
-    ResetFlags,
-    BlockReclosing(bool),
-}
-
-impl Control {
-    pub fn name(self) -> &'static str {
-        match self {
-            Control::Move(Position::Open) => "do_open",
-            Control::Move(Position::Closed) => "do_close",
-            Control::ResetFlags => "reset_flags",
-            Control::BlockReclosing(true) => "block_reclosing",
-            Control::BlockReclosing(false) => "allow_reclosing",
-        }
-    }
-}
-
 /// Addresses in a row, to be read with one request. Too few points exist to pass Modbus's limit of 125.
 #[derive(Clone, Copy, Debug)]
 pub struct Run {
@@ -150,7 +130,16 @@ impl Map {
         }
     }
 
-    pub fn skew(&self) -> Duration {
+    pub fn model(&self) -> Model {
+        Model {
+            name: self.model.clone(),
+            skew: self.skew(),
+            counters_outlast_restart: self.counters_outlast_restart,
+            can_block_reclosing: self.control(Control::BlockReclosing(true)).is_some(),
+        }
+    }
+
+    fn skew(&self) -> Duration {
         Duration::from_millis(self.skew_ms)
     }
 
@@ -284,14 +273,4 @@ impl Map {
             reclosing_blocked: self.points.get("reclosing_blocked").map(|point| point.status(image)),
         }
     }
-}
-
-/// One poll: the sample, and what changes all the time.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Polled {
-    pub sample: Sample,
-    pub heartbeat: u16,
-    pub amps: Option<u32>,
-    pub kw: Option<u32>,
-    pub reclosing_blocked: Option<bool>,
 }

@@ -1,5 +1,6 @@
 use crate::output::print_line;
-use larkspur_modbus::{Driver, Settings, commission, end_move};
+use larkspur_driver::{Driver, Settings, commission, end_move};
+use larkspur_modbus::Link;
 use larkspur_node::Launch;
 use miette::IntoDiagnostic;
 use std::net::SocketAddr;
@@ -74,8 +75,8 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             source_side,
             switchgear: page,
         } => {
-            let settings = Settings { folder, state, map, relay, unit, serial, source_side, page };
-            let Err(error) = Driver::new(settings).and_then(Driver::run);
+            let settings = Settings { folder, state, source_side, page };
+            let Err(error) = Driver::new(settings, Link::new(relay, unit, serial, map)).and_then(Driver::run);
             Err(error).into_diagnostic()
         }
     }

@@ -3,23 +3,24 @@
 use crate::block::Respite;
 use crate::error::{Error, Failure};
 use crate::latches::Latches;
-use crate::map::{Control, Map};
-use crate::relay::{LEASE, Relay};
+use crate::lease::LEASE;
+use crate::relay::{Connect, Model};
 use crate::saver::Saver;
 use crate::session::Session;
 use crate::setup::{Settings, Setup, Site, find_terminals};
 use crate::store::Store;
 use larkspur_grid::InputError;
 use larkspur_mesh::Time;
-use larkspur_node::clock::boottime;
 use larkspur_node::notice;
-use larkspur_node::port::{Gear, Progress};
+use larkspur_port::clock::boottime;
+use larkspur_port::{Gear, Progress};
 use std::convert::Infallible;
 use std::time::Duration;
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 
-pub struct Driver {
+pub struct Driver<C> {
+    link: C,
     settings: Settings,
     setup: Setup,
     latches: Latches,
@@ -32,15 +33,16 @@ pub struct Driver {
     trouble: Option<String>,
 }
 
-impl Driver {
-    pub fn new(settings: Settings) -> Result<Driver, Error> {
+impl<C: Connect> Driver<C> {
+    pub fn new(settings: Settings, mut link: C) -> Result<Self, Error> {
         let site = Site::read(&settings.folder)?;
-        let map = Map::read(&settings.map, &site.switch, settings.serial)?;
+        let model = link.read_model(&site.switch)?;
         let store = Store::open(&settings.state, &site.switch.id)?;
         let mut latches = store.latches();
-        let (setup, respite) = set_up(&settings, site, map, &mut latches)?;
+        let (setup, respite) = set_up(&settings, site, model, &mut latches)?;
         let watched_until = Gear::last_lease(&settings.page).map(|lease| lease.before(LEASE));
         Ok(Driver {
+            link,
             settings,
             setup,
             latches,
@@ -60,13 +62,13 @@ impl Driver {
                 Failure::Reprovisioned => {
                     notice!("The switch has been provisioned anew");
                     let site = Site::read(&self.settings.folder)?;
-                    let map = Map::read(&self.settings.map, &site.switch, self.settings.serial)?;
-                    (self.setup, self.respite) = set_up(&self.settings, site, map, &mut self.latches)?;
+                    let model = self.link.read_model(&site.switch)?;
+                    (self.setup, self.respite) = set_up(&self.settings, site, model, &mut self.latches)?;
                     continue;
                 }
                 Failure::Lost(cause) if self.trouble.as_ref() == Some(&cause) => {}
                 Failure::Lost(cause) => {
-                    notice!("The relay at {} is lost: {}", self.settings.relay, self.trouble.insert(cause));
+                    notice!("The relay at {} is lost: {}", self.link, self.trouble.insert(cause));
                 }
             }
             std::thread::sleep(RECONNECT_AFTER);
@@ -76,11 +78,11 @@ impl Driver {
     fn connect_and_serve(&mut self) -> Result<Infallible, Failure> {
         let Driver { settings, setup, latches, saver, .. } = self;
         let respite = self.respite.take();
-        let relay = Relay::connect(&setup.map, settings)?;
-        let watched_until = self.watched_until.filter(|_| setup.map.counters_outlast_restart);
+        let relay = self.link.connect()?;
+        let watched_until = self.watched_until.filter(|_| setup.model.counters_outlast_restart);
         let mut session = Session::begin(relay, settings, setup, latches, saver, watched_until, respite)?;
         let Err(failure) = session.take_stock().and_then(|()| {
-            notice!("Connected to the {:?} at {}", setup.map.model, settings.relay);
+            notice!("Connected to the {:?} at {}", setup.model.name, self.link);
             self.trouble = None;
             session.serve()
         });
@@ -92,7 +94,7 @@ impl Driver {
 fn set_up(
     settings: &Settings,
     site: Site,
-    map: Map,
+    model: Model,
     latches: &mut Latches,
 ) -> Result<(Setup, Option<Respite>), Error> {
     let (given, [a, b]) = (&settings.source_side, &site.ends);
@@ -114,10 +116,10 @@ fn set_up(
     if latches.connect(terminals) {
         notice!("The source side has changed. Each tag stays on its section");
     }
-    let setup = Setup { site, map, terminals };
+    let setup = Setup { site, model, terminals };
     let is_precaution = latches.follow_dead_times(setup.may_reclose());
     let dead_time = setup.shortest_dead_time().filter(|_| is_precaution);
-    if !setup.may_reclose() && setup.map.control(Control::BlockReclosing(true)).is_some() {
+    if !setup.may_reclose() && setup.model.can_block_reclosing {
         notice!("The grid gives this switch no reclose_ms, so its relay is kept from reclosing");
     }
     Ok((setup, dead_time.map(|dead_time| Respite::new(boottime(), dead_time))))

@@ -1,5 +1,6 @@
 //! The latches against a relay whose points are each 0, 50 or 100 ms late, in virtual time.
 
+use crate::MOST_SKEW;
 use super::*;
 use crate::controls::Controls;
 use crate::latches::{Reply, Travel};

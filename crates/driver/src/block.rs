@@ -1,6 +1,6 @@
 //! Whether the relay is blocked from reclosing. An answer is not enough: in local mode a relay may answer and do nothing.
 
-use crate::watch::{Look, MOST_SKEW};
+use crate::relay::{Look, MOST_SKEW};
 use larkspur_mesh::Time;
 use larkspur_switchgear::POLL_EVERY;
 use std::time::Duration;
@@ -92,7 +92,7 @@ impl Block {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::Polled;
+    use crate::relay::Polled;
     use crate::sample::Sample;
 
     fn look(ms: u64, local: bool, reclosing_blocked: Option<bool>) -> Look {

@@ -8,7 +8,7 @@ pub enum Error {
     #[error(transparent)]
     Node(#[from] larkspur_node::Error),
     #[error(transparent)]
-    Port(#[from] larkspur_node::port::Error),
+    Port(#[from] larkspur_port::Error),
     #[error("can't set up its sockets: {0}")]
     Socket(std::io::Error),
 }

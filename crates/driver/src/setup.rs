@@ -2,7 +2,7 @@
 
 use crate::error::Error;
 use crate::latches::{Place, Terminals};
-use crate::map::Map;
+use crate::relay::Model;
 use crate::store::Store;
 use crate::watch::Timing;
 use larkspur_grid::{Edge, Key, Side};
@@ -17,11 +17,6 @@ pub struct Settings {
     pub folder: PathBuf,
     /// Where the latches are kept.
     pub state: PathBuf,
-    pub map: PathBuf,
-    pub relay: SocketAddr,
-    pub unit: u8,
-    /// What this switch's relay has at the map's `serial` point.
-    pub serial: Option<u32>,
     /// The id of the section or source at the relay's source terminal.
     pub source_side: String,
     pub page: PathBuf,
@@ -67,7 +62,7 @@ impl Site {
 
 pub struct Setup {
     pub site: Site,
-    pub map: Map,
+    pub model: Model,
     pub terminals: Terminals,
 }
 
@@ -76,7 +71,7 @@ impl Setup {
         let operate_time = Duration::from_secs_f64(self.site.switch.operate_ms / 1e3);
         Timing {
             behind: Duration::ZERO,
-            skew: self.map.skew(),
+            skew: self.model.skew,
             flag_time: Duration::from_secs_f64(self.site.switch.flag_ms / 1e3),
             move_due_in: move_due_in(operate_time),
             recloses: self.site.switch.reclose_ms.len(),

@@ -3,9 +3,8 @@
 //! An entry may be readable up to `late_by` after its stamp, and entries may come in any order. So the log is played
 //! that far behind the relay's clock, where nothing more can come.
 
-use crate::map::Polled;
+use crate::relay::{Look, Polled};
 use crate::sample::Sample;
-use crate::watch::Look;
 use larkspur_grid::{Position, Side};
 use larkspur_mesh::Time;
 use larkspur_switchgear::POLL_EVERY;

@@ -3,7 +3,7 @@
 use crate::latches::Latches;
 use crate::store::Store;
 use larkspur_grid::InputError;
-use larkspur_node::port::Progress;
+use larkspur_port::Progress;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
