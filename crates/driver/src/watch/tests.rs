@@ -1,7 +1,7 @@
 //! The latches against a relay whose points are each 0, 50 or 100 ms late, in virtual time.
 
-use crate::MOST_SKEW;
 use super::*;
+use crate::MOST_SKEW;
 use crate::controls::Controls;
 use crate::latches::{Reply, Travel};
 use Position::{Closed, Open};
