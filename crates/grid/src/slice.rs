@@ -38,6 +38,8 @@ pub struct Domain {
     pub ride_through_ms: f64,
     /// The longest dead time in the whole grid. Load that a tie picks up is under another feeder's protection.
     pub longest_dead_ms: f64,
+    /// Some section of the whole grid has generation, so voltage may outlast its supply.
+    pub has_generation: bool,
     /// 2 lets a controller also talk to its neighbours' neighbours.
     pub reach: u8,
     #[serde(skip)]

@@ -11,6 +11,7 @@
 pub mod flags;
 pub mod isolate;
 pub mod late_hold;
+pub mod leave;
 pub mod reclosing;
 pub mod sensors;
 mod waits;

@@ -17,3 +17,7 @@ pub const DRIVER_TELLS_IN: Duration = ms(250);
 pub const SUPPLY_STANDS_IN: Duration = ms(300);
 /// A fault is located within 1 s of lockout, even by a switch that can't be sure of the lockout.
 pub const ANNOUNCE_BY: Duration = ms(700);
+/// Leave that has not come by now is held up. Any island that generation was holding up has fallen, and been told of.
+pub const LEAVE_IS_LATE_AFTER: Duration = ms(2500);
+/// Added to the longest dead time. After that a switch that saw the trip asks for leave as any other does.
+pub const TRIP_GIVES_LEAVE_FOR: Duration = ms(5000);

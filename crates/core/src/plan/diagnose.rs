@@ -156,7 +156,7 @@ impl Layout<'_> {
     /// The tag, or else the hold, that the view shows in the island on this side of the own switch.
     pub fn why_blocked(&self, side: Side, is_tagged: bool) -> Why {
         let island = self.island(side);
-        let marks: &[Mark] = if is_tagged { &[Mark::Tagged] } else { &[Mark::Held, Mark::NoPermit] };
+        let marks: &[Mark] = if is_tagged { &[Mark::Tagged] } else { &[Mark::Held, Mark::Barred] };
         let is_marked = |visit: &&Visit| marks.iter().any(|&mark| self.marker(visit.cell, mark).is_some());
         let why = |&Visit { cell, .. }: &Visit| match is_tagged {
             true => self.silence_in(cell).or(Some(Why::Tagged(self.domain.cells[cell].key))),

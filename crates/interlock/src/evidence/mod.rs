@@ -1,7 +1,7 @@
 //! What is known of a line: its voltage, the fault currents that it has carried, and why it went dark.
 
 pub mod fault;
+pub mod interruption;
 pub mod memo;
-pub mod permit;
 pub mod tally;
 pub mod voltage;

@@ -3,10 +3,10 @@
 //! A failed sensor reads dead and stops counting, so what was known of one outage would be read for the next. In its
 //! place, a closed switch reads its other side, the holder of a key knows that the section is dark, and any other
 //! switch follows the members. The count leaps whenever the stand-in may have lost its place, which voids every
-//! permit, flag and offset that was named by the old one.
+//! hint, flag and offset that was named by the old one.
 
 use crate::evidence::memo::Memo;
-use crate::evidence::permit::{fed_last, fell_together};
+use crate::evidence::interruption::{fed_last, fell_together};
 use crate::members::LEAP;
 use crate::section::Section;
 use larkspur_grid::{Position, Side};
@@ -45,7 +45,7 @@ struct Sensor {
 struct StandIn {
     live: bool,
     changes: u32,
-    /// The memo as the interlock wrote it. The driver's copy has no permits, since its count can't date them.
+    /// The memo as the interlock wrote it.
     memo: u64,
     /// The switchgear's record as it last was, and the count of the outage that it is about, if that is known.
     record: FaultRecord,
@@ -308,8 +308,7 @@ impl Voltages {
                 true => (heard_live, changes.wrapping_add(2 * LEAP)),
                 false => (section.live, section.changes()),
             };
-            // Out of date, a permit could end a hold.
-            let memo = Memo { changes, permits: 0, ..stored }.encode();
+            let memo = Memo { changes, ..stored }.encode();
             let record_of = (!has_lost_count).then_some(changes.wrapping_add(live.into()));
             let reported_at = (sensed.voltage_failed && !live && !has_lost_count).then_some(changes);
             let record = sensed.record;
@@ -322,10 +321,9 @@ impl Voltages {
         match command {
             Command::ResetFlag(side, changes) => *changes = changes.wrapping_sub(self.sides[*side].skew),
             Command::Remember(side, word) => {
-                let (sensor, mut memo) = (&mut self.sides[*side], Memo::decode(*word));
+                let (sensor, memo) = (&mut self.sides[*side], Memo::decode(*word));
                 if let Some(stand_in) = &mut sensor.stand_in {
                     stand_in.memo = *word;
-                    memo = Memo { permits: 0, ..memo };
                 }
                 *word = Memo { changes: memo.changes.wrapping_sub(sensor.skew), ..memo }.encode();
             }

@@ -115,9 +115,9 @@ fn a_trip_gives_a_permit_only_at_lockout() {
     let mut bench = Bench::new(file);
     bench.fault("a1");
     bench.settle();
-    assert!(!bench.locks[T].sections()[A].has_permit());
+    assert!(!bench.locks[T].sections()[A].may_be_restored());
     bench.ask(BA, Request::Open);
-    assert!(bench.locks[T].sections()[A].has_permit());
+    assert!(bench.locks[T].sections()[A].may_be_restored());
 }
 
 #[test]
@@ -140,9 +140,9 @@ fn what_a_dip_leaves_dark_has_its_permit_only_after_the_ride_through() {
     bench.ask(A1, Request::Open);
     bench.plant(|circuit, grid, reach| circuit.set_supplied(grid, 0, true, reach));
     bench.settle();
-    assert!(!bench.locks[T].sections()[A].has_permit());
+    assert!(!bench.locks[T].sections()[A].may_be_restored());
     bench.ask(A1, Request::RiddenThrough(B));
-    assert!(bench.locks[T].sections()[A].has_permit());
+    assert!(bench.locks[T].sections()[A].may_be_restored());
 }
 
 #[test]

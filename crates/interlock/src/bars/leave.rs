@@ -1,0 +1,64 @@
+//! The question "Is this section free of bars?", and its answers.
+//!
+//! A member has one question out in a section, which stands for its own and for all that it relays. Each new one takes
+//! the next number, and an answer to a later number is an answer to every earlier one.
+
+use super::OpenFor;
+use crate::members::Members;
+use crate::message::{Answers, Ground};
+
+/// What a switch asks and answers in the section on one side.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Inquiry {
+    /// The number of its newest question.
+    asked: u32,
+    pub own: Option<Question>,
+    /// What it asks here for the members on its other side.
+    pub relayed: Vec<Relayed>,
+    /// Its answers to each member here.
+    pub given: Vec<Answers>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct Question {
+    pub number: u32,
+    /// How long the switch had stood open when it asked.
+    pub open_for: OpenFor,
+    /// It has been answered from a free key or a trip. That is kept, since the member that said so may restart.
+    pub is_dark_above: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Relayed {
+    pub member: usize,
+    /// The member's id for it.
+    pub id: u32,
+    pub number: u32,
+}
+
+impl Inquiry {
+    pub fn next_number(&mut self) -> u32 {
+        self.asked = self.asked.wrapping_add(1);
+        self.asked
+    }
+
+    /// The id that the members see. No other incarnation's question has it.
+    pub fn id(&self, members: &Members) -> Option<u32> {
+        (self.own.is_some() || !self.relayed.is_empty()).then(|| members.fresh_number(self.asked))
+    }
+
+    pub fn given_to(&self, member: usize) -> Answers {
+        self.given.get(member).copied().unwrap_or_default()
+    }
+
+    /// Whether any member, this one included, has answered the question with this number or a later one.
+    pub fn is_answered(&self, members: &Members, number: u32, ground: Ground) -> bool {
+        let heard = members.others().map(|(_, member)| member.reply.answers);
+        let mut ids = heard.chain([self.given_to(members.me())]).filter_map(|answers| answers[ground]);
+        ids.any(|id| id.wrapping_sub(members.fresh_number(number)) <= self.asked.wrapping_sub(number))
+    }
+
+    pub fn is_dark_above(&self) -> bool {
+        self.own.is_some_and(|own| own.is_dark_above)
+    }
+}

@@ -1,0 +1,61 @@
+//! All that bars need to outlast a restart. The driver keeps both sides' marks in one word.
+
+use larkspur_grid::Side;
+
+/// The top byte of the word. A word without it reads as no marks, which bars the most.
+const FORMAT: u64 = 1;
+const FORMAT_AT: u32 = 56;
+const BITS_FOR_A_SIDE: u32 = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Marks {
+    /// This side has been live since the switch last trapped its key.
+    pub spared: bool,
+    /// Since the switch opened, its other side has been shown to be free of bars.
+    pub has_leave: bool,
+    /// This side was dark for another cause before any hold that the switch now has.
+    pub was_dark: bool,
+    /// An operator's close may have lit this side over a hold, so no leave can come from it.
+    pub warned: bool,
+}
+
+impl Marks {
+    /// The switch may have fed this side, and can't tell that no hold darkened it.
+    pub fn lacks_leave(self) -> bool {
+        !self.spared && !self.has_leave
+    }
+}
+
+pub fn encode(marks: [Marks; 2]) -> u64 {
+    let bits = |Marks { spared, has_leave, was_dark, warned }| {
+        u64::from(spared) | u64::from(has_leave) << 1 | u64::from(was_dark) << 2 | u64::from(warned) << 3
+    };
+    FORMAT << FORMAT_AT | bits(marks[Side::B]) << BITS_FOR_A_SIDE | bits(marks[Side::A])
+}
+
+/// None if no controller of this version has written the word.
+pub fn decode(word: u64) -> Option<[Marks; 2]> {
+    let marks = |bits: u64| {
+        let [spared, has_leave, was_dark, warned] = [0, 1, 2, 3].map(|at| bits >> at & 1 == 1);
+        Marks { spared, has_leave, was_dark, warned }
+    };
+    (word >> FORMAT_AT == FORMAT).then(|| [marks(word), marks(word >> BITS_FOR_A_SIDE)])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_mark_keeps_its_place_in_the_word() {
+        let a = Marks { spared: true, was_dark: true, ..Marks::default() };
+        let b = Marks { has_leave: true, warned: true, ..Marks::default() };
+        assert_eq!(encode([a, b]), 0x0100_0000_0000_0A05);
+        assert_eq!(decode(0x0100_0000_0000_0A05), Some([a, b]));
+    }
+
+    #[test]
+    fn a_word_of_another_format_has_no_marks() {
+        assert_eq!([0, 0x0200_0000_0000_0F0F].map(decode), [None; 2]);
+    }
+}

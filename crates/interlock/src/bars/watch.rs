@@ -1,0 +1,152 @@
+//! What a switch that is not open has seen of its line. It is kept in memory only, so a restart makes it cautious.
+//!
+//! A voltage sensor can fail unnoticed, and a hold can then darken a line that already reads dark. So a watch needs
+//! load current to be absent too, and a switch that would show none keeps no watch.
+
+use crate::switch::Stance;
+use larkspur_grid::Side;
+use larkspur_switchgear::Reading;
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Watch {
+    last: Option<Look>,
+    /// The last look was of a dark line.
+    is_on: bool,
+    /// If its line were live, it would show load current.
+    pub can_show_load: bool,
+    /// The side was spared when the switch trapped its key, and has been given no voltage since.
+    pub unfed: [bool; 2],
+    /// The driver's count of spells of load when the switch last saw voltage, if it has not set off to close since.
+    load_spells_when_live: Option<u32>,
+    /// The counts of voltage changes when it first read itself open.
+    counts_at_parting: [u32; 2],
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Look {
+    stance: Stance,
+    counts: [u32; 2],
+    load_spells: u32,
+    interruption: Option<[u32; 2]>,
+}
+
+/// What has happened since the last look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sight {
+    /// It was open, and still is.
+    StillOpen,
+    NotOpen { has_stayed_dark: bool },
+    Opened { has_stayed_dark: bool },
+    /// It is open again after a close. For each side, whether that certainly did not land.
+    CloseEnded { came_to_nothing: [bool; 2] },
+}
+
+impl Sight {
+    /// The line may have been live since a question was asked with the contacts closed.
+    pub fn voids_answers(self) -> bool {
+        match self {
+            Sight::StillOpen => false,
+            Sight::NotOpen { has_stayed_dark } | Sight::Opened { has_stayed_dark } => !has_stayed_dark,
+            Sight::CloseEnded { .. } => true,
+        }
+    }
+}
+
+pub fn has_load(reading: &Reading) -> bool {
+    reading.load_amps > 0 || reading.load_kw > 0
+}
+
+/// Its own sensor shows voltage. A stand-in for one that has failed is only hearsay.
+pub fn sees_voltage(reading: &Reading, side: Side) -> bool {
+    reading.sides[side].live && !reading.sides[side].voltage_failed
+}
+
+impl Watch {
+    /// `is_said_live` if a member on either side tells of voltage that this switch has not seen.
+    pub fn look(&mut self, reading: &Reading, stance: Stance, is_said_live: bool) -> Sight {
+        let now = Look {
+            stance,
+            counts: reading.sides.map(|side| side.changes),
+            load_spells: reading.load_spells,
+            interruption: reading.interruption.map(|it| it.counts),
+        };
+        let is_live = Side::BOTH.into_iter().any(|side| sees_voltage(reading, side));
+        let is_dark = self.can_show_load && !is_live && !is_said_live && !has_load(reading);
+        let last = self.last.replace(now).unwrap_or(Look { stance: Stance::Moving, ..now });
+        let has_carried_nothing = last.load_spells == now.load_spells && !has_load(reading);
+        let has_stayed_dark = self.is_on && is_dark && has_carried_nothing && last.counts == now.counts;
+        self.is_on = is_dark && stance != Stance::Open;
+
+        // A close feeds nothing until it lands, though its supply is live.
+        let is_yet_to_land = Side::BOTH.map(|side| {
+            let is_closing = stance == Stance::Closing || (last.stance, stance) == (Stance::Closing, Stance::Open);
+            let is_seen_dark = !reading.sides[side].live && !reading.sides[side].voltage_failed;
+            let is_unchanged = (last.counts[side], last.interruption) == (now.counts[side], now.interruption);
+            is_closing && is_seen_dark && is_unchanged && has_carried_nothing
+        });
+        // A switch that closes in the dark begins its watch as it sets off.
+        let has_set_off_dark = last.stance == Stance::Open && is_dark;
+        for side in Side::BOTH {
+            self.unfed[side] &= has_stayed_dark || has_set_off_dark || is_yet_to_land[side];
+        }
+        match stance {
+            Stance::Closing => self.load_spells_when_live = None,
+            Stance::Closed | Stance::Opening if is_live => self.load_spells_when_live = Some(now.load_spells),
+            Stance::Open if last.stance != Stance::Open => self.counts_at_parting = now.counts,
+            _ => {}
+        }
+        match (last.stance, stance) {
+            (Stance::Open, Stance::Open) => Sight::StillOpen,
+            (Stance::Closing, Stance::Open) => Sight::CloseEnded { came_to_nothing: is_yet_to_land },
+            (_, Stance::Open) => Sight::Opened { has_stayed_dark },
+            _ => Sight::NotOpen { has_stayed_dark },
+        }
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.is_on
+    }
+
+    /// No load current has begun since it last saw voltage, so the line has not been live again unseen.
+    pub fn saw_the_last_voltage(&self, reading: &Reading) -> bool {
+        self.load_spells_when_live == Some(reading.load_spells)
+    }
+
+    /// How often this side's voltage has changed since the switch opened.
+    pub fn changes_since_parting(&self, reading: &Reading, side: Side) -> u32 {
+        reading.sides[side].changes.wrapping_sub(self.counts_at_parting[side])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use larkspur_grid::Position;
+    use larkspur_switchgear::Contacts;
+
+    const DARK: Reading = Reading::resting(Contacts::At(Position::Closed), false);
+
+    fn on_watch() -> Watch {
+        let mut watch = Watch { can_show_load: true, ..Watch::default() };
+        watch.look(&DARK, Stance::Closed, false);
+        watch
+    }
+
+    #[test]
+    fn a_switch_that_opens_on_watch_knows_that_its_line_stayed_dark() {
+        assert_eq!(on_watch().look(&DARK, Stance::Open, false), Sight::Opened { has_stayed_dark: true });
+    }
+
+    #[test]
+    fn a_spell_of_load_between_two_looks_ends_the_watch() {
+        let later = Reading { load_spells: 1, ..DARK };
+        assert_eq!(on_watch().look(&later, Stance::Open, false), Sight::Opened { has_stayed_dark: false });
+    }
+
+    #[test]
+    fn a_switch_that_would_show_no_load_keeps_no_watch() {
+        let mut watch = Watch::default();
+        watch.look(&DARK, Stance::Closed, false);
+        assert!(!watch.is_on());
+    }
+}

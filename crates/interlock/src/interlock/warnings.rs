@@ -1,0 +1,88 @@
+//! Its part in the warning that goes before an operator's close over a bar.
+
+use super::Interlock;
+use crate::bars::warning::Heard;
+use crate::bars::watch::has_load;
+use crate::ledger::Entry;
+use crate::switch::Stance;
+use larkspur_grid::Side;
+use larkspur_switchgear::Reading;
+
+impl Interlock {
+    /// Call it when nothing else keeps an operator's close from going. Returns whether that may go now.
+    pub(super) fn warn_island(&mut self, fed: Side) -> bool {
+        let (section, warnings) = (&self.sections[fed], &mut self.bars.warnings[fed]);
+        // The switch's own hold ends with the close.
+        let is_overruled = |(ix, entry): (usize, &Entry)| match ix == section.members.me() {
+            true => entry.awaits_leave,
+            false => entry.stops_questions(),
+        };
+        if !section.ledger().unwrap_or_default().iter().enumerate().any(is_overruled) {
+            return true;
+        }
+        if warnings.given.is_none() {
+            warnings.give(&section.members, true);
+        }
+        warnings.is_taken_by_all(&section.members)
+    }
+
+    pub(super) fn heed_warnings(&mut self, reading: &Reading) {
+        for side in Side::BOTH {
+            let is_new = self.hear_warning(side);
+            let beyond = side.other();
+            let is_fed_beyond =
+                self.shows_supply(beyond, reading) || (self.stance() == Stance::Closed && has_load(reading));
+            self.bars.marks[side].warned |= is_new && self.may_owe_leave(beyond);
+            self.bars.marks[side].warned &= !is_fed_beyond;
+            self.pass_warning_on(side, is_new);
+            let is_latched = !self.may_owe_leave(beyond)
+                || (self.bars.marks[side].warned && self.switch.has_saved(self.bars.marks, reading));
+            let is_passed_on = self.stance() == Stance::Open
+                || (self.feeds() == Some(beyond)
+                    && self.bars.warnings[beyond].is_taken_by_all(&self.sections[beyond].members));
+            if let Some(heard) = &mut self.bars.warnings[side].heard {
+                heard.is_taken = is_latched && is_passed_on;
+            }
+        }
+    }
+
+    /// It lacks leave for this side, or may open and lack it.
+    fn may_owe_leave(&self, side: Side) -> bool {
+        self.sections[side].bus.is_none() && (self.stance() != Stance::Open || self.lacks_leave(side))
+    }
+
+    /// Returns whether the warning on this side is a new one.
+    fn hear_warning(&mut self, side: Side) -> bool {
+        let members = &self.sections[side].members;
+        let now = members.others().find_map(|(ix, it)| Some((ix, it.status.warning.given?)));
+        let ended = self.bars.warnings[side].heard.take_if(|heard| Some((heard.member, heard.id)) != now);
+        if let Some(ended) = ended.filter(|it| members[it.member].status.warning.withdrawn == Some(it.id)) {
+            self.bars.marks[side].warned &= !ended.is_first;
+            let onward = &mut self.bars.warnings[side.other()];
+            if onward.given.is_some_and(|given| !given.is_own) {
+                onward.withdraw();
+            }
+        }
+        let (heard, is_first) = (&mut self.bars.warnings[side].heard, !self.bars.marks[side].warned);
+        let new = now.filter(|_| heard.is_none());
+        *heard = heard.or(new.map(|(member, id)| Heard { member, id, is_first, is_taken: false }));
+        new.is_some()
+    }
+
+    /// Keeps the warning that it gives beyond in step with the one that it hears on this side, or with its own close.
+    fn pass_warning_on(&mut self, side: Side, is_new: bool) {
+        let (beyond, stance) = (side.other(), self.stance());
+        let relays = self.bars.warnings[side].heard.is_some() && self.feeds() == Some(beyond);
+        let means_to_close =
+            self.sections[beyond].has_free_key() && self.booking().is_some_and(|it| it.fed == beyond);
+        let onward = &mut self.bars.warnings[beyond];
+        match onward.given {
+            _ if relays && is_new => onward.give(&self.sections[beyond].members, false),
+            None if relays => onward.give(&self.sections[beyond].members, false),
+            _ if relays => {}
+            Some(given) if given.is_own && means_to_close => {}
+            Some(given) if given.is_own && stance == Stance::Open => onward.withdraw(),
+            _ => onward.given = None,
+        }
+    }
+}
