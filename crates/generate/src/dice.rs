@@ -18,6 +18,7 @@ pub(crate) enum Purpose {
     Switching,
     Temporary,
     Blind,
+    Mixed,
 }
 
 pub(crate) fn dice(seed: u64, purpose: Purpose) -> Dice {

@@ -2,10 +2,12 @@
 
 use crate::{Contender, Error};
 use clap::ValueEnum;
-use larkspur_generate::{Gust, StormSpec, UtilitySpec, storm, utility};
+use larkspur_generate::{Gust, StormSpec, UtilitySpec, mixed_storm, storm, utility};
 use larkspur_grid::Grid;
 use larkspur_scenario::{Action, Network, Scenario};
 use std::path::Path;
+
+const CONTROLLERS_PER_MIXED_FAULT: usize = 600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Case {
@@ -17,6 +19,8 @@ pub enum Case {
     Switching,
     /// Faults, reboots and switching
     Whole,
+    /// Faults amid nested switching on their backups, with half the sources limited
+    Mixed,
     /// Faults in gusts round shared backups
     Gusts,
     /// Gusts on feeders whose backups share a limited source
@@ -60,24 +64,29 @@ impl Case {
 
     pub(super) fn inputs(self, controllers: usize, seed: u64) -> Result<Inputs, Error> {
         let grid = utility(&self.utility(UtilitySpec::new(controllers, seed)))?;
-        let spec = self.storm(&grid, seed);
-        Inputs::new(grid, &spec)
+        match self.storm(&grid, seed) {
+            Some(spec) => Inputs::new(grid, &spec),
+            None => Ok(Inputs::mixed(grid, seed)),
+        }
     }
 
     fn utility(self, usual: UtilitySpec) -> UtilitySpec {
         match self {
             Case::GustsLimited => UtilitySpec { limited_share: 1.0, ..usual },
+            Case::Mixed => UtilitySpec { limited_share: 0.5, ..usual },
             Case::DeadReach2 => UtilitySpec { reach: 2, ..usual },
             Case::Reclosing | Case::Blind1 | Case::Blind5 => UtilitySpec { reclosing: true, ..usual },
             _ => usual,
         }
     }
 
-    fn storm(self, grid: &Grid, seed: u64) -> StormSpec {
+    /// None for the row that has a recipe of its own.
+    fn storm(self, grid: &Grid, seed: u64) -> Option<StormSpec> {
         let whole = StormSpec::for_grid(grid, seed);
         let gusts = |gust| StormSpec::gusty(grid, gust, seed).faults_only();
         let blind = |blind_share| StormSpec { temporary_share: 0.7, blind_share, ..whole };
-        match self {
+        Some(match self {
+            Case::Mixed => return None,
             Case::Faults => whole.faults_only(),
             Case::Reboots => StormSpec { switching: 0, ..whole },
             Case::Switching => StormSpec { reboots: 0, ..whole },
@@ -91,7 +100,7 @@ impl Case {
             Case::Reclosing => blind(0.01),
             Case::Blind1 => blind(0.01).faults_only(),
             Case::Blind5 => blind(0.05).faults_only(),
-        }
+        })
     }
 }
 
@@ -101,13 +110,29 @@ pub(super) struct Inputs {
     pub scenario: Scenario,
     /// The feeders in the area struck. None once it is cut down.
     pub area: Vec<usize>,
-    pub spec: StormSpec,
+    /// How long after the first fault the area's moves are counted.
+    pub window_ms: f64,
+    /// How many ties from a faulted feeder the storm can move load.
+    ties_reached: usize,
 }
 
 impl Inputs {
     pub fn new(grid: Grid, spec: &StormSpec) -> Result<Inputs, Error> {
         let storm = storm(&grid, spec)?;
-        Ok(Inputs { grid, scenario: storm.scenario, area: storm.area, spec: spec.clone() })
+        let ties_reached = if spec.switching > 0 { 2 } else { 1 };
+        Ok(Inputs {
+            grid,
+            scenario: storm.scenario,
+            area: storm.area,
+            window_ms: spec.window_ms,
+            ties_reached,
+        })
+    }
+
+    fn mixed(grid: Grid, seed: u64) -> Inputs {
+        let storm = mixed_storm(&grid, grid.switches().len().div_ceil(CONTROLLERS_PER_MIXED_FAULT), seed);
+        let window_ms = storm.scenario.duration_ms;
+        Inputs { grid, scenario: storm.scenario, area: storm.area, window_ms, ties_reached: 1 }
     }
 
     /// Each fault's time and section.
@@ -124,7 +149,7 @@ impl Inputs {
         if faulted.is_empty() {
             return Ok(self);
         }
-        let grid = self.grid.around(faulted, if self.spec.switching > 0 { 2 } else { 1 })?;
+        let grid = self.grid.around(faulted, self.ties_reached)?;
         Ok(Inputs { scenario: self.scenario.carried_over(&self.grid, &grid), grid, area: Vec::new(), ..self })
     }
 

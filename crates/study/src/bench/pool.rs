@@ -71,8 +71,8 @@ impl Pool {
 impl Bench {
     /// `label` names the files that are kept if the run goes wrong.
     pub(super) fn run(&self, inputs: &Inputs, contender: Contender, label: &str) -> Result<Pool, Error> {
-        let Inputs { grid, scenario, area, spec } = inputs;
-        let window = inputs.faults().next().map_or(0.0..0.0, |(at_ms, _)| at_ms..at_ms + spec.window_ms);
+        let Inputs { grid, scenario, area, window_ms, .. } = inputs;
+        let window = inputs.faults().next().map_or(0.0..0.0, |(at_ms, _)| at_ms..at_ms + window_ms);
         let mut moved = BTreeSet::new();
         let watch = |record: &Record| {
             if let (Ev::Position { switch, .. }, true) = (&record.ev, window.contains(&record.t)) {
