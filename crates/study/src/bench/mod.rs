@@ -3,6 +3,7 @@
 mod case;
 mod goals;
 mod limits;
+mod misses;
 mod plot;
 mod pool;
 mod program;

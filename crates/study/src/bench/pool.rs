@@ -2,8 +2,9 @@
 
 use super::Bench;
 use super::case::Inputs;
+use super::misses::{Miss, Moves, misses};
 use crate::{Contender, Error, trial};
-use larkspur_check::{FaultStory, Promise, Report};
+use larkspur_check::{FaultStory, Figures, Promise, Report};
 use larkspur_lab::Fleet;
 use larkspur_scenario::{Ev, Record};
 use rayon::prelude::*;
@@ -22,10 +23,20 @@ pub(super) struct Pool {
     pub faults: Vec<(u64, FaultStory)>,
     /// Storms that broke a deadline.
     pub late_storms: usize,
+    pub misses: Vec<Miss>,
+    /// Each storm that could be made, for comparing two builds storm by storm.
+    pub storms: Vec<Storm>,
     /// Runs that could not be made. They count in no figure.
     pub failed: usize,
     /// For each run that failed or broke a promise: the gravest broken, how, and the command that replays it.
     pub troubles: Vec<(Option<Promise>, String)>,
+}
+
+pub(super) struct Storm {
+    pub seed: u64,
+    pub misses: usize,
+    pub on_time_kw: f64,
+    pub restorable_kw: f64,
 }
 
 impl Pool {
@@ -43,6 +54,8 @@ impl Pool {
         self.positions.extend(other.positions);
         self.faults.extend(other.faults);
         self.late_storms += other.late_storms;
+        self.misses.extend(other.misses);
+        self.storms.extend(other.storms);
         self.failed += other.failed;
         self.troubles.extend(other.troubles);
         self
@@ -73,14 +86,16 @@ impl Bench {
     pub(super) fn run(&self, inputs: &Inputs, contender: Contender, label: &str) -> Result<Pool, Error> {
         let Inputs { grid, scenario, area, window_ms, .. } = inputs;
         let window = inputs.faults().next().map_or(0.0..0.0, |(at_ms, _)| at_ms..at_ms + window_ms);
-        let mut moved = BTreeSet::new();
+        let (mut moved, mut moves) = (BTreeSet::new(), Moves::default());
         let watch = |record: &Record| {
+            moves.watch(record);
             if let (Ev::Position { switch, .. }, true) = (&record.ev, window.contains(&record.t)) {
                 moved.extend(grid.feeders_of(*switch).iter().copied());
             }
         };
         let outcome = trial::judge(contender, &Fleet::new(grid), scenario, watch);
-        let pool = self.pool_of(inputs, contender, label, outcome.map_err(|error| error.to_string()))?;
+        let outcome = outcome.map(|report| (report, moves)).map_err(|error| error.to_string());
+        let pool = self.pool_of(inputs, contender, label, outcome)?;
         Ok(Pool { feeders_moved: vec![area.iter().filter(|feeder| moved.contains(feeder)).count()], ..pool })
     }
 
@@ -90,11 +105,14 @@ impl Bench {
         inputs: &Inputs,
         contender: Contender,
         label: &str,
-        outcome: Result<Report, String>,
+        outcome: Result<(Report, Moves), String>,
     ) -> Result<Pool, Error> {
         let (mut pool, seed) = (Pool::default(), inputs.scenario.seed);
         let trouble = match outcome {
-            Ok(report) => {
+            Ok((report, moves)) => {
+                let Figures { on_time_kw, restorable_kw, .. } = report.figures;
+                pool.misses = misses(&inputs.grid, &moves, &report.violations);
+                pool.storms.push(Storm { seed, misses: pool.misses.len(), on_time_kw, restorable_kw });
                 pool.report.pool(&report);
                 pool.positions.push(report.figures.storm_positions);
                 pool.late_storms = usize::from(report.broken().any(Promise::is_deadline));

@@ -3,7 +3,7 @@
 use super::case::Case;
 use super::goals::goals;
 use super::pool::{Pool, troubles};
-use super::summary::summary;
+use super::summary::{missed, summary};
 use super::{Bench, Findings};
 use crate::table::{percent, seconds, table};
 use crate::{Contender, Error, progress};
@@ -73,6 +73,7 @@ pub fn storms(bench: &Bench, faults: usize) -> Result<Findings, Error> {
         ("Guards", guards(&results)),
         ("What the rest of the restorable load was lost to", losses(&results)),
         ("Deadlines", deadlines(&results)),
+        ("Missed deadlines", missed(results.named())),
     ];
     markdown.extend(details.map(section));
     markdown += &troubles(results.named());

@@ -1,8 +1,9 @@
-//! The table of results: one line for each kind of storm.
+//! The tables of results: one line for each kind of storm.
 
+use super::misses::Room;
 use super::pool::Pool;
 use crate::table::{percent, seconds, table};
-use larkspur_check::{Figures, Samples};
+use larkspur_check::{Figures, Promise, Samples};
 
 type Column = (&'static str, fn(&Pool, &Figures) -> String);
 
@@ -26,10 +27,38 @@ const COLUMNS: &[Column] = &[
     ("broken: always, deadlines", |pool, _| pool.broken_text()),
 ];
 
+const MISSED: &[Column] = &[
+    ("storms that miss", |pool, _| format!("{} of {}", pool.late_storms, pool.report.runs)),
+    ("feeders that miss", |pool, _| pool.misses.len().to_string()),
+    ("Restore", |pool, _| of_promise(pool, Promise::Restore)),
+    ("Refuse", |pool, _| of_promise(pool, Promise::Refuse)),
+    ("Operator", |pool, _| of_promise(pool, Promise::Operator)),
+    ("Restore's room was always free", |pool, _| of_room(pool, Room::AlwaysFree)),
+    ("free in time for an ask", |pool, _| of_room(pool, Room::FreeForAnAsk)),
+    ("only for a grant", |pool, _| of_room(pool, Room::FreeForAGrant)),
+    ("taken until too late", |pool, _| of_room(pool, Room::TakenTooLong)),
+];
+
+fn of_promise(pool: &Pool, promise: Promise) -> String {
+    pool.misses.iter().filter(|miss| miss.promise == promise).count().to_string()
+}
+
+fn of_room(pool: &Pool, room: Room) -> String {
+    pool.misses.iter().filter(|miss| miss.room == Some(room)).count().to_string()
+}
+
 pub(super) fn summary<'a>(rows: impl IntoIterator<Item = (String, &'a Pool)>) -> String {
-    let header: Vec<&str> = ["storm"].into_iter().chain(COLUMNS.iter().map(|(name, _)| *name)).collect();
+    table_of(COLUMNS, rows)
+}
+
+pub(super) fn missed<'a>(rows: impl IntoIterator<Item = (String, &'a Pool)>) -> String {
+    table_of(MISSED, rows)
+}
+
+fn table_of<'a>(columns: &[Column], rows: impl IntoIterator<Item = (String, &'a Pool)>) -> String {
+    let header: Vec<&str> = ["storm"].into_iter().chain(columns.iter().map(|(name, _)| *name)).collect();
     let row = |(name, pool): (String, &Pool)| -> Vec<String> {
-        [name].into_iter().chain(COLUMNS.iter().map(|(_, cell)| cell(pool, &pool.report.figures))).collect()
+        [name].into_iter().chain(columns.iter().map(|(_, cell)| cell(pool, &pool.report.figures))).collect()
     };
     table(&header, rows.into_iter().map(row)).to_string()
 }
