@@ -36,7 +36,7 @@ fn kind_and_places<'w>(world: &World<'w>, bar: State) -> (usize, Vec<&'w str>) {
 }
 
 /// Whether the text has the word, and not only as part of a longer one.
-fn has_word(text: &str, word: &str) -> bool {
+pub fn has_word(text: &str, word: &str) -> bool {
     let is_inside = |next: Option<char>| next.is_some_and(char::is_alphanumeric);
     text.match_indices(word).any(|(at, _)| {
         !is_inside(text[..at].chars().next_back()) && !is_inside(text[at + word.len()..].chars().next())

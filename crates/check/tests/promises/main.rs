@@ -23,6 +23,7 @@ mod restore_paths;
 mod ride_through;
 mod script;
 mod sensors;
+mod suspects;
 mod switchgear;
 mod true_answers;
 mod verdicts;

@@ -2,6 +2,7 @@
 
 mod closes;
 mod deadlines;
+mod suspects;
 
 use super::HEARING_MS;
 use super::flags::has_wrong_flag;
@@ -34,6 +35,8 @@ struct Standing {
     misled_closes: usize,
     /// A client has reported its present fault as repaired, and it has drawn no current since.
     is_falsely_reported: bool,
+    /// A nearer fault took its current, and it has neither drawn current nor been in service since.
+    is_taken_over: bool,
 }
 
 struct Repair {
@@ -72,8 +75,13 @@ impl Faults {
         change: &Change,
         by_source: bool,
     ) {
+        // A current that stops on live line has gone to a nearer fault.
+        for &section in change.stopped.iter().filter(|&&section| world.is_live(section)) {
+            self.0.entry(section).or_default().is_taken_over = true;
+        }
         for &section in &change.drawing {
             let standing = self.0.entry(section).or_default();
+            standing.is_taken_over = false;
             standing.repair.iter_mut().for_each(|repair| repair.overtaken = true);
             standing.is_falsely_reported = false;
             if world.circuit.faults[&section].first_current == Some(world.now)
@@ -89,7 +97,7 @@ impl Faults {
         }
         for &(section, _) in change.live.iter().flat_map(|island| &island.sections) {
             if let Some(standing) = self.0.get_mut(&section).filter(|_| world.is_in_service(section)) {
-                standing.located_at = None;
+                (standing.located_at, standing.is_taken_over) = (None, false);
                 world.history.set(State::Misjudged(section), false, world.now);
                 standing.repair.iter_mut().for_each(|repair| _ = repair.heard_at.get_or_insert(world.now));
                 standing.misjudged_until = standing.misjudged_until.map(|until| until.min(world.now));

@@ -1,0 +1,44 @@
+use crate::script::bench;
+use larkspur_check::Promise::{Isolate, Locate, NoCloseOntoFault, RightVerdicts};
+
+/// The fault in n1 takes the current of the one in n3.
+const TAKEN_OVER: &str = "1000 fault n3; 1030 fault n1; 1080 trips BN; 1110 located BN n1; 1520 opens N1";
+const SUSPECTED: &str = "1500 refused N2 unsafe n3 detail=A~fault~is~suspected~in~n3.";
+
+#[test]
+fn a_named_suspect_meets_locate_if_a_nearer_fault_took_its_current() {
+    bench().keeps(Locate, &format!("{TAKEN_OVER}; {SUSPECTED}"));
+    bench().breaks(Locate, &format!("{TAKEN_OVER}; {}", SUSPECTED.replace("1500", "2001")), "\"n3\"");
+}
+
+#[test]
+fn a_fault_whose_current_lasted_until_the_outage_must_be_located() {
+    bench().breaks(Locate, &format!("1000 fault n3; 1080 trips BN; {SUSPECTED}"), "\"n3\"");
+    let given_back = "1000 fault n3; 1020 fault n1; 1040 repair n1; 1080 trips BN";
+    bench().breaks(Locate, &format!("{given_back}; {SUSPECTED}"), "\"n3\"");
+}
+
+#[test]
+fn a_refusal_that_does_not_name_it_as_suspected_meets_nothing() {
+    for refusal in [
+        "unsafe n3 detail=A~fault~is~near.",
+        "unsafe n3 detail=A~fault~is~suspected~in~n2.",
+        "unsafe n2 detail=A~fault~is~suspected~in~n3.",
+        "no_path n3 detail=A~fault~is~suspected~in~n3.",
+    ] {
+        bench().breaks(Locate, &format!("{TAKEN_OVER}; 1500 refused N2 {refusal}"), "\"n3\"");
+    }
+}
+
+#[test]
+fn a_suspect_is_isolated_blocked_and_repaired_as_a_located_section_is() {
+    let suspected = format!("{TAKEN_OVER}; {SUSPECTED}");
+    bench().breaks(Isolate, &suspected, "closed at [\"N2\"]");
+    let isolated = format!("{suspected}; 2000 opens N2");
+    bench().keeps(Isolate, &isolated);
+    bench().breaks(NoCloseOntoFault, &format!("{isolated}; 4000 closes N2"), "at one end");
+    bench().breaks(RightVerdicts, &format!("{isolated}; 4000 cleared N2 n3"), "not been repaired");
+    let repaired = format!("{isolated}; 3000 repair n3; 5000 closes T");
+    bench().breaks(NoCloseOntoFault, &repaired, "located as faulted");
+    bench().keeps(NoCloseOntoFault, &format!("{repaired}; 4000 cleared N2 n3"));
+}
