@@ -89,7 +89,8 @@ pub fn judge_open_command(world: &World, docket: &mut Docket, switch: usize) {
     }
     let finding = world.circuit.current_since.get(&switch).map_or(Finding::Held, |&since| {
         let lasted = world.now - since;
-        let unseen = lasted <= SENSING_MS + world.grid.switches()[switch].flag_ms + ROUNDING_MS
+        let shows_in_ms = SENSING_MS + world.grid.switches()[switch].flag_ms + world.skew_ms;
+        let unseen = lasted <= shows_in_ms + ROUNDING_MS
             || world.history.touched(State::Blind(switch), [since - ROUNDING_MS, since])
             || world.history.touched(State::Paused(switch), [since - ROUNDING_MS, since]);
         Finding::miss(unseen.then_some(Excuse::CurrentJustBegan), || {

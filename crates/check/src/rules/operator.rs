@@ -241,7 +241,8 @@ impl Operator {
         };
         // A frozen controller sees what came meanwhile only when it wakes.
         let froze_at = world.history.within(State::Paused(by), [since, asked.at]).map(|span| span[0]);
-        let is_forced = self.holds.is_forced_since(by, froze_at.fold(asked.first_at, f64::min) - SENSING_MS);
+        let undated_ms = SENSING_MS + if world.has_dated_logs { 0.0 } else { world.skew_ms };
+        let is_forced = self.holds.is_forced_since(by, froze_at.fold(asked.first_at, f64::min) - undated_ms);
         let is_in_doubt = (bar == State::Held(by) && is_forced)
             || self.orders.finished.iter().any(|(_, other)| is_later_guard(other));
         is_in_doubt.then_some(bar)

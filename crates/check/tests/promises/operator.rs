@@ -198,3 +198,14 @@ fn an_approval_may_be_refused_for_a_restart_on_its_own_feeder_alone() {
     bench().keeps(Operator, &blaming("N1"));
     bench().breaks(Operator, &blaming("BS"), "does not hold");
 }
+
+#[test]
+fn a_close_just_after_a_trip_may_be_refused_for_the_lag_of_a_relay_with_no_dated_log() {
+    let close = |at: u32| {
+        format!("1000 trip N2; 1000 yields N2; {at} close N2; 1500 refused N2 held_open detail=N2~is~held.")
+    };
+    bench().with_drivers().keeps(Operator, &close(1120));
+    bench().with_drivers().breaks(Operator, &close(1121), "does not hold");
+    bench().with_dated_logs().keeps(Operator, &close(1020));
+    bench().with_dated_logs().breaks(Operator, &close(1021), "does not hold");
+}

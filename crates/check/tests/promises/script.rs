@@ -14,6 +14,7 @@ pub struct Bench {
     scheduled: Vec<Value>,
     duration_ms: f64,
     skew_ms: Option<f64>,
+    stamp_ms: Option<f64>,
 }
 
 /// North -BN- n1 -N1- n2 -N2- n3 -(T)- s2 -S1- s1 -BS- South. Each section has 1 MW and each breaker 4 MW.
@@ -44,7 +45,14 @@ impl Bench {
             "switches": [],
         });
         switches.split(';').fold(
-            Bench { grid, network: json!({}), scheduled: Vec::new(), duration_ms: 20_000.0, skew_ms: None },
+            Bench {
+                grid,
+                network: json!({}),
+                scheduled: Vec::new(),
+                duration_ms: 20_000.0,
+                skew_ms: None,
+                stamp_ms: None,
+            },
             Bench::with,
         )
     }
@@ -83,6 +91,10 @@ impl Bench {
         Bench { skew_ms: Some(100.0), ..self }
     }
 
+    pub fn with_dated_logs(self) -> Bench {
+        Bench { stamp_ms: Some(4.0), ..self.with_drivers() }
+    }
+
     pub fn scheduled(mut self, event: Value) -> Bench {
         self.scheduled.push(event);
         self
@@ -98,8 +110,11 @@ impl Bench {
         let grid = self.grid();
         let scenario =
             json!({"duration_ms": self.duration_ms, "network": self.network, "events": self.scheduled});
-        let scenario =
-            Scenario { skew_ms: self.skew_ms, ..Scenario::parse(&scenario.to_string(), &grid).unwrap() };
+        let scenario = Scenario {
+            skew_ms: self.skew_ms,
+            stamp_ms: self.stamp_ms,
+            ..Scenario::parse(&scenario.to_string(), &grid).unwrap()
+        };
         let mut records: Vec<Record> = script.split(';').flat_map(|step| records(&grid, step)).collect();
         if !script.contains("no_done") {
             records.push(Record { t: self.duration_ms, ev: Ev::Done });

@@ -30,3 +30,10 @@ fn a_switch_that_the_controllers_open_may_not_part_under_a_current_that_a_close_
     bench().excuses(Switchgear, &format!("1000 kill BN for_ms=700; {script}"), Excuse::ControllerDown);
     bench().keeps(Switchgear, &format!("1600 open N1; {script}"));
 }
+
+#[test]
+fn a_relay_s_lag_hides_a_current_for_that_long_and_no_longer() {
+    let opens = |at: u32| format!("1000 fault n3; 1135 trips BN; {at} opens N1");
+    bench().with_drivers().excuses(Switchgear, &opens(1520), Excuse::CurrentJustBegan);
+    bench().with_drivers().breaks(Switchgear, &opens(1521), "121 ms");
+}
