@@ -1,5 +1,5 @@
-use crate::script::bench;
-use larkspur_check::Promise::{Isolate, Locate, NoCloseOntoFault, RightVerdicts};
+use crate::script::{ISOLATED, bench};
+use larkspur_check::Promise::{Isolate, Locate, NoCloseOntoFault, Refuse, RightVerdicts};
 
 /// The fault in n1 takes the current of the one in n3.
 const TAKEN_OVER: &str = "1000 fault n3; 1030 fault n1; 1080 trips BN; 1110 located BN n1; 1520 opens N1";
@@ -41,4 +41,12 @@ fn a_suspect_is_isolated_blocked_and_repaired_as_a_located_section_is() {
     let repaired = format!("{isolated}; 3000 repair n3; 5000 closes T");
     bench().breaks(NoCloseOntoFault, &repaired, "located as faulted");
     bench().keeps(NoCloseOntoFault, &format!("{repaired}; 4000 cleared N2 n3"));
+}
+
+#[test]
+fn a_healthy_section_may_be_suspected_only_where_it_could_have_been_located() {
+    let others = "1600 refused N1 no_path n2";
+    bench().keeps(Refuse, &format!("{TAKEN_OVER}; 1050 repair n3; {SUSPECTED}; {others}"));
+    let late = SUSPECTED.replace("1500", "5000");
+    bench().breaks(Refuse, &format!("{ISOLATED}; {late}"), "refused \"n3\" as unsafe");
 }

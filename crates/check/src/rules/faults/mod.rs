@@ -4,6 +4,8 @@ mod closes;
 mod deadlines;
 mod suspects;
 
+pub use suspects::suspects;
+
 use super::HEARING_MS;
 use super::flags::has_wrong_flag;
 use crate::docket::{Docket, Finding};
@@ -18,7 +20,8 @@ use rustc_hash::FxHashMap;
 #[derive(Default)]
 struct Standing {
     located_at: Option<f64>,
-    cleared_at: Option<f64>,
+    /// When it was last cleared, or suspected with an excuse.
+    doubted_at: Option<f64>,
     /// The controllers that have located it and not cleared it, and when each did.
     locators: Vec<(usize, f64)>,
     repair: Option<Repair>,
@@ -61,7 +64,7 @@ impl Faults {
     /// Whether the verdict has stood at any time after `t`.
     pub fn was_located_after(&self, section: usize, t: f64) -> bool {
         self.is_located(section)
-            || self.0.get(&section).and_then(|standing| standing.cleared_at).is_some_and(|at| at > t)
+            || self.0.get(&section).and_then(|standing| standing.doubted_at).is_some_and(|at| at > t)
     }
 
     pub fn located_at(&self, section: usize) -> Option<f64> {
@@ -131,57 +134,24 @@ impl Faults {
 
     pub fn located(&mut self, world: &mut World, docket: &mut Docket, by: usize, section: usize) {
         let standing = self.0.entry(section).or_default();
-        standing.locators.retain(|(locator, _)| *locator != by);
-        standing.locators.push((by, world.now));
-        if world.is_faulted(section) {
-            docket.held(Promise::RightVerdicts);
-            // A fault that has drawn no current can't have caused the verdict, so that is right only by chance.
-            if !world.has_shown_fault(section) && has_wrong_flag(world, section) {
-                standing.misjudged_until = Some(STILL);
-            }
-            standing.located_at.get_or_insert(world.now);
-            return standing.close_locate(world, docket, section);
-        }
-        let was_faulted = !world.history.spans(State::Faulted(section)).is_empty();
-        let could_hear = |at: f64| at.max(world.hindered(End::Section(section)).until) + HEARING_MS;
-        let unheard = standing.repair.as_ref().filter(|repair| {
-            was_faulted
-                && !repair.cleared_by.contains(&by)
-                && repair.heard_at.is_none_or(|at| {
-                    world.now
-                        <= if repair.is_burnt_clear && !world.history.holds(State::DeadSensor(section)) {
-                            at.max(world.down(by).until) + SENSING_MS
-                        } else {
-                            could_hear(at)
-                        }
-                })
-        });
-        if unheard.is_some_and(|repair| repair.heard_at.is_none()) {
-            standing.located_at.get_or_insert(world.now);
-        }
-        let is_misled = standing.misjudged_until.is_some_and(|until| world.now <= could_hear(until))
-            || has_wrong_flag(world, section);
-        let excuse = unheard.map(|_| Excuse::RepairNotHeard).or(is_misled.then_some(Excuse::WrongFlag));
-        if excuse == Some(Excuse::WrongFlag) {
-            standing.misjudged_until = Some(if world.is_in_service(section) { world.now } else { STILL });
-            if !world.is_live(section) {
-                standing.located_at.get_or_insert(world.now);
-                world.history.set(State::Misjudged(section), true, world.now);
-            }
-        }
-        let finding = Finding::miss(excuse, || {
-            format!(
-                "{:?} located a fault in {:?}, which is healthy.",
-                world.switch_id(by),
-                world.section_id(section)
-            )
-        });
+        let finding = if world.is_faulted(section) {
+            standing.rightly_named(world, docket, by, section);
+            Finding::Held
+        } else {
+            Finding::miss(standing.wrongly_named(world, by, section), || {
+                format!(
+                    "{:?} located a fault in {:?}, which is healthy.",
+                    world.switch_id(by),
+                    world.section_id(section)
+                )
+            })
+        };
         docket.record(Promise::RightVerdicts, world.now, finding);
     }
 
     pub fn cleared(&mut self, world: &mut World, docket: &mut Docket, by: usize, section: usize) {
         let standing = self.0.entry(section).or_default();
-        standing.cleared_at = Some(world.now);
+        standing.doubted_at = Some(world.now);
         let own_verdict = standing.locators.extract_if(.., |(locator, _)| *locator == by).last();
         // A verdict that follows its fault's own current is no wrong flag's doing.
         let shown_at = world.circuit.faults.get(&section).and_then(|fault| fault.first_current);
@@ -218,5 +188,56 @@ impl Faults {
             world.history.set(State::Misjudged(section), false, world.now);
         }
         docket.record(Promise::RightVerdicts, world.now, finding);
+    }
+}
+
+impl Standing {
+    fn add_locator(&mut self, by: usize, now: f64) {
+        self.locators.retain(|(locator, _)| *locator != by);
+        self.locators.push((by, now));
+    }
+
+    /// A controller has named the section, which is faulted.
+    fn rightly_named(&mut self, world: &World, docket: &mut Docket, by: usize, section: usize) {
+        self.add_locator(by, world.now);
+        // A fault that has drawn no current can't have caused the verdict, so that is right only by chance.
+        if !world.has_shown_fault(section) && has_wrong_flag(world, section) {
+            self.misjudged_until = Some(STILL);
+        }
+        self.located_at.get_or_insert(world.now);
+        self.close_locate(world, docket, section);
+    }
+
+    /// A controller has named the section, which is healthy. Returns its excuse.
+    fn wrongly_named(&mut self, world: &mut World, by: usize, section: usize) -> Option<Excuse> {
+        self.add_locator(by, world.now);
+        let was_faulted = !world.history.spans(State::Faulted(section)).is_empty();
+        let could_hear = |at: f64| at.max(world.hindered(End::Section(section)).until) + HEARING_MS;
+        let unheard = self.repair.as_ref().filter(|repair| {
+            was_faulted
+                && !repair.cleared_by.contains(&by)
+                && repair.heard_at.is_none_or(|at| {
+                    world.now
+                        <= if repair.is_burnt_clear && !world.history.holds(State::DeadSensor(section)) {
+                            at.max(world.down(by).until) + SENSING_MS
+                        } else {
+                            could_hear(at)
+                        }
+                })
+        });
+        if unheard.is_some_and(|repair| repair.heard_at.is_none()) {
+            self.located_at.get_or_insert(world.now);
+        }
+        let is_misled = self.misjudged_until.is_some_and(|until| world.now <= could_hear(until))
+            || has_wrong_flag(world, section);
+        let excuse = unheard.map(|_| Excuse::RepairNotHeard).or(is_misled.then_some(Excuse::WrongFlag));
+        if excuse == Some(Excuse::WrongFlag) {
+            self.misjudged_until = Some(if world.is_in_service(section) { world.now } else { STILL });
+            if !world.is_live(section) {
+                self.located_at.get_or_insert(world.now);
+                world.history.set(State::Misjudged(section), true, world.now);
+            }
+        }
+        excuse
     }
 }

@@ -2,29 +2,35 @@
 
 use super::Faults;
 use crate::docket::Docket;
+use crate::rules::flags::has_wrong_flag;
 use crate::rules::grounds::has_word;
 use crate::world::World;
 use larkspur_grid::Reason;
 use larkspur_scenario::Refusal;
 
+/// The sections that the refusal names as suspected.
+pub fn suspects(world: &World, refusal: &Refusal) -> Vec<usize> {
+    let is_named = |&section: &usize| {
+        let names =
+            |word| has_word(&refusal.detail, &format!("suspected {word} {}", world.section_id(section)));
+        refusal.reason == Reason::Unsafe && ["in", "on"].into_iter().any(names)
+    };
+    refusal.sections.iter().copied().filter(is_named).collect()
+}
+
 impl Faults {
-    /// Takes for located, and returns, the sections that the refusal rightly names as suspected.
-    pub fn suspected(&mut self, world: &World, docket: &mut Docket, refusal: &Refusal) -> Vec<usize> {
-        let mut suspects = Vec::new();
-        for &section in refusal.sections.iter().filter(|_| refusal.reason == Reason::Unsafe) {
-            let Some(standing) = self.0.get_mut(&section).filter(|standing| standing.is_taken_over) else {
-                continue;
-            };
-            let is_named = has_word(&refusal.detail, &format!("suspected in {}", world.section_id(section)));
-            let is_repair_unheard = standing.repair.as_ref().is_some_and(|repair| repair.heard_at.is_none());
-            if is_named && (world.is_faulted(section) || is_repair_unheard) {
-                standing.locators.retain(|(locator, _)| *locator != refusal.by);
-                standing.locators.push((refusal.by, world.now));
-                standing.located_at.get_or_insert(world.now);
-                standing.close_locate(world, docket, section);
-                suspects.push(section);
-            }
+    /// Returns whether it now stands located. A suspect claims less than a verdict, so it has a verdict's excuses, and
+    /// with none it is only a reason to be judged.
+    pub fn suspected(&mut self, world: &mut World, docket: &mut Docket, by: usize, section: usize) -> bool {
+        let standing = self.0.entry(section).or_default();
+        if !world.is_faulted(section) {
+            let excuse = standing.wrongly_named(world, by, section);
+            standing.doubted_at = excuse.map(|_| world.now).or(standing.doubted_at);
+        } else if standing.is_taken_over || has_wrong_flag(world, section) {
+            standing.rightly_named(world, docket, by, section);
+        } else {
+            standing.add_locator(by, world.now);
         }
-        suspects
+        standing.located_at.is_some()
     }
 }
