@@ -90,6 +90,7 @@ pub enum Excuse {
     SensorFailed,
     JustAfterATrip,
     NewHold,
+    LiveUnseen,
     OtherCause,
     NewsKeptAway,
 }
@@ -127,6 +128,7 @@ impl Excuse {
             Excuse::SensorFailed => "a sensor beside it had failed",
             Excuse::JustAfterATrip => "the opening could as well have come just after a trip",
             Excuse::NewHold => "the hold darkened nothing, and was under 2 s old",
+            Excuse::LiveUnseen => "a closed switch on live line showed neither voltage nor load current",
             Excuse::OtherCause => "an order, a fault or a failure accounts for it",
             Excuse::NewsKeptAway => "the reason had held, and word of the change was slow",
             Excuse::NoFeeder => "the breaker is normally open, and heads no feeder",

@@ -42,6 +42,8 @@ struct Opening {
     at: f64,
     ended_fault_current: bool,
     trip_followed: bool,
+    /// See [`World::live_unseen`].
+    live_unseen: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -185,8 +187,12 @@ impl Holds {
             self.place_behind(world, switch, &change.darkened);
             let is_ripe = |since: f64| world.now - since + ROUNDING_MS >= LIKE_A_TRIP_MS;
             let ended_fault_current = change.ended(switch).is_some_and(is_ripe);
-            self.holds.entry(switch).or_default().opening =
-                is_the_holds.then_some(Opening { at: world.now, ended_fault_current, trip_followed: false });
+            self.holds.entry(switch).or_default().opening = is_the_holds.then(|| Opening {
+                at: world.now,
+                ended_fault_current,
+                trip_followed: false,
+                live_unseen: world.live_unseen(&change.darkened),
+            });
         }
         self.may_begin(world, switch);
     }
@@ -295,20 +301,29 @@ impl Holds {
         let (since, is_first) = (hold.binds_since()?, hold.first == Some(section));
         let since = if asked { hold.pulled_at.filter(|_| is_first)? } else { since };
         match hold.opening.as_ref().filter(|opening| !asked || since <= opening.at) {
+            Some(opening) if opening.live_unseen.contains(&section) => {
+                // It looks like a hold that darkened nothing, and binds as one does.
+                Some(if is_first {
+                    unheard(world, section, since, commanded_at)
+                } else {
+                    Some(Excuse::LiveUnseen)
+                })
+            }
             Some(_) if is_first => Some(None),
             Some(opening) => {
                 let looked_like_a_trip = opening.ended_fault_current
                     || (opening.trip_followed && was_silent(world, held, opening.at));
                 Some(looked_like_a_trip.then_some(Excuse::JustAfterATrip))
             }
-            // No voltage changed, so only a message can stop the close.
-            None => is_first.then(|| {
-                let end = End::Section(section);
-                let is_new = commanded_at + ROUNDING_MS < since + HEARING_MS;
-                (is_new.then_some(Excuse::NewHold)).or(world.apart(end).after(commanded_at - HEARING_MS))
-            }),
+            None => is_first.then(|| unheard(world, section, since, commanded_at)),
         }
     }
+}
+
+/// Why word of a hold may not have stopped a close. Where no voltage changed, only a message can.
+fn unheard(world: &World, section: usize, held_since: f64, commanded_at: f64) -> Option<Excuse> {
+    let is_new = commanded_at + ROUNDING_MS < held_since + HEARING_MS;
+    is_new.then_some(Excuse::NewHold).or(world.apart(End::Section(section)).after(commanded_at - HEARING_MS))
 }
 
 /// Whether the controller was down or cut off in the second after its switch opened.

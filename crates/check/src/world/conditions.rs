@@ -62,7 +62,7 @@ fn states(world: &World, action: Action) -> Vec<State> {
             .sections_at(switch)
             .filter(|&other| other != section)
             .map(State::DeadSensor)
-            .chain([State::DeadSensorAt(switch)])
+            .chain([State::DeadSensorAt(switch), State::DeadSensorTowards(switch, section)])
             .collect(),
         Action::Kill { switch, disk, .. } if disk != Disk::Kept => vec![State::DiskLost(switch)],
         _ => Vec::new(),

@@ -53,6 +53,8 @@ pub enum State {
     DeadSensor(usize),
     /// The switch has one.
     DeadSensorAt(usize),
+    /// The switch has one towards this section.
+    DeadSensorTowards(usize, usize),
     /// The section is located, only because a flag was wrong.
     Misjudged(usize),
     /// From a kill that loses the disk to the restart.
@@ -68,7 +70,10 @@ impl State {
             State::Dead(_) | State::Starting(_) | State::Paused(_) => Excuse::ControllerDown,
             State::BadDisk(_) | State::FullDisk(_) => Excuse::DiskTrouble,
             State::Blind(_) | State::Misjudged(_) => Excuse::WrongFlag,
-            State::KnownBlind(_) | State::DeadSensor(_) | State::DeadSensorAt(_) => Excuse::SensorFailed,
+            State::KnownBlind(_)
+            | State::DeadSensor(_)
+            | State::DeadSensorAt(_)
+            | State::DeadSensorTowards(..) => Excuse::SensorFailed,
             State::DiskLost(_) => Excuse::EvidenceLost,
             State::Cut(_) | State::CutIn(_) => Excuse::LinkCut,
             State::Slow(_) | State::SlowIn(_) => Excuse::SlowLink,

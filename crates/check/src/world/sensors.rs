@@ -4,6 +4,7 @@ use super::World;
 use super::causes::{Origin, SENSING_MS};
 use super::history::{Obstacle, STILL, State};
 use crate::report::Excuse;
+use larkspur_grid::End;
 
 impl World<'_> {
     /// What fault sensors have left unknown, or got wrong, about a section's outage.
@@ -21,6 +22,24 @@ impl World<'_> {
         let missed_it = voltage().any(|sensor| self.history.touched(sensor, [outage.at; 2]));
         (self.misflagged(section).or(Obstacle::lasting(missed_it, Excuse::SensorFailed)))
             .or(self.history.obstacle(voltage()))
+    }
+
+    /// Of the sections that an opening has just darkened, those that were fed through a switch which showed neither
+    /// voltage nor load current. To that switch the line was dark already.
+    pub fn live_unseen(&self, darkened: &[usize]) -> Vec<usize> {
+        let beyond = |head: usize| {
+            let is_beyond = move |section: &usize| self.circuit.upstream(*section).any(|above| above == head);
+            darkened.iter().copied().filter(is_beyond)
+        };
+        let showed_nothing = |&head: &usize| {
+            let feed = self.circuit.supply[head].feed;
+            let is_dead = |end: End| {
+                end.section().is_some_and(|side| self.history.holds(State::DeadSensorTowards(feed, side)))
+            };
+            self.grid.ends(feed).into_iter().all(is_dead)
+                && beyond(head).all(|section| self.circuit.loads.real_kw(section) == 0.0)
+        };
+        darkened.iter().copied().filter(showed_nothing).flat_map(beyond).collect()
     }
 
     /// Whether a switch round the section that could have carried its outage's current is known to be blind.

@@ -1,6 +1,7 @@
 //! For every rule, a made-up trace that breaks it and a twin that doesn't.
 
 mod agree;
+mod bars;
 mod beyond_the_letter;
 mod capacity;
 mod close_onto_fault;
