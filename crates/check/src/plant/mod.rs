@@ -270,6 +270,9 @@ impl<'a> Plant<'a> {
             operator.bans.judge_close(world, switch, asked, &change.lit),
         ];
         docket.record(Promise::Holds, world.now, Finding::worst(findings.into_iter().chain(age)));
+        if asked {
+            operator.holds.leave_the_rest(world, switch, &change.lit);
+        }
         if asked && world.history.holds(State::Dead(switch)) {
             // A restart has interrupted the order, so the hold may have ended or not.
             operator.holds.doubt(switch);

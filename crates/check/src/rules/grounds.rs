@@ -1,7 +1,7 @@
 //! What is really in the way of a section or an order, and whether a refusal says so.
 
 use crate::world::World;
-use crate::world::history::State;
+use crate::world::history::{STILL, State};
 use larkspur_grid::Reason;
 
 /// A sentence rounds its kW.
@@ -26,13 +26,29 @@ const KINDS: [&[&str]; 3] =
 fn kind_and_places<'w>(world: &World<'w>, bar: State) -> (usize, Vec<&'w str>) {
     match bar {
         State::Held(switch) => (0, vec![world.switch_id(switch)]),
+        State::LeftToOperator(section) => {
+            (0, switches_before(world, section).map(|switch| world.switch_id(switch)).collect())
+        }
         State::Tagged(section) => {
             let switches = world.boundary(section).map(|switch| world.switch_id(switch));
             (1, [world.section_id(section)].into_iter().chain(switches).collect())
         }
         State::AutomationOff(feeder) => (2, vec![world.switch_id(world.grid.feeders()[feeder].breaker)]),
-        _ => unreachable!("only these three are bars"),
+        _ => unreachable!("only these are bars"),
     }
+}
+
+/// The switches that an operator could close towards a section that is left to one: those that have stood open round
+/// the rest of that outage.
+fn switches_before(world: &World, section: usize) -> impl Iterator<Item = usize> {
+    let left_since = world.history.spans(State::LeftToOperator(section)).last().map_or(STILL, |span| span[0]);
+    let is_left = |side: usize| world.history.until(State::LeftToOperator(side)) > left_since;
+    let is_inside =
+        |switch: usize| world.grid.ends(switch).into_iter().all(|end| end.section().is_some_and(is_left));
+    let rest = world.circuit.island_in(section, usize::MAX, is_inside).sections;
+    let was_open =
+        move |&switch: &usize| !world.circuit.closed[switch] || world.circuit.moved_at[switch] > left_since;
+    rest.into_iter().flat_map(|(section, _)| world.boundary(section)).filter(was_open)
 }
 
 /// Whether the text has the word, and not only as part of a longer one.
@@ -127,15 +143,22 @@ impl Grounds {
                 .iter()
                 .any(|word| world.grid.switch_index(word).is_some() || world.grid.end(word).is_some())
         };
+        // What is left to an operator is named by its open switch, in place of a hold.
+        let is_named = |(bar, (kind, places)): (&State, &(usize, Vec<&str>))| {
+            (names(*kind) || matches!(bar, State::LeftToOperator(_)))
+                && places.iter().any(|id| has_word(detail, id))
+        };
         (0..KINDS.len()).all(|kind| !names(kind) || is_an_id(kind) || bars.iter().any(|bar| bar.0 == kind))
-            && bars.iter().any(|(kind, places)| names(*kind) && places.iter().any(|id| has_word(detail, id)))
+            && self.bars.iter().zip(&bars).any(is_named)
     }
 
     fn describe(&self, world: &World) -> String {
         let plain = self.reasons.iter().filter(|&&reason| reason != Reason::HeldOpen).map(Reason::to_string);
         let bars = self.bars.iter().map(|&bar| kind_and_places(world, bar));
         let all: Vec<String> = plain
-            .chain(bars.map(|(kind, places)| format!("held_open ({} at {:?})", KINDS[kind][0], places[0])))
+            .chain(bars.map(|(kind, places)| {
+                format!("held_open ({} at {:?})", KINDS[kind][0], places.first().unwrap_or(&""))
+            }))
             .chain(self.evidence_lost.then(|| "unreachable (evidence lost in a restart)".to_owned()))
             .collect();
         if all.is_empty() {

@@ -34,6 +34,8 @@ struct Hold {
     first: Option<usize>,
     /// The sections behind it that have stayed dark.
     behind: Vec<usize>,
+    /// They were live until the switch opened.
+    darkened_them: bool,
     /// The opening that darkened them. With none they were dark already, and only the first is bound.
     opening: Option<Opening>,
 }
@@ -185,6 +187,7 @@ impl Holds {
         if !change.darkened.is_empty() {
             self.free_all(world, switch);
             self.place_behind(world, switch, &change.darkened);
+            self.holds.entry(switch).or_default().darkened_them = true;
             let is_ripe = |since: f64| world.now - since + ROUNDING_MS >= LIKE_A_TRIP_MS;
             let ended_fault_current = change.ended(switch).is_some_and(is_ripe);
             self.holds.entry(switch).or_default().opening = is_the_holds.then(|| Opening {
@@ -231,9 +234,23 @@ impl Holds {
 
     fn free_all(&mut self, world: &mut World, switch: usize) {
         let Some(hold) = self.holds.get_mut(&switch) else { return };
-        (hold.first, hold.opening) = (None, None);
+        (hold.first, hold.opening, hold.darkened_them) = (None, None, false);
         for section in std::mem::take(&mut hold.behind) {
             self.free(world, switch, section);
+        }
+    }
+
+    /// Call it before [`Holds::circuit_changed`], for a close that an operator asked for. If that has fed part of what
+    /// another switch's hold darkened, the rest is the operator's to bring back.
+    pub fn leave_the_rest(&self, world: &mut World, switch: usize, lit: &[usize]) {
+        let held_by = |section: &usize| self.held_by.get(section).into_iter().flatten();
+        for held in lit.iter().flat_map(held_by).filter(|&&held| held != switch) {
+            let hold = &self.holds[held];
+            for section in hold.behind.iter().filter(|_| hold.darkened_them) {
+                if !world.is_live(*section) && held_by(section).any(|other| other == held) {
+                    world.history.set(State::LeftToOperator(*section), true, world.now);
+                }
+            }
         }
     }
 
@@ -247,6 +264,7 @@ impl Holds {
             }
         }
         for &section in &change.lit {
+            world.history.set(State::LeftToOperator(section), false, world.now);
             for switch in self.held_by.get(&section).cloned().unwrap_or_default() {
                 self.free(world, switch, section);
                 let hold = self.holds.entry(switch).or_default();

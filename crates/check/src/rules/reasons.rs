@@ -94,7 +94,11 @@ fn has_unheard_fault(
 /// What would keep it dark whatever the path.
 fn of_section(world: &World, faults: &Faults, section: usize, since: f64) -> Grounds {
     let mut grounds = Grounds::default();
-    grounds.add_bars(world, [State::BehindHold(section), State::Tagged(section)], since);
+    grounds.add_bars(
+        world,
+        [State::BehindHold(section), State::LeftToOperator(section), State::Tagged(section)],
+        since,
+    );
     let evidence = world.evidence_kept_away(section);
     grounds.evidence_lost = evidence.after(since) == Some(Excuse::EvidenceLost);
     let is_cut_off =

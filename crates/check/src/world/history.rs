@@ -44,6 +44,8 @@ pub enum State {
     Tagged(usize),
     AutomationOff(usize),
     AdviseOnly(usize),
+    /// An operator's close has fed part of what a hold darkened, and this section is of the rest.
+    LeftToOperator(usize),
     /// The device's reclosing is blocked by its latch.
     RecloseBlock(usize),
     /// The switch's flags miss fault current, and the second state says that this is reported.
@@ -81,6 +83,7 @@ impl State {
             State::DataDiffers(_) => Excuse::DataDiffers,
             State::Held(_)
             | State::BehindHold(_)
+            | State::LeftToOperator(_)
             | State::Tagged(_)
             | State::RecloseBlock(_)
             | State::AutomationOff(_)

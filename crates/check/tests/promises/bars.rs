@@ -2,7 +2,7 @@
 
 use crate::script::{Bench, bench};
 use larkspur_check::Excuse;
-use larkspur_check::Promise::Holds;
+use larkspur_check::Promise::{Holds, Refuse, Restore};
 
 /// The handle of N1 darkens n2 and n3, and N2 then opens in the dark.
 const HELD: &str = "1000 hand_open N1; 1000 drops N1; 2000 opens N2";
@@ -43,4 +43,40 @@ fn a_held_switch_that_showed_nothing_still_binds_its_own_section() {
         dead("N2", "n3")
     );
     unloaded().breaks(Holds, &script, "energized \"n3\"");
+}
+
+/// The operator feeds n3 from the south, and then ends the hold. That leaves n2.
+const PART_FED: &str =
+    "3000 close T; 3500 closes T; 3600 served T close; 5000 release N1; 5100 served N1 release";
+
+#[test]
+fn once_an_operator_has_fed_part_of_a_held_line_the_rest_is_the_operator_s() {
+    bench().excuses(Restore, &format!("{HELD}; {PART_FED}"), Excuse::Held);
+    bench().breaks(Restore, &format!("{HELD}; 5000 release N1; 5100 served N1 release"), "\"n2\"");
+}
+
+#[test]
+fn a_close_of_the_held_switch_itself_leaves_nothing_to_the_operator() {
+    bench().breaks(
+        Restore,
+        &format!("{HELD}; 3000 close N1; 3500 closes N1; 3600 served N1 close"),
+        "\"n3\"",
+    );
+}
+
+#[test]
+fn the_rest_is_the_controllers_again_once_it_has_been_live() {
+    let again =
+        "6000 close N1; 6500 closes N1; 6600 served N1 close; 8000 fault n1; 8080 trips BN; 8500 opens N1";
+    bench().breaks(Restore, &format!("{HELD}; {PART_FED}; {again}"), "\"n2\"");
+}
+
+#[test]
+fn the_rest_is_refused_by_naming_an_open_switch_before_it() {
+    let refused = |at: &str| {
+        let held = "1500 refused N1 held_open n2 n3 detail=N1~is~held.";
+        format!("{HELD}; {PART_FED}; {held}; 9000 refused N1 held_open n2 detail=Close~{at}~by~order.")
+    };
+    bench().keeps(Refuse, &refused("N2"));
+    bench().breaks(Refuse, &refused("T"), "does not say what is in the way");
 }
