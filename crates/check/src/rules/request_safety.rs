@@ -1,5 +1,6 @@
 //! What would make an operator's request break a promise, and which sections lie on its way.
 
+use super::HEARING_MS;
 use super::faults::Faults;
 use super::grounds::Grounds;
 use super::holds::Holds;
@@ -115,6 +116,7 @@ impl Way {
         };
         if supplies.is_empty() && !sides.iter().flat_map(|side| &side.sections).any(is_reclosing) {
             // It energizes nothing, and a later close can be refused in its turn.
+            self.grounds.add_if(!is_loop && rings_a_doubtful_switch(world, switch, since), Reason::Unsafe);
             return sides.iter().for_each(|side| self.cross(ends_of(side)));
         }
         self.grounds.add_if(
@@ -246,6 +248,28 @@ impl Way {
         self.grounds.add_if(short.wiring, Reason::Unsafe);
         self.grounds.add_if(short.wiring, Reason::NoPath);
     }
+}
+
+/// Whether a close between dark sections would make a ring through a switch that opened in the dark, and can't yet
+/// know that no hold darkened it.
+fn rings_a_doubtful_switch(world: &World, switch: usize, since: f64) -> bool {
+    let [End::Section(one), End::Section(other)] = world.grid.ends(switch) else { return false };
+    let is_doubtful = |open: usize| {
+        let opened_at = world.circuit.moved_at[open];
+        let was_dark = |end: End| {
+            end.section()
+                .is_some_and(|side| !world.is_live(side) && world.circuit.supply[side].since < opened_at)
+        };
+        let in_doubt_until = |side: usize| {
+            let held = world.history.obstacle([State::BehindHold(side), State::LeftToOperator(side)]);
+            let unheard = world.evidence_kept_away(side).or(world.waiting(side)).or(world.misread(side));
+            held.or(unheard).until.max(opened_at) + HEARING_MS
+        };
+        world.grid.ends(open).into_iter().all(was_dark)
+            && world.sections_at(open).any(|side| in_doubt_until(side) > since)
+    };
+    let joins = |via: usize| via != switch && (world.will_conduct(via) || is_doubtful(via));
+    world.circuit.island_in(one, switch, joins).sections.iter().any(|&(section, _)| section == other)
 }
 
 fn add_sensor_failure(grounds: &mut Grounds) {

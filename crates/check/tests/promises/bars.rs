@@ -2,7 +2,7 @@
 
 use crate::script::{Bench, bench};
 use larkspur_check::Excuse;
-use larkspur_check::Promise::{Holds, Refuse, Restore};
+use larkspur_check::Promise::{Holds, Operator, Refuse, Restore};
 
 /// The handle of N1 darkens n2 and n3, and N2 then opens in the dark.
 const HELD: &str = "1000 hand_open N1; 1000 drops N1; 2000 opens N2";
@@ -79,4 +79,15 @@ fn the_rest_is_refused_by_naming_an_open_switch_before_it() {
     };
     bench().keeps(Refuse, &refused("N2"));
     bench().breaks(Refuse, &refused("T"), "does not say what is in the way");
+}
+
+#[test]
+fn a_dark_close_may_be_refused_for_a_ring_through_a_switch_that_can_t_rule_out_a_hold() {
+    let ringed = || bench().with("T2 n2 n3");
+    let refused = |at: u32| format!("{at} close T2; {} refused T2 unsafe", at + 100);
+    ringed().keeps(Operator, &format!("{HELD}; {}", refused(9000)));
+    let faulted = "1000 fault n1; 1080 trips BN; 1110 located BN n1; 1520 opens N1; 2000 opens N2";
+    ringed().keeps(Operator, &format!("{faulted}; {}", refused(3000)));
+    ringed().breaks(Operator, &format!("{faulted}; {}", refused(4001)), "does not hold");
+    bench().breaks(Operator, &format!("{HELD}; 9000 close N2; 9100 refused N2 unsafe"), "does not hold");
 }
