@@ -155,6 +155,24 @@ These stood, though they cost the controller work: `no_path` where the only path
 there is no path to be unreachable on; a shortfall that leaves out losses; any reason but `busy` while the section's own
 breaker is about to close.
 
+## The amendments of 0.6.0
+
+Each row is one change to the judge. Its tests are in `crates/check/tests/promises`, and hold the doctored trace that must still fail.
+
+| change | way | the promises' words | what must still fail |
+| --- | --- | --- | --- |
+| A named suspect meets Locate | laxer | "If a nearer fault took its current before the outage ... A refusal that names it as suspected then meets Locate." | `suspects.rs`: a current that lasted until the outage or was given back; a refusal that is late, has another reason or names another section |
+| A suspect counts as located | stricter | "It is isolated, blocked and repaired as a located one is." | `suspects.rs`: a close beside it, a `cleared` with no repair, a close after the repair with no `cleared` |
+| A healthy suspect has a verdict's excuses | laxer | Right verdicts: "unless its repair has not yet been heard, or a flag on its boundary was wrong". A suspect claims less than a verdict | `suspects.rs`: a suspect that never had a fault |
+| An open may be `skew_ms` later into a current | laxer | "unless the current began in the last 20 ms plus `flag_ms` and `skew_ms`" | `switchgear.rs`: 121 ms, with 100 ms of skew |
+| A close may be refused `skew_ms` longer after a trip | laxer | "within 20 ms of one, plus `skew_ms` where the relay has no dated log" | `operator.rs`: 121 ms with no log, and 21 ms with one |
+| `live_unseen` excuses Holds | laxer | "Holds alone rests on one thing: a closed switch whose line is live shows voltage on one side, or load current." | `bars.rs`: one sensor that works; 5 kW of load; a section above that switch; the held switch's own section |
+| The rest of a held line is owed no Restore, and is `held_open` | laxer | "Once an operator's close has fed part of what a hold darkened, the rest comes back only by an operator's close, even after the hold ends." | `bars.rs`: no such close; a close of the held switch itself; a later outage; a sentence that names another switch |
+| A dark close may be refused for a ring | laxer | "It may be refused if it would make a ring through a switch that opened in the dark, and doesn't yet know that no hold darkened it." | `bars.rs`: no ring; a ring 2 s after a plain fault's opening |
+
+"Comes back only by an operator's close" is read as what is owed, and not as a ban. A held switch that is released may rightly feed
+the sections between itself and the operator's island, since no crew can then rely on its hold.
+
 ## Figures
 
 A path "for 5 s" in the time to restore is Restore's path, since the promises define no other. So a section that a dead

@@ -26,7 +26,9 @@ impl Faults {
         if !world.is_faulted(section) {
             let excuse = standing.wrongly_named(world, by, section);
             standing.doubted_at = excuse.map(|_| world.now).or(standing.doubted_at);
-        } else if standing.is_taken_over || has_wrong_flag(world, section) {
+        } else if standing.is_taken_over
+            || (!world.has_shown_fault(section) && has_wrong_flag(world, section))
+        {
             standing.rightly_named(world, docket, by, section);
         } else {
             standing.add_locator(by, world.now);
