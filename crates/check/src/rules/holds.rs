@@ -34,6 +34,8 @@ struct Hold {
     first: Option<usize>,
     /// The sections behind it that have stayed dark.
     behind: Vec<usize>,
+    /// They were live until the switch opened.
+    darkened_them: bool,
     /// The opening that darkened them. With none they were dark already, and only the first is bound.
     opening: Option<Opening>,
 }
@@ -42,6 +44,8 @@ struct Opening {
     at: f64,
     ended_fault_current: bool,
     trip_followed: bool,
+    /// See [`World::live_unseen`].
+    live_unseen: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -183,10 +187,15 @@ impl Holds {
         if !change.darkened.is_empty() {
             self.free_all(world, switch);
             self.place_behind(world, switch, &change.darkened);
+            self.holds.entry(switch).or_default().darkened_them = true;
             let is_ripe = |since: f64| world.now - since + ROUNDING_MS >= LIKE_A_TRIP_MS;
             let ended_fault_current = change.ended(switch).is_some_and(is_ripe);
-            self.holds.entry(switch).or_default().opening =
-                is_the_holds.then_some(Opening { at: world.now, ended_fault_current, trip_followed: false });
+            self.holds.entry(switch).or_default().opening = is_the_holds.then(|| Opening {
+                at: world.now,
+                ended_fault_current,
+                trip_followed: false,
+                live_unseen: world.live_unseen(&change.darkened),
+            });
         }
         self.may_begin(world, switch);
     }
@@ -225,9 +234,23 @@ impl Holds {
 
     fn free_all(&mut self, world: &mut World, switch: usize) {
         let Some(hold) = self.holds.get_mut(&switch) else { return };
-        (hold.first, hold.opening) = (None, None);
+        (hold.first, hold.opening, hold.darkened_them) = (None, None, false);
         for section in std::mem::take(&mut hold.behind) {
             self.free(world, switch, section);
+        }
+    }
+
+    /// Call it before [`Holds::circuit_changed`], for a close that an operator asked for. If that has fed part of what
+    /// another switch's hold darkened, the rest is the operator's to bring back.
+    pub fn leave_the_rest(&self, world: &mut World, switch: usize, lit: &[usize]) {
+        let held_by = |section: &usize| self.held_by.get(section).into_iter().flatten();
+        for held in lit.iter().flat_map(held_by).filter(|&&held| held != switch) {
+            let hold = &self.holds[held];
+            for section in hold.behind.iter().filter(|_| hold.darkened_them) {
+                if !world.is_live(*section) && held_by(section).any(|other| other == held) {
+                    world.history.set(State::LeftToOperator(*section), true, world.now);
+                }
+            }
         }
     }
 
@@ -241,6 +264,7 @@ impl Holds {
             }
         }
         for &section in &change.lit {
+            world.history.set(State::LeftToOperator(section), false, world.now);
             for switch in self.held_by.get(&section).cloned().unwrap_or_default() {
                 self.free(world, switch, section);
                 let hold = self.holds.entry(switch).or_default();
@@ -295,20 +319,29 @@ impl Holds {
         let (since, is_first) = (hold.binds_since()?, hold.first == Some(section));
         let since = if asked { hold.pulled_at.filter(|_| is_first)? } else { since };
         match hold.opening.as_ref().filter(|opening| !asked || since <= opening.at) {
+            Some(opening) if opening.live_unseen.contains(&section) => {
+                // It looks like a hold that darkened nothing, and binds as one does.
+                Some(if is_first {
+                    unheard(world, section, since, commanded_at)
+                } else {
+                    Some(Excuse::LiveUnseen)
+                })
+            }
             Some(_) if is_first => Some(None),
             Some(opening) => {
                 let looked_like_a_trip = opening.ended_fault_current
                     || (opening.trip_followed && was_silent(world, held, opening.at));
                 Some(looked_like_a_trip.then_some(Excuse::JustAfterATrip))
             }
-            // No voltage changed, so only a message can stop the close.
-            None => is_first.then(|| {
-                let end = End::Section(section);
-                let is_new = commanded_at + ROUNDING_MS < since + HEARING_MS;
-                (is_new.then_some(Excuse::NewHold)).or(world.apart(end).after(commanded_at - HEARING_MS))
-            }),
+            None => is_first.then(|| unheard(world, section, since, commanded_at)),
         }
     }
+}
+
+/// Why word of a hold may not have stopped a close. Where no voltage changed, only a message can.
+fn unheard(world: &World, section: usize, held_since: f64, commanded_at: f64) -> Option<Excuse> {
+    let is_new = commanded_at + ROUNDING_MS < held_since + HEARING_MS;
+    is_new.then_some(Excuse::NewHold).or(world.apart(End::Section(section)).after(commanded_at - HEARING_MS))
 }
 
 /// Whether the controller was down or cut off in the second after its switch opened.
