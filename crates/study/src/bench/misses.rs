@@ -192,7 +192,7 @@ mod tests {
     const GRID: &str = r#"{"format": 1, "name": "farms", "sources": [{"id": "A"}, {"id": "B"}],
         "sections": [{"id": "a1", "load_kw": 50}, {"id": "a2", "load_kw": 100}, {"id": "b1", "load_kw": 100},
             {"id": "farm1", "load_kw": 100}, {"id": "farm2", "load_kw": 100}],
-        "switches": [{"id": "BA", "ends": ["A", "a1"], "kind": "breaker", "normal": "closed"},
+        "switches": [{"id": "BA", "ends": ["A", "a1"], "kind": "breaker", "normal": "closed", "rating_kw": 350},
             {"id": "A1", "ends": ["a1", "a2"], "kind": "switch", "normal": "closed"},
             {"id": "T", "ends": ["a2", "b1"], "kind": "switch", "normal": "open"},
             {"id": "BB", "ends": ["B", "b1"], "kind": "breaker", "normal": "closed", "rating_kw": 350},
