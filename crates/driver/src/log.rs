@@ -26,7 +26,8 @@ pub enum Change {
     Reclosing(bool),
     /// The handle, and the count of the panel's opens.
     Panel(bool, Option<u16>),
-    Local(bool),
+    /// Local mode, and the relay's own tag.
+    Local(bool, bool),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,7 +65,7 @@ impl Change {
             Change::FlagsFailed(to) => sample.flags_failed = to,
             Change::Reclosing(to) => sample.reclosing = to,
             Change::Panel(down, opens) => (sample.handle_down, sample.panel_opens) = (down, opens),
-            Change::Local(to) => sample.local = to,
+            Change::Local(to, tag) => (sample.local, sample.hot_line) = (to, tag),
         }
     }
 }

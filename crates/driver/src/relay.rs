@@ -62,6 +62,12 @@ pub struct Polled {
     pub reclosing_blocked: Option<bool>,
 }
 
+impl Polled {
+    pub(crate) fn is_loaded(&self) -> bool {
+        self.amps > Some(0) || self.kw > Some(0)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Control {
     Move(Position),

@@ -56,6 +56,10 @@ pub enum Action {
     Local {
         switch: usize,
     },
+    /// A crew sets the relay's own hot-line tag.
+    RelayTag {
+        switch: usize,
+    },
     /// For a breaker: its feeder's switches make no move until it is approved.
     AdviseOnly {
         switch: usize,
@@ -210,6 +214,7 @@ impl Action {
             Action::Load { .. } => "load",
             Action::DeadVoltageSensor { .. } => "dead_voltage_sensor",
             Action::Local { .. } => "local",
+            Action::RelayTag { .. } => "relay_tag",
             Action::Jam { .. } => "jam",
             Action::Sluggish { .. } => "sluggish",
             Action::Kill { .. } => "kill",
@@ -242,6 +247,7 @@ impl Action {
             | Approve { switch }
             | Trip { switch }
             | FlagReset { switch }
+            | RelayTag { switch }
             | Local { switch } => switch,
             Blind { switch, .. }
             | DeadVoltageSensor { switch, .. }
@@ -262,6 +268,7 @@ impl Action {
                 | Blind { .. }
                 | DeadVoltageSensor { .. }
                 | Local { .. }
+                | Action::RelayTag { .. }
                 | Kill { .. }
                 | Pause { .. }
                 | Cut { .. }
@@ -330,6 +337,7 @@ impl RecordFields for Action {
             | Action::Trip { switch }
             | Action::FlagReset { switch }
             | Action::Local { switch }
+            | Action::RelayTag { switch }
             | Action::Jam { switch }
             | Action::Pause { switch } => visit(Field::Switch(switch)),
             Action::Tag { section, switch } | Action::Untag { section, switch } => {

@@ -38,6 +38,7 @@ pub(crate) const ACTIONS: &[(&str, ReadAction)] = &[
         Ok(Action::DeadVoltageSensor { switch, section, known: known(o)? })
     }),
     ("local", |o| Ok(Action::Local { switch: switch(o)? })),
+    ("relay_tag", |o| Ok(Action::RelayTag { switch: switch(o)? })),
     ("jam", |o| Ok(Action::Jam { switch: switch(o)? })),
     ("sluggish", |o| Ok(Action::Sluggish { switch: switch(o)?, delay_ms: o.need("delay_ms")?.ms()? })),
     ("kill", kill),

@@ -14,6 +14,7 @@ enum Condition {
     Jammed(usize),
     Sluggish(usize),
     Local(usize),
+    RelayTag(usize),
     Blind(usize),
     /// A switch, and the section on that side.
     DeadVoltageSensor(usize, usize),
@@ -64,6 +65,10 @@ impl Conditions {
                 self.count(Condition::Sluggish(switch), action, begins);
                 let delay = self.delay(Condition::Sluggish(switch)).unwrap_or_default();
                 cues.push(Cue::Plant(Strike::Sluggish { switch, delay }));
+            }
+            Action::RelayTag { switch } => {
+                let hung = self.count(Condition::RelayTag(switch), action, begins);
+                cues.push(Cue::Plant(Strike::RelayTag { switch, hung }));
             }
             Action::Local { switch } => {
                 let on = self.count(Condition::Local(switch), action, begins);

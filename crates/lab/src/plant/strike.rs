@@ -51,6 +51,11 @@ pub enum Strike {
         section: usize,
         kw: f64,
     },
+    /// The relay's own hot-line tag.
+    RelayTag {
+        switch: usize,
+        hung: bool,
+    },
     Local {
         switch: usize,
         on: bool,

@@ -45,6 +45,7 @@ pub fn begun(grid: &Grid, t: f64, action: Action) -> Entry {
         Action::Trip { .. } => {
             Entry::new(t, "other_trip", item, format!("Its panel or another scheme tells {id} to open"))
         }
+        Action::RelayTag { .. } => entry(format!("A crew sets the hot-line tag at the relay of {id}")),
         Action::Local { .. } => entry(format!("{id} is put in local mode, and takes no remote moves")),
         Action::Blind { known, .. } => {
             entry(format!("The fault sensor of {id} fails{}", unless_known(known)))
@@ -87,6 +88,7 @@ pub fn ended(grid: &Grid, t: f64, action: Action) -> Entry {
     let id = item.id(grid);
     let text = match action {
         Action::SourceOff { .. } => format!("The loss of supply at {id} ends"),
+        Action::RelayTag { .. } => format!("The hot-line tag at the relay of {id} is taken off"),
         Action::Local { .. } => format!("{id} is put back in remote mode"),
         Action::Blind { .. } => format!("The fault sensor of {id} works again"),
         Action::DeadVoltageSensor { .. } => format!("The voltage sensor of {id} works again"),
