@@ -46,6 +46,12 @@ pub enum Action {
         section: usize,
         kw: f64,
     },
+    /// The section generates this from now on. When its supply goes, its island keeps its voltage for `island_ms`.
+    Solar {
+        section: usize,
+        kw: f64,
+        island_ms: f64,
+    },
     /// The switch's voltage sensor on that section's side reads dead. With `known`, it is reported as failed.
     DeadVoltageSensor {
         switch: usize,
@@ -208,6 +214,7 @@ impl Action {
             Action::Blind { .. } => "blind",
             Action::FlagReset { .. } => "flag_reset",
             Action::Load { .. } => "load",
+            Action::Solar { .. } => "solar",
             Action::DeadVoltageSensor { .. } => "dead_voltage_sensor",
             Action::Local { .. } => "local",
             Action::Jam { .. } => "jam",
@@ -226,6 +233,7 @@ impl Action {
         use Action::*;
         match *self {
             Load { section, .. }
+            | Solar { section, .. }
             | Fault { section, .. }
             | Repair { section }
             | Tag { section, .. }
@@ -306,6 +314,11 @@ impl RecordFields for Action {
             Action::Load { section, kw } => {
                 visit(Field::Section(section));
                 visit(Field::Kw(kw));
+            }
+            Action::Solar { section, kw, island_ms } => {
+                visit(Field::Section(section));
+                visit(Field::Kw(kw));
+                visit(Field::IslandMs(island_ms));
             }
             Action::Blind { switch, known } => {
                 visit(Field::Switch(switch));

@@ -6,6 +6,8 @@ use larkspur_grid::{End, InputError, Kind};
 
 const MAX_KW: f64 = 1e9;
 const MAX_TRIPS: u32 = 100;
+/// IEEE 1547 lets no island last longer.
+const MAX_ISLAND_MS: f64 = 2000.0;
 
 type ReadAction = fn(&mut Object<'_>) -> Result<Action, InputError>;
 
@@ -32,6 +34,7 @@ pub(crate) const ACTIONS: &[(&str, ReadAction)] = &[
     ("load", |o| {
         Ok(Action::Load { section: o.need("section")?.section()?, kw: o.need("kw")?.within(0.0, MAX_KW)? })
     }),
+    ("solar", solar),
     ("dead_voltage_sensor", |o| {
         let section = o.need("section")?.section()?;
         let switch = on_boundary(&o.need("switch")?, section)?;
@@ -76,6 +79,16 @@ fn on_boundary(item: &Item<'_>, section: usize) -> Result<usize, InputError> {
         switch if item.grid().ends(switch).contains(&End::Section(section)) => Ok(switch),
         _ => Err(item.expected("a switch on the section's boundary")),
     }
+}
+
+fn solar(object: &mut Object<'_>) -> Result<Action, InputError> {
+    let (section, item) = (object.need("section")?.section()?, object.need("kw")?);
+    let der_kw = item.grid().sections()[section].der_kw;
+    let beyond_der =
+        |_| item.expected(&format!("a number from 0 to the section's der_kw, which is {der_kw}"));
+    let kw = item.within(0.0, der_kw).map_err(beyond_der)?;
+    let island_ms = object.optional("island_ms", |item| item.within(0.0, MAX_ISLAND_MS))?.unwrap_or(0.0);
+    Ok(Action::Solar { section, kw, island_ms })
 }
 
 fn known(object: &mut Object<'_>) -> Result<bool, InputError> {

@@ -78,6 +78,7 @@ fields! {
     "after_ms" AfterMs(f64), Item::number, Value::Number;
     "age_ms" AgeMs(f64), Item::number, Value::Number;
     "for_ms" ForMs(f64), Item::number, Value::Number;
+    "island_ms" IslandMs(f64), Item::number, Value::Number;
     "delay_ms" DelayMs(f64), Item::number, Value::Number;
     "clock_back_ms" ClockBackMs(f64), Item::number, Value::Number;
     "loss" Loss(f64), Item::share, Value::Number;

@@ -51,6 +51,12 @@ pub enum Strike {
         section: usize,
         kw: f64,
     },
+    /// The section generates this, and holds up any island that it is in for this long.
+    Solar {
+        section: usize,
+        kw: f64,
+        island: Duration,
+    },
     Local {
         switch: usize,
         on: bool,
@@ -66,6 +72,7 @@ impl Strike {
                 | Strike::Handle { down: true, .. }
                 | Strike::Trip { .. }
                 | Strike::Load { .. }
+                | Strike::Solar { .. }
         )
     }
 }

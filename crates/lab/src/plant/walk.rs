@@ -3,6 +3,7 @@
 use super::gear::Gear;
 use super::per_end::PerEnd;
 use larkspur_grid::{End, Grid, Position};
+use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct NodeState {
@@ -11,6 +12,10 @@ pub struct NodeState {
     pub faulted: bool,
     pub live: bool,
     pub beyond_fault: bool,
+    /// Its generation would keep the voltage up if the supply went, or is doing so.
+    pub can_hold_up: bool,
+    /// It is live, and no source feeds it.
+    pub is_held_up: bool,
 }
 
 /// What the circuit's operations have reached, and the working space for them.
@@ -94,6 +99,26 @@ impl Wires<'_> {
             }
         }
         before_faults
+    }
+
+    /// The nodes that no source feeds and that generation keeps live. It picks up nothing that is dead.
+    pub fn held_up(&self, grid: &Grid, reach: &Reach) -> BTreeSet<End> {
+        let is_holding = |&&node: &&End| self.nodes[node].can_hold_up && reach.visits[node].fed_by.is_none();
+        let (mut walked, mut held_up) = (BTreeSet::new(), BTreeSet::new());
+        for &generator in reach.island.iter().filter(is_holding) {
+            let mut piece = Vec::from_iter(walked.insert(generator).then_some(generator));
+            let mut next = 0;
+            while let Some(&node) = piece.get(next) {
+                next += 1;
+                piece.extend(
+                    self.closed_from(grid, node).map(|(_, far)| far).filter(|&far| walked.insert(far)),
+                );
+            }
+            if piece.iter().all(|&node| self.nodes[node].live) {
+                held_up.extend(piece);
+            }
+        }
+        held_up
     }
 
     fn closed_from(&self, grid: &Grid, node: End) -> impl Iterator<Item = (usize, End)> {

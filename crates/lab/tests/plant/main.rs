@@ -2,6 +2,7 @@
 mod common;
 mod latches;
 mod reclosing;
+mod solar;
 
 use larkspur_grid::Position::{Closed, Open};
 use larkspur_grid::{End, Grid, Side};

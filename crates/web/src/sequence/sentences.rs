@@ -11,6 +11,7 @@ pub fn subject(grid: &Grid, action: Action) -> Item {
     match action {
         Action::Fault { section, .. }
         | Action::Load { section, .. }
+        | Action::Solar { section, .. }
         | Action::Repair { section }
         | Action::Tag { section, .. }
         | Action::Untag { section, .. } => Item::section(grid, section),
@@ -55,6 +56,7 @@ pub fn begun(grid: &Grid, t: f64, action: Action) -> Entry {
         }
         Action::FlagReset { .. } => entry(format!("The fault flags of {id} reset by themselves")),
         Action::Load { kw, .. } => entry(format!("{id} now draws {}", power(kw))).drawing(kw),
+        Action::Solar { kw, .. } => entry(format!("{id} now generates {}", power(kw))),
         Action::Jam { .. } => entry(format!("{id} jams")),
         Action::Sluggish { .. } => entry(format!("{id} becomes slow to move")),
         Action::Kill { disk, .. } => {
