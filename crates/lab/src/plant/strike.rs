@@ -56,6 +56,12 @@ pub enum Strike {
         switch: usize,
         hung: bool,
     },
+    /// The section generates this, and holds up any island that it is in for this long.
+    Solar {
+        section: usize,
+        kw: f64,
+        island: Duration,
+    },
     Local {
         switch: usize,
         on: bool,
@@ -71,6 +77,7 @@ impl Strike {
                 | Strike::Handle { down: true, .. }
                 | Strike::Trip { .. }
                 | Strike::Load { .. }
+                | Strike::Solar { .. }
         )
     }
 }
