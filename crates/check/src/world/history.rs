@@ -44,6 +44,8 @@ pub enum State {
     Tagged(usize),
     AutomationOff(usize),
     AdviseOnly(usize),
+    /// An operator's close has fed part of what a hold darkened, and this section is of the rest.
+    LeftToOperator(usize),
     /// The device's reclosing is blocked by its latch.
     RecloseBlock(usize),
     /// The switch's flags miss fault current, and the second state says that this is reported.
@@ -53,6 +55,8 @@ pub enum State {
     DeadSensor(usize),
     /// The switch has one.
     DeadSensorAt(usize),
+    /// The switch has one towards this section.
+    DeadSensorTowards(usize, usize),
     /// The section is located, only because a flag was wrong.
     Misjudged(usize),
     /// From a kill that loses the disk to the restart.
@@ -68,7 +72,10 @@ impl State {
             State::Dead(_) | State::Starting(_) | State::Paused(_) => Excuse::ControllerDown,
             State::BadDisk(_) | State::FullDisk(_) => Excuse::DiskTrouble,
             State::Blind(_) | State::Misjudged(_) => Excuse::WrongFlag,
-            State::KnownBlind(_) | State::DeadSensor(_) | State::DeadSensorAt(_) => Excuse::SensorFailed,
+            State::KnownBlind(_)
+            | State::DeadSensor(_)
+            | State::DeadSensorAt(_)
+            | State::DeadSensorTowards(..) => Excuse::SensorFailed,
             State::DiskLost(_) => Excuse::EvidenceLost,
             State::Cut(_) | State::CutIn(_) => Excuse::LinkCut,
             State::Slow(_) | State::SlowIn(_) => Excuse::SlowLink,
@@ -76,6 +83,7 @@ impl State {
             State::DataDiffers(_) => Excuse::DataDiffers,
             State::Held(_)
             | State::BehindHold(_)
+            | State::LeftToOperator(_)
             | State::Tagged(_)
             | State::RecloseBlock(_)
             | State::AutomationOff(_)

@@ -51,6 +51,17 @@ pub enum Strike {
         section: usize,
         kw: f64,
     },
+    /// The relay's own hot-line tag.
+    RelayTag {
+        switch: usize,
+        hung: bool,
+    },
+    /// The section generates this, and holds up any island that it is in for this long.
+    Solar {
+        section: usize,
+        kw: f64,
+        island: Duration,
+    },
     Local {
         switch: usize,
         on: bool,
@@ -66,6 +77,7 @@ impl Strike {
                 | Strike::Handle { down: true, .. }
                 | Strike::Trip { .. }
                 | Strike::Load { .. }
+                | Strike::Solar { .. }
         )
     }
 }

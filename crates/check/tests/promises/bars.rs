@@ -1,0 +1,93 @@
+//! What the promises allow a protocol in which an open switch bars the line that it may have fed.
+
+use crate::script::{Bench, bench};
+use larkspur_check::Excuse;
+use larkspur_check::Promise::{Holds, Operator, Refuse, Restore};
+
+/// The handle of N1 darkens n2 and n3, and N2 then opens in the dark.
+const HELD: &str = "1000 hand_open N1; 1000 drops N1; 2000 opens N2";
+
+fn dead(switch: &str, section: &str) -> String {
+    format!("500 dead_voltage_sensor {switch} section={section}")
+}
+
+fn unloaded() -> Bench {
+    bench().set("n3", "load_kw", 0)
+}
+
+#[test]
+fn holds_rests_on_a_live_switch_showing_voltage_or_load() {
+    let fed = format!("{HELD}; 4000 closes T; {}", dead("N2", "n2"));
+    let both = format!("{fed}; {}", dead("N2", "n3"));
+    unloaded().excuses(Holds, &both, Excuse::LiveUnseen);
+    unloaded().breaks(Holds, &fed, "behind the hold");
+    bench().breaks(Holds, &both, "behind the hold");
+    unloaded().breaks(Holds, &format!("{both}; 100 load n3 kw=5"), "behind the hold");
+}
+
+#[test]
+fn a_switch_that_shows_nothing_excuses_nothing_above_it() {
+    let script = format!(
+        "1000 hand_open N1; 1000 drops N1; 4000 closes T; {}; {}",
+        dead("N2", "n2"),
+        dead("N2", "n3")
+    );
+    unloaded().breaks(Holds, &script, "energized \"n2\"");
+}
+
+#[test]
+fn a_held_switch_that_showed_nothing_still_binds_its_own_section() {
+    let script = format!(
+        "1000 hand_open N2; 1000 drops N2; 4000 closes T; {}; {}",
+        dead("N2", "n2"),
+        dead("N2", "n3")
+    );
+    unloaded().breaks(Holds, &script, "energized \"n3\"");
+}
+
+/// The operator feeds n3 from the south, and then ends the hold. That leaves n2.
+const PART_FED: &str =
+    "3000 close T; 3500 closes T; 3600 served T close; 5000 release N1; 5100 served N1 release";
+
+#[test]
+fn once_an_operator_has_fed_part_of_a_held_line_the_rest_is_the_operator_s() {
+    bench().excuses(Restore, &format!("{HELD}; {PART_FED}"), Excuse::Held);
+    bench().breaks(Restore, &format!("{HELD}; 5000 release N1; 5100 served N1 release"), "\"n2\"");
+}
+
+#[test]
+fn a_close_of_the_held_switch_itself_leaves_nothing_to_the_operator() {
+    bench().breaks(
+        Restore,
+        &format!("{HELD}; 3000 close N1; 3500 closes N1; 3600 served N1 close"),
+        "\"n3\"",
+    );
+}
+
+#[test]
+fn the_rest_is_the_controllers_again_once_it_has_been_live() {
+    let again =
+        "6000 close N1; 6500 closes N1; 6600 served N1 close; 8000 fault n1; 8080 trips BN; 8500 opens N1";
+    bench().breaks(Restore, &format!("{HELD}; {PART_FED}; {again}"), "\"n2\"");
+}
+
+#[test]
+fn the_rest_is_refused_by_naming_an_open_switch_before_it() {
+    let refused = |at: &str| {
+        let held = "1500 refused N1 held_open n2 n3 detail=N1~is~held.";
+        format!("{HELD}; {PART_FED}; {held}; 9000 refused N1 held_open n2 detail=Close~{at}~by~order.")
+    };
+    bench().keeps(Refuse, &refused("N2"));
+    bench().breaks(Refuse, &refused("T"), "does not say what is in the way");
+}
+
+#[test]
+fn a_dark_close_may_be_refused_for_a_ring_through_a_switch_that_can_t_rule_out_a_hold() {
+    let ringed = || bench().with("T2 n2 n3");
+    let refused = |at: u32| format!("{at} close T2; {} refused T2 unsafe", at + 100);
+    ringed().keeps(Operator, &format!("{HELD}; {}", refused(9000)));
+    let faulted = "1000 fault n1; 1080 trips BN; 1110 located BN n1; 1520 opens N1; 2000 opens N2";
+    ringed().keeps(Operator, &format!("{faulted}; {}", refused(3000)));
+    ringed().breaks(Operator, &format!("{faulted}; {}", refused(4001)), "does not hold");
+    bench().breaks(Operator, &format!("{HELD}; 9000 close N2; 9100 refused N2 unsafe"), "does not hold");
+}
