@@ -12,6 +12,7 @@ pub struct Grid {
     file: GridFile,
     wiring: Wiring,
     pub(crate) longest_dead_ms: f64,
+    pub(crate) has_generation: bool,
     pub(crate) normal: NormalLayout,
     pub(crate) feeders: Feeders,
 }
@@ -39,6 +40,7 @@ impl Grid {
         let longest_dead_ms =
             file.switches.iter().flat_map(|switch| &switch.reclose_ms).copied().fold(0.0, f64::max);
         let mut grid = Grid {
+            has_generation: file.sections.iter().any(|section| section.der_kw > 0.0),
             file,
             wiring,
             longest_dead_ms,

@@ -25,6 +25,8 @@ pub struct Slice {
     pub cell_digests: [u64; 2],
     /// In order of key. Empty unless [`Domain::reach`] is 2.
     pub bypasses: Vec<Bypass>,
+    /// Some section of the whole grid has generation, so voltage may outlast its supply.
+    pub has_generation: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,8 +40,6 @@ pub struct Domain {
     pub ride_through_ms: f64,
     /// The longest dead time in the whole grid. Load that a tie picks up is under another feeder's protection.
     pub longest_dead_ms: f64,
-    /// Some section of the whole grid has generation, so voltage may outlast its supply.
-    pub has_generation: bool,
     /// 2 lets a controller also talk to its neighbours' neighbours.
     pub reach: u8,
     #[serde(skip)]

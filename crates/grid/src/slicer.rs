@@ -66,7 +66,7 @@ impl Slicer<'_> {
         let cell_digests =
             grid.ends(controller).map(|end| *self.digests.entry(end).or_insert_with(|| digest(grid, end)));
         let bypasses = self.bypasses(controller, &neighbours, &domain);
-        Slice { domain, own, neighbours, cell_digests, bypasses }
+        Slice { domain, own, neighbours, cell_digests, bypasses, has_generation: grid.has_generation }
     }
 
     fn bypasses(&mut self, controller: usize, neighbours: &[Neighbour], domain: &Domain) -> Vec<Bypass> {

@@ -52,10 +52,6 @@ impl Sight {
     }
 }
 
-pub fn has_load(reading: &Reading) -> bool {
-    reading.load_amps > 0 || reading.load_kw > 0
-}
-
 /// Its own sensor shows voltage. A stand-in for one that has failed is only hearsay.
 pub fn sees_voltage(reading: &Reading, side: Side) -> bool {
     reading.sides[side].live && !reading.sides[side].voltage_failed
@@ -71,9 +67,9 @@ impl Watch {
             interruption: reading.interruption.map(|it| it.counts),
         };
         let is_live = Side::BOTH.into_iter().any(|side| sees_voltage(reading, side));
-        let is_dark = self.can_show_load && !is_live && !is_said_live && !has_load(reading);
+        let is_dark = self.can_show_load && !is_live && !is_said_live && !reading.has_load();
         let last = self.last.replace(now).unwrap_or(Look { stance: Stance::Moving, ..now });
-        let has_carried_nothing = last.load_spells == now.load_spells && !has_load(reading);
+        let has_carried_nothing = last.load_spells == now.load_spells && !reading.has_load();
         let has_stayed_dark = self.is_on && is_dark && has_carried_nothing && last.counts == now.counts;
         self.is_on = is_dark && stance != Stance::Open;
 

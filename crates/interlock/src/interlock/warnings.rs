@@ -2,7 +2,6 @@
 
 use super::Interlock;
 use crate::bars::warning::Heard;
-use crate::bars::watch::has_load;
 use crate::ledger::Entry;
 use crate::switch::Stance;
 use larkspur_grid::Side;
@@ -31,7 +30,7 @@ impl Interlock {
             let is_new = self.hear_warning(side);
             let beyond = side.other();
             let is_fed_beyond =
-                self.shows_supply(beyond, reading) || (self.stance() == Stance::Closed && has_load(reading));
+                self.shows_supply(beyond, reading) || (self.stance() == Stance::Closed && reading.has_load());
             self.bars.marks[side].warned |= is_new && self.may_owe_leave(beyond);
             self.bars.marks[side].warned &= !is_fed_beyond;
             self.pass_warning_on(side, is_new);
