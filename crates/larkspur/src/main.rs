@@ -69,7 +69,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => commands::bench::run(args),
     };
     outcome.unwrap_or_else(|error| {
-        larkspur_node::notice!("{error:?}");
+        larkspur_files::notice!("{error:?}");
         ExitCode::from(2)
     })
 }

@@ -1,9 +1,7 @@
 use larkspur_grid::InputError;
 use std::fmt::Display;
 use std::io;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -11,13 +9,6 @@ pub enum Error {
     File { path: PathBuf, cause: String },
     #[error("can't {doing}: {cause}")]
     System { doing: String, cause: io::Error },
-    #[error(
-        "controller {id:?} at {address} gave no answer in {waited:?}: it is down, out of reach, or has another secret or release"
-    )]
-    Silent { id: String, address: SocketAddr, waited: Duration },
-    /// An order has gone out, and may yet act.
-    #[error("{0}")]
-    Unanswered(String),
     #[error(transparent)]
     Input(#[from] InputError),
     #[error("{0}")]

@@ -4,8 +4,8 @@
 //! it is never dropped for want of buffer space, and the file's order respects cause and effect.
 
 use crate::Error;
-use crate::codec::{checked, encode_onto, with_checksum};
 use crate::error::InFile;
+use larkspur_files::codec::{checked, encode_onto, with_checksum};
 use larkspur_grid::Key;
 use larkspur_mesh::{Entry, Incarnation, Order, OrderId, Refusal};
 use rustix::fs::{FallocateFlags, fallocate};

@@ -13,6 +13,18 @@ impl From<larkspur_node::Error> for Error {
     }
 }
 
+impl From<larkspur_operator::Error> for Error {
+    fn from(cause: larkspur_operator::Error) -> Self {
+        Error(cause.to_string())
+    }
+}
+
+impl From<larkspur_grid::InputError> for Error {
+    fn from(cause: larkspur_grid::InputError) -> Self {
+        Error(cause.to_string())
+    }
+}
+
 pub(crate) trait Context<T> {
     /// Puts the file, address or step that failed before the cause.
     fn about(self, subject: impl Display) -> Result<T>;

@@ -4,7 +4,7 @@ use crate::cluster::{ADDRESS_FILE, KEY_FILE};
 use crate::error::{Context, Error, Result};
 use crate::host::{FLEET, RUN_FILE};
 use crate::lab::TRACE_FILE;
-use larkspur_node::operator::ROSTER_FILE;
+use larkspur_operator::ROSTER_FILE;
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;

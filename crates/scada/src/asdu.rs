@@ -1,6 +1,7 @@
 //! Points' values as the standard's information objects.
 
-use crate::points::{Form, Kind};
+use crate::Kind;
+use crate::points::Form;
 use iec104::asdu::Asdu;
 use iec104::cot::Cot;
 use iec104::types::information_elements::{Diq, Dpi, Siq, Spi};
@@ -14,6 +15,7 @@ use iec104::types_id::TypeId;
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
+use larkspur_operator::watch::Moment;
 
 /// As many of the largest untimed objects as fit in one frame.
 const OBJECTS_PER_ASDU: usize = 30;
@@ -74,39 +76,26 @@ pub struct Value {
     pub valid: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct Moment {
-    /// On the gateway's clock.
-    pub at: Timestamp,
-    pub valid: bool,
+/// None if the tag is marked invalid, or is no date.
+pub fn time_of_tag(tag: &Cp56Time2a) -> Option<Timestamp> {
+    let [month, day, hour, minute] = [tag.month, tag.day, tag.hour, tag.min].map(|field| field as i8);
+    let (second, nanosecond) = ((tag.ms / 1000) as i8, i32::from(tag.ms % 1000) * 1_000_000);
+    let utc = DateTime::new(2000 + i16::from(tag.year), month, day, hour, minute, second, nanosecond);
+    TimeZone::UTC.to_timestamp(utc.ok().filter(|_| !tag.iv)?).ok()
 }
 
-impl Moment {
-    pub fn now() -> Self {
-        Self { at: Timestamp::now(), valid: true }
-    }
-
-    /// None if the tag is marked invalid, or is no date.
-    pub fn of_tag(tag: &Cp56Time2a) -> Option<Timestamp> {
-        let [month, day, hour, minute] = [tag.month, tag.day, tag.hour, tag.min].map(|field| field as i8);
-        let (second, nanosecond) = ((tag.ms / 1000) as i8, i32::from(tag.ms % 1000) * 1_000_000);
-        let utc = DateTime::new(2000 + i16::from(tag.year), month, day, hour, minute, second, nanosecond);
-        TimeZone::UTC.to_timestamp(utc.ok().filter(|_| !tag.iv)?).ok()
-    }
-
-    pub fn tag(self) -> Cp56Time2a {
-        let utc = TimeZone::UTC.to_datetime(self.at);
-        Cp56Time2a {
-            ms: utc.second() as u16 * 1000 + utc.millisecond() as u16,
-            iv: !self.valid,
-            min: utc.minute() as u8,
-            summer_time: false,
-            hour: utc.hour() as u8,
-            weekday: utc.weekday().to_monday_one_offset() as u8,
-            day: utc.day() as u8,
-            month: utc.month() as u8,
-            year: utc.year().rem_euclid(100) as u8,
-        }
+pub fn tag_of(moment: Moment) -> Cp56Time2a {
+    let utc = TimeZone::UTC.to_datetime(moment.at);
+    Cp56Time2a {
+        ms: utc.second() as u16 * 1000 + utc.millisecond() as u16,
+        iv: !moment.valid,
+        min: utc.minute() as u8,
+        summer_time: false,
+        hour: utc.hour() as u8,
+        weekday: utc.weekday().to_monday_one_offset() as u8,
+        day: utc.day() as u8,
+        month: utc.month() as u8,
+        year: utc.year().rem_euclid(100) as u8,
     }
 }
 
@@ -125,7 +114,7 @@ pub struct Heading {
 /// Values of one kind, in as many units as they need. With a moment they come in the kind's event type.
 pub fn values(heading: Heading, kind: Kind, moment: Option<Moment>, samples: &[Sample]) -> Vec<Unit> {
     let unit = |samples| {
-        let (type_id, information_objects) = objects(kind.form()?, moment.map(Moment::tag), samples);
+        let (type_id, information_objects) = objects(Form::of(kind)?, moment.map(tag_of), samples);
         let asdu = Asdu {
             type_id,
             cot: heading.cause,

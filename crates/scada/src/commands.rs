@@ -1,18 +1,18 @@
 //! Select before operate.
 
-use crate::asdu::{Moment, Unit};
+use crate::asdu::{Unit, time_of_tag};
 use crate::station::Master;
-use crate::values::position_code;
 use crate::{Kind, Point};
 use iec104::cot::Cot;
 use iec104::types::commands::Dco;
 use iec104::types::information_elements::{Dpi, SelectExecute};
 use iec104::types::time::Cp56Time2a;
 use jiff::{SignedDuration, Timestamp};
+use larkspur_files::notice;
 use larkspur_grid::{Key, Position};
 use larkspur_mesh::{Order, Time};
-use larkspur_node::notice;
-use larkspur_node::operator::FirstAsked;
+use larkspur_operator::FirstAsked;
+use larkspur_operator::watch::{Errand, position_code};
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -28,14 +28,6 @@ pub struct Command<'a> {
     pub tag: Option<&'a Cp56Time2a>,
     /// This master may command, it means to, and the controller answers.
     pub allowed: bool,
-}
-
-/// A command that is to be carried out.
-#[derive(Clone, Copy)]
-pub struct Errand {
-    pub switch: Key,
-    pub order: Order,
-    pub asked: FirstAsked,
 }
 
 #[derive(Default)]
@@ -132,7 +124,7 @@ impl Commands {
 }
 
 fn is_timely(from: Master, tag: &Cp56Time2a) -> bool {
-    let (now, sent) = (Timestamp::now(), Moment::of_tag(tag));
+    let (now, sent) = (Timestamp::now(), time_of_tag(tag));
     let timely = sent.is_some_and(|sent| now.duration_since(sent).abs() <= TAG_WITHIN);
     if !timely {
         let sent = sent.map_or("invalid".into(), |sent| format!("{sent:.0}"));

@@ -3,16 +3,15 @@
 #[cfg(test)]
 mod tests;
 
-use crate::field::{Field, News};
 use crate::link::{Link, Notice, Terms, Timers};
 use crate::outbox::{EVENTS_KEPT, Outbox};
-use crate::sockets::Sockets;
 use crate::station::{Master, Station};
 use crate::{Error, Kind, PointList};
+use larkspur_files::notice;
 use larkspur_grid::json::nearest;
-use larkspur_node::clock::monotonic;
-use larkspur_node::notice;
-use larkspur_node::operator::{Contact, Roster};
+use larkspur_operator::watch::{Field, News, Sockets};
+use larkspur_operator::{Contact, Roster};
+use larkspur_port::clock::monotonic;
 use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr};

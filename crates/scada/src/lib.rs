@@ -3,24 +3,20 @@
 //! It is an operator's client like any other: the fleet heals the same without it.
 
 mod asdu;
-mod clock;
 mod commands;
-mod ending;
-mod field;
 mod gateway;
 mod link;
 mod outbox;
 mod point_file;
 mod points;
-mod sockets;
 mod station;
 #[cfg(test)]
 mod tests;
-mod values;
 
 pub use gateway::{Gateway, Settings};
+pub use larkspur_operator::watch::{Kind, Point};
 pub use link::Timers;
-pub use points::{Kind, Point, PointList};
+pub use points::PointList;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -4,7 +4,7 @@ use crate::asdu::Unit;
 use crate::outbox::{EventNumber, Outgoing};
 use crate::station::Master;
 use iec104::apdu::{Apdu, Frame, SFrame, UFrame};
-use larkspur_node::notice;
+use larkspur_files::notice;
 use std::collections::VecDeque;
 use std::io::{Error, Result};
 use std::time::Duration;

@@ -2,8 +2,8 @@
 
 use crate::{Kind, Point};
 use csv::{StringRecord, WriterBuilder};
+use larkspur_files::table::Table;
 use larkspur_grid::{InputError, Key, json, spreadsheet_text};
-use larkspur_node::table::Table;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -86,7 +86,7 @@ impl PointFile {
     }
 
     fn add(&mut self, address: u32, point: Point, id: &str) {
-        let [own_type, event_type] = point.kind.type_names();
+        let [own_type, event_type] = crate::points::type_names(point.kind);
         let kind = serde_json::json!(point.kind).as_str().expect("a kind is a name").to_owned();
         let key = format!("k{}", hex::encode(point.of.0));
         let values = [address.to_string(), own_type, event_type, kind, spreadsheet_text(id), key];

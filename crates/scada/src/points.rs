@@ -1,34 +1,13 @@
 //! The point list. An address keeps its meaning for good, since a master's database is built on it.
 
-use crate::Error;
 use crate::point_file::PointFile;
+use crate::{Error, Kind, Point};
 use iec104::types_id::TypeId;
-use larkspur_grid::{InputError, Key, Side};
-use larkspur_node::operator::Contact;
-use serde::{Deserialize, Serialize};
+use larkspur_grid::{InputError, Side};
+use larkspur_operator::Contact;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::path::Path;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Kind {
-    Position,
-    Held,
-    Command,
-    Live,
-    Faulted,
-    Refusal,
-    Current,
-    AutomationOff,
-    AdviseOnly,
-    HandleDown,
-    OpenedElsewhere,
-    Reclosing,
-    Local,
-    SensorFailed,
-    Tagged,
-}
 
 /// How a value is sent.
 #[derive(Clone, Copy)]
@@ -39,25 +18,16 @@ pub enum Form {
     Float,
 }
 
-impl Kind {
-    pub(crate) const OF_SWITCH: [Kind; 11] = [
-        Kind::Position,
-        Kind::Held,
-        Kind::Command,
-        Kind::Current,
-        Kind::AutomationOff,
-        Kind::AdviseOnly,
-        Kind::HandleDown,
-        Kind::OpenedElsewhere,
-        Kind::Reclosing,
-        Kind::Local,
-        Kind::SensorFailed,
-    ];
-    pub(crate) const OF_SECTION: [Kind; 4] = [Kind::Live, Kind::Faulted, Kind::Refusal, Kind::Tagged];
+/// The two types that the list shows for a point.
+pub fn type_names(kind: Kind) -> [String; 2] {
+    let names = Form::of(kind).map(|form| form.types().map(|id| format!("{id:?}")));
+    names.unwrap_or(["C_DC_NA_1".into(), String::new()])
+}
 
+impl Form {
     /// None for a command, which has no value.
-    pub(crate) fn form(self) -> Option<Form> {
-        match self {
+    pub fn of(kind: Kind) -> Option<Form> {
+        match kind {
             Kind::Command => None,
             Kind::Position => Some(Form::Double),
             Kind::Refusal => Some(Form::Scaled),
@@ -66,13 +36,6 @@ impl Kind {
         }
     }
 
-    pub(crate) fn type_names(self) -> [String; 2] {
-        let names = self.form().map(|form| form.types().map(|id| format!("{id:?}")));
-        names.unwrap_or(["C_DC_NA_1".into(), String::new()])
-    }
-}
-
-impl Form {
     /// A point's own type, and that of its time-tagged events.
     pub fn types(self) -> [TypeId; 2] {
         match self {
@@ -82,13 +45,6 @@ impl Form {
             Form::Float => [TypeId::M_ME_NC_1, TypeId::M_ME_TF_1],
         }
     }
-}
-
-/// One thing that is told of, or done to, the switch or section with this key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Point {
-    pub of: Key,
-    pub kind: Kind,
 }
 
 pub struct PointList {

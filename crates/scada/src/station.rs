@@ -1,7 +1,7 @@
 //! The application layer, free of I/O: the points' values, and the answer to each request.
 
-use crate::asdu::{self, Heading, Moment, Sample, Unit, Value};
-use crate::commands::{Command, Commands, Errand};
+use crate::asdu::{self, Heading, Sample, Unit, Value};
+use crate::commands::{Command, Commands};
 use crate::{Kind, Point, PointList};
 use iec104::cot::Cot;
 use iec104::types::InformationObjects as Objects;
@@ -9,6 +9,7 @@ use iec104::types::commands::Qoi;
 use iec104::types_id::TypeId;
 use jiff::Timestamp;
 use larkspur_mesh::Time;
+use larkspur_operator::watch::{Errand, Moment};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::IpAddr;
 

@@ -72,8 +72,8 @@ fn a_repair_ends_no_fault_that_the_picture_has_yet_to_show() {
 #[test]
 fn the_lab_is_told_when_a_repair_arrived() {
     let served = Served::start();
-    let before = larkspur_node::clock::monotonic();
+    let before = larkspur_port::clock::monotonic();
     assert_eq!(served.send("POST /api/events", &press(&served, 1), REPAIR).0, 200);
     let (_, asked) = served.struck.try_recv().unwrap();
-    assert!(before <= asked && asked <= larkspur_node::clock::monotonic());
+    assert!(before <= asked && asked <= larkspur_port::clock::monotonic());
 }

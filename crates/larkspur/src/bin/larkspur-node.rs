@@ -17,7 +17,7 @@ fn main() -> ExitCode {
         _ => {
             let launch = Launch::parse(std::env::args_os().skip(1));
             let Err(error) = launch.and_then(|launch| larkspur_node::run::<Healer>(&launch));
-            larkspur_node::notice!("larkspur-node: {error}");
+            larkspur_files::notice!("larkspur-node: {error}");
             return ExitCode::from(2);
         }
     }

@@ -1,5 +1,5 @@
 use crate::output::print_line;
-use larkspur_node::operator::Roster;
+use larkspur_operator::Roster;
 use larkspur_scada::{Gateway, Settings, Timers};
 use miette::IntoDiagnostic;
 use std::net::{IpAddr, SocketAddr};

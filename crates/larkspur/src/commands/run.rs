@@ -41,7 +41,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let path = args.trial.out.join(SUMMARY_FILE);
     std::fs::write(&path, serde_json::to_string_pretty(&summary).into_diagnostic()? + "\n")
         .map_err(|cause| miette!("cannot write {}: {cause}", path.display()))?;
-    larkspur_node::notice!("{summary}");
+    larkspur_files::notice!("{summary}");
     conclude(&grid, &scenario, &args.trial.out)
 }
 

@@ -1,7 +1,7 @@
 use crate::rack::{Rack, eventually};
+use larkspur_files::folder::Folder;
 use larkspur_mesh::{Order, OrderId, Secret};
-use larkspur_node::folder::Folder;
-use larkspur_node::operator::{Contact, Request, Switchboard};
+use larkspur_operator::{Contact, Request, Switchboard};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;

@@ -1,8 +1,8 @@
 use crate::rack::{Rack, eventually};
 use larkspur_grid::Position::{Closed, Open};
 use larkspur_mesh::{Order, OrderId};
-use larkspur_node::inquiry::Console;
-use larkspur_node::operator::FirstAsked;
+use larkspur_operator::FirstAsked;
+use larkspur_operator::inquiry::Console;
 use rustix::pty::{ptsname, unlockpt};
 use std::fs::File;
 use std::io::Write;

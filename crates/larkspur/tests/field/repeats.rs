@@ -2,8 +2,8 @@
 
 use crate::rack::{Rack, eventually};
 use larkspur_mesh::OrderId;
-use larkspur_node::operator::{FirstAsked, GivenId};
 use larkspur_node::port::DiskFault;
+use larkspur_operator::{FirstAsked, GivenId};
 use serde_json::json;
 use std::fs;
 use std::time::Duration;

@@ -3,9 +3,9 @@
 use crate::rack::{Rack, eventually};
 use larkspur_grid::Side;
 use larkspur_lab::{Sensor, Strike};
-use larkspur_node::inquiry::Testimony;
-use larkspur_node::operator::{Client, Roster};
 use larkspur_node::port::DiskFault;
+use larkspur_operator::inquiry::Testimony;
+use larkspur_operator::{Client, Roster};
 use serde_json::json;
 use std::time::Duration;
 

@@ -1,9 +1,10 @@
 //! Format 1 of both logs. Release 0.3.0 wrote its operations so, and 0.3.0 and 0.4.0 their orders.
 
+use super::OrderRecord;
 use super::ring::{self, Contents, Record};
-use super::{Operation, OrderRecord, Why};
 use larkspur_grid::{Key, Reason};
 use larkspur_mesh::{Entry, Order, OrderId};
+use larkspur_operator::{Operation, Why};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 

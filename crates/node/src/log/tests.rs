@@ -2,10 +2,11 @@ mod failures;
 mod orders;
 
 use super::ring::{self, Damage, Record};
-use super::{Directory, Log, Operation, OrderRecord, Why};
+use super::{Directory, Log, Operation, OrderRecord};
 use crate::port::DiskFault;
 use larkspur_grid::{Key, Position, Reason, Side};
 use larkspur_mesh::{Entry, Motive, Order, OrderId, Time};
+use larkspur_operator::Why;
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::fs;
@@ -184,7 +185,7 @@ fn another_switchs_log_is_not_believed() {
 #[test]
 fn a_log_in_a_newer_format_stops_the_start_and_is_left_alone() {
     let disk = tempdir().unwrap();
-    let newer = crate::codec::with_checksum([&[2][..], &[0; 55]].concat());
+    let newer = larkspur_files::codec::with_checksum([&[2][..], &[0; 55]].concat());
     fs::write(disk.path().join(Short::FILE), &newer).unwrap();
     let error = Log::<Short>::open(&Directory::new(disk.path()), OWNER, 1, None).err().unwrap();
     assert!(error.to_string().contains("format 2"));

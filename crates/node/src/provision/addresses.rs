@@ -1,7 +1,7 @@
 //! The address list: a table with the columns `switch` and `address`.
 
 use crate::Error;
-use crate::table::Table;
+use larkspur_files::table::Table;
 use larkspur_grid::{Grid, InputError, json};
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};

@@ -9,11 +9,11 @@ pub use steps::{Action, Rollout, Step};
 
 use crate::Error;
 use crate::error::InFile;
-use crate::folder::{Files, Folder, Keyring, LINKS_FILE, Links, SLICE_FILE};
-use crate::operator::{ROSTER_FILE, Roster};
-use crate::private_file::read_limited;
+use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Links, SLICE_FILE};
+use larkspur_files::private_file::read_limited;
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_mesh::Secret;
+use larkspur_operator::{ROSTER_FILE, Roster};
 use orphans::Place;
 use rayon::prelude::*;
 use std::collections::BTreeSet;

@@ -2,8 +2,8 @@
 //! that loses them all, as when a feeder gets new ids or several switches in a row are taken out. So is one beside a
 //! switch whose id has gone to another place, since its neighbours take that for the same switch.
 
-use crate::operator::Contact;
 use larkspur_grid::{Grid, Switch};
+use larkspur_operator::Contact;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

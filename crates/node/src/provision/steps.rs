@@ -4,7 +4,7 @@ use super::folder_of;
 use super::orphans::Place;
 use crate::Error;
 use crate::error::InFile;
-use crate::private_file::{FORMAT, read_json, to_json};
+use larkspur_files::private_file::{FORMAT, read_json, to_json};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -89,7 +89,7 @@ impl Pending {
     pub fn read(fleet: &Path) -> Result<Self, Error> {
         let path = fleet.join(PENDING_FILE);
         if path.try_exists().in_file(&path)? {
-            read_json(&path, MAX_PENDING_MIB)
+            Ok(read_json(&path, MAX_PENDING_MIB)?)
         } else {
             Ok(Self { format: FORMAT, changes: BTreeMap::new(), grids: Vec::new() })
         }

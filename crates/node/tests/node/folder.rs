@@ -1,6 +1,6 @@
 use crate::{address, grid};
+use larkspur_files::folder::{Folder, Keyring, LINKS_FILE, SLICE_FILE};
 use larkspur_node::Launch;
-use larkspur_node::folder::{Folder, Keyring, LINKS_FILE, SLICE_FILE};
 use proptest::prelude::*;
 use std::fs;
 use tempfile::{TempDir, tempdir};

@@ -2,7 +2,6 @@ mod address_list;
 mod events;
 mod folder;
 mod provisioning;
-mod topology;
 
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Source, Switch};
 use std::net::SocketAddr;

@@ -1,8 +1,8 @@
 use crate::{address, row_of_feeders};
+use larkspur_files::folder::{Folder, LINKS_FILE, Links};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Switch};
-use larkspur_node::folder::{Folder, LINKS_FILE, Links};
-use larkspur_node::operator::{ROSTER_FILE, Roster};
 use larkspur_node::provision::{Action, Rollout, folder_of, provision};
+use larkspur_operator::{ROSTER_FILE, Roster};
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};

@@ -5,7 +5,7 @@ use super::socket::{LOOPBACK, Socket, TICK};
 use crate::error::{Context, Result};
 use crossbeam_channel::Receiver;
 use larkspur_mesh::{MAX_DATAGRAM, Order, OrderId};
-use larkspur_node::operator::{FirstAsked, Request, Switchboard};
+use larkspur_operator::{FirstAsked, Request, Switchboard};
 
 pub enum Call {
     Order(usize, OrderId, Order, FirstAsked),

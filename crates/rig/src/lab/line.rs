@@ -2,7 +2,7 @@
 
 use crate::channel::Closer;
 use crate::messages::{Outbox, ToHost};
-use larkspur_node::operator::Contact;
+use larkspur_operator::Contact;
 
 /// A host that has all its folders and no controller running.
 pub struct Line {

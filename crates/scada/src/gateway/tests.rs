@@ -1,9 +1,10 @@
 use super::*;
 use crate::Point;
-use crate::asdu::{Moment, Unit};
+use crate::asdu::Unit;
 use crate::outbox::Outgoing;
 use crate::tests::{contact, master};
 use larkspur_grid::Key;
+use larkspur_operator::watch::Moment;
 use tokio::sync::mpsc::Receiver;
 
 const ACTIVE: Master = master(1);

@@ -1,11 +1,10 @@
-mod clock;
 mod outbox;
 mod station;
 
 use crate::station::Master;
 use larkspur_grid::Key;
 use larkspur_mesh::{Secret, Time};
-use larkspur_node::operator::Contact;
+use larkspur_operator::Contact;
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 use super::{contact, master, second};
-use crate::asdu::{Moment, Unit};
+use crate::asdu::{Unit, tag_of};
 use crate::station::{Master, Response, Station};
 use crate::{Kind, Point, PointList};
 use iec104::asdu::Asdu;
@@ -7,6 +7,7 @@ use iec104::cot::Cot;
 use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::Key;
 use larkspur_mesh::{Order, Time};
+use larkspur_operator::watch::Moment;
 use proptest::prelude::*;
 use std::collections::BTreeMap;
 
@@ -137,7 +138,8 @@ fn a_time_tagged_command_acts_unless_its_tag_is_late_early_or_invalid() {
     for (age_s, valid, acts) in
         [(0, true, true), (3600, true, false), (-3600, true, false), (0, false, false)]
     {
-        let tag = Moment { at: Timestamp::now() - SignedDuration::from_secs(age_s), valid }.tag().to_bytes();
+        let tag =
+            tag_of(Moment { at: Timestamp::now() - SignedDuration::from_secs(age_s), valid }).to_bytes();
         let mut station = station(0);
         let [_, executed] = [SELECT_OPEN, OPEN].map(|qualifier| {
             station.handle(

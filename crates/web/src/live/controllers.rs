@@ -6,9 +6,9 @@ use crate::chart::{Item, end_of};
 use axum::http::StatusCode;
 use larkspur_grid::{Position, Side};
 use larkspur_mesh::{Order, OrderId};
-use larkspur_node::Error;
-use larkspur_node::inquiry::{Console, OrderReport, OrdersReport, Owner};
-use larkspur_node::operator::Contact;
+use larkspur_operator::Contact;
+use larkspur_operator::Error;
+use larkspur_operator::inquiry::{Console, OrderReport, OrdersReport, Owner};
 use larkspur_scenario::Request;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -192,7 +192,7 @@ mod tests {
             sections: ["n1", "n2"].map(String::from),
             sources: ["North"; 2].map(String::from),
         };
-        let roster = Arc::new(larkspur_node::operator::Roster::new(vec![contact]));
+        let roster = Arc::new(larkspur_operator::Roster::new(vec![contact]));
         let mut console = Console::new(roster, Duration::from_millis(1)).unwrap();
         let mut untag = |at| {
             let result = console.order_for_section("n1", at, OrderId(1), |side| Order::HotLine(side, false));

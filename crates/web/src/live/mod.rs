@@ -11,7 +11,7 @@ use board::Board;
 use guard::Guard;
 use larkspur_grid::Grid;
 use larkspur_mesh::Time;
-use larkspur_node::operator::Roster;
+use larkspur_operator::Roster;
 use larkspur_scenario::{Event, Record};
 use press::Presses;
 use std::io;

@@ -4,7 +4,7 @@ use super::Cluster;
 use super::controllers::Reply;
 use crate::chart::Item;
 use axum::http::{HeaderMap, StatusCode};
-use larkspur_node::operator::{Client, FirstAsked};
+use larkspur_operator::{Client, FirstAsked};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::VecDeque;

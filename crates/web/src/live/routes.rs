@@ -13,7 +13,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
-use larkspur_node::clock::monotonic;
+use larkspur_port::clock::monotonic;
 use larkspur_scenario::{Action, Event};
 use serde::Serialize;
 use std::sync::Arc;

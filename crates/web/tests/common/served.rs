@@ -1,6 +1,6 @@
 use larkspur_grid::Grid;
 use larkspur_mesh::Time;
-use larkspur_node::operator::Roster;
+use larkspur_operator::Roster;
 use larkspur_scenario::Event;
 use larkspur_web::LivePage;
 use std::io::{Read, Write};

@@ -3,9 +3,9 @@
 use crate::output::print_line;
 use larkspur_grid::json;
 use larkspur_mesh::{Order, OrderId};
-use larkspur_node::Error;
-use larkspur_node::inquiry::Console;
-use larkspur_node::operator::{FirstAsked, OperatorName, Roster};
+use larkspur_operator::Error;
+use larkspur_operator::inquiry::Console;
+use larkspur_operator::{FirstAsked, OperatorName, Roster};
 use larkspur_rig::cluster::{Request, ask};
 use miette::{IntoDiagnostic, WrapErr, ensure, miette};
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,7 @@
 
 use crate::commands::run::{Machines, resolve};
 use larkspur_grid::Grid;
-use larkspur_node::operator::Roster;
+use larkspur_operator::Roster;
 use larkspur_rig::cluster::{Answer, Desk, Request, ask};
 use larkspur_rig::{Handle, Lab, Progress, Stop};
 use larkspur_scenario::Scenario;
@@ -73,7 +73,7 @@ fn detach(args: &Args, announce: impl Fn(&Answer) -> miette::Result<()>) -> miet
         std::thread::sleep(LOOK_EVERY);
     }
     let complaint = copy.wait_with_output().into_diagnostic()?.stderr;
-    larkspur_node::notice!("{}", String::from_utf8_lossy(&complaint).trim_end());
+    larkspur_files::notice!("{}", String::from_utf8_lossy(&complaint).trim_end());
     Ok(ExitCode::from(2))
 }
 

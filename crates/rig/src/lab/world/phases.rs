@@ -7,7 +7,7 @@ use crate::lab::attendance::Attendance;
 use crate::lab::handle::Input;
 use crate::messages::{HostIx, ToHost};
 use larkspur_mesh::Time;
-use larkspur_node::operator::{Contact, Roster};
+use larkspur_operator::{Contact, Roster};
 use larkspur_scenario::{Action, Disk, Event};
 use std::time::Duration;
 

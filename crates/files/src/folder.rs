@@ -1,0 +1,179 @@
+//! A controller's folder: all that it is given, and the place of what it writes.
+
+mod slice_1;
+
+use crate::codec::{checked, encode_onto, with_checksum};
+use crate::contact::Contact;
+use crate::private_file::{
+    FORMAT, MAX_FOLDER_FILE_MIB, hex_secret, read_json, read_limited, replace_private, to_json,
+};
+use crate::{InFile, file_error, random};
+use larkspur_grid::{CellIx, CellKind, InputError, Key, Neighbour, Slice};
+use larkspur_mesh::Secret;
+use serde::{Deserialize, Serialize};
+use std::fs::DirBuilder;
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::Arc;
+
+/// The subfolder that holds all that the controller writes. It may be missing.
+pub const DISK: &str = "disk";
+pub const SLICE_FILE: &str = "slice.bin";
+pub const LINKS_FILE: &str = "links.json";
+
+const SLICE_MAGIC: &[u8] = b"larkspur slice 2\n";
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Folder {
+    pub slice: Arc<Slice>,
+    pub links: Links,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Links {
+    format: u32,
+    pub id: String,
+    pub listen: SocketAddr,
+    #[serde(with = "hex_secret")]
+    pub operator_secret: Secret,
+    /// In the order of the slice's peers.
+    pub neighbours: Vec<Link>,
+    /// Those of its sections that may be part of the same old line as its other: it was put into that line, or all the
+    /// switches round the section were new.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub new_parts: Vec<String>,
+    /// Those of its sections that it tags when it starts with no note of them. Nobody was left to tell what had stood there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub first_tags: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub id: String,
+    pub address: SocketAddr,
+    #[serde(with = "hex_secret")]
+    pub secret: Secret,
+}
+
+/// A folder's provisioned files as bytes, to be written here or on another host.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Files {
+    pub slice: Vec<u8>,
+    pub links: Vec<u8>,
+}
+
+/// Derives a whole fleet's secrets from one random one, which is never written anywhere.
+pub struct Keyring(Secret);
+
+impl Keyring {
+    pub fn random() -> Self {
+        Self(random::secret())
+    }
+
+    pub fn pair(&self, one: Key, other: Key) -> Secret {
+        self.derive(&[one.min(other).0, one.max(other).0].concat())
+    }
+
+    pub fn operator(&self, controller: Key) -> Secret {
+        self.derive(&controller.0)
+    }
+
+    fn derive(&self, purpose: &[u8]) -> Secret {
+        Secret(blake3::keyed_hash(&self.0.0, purpose).into())
+    }
+}
+
+impl Folder {
+    pub fn new(
+        slice: Arc<Slice>,
+        listen: SocketAddr,
+        keyring: &Keyring,
+        address_of: impl Fn(&Neighbour) -> SocketAddr,
+    ) -> Self {
+        let own = slice.edge();
+        let link = |neighbour: &Neighbour| Link {
+            id: neighbour.id.clone(),
+            address: address_of(neighbour),
+            secret: keyring.pair(own.key, neighbour.key),
+        };
+        let links = Links {
+            format: FORMAT,
+            id: own.id.clone(),
+            listen,
+            operator_secret: keyring.operator(own.key),
+            neighbours: slice.peers().map(link).collect(),
+            new_parts: Vec::new(),
+            first_tags: Vec::new(),
+        };
+        Self { slice, links }
+    }
+
+    pub fn read(path: &Path) -> Result<Self, InputError> {
+        let links = Links::read(path)?;
+        let slice_path = path.join(SLICE_FILE);
+        let slice = decode_slice(&read_limited(&slice_path)?).in_file(&slice_path)?;
+        let listed = links.neighbours.iter().map(|link| &link.id);
+        if links.id != slice.edge().id || !listed.eq(slice.peers().map(|neighbour| &neighbour.id)) {
+            let cause =
+                format!("{LINKS_FILE} and {SLICE_FILE} name different controllers; provision it again");
+            return Err(file_error(path, cause));
+        }
+        Ok(Self { slice: Arc::new(slice), links })
+    }
+
+    pub fn files(&self) -> Files {
+        Files {
+            slice: with_checksum(encode_onto(SLICE_MAGIC.to_vec(), &self.slice)),
+            links: to_json(&self.links),
+        }
+    }
+
+    /// How an operator reaches this controller.
+    pub fn contact(&self) -> Contact {
+        let domain = &self.slice.domain;
+        let cell = |index: CellIx| &domain.cells[usize::from(index)];
+        let source_of = |end: CellIx| match cell(end).kind {
+            CellKind::Section { feeder, .. } => {
+                let [a, b] = domain.edges[usize::from(domain.feeders[usize::from(feeder)])].ends;
+                if matches!(cell(a).kind, CellKind::Source { .. }) { a } else { b }
+            }
+            CellKind::Source { .. } | CellKind::Outside => end,
+        };
+        let own = self.slice.edge();
+        Contact {
+            id: own.id.clone(),
+            key: own.key,
+            address: self.links.listen,
+            secret: self.links.operator_secret,
+            sections: own.ends.map(|end| cell(end).id.clone()),
+            sources: own.ends.map(|end| cell(source_of(end)).id.clone()),
+        }
+    }
+}
+
+impl Links {
+    pub fn read(folder: &Path) -> Result<Self, InputError> {
+        read_json(&folder.join(LINKS_FILE), MAX_FOLDER_FILE_MIB)
+    }
+}
+
+impl Files {
+    /// Makes the folder if need be, for its owner alone. It leaves [`DISK`] as it is, and doesn't sync.
+    pub fn write(&self, folder: &Path) -> Result<(), InputError> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder).in_file(folder)?;
+        replace_private(&folder.join(SLICE_FILE), &self.slice)?;
+        replace_private(&folder.join(LINKS_FILE), &self.links)
+    }
+}
+
+fn decode_slice(bytes: &[u8]) -> Result<Slice, &'static str> {
+    let content = checked(bytes).ok_or("it is damaged (its checksum is wrong); provision it again")?;
+    content
+        .strip_prefix(SLICE_MAGIC)
+        .and_then(|encoded| postcard::from_bytes(encoded).ok())
+        .or_else(|| slice_1::decode(content))
+        .ok_or("it was written by another version of Larkspur; provision it again")
+}

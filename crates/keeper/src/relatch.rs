@@ -1,0 +1,246 @@
+//! Protections that the latches have lost, or that a change of grid would lose, are latched before the controller starts.
+//!
+//! A tag hangs on one side of one switch. Once a section's boundary has changed, nobody can tell which part of the old
+//! line it was for. So every switch that was on that boundary hangs a tag of its own, and the same for a hold or a fault.
+
+use crate::guards::{Guards, Kept, Latched, SideGuards};
+use crate::keeper::Keeper;
+use larkspur_grid::{CellKind, Key, Position, Side, Slice};
+use larkspur_mesh::{Automation, Command, Contacts, Outage, Protocol, Reading};
+
+/// How far the watermark rises with a new deposit. That is far more than a start adds, so a note from before then shows its age.
+pub const DEPOSIT_LEAP: u64 = 1 << 17;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    Boundary(Side),
+    /// The switches that were round the section have left, with all that knew of their latches.
+    Untold(Side),
+    Tag(Side),
+    Hold,
+    Mode(Automation),
+}
+
+#[derive(Clone, Copy)]
+pub struct Boundaries {
+    /// For each side. None for a source, which takes no tag.
+    digests: [Option<[u8; 8]>; 2],
+    sections: [Key; 2],
+}
+
+impl Boundaries {
+    pub fn of(slice: &Slice) -> Self {
+        let cells = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)]);
+        let digests = Side::BOTH.map(|side| {
+            let members =
+                slice.domain.edges.iter().filter(|edge| edge.ends.contains(&slice.edge().ends[side]));
+            let keys: Vec<Key> = members.map(|edge| edge.key).collect();
+            let is_source = matches!(cells[side].kind, CellKind::Source { .. });
+            (!is_source).then(|| digest(&keys))
+        });
+        Self { digests, sections: cells.map(|cell| cell.key) }
+    }
+
+    /// What was noted of the section that is now on this side, if it is still the same line.
+    fn noted(self, side: Side, noted: Option<Guards>) -> Option<SideGuards> {
+        noted?.sides.into_iter().find(|old| Some(old.boundary) == self.digests[side])
+    }
+
+    /// For each side, whether a tag there may be from before its boundary changed. Release 0.4.0 left no note.
+    pub fn inherited(self, noted: Option<Guards>) -> [bool; 2] {
+        Side::BOTH.map(|side| self.noted(side, noted).is_none_or(|old| old.is_inherited))
+    }
+
+    pub fn outages(self, noted: Option<Guards>) -> [Option<Outage>; 2] {
+        Side::BOTH.map(|side| self.noted(side, noted)?.outage)
+    }
+
+    /// For each side, whether the tag there was noted as in force. An old note may be about an earlier tag,
+    /// and a tag that has to be hung again is a new one.
+    pub fn confirmed(self, noted: Option<Guards>, has_tag: [bool; 2], watermark: u64) -> [bool; 2] {
+        let noted = noted.filter(|noted| watermark.abs_diff(noted.watermark) < DEPOSIT_LEAP);
+        Side::BOTH.map(|side| has_tag[side] && self.noted(side, noted).is_some_and(|old| old.is_confirmed))
+    }
+
+    /// What to note now, with no watermark. A section keeps its `last` note while the protocol can't tell.
+    pub fn guards<P: Protocol>(
+        self,
+        keeper: &Keeper<P>,
+        reading: &Reading,
+        is_confirmed: [bool; 2],
+        last: Option<Guards>,
+    ) -> Guards {
+        let side = |side: Side| {
+            let was_guarded = self.noted(side, last).is_some_and(|last| last.is_guarded);
+            SideGuards {
+                boundary: self.digests[side].unwrap_or_default(),
+                section: self.sections[side],
+                is_guarded: self.digests[side].is_some() && keeper.is_guarded(side).unwrap_or(was_guarded),
+                has_tag: P::has_tag(reading.sides[side]),
+                is_confirmed: is_confirmed[side],
+                is_inherited: keeper.restorer.is_inherited[side],
+                outage: keeper.outages[side],
+            }
+        };
+        Guards {
+            sides: Side::BOTH.map(side),
+            is_held: reading.hold.is_some() && reading.contacts == Contacts::At(Position::Open),
+            mode: Some(reading.automation).filter(|&mode| is_restrictive(mode)),
+            watermark: 0,
+            // A neighbour's tag is inherited once, so it is noted only when that is latched.
+            kept: match last {
+                _ if keeper.restorer.has_caught_up() => keeper.kept(),
+                Some(last) => last.kept,
+                None => Default::default(),
+            },
+            kept_orders: keeper.kept_orders(),
+            claims: keeper.claims(),
+        }
+    }
+
+    /// A neighbour that had a tag or a hold has left the grid, or has a new id. Its latches are gone with it.
+    pub fn left_by_neighbours(self, noted: Guards, slice: &Slice) -> Vec<Loss> {
+        let has_left = |kept: &Kept| {
+            let Latched { tags, is_held, .. } = kept.deposit.latched;
+            let is_in_domain = slice.domain.edges.iter().any(|edge| edge.key == kept.owner);
+            let is_neighbour = slice.neighbours.iter().any(|neighbour| neighbour.key == kept.owner);
+            (is_held || tags != [None; 2]) && !is_in_domain && !is_neighbour
+        };
+        let has_changed =
+            |&side: &Side| self.digests[side].is_some() && self.noted(side, Some(noted)).is_none();
+        let changed = Side::BOTH.into_iter().filter(has_changed).map(Loss::Boundary);
+        if noted.kept.iter().flatten().any(has_left) { changed.collect() } else { Vec::new() }
+    }
+
+    /// `first_tags` are the ids of sections. Each is tagged once, since a tag is noted with its boundary.
+    pub fn untold(self, first_tags: &[String], noted: Option<Guards>) -> Vec<Loss> {
+        let is_listed = |side: Side| first_tags.iter().any(|id| Key::of(id) == self.sections[side]);
+        let is_due = |&side: &Side| is_listed(side) && self.noted(side, noted).is_none();
+        Side::BOTH.into_iter().filter(is_due).map(Loss::Untold).collect()
+    }
+
+    /// All but `noted` is what the switchgear holds now.
+    pub fn losses(self, noted: Guards, now: &Reading, has_tag: [bool; 2], watermark: u64) -> Vec<Loss> {
+        let may_be_old = watermark <= noted.watermark;
+        let was_guarded = |old: &SideGuards| old.is_guarded || old.has_tag;
+        let has_left_guard =
+            noted.sides.iter().any(|old| was_guarded(old) && !self.digests.contains(&Some(old.boundary)));
+        let mut losses = Vec::new();
+        for side in Side::BOTH.into_iter().filter(|&side| self.digests[side].is_some() && !has_tag[side]) {
+            // Both boundaries may have changed. Then only its name tells the free side from the guarded one.
+            let was_free =
+                noted.sides.iter().any(|old| old.section == self.sections[side] && !was_guarded(old));
+            match self.noted(side, Some(noted)) {
+                None if has_left_guard && !was_free => losses.push(Loss::Boundary(side)),
+                Some(old) if old.has_tag && may_be_old => losses.push(Loss::Tag(side)),
+                _ => {}
+            }
+        }
+        let is_free = now.hold.is_none() && now.contacts != Contacts::At(Position::Closed);
+        if noted.is_held && is_free && may_be_old {
+            losses.push(Loss::Hold);
+        }
+        losses.extend(noted.mode.filter(|_| may_be_old && !is_restrictive(now.automation)).map(Loss::Mode));
+        losses
+    }
+}
+
+/// It is kept on disks, so it must never change.
+fn digest(switches: &[Key]) -> [u8; 8] {
+    let encoded = postcard::to_stdvec(switches).expect("plain data always encodes");
+    *blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash is longer than a digest")
+}
+
+pub fn is_restrictive(mode: Automation) -> bool {
+    matches!(mode, Automation::Off | Automation::AdviseOnly)
+}
+
+impl Loss {
+    pub fn commands<P: Protocol>(self, reading: &Reading) -> Vec<Command> {
+        match self {
+            Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => {
+                P::tag_commands(side, reading.sides[side])
+            }
+            Loss::Hold => vec![Command::Hold],
+            Loss::Mode(mode) => vec![Command::SetAutomation(mode)],
+        }
+    }
+
+    pub fn warning(self, slice: &Slice) -> String {
+        let section = |side: Side| &slice.domain.cells[usize::from(slice.edge().ends[side])].id;
+        let again = |what: &str| {
+            format!("the switchgear's latches are old or new, and lacked {what}; it is set again")
+        };
+        match self {
+            Loss::Boundary(side) => format!(
+                "the boundary of {0:?} has changed while a tag, a hold or a fault stood on that line, so a tag now hangs \
+                 on it. Untag {0:?} once it may be energized",
+                section(side)
+            ),
+            Loss::Untold(side) => format!(
+                "no controller is left that knows whether a tag or a hold stood on {0:?}, so a tag now hangs on it. Untag \
+                 {0:?} once it may be energized",
+                section(side)
+            ),
+            Loss::Tag(side) => again(&format!("the tag on {:?}", section(side))),
+            Loss::Hold => again("its hold"),
+            Loss::Mode(_) => again("its automation setting"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BLANK: Reading = Reading::resting(Contacts::At(Position::Open), true);
+
+    fn boundaries(digests: [u8; 2], names: [&str; 2]) -> Boundaries {
+        Boundaries { digests: digests.map(|it| Some([it; 8])), sections: names.map(Key::of) }
+    }
+
+    fn noted(is_guarded: bool, has_tag: bool) -> Guards {
+        let free = SideGuards {
+            boundary: [1; 8],
+            section: Key::of("a"),
+            is_guarded: false,
+            has_tag: false,
+            is_confirmed: false,
+            is_inherited: false,
+            outage: None,
+        };
+        let other = SideGuards { boundary: [2; 8], section: Key::of("b"), is_guarded, has_tag, ..free };
+        Guards {
+            sides: [free, other],
+            is_held: false,
+            mode: None,
+            watermark: 100,
+            kept: Default::default(),
+            kept_orders: Default::default(),
+            claims: Default::default(),
+        }
+    }
+
+    #[test]
+    fn a_guard_follows_its_section_when_the_ends_are_swapped_and_becomes_a_tag_when_its_boundary_changes() {
+        let losses =
+            |digests, names, noted| boundaries(digests, names).losses(noted, &BLANK, [false; 2], 100);
+        assert_eq!(losses([2, 1], ["b", "a"], noted(true, true)), [Loss::Tag(Side::A)]);
+        assert_eq!(losses([2, 1], ["b", "a"], noted(true, false)), []);
+        assert_eq!(losses([1, 3], ["a", "c"], noted(true, false)), [Loss::Boundary(Side::B)]);
+        assert_eq!(losses([3, 2], ["c", "b"], noted(true, false)), []);
+        assert_eq!(losses([1, 3], ["a", "b"], noted(false, false)), []);
+        assert_eq!(losses([3, 4], ["a", "c"], noted(true, false)), [Loss::Boundary(Side::B)]);
+        assert_eq!(losses([3, 4], ["c", "d"], noted(true, false)), Side::BOTH.map(Loss::Boundary));
+    }
+
+    #[test]
+    fn latches_are_believed_only_if_they_are_newer_than_the_note() {
+        let all = Guards { is_held: true, mode: Some(Automation::Off), ..noted(true, true) };
+        let losses = |watermark| boundaries([1, 2], ["a", "b"]).losses(all, &BLANK, [false; 2], watermark);
+        assert_eq!(losses(102), []);
+        for old in [0, 98, 100] {
+            assert_eq!(losses(old), [Loss::Tag(Side::B), Loss::Hold, Loss::Mode(Automation::Off)]);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Sets the protections that the neighbours show this switch to lack. It gives them as orders, so each is dated now, and no
+//! older order lifts it.
+
+use crate::guards::{Latched, TagOn};
+use crate::relatch::{Loss, is_restrictive};
+use larkspur_grid::{CellKind, Key, Position, Side, Slice};
+use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading};
+
+pub struct Restorer {
+    /// For each side: the tag there was hung because a section's boundary changed.
+    pub is_inherited: [bool; 2],
+    /// For each side: the section there may be part of the same old line as the other.
+    pub is_new_part: [bool; 2],
+    /// For the driver to warn of.
+    pub found_lacking: Vec<Loss>,
+    /// None for a source.
+    sections: [Option<Key>; 2],
+    heads_feeder: bool,
+    /// What the latches are to have, and were last seen to lack.
+    wanted: Vec<Loss>,
+    /// A repair report is given with none.
+    given: Vec<(OrderId, Option<Loss>)>,
+    last_id: OrderId,
+}
+
+impl Restorer {
+    pub fn new(slice: &Slice, Incarnation(random): Incarnation) -> Self {
+        let cells = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)]);
+        let sections = cells.map(|cell| (!matches!(cell.kind, CellKind::Source { .. })).then_some(cell.key));
+        Self {
+            is_inherited: [false; 2],
+            is_new_part: [false; 2],
+            found_lacking: Vec::new(),
+            sections,
+            heads_feeder: sections.contains(&None) && slice.edge().normal == Position::Closed,
+            wanted: Vec::new(),
+            given: Vec::new(),
+            last_id: OrderId(random),
+        }
+    }
+
+    /// The other switches of a feeder take their setting from its breaker.
+    pub fn latched<P: Protocol>(&self, reading: &Reading) -> Latched {
+        let tag = |side: Side| {
+            let section = self.sections[side].filter(|_| P::has_tag(reading.sides[side]))?;
+            Some(TagOn { section, is_inherited: self.is_inherited[side] })
+        };
+        Latched {
+            tags: Side::BOTH.map(tag),
+            is_held: reading.hold.is_some() && reading.contacts == Contacts::At(Position::Open),
+            mode: Some(reading.automation).filter(|&mode| self.heads_feeder && is_restrictive(mode)),
+        }
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.wanted.is_empty()
+    }
+
+    pub(crate) fn catch_up_with(&mut self, latched: Latched) {
+        for (side_then, tag) in Side::BOTH.into_iter().zip(latched.tags) {
+            let Some(tag) = tag else { continue };
+            // The ends may have been swapped since, or the section renamed.
+            let side = self.side_at(tag.section).unwrap_or(side_then);
+            if self.sections[side].is_some() {
+                self.wanted.push(Loss::Tag(side));
+                self.is_inherited[side] |= tag.is_inherited;
+            }
+        }
+        self.wanted.extend(latched.is_held.then_some(Loss::Hold));
+        if let Some(mode) = latched.mode.filter(|_| self.heads_feeder) {
+            self.wanted.retain(|loss| !matches!(loss, Loss::Mode(_)));
+            self.wanted.push(Loss::Mode(mode));
+        }
+    }
+
+    /// A neighbour has inherited a tag on this section. A new part beyond it may have been cut from the same line.
+    pub(crate) fn inherit_from(&mut self, section: Key) {
+        let Some(beyond) = self.side_at(section).map(Side::other) else { return };
+        if self.is_new_part[beyond] {
+            self.wanted.push(Loss::Boundary(beyond));
+            self.is_inherited[beyond] = true;
+        }
+    }
+
+    fn side_at(&self, section: Key) -> Option<Side> {
+        Side::BOTH.into_iter().find(|&side| self.sections[side] == Some(section))
+    }
+
+    /// It must see every reading.
+    pub(crate) fn orders_due<P: Protocol>(&mut self, reading: &Reading) -> Vec<(OrderId, Order)> {
+        self.wanted.retain(|&loss| match loss {
+            Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => !P::has_tag(reading.sides[side]),
+            Loss::Hold => reading.hold.is_none() && reading.contacts != Contacts::At(Position::Closed),
+            Loss::Mode(mode) => reading.automation != mode,
+        });
+        if self.has_caught_up() {
+            for side in Side::BOTH {
+                self.is_inherited[side] &= P::has_tag(reading.sides[side]);
+            }
+        }
+        let mut due = Vec::new();
+        for &loss in &self.wanted {
+            let is_given = self.given.iter().any(|&(_, given)| given == Some(loss));
+            if is_given || (loss == Loss::Hold && reading.contacts == Contacts::Travelling) {
+                continue;
+            }
+            self.last_id = OrderId(self.last_id.0.wrapping_add(1));
+            self.given.push((self.last_id, Some(loss)));
+            self.found_lacking.push(loss);
+            due.push((self.last_id, order_for(loss)));
+        }
+        due
+    }
+
+    pub(crate) fn id_for_repair(&mut self) -> OrderId {
+        self.last_id = OrderId(self.last_id.0.wrapping_add(1));
+        self.given.push((self.last_id, None));
+        self.last_id
+    }
+
+    /// Whether the order was one of its own. One that has set nothing is given again.
+    pub(crate) fn end_order(&mut self, id: OrderId) -> bool {
+        self.given.extract_if(.., |(given, _)| *given == id).count() > 0
+    }
+}
+
+fn order_for(loss: Loss) -> Order {
+    match loss {
+        Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => Order::HotLine(side, true),
+        Loss::Hold => Order::Open,
+        Loss::Mode(Automation::AdviseOnly) => Order::AdviseOnly,
+        Loss::Mode(_) => Order::Automation(false),
+    }
+}

@@ -1,0 +1,73 @@
+//! Carries the moment of an order's first asking from the asker's clock to the controller's.
+
+use larkspur_files::random;
+use larkspur_mesh::{Asked, Time};
+use larkspur_port::clock;
+use serde::{Deserialize, Serialize};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+/// Two oscillators are taken to differ by no more than one part in this many.
+const DRIFT_PARTS: u64 = 2000;
+
+/// Names this process's clock. Zero is a controller's own.
+static CLOCK: LazyLock<u64> = LazyLock::new(|| random::number().max(1));
+
+/// Added to each of the caller's moments, since an order may be older than the start of the caller's machine.
+const LEAD: Duration = Duration::from_secs(1 << 32);
+
+/// When a person decided on an order, such as the moment of select. The order ends no protection that is newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FirstAsked(Time);
+
+impl FirstAsked {
+    pub fn now() -> Self {
+        Self::at(clock::steady())
+    }
+
+    pub(crate) fn at(moment: Time) -> Self {
+        Self(moment + LEAD)
+    }
+
+    pub fn ago(age: Duration) -> Self {
+        Self(Self::now().0.before(age))
+    }
+
+    /// In milliseconds since 1970, for another process to take up.
+    pub(crate) fn wall_ms(self) -> u64 {
+        Time(clock::wall_us(0)).before(Self::now().0 - self.0).0 / 1000
+    }
+
+    /// A moment that is yet to come counts as now.
+    pub(crate) fn from_wall_ms(ms: u64) -> Self {
+        Self::ago(Time(clock::wall_us(0)) - Time(ms.saturating_mul(1000)))
+    }
+}
+
+/// Three moments on the caller's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dates {
+    pub clock: u64,
+    pub asked: Time,
+    pub ticket_came: Time,
+    pub sent: Time,
+}
+
+impl Dates {
+    pub fn new(FirstAsked(asked): FirstAsked, ticket_came: Time, sent: Time) -> Self {
+        Self { clock: *CLOCK, asked, ticket_came: ticket_came + LEAD, sent: sent + LEAD }
+    }
+
+    /// The ticket was issued before it came, and the call was sent before it arrived, however long either took.
+    pub fn on_own_clock(self, ticket_issued: Time, arrived: Time) -> Asked {
+        let drift = |one: Time, other: Time| Duration::from_micros(one.0.abs_diff(other.0) / DRIFT_PARTS);
+        let Self { clock, asked, ticket_came, sent } = self;
+        let earliest = (ticket_issued + (asked - ticket_came)).before(ticket_came - asked);
+        Asked {
+            earliest: earliest.before(drift(asked, ticket_came)),
+            latest: arrived.before(sent - asked) + drift(asked, sent),
+            clock,
+            stamp: asked,
+        }
+    }
+}

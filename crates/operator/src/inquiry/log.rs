@@ -1,0 +1,77 @@
+//! A controller's operations log.
+
+use super::{Console, text};
+use crate::Contact;
+use crate::Error;
+use crate::{Operation, Why};
+use jiff::Timestamp;
+use larkspur_mesh::{Entry, Motive};
+use serde::Serialize;
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LogReport {
+    pub switch: String,
+    /// Oldest first.
+    pub operations: Vec<LogRow>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LogRow {
+    /// On the controller's clock.
+    pub at: Timestamp,
+    #[serde(flatten)]
+    pub entry: Entry,
+    pub why: &'static str,
+    /// The id of the order that it was made on.
+    pub order: Option<u64>,
+    pub ordered_by: Option<String>,
+}
+
+impl Console {
+    pub fn log(&mut self, contact: &Contact, most: u16) -> Result<LogReport, Error> {
+        let operations = self.client.log(contact, most)?.into_iter().map(LogRow::new).collect();
+        Ok(LogReport { switch: contact.id.clone(), operations })
+    }
+}
+
+impl LogRow {
+    fn new(Operation { entry, at_us, why }: Operation) -> Self {
+        let at = at_us.try_into().ok().and_then(|at_us| Timestamp::from_microsecond(at_us).ok());
+        let (order, ordered_by) = match why {
+            Why::Moved(Motive::Order(id), name) => (Some(id.0), Some(name.as_str().to_owned())),
+            _ => (None, None),
+        };
+        let ordered_by = ordered_by.filter(|name| !name.is_empty());
+        Self { at: at.unwrap_or(Timestamp::MAX), entry, why: word(why), order, ordered_by }
+    }
+}
+
+fn word(why: Why) -> &'static str {
+    match why {
+        Why::Unrecorded => "not_recorded",
+        Why::Found => "found_so",
+        Why::Moved(Motive::Isolation, _) => "isolation",
+        Why::Moved(Motive::Restoration, _) => "restoration",
+        Why::Moved(Motive::LostSource, _) => "lost_source",
+        Why::Moved(Motive::ReturnToNormal, _) => "return_to_normal",
+        Why::Moved(Motive::Transfer, _) => "transfer",
+        Why::Moved(Motive::Overload, _) => "overload",
+        Why::Moved(Motive::Order(_), _) => "order",
+        Why::Moved(Motive::Protection, _) => "protection",
+        Why::Moved(Motive::Handle, _) => "handle",
+        Why::Moved(Motive::Other, _) => "other",
+    }
+}
+
+impl fmt::Display for LogReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = self.operations.iter().map(|row| {
+            let order = row.order.map(|id| format!(" {id}")).unwrap_or_default();
+            let by = row.ordered_by.as_ref().map(|name| format!(" by {name}")).unwrap_or_default();
+            let why = format!("{}{order}{by}", row.why.replace('_', " "));
+            [format!("{:.3}", row.at), text::entry(Some(row.entry)), why]
+        });
+        text::table(f, rows)
+    }
+}

@@ -1,0 +1,100 @@
+//! An operator's questions and orders, in the grid's own names. Every report prints as text and as JSON.
+
+mod agreement;
+mod log;
+mod orders;
+mod section;
+mod section_orders;
+mod switch;
+mod testimony;
+mod text;
+mod topology;
+mod view;
+
+pub use agreement::{Agreement, Difference};
+pub use log::LogReport;
+pub use orders::{OrderReport, OrdersReport};
+pub use section::{SectionReport, SectionState};
+pub use switch::SwitchReport;
+pub use testimony::{Testimony, Witness};
+pub use topology::{Fed, Feeder, Island, Supply, Tie, Topology};
+pub use view::{Owner, ViewReport, ViewRow};
+
+use crate::Error;
+use crate::{Client, Contact, FirstAsked, OperatorName, Roster};
+use larkspur_grid::json::nearest;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::time::Duration;
+
+/// The controllers that an operator may reach, and the means to reach them.
+pub struct Console {
+    roster: Arc<Roster>,
+    client: Client,
+    may_repeat: bool,
+}
+
+impl Console {
+    /// `path` is what [`Roster::read`] takes.
+    pub fn open(path: &Path, patience: Duration) -> Result<Self, Error> {
+        Self::new(Arc::new(Roster::read(path)?), patience)
+    }
+
+    pub fn new(roster: Arc<Roster>, patience: Duration) -> Result<Self, Error> {
+        Ok(Self { client: Client::new(roster.contacts(), patience)?, roster, may_repeat: false })
+    }
+
+    /// Names whoever gives its orders, for the operations log.
+    pub fn signed(mut self, name: OperatorName) -> Self {
+        self.client.sign(name);
+        self
+    }
+
+    /// Says when its orders were first asked, such as the moment of select. Otherwise each is asked when it is given.
+    pub fn dated(mut self, asked: FirstAsked) -> Self {
+        self.client.date(Some(asked));
+        self
+    }
+
+    /// These are dropped once its order has its place in the queue, so that another console's can follow.
+    pub fn holding(mut self, turns: Vec<Sender<()>>) -> Self {
+        self.client.hold_turns(turns);
+        self
+    }
+
+    /// Says that its orders' ids may have been given before, by a caller whose first asking is not known.
+    pub fn repeating(mut self, may_repeat: bool) -> Self {
+        self.may_repeat = may_repeat;
+        self
+    }
+
+    /// The id may be left out when there is only one controller.
+    pub fn contact(&self, id: Option<&str>) -> Result<Contact, Error> {
+        match (id, self.roster.contacts()) {
+            (None, [only]) => Ok(only.clone()),
+            (None, all) => Err(Error::Invalid(format!("name one of the {} switches", all.len()))),
+            (Some(id), all) => {
+                let found = self.roster.find(id).cloned();
+                found.ok_or_else(|| unknown("switch", id, all.iter().map(|contact| &contact.id)))
+            }
+        }
+    }
+
+    fn boundary(&self, section: &str) -> Result<Vec<Contact>, Error> {
+        let boundary: Vec<Contact> = self.roster.around(section).cloned().collect();
+        if boundary.is_empty() {
+            return Err(unknown(
+                "section",
+                section,
+                self.roster.contacts().iter().flat_map(|one| &one.sections),
+            ));
+        }
+        Ok(boundary)
+    }
+}
+
+fn unknown<'a>(noun: &str, id: &str, known: impl Iterator<Item = &'a String>) -> Error {
+    let nearest = nearest(id, known.map(String::as_str)).unwrap_or_default();
+    Error::Invalid(format!("no {noun} {id:?} is within reach from here; the nearest is {nearest:?}"))
+}

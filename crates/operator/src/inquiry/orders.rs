@@ -1,0 +1,75 @@
+//! Orders to a switch, and the report of any order.
+
+use super::{Console, text};
+use crate::Error;
+use crate::{Contact, FirstAsked, GivenId, Outcome};
+use larkspur_grid::Reason;
+use larkspur_mesh::{Order, OrderId};
+use serde::Serialize;
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct OrdersReport {
+    /// Every one of them was carried out.
+    pub done: bool,
+    pub orders: Vec<OrderReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct OrderReport {
+    pub id: u64,
+    pub by: String,
+    /// `done`, `refused` or `interrupted`.
+    pub outcome: &'static str,
+    pub reason: Option<Reason>,
+    pub detail: Option<String>,
+}
+
+impl Console {
+    pub fn order(&mut self, contact: &Contact, id: OrderId, order: Order) -> Result<OrdersReport, Error> {
+        let asked = self.client.first_asked();
+        let outcome =
+            self.client.order(contact, id, order).map_err(|silence| unanswered(silence, id, asked))?;
+        Ok(OrdersReport::of(vec![OrderReport::new(id, &contact.id, outcome)]))
+    }
+}
+
+pub(super) fn unanswered(silence: Error, id: OrderId, asked: FirstAsked) -> Error {
+    let id = GivenId { id, asked: Some(asked) };
+    Error::Unanswered(format!("{silence}. The order may have been taken: repeat it with --id {id}"))
+}
+
+impl OrdersReport {
+    pub(super) fn of(orders: Vec<OrderReport>) -> Self {
+        Self { done: orders.iter().all(OrderReport::is_done), orders }
+    }
+}
+
+impl OrderReport {
+    pub(super) fn new(id: OrderId, by: &str, outcome: Outcome) -> Self {
+        let (outcome, reason, detail) = match outcome {
+            Outcome::Done => ("done", None, None),
+            Outcome::Refused(refusal) => ("refused", Some(refusal.reason), Some(refusal.detail)),
+            Outcome::Interrupted => {
+                let detail = "Outcome unknown: it restarted after taking the order. Look at the switch before you give a \
+                              new one.";
+                ("interrupted", None, Some(detail.to_owned()))
+            }
+        };
+        Self { id: id.0, by: by.to_owned(), outcome, reason, detail }
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        self.outcome == "done"
+    }
+}
+
+impl fmt::Display for OrdersReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.orders.iter().try_for_each(|OrderReport { by, outcome, reason, detail, .. }| {
+            let reason = reason.map(|reason| format!(" ({reason})")).unwrap_or_default();
+            let detail = detail.as_deref().unwrap_or_default();
+            writeln!(f, "{}", text::plain(format!("{by}: {outcome}{reason}. {detail}").trim_end()))
+        })
+    }
+}

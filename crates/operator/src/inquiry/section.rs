@@ -1,0 +1,181 @@
+//! "Why is this section dark?", put to every controller on its boundary.
+
+use super::{Console, Testimony, Witness, text};
+use crate::Error;
+use crate::{Contact, Status};
+use larkspur_grid::Reason;
+use larkspur_mesh::Tag;
+use serde::Serialize;
+use std::fmt;
+use std::time::{Duration, Instant};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct SectionReport {
+    pub section: String,
+    pub state: SectionState,
+    /// Why a healthy section is left dark, once the controllers have given up on it.
+    pub reason: Option<Reason>,
+    /// The answer in words.
+    pub detail: String,
+    /// The controller whose word this is.
+    pub by: String,
+    /// The controllers that hold a hot-line tag that is in force on it, or a copy of one.
+    pub tagged_at: Vec<String>,
+    /// Those that hold one which is not known to be in force.
+    pub unconfirmed_at: Vec<String>,
+    /// What the controllers on its boundary have found wrong with their sensors.
+    pub wrong_sensors: Vec<String>,
+    /// The controllers on its boundary that didn't answer.
+    pub silent: Vec<String>,
+    /// Those that this client has no secret for.
+    pub unasked: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SectionState {
+    Live,
+    Dark,
+    Faulted,
+    /// No controller that answered has a sound voltage sensor on it.
+    Unknown,
+}
+
+/// Answers that waited longer than this for another are fetched again.
+const FRESH_FOR: Duration = Duration::from_millis(250);
+
+/// The roster's boundary of a section, in order of id, with the status of each controller that answered.
+pub(super) struct Round {
+    pub contacts: Vec<Contact>,
+    pub statuses: Vec<Option<Status>>,
+}
+
+impl Round {
+    pub fn testimony(&self, section: &str) -> Testimony<'_> {
+        let ids = self.contacts.iter().map(|contact| contact.id.as_str());
+        Testimony::new(section, ids.zip(self.statuses.iter().map(Option::as_ref)))
+    }
+}
+
+impl Console {
+    pub(super) fn fresh_round(&mut self, section: &str) -> Result<Round, Error> {
+        let contacts = self.boundary(section)?;
+        let mut statuses = vec![None; contacts.len()];
+        let (mut places, mut is_first): (Vec<usize>, _) = ((0..contacts.len()).collect(), true);
+        loop {
+            let (began, asked) = (Instant::now(), places.len());
+            let answers =
+                self.client.statuses(&places.iter().map(|&place| &contacts[place]).collect::<Vec<_>>());
+            places.iter().zip(answers).for_each(|(&place, answer)| statuses[place] = answer);
+            places.retain(|&place| statuses[place].is_some());
+            // On slow links a second round is as fresh as any can be.
+            if began.elapsed() < FRESH_FOR || (places.len() == asked && !is_first) {
+                return Ok(Round { contacts, statuses });
+            }
+            is_first = false;
+        }
+    }
+
+    /// Why this member of the roster's boundary is no witness.
+    pub(super) fn unheard(&self, round: &Round, section: &str, id: &str) -> Error {
+        let place = round.contacts.iter().position(|contact| contact.id == id);
+        match place.map(|place| (&round.contacts[place], &round.statuses[place])) {
+            Some((contact, None)) => self.client.silence(contact),
+            Some(_) => Error::Invalid(format!(
+                "{id:?} is not on the boundary of {section:?} in the revision of the grid that it is running"
+            )),
+            None => Error::Invalid(format!(
+                "{id:?} is on the boundary of {section:?}, and is not within reach from here"
+            )),
+        }
+    }
+
+    pub fn why(&mut self, section: &str) -> Result<SectionReport, Error> {
+        let round = self.fresh_round(section)?;
+        SectionReport::new(section, &round.testimony(section))
+            .ok_or_else(|| self.unheard(&round, section, &round.contacts[0].id))
+    }
+}
+
+impl SectionReport {
+    /// None if there is no witness.
+    pub fn new(section: &str, testimony: &Testimony) -> Option<Self> {
+        let Testimony { witnesses, silent, unasked } = testimony;
+        let knows = |witness: &&Witness| {
+            (witness.voltage() == Some(true), witness.says().insight(), witness.voltage().is_some())
+        };
+        let best = witnesses.iter().rev().max_by_key(knows)?;
+        let (state, reason, detail) = match (testimony.live(), testimony.faulted(), &best.says().why_dark) {
+            (Some(true), Some(true), _) => {
+                (SectionState::Live, None, "It has supply, though a controller still has it as faulted.")
+            }
+            (Some(true), _, Some(advice)) if best.voltage() == Some(true) => {
+                (SectionState::Live, None, advice.detail.as_str())
+            }
+            (Some(true), ..) => (SectionState::Live, None, "It has supply."),
+            (_, Some(true), _) => {
+                (SectionState::Faulted, None, "It is confirmed as faulted, and awaits repair.")
+            }
+            (None, ..) => {
+                (SectionState::Unknown, None, "Its voltage sensors have failed, so treat it as live.")
+            }
+            (_, _, Some(why)) => (SectionState::Dark, Some(why.reason), why.detail.as_str()),
+            (_, _, None) => (SectionState::Dark, None, "No controller that answered has given up on it yet."),
+        };
+        let binds = |witness: &&Witness| {
+            testimony.tagged() == Some(true) && witness.says().tag != Some(Tag::Unconfirmed)
+        };
+        let (tagged, unconfirmed): (Vec<_>, Vec<_>) =
+            witnesses.iter().filter(|witness| witness.says().tag.is_some()).partition(binds);
+        let ids = |witnesses: Vec<&Witness>| witnesses.iter().map(|witness| witness.id.to_owned()).collect();
+        Some(SectionReport {
+            section: section.to_owned(),
+            state,
+            reason,
+            detail: detail.to_owned(),
+            by: best.id.to_owned(),
+            tagged_at: ids(tagged),
+            unconfirmed_at: ids(unconfirmed),
+            wrong_sensors: witnesses
+                .iter()
+                .flat_map(|witness| witness.status.wrong_sensors.clone())
+                .collect(),
+            silent: silent.iter().map(|&id| id.to_owned()).collect(),
+            unasked: unasked.iter().map(|&id| id.to_owned()).collect(),
+        })
+    }
+}
+
+impl fmt::Display for SectionReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let state = match self.state {
+            SectionState::Live => "live",
+            SectionState::Dark | SectionState::Faulted => "dark",
+            SectionState::Unknown => "in an unknown state",
+        };
+        writeln!(
+            f,
+            "{}",
+            text::plain(&format!("{} is {state}, says {}. {}", self.section, self.by, self.detail))
+        )?;
+        if !self.tagged_at.is_empty() {
+            writeln!(f, "A hot-line tag hangs on it at {}.", text::list(&self.tagged_at))?;
+        }
+        if !self.unconfirmed_at.is_empty() {
+            let at = text::list(&self.unconfirmed_at);
+            writeln!(f, "A hot-line tag at {at} is NOT CONFIRMED. Don't rely on it until a `tag` is done.")?;
+        }
+        self.wrong_sensors.iter().try_for_each(|sentence| writeln!(f, "{}", text::plain(sentence)))?;
+        if !self.silent.is_empty() {
+            writeln!(f, "No answer came from {}.", text::list(&self.silent))?;
+        }
+        if !self.unasked.is_empty() {
+            writeln!(
+                f,
+                "Not asked, and so a tag or a fault may be missing here: {}.",
+                text::list(&self.unasked)
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,277 @@
+//! Orders about a section. Any controller on its boundary can take one, and each remembers only the ids that it was
+//! given. So all are first asked whether they know the id, and an order that lifts a protection goes to them all.
+
+use super::orders::unanswered;
+use super::section::Round;
+use super::{Console, OrderReport, OrdersReport, Testimony, Witness};
+use crate::Error;
+use crate::{Answer, Contact, FirstAsked, KnownOrder, Outcome, Request};
+use larkspur_grid::{Reason, Side};
+use larkspur_mesh::{Order, OrderId, Refusal, Tag};
+use std::time::{Duration, Instant};
+
+/// How long the others are waited for once the answers in hand would do. It allows for one repeat.
+const STRAGGLERS_WAIT: Duration = Duration::from_millis(250);
+/// The same where one of them may know the id. It outlasts the latest datagram that the promises allow for.
+const REPEAT_WAIT: Duration = Duration::from_millis(1500);
+/// How long a recloser has to hear that the tags are gone, and to lift its copy.
+const COPY_LIFTS_IN: Duration = Duration::from_secs(2);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// One order, and what the section's boundary said before it was given.
+struct Canvass<'a> {
+    section: &'a str,
+    id: OrderId,
+    order: &'a dyn Fn(Side) -> Order,
+    asked: FirstAsked,
+    round: Round,
+    /// The controllers that have taken an order with this id, and that order.
+    taken: Vec<(String, Order)>,
+}
+
+impl Canvass<'_> {
+    /// Whether what it has taken with this id is this same order. None if the id is new to it.
+    fn is_repeat_at(&self, witness: &Witness) -> Option<bool> {
+        let (_, order) = self.taken.iter().find(|(id, _)| id == witness.id)?;
+        Some(*order == (self.order)(witness.side))
+    }
+
+    /// A repeat only fetches the answers of those that took it. Anywhere else it would be a new order.
+    fn recipients<'t>(
+        &self,
+        testimony: &Testimony<'t>,
+        if_new: impl Fn(&Witness) -> bool,
+    ) -> Vec<Witness<'t>> {
+        let all = testimony.witnesses.iter().copied();
+        let knowing: Vec<Witness> =
+            all.clone().filter(|witness| self.is_repeat_at(witness) == Some(true)).collect();
+        if knowing.is_empty() { all.filter(if_new).collect() } else { knowing }
+    }
+
+    fn contact(&self, witness: &Witness) -> &Contact {
+        self.round.contacts.iter().find(|contact| contact.id == witness.id).expect("a witness was asked")
+    }
+
+    fn order_at(&self, witness: &Witness) -> (&Contact, Order) {
+        let contact = self.contact(witness);
+        let side = contact.side_at(self.section).expect("the roster has it on the boundary");
+        (contact, (self.order)(side))
+    }
+
+    fn report(&self, witness: &Witness, outcome: Outcome) -> OrderReport {
+        OrderReport::new(self.id, witness.id, outcome)
+    }
+}
+
+impl Console {
+    /// Gives an order about a section to the controller `at`, or else to its boundary.
+    pub fn order_for_section(
+        &mut self,
+        section: &str,
+        at: Option<&str>,
+        id: OrderId,
+        order: impl Fn(Side) -> Order,
+    ) -> Result<OrdersReport, Error> {
+        if at.is_some() {
+            let contact = self.contact(at)?;
+            let outside =
+                || Error::Invalid(format!("switch {:?} is not on the boundary of {section:?}", contact.id));
+            return self.order(&contact, id, order(contact.side_at(section).ok_or_else(outside)?));
+        }
+        match order(Side::A) {
+            Order::HotLine(_, false) => self.untag(section, id),
+            _ => self.order_any_member(section, id, &order),
+        }
+    }
+
+    /// It is done if any member has done it.
+    fn order_any_member(
+        &mut self,
+        section: &str,
+        id: OrderId,
+        order: &dyn Fn(Side) -> Order,
+    ) -> Result<OrdersReport, Error> {
+        let canvass = self.canvass(section, id, order, false)?;
+        let testimony = canvass.round.testimony(section);
+        let first = *testimony
+            .witnesses
+            .iter()
+            .min_by_key(|witness| !witness.status.ready)
+            .ok_or_else(|| self.unheard(&canvass.round, section, &canvass.round.contacts[0].id))?;
+        let is_known = testimony.witnesses.iter().any(|witness| canvass.is_repeat_at(witness) == Some(true));
+        let unheard = testimony.silent.iter().chain(&testimony.unasked).next();
+        if let Some(unheard) =
+            unheard.filter(|_| self.may_repeat && !is_known && !order(first.side).is_guard())
+        {
+            return Err(Error::Invalid(format!(
+                "nothing was sent: {unheard:?} was not heard, and may have taken id {} before. If this is a new order, \
+                 leave out --id or use --at",
+                id.0
+            )));
+        }
+        let recipients = canvass.recipients(&testimony, |witness| match order(witness.side) {
+            // One whose sensor reads dark by mistake would keep the word for the next fault.
+            Order::Repaired(_) => testimony.live() != Some(true) || witness.voltage() == Some(true),
+            _ => witness.id == first.id,
+        });
+        let outcomes =
+            self.give(&canvass, &recipients, |answers| answers.contains(&Some(Answer::Order(Outcome::Done))));
+        let rank = |(_, outcome): &(&Witness, Option<Outcome>)| match outcome {
+            Some(Outcome::Done) => 0,
+            None => 1,
+            Some(Outcome::Interrupted) => 2,
+            Some(Outcome::Refused(refusal)) if refusal.reason == Reason::Unreachable => 3,
+            Some(Outcome::Refused(_)) => 4,
+        };
+        let mut answers: Vec<_> = recipients.iter().zip(outcomes).collect();
+        answers.sort_by_key(rank);
+        let done = answers.iter().take_while(|(_, outcome)| *outcome == Some(Outcome::Done)).count();
+        answers.truncate(done.max(1));
+        if done > 0 && !is_known && order(first.side).is_guard() {
+            self.tell_the_others(&canvass, &testimony, &first);
+        }
+        let report = |(witness, outcome): (&Witness, Option<Outcome>)| {
+            Ok(canvass.report(witness, outcome.ok_or_else(|| self.lost_at(&canvass, witness))?))
+        };
+        Ok(OrdersReport::of(answers.into_iter().map(report).collect::<Result<_, Error>>()?))
+    }
+
+    /// Lifts a section's hot-line tags. All its controllers must answer, since any of them may hold one.
+    pub fn untag(&mut self, section: &str, id: OrderId) -> Result<OrdersReport, Error> {
+        let canvass = self.canvass(section, id, &|side| Order::HotLine(side, false), true)?;
+        let before = canvass.round.testimony(section);
+        if let Some(unheard) = before.silent.iter().chain(&before.unasked).next() {
+            let error = self.unheard(&canvass.round, section, unheard);
+            return Err(Error::Invalid(format!(
+                "{error}; it may hold a tag, so say with --at which to lift"
+            )));
+        }
+        let recipients = canvass.recipients(&before, |_| true);
+        // A member with no tag only has to remember the id.
+        let outcomes = self.give(&canvass, &recipients, |answers| {
+            recipients
+                .iter()
+                .zip(answers)
+                .all(|(witness, answer)| answer.is_some() || !is_own(witness.says().tag))
+        });
+        let round = self.await_copies(section)?;
+        let after = round.testimony(section);
+        let mut reports = Vec::new();
+        for witness in &before.witnesses {
+            let now = after.witnesses.iter().find(|now| now.id == witness.id);
+            let tag = now.ok_or_else(|| self.lost_at(&canvass, witness))?.says().tag;
+            let answer =
+                recipients.iter().position(|it| it.id == witness.id).map(|place| outcomes[place].clone());
+            let has_had_own = is_own(witness.says().tag) || is_own(tag);
+            reports.push(match answer {
+                Some(None) if has_had_own => return Err(self.lost_at(&canvass, witness)),
+                Some(Some(Outcome::Done)) if is_own(tag) => {
+                    let detail = Some("A tag that was hung after this order still hangs here.".to_owned());
+                    OrderReport { detail, ..canvass.report(witness, Outcome::Done) }
+                }
+                Some(Some(outcome)) if has_had_own && outcome != Outcome::Done => canvass.report(witness, outcome),
+                None if is_own(tag) => {
+                    let detail = "This order was first given without this controller, so its tag still hangs.";
+                    canvass.report(witness, refused(Reason::HeldOpen, detail))
+                }
+                _ if tag.is_some() && has_only_copies(&after) => {
+                    let detail = "Outcome unknown: no tag is left at the other switches, but this one has not heard that. \
+                                  It keeps its copy, and won't reclose, until it does.";
+                    canvass.report(witness, refused(Reason::Unreachable, detail))
+                }
+                // With no tag of its own it had nothing to do, whatever it answered.
+                _ => canvass.report(witness, Outcome::Done),
+            });
+        }
+        reports.sort_by_key(OrderReport::is_done);
+        Ok(OrdersReport::of(reports))
+    }
+
+    fn canvass<'a>(
+        &mut self,
+        section: &'a str,
+        id: OrderId,
+        order: &'a dyn Fn(Side) -> Order,
+        needs_all: bool,
+    ) -> Result<Canvass<'a>, Error> {
+        let (asked, contacts) = (self.client.first_asked(), self.boundary(section)?);
+        let calls: Vec<_> = contacts.iter().map(|contact| (contact, Request::Canvass(id))).collect();
+        let rest_within = (!needs_all).then_some(if self.may_repeat { REPEAT_WAIT } else { STRAGGLERS_WAIT });
+        let mut statuses = Vec::new();
+        let mut known: Vec<(String, KnownOrder)> = Vec::new();
+        for (contact, answer) in contacts.iter().zip(self.client.ask_each(&calls, asked, |_| rest_within)) {
+            let Some(Answer::Canvass(status, its_order)) = answer else {
+                statuses.push(None);
+                continue;
+            };
+            statuses.push(Some(*status));
+            known.extend(its_order.map(|it| (contact.id.clone(), it)));
+        }
+        // One that was only told of the order answers for it while the one that took it is silent.
+        let is_taken = known.iter().any(|(_, it)| it.was_taken && Side::BOTH.map(order).contains(&it.order));
+        let taken = known.into_iter().filter(|(_, it)| it.was_taken || !is_taken);
+        let taken = taken.map(|(id, it)| (id, it.order)).collect();
+        Ok(Canvass { section, id, order, asked, round: Round { contacts, statuses }, taken })
+    }
+
+    fn give(
+        &mut self,
+        canvass: &Canvass,
+        to: &[Witness],
+        would_do: impl Fn(&[Option<Answer>]) -> bool,
+    ) -> Vec<Option<Outcome>> {
+        let call = |witness| {
+            let (contact, order) = canvass.order_at(witness);
+            (contact, Request::Order(canvass.id, order))
+        };
+        let answers =
+            self.client.ask_each(&to.iter().map(call).collect::<Vec<_>>(), canvass.asked, |answers| {
+                would_do(answers).then_some(STRAGGLERS_WAIT)
+            });
+        let outcome = |answer| if let Some(Answer::Order(outcome)) = answer { Some(outcome) } else { None };
+        answers.into_iter().map(outcome).collect()
+    }
+
+    /// A tag hangs at one member. The others learn its id, so that they know a repeat while that one is down.
+    fn tell_the_others(&mut self, canvass: &Canvass, testimony: &Testimony, done_by: &Witness) {
+        let others = testimony.witnesses.iter().filter(|witness| witness.id != done_by.id);
+        let call = |witness| {
+            let (contact, order) = canvass.order_at(witness);
+            (contact, Request::DoneElsewhere(canvass.id, order))
+        };
+        self.client.ask_each_within(&others.map(call).collect::<Vec<_>>(), REPEAT_WAIT);
+    }
+
+    fn await_copies(&mut self, section: &str) -> Result<Round, Error> {
+        let began = Instant::now();
+        loop {
+            let round = self.fresh_round(section)?;
+            if !has_only_copies(&round.testimony(section)) || began.elapsed() >= COPY_LIFTS_IN {
+                return Ok(round);
+            }
+            std::thread::sleep(LOOK_AGAIN_AFTER);
+        }
+    }
+
+    fn lost_at(&self, canvass: &Canvass, witness: &Witness) -> Error {
+        let error = unanswered(self.client.silence(canvass.contact(witness)), canvass.id, canvass.asked);
+        match (canvass.order)(witness.side) {
+            Order::HotLine(_, false) => error,
+            // The others may never have heard of it.
+            _ => Error::Unanswered(format!("{error} --at {}", witness.id.escape_debug())),
+        }
+    }
+}
+
+fn is_own(tag: Option<Tag>) -> bool {
+    tag.is_some_and(|tag| tag != Tag::Copy)
+}
+
+fn has_only_copies(testimony: &Testimony) -> bool {
+    let mut tags = testimony.witnesses.iter().filter_map(|witness| witness.says().tag).peekable();
+    tags.peek().is_some() && tags.all(|tag| tag == Tag::Copy)
+}
+
+fn refused(reason: Reason, detail: &str) -> Outcome {
+    Outcome::Refused(Refusal { reason, detail: detail.to_owned() })
+}

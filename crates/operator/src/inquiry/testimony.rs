@@ -1,0 +1,86 @@
+//! What the controllers round a section say of it, taken together. It goes by their names, and what is unheard is unknown.
+
+use crate::{SideStatus, Status};
+use larkspur_grid::Side;
+use larkspur_mesh::Tag;
+
+/// A controller on the section's boundary that has answered.
+#[derive(Clone, Copy)]
+pub struct Witness<'a> {
+    pub id: &'a str,
+    pub status: &'a Status,
+    /// Where it has the section itself.
+    pub side: Side,
+}
+
+impl<'a> Witness<'a> {
+    pub fn says(&self) -> &'a SideStatus {
+        &self.status.sides[self.side]
+    }
+
+    /// None if its sensor is known to have failed, or reads dark while the switch carries load.
+    pub fn voltage(&self) -> Option<bool> {
+        let reading = &self.status.reading;
+        let side = reading.sides[self.side];
+        let is_belied = !side.live && reading.load_amps > 0 && !reading.amps_unknown;
+        (!side.voltage_failed && !is_belied).then_some(side.live)
+    }
+}
+
+pub struct Testimony<'a> {
+    pub witnesses: Vec<Witness<'a>>,
+    /// Those that were asked, and gave no answer about this section.
+    pub silent: Vec<&'a str>,
+    /// Those that a witness has on the boundary, and the roster hasn't.
+    pub unasked: Vec<&'a str>,
+}
+
+impl<'a> Testimony<'a> {
+    /// `boundary` is the roster's: each switch's id, with its status if it answered.
+    pub fn new(section: &str, boundary: impl IntoIterator<Item = (&'a str, Option<&'a Status>)>) -> Self {
+        let (mut witnesses, mut silent) = (Vec::new(), Vec::new());
+        for (id, status) in boundary {
+            let side_of =
+                |status: &Status| Side::BOTH.into_iter().find(|&side| status.sides[side].id == section);
+            match status.zip(status.and_then(side_of)) {
+                Some((status, side)) => witnesses.push(Witness { id, status, side }),
+                None => silent.push(id),
+            }
+        }
+        let named = witnesses.iter().flat_map(|witness| &witness.says().members).map(String::as_str);
+        let was_asked = |id: &str| silent.contains(&id) || witnesses.iter().any(|witness| witness.id == id);
+        let mut unasked: Vec<&str> = named.filter(|id| !was_asked(id)).collect();
+        unasked.sort_unstable();
+        unasked.dedup();
+        Self { witnesses, silent, unasked }
+    }
+
+    /// A failed sensor may read dead unawares, so one that sees voltage is believed over those that don't.
+    pub fn live(&self) -> Option<bool> {
+        self.witnesses.iter().filter_map(Witness::voltage).max()
+    }
+
+    /// Only one member may have the verdict.
+    pub fn faulted(&self) -> Option<bool> {
+        if self.witnesses.iter().any(|witness| witness.says().faulted) {
+            return Some(true);
+        }
+        (self.live() == Some(true) || self.is_whole()).then_some(false)
+    }
+
+    /// Whether a hot-line tag is in force. One that hangs and is not confirmed makes it unknown.
+    pub fn tagged(&self) -> Option<bool> {
+        let mut tags = self.witnesses.iter().filter_map(|witness| witness.says().tag);
+        if tags.clone().any(|tag| tag == Tag::InForce) {
+            return Some(true);
+        }
+        (tags.next().is_none() && self.is_whole()).then_some(false)
+    }
+
+    /// Every member has answered, and has caught up since its start.
+    fn is_whole(&self) -> bool {
+        let is_anyone_unheard =
+            self.witnesses.is_empty() || !self.silent.is_empty() || !self.unasked.is_empty();
+        !is_anyone_unheard && self.witnesses.iter().all(|witness| witness.status.ready)
+    }
+}

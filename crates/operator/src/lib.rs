@@ -1,0 +1,31 @@
+//! The operator's protocol: questions and orders to one controller, in authenticated datagrams.
+//!
+//! A request counts only with a recent ticket from the controller's present life, and an order's id is on disk
+//! before the order is acted on. So a recorded datagram is of no use, and a repeated order acts once.
+
+mod client;
+mod dating;
+mod error;
+mod forwarder;
+pub mod inquiry;
+mod messages;
+mod name;
+mod operation;
+mod repeat;
+mod roster;
+pub mod seal;
+mod switchboard;
+pub mod watch;
+pub mod wire;
+
+pub use client::{Client, caller_address};
+pub use dating::FirstAsked;
+pub use error::Error;
+pub use forwarder::Forwarder;
+pub use larkspur_files::Contact;
+pub use messages::{Answer, KnownOrder, NeighbourStatus, Outcome, Request, SideStatus, Status, ViewAnswer};
+pub use name::OperatorName;
+pub use operation::{Operation, Why};
+pub use repeat::GivenId;
+pub use roster::{ROSTER_FILE, Roster};
+pub use switchboard::{CallId, Switchboard};

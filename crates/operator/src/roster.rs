@@ -1,0 +1,56 @@
+//! Whom an operator can reach.
+
+use crate::Contact;
+use larkspur_files::folder::{Folder, LINKS_FILE};
+use larkspur_files::private_file::{FORMAT, read_json, replace_private, to_json};
+use larkspur_grid::InputError;
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+/// The roster's name in a provisioned fleet's directory, and in a cluster's.
+pub const ROSTER_FILE: &str = "operator.json";
+/// About 2,000,000 controllers.
+const MAX_ROSTER_MIB: u64 = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roster {
+    format: u32,
+    /// In order of id.
+    controllers: Vec<Contact>,
+}
+
+impl Roster {
+    pub fn new(mut controllers: Vec<Contact>) -> Self {
+        controllers.sort_by(|one, other| one.id.cmp(&other.id));
+        Self { format: FORMAT, controllers }
+    }
+
+    /// Reads a roster file, a directory that holds one, or a single controller's folder.
+    pub fn read(path: &Path) -> Result<Self, InputError> {
+        if path.join(LINKS_FILE).exists() {
+            return Ok(Self::new(vec![Folder::read(path)?.contact()]));
+        }
+        let roster: Self =
+            read_json(&if path.is_dir() { path.join(ROSTER_FILE) } else { path.to_owned() }, MAX_ROSTER_MIB)?;
+        Ok(Self::new(roster.controllers))
+    }
+
+    pub fn write(&self, directory: &Path) -> Result<(), InputError> {
+        replace_private(&directory.join(ROSTER_FILE), &to_json(self))
+    }
+
+    pub fn contacts(&self) -> &[Contact] {
+        &self.controllers
+    }
+
+    pub fn find(&self, id: &str) -> Option<&Contact> {
+        let place = self.controllers.binary_search_by(|contact| contact.id.as_str().cmp(id)).ok()?;
+        Some(&self.controllers[place])
+    }
+
+    /// The controllers on a section's boundary, in order of id.
+    pub fn around<'a>(&'a self, section: &'a str) -> impl Iterator<Item = &'a Contact> {
+        self.controllers.iter().filter(move |contact| contact.side_at(section).is_some())
+    }
+}
