@@ -4,16 +4,12 @@ mod slice_1;
 
 use crate::codec::{checked, encode_onto, with_checksum};
 use crate::contact::Contact;
-use crate::private_file::{
-    FORMAT, MAX_FOLDER_FILE_MIB, hex_secret, read_json, read_limited, replace_private, to_json,
-};
-use crate::{InFile, file_error, random};
+use crate::private_file::{FORMAT, MAX_FOLDER_FILE_MIB, hex_secret, read_json, read_limited, to_json};
+use crate::{InFile, Readers, file_error, make_private_folder, random, replace};
 use larkspur_grid::{CellIx, CellKind, InputError, Key, Neighbour, Slice};
 use larkspur_mesh::Secret;
 use serde::{Deserialize, Serialize};
-use std::fs::DirBuilder;
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -161,11 +157,11 @@ impl Links {
 }
 
 impl Files {
-    /// Makes the folder if need be, for its owner alone. It leaves [`DISK`] as it is, and doesn't sync.
+    /// Makes the folder if need be, for its owner alone. It leaves [`DISK`] as it is.
     pub fn write(&self, folder: &Path) -> Result<(), InputError> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder).in_file(folder)?;
-        replace_private(&folder.join(SLICE_FILE), &self.slice)?;
-        replace_private(&folder.join(LINKS_FILE), &self.links)
+        make_private_folder(folder)?;
+        replace(&folder.join(SLICE_FILE), &self.slice, Readers::Owner)?;
+        replace(&folder.join(LINKS_FILE), &self.links, Readers::Owner)
     }
 }
 

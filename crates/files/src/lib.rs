@@ -2,6 +2,7 @@
 
 pub mod codec;
 mod contact;
+mod durable;
 mod error;
 pub mod folder;
 mod notice;
@@ -10,4 +11,5 @@ pub mod random;
 pub mod table;
 
 pub use contact::Contact;
+pub use durable::{Readers, make_private_folder, replace};
 pub use error::{InFile, file_error};

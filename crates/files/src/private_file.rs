@@ -1,12 +1,9 @@
-//! Reading and writing files that hold secrets: the controllers' folders and the operator's roster.
+//! The encoding of files that hold secrets: the controllers' folders and the operator's roster.
 
 use crate::{InFile, file_error};
 use larkspur_grid::{InputError, json};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 pub const FORMAT: u32 = 1;
@@ -47,16 +44,6 @@ pub fn to_json(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = serde_json::to_vec_pretty(value).expect("plain data always encodes");
     bytes.push(b'\n');
     bytes
-}
-
-/// Readers see the old file or the new, and it is never open to other users.
-pub fn replace_private(path: &Path, bytes: &[u8]) -> Result<(), InputError> {
-    let draft = path.with_extension("new");
-    // One left by a crash is removed, not reused: its mode may have been changed since.
-    let _ = fs::remove_file(&draft);
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft).in_file(&draft)?;
-    file.write_all(bytes).in_file(&draft)?;
-    fs::rename(&draft, path).in_file(path)
 }
 
 pub mod hex_secret {

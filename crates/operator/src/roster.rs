@@ -2,7 +2,8 @@
 
 use crate::Contact;
 use larkspur_files::folder::{Folder, LINKS_FILE};
-use larkspur_files::private_file::{FORMAT, read_json, replace_private, to_json};
+use larkspur_files::private_file::{FORMAT, read_json, to_json};
+use larkspur_files::{Readers, replace};
 use larkspur_grid::InputError;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -37,7 +38,7 @@ impl Roster {
     }
 
     pub fn write(&self, directory: &Path) -> Result<(), InputError> {
-        replace_private(&directory.join(ROSTER_FILE), &to_json(self))
+        replace(&directory.join(ROSTER_FILE), &to_json(self), Readers::Owner)
     }
 
     pub fn contacts(&self) -> &[Contact] {

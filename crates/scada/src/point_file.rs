@@ -3,12 +3,11 @@
 use crate::{Kind, Point};
 use csv::{StringRecord, WriterBuilder};
 use larkspur_files::table::Table;
+use larkspur_files::{InFile, Readers, replace};
 use larkspur_grid::{InputError, Key, json, spreadsheet_text};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io;
-use std::path::{self, Path};
+use std::path::Path;
 
 /// An information object address has three bytes.
 const MAX_ADDRESS: u32 = 0xFF_FFFF;
@@ -101,18 +100,16 @@ impl PointFile {
         self.has_changed
     }
 
-    /// An address that has been served must outlast a power cut, so the folder is synced too.
-    pub fn save(&self, path: &Path) -> io::Result<()> {
+    /// An address that has been served must outlast a power cut.
+    pub fn save(&self, path: &Path) -> Result<(), InputError> {
         if !self.has_changed {
             return Ok(());
         }
-        let draft = path.with_added_extension("new");
-        let mut writer = WriterBuilder::new().delimiter(self.separator).flexible(true).from_path(&draft)?;
-        self.heading.iter().try_for_each(|row| writer.write_record(row))?;
-        self.rows.iter().try_for_each(|row| writer.write_record(&row.cells))?;
-        writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
-        fs::rename(draft, path)?;
-        File::open(path::absolute(path)?.parent().expect("a file is in a folder"))?.sync_all()
+        let mut writer =
+            WriterBuilder::new().delimiter(self.separator).flexible(true).from_writer(Vec::new());
+        let mut rows = self.heading.iter().chain(self.rows.iter().map(|row| &row.cells));
+        rows.try_for_each(|row| writer.write_record(row)).in_file(path)?;
+        replace(path, &writer.into_inner().in_file(path)?, Readers::Anyone)
     }
 }
 

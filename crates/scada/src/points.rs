@@ -65,7 +65,7 @@ impl PointList {
             Ok(()) => {
                 let mut file = PointFile::read(path)?;
                 file.list(&wanted).map_err(|error| error.in_file(path))?;
-                file.save(path).map_err(Error::while_doing(format!("write {}", path.display())))?;
+                file.save(path)?;
             }
             Err(TryLockError::WouldBlock) => {}
             Err(TryLockError::Error(cause)) => return Err(locking()(cause)),

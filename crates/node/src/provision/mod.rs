@@ -10,6 +10,7 @@ pub use steps::{Action, Rollout, Step};
 use crate::Error;
 use crate::error::InFile;
 use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Links, SLICE_FILE};
+use larkspur_files::make_private_folder;
 use larkspur_files::private_file::read_limited;
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_mesh::Secret;
@@ -17,9 +18,8 @@ use larkspur_operator::{ROSTER_FILE, Roster};
 use orphans::Place;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use steps::{Change, Pending, Urgency};
@@ -49,7 +49,7 @@ pub fn provision(
     fleet: &Path,
     list: impl FnOnce(&Rollout) -> bool,
 ) -> Result<Rollout, Error> {
-    DirBuilder::new().recursive(true).mode(0o700).create(fleet).in_file(fleet)?;
+    make_private_folder(fleet)?;
     let directory = File::open(fleet).in_file(fleet)?;
     directory.try_lock().map_err(|_| Error::file(fleet, "it is being provisioned, or is in use by a run"))?;
     let (mut pending, roster_path) = (Pending::read(fleet)?, fleet.join(ROSTER_FILE));
@@ -74,10 +74,10 @@ pub fn provision(
     // Once a folder is written, nothing else shows that its controller is behind.
     writer.add_to(&mut pending, &changes);
     pending.save(fleet)?;
-    let changed = folders.par_iter().zip(&changes).filter(|(_, change)| change.is_some());
-    changed.try_for_each(|(folder, _)| folder.files().write(&folder_of(fleet, &folder.links.id)))?;
+    // A provisioning that was cut short may have left a folder that reads right, and is not yet on the disk.
+    let changed = folders.par_iter().filter(|folder| pending.changes.contains_key(&folder.links.id));
+    changed.try_for_each(|folder| folder.files().write(&folder_of(fleet, &folder.links.id)))?;
     Roster::new(folders.iter().map(Folder::contact).collect()).write(fleet)?;
-    rustix::fs::syncfs(&directory).in_file(fleet)?;
 
     let mut steps = pending.steps(fleet, |id| grid.switch_index(id));
     for step in steps.iter_mut().filter(|step| step.action != Action::Stop) {

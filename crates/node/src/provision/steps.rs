@@ -5,10 +5,10 @@ use super::orphans::Place;
 use crate::Error;
 use crate::error::InFile;
 use larkspur_files::private_file::{FORMAT, read_json, to_json};
+use larkspur_files::{Readers, replace};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 const PENDING_FILE: &str = "pending-steps.json";
@@ -97,16 +97,7 @@ impl Pending {
 
     /// It is on the disk when this returns, and a failure leaves the earlier list.
     pub fn save(&self, fleet: &Path) -> Result<(), Error> {
-        let path = fleet.join(PENDING_FILE);
-        let replace = || -> io::Result<()> {
-            let draft = path.with_extension("new");
-            let mut file = File::create(&draft)?;
-            file.write_all(&to_json(self))?;
-            file.sync_all()?;
-            fs::rename(draft, &path)?;
-            File::open(fleet)?.sync_all()
-        };
-        replace().in_file(&path)
+        Ok(replace(&fleet.join(PENDING_FILE), &to_json(self), Readers::Owner)?)
     }
 
     pub fn forget(fleet: &Path) -> Result<(), Error> {

@@ -122,7 +122,7 @@ fn steps_are_listed_by_the_first_provisioning_that_gets_to_list_them() {
         [&sound, &failing, &unread].into_iter().for_each(|fleet| drop(steps(before, fleet.path())));
         let expected = steps(after, sound.path());
 
-        let obstacle = failing.path().join("operator.new");
+        let obstacle = failing.path().join("operator.json.new");
         fs::create_dir(&obstacle).unwrap();
         assert_eq!(try_provision(after, failing.path(), true), None);
         fs::remove_dir(obstacle).unwrap();
