@@ -46,6 +46,12 @@ pub enum Action {
         section: usize,
         kw: f64,
     },
+    /// The section generates this from now on. When its supply goes, its island keeps its voltage for `island_ms`.
+    Solar {
+        section: usize,
+        kw: f64,
+        island_ms: f64,
+    },
     /// The switch's voltage sensor on that section's side reads dead. With `known`, it is reported as failed.
     DeadVoltageSensor {
         switch: usize,
@@ -54,6 +60,10 @@ pub enum Action {
     },
     /// The switchgear is in local mode, and refuses moves.
     Local {
+        switch: usize,
+    },
+    /// A crew sets the relay's own hot-line tag.
+    RelayTag {
         switch: usize,
     },
     /// For a breaker: its feeder's switches make no move until it is approved.
@@ -208,8 +218,10 @@ impl Action {
             Action::Blind { .. } => "blind",
             Action::FlagReset { .. } => "flag_reset",
             Action::Load { .. } => "load",
+            Action::Solar { .. } => "solar",
             Action::DeadVoltageSensor { .. } => "dead_voltage_sensor",
             Action::Local { .. } => "local",
+            Action::RelayTag { .. } => "relay_tag",
             Action::Jam { .. } => "jam",
             Action::Sluggish { .. } => "sluggish",
             Action::Kill { .. } => "kill",
@@ -226,6 +238,7 @@ impl Action {
         use Action::*;
         match *self {
             Load { section, .. }
+            | Solar { section, .. }
             | Fault { section, .. }
             | Repair { section }
             | Tag { section, .. }
@@ -242,6 +255,7 @@ impl Action {
             | Approve { switch }
             | Trip { switch }
             | FlagReset { switch }
+            | RelayTag { switch }
             | Local { switch } => switch,
             Blind { switch, .. }
             | DeadVoltageSensor { switch, .. }
@@ -262,6 +276,7 @@ impl Action {
                 | Blind { .. }
                 | DeadVoltageSensor { .. }
                 | Local { .. }
+                | Action::RelayTag { .. }
                 | Kill { .. }
                 | Pause { .. }
                 | Cut { .. }
@@ -307,6 +322,11 @@ impl RecordFields for Action {
                 visit(Field::Section(section));
                 visit(Field::Kw(kw));
             }
+            Action::Solar { section, kw, island_ms } => {
+                visit(Field::Section(section));
+                visit(Field::Kw(kw));
+                visit(Field::IslandMs(island_ms));
+            }
             Action::Blind { switch, known } => {
                 visit(Field::Switch(switch));
                 visit(Field::Known(known));
@@ -330,6 +350,7 @@ impl RecordFields for Action {
             | Action::Trip { switch }
             | Action::FlagReset { switch }
             | Action::Local { switch }
+            | Action::RelayTag { switch }
             | Action::Jam { switch }
             | Action::Pause { switch } => visit(Field::Switch(switch)),
             Action::Tag { section, switch } | Action::Untag { section, switch } => {

@@ -11,6 +11,7 @@ pub fn subject(grid: &Grid, action: Action) -> Item {
     match action {
         Action::Fault { section, .. }
         | Action::Load { section, .. }
+        | Action::Solar { section, .. }
         | Action::Repair { section }
         | Action::Tag { section, .. }
         | Action::Untag { section, .. } => Item::section(grid, section),
@@ -45,6 +46,7 @@ pub fn begun(grid: &Grid, t: f64, action: Action) -> Entry {
         Action::Trip { .. } => {
             Entry::new(t, "other_trip", item, format!("Its panel or another scheme tells {id} to open"))
         }
+        Action::RelayTag { .. } => entry(format!("A crew sets the hot-line tag at the relay of {id}")),
         Action::Local { .. } => entry(format!("{id} is put in local mode, and takes no remote moves")),
         Action::Blind { known, .. } => {
             entry(format!("The fault sensor of {id} fails{}", unless_known(known)))
@@ -55,6 +57,7 @@ pub fn begun(grid: &Grid, t: f64, action: Action) -> Entry {
         }
         Action::FlagReset { .. } => entry(format!("The fault flags of {id} reset by themselves")),
         Action::Load { kw, .. } => entry(format!("{id} now draws {}", power(kw))).drawing(kw),
+        Action::Solar { kw, .. } => entry(format!("{id} now generates {}", power(kw))),
         Action::Jam { .. } => entry(format!("{id} jams")),
         Action::Sluggish { .. } => entry(format!("{id} becomes slow to move")),
         Action::Kill { disk, .. } => {
@@ -87,6 +90,7 @@ pub fn ended(grid: &Grid, t: f64, action: Action) -> Entry {
     let id = item.id(grid);
     let text = match action {
         Action::SourceOff { .. } => format!("The loss of supply at {id} ends"),
+        Action::RelayTag { .. } => format!("The hot-line tag at the relay of {id} is taken off"),
         Action::Local { .. } => format!("{id} is put back in remote mode"),
         Action::Blind { .. } => format!("The fault sensor of {id} works again"),
         Action::DeadVoltageSensor { .. } => format!("The voltage sensor of {id} works again"),
