@@ -107,8 +107,8 @@ impl PointFile {
         }
         let mut writer =
             WriterBuilder::new().delimiter(self.separator).flexible(true).from_writer(Vec::new());
-        let mut rows = self.heading.iter().chain(self.rows.iter().map(|row| &row.cells));
-        rows.try_for_each(|row| writer.write_record(row)).in_file(path)?;
+        self.heading.iter().try_for_each(|row| writer.write_record(row)).in_file(path)?;
+        self.rows.iter().try_for_each(|row| writer.write_record(&row.cells)).in_file(path)?;
         replace(path, &writer.into_inner().in_file(path)?, Readers::Anyone)
     }
 }
