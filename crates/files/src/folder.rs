@@ -18,7 +18,9 @@ pub const DISK: &str = "disk";
 pub const SLICE_FILE: &str = "slice.bin";
 pub const LINKS_FILE: &str = "links.json";
 
-const SLICE_MAGIC: &[u8] = b"larkspur slice 2\n";
+const SLICE_MAGIC: &[u8] = b"larkspur slice 3\n";
+/// Versions 0.4.0 and 0.5.0 wrote the same without its last field, `has_generation`.
+const SLICE_2_MAGIC: &[u8] = b"larkspur slice 2\n";
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Folder {
@@ -170,6 +172,7 @@ fn decode_slice(bytes: &[u8]) -> Result<Slice, &'static str> {
     content
         .strip_prefix(SLICE_MAGIC)
         .and_then(|encoded| postcard::from_bytes(encoded).ok())
+        .or_else(|| postcard::from_bytes(&[content.strip_prefix(SLICE_2_MAGIC)?, &[false.into()]].concat()).ok())
         .or_else(|| slice_1::decode(content))
         .ok_or("it was written by another version of Larkspur; provision it again")
 }

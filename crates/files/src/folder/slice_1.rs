@@ -50,6 +50,7 @@ pub(super) fn decode(content: &[u8]) -> Option<Slice> {
     };
     Some(Slice {
         bypasses: Vec::new(),
+        has_generation: false,
         domain: Arc::new(domain),
         own: old.own,
         neighbours: old.neighbours,
