@@ -1,0 +1,15 @@
+//! A controller's folder, and how the field's programs read and replace files.
+
+pub mod codec;
+mod contact;
+mod durable;
+mod error;
+pub mod folder;
+mod notice;
+pub mod private_file;
+pub mod random;
+pub mod table;
+
+pub use contact::Contact;
+pub use durable::{Readers, make_private_folder, replace};
+pub use error::{InFile, file_error};
