@@ -45,6 +45,7 @@ impl Operator {
             way: Way::default(),
             turn_at: None,
             met: false,
+            was_in_effect: false,
             carried_out: false,
             judged: world.down(controller).stands(),
             may_be_lost: world.history.holds(State::Starting(controller)),
@@ -116,7 +117,7 @@ impl Operator {
         // A client may ask a running controller without the harness knowing.
         let order = self.take(world, docket, by, is_it).unwrap_or_else(|| {
             let order = self.order(world, kind, by, section);
-            Order { judged: true, met: true, ..order }
+            Order { judged: true, met: true, was_in_effect: true, ..order }
         });
         if !order.judged {
             docket.held(Promise::Operator);

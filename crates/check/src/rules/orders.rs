@@ -16,6 +16,8 @@ pub struct Order {
     pub turn_at: Option<f64>,
     /// The plant has been as it wants since the orders before it were met.
     pub met: bool,
+    /// The same, leaving out a return to normal, which later orders may overtake.
+    pub was_in_effect: bool,
     /// A command moved the plant there.
     pub carried_out: bool,
     /// Its case is closed, though a late answer may still take effect.
@@ -100,18 +102,24 @@ impl Orders {
         if let Some(first) = waiting.first_mut() {
             first.turn_at.get_or_insert(world.now);
         }
+        let mut is_behind_a_return = false;
         for order in waiting.iter_mut().filter(|order| !order.met) {
             // A switch that is on its way from where an order wants it has yet to be brought back.
             let is_leaving =
                 matches!(order.asked.kind, Request::Open | Request::Close) && world.is_travelling(controller);
-            if is_leaving || !order.asked.unmet(world).is_empty() {
-                if order.may_be_lost {
-                    continue;
-                }
+            let is_unmet = is_leaving || !order.asked.unmet(world).is_empty();
+            if is_behind_a_return && order.was_in_effect || is_unmet && order.may_be_lost {
+                continue;
+            }
+            if is_unmet && order.asked.kind != Request::Normalize {
                 break;
             }
-            let moves = !order.asked.goal(world).is_empty();
-            (order.met, order.carried_out) = (true, moves && std::mem::take(&mut by_command));
+            is_behind_a_return |= is_unmet;
+            order.was_in_effect = !is_unmet;
+            if !is_behind_a_return {
+                let moves = !order.asked.goal(world).is_empty();
+                (order.met, order.carried_out) = (true, moves && std::mem::take(&mut by_command));
+            }
         }
     }
 
@@ -124,7 +132,9 @@ impl Orders {
             .iter()
             .position(|order| order.asked.kind == kind_for(to) && order.met && !order.carried_out);
         if let Some(undone) = undone.filter(|_| !is_wanted_next && to != world.position(switch)) {
-            waiting[undone..].iter_mut().for_each(|order| (order.met, order.carried_out) = (false, false));
+            waiting[undone..].iter_mut().for_each(|order| {
+                (order.met, order.was_in_effect, order.carried_out) = (false, false, false)
+            });
         }
         let waiting = self.of(switch);
         let wanting = |order: &&Order| order.asked.kind == kind_for(to) && !order.carried_out;

@@ -55,7 +55,7 @@ impl TrueAnswers {
         let (asked, unmet) = (&order.asked, order.asked.unmet(world));
         let stray = unmet.iter().find(|&&switch| {
             // A return to normal is judged as a whole, so one of its switches may be undone before another is done.
-            let was_done = order.met
+            let was_done = order.was_in_effect
                 || asked.kind == Request::Normalize
                 || (orders.was_commanded_for(asked) && self.forced_at.get(&switch) > Some(&asked.at));
             !(was_done && self.was_undone(world, orders, asked, switch))

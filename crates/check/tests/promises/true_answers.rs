@@ -127,3 +127,14 @@ fn a_return_to_normal_that_is_served_leaves_dark_nothing_that_it_found_live() {
     );
     bench().keeps(TrueAnswers, &format!("{served}; 7000 closes N2"));
 }
+
+#[test]
+fn a_close_that_overtook_a_return_to_normal_may_be_undone_by_a_trip() {
+    let closes = |second_at: u32| {
+        let before = "100 fault n2; 180 trips BN; 600 opens N1; 700 normalize BN; 800 fault n1";
+        let first = "1300 close BN; 1360 closes BN; 1440 trips BN; 3000 served BN close";
+        format!("{before}; {first}; {second_at} close BN; 3001 served BN close")
+    };
+    bench().excuses(TrueAnswers, &closes(1400), Excuse::Superseded);
+    bench().breaks(TrueAnswers, &closes(1500), "shows otherwise");
+}
