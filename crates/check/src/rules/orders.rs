@@ -1,5 +1,6 @@
 //! The requests that each controller has yet to answer, and which moves are theirs.
 
+use super::HEARING_MS;
 use super::request::Asked;
 use super::request_safety::Way;
 use crate::world::World;
@@ -8,6 +9,9 @@ use crate::world::history::State;
 use larkspur_grid::Position;
 use larkspur_scenario::Request;
 use rustc_hash::FxHashMap;
+
+/// A driver carries out no move that was decided on a reading older than this.
+const FRESH_MS: f64 = 250.0;
 
 pub struct Order {
     pub asked: Asked,
@@ -39,6 +43,8 @@ pub struct Obeyed {
 pub struct Orders {
     waiting: FxHashMap<usize, Vec<Order>>,
     obeyed: FxHashMap<usize, Obeyed>,
+    /// The orders that a kill cut short before they were carried out, and when. What they had set going goes on.
+    orphans: Vec<(f64, Asked)>,
     /// Every request that has left its queue, and when.
     pub finished: Vec<(f64, Asked)>,
 }
@@ -93,6 +99,9 @@ impl Orders {
     pub fn take_all(&mut self, world: &World, controller: usize) -> Vec<Order> {
         let orders = self.waiting.remove(&controller).unwrap_or_default();
         self.finished.extend(orders.iter().map(|order| (world.now, order.asked)));
+        self.orphans.retain(|(killed_at, _)| killed_at + HEARING_MS >= world.now);
+        let unfinished = orders.iter().filter(|order| !order.carried_out);
+        self.orphans.extend(unfinished.map(|order| (world.now, order.asked)));
         orders
     }
 
@@ -145,7 +154,18 @@ impl Orders {
                 .is_some_and(|next| next.asked.number == order.asked.number);
             let is_certain = is_next && !order.may_be_lost;
             self.obeyed.insert(switch, Obeyed { asked: order.asked, at: world.now, is_certain });
+        } else if world.has_drivers && world.history.holds(State::Dead(switch)) {
+            // The controller may have handed the move to its driver just before it died.
+            let is_it = |asked: &Asked| asked.controller == switch && asked.kind == kind_for(to);
+            let handed_over = self.orphans_since(world.now - FRESH_MS).find(is_it);
+            self.obeyed.extend(
+                handed_over.map(|asked| (switch, Obeyed { asked, at: world.now, is_certain: false })),
+            );
         }
+    }
+
+    fn orphans_since(&self, t: f64) -> impl Iterator<Item = Asked> {
+        self.orphans.iter().filter(move |(killed_at, _)| *killed_at >= t).map(|&(_, asked)| asked)
     }
 
     /// The order that a move's command was given for.
@@ -189,12 +209,15 @@ impl Orders {
         feeders.any(|feeder| self.has(world.grid.feeders()[feeder].breaker, Request::Normalize))
     }
 
-    /// Whether any order that could need this switch moved is under way.
+    /// Whether any order that could need this switch moved is under way, or was so lately that word of it may be.
     pub fn may_need(&self, world: &World, switch: usize) -> bool {
-        let is_wide =
-            |order: &Order| matches!(order.asked.kind, Request::Close | Request::Normalize | Request::Tag);
-        !self.of(switch).is_empty()
-            || self.all().any(|order| is_wide(order) && world.grid.in_domain(switch, order.asked.controller))
+        let reaches = |asked: Asked| {
+            matches!(asked.kind, Request::Close | Request::Normalize | Request::Tag)
+                && world.grid.in_domain(switch, asked.controller)
+        };
+        let mut under_way =
+            self.all().map(|order| order.asked).chain(self.orphans_since(world.now - HEARING_MS));
+        !self.of(switch).is_empty() || under_way.any(reaches)
     }
 
     pub fn moved(&mut self, world: &World, switch: usize, by_command: bool) {

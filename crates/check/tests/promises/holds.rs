@@ -304,3 +304,13 @@ fn an_approval_covers_the_relief_of_an_overload_that_stood_at_it() {
     bench().breaks(Holds, &script(6100, "T"), "unapproved");
     bench().breaks(Holds, &script(4000, "S1"), "unapproved");
 }
+
+#[test]
+fn a_close_that_a_dying_controller_handed_to_its_driver_is_the_operator_s() {
+    let held = "1000 open N1; 1410 opens N1; 1420 served N1 open";
+    let closes = |at: u32| format!("{held}; 3000 close T; 3100 kill T; {at} closes T");
+    bench().with_drivers().keeps(Holds, &closes(3750));
+    bench().with_drivers().breaks(Holds, &closes(3751), "behind the hold");
+    bench().breaks(Holds, &closes(3600), "behind the hold");
+    bench().with_drivers().breaks(Holds, &format!("{held}; 3100 kill T; 3600 closes T"), "behind the hold");
+}

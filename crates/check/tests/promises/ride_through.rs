@@ -58,3 +58,12 @@ fn only_a_load_above_the_plan_is_cause_to_move_after_a_dip() {
     bench().breaks(RideThrough, &dip(900), "too short to act on");
     bench().excuses(RideThrough, &dip(9000), Excuse::OtherCause);
 }
+
+#[test]
+fn word_of_an_order_may_still_be_on_its_way_when_its_controller_is_killed() {
+    let long = || bench().setting("ride_through_ms", 5000);
+    let opens = |at: u32| format!("1000 source_off North; 1100 close T; 1200 kill T; {at} opens BN");
+    long().excuses(RideThrough, &opens(3260), Excuse::OtherCause);
+    long().breaks(RideThrough, &opens(3261), "before the loss");
+    long().breaks(RideThrough, "1000 source_off North; 1200 kill T; 1500 opens BN", "before the loss");
+}
