@@ -225,6 +225,7 @@ impl<'a> Plant<'a> {
         let is_forced = cause != Cause::Command || (world.is_overdue(switch) && !world.has_drivers);
         self.overdue.remove(&switch);
         self.overdue.extend(world.is_overdue(switch).then_some(switch));
+        operator.answers.will_open(world, switch);
         let change = world.place(switch, false);
         world.note_outage(Origin::Opening(switch), &change);
         let is_ordered = operator.orders.obeyed(switch, commanded_at).is_some_and(|obeyed| obeyed.is_certain);

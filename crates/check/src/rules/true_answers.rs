@@ -3,6 +3,7 @@
 
 use super::holds::Holds;
 use super::orders::{Order, Orders};
+use super::overload::must_be_given_up;
 use super::request::Asked;
 use super::{HEARING_MS, word};
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
@@ -20,6 +21,8 @@ const BACK_MS: f64 = 5_000.0;
 pub struct TrueAnswers {
     /// For each switch, when protection, the handle or a `trip` last moved it.
     forced_at: FxHashMap<usize, f64>,
+    /// For each section, when an opening last darkened it that Relieve demanded.
+    given_up_at: FxHashMap<usize, f64>,
     /// The refused orders and the returns to normal whose 5 s are running, by number.
     answered: FxHashMap<u64, Asked>,
     /// For each switch, the refused order that it was still travelling for.
@@ -31,6 +34,12 @@ pub fn is_outcome_unknown(refusal: &Refusal) -> bool {
 }
 
 impl TrueAnswers {
+    /// Call it before the contacts part.
+    pub fn will_open(&mut self, world: &World, switch: usize) {
+        self.given_up_at
+            .extend(must_be_given_up(world, switch).into_iter().map(|section| (section, world.now)));
+    }
+
     /// `obeyed` is the number of the order that the move's command was given for.
     pub fn moved(
         &mut self,
@@ -170,7 +179,10 @@ impl TrueAnswers {
                 .of(dark)
                 .is_some_and(|outage| matches!(outage.origin, Origin::Opening(by) if by == switch))
         };
+        let was_given_up =
+            |section| self.given_up_at.get(&section) == Some(&world.circuit.supply[section].since);
         let has_other_cause = sections().any(has_failed)
+            || sections().filter(|&section| !world.is_live(section) && was_live(section)).all(was_given_up)
             || faults.any(|&fault| feeders.contains(&world.grid.feeder_of(fault)))
             || feeders.iter().any(has_gone_off)
             || others.any(|other| {

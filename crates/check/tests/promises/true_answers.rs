@@ -138,3 +138,15 @@ fn a_close_that_overtook_a_return_to_normal_may_be_undone_by_a_trip() {
     bench().excuses(TrueAnswers, &closes(1400), Excuse::Superseded);
     bench().breaks(TrueAnswers, &closes(1500), "shows otherwise");
 }
+
+#[test]
+fn load_that_relieve_must_give_up_is_not_darkened_by_the_order_that_came_meanwhile() {
+    let script = |kw: u32| {
+        let picked_up = "1000 fault n2; 1080 trips BN; 1500 opens N2; 9000 closes T";
+        format!(
+            "{picked_up}; 100 load n3 kw={kw}; 10000 normalize BS; 10500 opens T; 10600 served BS normalize"
+        )
+    };
+    bench().excuses(TrueAnswers, &script(2001), Excuse::OtherCause);
+    bench().breaks(TrueAnswers, &script(2000), "found \"n3\" live");
+}
