@@ -1,8 +1,8 @@
 use crate::{address, row_of_feeders};
+use larkspur_files::folder::{Folder, LINKS_FILE, Links};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Switch};
-use larkspur_node::folder::{Folder, LINKS_FILE, Links};
-use larkspur_node::operator::{ROSTER_FILE, Roster};
 use larkspur_node::provision::{Action, Rollout, folder_of, provision};
+use larkspur_operator::{ROSTER_FILE, Roster};
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -122,7 +122,7 @@ fn steps_are_listed_by_the_first_provisioning_that_gets_to_list_them() {
         [&sound, &failing, &unread].into_iter().for_each(|fleet| drop(steps(before, fleet.path())));
         let expected = steps(after, sound.path());
 
-        let obstacle = failing.path().join("operator.new");
+        let obstacle = failing.path().join("operator.json.new");
         fs::create_dir(&obstacle).unwrap();
         assert_eq!(try_provision(after, failing.path(), true), None);
         fs::remove_dir(obstacle).unwrap();
