@@ -169,9 +169,24 @@ Each row is one change to the judge. Its tests are in `crates/check/tests/promis
 | `live_unseen` excuses Holds | laxer | "Holds alone rests on one thing: a closed switch whose line is live shows voltage on one side, or load current." | `bars.rs`: one sensor that works; 5 kW of load; a section above that switch; the held switch's own section |
 | The rest of a held line is owed no Restore, and is `held_open` | laxer | "Once an operator's close has fed part of what a hold darkened, the rest comes back only by an operator's close, even after the hold ends." | `bars.rs`: no such close; a close of the held switch itself; a later outage; a sentence that names another switch |
 | A dark close may be refused for a ring | laxer | "It may be refused if it would make a ring through a switch that opened in the dark, and doesn't yet know that no hold darkened it." | `bars.rs`: no ring; a ring 2 s after a plain fault's opening |
+| A fault that comes live again behind a nearer one may be a suspect | laxer | The same sentence of Locate: the nearer fault has that shot's current | `suspects.rs`: the same shots with no nearer fault |
+| A close behind a waiting `normalize` counts as in effect | laxer | True answers: "unless a fault, a handle or a later order undid it" | `true_answers.rs`: a close that came after the trip |
+| A move within 250 ms of a kill, behind a driver, is the order's | laxer | Holds: "An operator's `close` of another switch may feed such a section". The plant takes a move that is 250 ms old | `holds.rs`: 251 ms; no driver; no order |
+| An order counts for 2 s after its controller is killed | laxer | Ride-through: "Except for an order" | `ride_through.rs`: 2,001 ms; no order |
+| Load that Relieve had to give up is not the order's doing | laxer | Beyond the letter. Relieve demands the opening, and True answers forbids both answers after it, so no protocol keeps both | `true_answers.rs`: the same moves with 1 kW less load |
 
 "Comes back only by an operator's close" is read as what is owed, and not as a ban. A held switch that is released may rightly feed
 the sections between itself and the operator's island, since no crew can then rely on its hold.
+
+The controller was read in each of five old alarms before the judge was changed.
+
+| case | what the trace shows |
+| --- | --- |
+| `a-second-close-is-done-after-a-trip` | The breaker was closed when the second close came, and tripped 40 ms later. The checker had that close waiting behind a `normalize`. |
+| `a-normalize-is-done-as-a-recloser-trips` | The layout was normal until 3 ms before the answer. The checker had taken the order for lost, and dated it from its answer. |
+| `an-ordered-close-lands-after-its-controller-died` | The driver sent the operator's close 22 ms after the kill. |
+| `a-handle-and-a-restart-cut-a-ride-through-short` | With no kill, the breaker is commanded at the same 1,848.8 ms, and the close is then served. |
+| `normalize-is-done-by-shedding` | With no order, Relieve opens the same tie, 7 ms sooner on the case's own seed. |
 
 ## Figures
 

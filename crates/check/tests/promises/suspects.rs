@@ -50,3 +50,11 @@ fn a_healthy_section_may_be_suspected_only_where_it_could_have_been_located() {
     let late = SUSPECTED.replace("1500", "5000");
     bench().breaks(Refuse, &format!("{ISOLATED}; {late}"), "refused \"n3\" as unsafe");
 }
+
+#[test]
+fn a_nearer_fault_also_takes_the_current_of_a_later_shot() {
+    let reclosing = || bench().set("BN", "reclose_ms", vec![300]);
+    let shots = format!("1000 fault n3; 1080 trips BN; 1380 recloses BN; 1460 trips BN; {SUSPECTED}");
+    reclosing().keeps(Locate, &format!("{shots}; 1200 fault n1; 1490 located BN n1"));
+    reclosing().breaks(Locate, &shots, "\"n3\"");
+}

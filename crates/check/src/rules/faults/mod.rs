@@ -78,8 +78,13 @@ impl Faults {
         change: &Change,
         by_source: bool,
     ) {
-        // A current that stops on live line has gone to a nearer fault.
-        for &section in change.stopped.iter().filter(|&&section| world.is_live(section)) {
+        // A fault on live line that draws nothing has lost its current to a nearer one.
+        let is_taken_over = |section: &&usize| {
+            let fault = world.circuit.faults.get(section);
+            world.is_live(**section)
+                && fault.is_some_and(|it| it.first_current.is_some() && it.drawing_since.is_none())
+        };
+        for &section in change.stopped.iter().chain(&change.lit).filter(is_taken_over) {
             self.0.entry(section).or_default().is_taken_over = true;
         }
         for &section in &change.drawing {
