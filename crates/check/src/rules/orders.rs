@@ -1,5 +1,6 @@
 //! The requests that each controller has yet to answer, and which moves are theirs.
 
+use super::HEARING_MS;
 use super::request::Asked;
 use super::request_safety::Way;
 use crate::world::World;
@@ -9,6 +10,9 @@ use larkspur_grid::Position;
 use larkspur_scenario::Request;
 use rustc_hash::FxHashMap;
 
+/// A driver carries out no move that was decided on a reading older than this.
+const FRESH_MS: f64 = 250.0;
+
 pub struct Order {
     pub asked: Asked,
     pub way: Way,
@@ -16,6 +20,8 @@ pub struct Order {
     pub turn_at: Option<f64>,
     /// The plant has been as it wants since the orders before it were met.
     pub met: bool,
+    /// The same, leaving out a return to normal, which later orders may overtake.
+    pub was_in_effect: bool,
     /// A command moved the plant there.
     pub carried_out: bool,
     /// Its case is closed, though a late answer may still take effect.
@@ -37,6 +43,8 @@ pub struct Obeyed {
 pub struct Orders {
     waiting: FxHashMap<usize, Vec<Order>>,
     obeyed: FxHashMap<usize, Obeyed>,
+    /// The orders that a kill cut short before they were carried out, and when. What they had set going goes on.
+    orphans: Vec<(f64, Asked)>,
     /// Every request that has left its queue, and when.
     pub finished: Vec<(f64, Asked)>,
 }
@@ -91,6 +99,9 @@ impl Orders {
     pub fn take_all(&mut self, world: &World, controller: usize) -> Vec<Order> {
         let orders = self.waiting.remove(&controller).unwrap_or_default();
         self.finished.extend(orders.iter().map(|order| (world.now, order.asked)));
+        self.orphans.retain(|(killed_at, _)| killed_at + HEARING_MS >= world.now);
+        let unfinished = orders.iter().filter(|order| !order.carried_out);
+        self.orphans.extend(unfinished.map(|order| (world.now, order.asked)));
         orders
     }
 
@@ -100,18 +111,24 @@ impl Orders {
         if let Some(first) = waiting.first_mut() {
             first.turn_at.get_or_insert(world.now);
         }
+        let mut is_behind_a_return = false;
         for order in waiting.iter_mut().filter(|order| !order.met) {
             // A switch that is on its way from where an order wants it has yet to be brought back.
             let is_leaving =
                 matches!(order.asked.kind, Request::Open | Request::Close) && world.is_travelling(controller);
-            if is_leaving || !order.asked.unmet(world).is_empty() {
-                if order.may_be_lost {
-                    continue;
-                }
+            let is_unmet = is_leaving || !order.asked.unmet(world).is_empty();
+            if is_behind_a_return && order.was_in_effect || is_unmet && order.may_be_lost {
+                continue;
+            }
+            if is_unmet && order.asked.kind != Request::Normalize {
                 break;
             }
-            let moves = !order.asked.goal(world).is_empty();
-            (order.met, order.carried_out) = (true, moves && std::mem::take(&mut by_command));
+            is_behind_a_return |= is_unmet;
+            order.was_in_effect = !is_unmet;
+            if !is_behind_a_return {
+                let moves = !order.asked.goal(world).is_empty();
+                (order.met, order.carried_out) = (true, moves && std::mem::take(&mut by_command));
+            }
         }
     }
 
@@ -124,7 +141,9 @@ impl Orders {
             .iter()
             .position(|order| order.asked.kind == kind_for(to) && order.met && !order.carried_out);
         if let Some(undone) = undone.filter(|_| !is_wanted_next && to != world.position(switch)) {
-            waiting[undone..].iter_mut().for_each(|order| (order.met, order.carried_out) = (false, false));
+            waiting[undone..].iter_mut().for_each(|order| {
+                (order.met, order.was_in_effect, order.carried_out) = (false, false, false)
+            });
         }
         let waiting = self.of(switch);
         let wanting = |order: &&Order| order.asked.kind == kind_for(to) && !order.carried_out;
@@ -135,7 +154,18 @@ impl Orders {
                 .is_some_and(|next| next.asked.number == order.asked.number);
             let is_certain = is_next && !order.may_be_lost;
             self.obeyed.insert(switch, Obeyed { asked: order.asked, at: world.now, is_certain });
+        } else if world.has_drivers && world.history.holds(State::Dead(switch)) {
+            // The controller may have handed the move to its driver just before it died.
+            let is_it = |asked: &Asked| asked.controller == switch && asked.kind == kind_for(to);
+            let handed_over = self.orphans_since(world.now - FRESH_MS).find(is_it);
+            self.obeyed.extend(
+                handed_over.map(|asked| (switch, Obeyed { asked, at: world.now, is_certain: false })),
+            );
         }
+    }
+
+    fn orphans_since(&self, t: f64) -> impl Iterator<Item = Asked> {
+        self.orphans.iter().filter(move |(killed_at, _)| *killed_at >= t).map(|&(_, asked)| asked)
     }
 
     /// The order that a move's command was given for.
@@ -179,12 +209,15 @@ impl Orders {
         feeders.any(|feeder| self.has(world.grid.feeders()[feeder].breaker, Request::Normalize))
     }
 
-    /// Whether any order that could need this switch moved is under way.
+    /// Whether any order that could need this switch moved is under way, or was so lately that word of it may be.
     pub fn may_need(&self, world: &World, switch: usize) -> bool {
-        let is_wide =
-            |order: &Order| matches!(order.asked.kind, Request::Close | Request::Normalize | Request::Tag);
-        !self.of(switch).is_empty()
-            || self.all().any(|order| is_wide(order) && world.grid.in_domain(switch, order.asked.controller))
+        let reaches = |asked: Asked| {
+            matches!(asked.kind, Request::Close | Request::Normalize | Request::Tag)
+                && world.grid.in_domain(switch, asked.controller)
+        };
+        let mut under_way =
+            self.all().map(|order| order.asked).chain(self.orphans_since(world.now - HEARING_MS));
+        !self.of(switch).is_empty() || under_way.any(reaches)
     }
 
     pub fn moved(&mut self, world: &World, switch: usize, by_command: bool) {
