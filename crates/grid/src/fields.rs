@@ -52,6 +52,9 @@ fn check_settings(file: &GridFile) -> Result<(), String> {
 
 fn check_source(source: &Source) -> Result<(), String> {
     within("capacity_kw", source.capacity_kw, KW)?;
+    if source.capacity_assumed && source.capacity_kw.is_none() {
+        return Err("capacity_assumed is true, but there is no capacity_kw".into());
+    }
     within("kv", source.kv, 0.1..=1000.0)?;
     within("voltage_pu", source.voltage_pu, 0.5..=1.5)?;
     check_place(source.x, source.y)
@@ -61,6 +64,8 @@ fn check_section(section: &Section) -> Result<(), String> {
     within("load_kw", section.load_kw, KW)?;
     within("load_kvar", section.load_kvar, KVAR)?;
     within("der_kw", section.der_kw, KW)?;
+    within("faults_per_year", section.faults_per_year, 0.0..=1e6)?;
+    within("repair_hours", section.repair_hours, 0.0..=1e6)?;
     check_phases(section.phases)?;
     check_place(section.x, section.y)
 }

@@ -160,6 +160,13 @@ impl Grid {
         self.comms(a).link(self.comms(b))
     }
 
+    /// The ids of the sources whose capacity the import guessed, and of the switches whose rating it did.
+    pub fn assumed_ratings(&self) -> impl Iterator<Item = &str> {
+        let sources =
+            self.sources().iter().filter(|source| source.capacity_assumed).map(|source| &*source.id);
+        sources.chain(self.switches().iter().filter(|switch| switch.rating_assumed).map(|switch| &*switch.id))
+    }
+
     /// Without impedances, flows have no losses and every voltage is its source's. Looks at every switch.
     pub fn has_impedances(&self) -> bool {
         self.switches().iter().any(|switch| switch.r_ohm > 0.0 || switch.x_ohm > 0.0 || switch.ratio != 1.0)

@@ -35,6 +35,9 @@ pub struct Source {
     pub id: String,
     #[serde(default, skip_serializing_if = "is_default")]
     pub capacity_kw: Option<f64>,
+    /// The import guessed `capacity_kw`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub capacity_assumed: bool,
     #[serde(default = "default_kv")]
     pub kv: f64,
     #[serde(default = "default_voltage_pu")]
@@ -55,6 +58,11 @@ pub struct Section {
     /// The most that its solar and other generation can give. No plan counts on it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub der_kw: f64,
+    /// How often it has a lasting fault, and how long the repair takes. Only a study uses these two.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub faults_per_year: Option<f64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub repair_hours: Option<f64>,
     #[serde(default, deserialize_with = "whole", skip_serializing_if = "is_default")]
     pub customers: u32,
     #[serde(default, deserialize_with = "whole", skip_serializing_if = "is_default")]
@@ -165,7 +173,7 @@ impl GridFile {
 impl Source {
     pub fn new(id: impl Into<String>) -> Source {
         let (kv, voltage_pu) = (default_kv(), default_voltage_pu());
-        Source { id: id.into(), capacity_kw: None, kv, voltage_pu, x: None, y: None }
+        Source { id: id.into(), capacity_kw: None, capacity_assumed: false, kv, voltage_pu, x: None, y: None }
     }
 }
 

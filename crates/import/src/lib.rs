@@ -3,6 +3,7 @@
 //! Each format's reader gives one common network of buses and branches. One merge then finds the substations,
 //! and joins what lies between switches into sections.
 
+mod demand;
 mod error;
 mod merge;
 mod network;

@@ -9,6 +9,8 @@ pub const SQRT_3: f64 = 1.732_050_807_568_877_2;
 pub const OPENDSS_AMPS: f64 = 400.0;
 /// What OpenDSS has as a regulator's reverse threshold, where no one gave one.
 pub const OPENDSS_TURNING_KW: f64 = 100.0;
+/// No generator, store or load on a feeder has a limit this high, so it only fills a column.
+pub const ABSURD_KW: f64 = 500_000.0;
 /// A winding this near a nominal voltage is wound for it.
 const NEAR: f64 = 1.12;
 
@@ -18,6 +20,10 @@ pub struct Network {
     pub buses: Vec<Bus>,
     pub branches: Vec<Branch>,
     pub loads: Vec<Load>,
+    pub generators: Vec<Generator>,
+    pub hazards: Vec<Hazard>,
+    /// The ends of each branch that a fuse protects, where the format has fault rates.
+    pub fuses: Vec<[usize; 2]>,
     pub supplies: Vec<Supply>,
     pub shunts: Vec<Shunt>,
     pub capacitors: Vec<Capacitor>,
@@ -39,6 +45,9 @@ impl Network {
             buses: vec![],
             branches: vec![],
             loads: vec![],
+            generators: vec![],
+            hazards: vec![],
+            fuses: vec![],
             supplies: vec![],
             shunts: vec![],
             capacitors: vec![],
@@ -157,7 +166,7 @@ pub enum Rating {
     /// In each phase.
     Amps(f64),
     Kva(f64),
-    /// Given by the user in the grid's own terms, so never adjusted.
+    /// Given in the grid's own terms, so never adjusted.
     Kw(f64),
 }
 
@@ -277,6 +286,19 @@ impl Load {
     pub fn new(id: impl Into<String>, place: Place, bus: usize, power: Complex64) -> Load {
         Load { id: id.into(), place, bus, power, customers: 0, balanced: true }
     }
+}
+
+/// Anything that can give power, with the most that it can.
+pub struct Generator {
+    pub bus: usize,
+    pub kw: f64,
+}
+
+/// Something that has lasting faults. It lies between two buses, or at one.
+pub struct Hazard {
+    pub ends: [usize; 2],
+    pub per_year: f64,
+    pub repair_hours: Option<f64>,
 }
 
 /// A reactor or a resistor from the phases to earth.

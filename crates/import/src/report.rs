@@ -85,16 +85,23 @@ impl Report {
             .about(place, format_args!("{id}: {kva:.0} kVA together"));
     }
 
-    pub(crate) fn generation(&mut self, kw_each: &[f64]) {
-        let (units, kw) = (kw_each.len(), kw_each.iter().sum::<f64>());
-        if units > 0 {
-            self.assume(&format!("Generation and storage are off: {units} in all, {kw:.1} kW."));
+    pub(crate) fn raised(&mut self, place: &Place, id: &str, saved_kw: f64, most_kw: f64) {
+        if most_kw > saved_kw + 0.05 {
+            self.assume("These loads have the most that their shapes, profiles or limits let them draw:")
+                .about(place, format_args!("{id}: {most_kw:.1} kW, and not {saved_kw:.1}"));
         }
+    }
+
+    pub(crate) fn idle_store(&mut self, place: &Place, id: &str) {
+        self.assume(
+            "Nothing in the model charges these stores, so they draw nothing. Set each that can to charge:",
+        )
+        .about(place, id);
     }
 
     /// Pumps and motors are often modelled as generators with a negative output.
     pub(crate) fn taken_as_load(&mut self, place: &Place, id: &str) {
-        self.assume("These draw power and hold no voltage, so they are loads:").about(place, id);
+        self.assume("These can draw power and hold no voltage, so they are loads:").about(place, id);
     }
 
     pub(crate) fn capacitors(&mut self, count: usize) {

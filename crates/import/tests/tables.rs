@@ -153,3 +153,15 @@ fn a_text_file_in_a_folder_is_read_if_it_is_a_table_and_listed_if_not() {
 fn a_switchs_x_is_refused_since_it_may_be_a_reactance() {
     assert_refused(edited("x_ohm", "X"), "b.CSV:1", "name it `x_ohm`");
 }
+
+#[test]
+fn generation_and_fault_rates_reach_the_grid() {
+    let sections = b"id,load_kw,der_kw,faults_per_year,repair_hours\na,100,40,0.25,4\n";
+    let switches = b"id,from,to,normal,kind\nB,sub,a,closed,breaker\n";
+    let tables = import_files(&[("a.csv", sections), ("b.csv", switches)], &Options::default()).unwrap();
+    let section = tables.section("a");
+    assert_eq!(
+        (section.der_kw, section.faults_per_year, section.repair_hours),
+        (40.0, Some(0.25), Some(4.0))
+    );
+}

@@ -96,3 +96,23 @@ fn a_shortfall_is_laid_to_an_assumed_rating_only_where_that_rating_keeps_the_loa
     assert_eq!(rests_on(2000), (vec!["BS".to_owned()], 600.0, true));
     assert_eq!(rests_on(500), (vec![], 0.0, false));
 }
+
+#[test]
+fn fault_rates_weigh_the_weak_spots() {
+    let first_spot = |rate: f64| {
+        let rated = GRID
+            .replace(r#""customers": 9"#, r#""customers": 9, "faults_per_year": 0.1, "repair_hours": 4"#)
+            .replace(r#""customers": 7}"#, &format!(r#""customers": 7, "faults_per_year": {rate}}}"#))
+            .replace(
+                r#"["North", "=1+1"], "kind": "breaker", "normal": "closed", "rating_kw": 4000"#,
+                r#"["North", "=1+1"], "kind": "breaker", "normal": "closed", "rating_kw": 2000"#,
+            );
+        let summary = study(&Grid::from_json(&rated).unwrap(), &Options::default()).unwrap().to_string();
+        let (_, table) = summary.split_once("left dark in a year").expect("the table is there");
+        let row = table.lines().find(|line| line.contains("=1+1") || line.contains("s1")).unwrap();
+        row.split([' ', '|']).filter(|cell| !cell.is_empty()).collect::<Vec<_>>().join(" ")
+    };
+    // A fault on the first leaves the spur's 70 customers and 50 kW dark, and one on s1 a single customer.
+    assert_eq!(first_spot(1.0), "=1+1 0.100 7.0 28 20");
+    assert_eq!(first_spot(8.0), "s1 8.000 8.0");
+}

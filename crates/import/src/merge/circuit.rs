@@ -3,7 +3,7 @@
 use super::levels;
 use super::link::Link;
 use super::parallel;
-use crate::network::{Branch, Bus, Load, Network, Supply};
+use crate::network::{Branch, Bus, Hazard, Load, Network, Supply};
 use crate::{Error, Place, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
@@ -15,7 +15,9 @@ pub struct Circuit {
     pub nodes: Vec<Node>,
     pub links: Vec<Link>,
     pub supplies: Vec<Supply>,
-    /// As in [`Network`].
+    /// These three are as in [`Network`].
+    pub hazards: Vec<Hazard>,
+    pub fuses: Vec<[usize; 2]>,
     pub rates_power: bool,
     links_at: Vec<Vec<usize>>,
 }
@@ -29,6 +31,8 @@ pub struct Node {
     pub leading_kvar: f64,
     /// The part that is not spread evenly over three phases.
     pub unbalanced_kw: f64,
+    /// The most that its generation can give.
+    pub der_kw: f64,
     pub customers: u32,
     /// Where its first load is defined.
     pub load_place: Option<Place>,
@@ -42,6 +46,7 @@ impl Node {
             load: Complex64::ZERO,
             leading_kvar: 0.0,
             unbalanced_kw: 0.0,
+            der_kw: 0.0,
             customers: 0,
             load_place: None,
         }
@@ -70,6 +75,14 @@ impl Circuit {
         for (bus, siemens) in network.capacitors.iter().map(|it| (it.bus, it.siemens)).chain(charging) {
             nodes[bus].leading_kvar += siemens.max(0.0) * nodes[bus].kv.powi(2) * 1e3;
         }
+        network.generators.iter().for_each(|unit| nodes[unit.bus].der_kw += unit.kw);
+        if !network.generators.is_empty() {
+            let (units, kw) =
+                (network.generators.len(), network.generators.iter().map(|it| it.kw).sum::<f64>());
+            report.assume(&format!(
+                "Generation and storage give nothing: {units} in all. They could give {kw:.1} kW, which on a feeder is its sections' der_kw."
+            ));
+        }
         for shunt in shunts {
             let power = shunt.siemens.conj() * nodes[shunt.bus].kv.powi(2) * 1e3;
             report.taken_as_load(&shunt.place, &shunt.id);
@@ -84,6 +97,7 @@ impl Circuit {
             node.customers = node.customers.saturating_add(load.customers);
             if load.power.re < 0.0 {
                 report.totals.negative_kw += load.power.re;
+                node.der_kw -= load.power.re;
                 let what = format_args!("{}: {:.1} kW", load.id, load.power.re);
                 report.assume("A negative load is generation, and became 0:").about(&load.place, what);
             } else if load.power != Complex64::ZERO {
@@ -93,7 +107,9 @@ impl Circuit {
             }
         }
         let links = links(branches, &nodes, report)?;
-        let mut circuit = Circuit { name, place, nodes, links, supplies, rates_power, links_at: vec![] };
+        let (hazards, fuses) = (network.hazards, network.fuses);
+        let mut circuit =
+            Circuit { name, place, nodes, links, supplies, hazards, fuses, rates_power, links_at: vec![] };
         circuit.index();
         Ok(circuit)
     }

@@ -1,6 +1,7 @@
 //! Writes the sources, sections and switches of the grid.
 
 use super::circuit::Circuit;
+use super::hazards::{self, Reliability};
 use super::ids::Ids;
 use super::link::Link;
 use super::parallel::larger;
@@ -58,7 +59,9 @@ pub fn write(model: &Model, report: &mut Report) -> Draft {
         breakers: vec![vec![]; stations.sources.len()],
     };
     describe_merge(tree, report);
-    tree.parts.iter().for_each(|part| writer.add_section(part, report));
+    for (part, reliability) in tree.parts.iter().zip(hazards::of_sections(circuit, tree, report)) {
+        writer.add_section(part, reliability, report);
+    }
     writer.add_switches(report);
     for (station, breakers) in std::mem::take(&mut writer.breakers).iter().enumerate() {
         writer.add_source(station, breakers, report);
@@ -73,7 +76,7 @@ fn named_bus<'a>(circuit: &'a Circuit, part: &Part) -> &'a Bus {
 }
 
 impl Writer<'_> {
-    fn add_section(&mut self, part: &Part, report: &mut Report) {
+    fn add_section(&mut self, part: &Part, reliability: Reliability, report: &mut Report) {
         let first = part.buses[0].0;
         let above = part.parent.section().map_or(Phases::ABC, |parent| self.fed_with[parent]);
         let arriving = self.model.phases[first].intersection(above);
@@ -89,6 +92,9 @@ impl Writer<'_> {
         let [x, y] = [0, 1].map(|axis| (!points.is_empty()).then(|| mean(axis)));
         self.draft.file.sections.push(Section {
             load_kvar: round(part.load.im, 6),
+            der_kw: round(nodes().map(|node| node.der_kw).sum(), 6),
+            faults_per_year: reliability.faults_per_year.map(|rate| round(rate, 9)),
+            repair_hours: reliability.repair_hours.map(|hours| round(hours, 6)),
             customers: nodes().fold(0, |sum, node| sum.saturating_add(node.customers)),
             priority: nodes().map(|node| node.bus.priority).max().unwrap_or_default(),
             phases: nodes().map(|node| node.bus.phases.unwrap_or(phases)).fold(Phases::NONE, Phases::union),

@@ -131,7 +131,7 @@ impl Link {
             match rating {
                 Rating::Amps(amps) => kva = kva.min(amps * kv[0] / SQRT_3 * phase_count(phases)),
                 Rating::Kva(limit) => kva = kva.min(limit),
-                Rating::Kw(kw) => stated_kw = Some(kw),
+                Rating::Kw(kw) => stated_kw = Some(stated_kw.map_or(kw, |other: f64| other.min(kw))),
             }
         }
         let (gain, is_transformer) = (transformer.map_or(1.0, |it| it.tap) * untapped, transformer.is_some());

@@ -16,7 +16,7 @@ from pathlib import Path
 from random import Random
 
 import opendssdirect as dss
-from merged_models import make
+from merged_models import KV, make
 
 TARGET, OUT = map(Path, sys.argv[1:3])
 FLOOR_PU = 0.9
@@ -67,6 +67,19 @@ def loaded_model(seed: int) -> str:
         scale *= 0.9
 
 
+def with_a_full_bank(script: str, seed: int) -> str:
+    """Adds a capacitor at the end of a line that its current nearly fills, on a bus whose voltage a tie may better."""
+    (_, bus), _ = solve(script, {})
+    # No bus is named if none is below 1 p.u. Each load has the name of its bus.
+    bus = bus or dss.Loads.AllNames()[-1]
+    bank = f"New Line.bank bus1={bus} bus2=bank r1=.1 x1=.1 r0=.1 x0=.1 c1=0 c0=0 normamps=1000\n"
+    bank += f"New Capacitor.bank bus1=bank kv={KV} kvar={Random(seed).choice([100, 300])}\n"
+    script = script.replace("Set voltagebases", bank + "Set voltagebases")
+    solve(script, {})
+    dss.Circuit.SetActiveElement("Line.bank")
+    return script.replace("normamps=1000", f"normamps={dss.CktElement.CurrentsMagAng()[0] / 0.97:.4f}")
+
+
 def larkspur(*arguments: str | Path) -> subprocess.CompletedProcess[str]:
     return subprocess.run([TARGET / "larkspur", *arguments], capture_output=True, text=True, check=False)
 
@@ -81,8 +94,9 @@ def moves_after_fault(folder: Path, section: str) -> dict[str, bool]:
     return {move["switch"]: move["to"] == "closed" for move in moves if move["ev"] == "position"}
 
 
-def check(seed: int) -> Outcome:
-    folder, outcome, script = OUT / str(seed), Outcome(), loaded_model(seed)
+def check(seed: int, has_bank: bool) -> Outcome:
+    folder, outcome, script = OUT / f"{seed}{'-bank' * has_bank}", Outcome(), loaded_model(seed)
+    script = with_a_full_bank(script, seed) if has_bank else script
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "model.dss").write_text(script)
     run = larkspur("import", folder / "model.dss", "--out", folder / "grid.json")
@@ -111,11 +125,12 @@ def check(seed: int) -> Outcome:
 def main() -> int:
     seeds = range(int(sys.argv[3]), int(sys.argv[3]) + int(sys.argv[4]))
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        outcomes = list(pool.map(check, seeds))
+        models = [(seed, False) for seed in seeds] + [(seed, True) for seed in seeds[::3]]
+        outcomes = list(pool.map(check, *zip(*models)))
     failures = [failure for outcome in outcomes for failure in outcome.failures]
     count, kw = sum(it.restorations for it in outcomes), sum(it.restored_kw for it in outcomes)
     lowest_pu, fullest = min(it.lowest_pu for it in outcomes), max(it.fullest for it in outcomes)
-    print(*failures, f"{len(failures)} of {count} restorations on {len(seeds)} models pass a limit", sep="\n")
+    print(*failures, f"{len(failures)} of {count} restorations on {len(models)} models pass a limit", sep="\n")
     print(f"They move {kw:,.0f} kW. The lowest load is at {lowest_pu:.4f} p.u., and the fullest part at {fullest:.1%}.")
     # An import that let nothing be restored would pass no limit either.
     return 1 if failures or count < len(seeds) else 0

@@ -90,5 +90,5 @@ fn fault(grid: &Grid, started: &Started<Healer>, id: &str, quiet: &Scenario) -> 
     };
     let report = trial::judge_with(grid, &scenario, |_| {}, |observer| started.run(&scenario, observer));
     let report = report.map_err(|cause| Error::Sim { run: format!("the fault on {id:?}"), cause })?;
-    Ok(Outcome::new(&grid.switches()[feeder.breaker].id, report))
+    Ok(Outcome::new(&grid.sections()[section], &grid.switches()[feeder.breaker].id, report))
 }

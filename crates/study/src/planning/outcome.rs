@@ -3,7 +3,7 @@
 use super::Study;
 use crate::Error;
 use larkspur_check::{Darkened, Report, Violation};
-use larkspur_grid::{Position, Reason, spreadsheet_text};
+use larkspur_grid::{Position, Reason, Section, spreadsheet_text};
 use larkspur_scenario::Cause;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -22,6 +22,9 @@ pub struct Outcome {
     pub section: String,
     /// The breaker's id.
     pub feeder: String,
+    /// The section's own two figures, if the grid gives them.
+    pub faults_per_year: Option<f64>,
+    pub repair_hours: Option<f64>,
     /// The faulted section's own load, which waits for the repair.
     pub faulted: Load,
     /// Healthy load that went dark and came back.
@@ -57,7 +60,7 @@ fn total<'a>(sections: impl IntoIterator<Item = &'a Darkened>) -> Load {
 }
 
 impl Outcome {
-    pub(super) fn new(feeder: &str, report: Report) -> Outcome {
+    pub(super) fn new(faulted: &Section, feeder: &str, report: Report) -> Outcome {
         let story = report.faults.first().expect("the scenario has one fault");
         let healthy = story.sections.iter().filter(|section| !section.faulted);
         let (back, mut dark): (Vec<&Darkened>, Vec<&Darkened>) =
@@ -71,6 +74,8 @@ impl Outcome {
         Outcome {
             section: story.section.clone(),
             feeder: feeder.to_owned(),
+            faults_per_year: faulted.faults_per_year,
+            repair_hours: faulted.repair_hours,
             faulted: total(story.sections.iter().filter(|section| section.faulted)),
             restored: total(back.iter().copied()),
             dark: total(dark.iter().copied()),

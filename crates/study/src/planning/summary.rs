@@ -52,6 +52,44 @@ impl Study {
         })
     }
 
+    /// A spot that fails often matters more than one that leaves more dark and seldom fails.
+    fn weak_spots_in_a_year(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let weak =
+            || self.outcomes.iter().filter(|outcome| outcome.dark.kw > 0.0 || outcome.dark.customers > 0);
+        let mut ranked: Vec<(&Outcome, f64)> =
+            weak().filter_map(|outcome| Some((outcome, outcome.faults_per_year?))).collect();
+        let unknown = weak().count() - ranked.len();
+        if ranked.is_empty() {
+            return Ok(());
+        }
+        let yearly = |&(outcome, rate): &(&Outcome, f64)| {
+            [outcome.dark.customers as f64, outcome.dark.kw].map(|it| it * rate)
+        };
+        ranked.sort_by(|a, b| {
+            yearly(b)[0].total_cmp(&yearly(a)[0]).then(yearly(b)[1].total_cmp(&yearly(a)[1]))
+        });
+        let row = |spot @ &(outcome, rate): &(&Outcome, f64)| {
+            let [customers, kw] = yearly(spot);
+            let until_repair =
+                |amount: f64| outcome.repair_hours.map_or(String::new(), |it| format!("{:.0}", amount * it));
+            let section = outcome.section.escape_debug().to_string();
+            [
+                section,
+                format!("{rate:.3}"),
+                format!("{customers:.1}"),
+                until_repair(customers),
+                until_repair(kw),
+            ]
+        };
+        let header = ["fault on", "faults", "customers dark", "customer-hours", "kWh"];
+        let spots = table(&header, ranked.iter().take(WEAK_SPOTS_SHOWN).map(row));
+        writeln!(f, "\nThe weakest spots, by healthy load left dark in a year:\n\n{spots}")?;
+        if unknown > 0 {
+            writeln!(f, "Weak spots with no faults_per_year are not in that table: {unknown} in all.")?;
+        }
+        Ok(())
+    }
+
     fn weak_spots(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let by_customers: Vec<&Outcome> =
             self.outcomes.iter().filter(|outcome| outcome.dark.customers > 0).collect();
@@ -81,6 +119,7 @@ impl Study {
 impl fmt::Display for Study {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.totals(f)?;
+        self.weak_spots_in_a_year(f)?;
         self.weak_spots(f)?;
         self.assumed_ratings(f)?;
         for alike in self.warnings.chunk_by(|a, b| a.concern == b.concern) {

@@ -2,11 +2,12 @@
 
 use super::rdf::Object;
 use super::{Reader, ohms, phases_named};
-use crate::network::{Capacitor, Load, Shunt, Supply};
+use crate::network::{ABSURD_KW, Capacitor, Generator, Load, Shunt, Supply};
 use crate::{Error, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
 
+const PHASE_CLASSES: [&str; 2] = ["EnergyConsumerPhase", "PowerElectronicsConnectionPhase"];
 const POWERS: [[&str; 2]; 3] = [["p", "q"], ["activePower", "reactivePower"], ["pfixed", "qfixed"]];
 
 fn stated_power(object: &Object) -> Result<Option<Complex64>, Error> {
@@ -25,7 +26,7 @@ impl<'a> Reader<'a> {
             let powers = parts.into_iter().filter_map(|part| stated_power(part).transpose());
             Ok(powers.collect::<Result<Vec<_>, _>>()?.into_iter().reduce(|a, b| a + b))
         };
-        let by_phase = sum(self.graph.parts(object, "EnergyConsumerPhase").collect())?;
+        let by_phase = sum(PHASE_CLASSES.iter().flat_map(|class| self.graph.parts(object, class)).collect())?;
         let solved = sum(self
             .graph
             .parts(object, "Terminal")
@@ -44,7 +45,21 @@ impl<'a> Reader<'a> {
     }
 
     pub(super) fn read_load(&mut self, object: &Object, report: &mut Report) -> Result<(), Error> {
-        let (power, graph) = (self.power(object)?, self.graph);
+        let group = self.graph.follow(object, "LoadGroup");
+        let schedules = group.into_iter().flat_map(|it| self.graph.referrers(it));
+        for schedule in schedules.filter(|it| it.class.ends_with("LoadSchedule")) {
+            report.not_read(&schedule.place, format!("the {}", schedule.class), object.name());
+        }
+        self.add_load(object, self.power(object)?, report)
+    }
+
+    fn add_load(
+        &mut self,
+        object: &Object,
+        power: Option<Complex64>,
+        report: &mut Report,
+    ) -> Result<(), Error> {
+        let graph = self.graph;
         let customers = object.number("customerCount")?.unwrap_or(0.0) as u32;
         if !(self.is_available(object, report)? & self.is_connected(object)?) {
             report.out_of_service(&object.place, object.name(), power.unwrap_or_default().re);
@@ -55,7 +70,7 @@ impl<'a> Reader<'a> {
         };
         let mut codes = graph.parts(object, "Terminal").filter_map(|terminal| terminal.choice("phases"));
         let balanced = codes.all(|code| phases_named(code) == Phases::ABC)
-            && graph.parts(object, "EnergyConsumerPhase").next().is_none();
+            && PHASE_CLASSES.iter().all(|class| graph.parts(object, class).next().is_none());
         let (power, [bus]) = (power.ok_or_else(missing)?, self.ends(object)?);
         self.network.loads.push(Load {
             customers,
@@ -113,7 +128,6 @@ impl<'a> Reader<'a> {
                 .assume("Nothing in the model is set to hold a voltage, so the supply is:")
                 .about(&all[index].place, all[index].name());
         }
-        let mut generated_kw = vec![];
         for (&object, holds) in all.iter().zip(holds) {
             let kw = self.power(object)?.unwrap_or_default().re;
             let is_live = self.is_available(object, report)?
@@ -131,10 +145,63 @@ impl<'a> Reader<'a> {
                     report.taken_as_load(&object.place, object.name());
                     self.read_load(object, report)?
                 }
-                false => generated_kw.push(kw.abs()),
+                false => self.read_generator(object, report)?,
             }
         }
-        report.generation(&generated_kw);
+        Ok(())
+    }
+
+    /// A machine or an inverter. Exports differ on the sign of its `p`, so only a battery's state shows that it draws.
+    fn read_generator(&mut self, object: &Object, report: &mut Report) -> Result<(), Error> {
+        let (graph, power) = (self.graph, self.power(object)?.unwrap_or_default());
+        let mut units: Vec<&Object> =
+            graph.referrers(object).filter(|it| it.class.ends_with("Unit")).collect();
+        units.extend(
+            ["PowerElectronicsUnit", "GeneratingUnit"].iter().filter_map(|it| graph.follow(object, it)),
+        );
+        units.sort_by_key(|unit| &unit.id);
+        units.dedup_by_key(|unit| &unit.id);
+        let limit_kw = |holder: &Object, field| -> Result<_, Error> {
+            let kw = holder.number(field)?.map(|power| power.abs() * self.kw_per_unit());
+            Ok(kw.filter(|&kw| kw > 0.0 && kw < ABSURD_KW))
+        };
+        let rated_kw = limit_kw(object, "ratedS")?;
+        let (mut units_kw, mut charging_kw) = (None, None);
+        for unit in &units {
+            let most_kw = limit_kw(unit, "maxP")?.or(limit_kw(unit, "maxOperatingP")?);
+            units_kw = most_kw.into_iter().chain(units_kw).reduce(|a, b| a + b);
+            let state = unit.choice("batteryState");
+            if unit.class != "BatteryUnit" {
+                continue;
+            } else if state != Some("charging") && (state.is_some() || power.re == 0.0) {
+                report.idle_store(&unit.place, unit.name());
+                continue;
+            }
+            // Beside another unit, the inverter's `p` is not the battery's.
+            let own_kw = Some(power.re.abs()).filter(|&kw| kw > 0.0 && units.len() == 1);
+            let unknown = || {
+                unit.place.error(format!("{} is charging, and has no `p`, `minP` or `ratedS`", unit.name()))
+            };
+            let kw = own_kw.or(limit_kw(unit, "minP")?).or(rated_kw).or(most_kw).ok_or_else(unknown)?;
+            *charging_kw.get_or_insert(0.0) += kw;
+        }
+        if let Some(kw) = charging_kw {
+            report.taken_as_load(&object.place, object.name());
+            self.add_load(object, Some(Complex64::new(kw, power.im.abs())), report)?;
+        } else if units.is_empty() && power.re > 0.0 {
+            report
+                .assume("These have a `p` above 0 and no unit, and are taken to generate. Make a load of each that draws:")
+                .about(&object.place, object.name());
+        }
+        let kw =
+            [units_kw, rated_kw].into_iter().flatten().reduce(f64::min).unwrap_or(0.0).max(power.re.abs());
+        // One that is joined to nothing gives nothing.
+        if kw > 0.0
+            && self.is_available(object, report)? & self.is_connected(object)?
+            && let Ok([bus]) = self.ends(object)
+        {
+            self.network.generators.push(Generator { bus, kw });
+        }
         Ok(())
     }
 

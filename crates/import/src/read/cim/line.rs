@@ -93,7 +93,8 @@ impl Reader<'_> {
         for limit in sets.flat_map(|set| graph.referrers(set)) {
             let rating: fn(f64, f64) -> Rating = match limit.class.as_str() {
                 "CurrentLimit" => |amps, _| Rating::Amps(amps),
-                "ApparentPowerLimit" | "ActivePowerLimit" => |power, scale| Rating::Kva(power * scale),
+                "ApparentPowerLimit" => |power, scale| Rating::Kva(power * scale),
+                "ActivePowerLimit" => |power, scale| Rating::Kw(power * scale),
                 _ => continue,
             };
             for field in ["normalValue", "value"] {

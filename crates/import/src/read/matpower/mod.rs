@@ -6,8 +6,10 @@ mod table;
 mod tokens;
 
 use super::files::Allowance;
+use crate::demand::Demand;
 use crate::network::{
-    Branch, Bus, Capacitor, Impedance, Load, Network, Rating, SQRT_3, Supply, Switch, Transformer,
+    ABSURD_KW, Branch, Bus, Capacitor, Generator, Impedance, Load, Network, Rating, SQRT_3, Supply, Switch,
+    Transformer,
 };
 use crate::{Error, Place, Report};
 use num_complex::Complex64;
@@ -19,6 +21,7 @@ const SLACK: f64 = 3.0;
 const ISOLATED: f64 = 4.0;
 /// The column of `mpc.gen`, from 0.
 const PMAX: usize = 8;
+const PMIN: usize = 9;
 
 pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Result<Network, Error> {
     let file = Place::file(path);
@@ -71,27 +74,35 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     };
 
     let kind = |bus: usize| buses[bus].1[1];
-    let (mut generated_kw, mut set_pu) = (vec![], HashMap::new());
+    let mut set_pu = HashMap::new();
     let generators = rows::<8>(&variables, "gen", &file)?;
     if generators.is_empty() {
         report.assume("The case lists no generators, so each reference bus is a supply.");
         set_pu.extend(buses.iter().map(|(_, bus)| bus[7]).enumerate());
     }
-    let most_mw = variables[".gen"].iter().map(|row| row.cells.get(PMAX).copied().filter(|&mw| mw > 0.0));
+    let limits_mw = variables[".gen"].iter().map(|row| [PMIN, PMAX].map(|at| row.cells.get(at).copied()));
     let mut limits_kva = HashMap::new();
-    for ((place, [number, mw, mvar, _, _, voltage_pu, _, status]), most_mw) in
-        generators.into_iter().zip(most_mw)
+    for ((place, [number, mw, mvar, _, _, voltage_pu, _, status]), limits_mw) in
+        generators.into_iter().zip(limits_mw)
     {
         let bus = bus_numbered(number, &place)?;
         if status > 0.0 && kind(bus) == SLACK {
             set_pu.insert(bus, voltage_pu);
+            let most_mw = limits_mw[1].filter(|&mw| mw > 0.0);
             *limits_kva.entry(bus).or_insert(0.0) += most_mw.unwrap_or(f64::INFINITY) * 1e3 * mw_scale;
-        } else if status > 0.0 && mw < 0.0 && kind(bus) != ISOLATED {
-            let id = format!("the generator at bus {number}");
-            report.taken_as_load(&place, &id);
-            network.loads.push(Load::new(id, place, bus, -Complex64::new(mw, mvar) * 1e3 * mw_scale));
-        } else if status > 0.0 {
-            generated_kw.push(mw * 1e3 * mw_scale);
+        } else if status > 0.0 && kind(bus) != ISOLATED {
+            // A dispatchable load is a generator whose least output is below 0. It keeps its power factor.
+            let saved = -Complex64::new(mw, mvar) * 1e3 * mw_scale;
+            let limits_kw = limits_mw.into_iter().flatten().map(|mw| -mw * 1e3 * mw_scale);
+            let at = |kw: f64| if mw < 0.0 { saved * kw / saved.re } else { kw.into() };
+            let states: Vec<_> = limits_kw.filter(|kw| kw.abs() < ABSURD_KW).map(at).chain([saved]).collect();
+            let Demand { drawn, given_kw } = Demand::over(&states);
+            if let Some(power) = drawn.filter(|power| power.re != 0.0) {
+                let id = format!("the generator at bus {number}");
+                report.taken_as_load(&place, &id);
+                network.loads.push(Load::new(id, place, bus, power));
+            }
+            network.generators.extend((given_kw > 0.0).then_some(Generator { bus, kw: given_kw }));
         }
     }
     // As in MATPOWER, a reference bus with no generator in service supplies nothing.
@@ -104,7 +115,6 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
             None => report.dead_supply(&buses[bus].0, &format!("bus {}", network.buses[bus].id)),
         }
     }
-    report.generation(&generated_kw);
 
     for (place, [from, to, r, x, b, mva, _, _, ratio, _, status]) in rows::<11>(&variables, "branch", &file)?
     {

@@ -7,6 +7,8 @@ use crate::read::lists;
 use crate::{Error, Place, Report};
 use powerio_dist::dss::{Scanner, Value, VarMap};
 use std::collections::HashMap;
+use std::path::Path;
+use std::rc::Rc;
 
 const OPTIONS_READ: &str = "year mode loadmodel loadmult %growth allocationfactors voltagebases controlmode \
     defaultbasefrequency cfactors genmult";
@@ -25,6 +27,8 @@ pub struct History {
     pub last_edits: HashMap<String, usize>,
     pub moves: HashMap<String, Vec<Move>>,
     pub options: Options,
+    /// For each load shape, the folders that the files which it names may be in, the likeliest last.
+    pub shape_folders: HashMap<String, Vec<Rc<Path>>>,
     /// The object that each statement edits, if any.
     pub subjects: Vec<String>,
     /// The number of the statement that makes each object, and of the last that may edit each object or class.
@@ -115,6 +119,9 @@ impl History {
                     enable_copy(&mut statement.text);
                 }
             }
+            if class_of(&subject) == "loadshape" {
+                history.note_folder(statement, &subject, vars);
+            }
             history.note_order(statement, &subject, when, vars);
             if loading != history.options.loading() {
                 history.last_change = Some((when, statement.place.clone()));
@@ -127,6 +134,20 @@ impl History {
             history.subjects.push(subject);
         }
         Ok(history)
+    }
+
+    fn note_folder(&mut self, statement: &Statement, shape: &str, vars: &VarMap) {
+        let is_like = |name: &String| name.eq_ignore_ascii_case("like");
+        let copied = params(&statement.text, vars).find(|word| word.name.as_ref().is_some_and(is_like));
+        let copied = copied
+            .and_then(|it| self.shape_folders.get(&format!("loadshape.{}", it.value.text.to_lowercase())));
+        let mut folders = copied.cloned().unwrap_or_default();
+        if folders.is_empty() || statement.text.to_lowercase().contains("file") {
+            folders.push(statement.folder.clone());
+        }
+        let known = self.shape_folders.entry(shape.into()).or_default();
+        known.retain(|folder| !folders.contains(folder));
+        known.extend(folders);
     }
 
     fn note_order(&mut self, statement: &Statement, subject: &str, when: usize, vars: &VarMap) {
@@ -227,9 +248,7 @@ impl Options {
                 "mode" if starts("s") => {}
                 name if known::is_harmless_option(name) => {}
                 name => report
-                    .leave_out(
-                        "Options that were not applied. The grid is one snapshot, with no load shapes:",
-                    )
+                    .leave_out("Options that were not applied. The grid has each load at its peak:")
                     .about(&statement.place, format_args!("{name}={}", option.value.text)),
             }
         }

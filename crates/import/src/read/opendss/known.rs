@@ -22,12 +22,14 @@ const OPTIONS: &str = "maxiterations maxiter maxcontroliter miniterations tolera
 pub const ELEMENTS: &str = "line load transformer autotrans reactor capacitor vsource generator pvsystem storage \
     indmach012 fault regcontrol swtcontrol relay recloser fuse";
 
-/// Meters, catalogues, curves, protection settings, and what is off with its controls.
+/// Meters, catalogues, curves, protection settings, and what is read apart or is off.
 const OTHER_CLASSES: &str = "monitor energymeter sensor spectrum tcc_curve xycurve loadshape tshape priceshape \
     growthshape wiredata cndata tsdata linespacing linegeometry relay recloser fuse capacitor capcontrol generator \
     windgen pvsystem storage storagecontroller fault invcontrol expcontrol gendispatcher";
 
-const ON_ANY: &str = "enabled basefreq spectrum faultrate pctperm repair emergamps seasons ratings linetype";
+const ON_ANY: &str = "enabled basefreq spectrum emergamps seasons ratings linetype";
+
+const NUMBERS_ON_ANY: &str = "faultrate pctperm repair";
 
 /// The properties that must be numbers, and the others.
 fn properties(class: &str) -> Option<[&'static str; 2]> {
@@ -61,9 +63,10 @@ fn properties(class: &str) -> Option<[&'static str; 2]> {
             revdelay revneutral rev_z cogen",
         ],
         "swtcontrol" => ["switchedterm", "switchedobj action lock delay normal state"],
-        "indmach012" => {
-            ["phases kw pf", "bus1 kv kva conn h d purs puxs purr puxr puxm slip maxslip slipoption"]
-        }
+        "indmach012" => [
+            "phases kw pf",
+            "bus1 kv kva conn h d purs puxs purr puxr puxm slip maxslip slipoption yearly daily duty",
+        ],
         _ => return None,
     })
 }
@@ -82,7 +85,7 @@ pub fn audit(script: &Script, object: &RawObject, report: &mut Report) -> Result
     };
     for property in &object.props {
         let (written, value) = (property.name.as_deref().unwrap_or("a value with no name"), &property.value);
-        if lists(numbers, written) {
+        if lists(numbers, written) || lists(NUMBERS_ON_ANY, written) {
             let vars = Some(&script.raw.vars);
             let cells = value.to_f64(vars).map(|one| vec![vec![one]]).or_else(|_| value.to_rows(vars));
             let is_list =

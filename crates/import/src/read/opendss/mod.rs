@@ -1,17 +1,22 @@
 //! OpenDSS scripts.
 
+mod generation;
 mod history;
 mod impedance;
 mod known;
 mod kron;
 mod load;
 mod protection;
+mod reliability;
 mod script;
+mod settings;
+mod shape;
 mod shunt;
 mod statements;
 mod switching;
 mod transformer;
 mod variables;
+mod wiring;
 
 use super::files::Allowance;
 use super::lists;
@@ -24,6 +29,8 @@ use num_complex::Complex64;
 use powerio_dist::dss::RawObject;
 use powerio_dist::{DistLine, DistLineCode};
 use script::{Script, key};
+use settings::Settings;
+use shape::Shapes;
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use switching::Switching;
@@ -35,6 +42,7 @@ const WIRES: &str = "wire wires cncable cncables tscable tscables";
 struct Reader<'a> {
     script: &'a Script,
     switching: Switching,
+    shapes: Shapes,
     network: Network,
     /// By name, in lower case.
     buses: HashMap<String, usize>,
@@ -52,6 +60,7 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     let mut reader = Reader {
         script: &script,
         switching: Switching::read(&script, report)?,
+        shapes: Shapes::read(&script)?,
         network,
         buses: HashMap::new(),
     };
@@ -63,14 +72,16 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     reader.read_lines(report);
     reader.read_transformers(report)?;
     reader.read_faults();
-    reader.read_loads(report);
-    reader.read_generation(report);
+    reader.read_loads(report)?;
+    reader.read_generation(report)?;
     reader.read_series_devices(report);
     Ok(reader.network)
 }
 
 fn phases_of(nodes: impl IntoIterator<Item = i32>) -> Phases {
-    Phases(nodes.into_iter().filter(|node| (1..=3).contains(node)).fold(0, |set, node| set | 1 << (node - 1)))
+    Phases(
+        nodes.into_iter().filter(|&node| wiring::is_phase(node)).fold(0, |set, node| set | 1 << (node - 1)),
+    )
 }
 
 fn nodes_at(terminals: &[String]) -> Vec<i32> {
@@ -91,7 +102,7 @@ impl Reader<'_> {
     fn live_conductors(&self, object: &RawObject, nodes: &[i32]) -> Vec<usize> {
         let open = self.switching.open_poles.get(&key(object));
         let is_open = |index: usize| open.is_some_and(|poles| poles.contains(&(index + 1)));
-        (0..nodes.len()).filter(|&index| (1..=3).contains(&nodes[index]) && !is_open(index)).collect()
+        (0..nodes.len()).filter(|&index| wiring::is_phase(nodes[index]) && !is_open(index)).collect()
     }
 
     fn branch(&mut self, object: &RawObject, buses: [&str; 2], nodes: &[i32]) -> Branch {
@@ -120,7 +131,18 @@ impl Reader<'_> {
             // `pu` is of the source's own `basekv`, which need not be the nominal voltage.
             let nominal_kv = level(kv, &self.network.levels_kv);
             self.network.buses[bus].kv = Some(nominal_kv);
-            let supply = Supply::new(bus, script.number(source, "pu").unwrap_or(1.0) * kv / nominal_kv);
+            let set_pu = script.number(source, "pu").unwrap_or(1.0);
+            // A shape takes the place of `pu`. An actual one is in kV to neutral.
+            let shapes = self.shapes.followed(&Settings::of(script, source, ""));
+            let lowest_pu =
+                shapes.iter().map(|it| if it.is_actual { it.p[0] * SQRT_3 / kv } else { it.p[0] });
+            let lowest_pu = lowest_pu.fold(set_pu, f64::min);
+            if lowest_pu < set_pu {
+                report
+                    .assume("These sources are at the lowest voltage of their shapes:")
+                    .about(&script.place(source), format_args!("{}: {lowest_pu:.4} p.u.", source.name));
+            }
+            let supply = Supply::new(bus, lowest_pu * kv / nominal_kv);
             self.network
                 .supplies
                 .push(Supply { ohms: impedance::of_source(script, source, to_line), ..supply });
@@ -151,6 +173,7 @@ impl Reader<'_> {
                 }
             }
             branch.switch = self.switching.switches.get(&key(object)).copied().or(branch.switch);
+            self.read_hazard(object, &branch, report);
             self.add_conductor(branch, report);
         }
     }
@@ -164,7 +187,7 @@ impl Reader<'_> {
     }
 
     fn line(&mut self, object: &RawObject, line: &DistLine, code: &DistLineCode) -> Branch {
-        let nodes = nodes_at(&line.terminal_map_from);
+        let nodes = self.carried(object, nodes_at(&line.terminal_map_from));
         let mut live = self.live_conductors(object, &nodes);
         live.retain(|&conductor| conductor < code.n_conductors);
         let entry = |i: usize, j: usize| {
@@ -202,9 +225,20 @@ impl Reader<'_> {
         holders.iter().any(|holder| holder.get("normamps").is_some())
     }
 
+    /// The phase of each conductor: its node at the first terminal, or at the second if the first end is loose.
+    fn carried(&self, object: &RawObject, mut nodes: Vec<i32>) -> Vec<i32> {
+        let Some(loose) = self.switching.loose_poles.get(&key(object)) else { return nodes };
+        for (pole, (node, far)) in (1..).zip(nodes.iter_mut().zip(self.nodes(object, "bus2"))) {
+            if loose.contains(&pole) && wiring::is_phase(far) {
+                *node = far;
+            }
+        }
+        nodes
+    }
+
     /// The node of each of its phases at one terminal.
     fn nodes(&self, object: &RawObject, terminal: &str) -> Vec<i32> {
-        let count = self.script.number(object, "phases").unwrap_or(3.0).clamp(1.0, 3.0) as usize;
+        let count = wiring::phase_count(self.script, object);
         let written = object.get(terminal).map(|bus| bus.to_bus_spec().nodes).unwrap_or_default();
         (0..count).map(|i| written.get(i).copied().unwrap_or(i as i32 + 1)).collect()
     }
@@ -215,10 +249,11 @@ impl Reader<'_> {
         if from.name.eq_ignore_ascii_case(&to.name) {
             return None;
         }
-        let mut branch = self.branch(object, [&from.name, &to.name], &self.nodes(object, "bus1"));
-        branch
-            .ratings
-            .extend(self.script.number(object, "normamps").filter(|&amps| amps > 0.0).map(Rating::Amps));
+        let mut branch =
+            self.branch(object, [&from.name, &to.name], &self.carried(object, self.nodes(object, "bus1")));
+        let code = object.get("linecode").and_then(|name| self.script.raw.find("linecode", &name.text));
+        let amps = [object].into_iter().chain(code).find_map(|it| self.script.number(it, "normamps"));
+        branch.ratings.extend(amps.filter(|&amps| amps > 0.0).map(Rating::Amps));
         let count = branch.phases.0.count_ones() as usize;
         match impedance::of_reactor(self.script, object, count).filter(|_| object.class == "reactor") {
             Some(impedance) => branch.impedance = impedance,
@@ -240,6 +275,7 @@ impl Reader<'_> {
                         "reactor" => series_reactors.push(branch.ends),
                         _ => capacitors.push((object, Some(branch.ends))),
                     }
+                    self.read_hazard(object, &branch, report);
                     self.add_conductor(branch, report);
                 }
                 None if object.class == "reactor" => self.read_shunt_reactor(object),

@@ -1,6 +1,7 @@
 //! Runs an OpenDSS script with `powerio-dist`.
 
 use super::history::{History, class_of};
+use super::impedance::last_of;
 use super::kron;
 use super::statements::{Statement, Statements, as_on_windows};
 use crate::read::files::Allowance;
@@ -64,6 +65,7 @@ impl Script {
             | "PROPERTY_UNKNOWN"
             | "SOURCE_UNRESOLVED"
             | "SOURCE_DISABLED"
+            | "LOADSHAPE_UNRESOLVED"
             | "FAULT_UNRESOLVED" => return Ok(()),
             _ if ["solution mode", "swtcontrol ", "regcontrol ", "OpenDSS buscoords"]
                 .iter()
@@ -71,11 +73,10 @@ impl Script {
             {
                 return Ok(());
             }
+            _ if message.contains("Line primitive inversion") => return self.weigh_singular(place, message),
             "INCLUDE_BUDGET" | "LINECODE_UNKNOWN" => true,
             "VALUE_CLAMPED" => message.contains("exceed"),
-            "INCLUDE_LOAD_FAILED" | "LOADSHAPE_UNRESOLVED" | "GEOMETRY_UNRESOLVED" | "SOURCE_MALFORMED" => {
-                false
-            }
+            "INCLUDE_LOAD_FAILED" | "GEOMETRY_UNRESOLVED" | "SOURCE_MALFORMED" => false,
             _ => finding.severity() == DiagnosticSeverity::Error,
         };
         if is_fatal {
@@ -83,6 +84,31 @@ impl Script {
         }
         report.leave_out("What the OpenDSS reader could not use:").about(&place, message);
         Ok(())
+    }
+
+    /// OpenDSS can't solve a line whose impedance matrix has no inverse. A grid can take one that has no impedance at all.
+    fn weigh_singular(&self, place: Place, message: &str) -> Result<(), Error> {
+        let is_zero = |holder: &RawObject, name: &str| {
+            let rows = holder.get(name).and_then(|value| value.to_rows(Some(&self.raw.vars)).ok());
+            rows.is_some_and(|rows| rows.concat().iter().all(|&cell| cell == 0.0))
+        };
+        let is_ideal = |holder: &RawObject| match last_of(holder, &["r1", "x1", "rmatrix", "xmatrix"]) {
+            Some("r1" | "x1") => is_zero(holder, "r1") && is_zero(holder, "x1"),
+            _ => is_zero(holder, "rmatrix") && is_zero(holder, "xmatrix"),
+        };
+        let words = message.split([' ', ':', '`', '.']);
+        let line = words.take(6).find_map(|name| self.raw.find("line", name));
+        let holder =
+            line.and_then(|line| match last_of(line, &["r1", "x1", "rmatrix", "xmatrix", "linecode"]) {
+                Some("linecode") => self.raw.find("linecode", &line.get("linecode")?.text),
+                _ => Some(line),
+            });
+        match holder.is_some_and(is_ideal) {
+            true => Ok(()),
+            false => Err(place.error(format!(
+                "{message}. Part of this line's impedance is 0: give r1 and x1 as 0 too, or give r0 and x0 their values"
+            ))),
+        }
     }
 
     /// A finding starts with a line of a run, or with its object.
@@ -154,7 +180,8 @@ impl Loader for Files<'_> {
         }
     }
 
-    fn load_bytes(&mut self, path: &Path) -> io::Result<Vec<u8>> {
-        self.allowance.bytes(&as_on_windows(path))
+    /// Only load shapes are asked for in this way, and the reader has its own use of those.
+    fn load_bytes(&mut self, _: &Path) -> io::Result<Vec<u8>> {
+        Ok(vec![])
     }
 }

@@ -60,6 +60,9 @@ impl Reader<'_> {
                 };
                 let normal_kva = setting(script, object, "normhkva").unwrap_or(first_kva);
                 branch.ratings.push(Rating::Kva(first_kva.min(other.s_rating / 1e3).min(normal_kva)));
+                if index == 0 {
+                    self.read_hazard(object, &branch, report);
+                }
                 self.network.branches.push(branch);
             }
         }

@@ -1,14 +1,18 @@
 //! Networks saved by `pandapower.to_json`.
 
 mod controls;
+mod demand;
 mod known;
 mod tables;
 
 use super::files::Allowance;
+use crate::demand::Demand;
 use crate::network::{
-    Branch, Bus, Capacitor, Duty, Impedance, Load, Network, Rating, Regulation, Supply, Switch, Transformer,
+    ABSURD_KW, Branch, Bus, Capacitor, Duty, Generator, Impedance, Load, Network, Rating, Regulation, Supply,
+    Switch, Transformer,
 };
 use crate::{Error, Place, Report};
+use demand::Profiles;
 use num_complex::Complex64;
 use std::collections::HashMap;
 use std::path::Path;
@@ -22,6 +26,7 @@ const LOWEST_TAP_SHARE: f64 = 0.9 / 1.1;
 
 struct Reader<'a> {
     tables: &'a Tables,
+    profiles: Profiles,
     network: Network,
     /// Each bus by its index, and whether it is in service.
     buses: HashMap<i64, (usize, bool)>,
@@ -33,7 +38,13 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     let file = Place::file(path);
     let tables = Tables::parse(allowance.text(path)?, &file, report)?;
     let network = Network::new(&super::stem(path), &file);
-    let mut reader = Reader { tables: &tables, network, buses: HashMap::new(), ends: HashMap::new() };
+    let mut reader = Reader {
+        tables: &tables,
+        profiles: Profiles::read(&tables)?,
+        network,
+        buses: HashMap::new(),
+        ends: HashMap::new(),
+    };
     reader.read_buses(report)?;
     reader.read_lines()?;
     controls::check_set_points(&tables)?;
@@ -254,11 +265,16 @@ impl<'a> Reader<'a> {
     fn read_loads(&mut self, report: &mut Report) -> Result<(), Error> {
         for table in ["load", "asymmetric_load", "motor", "ward", "xward"] {
             for row in self.tables.rows(table) {
-                let (power, (bus, is_live)) = (power_kva(row)?, self.bus(row, "bus")?);
-                if row.is("in_service") && is_live {
+                let (states, (bus, is_live)) = (self.profiles.states(row)?, self.bus(row, "bus")?);
+                let Demand { drawn, given_kw } = Demand::over(&states);
+                if !(row.is("in_service") && is_live) {
+                    report.out_of_service(&row.place, &row.id(), states[0].re);
+                } else if let Some(power) = drawn {
+                    report.raised(&row.place, &row.id(), states[0].re, power.re);
                     self.add_load(row, bus, power);
+                    self.add_generator(bus, given_kw);
                 } else {
-                    report.out_of_service(&row.place, &row.id(), power.re);
+                    self.add_load(row, bus, (-given_kw).into());
                 }
             }
         }
@@ -294,16 +310,34 @@ impl<'a> Reader<'a> {
         self.network.loads.push(Load { balanced, ..Load::new(row.id(), row.place.clone(), bus, power) });
     }
 
+    fn add_generator(&mut self, bus: usize, kw: f64) {
+        self.network.generators.extend((kw > 0.0).then_some(Generator { bus, kw }));
+    }
+
+    fn read_unit(&mut self, row: &Row, bus: usize, report: &mut Report) -> Result<(), Error> {
+        // Storage counts what it draws, and the others what they give.
+        let is_store = &*row.table == "storage";
+        let sign = if is_store { 1.0 } else { -1.0 };
+        let states: Vec<Complex64> = self.profiles.states(row)?.iter().map(|state| state * sign).collect();
+        let Demand { drawn, given_kw } = Demand::over(&states);
+        if let Some(power) = drawn.filter(|power| power.re != 0.0) {
+            report.taken_as_load(&row.place, &row.id());
+            self.add_load(row, bus, power);
+        } else if is_store {
+            report.idle_store(&row.place, &row.id());
+        }
+        // A study of peak load scales generation down, and a store can give what it can take.
+        let unscaled_kw = unscaled_mva(row)?.re * 1e3;
+        let limit_kw = row.optional("max_p_mw").map(|mw| mw * 1e3).filter(|&kw| kw < ABSURD_KW);
+        let rated_kw = if is_store { unscaled_kw.abs() } else { unscaled_kw };
+        self.add_generator(bus, given_kw.max(rated_kw).max(limit_kw.unwrap_or(0.0)));
+        Ok(())
+    }
+
     fn read_generation(&mut self, report: &mut Report) -> Result<(), Error> {
-        let mut generated_kw = vec![];
         for table in ["ext_grid", "gen", "sgen", "asymmetric_sgen", "storage"] {
             for row in self.tables.rows(table) {
                 let (bus, bus_is_live) = self.bus(row, "bus")?;
-                let columns: &[&str] =
-                    if table == "asymmetric_sgen" { &["p_a_mw", "p_b_mw", "p_c_mw"] } else { &["p_mw"] };
-                let kw = columns.iter().filter_map(|column| row.optional(column)).sum::<f64>() * 1e3;
-                // Storage counts what it draws, and the others what they give.
-                let drawn = if table == "storage" { 1.0 } else { -1.0 };
                 match (table == "ext_grid" || row.says("slack"), row.is("in_service") && bus_is_live) {
                     (true, true) => {
                         let limits =
@@ -312,16 +346,11 @@ impl<'a> Reader<'a> {
                         self.network.supplies.push(Supply { kva, ..Supply::new(bus, row.factor("vm_pu")) });
                     }
                     (true, false) => report.dead_supply(&row.place, &row.id()),
-                    (false, true) if kw * drawn > 0.0 => {
-                        report.taken_as_load(&row.place, &row.id());
-                        self.add_load(row, bus, power_kva(row)? * drawn);
-                    }
-                    (false, true) => generated_kw.push(kw.abs()),
+                    (false, true) => self.read_unit(row, bus, report)?,
                     (false, false) => {}
                 }
             }
         }
-        report.generation(&generated_kw);
         Ok(())
     }
 }

@@ -86,7 +86,13 @@ impl Tables {
                 Err(error) if is_read => {
                     return Err(file.error(format!("the `{name}` table can't be read: {error}")));
                 }
-                _ => continue,
+                _ => {
+                    // SimBench keeps its profiles in a dictionary of tables.
+                    if entry.get().contains("DataFrame") && !name.starts_with('_') {
+                        report.not_read(file, format!("the tables in `{name}`"), "the network");
+                    }
+                    continue;
+                }
             };
             cells += json.matches(',').count();
             if json.len() > MAX_TABLE_MIB << 20 || cells > MAX_CELLS {
@@ -98,6 +104,7 @@ impl Tables {
             for row in rows.iter().filter(|row| row.is("in_service")) {
                 match name.as_str() {
                     _ if is_read => row.list_unread(report),
+                    "controller" if super::demand::is_profile(row) => {}
                     "controller" => {
                         report.leave_out("Controllers, which were not run:").about(&row.place, row.id())
                     }
@@ -127,6 +134,16 @@ fn without_nan(text: String) -> String {
         at += length;
     }
     String::from_utf8(bytes).unwrap_or(text)
+}
+
+/// What a saved Python object holds, which may be JSON inside a string. Anything else is itself.
+pub fn unwrapped(value: &Value) -> Value {
+    match value.get("_object") {
+        Some(inner @ Value::String(json)) => {
+            serde_json::from_str(&without_nan(json.clone())).unwrap_or_else(|_| inner.clone())
+        }
+        inner => inner.unwrap_or(value).clone(),
+    }
 }
 
 /// A Python or a NumPy number, or a list, array or index of them.
@@ -275,11 +292,7 @@ impl Row {
     /// The class and the attributes of the Python object that a controller's or a protection's row holds.
     pub fn object(&self) -> Option<(&str, Value)> {
         let cell = self.cell("object")?;
-        let attributes = match &cell["_object"] {
-            Value::String(json) => serde_json::from_str(&without_nan(json.clone())).ok()?,
-            attributes => attributes.clone(),
-        };
-        Some((cell["_class"].as_str()?, attributes))
+        Some((cell["_class"].as_str()?, Some(unwrapped(cell)).filter(Value::is_object)?))
     }
 
     pub fn xy(&self) -> Option<[f64; 2]> {

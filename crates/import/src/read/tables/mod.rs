@@ -4,7 +4,9 @@ mod sheet;
 
 use super::files::Allowance;
 use crate::error::suggest;
-use crate::network::{Branch, Bus, Duty, Impedance, Load, Network, Rating, Supply, Switch};
+use crate::network::{
+    Branch, Bus, Duty, Generator, Hazard, Impedance, Load, Network, Rating, Supply, Switch,
+};
 use crate::{Error, Place, Report};
 use larkspur_grid::{Comms, Phases};
 use num_complex::Complex64;
@@ -59,7 +61,7 @@ pub fn read(paths: &[PathBuf], allowance: &mut Allowance, report: &mut Report) -
         if sheet.has("x") && !sheet.has("y") && !sheet.has("x_ohm") {
             return Err(sheet.header.error("a switch has no `x`. If that is its reactance, name it `x_ohm`"));
         }
-        sheet.pass_over("load_kw load_kvar customers priority capacity_kw kv voltage_pu x y", report);
+        sheet.pass_over("load_kw load_kvar der_kw faults_per_year repair_hours customers priority capacity_kw kv voltage_pu x y", report);
         sheet.rows().try_for_each(|row| reader.read_switch(&row, sources_are_listed, report))?;
     }
     Ok(reader.network)
@@ -122,6 +124,17 @@ impl Reader {
         }
         let power =
             Complex64::new(row.number("load_kw")?.unwrap_or(0.0), row.number("load_kvar")?.unwrap_or(0.0));
+        self.network
+            .generators
+            .extend(row.number("der_kw")?.filter(|&kw| kw != 0.0).map(|kw| Generator { bus, kw }));
+        let repair_hours = row.number("repair_hours")?;
+        match row.number("faults_per_year")? {
+            Some(per_year) => self.network.hazards.push(Hazard { ends: [bus; 2], per_year, repair_hours }),
+            None if repair_hours.is_some() => {
+                report.not_read(&row.place, "`repair_hours`, with no `faults_per_year`,".into(), &id)
+            }
+            None => {}
+        }
         let customers = row.whole("customers")?;
         self.network.loads.push(Load { customers, ..Load::new(id, row.place.clone(), bus, power) });
         Ok(())

@@ -6,11 +6,14 @@ use crate::{Error, Place, Report};
 use std::path::Path;
 
 /// Each column, with the other headings that mean it. Case, spaces and punctuation don't count.
-const COLUMNS: [(&str, &[&str]); 21] = [
+const COLUMNS: [(&str, &[&str]); 24] = [
     ("id", &["name"]),
     ("kind", &["type"]),
     ("load_kw", &["kw"]),
     ("load_kvar", &["kvar"]),
+    ("der_kw", &[]),
+    ("faults_per_year", &[]),
+    ("repair_hours", &[]),
     ("customers", &[]),
     ("priority", &[]),
     ("phases", &["phase"]),

@@ -1,0 +1,81 @@
+//! Each amount that a load, a generator or a store can draw: as it was saved, within its limits, and by its profiles.
+
+use super::power_kva;
+use super::tables::{Row, Tables, numbers, unwrapped, wholes};
+use crate::Error;
+use crate::demand::span;
+use crate::network::ABSURD_KW;
+use num_complex::Complex64;
+use serde_json::Value;
+use std::collections::HashMap;
+
+const COLUMNS: [&str; 3] = ["p_mw", "q_mvar", "scaling"];
+const TABLES: [&str; 4] = ["load", "sgen", "gen", "storage"];
+
+/// For each table, row and column that a `ConstControl` writes: the least and the most that it writes.
+pub struct Profiles(HashMap<(String, i64, String), Vec<f64>>);
+
+/// Whether a controller's row is one whose effect [`Profiles`] holds.
+pub fn is_profile(row: &Row) -> bool {
+    row.object().is_some_and(|(class, settings)| {
+        class == "ConstControl"
+            && TABLES.iter().any(|&table| settings["element"] == table)
+            && COLUMNS.iter().any(|&column| settings["variable"] == column)
+    })
+}
+
+impl Profiles {
+    pub fn read(tables: &Tables) -> Result<Profiles, Error> {
+        let mut written: HashMap<_, Vec<f64>> = HashMap::new();
+        for row in tables.rows("controller").iter().filter(|row| row.is("in_service") && is_profile(row)) {
+            let Some((_, settings)) = row.object().filter(|(_, it)| !it["data_source"].is_null()) else {
+                continue;
+            };
+            let unreadable = || {
+                row.place.error("the peak of this profile is unknown: save it as a DFData of numbers, or take it out of service")
+            };
+            let frame = unwrapped(&unwrapped(&settings["data_source"])["df"]);
+            let (columns, points) =
+                frame["columns"].as_array().zip(frame["data"].as_array()).ok_or_else(unreadable)?;
+            let names = match unwrapped(&settings["profile_name"]) {
+                Value::Array(names) => names.iter().map(unwrapped).collect(),
+                name => vec![name],
+            };
+            let scale = numbers(&settings["scale_factor"]).pop().unwrap_or(1.0);
+            let [table, column] = ["element", "variable"].map(|it| settings[it].as_str().unwrap_or_default());
+            for (index, name) in wholes(&settings["element_index"]).into_iter().zip(names.iter().cycle()) {
+                let at = columns.iter().position(|it| it == name).ok_or_else(unreadable)?;
+                let values = points.iter().filter_map(|point| point[at].as_f64()).map(|value| value * scale);
+                let extremes = span(values).ok_or_else(unreadable)?;
+                written.entry((table.into(), index, column.into())).or_default().extend(extremes);
+            }
+        }
+        Ok(Profiles(written))
+    }
+
+    /// kW and kvar, in the row's own sign. The first is as it was saved.
+    pub fn states(&self, row: &Row) -> Result<Vec<Complex64>, Error> {
+        let mut states = vec![power_kva(row)?];
+        if !TABLES.contains(&&*row.table) {
+            return Ok(states);
+        }
+        let [mws, mvars, scalings] = COLUMNS.map(|column| {
+            let saved = row.optional(column).unwrap_or(if column == "scaling" { 1.0 } else { 0.0 });
+            let written = self.0.get(&(row.table.to_string(), row.index, column.into()));
+            span(written.into_iter().flatten().copied().chain([saved])).unwrap_or([saved; 2])
+        });
+        for scaling in scalings {
+            states.extend(
+                mws.into_iter().flat_map(|mw| mvars.map(|mvar| Complex64::new(mw, mvar) * 1e3 * scaling)),
+            );
+        }
+        // A store's limits are its ratings. The others' count once an optimal flow may use them.
+        if row.says("controllable") || &*row.table == "storage" {
+            let limits_kw =
+                ["min_p_mw", "max_p_mw"].into_iter().filter_map(|it| Some(row.optional(it)? * 1e3));
+            let kvar = states[0].im;
+            states.extend(limits_kw.filter(|kw| kw.abs() < ABSURD_KW).map(|kw| Complex64::new(kw, kvar)));
+        }
+        Ok(states)
+    }
+}
