@@ -18,6 +18,8 @@ pub struct Event {
     pub for_ms: Option<f64>,
     /// How long before it comes an order was first asked.
     pub age_ms: f64,
+    /// In a trace, the id that an order's answer will carry.
+    pub order: Option<u64>,
 }
 
 impl RecordFields for Event {
@@ -36,12 +38,13 @@ impl RecordFields for Event {
         if self.age_ms > 0.0 {
             visit(Field::AgeMs(self.age_ms));
         }
+        self.order.into_iter().for_each(|id| visit(Field::Order(id)));
     }
 }
 
 impl Event {
     pub fn at(at_ms: f64, action: Action) -> Event {
-        Event { at_ms, on: None, after_ms: 0.0, action, for_ms: None, age_ms: 0.0 }
+        Event { at_ms, on: None, after_ms: 0.0, action, for_ms: None, age_ms: 0.0, order: None }
     }
 
     pub fn lasting(self, for_ms: f64) -> Event {
@@ -80,6 +83,6 @@ impl Event {
         let is_order = action.request(verb.grid()).is_some();
         let age_ms = if is_order { object.optional("age_ms", Item::ms)? } else { None };
         object.finish()?;
-        Ok(Event { at_ms, on, after_ms, action, for_ms, age_ms: age_ms.unwrap_or(0.0) })
+        Ok(Event { at_ms, on, after_ms, action, for_ms, age_ms: age_ms.unwrap_or(0.0), order: None })
     }
 }

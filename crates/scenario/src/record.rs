@@ -90,6 +90,8 @@ pub enum Ev {
         by: usize,
         request: Request,
         section: Option<usize>,
+        /// The id in the order's `event`, if it has one.
+        order: Option<u64>,
     },
     /// From the harness: since `since_ms`, 400 ms or more ago, the first controller has sent the second at
     /// least five datagrams over a working link, and none of them has arrived.
@@ -163,6 +165,8 @@ pub struct Refusal {
     pub detail: String,
     /// The operator's request that is refused, if any.
     pub request: Option<Request>,
+    /// The id in that order's `event`, if it has one.
+    pub order: Option<u64>,
 }
 
 /// A controller reports a sensor of that switch as wrong.
@@ -257,7 +261,7 @@ pub(crate) const RECORDS: &[(&str, ReadEv)] = &[
     ("refused", |o, _| refusal(o).map(|refusal| Some(Ev::Refused(Box::new(refusal))))),
     ("served", |o, _| {
         let (by, request) = (by(o)?, o.need("do")?.word()?);
-        Ok(Some(Ev::Served { by, request, section: o.optional("section", Item::section)? }))
+        Ok(Some(Ev::Served { by, request, section: o.optional("section", Item::section)?, order: order(o)? }))
     }),
     ("lost", |o, _| {
         let between = o.need("between")?.pair(Item::switch)?;
@@ -289,6 +293,10 @@ fn version(object: &mut Object<'_>) -> Result<u64, InputError> {
     object.need("version")?.count()
 }
 
+fn order(object: &mut Object<'_>) -> Result<Option<u64>, InputError> {
+    object.optional("order", Item::count)
+}
+
 fn detail(object: &mut Object<'_>) -> Result<String, InputError> {
     Ok(object.optional("detail", Item::text)?.unwrap_or_default().into_owned())
 }
@@ -296,7 +304,8 @@ fn detail(object: &mut Object<'_>) -> Result<String, InputError> {
 fn event(object: &mut Object<'_>, t: f64) -> Result<Option<Box<Event>>, InputError> {
     let name = object.need("do")?.text()?;
     let known = ACTIONS.iter().any(|(known, _)| *known == name);
-    known.then(|| Event::read(object, Some(t)).map(Box::new)).transpose()
+    let order = order(object)?;
+    known.then(|| Event::read(object, Some(t)).map(|event| Box::new(Event { order, ..event }))).transpose()
 }
 
 fn refusal(object: &mut Object<'_>) -> Result<Refusal, InputError> {
@@ -306,6 +315,7 @@ fn refusal(object: &mut Object<'_>) -> Result<Refusal, InputError> {
         reason: object.need("reason")?.word()?,
         detail: detail(object)?,
         request: object.get("do").and_then(|item| item.word().ok()),
+        order: order(object)?,
     })
 }
 
@@ -415,12 +425,14 @@ impl RecordFields for Record {
                 if let Some(request) = refusal.request {
                     visit(Field::Do(request.name()));
                 }
+                refusal.order.into_iter().for_each(|id| visit(Field::Order(id)));
             }
-            Ev::Served { request, section, .. } => {
+            Ev::Served { request, section, order, .. } => {
                 visit(Field::Do(request.name()));
                 if let Some(section) = section {
                     visit(Field::Section(section));
                 }
+                order.into_iter().for_each(|id| visit(Field::Order(id)));
             }
             Ev::RepairReport { section, age_ms, .. } => {
                 visit(Field::Section(section));

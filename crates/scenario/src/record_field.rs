@@ -67,6 +67,7 @@ fields! {
     "disk" Disk(Disk), Item::word, Word::value;
     "state" State(DiskState), Item::word, Word::value;
     "version" Version(u64), Item::count, Value::Count;
+    "order" Order(u64), Item::count, Value::Count;
     "detail" Detail(Cow<'a, str>), text, Value::Text;
     "one_way" OneWay(bool), Item::flag, Value::Flag;
     "known" Known(bool), Item::flag, Value::Flag;

@@ -13,7 +13,7 @@ use crate::world::World;
 use crate::world::causes::SENSING_MS;
 use crate::world::history::State;
 use larkspur_grid::Reason;
-use larkspur_scenario::{Action, Refusal, Request};
+use larkspur_scenario::{Action, Event, Refusal, Request};
 use rustc_hash::FxHashMap;
 
 /// A restoration may take 4 s of its 5, so earlier orders have used up an order's time once they have taken the rest.
@@ -41,6 +41,7 @@ impl Operator {
                 at: world.now,
                 first_at: world.now,
                 number: self.numbered,
+                id: None,
             },
             way: Way::default(),
             turn_at: None,
@@ -52,14 +53,15 @@ impl Operator {
         }
     }
 
-    pub fn asked(&mut self, world: &mut World, docket: &mut Docket, action: Action, age_ms: f64) {
+    pub fn asked(&mut self, world: &mut World, docket: &mut Docket, event: &Event) {
+        let Event { action, age_ms, order: id, .. } = *event;
         let Some((kind, controller)) = action.request(world.grid) else { return };
         let section = match action {
             Action::Tag { section, .. } | Action::Untag { section, .. } => Some(section),
             _ => None,
         };
         let mut order = self.order(world, kind, controller, section);
-        order.asked.first_at -= age_ms;
+        (order.asked.first_at, order.asked.id) = (world.now - age_ms, id);
         let asked = order.asked;
         if matches!(kind, Request::Close | Request::Release) && age_ms == 0.0 {
             // The crew raises the handle whether or not the controller hears.
@@ -111,11 +113,12 @@ impl Operator {
         by: usize,
         kind: Request,
         section: Option<usize>,
+        id: Option<u64>,
     ) {
         let is_it =
             |order: &Order| order.asked.kind == kind && (section.is_none() || order.asked.section == section);
         // A client may ask a running controller without the harness knowing.
-        let order = self.take(world, docket, by, is_it).unwrap_or_else(|| {
+        let order = self.take(world, docket, by, id, is_it).unwrap_or_else(|| {
             let order = self.order(world, kind, by, section);
             Order { judged: true, met: true, was_in_effect: true, ..order }
         });
@@ -138,13 +141,18 @@ impl Operator {
         self.follow_queue(world, by);
     }
 
+    /// The order that an answer is for. With no id, that is the first that `is_it`.
     fn take(
         &mut self,
         world: &World,
         docket: &mut Docket,
         by: usize,
+        id: Option<u64>,
         is_it: impl Fn(&Order) -> bool,
     ) -> Option<Order> {
+        if let Some(id) = id {
+            return self.orders.take_by_id(world, by, id);
+        }
         let index = self.orders.of(by).iter().position(&is_it)?;
         let order = self.orders.take(world, by, index);
         if order.may_be_lost
@@ -161,20 +169,21 @@ impl Operator {
     pub fn refused(&mut self, world: &mut World, faults: &Faults, docket: &mut Docket, refusal: &Refusal) {
         let (by, is_unknown) = (refusal.by, is_outcome_unknown(refusal));
         let is_its_kind = |kind: Request| refusal.request.is_none_or(|request| request == kind);
-        if let Some(interrupted) = self.interrupted.get_mut(&by).filter(|_| is_unknown)
+        if let Some(interrupted) =
+            self.interrupted.get_mut(&by).filter(|_| is_unknown && refusal.order.is_none())
             && let Some(index) = interrupted.iter().position(|&kind| is_its_kind(kind))
         {
             interrupted.remove(index);
             return;
         }
         self.look(world, faults, |asked| asked.controller == by);
-        let is_it = |order: &Order| is_its_kind(order.asked.kind);
+        let is_it = |order: &Order| is_its_kind(order.asked.kind) && order.asked.id == refusal.order;
         let crowded_out =
             self.orders.of(by).iter().find(|order| is_it(order) && self.is_crowded_out(world, order));
         let number = crowded_out.filter(|_| refusal.reason == Reason::Busy).map(|order| order.asked.number);
         let is_it =
             |order: &Order| number.map_or_else(|| is_it(order), |number| order.asked.number == number);
-        let Some(order) = self.take(world, docket, by, is_it) else { return };
+        let Some(order) = self.take(world, docket, by, refusal.order, is_it) else { return };
         let asked = order.asked;
         let full_disk = world.log_full(by, asked.at);
         if is_unknown {
@@ -201,8 +210,8 @@ impl Operator {
         let dater =
             named.filter(|switch| *switch == by || approved.is_some_and(|it| it.switches.contains(switch)));
         grounds.add_if(dater.is_some_and(has_restarted), Reason::Unreachable);
-        // The answer may be to a repeat of a request that was lost, and that has waited longer.
-        grounds.add_if(number.is_some() || order.may_be_lost, Reason::Busy);
+        // With no id, the answer may be to a repeat of a request that was lost, and that has waited longer.
+        grounds.add_if(number.is_some() || (order.may_be_lost && asked.id.is_none()), Reason::Busy);
         let finding = grounds.flaw(world, refusal.reason, &refusal.detail).map_or(Finding::Held, |flaw| {
             let is_for_a_feeder = !matches!(asked.kind, Request::Open | Request::Close | Request::Release)
                 && asked.section.is_none();
@@ -221,7 +230,7 @@ impl Operator {
         }
     }
 
-    /// The protection that the order would end, if its controller could not know that to be the older of the two.
+    /// The protection that the order would end, if that is the newer of the two, or its controller could not know.
     fn may_be_newer(&self, world: &World, asked: &Asked) -> Option<State> {
         let by = asked.controller;
         let (bar, guards): (State, &[Request]) = match (asked.kind, asked.section) {
@@ -244,7 +253,7 @@ impl Operator {
         let froze_at = world.history.within(State::Paused(by), [since, asked.at]).map(|span| span[0]);
         let undated_ms = SENSING_MS + if world.has_dated_logs { 0.0 } else { world.skew_ms };
         let is_forced = self.holds.is_forced_since(by, froze_at.fold(asked.first_at, f64::min) - undated_ms);
-        let is_in_doubt = (bar == State::Held(by) && is_forced)
+        let is_in_doubt = (bar == State::Held(by) && (is_forced || self.holds.is_newer_than(by, asked)))
             || self.orders.finished.iter().any(|(_, other)| is_later_guard(other));
         is_in_doubt.then_some(bar)
     }

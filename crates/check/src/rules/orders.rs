@@ -42,6 +42,8 @@ pub struct Obeyed {
 #[derive(Default)]
 pub struct Orders {
     waiting: FxHashMap<usize, Vec<Order>>,
+    /// By controller and id, those that were taken for lost, whose answers may yet come.
+    set_aside: FxHashMap<(usize, u64), Order>,
     obeyed: FxHashMap<usize, Obeyed>,
     /// The orders that a kill cut short before they were carried out, and when. What they had set going goes on.
     orphans: Vec<(f64, Asked)>,
@@ -80,14 +82,19 @@ impl Orders {
         self.advance(world, controller, false);
     }
 
-    /// Takes out an order that has been answered. Orders are served in turn, so earlier ones that are overdue were lost.
+    /// Takes out an order that has been answered. Earlier ones that are overdue may have been lost, and leave the queue.
     pub fn take(&mut self, world: &World, controller: usize, index: usize) -> Order {
         let waiting = self.waiting.entry(controller).or_default();
         let order = waiting.remove(index);
-        // Later orders may overtake a return to normal.
-        let is_overtaken = |other: &Order| other.asked.kind == Request::Normalize && !other.may_be_lost;
-        waiting
-            .retain(|other| other.asked.number > order.asked.number || !other.judged || is_overtaken(other));
+        let is_lost = |other: &mut Order| {
+            // Later orders may overtake a return to normal, and an id shows any other that they have overtaken.
+            let may_be_overtaken = other.asked.kind == Request::Normalize || other.asked.id.is_some();
+            other.asked.number < order.asked.number
+                && other.judged
+                && (other.may_be_lost || !may_be_overtaken)
+        };
+        let lost = waiting.extract_if(.., is_lost);
+        self.set_aside.extend(lost.filter_map(|lost| Some(((controller, lost.asked.id?), lost))));
         if waiting.is_empty() {
             self.waiting.remove(&controller);
         }
@@ -96,7 +103,17 @@ impl Orders {
         order
     }
 
+    pub fn take_by_id(&mut self, world: &World, controller: usize, id: u64) -> Option<Order> {
+        if let Some(index) = self.of(controller).iter().position(|order| order.asked.id == Some(id)) {
+            return Some(self.take(world, controller, index));
+        }
+        let order = self.set_aside.remove(&(controller, id))?;
+        self.finished.push((world.now, order.asked));
+        Some(order)
+    }
+
     pub fn take_all(&mut self, world: &World, controller: usize) -> Vec<Order> {
+        self.set_aside.retain(|&(at, _), _| at != controller);
         let orders = self.waiting.remove(&controller).unwrap_or_default();
         self.finished.extend(orders.iter().map(|order| (world.now, order.asked)));
         self.orphans.retain(|(killed_at, _)| killed_at + HEARING_MS >= world.now);

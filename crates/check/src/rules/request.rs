@@ -14,6 +14,8 @@ pub struct Asked {
     pub first_at: f64,
     /// Counts the requests from 1.
     pub number: u64,
+    /// The id that its answer will carry. Older traces have none, and their answers are matched by kind and turn.
+    pub id: Option<u64>,
 }
 
 /// A client's order is dated by the harness, which keeps time no better than this.

@@ -15,6 +15,7 @@ mod locate_and_isolate;
 mod nonsense;
 mod one_source;
 mod operator;
+mod order_ids;
 mod planner;
 mod reclosing;
 mod refuse;

@@ -55,7 +55,7 @@ pub fn unanswered(grid: &Grid, records: &[Record]) -> Vec<String> {
                 }
             }
             &Ev::Ready { by } => controllers[by].starting_until = record.t,
-            &Ev::Served { by, request, section } => controllers[by].answer(request, section),
+            &Ev::Served { by, request, section, .. } => controllers[by].answer(request, section),
             Ev::Refused(refusal) => {
                 if let Some(request) = refusal.request {
                     controllers[refusal.by].answer(request, None);

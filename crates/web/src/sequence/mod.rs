@@ -75,7 +75,7 @@ impl Sequence {
                 .setting(State::Located, false)
                 .routine(!self.located.remove(&section)),
             Ev::Refused(ref refusal) => self.refused(grid, t, refusal),
-            Ev::Served { by, request, section } => {
+            Ev::Served { by, request, section, .. } => {
                 let text = format!(
                     "{} has carried out the order to {}",
                     switch_id(by),
@@ -174,7 +174,7 @@ impl Sequence {
     }
 
     fn refused(&mut self, grid: &Grid, t: f64, refusal: &Refusal) -> Entry {
-        let Refusal { by, sections, detail, request, reason } = refusal;
+        let Refusal { by, sections, detail, request, reason, .. } = refusal;
         let id = &grid.switches()[*by].id;
         let Some(&first) = sections.first() else {
             let order = request.map_or("obey".into(), |request| order(grid, request, None));
