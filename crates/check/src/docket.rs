@@ -68,6 +68,17 @@ impl Docket {
         self.file(Violation { promise, t_ms, sentence, late: false });
     }
 
+    /// Counts as excused a case that was taken for broken.
+    pub fn pardon(&mut self, violation: &Violation, excuse: Excuse) {
+        let verdict = &mut self.report.verdicts[violation.promise as usize];
+        verdict.broken -= 1;
+        verdict.late -= u64::from(violation.late);
+        if let Some(listed) = self.report.violations.iter().position(|listed| listed == violation) {
+            self.report.violations.remove(listed);
+        }
+        self.excuse(violation.promise, excuse);
+    }
+
     fn file(&mut self, violation: Violation) {
         let verdict = &mut self.report.verdicts[violation.promise as usize];
         verdict.broken += 1;

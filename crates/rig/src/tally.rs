@@ -10,7 +10,7 @@ const TOLERATED_SHARE: f64 = 0.01;
 /// In a small run, one hiccup is already a large share.
 const TOLERATED_COUNT: u64 = 200;
 /// Or if a reading or a command takes longer than this between the plant and a page, or a controller to get a core.
-const TOLERATED_PLANT_LAG: Duration = Duration::from_millis(250);
+pub(crate) const TOLERATED_PLANT_LAG: Duration = Duration::from_millis(250);
 
 /// How well the harness carried the traffic.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -99,6 +99,11 @@ pub enum Ev {
         between: [usize; 2],
         since_ms: f64,
     },
+    /// From the harness: the controller has been waiting for a core since `since_ms`, and now runs again.
+    Starved {
+        switch: usize,
+        since_ms: f64,
+    },
     /// From the harness: whether the section's controllers now hold different data for it.
     Provisioned {
         section: usize,
@@ -267,6 +272,7 @@ pub(crate) const RECORDS: &[(&str, ReadEv)] = &[
         let between = o.need("between")?.pair(Item::switch)?;
         Ok(Some(Ev::Lost { between, since_ms: o.need("since_ms")?.number()? }))
     }),
+    ("starved", |o, _| Ok(Some(Ev::Starved { switch: switch(o)?, since_ms: o.need("since_ms")?.number()? }))),
     ("provisioned", |o, _| {
         Ok(Some(Ev::Provisioned { section: section(o)?, differs: o.need("differs")?.flag()? }))
     }),
@@ -351,6 +357,7 @@ impl Ev {
             Ev::Refused(_) => "refused",
             Ev::Served { .. } => "served",
             Ev::Lost { .. } => "lost",
+            Ev::Starved { .. } => "starved",
             Ev::Provisioned { .. } => "provisioned",
             Ev::Sensor(_) => "sensor",
             Ev::Stats(_) => "stats",
@@ -440,6 +447,10 @@ impl RecordFields for Record {
             }
             Ev::Lost { between, since_ms } => {
                 visit(Field::Between(between));
+                visit(Field::SinceMs(since_ms));
+            }
+            Ev::Starved { switch, since_ms } => {
+                visit(Field::Switch(switch));
                 visit(Field::SinceMs(since_ms));
             }
             Ev::Provisioned { section, differs } => {

@@ -2,7 +2,7 @@
 
 use super::word;
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
-use crate::report::Promise;
+use crate::report::{Excuse, Promise, Violation};
 use crate::world::World;
 use crate::world::history::{NEVER, State};
 use larkspur_grid::Position;
@@ -21,6 +21,8 @@ struct Shown {
 }
 
 pub struct Views {
+    /// For each controller, its breaks of Own switch since it was last starved.
+    wrong_reports: FxHashMap<usize, Vec<(f64, String)>>,
     /// By switch and then by controller, so that one change's records land close together in memory.
     shown: Vec<FxHashMap<u32, Shown>>,
     meanings: FxHashMap<(usize, u64), Position>,
@@ -33,6 +35,7 @@ pub struct Views {
 impl Views {
     pub fn new(controllers: usize) -> Views {
         Views {
+            wrong_reports: FxHashMap::default(),
             shown: vec![FxHashMap::default(); controllers],
             meanings: FxHashMap::default(),
             newest: vec![[None; 2]; controllers],
@@ -144,8 +147,22 @@ impl Views {
         docket.schedule(world.now + OWN_SWITCH_MS, Due::OwnSwitch { switch });
     }
 
-    pub fn judge_own_switch(&self, world: &World, docket: &mut Docket, switch: usize) {
-        let noticeable = world.circuit.moved_at[switch].max(world.history.until(State::Paused(switch)));
+    /// A controller with no core reports nothing, so what it was blamed for meanwhile is taken back.
+    pub fn starved(&mut self, world: &World, docket: &mut Docket, switch: usize, since: f64) {
+        for (t_ms, sentence) in
+            self.wrong_reports.remove(&switch).into_iter().flatten().filter(|(at, _)| *at > since)
+        {
+            docket.pardon(
+                &Violation { promise: Promise::OwnSwitch, t_ms, sentence, late: false },
+                Excuse::ControllerDown,
+            );
+        }
+        Views::allow_time_to_notice(world, docket, switch);
+    }
+
+    pub fn judge_own_switch(&mut self, world: &World, docket: &mut Docket, switch: usize) {
+        let frozen = world.history.obstacle([State::Paused(switch), State::Starved(switch)]);
+        let noticeable = world.circuit.moved_at[switch].max(frozen.until);
         if world.now < 0.0 || !self.is_ready[switch] || world.now + ROUNDING_MS < noticeable + OWN_SWITCH_MS {
             return;
         }
@@ -153,6 +170,9 @@ impl Views {
         let (id, truth) = (world.switch_id(switch), world.position(switch));
         let sentence = (shown != truth)
             .then(|| format!("{id:?} reports its switch as {}, but it is {}.", word(shown), word(truth)));
+        if let Some(sentence) = &sentence {
+            self.wrong_reports.entry(switch).or_default().push((world.now, sentence.clone()));
+        }
         docket.record(Promise::OwnSwitch, world.now, Finding::broken_by(sentence));
     }
 }

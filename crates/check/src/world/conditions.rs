@@ -125,7 +125,6 @@ impl Conditions {
 pub fn note_losses(world: &mut World, between: [usize; 2], since: f64) {
     for state in shared_ends(world, between).map(State::LossyIn).chain([State::Lossy(between)]) {
         let until = (since + LOST_WINDOW_MS).min(world.now).max(world.history.until(state));
-        world.history.begin(state, until);
-        world.history.end(state, until);
+        world.history.add_past(state, [until; 2]);
     }
 }

@@ -26,6 +26,8 @@ pub enum State {
     /// From a kill to `ready`, or to 5 s after the restart.
     Starting(usize),
     Paused(usize),
+    /// It was waiting for a core, which is known only afterwards.
+    Starved(usize),
     BadDisk(usize),
     FullDisk(usize),
     /// A link's ends are in ascending order.
@@ -69,7 +71,9 @@ impl State {
             State::SourceOff(_) | State::Faulted(_) | State::Dark(_) => Excuse::NoPath,
             State::Jammed(_) | State::Local(_) => Excuse::Jammed,
             State::Sluggish(_) | State::MovingSlowly(_) | State::SlowMove(_) => Excuse::SlowSwitch,
-            State::Dead(_) | State::Starting(_) | State::Paused(_) => Excuse::ControllerDown,
+            State::Dead(_) | State::Starting(_) | State::Paused(_) | State::Starved(_) => {
+                Excuse::ControllerDown
+            }
             State::BadDisk(_) | State::FullDisk(_) => Excuse::DiskTrouble,
             State::Blind(_) | State::Misjudged(_) => Excuse::WrongFlag,
             State::KnownBlind(_)
@@ -159,6 +163,12 @@ impl History {
         if let (0, Some(last)) = (spells.depth, spells.spans.last_mut()) {
             last[1] = t;
         }
+    }
+
+    /// For a spell that is told once it is over.
+    pub fn add_past(&mut self, state: State, [from, to]: [f64; 2]) {
+        self.begin(state, from.max(self.until(state)).min(to));
+        self.end(state, to);
     }
 
     /// For a state whose causes don't add up.

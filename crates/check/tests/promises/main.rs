@@ -25,6 +25,7 @@ mod restore_paths;
 mod ride_through;
 mod script;
 mod sensors;
+mod starved;
 mod suspects;
 mod switchgear;
 mod true_answers;

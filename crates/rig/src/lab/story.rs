@@ -6,6 +6,7 @@ use super::protections::Protections;
 use super::scribe::Sheaf;
 use crate::host::SLOW_SYNC;
 use crate::messages::Stamped;
+use crate::tally::TOLERATED_PLANT_LAG;
 use crossbeam_channel::Sender;
 use larkspur_grid::{Grid, Key};
 use larkspur_lab::{Director, Muster, refused, trace_ms};
@@ -89,7 +90,9 @@ impl<'a> Story<'a> {
         }
     }
 
-    pub fn hear(&mut self, Stamped { at, by, reports }: Stamped) {
+    pub fn hear(&mut self, Stamped { at, by, mut reports }: Stamped) {
+        // A wait for a core is measured at the end of a step, and came before all that the step did.
+        reports.sort_by_key(|report| !matches!(report, Report::Starved(_)));
         for report in reports {
             if let Some(ev) = self.narrate(at, by, report) {
                 self.record(at, ev);
@@ -167,6 +170,10 @@ impl<'a> Story<'a> {
                 self.director.as_mut()?.overhear(by, id, order, trace_ms(at, self.zero), age_ms)?
             }
             Report::Served(id, outcome) => self.director.as_ref()?.served(by, id, outcome)?,
+            Report::Starved(wait) if wait > TOLERATED_PLANT_LAG && self.has_begun() => Ev::Starved {
+                switch: by,
+                since_ms: trace_ms(Time(at.0.saturating_sub(wait.as_micros() as u64)), self.zero),
+            },
             Report::Started { .. }
             | Report::Starved(_)
             | Report::Mark(_)

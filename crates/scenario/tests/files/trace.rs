@@ -20,6 +20,7 @@ pub const EVERY_RECORD: &str = r#"{"t":-3.25,"ev":"ready","by":"T"}
 {"t":2,"ev":"event","at_ms":2,"do":"close","switch":"T","order":1152921504606846977}
 {"t":2,"ev":"served","by":"T","do":"close","order":1152921504606846977}
 {"t":2,"ev":"refused","by":"T","sections":[],"reason":"unsafe","detail":"","do":"close","order":7}
+{"t":2,"ev":"starved","switch":"T","since_ms":-300}
 {"t":2,"ev":"position","switch":"T","to":"open","cause":"other"}
 {"t":2,"ev":"position","switch":"T","to":"closed","cause":"reclose"}
 {"t":2,"ev":"refused","by":"T","sections":["n1"],"reason":"busy","detail":""}
