@@ -174,6 +174,9 @@ Each row is one change to the judge. Its tests are in `crates/check/tests/promis
 | A move within 250 ms of a kill, behind a driver, is the order's | laxer | Holds: "An operator's `close` of another switch may feed such a section". The plant takes a move that is 250 ms old | `holds.rs`: 251 ms; no driver; no order |
 | An order counts for 2 s after its controller is killed | laxer | Ride-through: "Except for an order" | `ride_through.rs`: 2,001 ms; no order |
 | Load that Relieve had to give up is not the order's doing | laxer | Beyond the letter. Relieve demands the opening, and True answers forbids both answers after it, so no protocol keeps both | `true_answers.rs`: the same moves with 1 kW less load |
+| Answers are matched to orders by id | both | None changes. An overdue order is no longer taken for lost because a later one was answered. An answer no longer serves for a repeat, and a request during a start no longer makes `busy` true | `order_ids.rs`: the newer close refused; the older close carried out; one answer for two orders |
+| A `close` or `release` may be refused for an `open` that overtook it | laxer | Holds: "A `close` or `release` ends a hold whose `open`, handle or trip came after it was first asked" is a break | `order_ids.rs`: the close that came after the hold |
+| A controller that waited over 250 ms for a core was not up | laxer | "A run ... in which controllers were starved of a core, says so and exits 2." Shorter waits are not recorded, since each would excuse a whole deadline | `starved.rs`: another controller's wait; an earlier wait; a view that is still wrong 500 ms later; a parallel |
 
 "Comes back only by an operator's close" is read as what is owed, and not as a ban. A held switch that is released may rightly feed
 the sections between itself and the operator's island, since no crew can then rely on its hold.

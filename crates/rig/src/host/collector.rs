@@ -46,9 +46,8 @@ pub fn collect(site: &Site, mut files: EventFiles, border: Option<&Border>) -> R
                 complete_until: site.clock.at(polled_us),
                 heard: border
                     .into_iter()
-                    .flat_map(|border| {
-                        border.probe(site).into_iter().chain([(site.plan.host, site.disk.last_quick())])
-                    })
+                    .flat_map(|border| border.probe(site))
+                    .chain([(site.plan.host, site.disk.last_quick())])
                     .collect(),
                 tally: std::mem::take(&mut site.tally.lock()),
             }));

@@ -1,5 +1,7 @@
 //! What a run cost, and how well the harness kept up.
 
+use super::attendance::{Finding, Mishap};
+use crate::host::SLOW_SYNC;
 use crate::tally::{LATE, Tally, Usage};
 use larkspur_scenario::Stats;
 use serde::Serialize;
@@ -35,6 +37,15 @@ impl Summary {
             counts.resize(counts.len().max(second + 1), 0);
             counts[second] += more;
         }
+    }
+
+    /// Hosts may be struck on purpose, but nobody meant the lab's own machine to stall.
+    pub(super) fn note_mishap(&mut self, finding: Finding, sentence: String, is_own_machine: bool) {
+        if is_own_machine && matches!(finding, Finding::Began { mishap: Mishap::SlowDisk(_), .. }) {
+            let slow_ms = SLOW_SYNC.as_millis();
+            self.fell_behind.get_or_insert(format!("the machine's disk took over {slow_ms} ms to sync"));
+        }
+        self.host_faults.push(sentence);
     }
 
     pub(super) fn conclude(&mut self, duration: Duration) {
@@ -101,5 +112,22 @@ impl fmt::Display for Summary {
             )?;
         }
         self.host_faults.iter().try_for_each(|sentence| writeln!(f, "{sentence}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use larkspur_mesh::Time;
+
+    #[test]
+    fn a_stalled_disk_is_the_harness_s_own_failure_only_on_its_own_machine() {
+        for is_own_machine in [true, false] {
+            let mut summary = Summary::default();
+            let stall = Finding::Began { mishap: Mishap::SlowDisk(0), at: Time(0) };
+            summary.note_mishap(stall, String::new(), is_own_machine);
+            summary.conclude(Duration::from_secs(1));
+            assert_eq!(summary.stats().fell_behind.is_some(), is_own_machine);
+        }
     }
 }

@@ -169,9 +169,8 @@ impl<'a> World<'a> {
         }
         for finding in std::mem::take(&mut self.attendance.findings) {
             if finding.at() <= self.story.end {
-                self.summary
-                    .host_faults
-                    .push(finding.describe(self.story.zero, |host| self.lab.host_name(host)));
+                let sentence = finding.describe(self.story.zero, |host| self.lab.host_name(host));
+                self.summary.note_mishap(finding, sentence, self.lab.settings.hosts.is_none());
             }
             self.story.tell(finding, self.placement);
         }
