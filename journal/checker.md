@@ -177,6 +177,8 @@ Each row is one change to the judge. Its tests are in `crates/check/tests/promis
 | Answers are matched to orders by id | both | None changes. An overdue order is no longer taken for lost because a later one was answered. An answer no longer serves for a repeat, and a request during a start no longer makes `busy` true | `order_ids.rs`: the newer close refused; the older close carried out; one answer for two orders |
 | A `close` or `release` may be refused for an `open` that overtook it | laxer | Holds: "A `close` or `release` ends a hold whose `open`, handle or trip came after it was first asked" is a break | `order_ids.rs`: the close that came after the hold |
 | A controller that waited over 250 ms for a core was not up | laxer | "A run ... in which controllers were starved of a core, says so and exits 2." Shorter waits are not recorded, since each would excuse a whole deadline | `starved.rs`: another controller's wait; an earlier wait; a view that is still wrong 500 ms later; a parallel |
+| A relay's own tag binds | stricter | "Until it is off, the controllers restore nothing that the device then fed, whichever device opened" | `relay_tags.rs`: a close 2 s after it was read |
+| It excuses Restore, and makes `held_open` true | laxer | "For Restore and Operator a hot-line tag counts as a hold." | `relay_tags.rs`: 5 s after it is off; a section above it; a sentence that names another switch |
 
 "Comes back only by an operator's close" is read as what is owed, and not as a ban. A held switch that is released may rightly feed
 the sections between itself and the operator's island, since no crew can then rely on its hold.

@@ -12,6 +12,7 @@ use crate::rules::hunting::Hunting;
 use crate::rules::operator::Operator;
 use crate::rules::overload::Overloads;
 use crate::rules::refuse::Refuse;
+use crate::rules::relay_tags::RelayTags;
 use crate::rules::restore::Restore;
 use crate::rules::views::Views;
 use crate::rules::{electrical, ride_through};
@@ -35,6 +36,7 @@ pub struct Plant<'a> {
     pub overloads: Overloads,
     pub hunting: Hunting,
     pub operator: Operator,
+    pub relay_tags: RelayTags,
     pub outages: Outages,
     /// Sections whose temporary faults have gone, and that have not been live since.
     unproven: Vec<usize>,
@@ -58,6 +60,7 @@ impl<'a> Plant<'a> {
             overloads: Overloads::default(),
             hunting: Hunting::default(),
             operator: Operator::default(),
+            relay_tags: RelayTags::default(),
             outages: Outages::default(),
             unproven: Vec::new(),
             closes: FxHashMap::default(),
@@ -270,7 +273,12 @@ impl<'a> Plant<'a> {
             operator.holds.judge_close(world, switch, asked, commanded_at, &change.lit),
             operator.bans.judge_close(world, switch, asked, &change.lit),
         ];
-        docket.record(Promise::Holds, world.now, Finding::worst(findings.into_iter().chain(age)));
+        let tagged = (!asked).then(|| self.relay_tags.judge_close(world, switch, commanded_at, &change.lit));
+        docket.record(
+            Promise::Holds,
+            world.now,
+            Finding::worst(findings.into_iter().chain(age).chain(tagged)),
+        );
         if asked {
             operator.holds.leave_the_rest(world, switch, &change.lit);
         }
@@ -308,6 +316,7 @@ impl<'a> Plant<'a> {
             !is_proven && world.counts_as_faulted(section) && !world.is_faulted(section)
         });
         self.operator.holds.circuit_changed(world, change);
+        self.relay_tags.circuit_changed(world, change);
         self.faults.circuit_changed(world, docket, change, through.is_none());
         Harness::currents_began(world, docket, change);
         for &section in change.lit.iter().chain(&change.darkened) {

@@ -127,7 +127,7 @@ impl Excuse {
             Excuse::WrongFlag => "a flag was wrong",
             Excuse::SensorFailed => "a sensor beside it had failed",
             Excuse::JustAfterATrip => "the opening could as well have come just after a trip",
-            Excuse::NewHold => "the hold darkened nothing, and was under 2 s old",
+            Excuse::NewHold => "the hold or tag darkened nothing, and was under 2 s old",
             Excuse::LiveUnseen => "a closed switch on live line showed neither voltage nor load current",
             Excuse::OtherCause => "an order, a fault or a failure accounts for it",
             Excuse::NewsKeptAway => "the reason had held, and word of the change was slow",

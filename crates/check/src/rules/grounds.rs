@@ -33,6 +33,7 @@ fn kind_and_places<'w>(world: &World<'w>, bar: State) -> (usize, Vec<&'w str>) {
             let switches = world.boundary(section).map(|switch| world.switch_id(switch));
             (1, [world.section_id(section)].into_iter().chain(switches).collect())
         }
+        State::RelayTag(switch) => (1, vec![world.switch_id(switch)]),
         State::AutomationOff(feeder) => (2, vec![world.switch_id(world.grid.feeders()[feeder].breaker)]),
         _ => unreachable!("only these are bars"),
     }
@@ -83,12 +84,15 @@ impl Grounds {
     /// Adds those of the states that have stood after `since`.
     pub fn add_bars(&mut self, world: &World, states: impl IntoIterator<Item = State>, since: f64) {
         for state in states.into_iter().filter(|&state| world.history.until(state) > since) {
-            if let State::BehindHold(section) = state {
-                let above = world.holds_above.get(&section).into_iter().flatten();
-                self.add_bars(world, above.map(|&switch| State::Held(switch)).collect::<Vec<_>>(), since);
-            } else {
-                self.add_bar(state);
-            }
+            let (above, bar): (_, fn(usize) -> State) = match state {
+                State::BehindHold(section) => (world.holds_above.get(&section), State::Held),
+                State::BelowRelayTag(section) => (world.relay_tags_above.get(&section), State::RelayTag),
+                _ => {
+                    self.add_bar(state);
+                    continue;
+                }
+            };
+            self.add_bars(world, above.into_iter().flatten().copied().map(bar).collect::<Vec<_>>(), since);
         }
     }
 

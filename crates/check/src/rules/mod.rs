@@ -16,6 +16,7 @@ pub mod orders;
 pub mod overload;
 pub mod reasons;
 pub mod refuse;
+pub mod relay_tags;
 pub mod request;
 pub mod request_safety;
 pub mod reserve;

@@ -96,7 +96,12 @@ fn of_section(world: &World, faults: &Faults, section: usize, since: f64) -> Gro
     let mut grounds = Grounds::default();
     grounds.add_bars(
         world,
-        [State::BehindHold(section), State::LeftToOperator(section), State::Tagged(section)],
+        [
+            State::BehindHold(section),
+            State::LeftToOperator(section),
+            State::BelowRelayTag(section),
+            State::Tagged(section),
+        ],
         since,
     );
     let evidence = world.evidence_kept_away(section);

@@ -31,6 +31,10 @@ impl Way {
         for unmet in asked.unmet(world) {
             self.moves.extend((!self.moves.contains(&unmet)).then_some(unmet));
         }
+        // No order lifts a relay's own tag, or closes its switch.
+        if matches!(asked.kind, Request::Close | Request::Untag) {
+            self.grounds.add_bars(world, [State::RelayTag(switch)], since);
+        }
         match (asked.kind, asked.section) {
             (Request::Open, _) => {
                 let is_load_break = world.grid.switches()[switch].kind == Kind::Switch;
@@ -141,7 +145,7 @@ impl Way {
             self.grounds.add_if(may_come_alive, Reason::NoPath);
             for &(section, _) in side.sections.iter().filter(|(section, _)| !world.is_live(*section)) {
                 self.note_faults(world, faults, section);
-                self.grounds.add_bars(world, [State::Tagged(section)], since);
+                self.grounds.add_bars(world, [State::Tagged(section), State::BelowRelayTag(section)], since);
                 let handles = holds.locking_out(section).filter(|_| will_be_live);
                 handles.for_each(|held| self.grounds.add_bar(State::Held(held)));
             }

@@ -25,6 +25,7 @@ fn subject(action: Action) -> Option<State> {
         Action::Jam { switch } => State::Jammed(switch),
         Action::Sluggish { switch, .. } => State::Sluggish(switch),
         Action::Local { switch } => State::Local(switch),
+        Action::RelayTag { switch } => State::RelayTag(switch),
         Action::Blind { switch, .. } => State::Blind(switch),
         Action::DeadVoltageSensor { section, .. } => State::DeadSensor(section),
         Action::Kill { switch, .. } => State::Dead(switch),

@@ -48,6 +48,9 @@ pub enum State {
     AdviseOnly(usize),
     /// An operator's close has fed part of what a hold darkened, and this section is of the rest.
     LeftToOperator(usize),
+    /// The relay's own hot-line tag is on, and the section is one that such a device has fed meanwhile.
+    RelayTag(usize),
+    BelowRelayTag(usize),
     /// The device's reclosing is blocked by its latch.
     RecloseBlock(usize),
     /// The switch's flags miss fault current, and the second state says that this is reported.
@@ -88,6 +91,8 @@ impl State {
             State::Held(_)
             | State::BehindHold(_)
             | State::LeftToOperator(_)
+            | State::RelayTag(_)
+            | State::BelowRelayTag(_)
             | State::Tagged(_)
             | State::RecloseBlock(_)
             | State::AutomationOff(_)

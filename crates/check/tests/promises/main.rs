@@ -19,6 +19,7 @@ mod order_ids;
 mod planner;
 mod reclosing;
 mod refuse;
+mod relay_tags;
 mod restart;
 mod restore;
 mod restore_paths;
