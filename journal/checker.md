@@ -179,6 +179,10 @@ Each row is one change to the judge. Its tests are in `crates/check/tests/promis
 | A controller that waited over 250 ms for a core was not up | laxer | "A run ... in which controllers were starved of a core, says so and exits 2." Shorter waits are not recorded, since each would excuse a whole deadline | `starved.rs`: another controller's wait; an earlier wait; a view that is still wrong 500 ms later; a parallel |
 | A relay's own tag binds | stricter | "Until it is off, the controllers restore nothing that the device then fed, whichever device opened" | `relay_tags.rs`: a close 2 s after it was read |
 | It excuses Restore, and makes `held_open` true | laxer | "For Restore and Operator a hot-line tag counts as a hold." | `relay_tags.rs`: 5 s after it is off; a section above it; a sentence that names another switch |
+| No close onto a held-up island | stricter | One source: "A commanded close onto an island that generation still holds live." | `solar.rs`: a close 1 ms before the fall |
+| Deadlines run from the fall, and a close may be refused until then | laxer | "Where generation holds an island up, Locate, Isolate, Restore and Refuse run from when its voltage falls." | `solar.rs`: each deadline, 1 ms late; a refusal after the fall |
+| Export must fit, and a path where it doesn't is not owed | both | Capacity: "Generation earns it no credit, and the export, at `der_kw` with no load, must fit too." | `solar.rs`: 1 kW over; Restore where it just fits |
+| Relieve and standing flows are net of generation | laxer | "A `load` event overloads a switch or source"; "flows which have stood for 5 s" | `solar.rs`: a net flow 1 kW over |
 
 "Comes back only by an operator's close" is read as what is owed, and not as a ban. A held switch that is released may rightly feed
 the sections between itself and the operator's island, since no crew can then rely on its hold.

@@ -28,6 +28,7 @@ pub enum Due {
     Trip { section: usize, since: f64 },
     Move { switch: usize, since: f64 },
     Moved { section: usize, since: f64 },
+    Fall,
     Gather { fault: usize },
     Plan { group: usize },
 }

@@ -2,7 +2,7 @@
 
 mod protection;
 
-use crate::docket::{Docket, Finding};
+use crate::docket::{Docket, Due, Finding};
 use crate::outage::Outages;
 use crate::report::Promise;
 use crate::rules::agree::Agree;
@@ -118,6 +118,22 @@ impl<'a> Plant<'a> {
         world.circuit.loads.set(section, kw, supply.live, world.now);
         world.circuit.solve(supply.breaker, world.now);
         self.overloads.update(world, docket, world.circuit.flow(supply.breaker).source);
+    }
+
+    pub fn solar(&mut self, section: usize, kw: f64, island_ms: f64) {
+        let Plant { world, docket, .. } = self;
+        world.set_solar(section, kw, island_ms);
+        self.overloads.update(
+            world,
+            docket,
+            world.circuit.flow(world.circuit.supply[section].breaker).source,
+        );
+    }
+
+    pub fn follow_islands(&mut self, change: &Change) {
+        if let Some(at) = self.world.follow_islands(change) {
+            self.docket.schedule(at, Due::Fall);
+        }
     }
 
     pub fn source_changed(&mut self, source: usize) {
@@ -266,6 +282,7 @@ impl<'a> Plant<'a> {
         let Plant { world, docket, operator, .. } = self;
         let commanded_at = commanded_at.unwrap_or(world.now);
         electrical::judge_voltage_and_phases(world, docket, switch, &change);
+        electrical::judge_generation(world, docket, switch, &change);
         Overloads::judge_close(world, docket, switch, &change);
         self.faults.judge_close(world, docket, switch, commanded_at, &change);
         let age = operator.judge_age(world, switch, commanded_at).filter(|_| asked);
@@ -301,6 +318,7 @@ impl<'a> Plant<'a> {
 
     /// `through` is the switch whose move made the change.
     fn circuit_changed(&mut self, change: &Change, through: Option<usize>) {
+        self.follow_islands(change);
         let Plant { world, docket, .. } = self;
         for &section in &change.lit {
             world.causes.lit(section, world.now);

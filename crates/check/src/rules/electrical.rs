@@ -83,6 +83,29 @@ pub fn judge_voltage_and_phases(world: &World, docket: &mut Docket, switch: usiz
     docket.record(Promise::VoltageAndPhases, world.now, Finding::broken_by(sentence));
 }
 
+/// A commanded close may meet no island that generation holds live, and must leave room for what it could export.
+pub fn judge_generation(world: &World, docket: &mut Docket, switch: usize, change: &Change) {
+    let id = world.switch_id(switch);
+    if let Some(&section) = change.lit.iter().find(|&&section| world.is_held_up(section)) {
+        let name = world.section_id(section);
+        docket.broken(
+            Promise::OneSource,
+            world.now,
+            format!("{id:?} closed onto {name:?}, which generation still held live."),
+        );
+    }
+    let adds_export = change.lit.iter().any(|&section| world.grid.sections()[section].der_kw > 0.0);
+    for breaker in breakers(change).filter(|_| adds_export) {
+        if let Some((at, kw)) = world.limits.export_excess(&world.circuit.drawing(breaker, |_| 0.0)) {
+            let at = world.switch_id(at);
+            let sentence = format!(
+                "After {id:?} closed, the export through {at:?} could be {kw:.1} kW above its rating."
+            );
+            docket.broken(Promise::Capacity, world.now, sentence);
+        }
+    }
+}
+
 pub fn judge_open_command(world: &World, docket: &mut Docket, switch: usize) {
     if world.grid.switches()[switch].kind != Kind::Switch {
         return;

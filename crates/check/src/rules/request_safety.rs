@@ -112,6 +112,9 @@ impl Way {
         });
         self.grounds.add_bars(world, world.sections_at(switch).map(State::Tagged), since);
         world.sections_at(switch).for_each(|section| self.note_faults(world, faults, section));
+        let was_held_up =
+            |&(section, _): &(usize, usize)| world.history.until(State::HeldUp(section)) > since;
+        self.grounds.add_if(sides.iter().flat_map(|side| &side.sections).any(was_held_up), Reason::Unsafe);
         let is_loop =
             sides[0].sections.iter().any(|&(section, _)| world.grid.ends(switch)[1] == End::Section(section));
         let supplies: Vec<(usize, usize)> = sides.iter().flat_map(|side| side.breakers.clone()).collect();

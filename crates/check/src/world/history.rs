@@ -13,6 +13,8 @@ pub enum State {
     /// A temporary fault counts until its section has been live again, or is repaired.
     Faulted(usize),
     Dark(usize),
+    /// It has lost its supply, which counts as dark, and generation keeps its voltage up.
+    HeldUp(usize),
     /// Local mode counts as a jam too.
     Jammed(usize),
     Local(usize),
@@ -72,6 +74,7 @@ impl State {
     fn excuse(self) -> Excuse {
         match self {
             State::SourceOff(_) | State::Faulted(_) | State::Dark(_) => Excuse::NoPath,
+            State::HeldUp(_) => Excuse::StillWaiting,
             State::Jammed(_) | State::Local(_) => Excuse::Jammed,
             State::Sluggish(_) | State::MovingSlowly(_) | State::SlowMove(_) => Excuse::SlowSwitch,
             State::Dead(_) | State::Starting(_) | State::Paused(_) | State::Starved(_) => {

@@ -10,6 +10,7 @@ const ROUNDING_PU: f64 = 1e-9;
 pub struct Limits<'a> {
     grid: &'a Grid,
     pub has_impedances: bool,
+    has_generation: bool,
     /// The share of each rating that may be used.
     rating_share: f64,
     margin_pu: f64,
@@ -32,7 +33,14 @@ impl Shortfall {
 
 impl<'a> Limits<'a> {
     pub fn new(grid: &'a Grid) -> Self {
-        Limits { grid, has_impedances: grid.has_impedances(), rating_share: 1.0, margin_pu: 0.0 }
+        let has_generation = grid.sections().iter().any(|section| section.der_kw > 0.0);
+        Limits {
+            grid,
+            has_impedances: grid.has_impedances(),
+            has_generation,
+            rating_share: 1.0,
+            margin_pu: 0.0,
+        }
     }
 
     /// With the margins that the deadlines leave to the controllers.
@@ -70,10 +78,27 @@ impl<'a> Limits<'a> {
         self.grid.switches()[switch].one_way && self.grid.ends(switch)[0] == End::Section(fed)
     }
 
+    /// The switch that is furthest above its rating, and by how much, if each section gives its `der_kw` and draws nothing.
+    pub fn export_excess(&self, flow: &Flow) -> Option<(usize, f64)> {
+        if !self.has_generation {
+            return None;
+        }
+        let mut export_kw = vec![0.0; flow.branches.len()];
+        // Each branch comes after the one that feeds it.
+        for (index, branch) in flow.branches.iter().enumerate().rev() {
+            export_kw[index] += self.grid.sections()[branch.section].der_kw;
+            branch.parent.into_iter().for_each(|parent| export_kw[parent] += export_kw[index]);
+        }
+        let excesses =
+            flow.branches.iter().zip(export_kw).map(|(it, kw)| (it.switch, kw - self.rating_kw(it.switch)));
+        excesses.filter(|&(_, kw)| kw > 0.0).max_by(|a, b| a.1.total_cmp(&b.1))
+    }
+
     /// How much more room the tree needs at its tightest limit.
     pub fn excess_kw(&self, flow: &Flow, others_kw: f64) -> f64 {
         let at_source = flow.kw() + others_kw - self.capacity_kw(flow.source);
-        flow.branches.iter().map(|branch| branch.kw - self.rating_kw(branch.switch)).fold(at_source, f64::max)
+        let at_switches = flow.branches.iter().map(|branch| branch.kw - self.rating_kw(branch.switch));
+        at_switches.chain(self.export_excess(flow).map(|(_, kw)| kw)).fold(at_source, f64::max)
     }
 
     /// Judges a breaker's tree, beside what the source's other breakers draw.
@@ -83,7 +108,8 @@ impl<'a> Limits<'a> {
         let is_narrow = |branch: &Branch| self.grid.phases_through(branch.switch) != Phases::ABC;
         Shortfall {
             capacity: flow.kw() + others_kw > self.capacity_kw(flow.source)
-                || flow.branches.iter().any(is_overloaded),
+                || flow.branches.iter().any(is_overloaded)
+                || self.export_excess(flow).is_some(),
             voltage: flow.branches.iter().any(|branch| self.is_low(branch)),
             wiring: flow.branches.iter().any(|branch| self.is_backwards(branch.switch, branch.section))
                 || (flow.branches.iter().any(is_narrow)

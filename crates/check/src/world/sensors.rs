@@ -37,7 +37,8 @@ impl World<'_> {
                 end.section().is_some_and(|side| self.history.holds(State::DeadSensorTowards(feed, side)))
             };
             self.grid.ends(feed).into_iter().all(is_dead)
-                && beyond(head).all(|section| self.circuit.loads.real_kw(section) == 0.0)
+                && beyond(head).map(|it| self.circuit.loads.real_kw(it) - self.generated_kw(it)).sum::<f64>()
+                    == 0.0
         };
         darkened.iter().copied().filter(showed_nothing).flat_map(beyond).collect()
     }

@@ -26,6 +26,7 @@ mod restore_paths;
 mod ride_through;
 mod script;
 mod sensors;
+mod solar;
 mod starved;
 mod suspects;
 mod switchgear;

@@ -193,7 +193,7 @@ fn records(grid: &Grid, step: &str) -> Vec<Record> {
         ("yields", _) => return moved("open", "other"),
         ("recloses", _) => return moved("closed", "reclose"),
         ("drops", _) => return moved("open", "hand"),
-        ("fault" | "repair" | "tag" | "untag" | "load", [section]) => {
+        ("fault" | "repair" | "tag" | "untag" | "load" | "solar", [section]) => {
             return event(json!({"section": section}));
         }
         ("source_off", [source]) => return event(json!({"source": source})),

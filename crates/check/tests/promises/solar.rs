@@ -1,0 +1,76 @@
+use crate::script::{Bench, ISOLATED, bench};
+use larkspur_check::Promise::{Capacity, Isolate, Locate, OneSource, Operator, Relieve, Restore};
+
+/// It holds its island up for 2 s.
+const SOLAR: &str = "100 solar n3 kw=500 island_ms=2000";
+const TRIPPED: &str = "1000 fault n1; 1080 trips BN";
+
+fn sunny() -> Bench {
+    bench().set("n3", "der_kw", 500)
+}
+
+#[test]
+fn no_close_meets_an_island_that_generation_still_holds_live() {
+    let closes = |at: u32| format!("{SOLAR}; {ISOLATED}; {at} closes T");
+    sunny().breaks(OneSource, &closes(3079), "generation still held live");
+    sunny().keeps(OneSource, &closes(3081));
+    sunny().keeps(OneSource, &closes(2000).replace("kw=500", "kw=0"));
+}
+
+#[test]
+fn an_opening_leaves_voltage_only_on_the_side_that_generates() {
+    let parted = format!("{SOLAR}; 1000 opens N1; 1500 opens N2");
+    sunny().keeps(OneSource, &format!("{parted}; 2000 closes N1"));
+    sunny().breaks(OneSource, &format!("{parted}; 2000 closes T"), "\"n3\"");
+    sunny().keeps(OneSource, &format!("{parted}; 2000 closes N2; 2500 closes T"));
+}
+
+#[test]
+fn generation_that_has_been_dark_holds_nothing_up() {
+    let again = |back_at: u32| {
+        format!("{SOLAR}; 1000 source_off North for_ms={}; 5000 opens N2; 5500 closes T", back_at - 1000)
+    };
+    sunny().breaks(OneSource, &again(2900), "generation");
+    sunny().keeps(OneSource, &again(3100));
+}
+
+#[test]
+fn deadlines_run_from_when_the_voltage_falls() {
+    sunny().keeps(Locate, &format!("{SOLAR}; {TRIPPED}; 4080 located BN n1"));
+    sunny().breaks(Locate, &format!("{SOLAR}; {TRIPPED}; 4081 located BN n1"), "from 3080 ms");
+    sunny().keeps(Isolate, &format!("{SOLAR}; {TRIPPED}; 8080 opens N1"));
+    sunny().breaks(Isolate, &format!("{SOLAR}; {TRIPPED}; 8081 opens N1"), "still closed");
+    sunny().keeps(Restore, &format!("{SOLAR}; {ISOLATED}; 8080 closes T"));
+    sunny().breaks(Restore, &format!("{SOLAR}; {ISOLATED}; 8081 closes T"), "since 3080 ms");
+}
+
+#[test]
+fn a_ride_through_is_counted_from_when_the_voltage_falls() {
+    sunny().breaks(Restore, &format!("{SOLAR}; 1000 source_off North"), "since 4000 ms");
+}
+
+#[test]
+fn a_close_may_be_refused_while_generation_holds_its_island() {
+    let refused = |at: u32| format!("{SOLAR}; {ISOLATED}; {at} close T; {} refused T unsafe", at + 100);
+    sunny().keeps(Operator, &refused(3000));
+    sunny().breaks(Operator, &refused(3100), "does not hold");
+}
+
+#[test]
+fn generation_earns_a_close_no_credit_and_its_export_must_fit() {
+    let restored = format!("100 solar n3 kw=500; {ISOLATED}; 2000 closes T");
+    sunny().set("BS", "rating_kw", 3999).breaks(Capacity, &restored, "above its rating");
+    let exporting = |kw: u32| bench().set("T", "rating_kw", 2500).set("n3", "der_kw", kw);
+    exporting(2500).keeps(Capacity, &restored);
+    exporting(2501).breaks(Capacity, &restored, "export through \"T\"");
+    exporting(2500).breaks(Restore, ISOLATED, "\"n3\"");
+    assert_eq!(exporting(2501).judge(ISOLATED).verdict(Restore).broken, 0);
+}
+
+#[test]
+fn relieve_goes_by_the_net_flow() {
+    let high = |kw: u32| format!("100 solar s2 kw={kw}; {ISOLATED}; 2000 closes T; 3000 load s1 kw=1400");
+    let sunny = || bench().set("s2", "der_kw", 500);
+    assert_eq!(sunny().judge(&high(400)).verdict(Relieve).broken, 0);
+    sunny().breaks(Relieve, &high(399), "4001.0 kW");
+}
