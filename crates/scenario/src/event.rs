@@ -3,7 +3,7 @@
 use crate::action_json::ACTIONS;
 use crate::object::{Item, Object};
 use crate::record_field::{Field, RecordFields, VisitField};
-use crate::{Action, Trigger};
+use crate::{Action, OrderNumber, Trigger};
 use larkspur_grid::{Grid, InputError};
 use std::borrow::Cow;
 
@@ -19,7 +19,7 @@ pub struct Event {
     /// How long before it comes an order was first asked.
     pub age_ms: f64,
     /// In a trace, the id that an order's answer will carry.
-    pub order: Option<u64>,
+    pub order: Option<OrderNumber>,
 }
 
 impl RecordFields for Event {
@@ -38,7 +38,7 @@ impl RecordFields for Event {
         if self.age_ms > 0.0 {
             visit(Field::AgeMs(self.age_ms));
         }
-        self.order.into_iter().for_each(|id| visit(Field::Order(id)));
+        self.order.into_iter().for_each(|id| visit(Field::Order(id.get().into())));
     }
 }
 

@@ -8,6 +8,9 @@ use crate::{Event, Request};
 use larkspur_grid::{Grid, InputError, Position, Reason};
 use std::borrow::Cow;
 
+/// The id that ties an order's answer to its `event`. The harness counts them from 1.
+pub type OrderNumber = std::num::NonZeroU32;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Record {
     /// Milliseconds since time 0; negative during start-up.
@@ -91,7 +94,7 @@ pub enum Ev {
         request: Request,
         section: Option<usize>,
         /// The id in the order's `event`, if it has one.
-        order: Option<u64>,
+        order: Option<OrderNumber>,
     },
     /// From the harness: since `since_ms`, 400 ms or more ago, the first controller has sent the second at
     /// least five datagrams over a working link, and none of them has arrived.
@@ -171,7 +174,7 @@ pub struct Refusal {
     /// The operator's request that is refused, if any.
     pub request: Option<Request>,
     /// The id in that order's `event`, if it has one.
-    pub order: Option<u64>,
+    pub order: Option<OrderNumber>,
 }
 
 /// A controller reports a sensor of that switch as wrong.
@@ -299,8 +302,12 @@ fn version(object: &mut Object<'_>) -> Result<u64, InputError> {
     object.need("version")?.count()
 }
 
-fn order(object: &mut Object<'_>) -> Result<Option<u64>, InputError> {
-    object.optional("order", Item::count)
+fn order(object: &mut Object<'_>) -> Result<Option<OrderNumber>, InputError> {
+    let number = |item: &Item<'_>| {
+        let number = u32::try_from(item.count()?).ok().and_then(OrderNumber::new);
+        number.ok_or_else(|| item.expected("a whole number from 1 to 4294967295"))
+    };
+    object.optional("order", number)
 }
 
 fn detail(object: &mut Object<'_>) -> Result<String, InputError> {
@@ -432,14 +439,14 @@ impl RecordFields for Record {
                 if let Some(request) = refusal.request {
                     visit(Field::Do(request.name()));
                 }
-                refusal.order.into_iter().for_each(|id| visit(Field::Order(id)));
+                refusal.order.into_iter().for_each(|id| visit(Field::Order(id.get().into())));
             }
             Ev::Served { request, section, order, .. } => {
                 visit(Field::Do(request.name()));
                 if let Some(section) = section {
                     visit(Field::Section(section));
                 }
-                order.into_iter().for_each(|id| visit(Field::Order(id)));
+                order.into_iter().for_each(|id| visit(Field::Order(id.get().into())));
             }
             Ev::RepairReport { section, age_ms, .. } => {
                 visit(Field::Section(section));

@@ -13,7 +13,7 @@ use crate::world::World;
 use crate::world::causes::SENSING_MS;
 use crate::world::history::State;
 use larkspur_grid::Reason;
-use larkspur_scenario::{Action, Event, Refusal, Request};
+use larkspur_scenario::{Action, Event, OrderNumber, Refusal, Request};
 use rustc_hash::FxHashMap;
 
 /// A restoration may take 4 s of its 5, so earlier orders have used up an order's time once they have taken the rest.
@@ -113,7 +113,7 @@ impl Operator {
         by: usize,
         kind: Request,
         section: Option<usize>,
-        id: Option<u64>,
+        id: Option<OrderNumber>,
     ) {
         let is_it =
             |order: &Order| order.asked.kind == kind && (section.is_none() || order.asked.section == section);
@@ -147,7 +147,7 @@ impl Operator {
         world: &World,
         docket: &mut Docket,
         by: usize,
-        id: Option<u64>,
+        id: Option<OrderNumber>,
         is_it: impl Fn(&Order) -> bool,
     ) -> Option<Order> {
         if let Some(id) = id {

@@ -7,7 +7,7 @@ use crate::world::World;
 use crate::world::causes::SENSING_MS;
 use crate::world::history::State;
 use larkspur_grid::Position;
-use larkspur_scenario::Request;
+use larkspur_scenario::{OrderNumber, Request};
 use rustc_hash::FxHashMap;
 
 /// A driver carries out no move that was decided on a reading older than this.
@@ -43,7 +43,7 @@ pub struct Obeyed {
 pub struct Orders {
     waiting: FxHashMap<usize, Vec<Order>>,
     /// By controller and id, those that were taken for lost, whose answers may yet come.
-    set_aside: FxHashMap<(usize, u64), Order>,
+    set_aside: FxHashMap<(usize, OrderNumber), Order>,
     obeyed: FxHashMap<usize, Obeyed>,
     /// The orders that a kill cut short before they were carried out, and when. What they had set going goes on.
     orphans: Vec<(f64, Asked)>,
@@ -103,7 +103,7 @@ impl Orders {
         order
     }
 
-    pub fn take_by_id(&mut self, world: &World, controller: usize, id: u64) -> Option<Order> {
+    pub fn take_by_id(&mut self, world: &World, controller: usize, id: OrderNumber) -> Option<Order> {
         if let Some(index) = self.of(controller).iter().position(|order| order.asked.id == Some(id)) {
             return Some(self.take(world, controller, index));
         }

@@ -2,7 +2,7 @@
 
 use crate::world::World;
 use larkspur_grid::Feeder;
-use larkspur_scenario::Request;
+use larkspur_scenario::{OrderNumber, Request};
 
 #[derive(Clone, Copy)]
 pub struct Asked {
@@ -15,7 +15,7 @@ pub struct Asked {
     /// Counts the requests from 1.
     pub number: u64,
     /// The id that its answer will carry. Older traces have none, and their answers are matched by kind and turn.
-    pub id: Option<u64>,
+    pub id: Option<OrderNumber>,
 }
 
 /// A client's order is dated by the harness, which keeps time no better than this.

@@ -17,9 +17,9 @@ pub const EVERY_RECORD: &str = r#"{"t":-3.25,"ev":"ready","by":"T"}
 {"t":2,"ev":"refused","by":"T","sections":["n1","n2"],"reason":"no_capacity","detail":"Short\nby 5 kW."}
 {"t":2,"ev":"refused","by":"T","sections":[],"reason":"unsafe","detail":"","do":"close"}
 {"t":2,"ev":"served","by":"T","do":"tag","section":"n2"}
-{"t":2,"ev":"event","at_ms":2,"do":"close","switch":"T","order":1152921504606846977}
-{"t":2,"ev":"served","by":"T","do":"close","order":1152921504606846977}
-{"t":2,"ev":"refused","by":"T","sections":[],"reason":"unsafe","detail":"","do":"close","order":7}
+{"t":2,"ev":"event","at_ms":2,"do":"close","switch":"T","order":6}
+{"t":2,"ev":"served","by":"T","do":"close","order":6}
+{"t":2,"ev":"refused","by":"T","sections":[],"reason":"busy","detail":"Later.","do":"open","order":7}
 {"t":2,"ev":"starved","switch":"T","since_ms":-300}
 {"t":2,"ev":"position","switch":"T","to":"open","cause":"other"}
 {"t":2,"ev":"position","switch":"T","to":"closed","cause":"reclose"}
