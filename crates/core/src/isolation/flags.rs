@@ -17,7 +17,8 @@ pub struct Flags {
     awaits_members: bool,
     /// It opened within a shot of coming live, so no wait rules that out.
     opened_on_blip: bool,
-    /// When the live section last had a record of current going in, or may have had before this start.
+    /// When the live section last had a record of current going in, or may have had before this start. An outage that
+    /// follows within a dead time renews it, since a recloser that closes in the dark has not tried its line.
     current_at: Option<Time>,
     /// That was so shortly before the outage that a recloser at or beyond a member may since have closed onto its fault.
     awaits_reclosers: bool,
@@ -39,11 +40,12 @@ impl Flags {
         }
         let dead_ms = lock.site().slice.domain.longest_dead_ms.ceil() as u64;
         let dead_time = ms(dead_ms) + RECLOSE_MARGIN;
-        self.awaits_reclosers =
-            dead_ms > 0 && !sensed.live && self.current_at.is_some_and(|at| clock.now < at + dead_time);
         if !section.live {
             self.live_at = Some(clock.now);
+            self.current_at = self.current_at.map(|_| clock.now);
         }
+        self.current_at.take_if(|at| clock.now >= *at + dead_time);
+        self.awaits_reclosers = dead_ms > 0 && !sensed.live && self.current_at.is_some();
         let was_brief = self.live_at.is_some_and(|at| clock.now < at + LONGEST_SHOT);
         let cause = fed_last(reading, side).map(|it| it.cause);
         self.awaits_members = cause.is_some_and(|cause| match cause {
