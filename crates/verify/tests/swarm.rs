@@ -87,11 +87,11 @@ fn the_seeds_pick_every_event_and_write_valid_scenarios() {
     let mut picked = BTreeSet::new();
     for seed in 0..300 {
         let Trial { grid, scenario } =
-            Swarm { profile: Profile::Switchgear, ..Swarm::new(engine::<Reckless>()) }.draw(seed);
+            Swarm { profile: Profile::Solar, ..Swarm::new(engine::<Reckless>()) }.draw(seed);
         assert_eq!(Scenario::parse(&scenario.to_json(&grid), &grid).unwrap(), scenario);
         picked.extend(scenario.events.iter().map(|event| event.action.name()));
     }
-    assert_eq!(picked.len(), 27, "{picked:?}");
+    assert_eq!(picked.len(), 28, "{picked:?}");
 }
 
 #[test]
