@@ -181,3 +181,30 @@ fn currents_that_left_are_brief_only_if_together_they_were_shorter_than_any_shot
     assert_eq!(most(&[(1000, 1065)]), None);
     assert_eq!(most(&[(1000, 1050)]), None, "a scan of 50 ms can show a whole shot so");
 }
+
+#[test]
+fn a_record_comes_back_if_the_voltage_that_ended_it_may_have_been_an_island() {
+    for (falls_at, comes_back) in [(1580, true), (3080, true), (3800, false)] {
+        let points = faulted(1000..1080, &[(falls_at, 9000)]);
+        assert_eq!(play(Duration::ZERO, &points, 1575).records()[B].seen, None);
+        let recorder = play(Duration::ZERO, &points, 4000);
+        assert_eq!(recorder.records().map(|record| record.seen.is_some()), [comes_back; 2]);
+        if comes_back {
+            assert!((falls_at - 1080).abs_diff(age_into(&recorder).least_ms.into()) <= POLL_MS);
+        }
+    }
+}
+
+#[test]
+fn voltage_beyond_open_contacts_is_no_quiet_before_the_next_shot() {
+    let mut recorder = Recorder::new(Lags::default(), Default::default());
+    for ms in (0..=2000).step_by(POLL_MS as usize) {
+        // An island outlasts the dead time, and falls after the second shot.
+        let pickup = (1000..1080).contains(&ms) || (1500..1580).contains(&ms);
+        let (live, closed) = ([true, ms < 1700], ms < 1000 || pickup);
+        let poll = Poll { live, closed, pickup, towards: pickup.then_some(B), ..Poll::default() };
+        recorder.observe(Duration::from_millis(ms), poll);
+    }
+    assert_eq!(recorder.records()[B].quiet_ms, None);
+    assert!(recorder.records()[B].live_ms <= 200);
+}
