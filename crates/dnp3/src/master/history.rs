@@ -1,0 +1,135 @@
+//! Turns responses into one unbroken history: each event once, and a gap wherever some may be missing.
+
+use super::clock::ClockWatch;
+use super::repeats::Repeats;
+use super::response::Response;
+use super::{Gap, Report, StampBounds};
+use crate::{Iin, Measurement, ParseError, Stamp, Time};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Continuity {
+    /// The points' values must be read before the events mean anything.
+    Broken,
+    /// An integrity poll has been sent since it broke.
+    Mending,
+    Whole,
+}
+
+pub struct History {
+    continuity: Continuity,
+    repeats: Repeats,
+    clock: ClockWatch,
+    /// Gaps that no response has shown, for the next report.
+    untold: Vec<Gap>,
+    /// The restart bit is set, and has been told since the last break in the answers.
+    has_told_restart: bool,
+    /// The outstation has sent events without asking for a confirm.
+    drops_events_when_sent: bool,
+}
+
+/// The poll that a fragment answers.
+#[derive(Clone, Copy)]
+pub struct Poll {
+    pub asked_at: Time,
+    pub is_integrity: bool,
+}
+
+impl History {
+    pub fn new(stamps: StampBounds, already_saved: &[Measurement]) -> History {
+        let mut repeats = Repeats::default();
+        repeats.remember(already_saved);
+        History {
+            continuity: Continuity::Broken,
+            repeats,
+            clock: ClockWatch::new(stamps),
+            untold: Vec::new(),
+            has_told_restart: false,
+            drops_events_when_sent: false,
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.continuity == Continuity::Whole
+    }
+
+    pub fn clock_at_least(&self, now: Time) -> Option<Stamp> {
+        self.clock.at_least(now)
+    }
+
+    pub fn integrity_poll_sent(&mut self) {
+        self.continuity = Continuity::Mending;
+    }
+
+    pub fn clock_set(&mut self) {
+        self.clock.forget();
+        self.note(Gap::ClockStep);
+    }
+
+    /// Something that the outstation sent may have gone unheard.
+    pub fn answer_lost(&mut self) {
+        self.has_told_restart = false;
+        self.continuity = Continuity::Broken;
+        if self.drops_events_when_sent {
+            self.note(Gap::AnswerLost);
+        }
+    }
+
+    fn note(&mut self, gap: Gap) {
+        self.continuity = Continuity::Broken;
+        if !self.untold.contains(&gap) {
+            self.untold.push(gap);
+        }
+    }
+
+    pub fn take_in(&mut self, now: Time, response: &mut Response, poll: Option<Poll>) -> Report {
+        let Response { head, iin, flaw, .. } = *response;
+        self.note_indications(iin);
+        if let Some(flaw) = flaw.filter(|&flaw| flaw != ParseError::SecureAuthentication) {
+            self.note(Gap::Unreadable(flaw));
+        }
+        let sent = &response.objects.events;
+        self.drops_events_when_sent |= !sent.is_empty() && !head.wants_confirm;
+
+        let is_sound = flaw.is_none() && !iin.has(Iin::REJECTED);
+        if !is_sound && poll.is_some() {
+            self.continuity = Continuity::Broken;
+        }
+        let ended = poll.filter(|_| head.is_final && is_sound);
+        let emptied_at = ended.filter(|_| !iin.has(Iin::EVENTS_WAITING)).map(|poll| poll.asked_at);
+        let events = self.repeats.sift(sent, emptied_at.is_some());
+        for event in &events {
+            if self.clock.shows_step(now, event) {
+                self.note(Gap::ClockStep);
+            }
+        }
+        if let Some(at) = emptied_at {
+            self.clock.found_queue_empty(at);
+        }
+        let ends_integrity =
+            ended.is_some_and(|poll| poll.is_integrity) && self.continuity == Continuity::Mending;
+        if ends_integrity {
+            self.continuity = Continuity::Whole;
+        }
+        Report {
+            gaps: std::mem::take(&mut self.untold),
+            repeats: sent.len() - events.len(),
+            events,
+            values: std::mem::take(&mut response.objects.values),
+            iin,
+            ends_integrity,
+            whole_until: emptied_at.filter(|_| self.is_whole()),
+        }
+    }
+
+    fn note_indications(&mut self, iin: Iin) {
+        if iin.has(Iin::RESTART) && !self.has_told_restart {
+            self.clock.forget();
+            self.note(Gap::Restart);
+        }
+        self.has_told_restart = iin.has(Iin::RESTART);
+        // Every time, since the bit doesn't show whether more have been lost since it was last seen.
+        if iin.has(Iin::OVERFLOW) {
+            self.note(Gap::Overflow);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Polling, confirms, repeats and gaps.
+
+use crate::framing::{addresses, hex};
+use crate::scripted::Scripted;
+use larkspur_dnp3::master::{Config, Error, Gap, Report, Request, SubmitError};
+use larkspur_dnp3::{Action, Control, DoubleBit, Flags, Iin, Master, ParseError, Stamp, Time, Value};
+
+const CLASSES: &str = "3c0206 3c0306 3c0406";
+
+/// A binary's event in group 2 variation 2.
+fn event(index: u8, is_on: bool, ms: u64) -> String {
+    let stamp: String = ms.to_le_bytes()[..6].iter().map(|byte| format!("{byte:02x}")).collect();
+    format!("020217 01 {index:02x} {} {stamp} ", if is_on { "81" } else { "01" })
+}
+
+fn poll(master: &mut Scripted<Master>, objects: &str) -> Report {
+    master.serve(format!("0000 {objects}").trim()).reports.remove(0)
+}
+
+fn states(report: &Report) -> Vec<bool> {
+    report.events.iter().map(|event| event.value == Value::Binary(true)).collect()
+}
+
+#[test]
+fn a_restart_is_saved_before_it_is_cleared_and_lasts_until_the_values_are_read() {
+    let mut master = Scripted::master();
+    master.sends(&[&format!("c0 15 {CLASSES}")]);
+    master.hears("c0 81 8000");
+    let (report, receipt) = master.unsaved_report();
+    assert_eq!((report.gaps, report.whole_until), (vec![Gap::Restart], None));
+    master.wait_ms(60_000);
+    master.sends(&[]);
+    master.station.saved(master.now, receipt);
+    master.sends(&["c1 02 500100 0707 00"]);
+    master.hears("c1 81 0000");
+    master.sends(&[&format!("c2 01 {CLASSES} 3c0106")]);
+    master.hears("c2 81 0000 010200 0000 81");
+    let report = master.news().reports.remove(0);
+    assert_eq!((report.ends_integrity, report.whole_until, report.values.len()), (true, Some(master.now), 1));
+    assert_eq!(master.next_request(), hex(&format!("c3 01 {CLASSES}")));
+}
+
+#[test]
+fn events_are_confirmed_only_once_saved_and_a_slow_save_is_no_timeout() {
+    let mut master = Scripted::started();
+    master.next_request();
+    master.hears(&format!("a2 81 0200 {}", event(0, true, 5)));
+    let (report, receipt) = master.unsaved_report();
+    assert_eq!(report.whole_until, None);
+    master.wait_ms(60_000);
+    master.sends(&[]);
+    master.station.saved(master.now, receipt);
+    master.sends(&["c2 00"]);
+    master.wait_ms(4999);
+    assert!(master.news().failures.is_empty());
+    master.wait_ms(1);
+    assert_eq!(master.news().failures, [Error::NoAnswer { noise: None }]);
+}
+
+#[test]
+fn a_confirm_never_goes_to_a_later_connection() {
+    let mut master = Scripted::started();
+    master.next_request();
+    master.hears(&format!("e2 81 0000 {}", event(0, true, 5)));
+    let (_, receipt) = master.unsaved_report();
+    master.station.handle_connected();
+    master.station.saved(master.now, receipt);
+    master.sends(&[&format!("c3 15 {CLASSES}")]);
+}
+
+#[test]
+fn an_unsolicited_response_that_crosses_the_first_request_is_confirmed() {
+    let mut master = Scripted::master();
+    master.next_request();
+    master.hears(&format!("f9 82 0000 {}", event(0, true, 5)));
+    assert_eq!(states(&master.news().reports[0]), [true]);
+    master.sends(&["d9 00"]);
+}
+
+#[test]
+fn repeats_are_dropped_even_by_a_master_that_has_restarted() {
+    let mut master = Scripted::started();
+    let first = poll(&mut master, &event(0, true, 5));
+    let both = event(0, true, 5) + &event(0, false, 6);
+    let second = poll(&mut master, &both);
+    assert_eq!((states(&second), second.repeats), (vec![false], 1));
+
+    let mut master = Scripted::connected(Master::new(Config::new(addresses()), &first.events));
+    master.serve("0000");
+    assert_eq!(states(&poll(&mut master, &both)), [false]);
+}
+
+#[test]
+fn changes_that_share_a_stamp_are_not_taken_for_repeats() {
+    let mut master = Scripted::started();
+    let (on, off) = (event(0, true, 5), event(0, false, 5));
+    assert_eq!(states(&poll(&mut master, &on)), [true]);
+    assert_eq!(states(&poll(&mut master, &(off.clone() + &on))), [false, true]);
+    poll(&mut master, "");
+    assert_eq!(states(&poll(&mut master, &off)), [false]);
+}
+
+#[test]
+fn an_overflow_is_a_gap_until_an_integrity_poll_meets_none() {
+    let mut master = Scripted::started();
+    for _ in 0..2 {
+        let report = master.serve("0008").reports.remove(0);
+        assert_eq!(
+            (report.gaps, report.ends_integrity, report.whole_until),
+            (vec![Gap::Overflow], false, None)
+        );
+    }
+    let report = poll(&mut master, "");
+    assert!(report.ends_integrity && report.whole_until.is_some());
+}
+
+#[test]
+fn a_clock_step_either_way_is_a_gap_but_drift_is_not() {
+    for (step_ms, gaps) in [(0, vec![]), (3000, vec![Gap::ClockStep]), (-3000, vec![Gap::ClockStep])] {
+        let mut master = Scripted::started();
+        // It gains 100 parts in a million, which is 36 s over the test.
+        let clock = |now: Time| 1_000_000_000 + now.0 / 1000 + now.0 / 10_000_000;
+        for hour in 0..100 {
+            master.wait_ms(3_600_000);
+            poll(&mut master, "");
+            let stamp = clock(master.now);
+            assert_eq!(poll(&mut master, &event(0, hour % 2 == 0, stamp)).gaps, []);
+        }
+        let (earliest, truth) = (master.station.clock_at_least(master.now).unwrap().0, clock(master.now));
+        assert!((truth - 50..=truth).contains(&earliest));
+        assert_eq!(poll(&mut master, &event(1, true, truth.saturating_add_signed(step_ms))).gaps, gaps);
+    }
+}
+
+#[test]
+fn a_small_step_back_is_found_in_one_points_stamps() {
+    let mut master = Scripted::started();
+    assert_eq!(poll(&mut master, &(event(0, true, 1000) + &event(1, true, 990))).gaps, []);
+    assert_eq!(poll(&mut master, &event(0, false, 999)).gaps, [Gap::ClockStep]);
+}
+
+#[test]
+fn a_lost_answer_is_a_gap_if_the_outstation_asks_for_no_confirms() {
+    for (control, gaps) in [("e2", vec![]), ("c2", vec![Gap::AnswerLost])] {
+        let mut master = Scripted::started();
+        master.next_request();
+        master.hears(&format!("{control} 81 0000 {}", event(0, true, 5)));
+        master.news();
+        master.next_request();
+        master.wait_ms(5000);
+        master.news();
+        assert_eq!(
+            master.serve("0000").reports.into_iter().flat_map(|report| report.gaps).collect::<Vec<_>>(),
+            gaps
+        );
+    }
+}
+
+#[test]
+fn what_cannot_be_read_is_named_as_a_gap_and_not_confirmed() {
+    let cases = [
+        ("6f0317 01 00 414243", ParseError::UnknownObject { group: 111, variation: 3 }),
+        ("020139 01000000 00000000 81", ParseError::BadQualifier { group: 2, variation: 1, qualifier: 0x39 }),
+        ("020107 01 81", ParseError::BadQualifier { group: 2, variation: 1, qualifier: 0x07 }),
+        ("010200 0504", ParseError::BackwardRange { start: 5, stop: 4 }),
+        ("020317 01 00 81 0100", ParseError::NoCommonTime),
+        ("020217 01 00 81", ParseError::Truncated),
+    ];
+    for (objects, flaw) in cases {
+        let mut master = Scripted::started();
+        let news = master.serve(&format!("0000 {} {objects}", event(0, true, 5)));
+        let report = &news.reports[0];
+        assert_eq!(
+            (&report.gaps, states(report), report.whole_until),
+            (&vec![Gap::Unreadable(flaw)], vec![true], None)
+        );
+        assert_eq!(news.failures, [Error::Unreadable(flaw)]);
+        master.sends(&[]);
+    }
+}
+
+#[test]
+fn a_rejected_poll_proves_nothing() {
+    let news = Scripted::started().serve("0002");
+    assert_eq!(news.failures, [Error::Rejected { function: 1, iin: Iin::NO_SUCH_OBJECT }]);
+    assert_eq!(news.reports[0].whole_until, None);
+}
+
+#[test]
+fn mixed_qualifiers_relative_times_packed_bits_and_floats_are_read() {
+    let events = "020117 01 2a 81  020127 01 f401 21  330207 01 e80300000000  040328 0100 0200 41 0500";
+    let values =
+        "010100 0008 0101  030101 0001 0101 0e  1e0500 0000 01 0000c0bf  1e0400 0101 feff  140600 0000 ffff";
+    let report = poll(&mut Scripted::started(), &format!("{events} {values}"));
+    let events: Vec<_> =
+        report.events.iter().map(|event| (event.index, event.value, event.flags, event.stamp)).collect();
+    let expected = [
+        (42, Value::Binary(true), Flags::ONLINE, None),
+        (500, Value::Binary(false), Flags::ONLINE | Flags::CHATTER, None),
+        (2, Value::DoubleBit(DoubleBit::Off), Flags::ONLINE, Some(Stamp(1005))),
+    ];
+    assert_eq!(events, expected);
+    let values: Vec<_> = report.values.iter().map(|value| value.value.number()).collect();
+    assert_eq!(values, [1., 0., 0., 0., 0., 0., 0., 0., 1., 2., 3., -1.5, -2., 65535.]);
+}
+
+#[test]
+fn a_read_only_master_only_reads_and_takes_each_silence_for_a_restart() {
+    let mut master =
+        Scripted::connected(Master::new(Config { read_only: true, ..Config::new(addresses()) }, &[]));
+    let close = Request::SelectAndOperate(Control::new(0, Action::Close));
+    assert_eq!(master.station.submit(close, Time::NEVER), Err(SubmitError::ReadOnly));
+    for _ in 0..2 {
+        assert_eq!(master.serve("8000").reports[0].gaps, [Gap::Restart]);
+        assert!(master.serve("8000").reports[0].ends_integrity);
+        assert_eq!(master.next_request()[1], 1);
+        master.wait_ms(5000);
+        master.news();
+    }
+}
+
+#[test]
+fn a_flood_of_unsolicited_responses_fills_no_queue_and_is_not_confirmed() {
+    let mut master = Scripted::started();
+    (0..1000).for_each(|n| master.hears(&format!("f{:x} 82 0000 {}", n % 16, event(0, n % 2 == 0, n))));
+    assert_eq!(master.news().reports.len(), 64);
+    assert_eq!(master.sent().iter().filter(|fragment| fragment[1] == 0).count(), 64);
+}
