@@ -8,6 +8,9 @@ use crate::{Event, Request};
 use larkspur_grid::{Grid, InputError, Position, Reason};
 use std::borrow::Cow;
 
+/// The id that ties an order's answer to its `event`. The harness counts them from 1.
+pub type OrderNumber = std::num::NonZeroU32;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Record {
     /// Milliseconds since time 0; negative during start-up.
@@ -90,11 +93,18 @@ pub enum Ev {
         by: usize,
         request: Request,
         section: Option<usize>,
+        /// The id in the order's `event`, if it has one.
+        order: Option<OrderNumber>,
     },
     /// From the harness: since `since_ms`, 400 ms or more ago, the first controller has sent the second at
     /// least five datagrams over a working link, and none of them has arrived.
     Lost {
         between: [usize; 2],
+        since_ms: f64,
+    },
+    /// From the harness: the controller has been waiting for a core since `since_ms`, and now runs again.
+    Starved {
+        switch: usize,
         since_ms: f64,
     },
     /// From the harness: whether the section's controllers now hold different data for it.
@@ -163,6 +173,8 @@ pub struct Refusal {
     pub detail: String,
     /// The operator's request that is refused, if any.
     pub request: Option<Request>,
+    /// The id in that order's `event`, if it has one.
+    pub order: Option<OrderNumber>,
 }
 
 /// A controller reports a sensor of that switch as wrong.
@@ -257,12 +269,13 @@ pub(crate) const RECORDS: &[(&str, ReadEv)] = &[
     ("refused", |o, _| refusal(o).map(|refusal| Some(Ev::Refused(Box::new(refusal))))),
     ("served", |o, _| {
         let (by, request) = (by(o)?, o.need("do")?.word()?);
-        Ok(Some(Ev::Served { by, request, section: o.optional("section", Item::section)? }))
+        Ok(Some(Ev::Served { by, request, section: o.optional("section", Item::section)?, order: order(o)? }))
     }),
     ("lost", |o, _| {
         let between = o.need("between")?.pair(Item::switch)?;
         Ok(Some(Ev::Lost { between, since_ms: o.need("since_ms")?.number()? }))
     }),
+    ("starved", |o, _| Ok(Some(Ev::Starved { switch: switch(o)?, since_ms: o.need("since_ms")?.number()? }))),
     ("provisioned", |o, _| {
         Ok(Some(Ev::Provisioned { section: section(o)?, differs: o.need("differs")?.flag()? }))
     }),
@@ -289,6 +302,14 @@ fn version(object: &mut Object<'_>) -> Result<u64, InputError> {
     object.need("version")?.count()
 }
 
+fn order(object: &mut Object<'_>) -> Result<Option<OrderNumber>, InputError> {
+    let number = |item: &Item<'_>| {
+        let number = u32::try_from(item.count()?).ok().and_then(OrderNumber::new);
+        number.ok_or_else(|| item.expected("a whole number from 1 to 4294967295"))
+    };
+    object.optional("order", number)
+}
+
 fn detail(object: &mut Object<'_>) -> Result<String, InputError> {
     Ok(object.optional("detail", Item::text)?.unwrap_or_default().into_owned())
 }
@@ -296,7 +317,8 @@ fn detail(object: &mut Object<'_>) -> Result<String, InputError> {
 fn event(object: &mut Object<'_>, t: f64) -> Result<Option<Box<Event>>, InputError> {
     let name = object.need("do")?.text()?;
     let known = ACTIONS.iter().any(|(known, _)| *known == name);
-    known.then(|| Event::read(object, Some(t)).map(Box::new)).transpose()
+    let order = order(object)?;
+    known.then(|| Event::read(object, Some(t)).map(|event| Box::new(Event { order, ..event }))).transpose()
 }
 
 fn refusal(object: &mut Object<'_>) -> Result<Refusal, InputError> {
@@ -306,6 +328,7 @@ fn refusal(object: &mut Object<'_>) -> Result<Refusal, InputError> {
         reason: object.need("reason")?.word()?,
         detail: detail(object)?,
         request: object.get("do").and_then(|item| item.word().ok()),
+        order: order(object)?,
     })
 }
 
@@ -341,6 +364,7 @@ impl Ev {
             Ev::Refused(_) => "refused",
             Ev::Served { .. } => "served",
             Ev::Lost { .. } => "lost",
+            Ev::Starved { .. } => "starved",
             Ev::Provisioned { .. } => "provisioned",
             Ev::Sensor(_) => "sensor",
             Ev::Stats(_) => "stats",
@@ -415,12 +439,14 @@ impl RecordFields for Record {
                 if let Some(request) = refusal.request {
                     visit(Field::Do(request.name()));
                 }
+                refusal.order.into_iter().for_each(|id| visit(Field::Order(id.get().into())));
             }
-            Ev::Served { request, section, .. } => {
+            Ev::Served { request, section, order, .. } => {
                 visit(Field::Do(request.name()));
                 if let Some(section) = section {
                     visit(Field::Section(section));
                 }
+                order.into_iter().for_each(|id| visit(Field::Order(id.get().into())));
             }
             Ev::RepairReport { section, age_ms, .. } => {
                 visit(Field::Section(section));
@@ -428,6 +454,10 @@ impl RecordFields for Record {
             }
             Ev::Lost { between, since_ms } => {
                 visit(Field::Between(between));
+                visit(Field::SinceMs(since_ms));
+            }
+            Ev::Starved { switch, since_ms } => {
+                visit(Field::Switch(switch));
                 visit(Field::SinceMs(since_ms));
             }
             Ev::Provisioned { section, differs } => {
