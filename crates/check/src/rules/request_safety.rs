@@ -31,6 +31,10 @@ impl Way {
         for unmet in asked.unmet(world) {
             self.moves.extend((!self.moves.contains(&unmet)).then_some(unmet));
         }
+        // No order lifts a relay's own tag, or closes its switch.
+        if matches!(asked.kind, Request::Close | Request::Untag) {
+            self.grounds.add_bars(world, [State::RelayTag(switch)], since);
+        }
         match (asked.kind, asked.section) {
             (Request::Open, _) => {
                 let is_load_break = world.grid.switches()[switch].kind == Kind::Switch;
@@ -108,6 +112,9 @@ impl Way {
         });
         self.grounds.add_bars(world, world.sections_at(switch).map(State::Tagged), since);
         world.sections_at(switch).for_each(|section| self.note_faults(world, faults, section));
+        let was_held_up =
+            |&(section, _): &(usize, usize)| world.history.until(State::HeldUp(section)) > since;
+        self.grounds.add_if(sides.iter().flat_map(|side| &side.sections).any(was_held_up), Reason::Unsafe);
         let is_loop =
             sides[0].sections.iter().any(|&(section, _)| world.grid.ends(switch)[1] == End::Section(section));
         let supplies: Vec<(usize, usize)> = sides.iter().flat_map(|side| side.breakers.clone()).collect();
@@ -141,7 +148,7 @@ impl Way {
             self.grounds.add_if(may_come_alive, Reason::NoPath);
             for &(section, _) in side.sections.iter().filter(|(section, _)| !world.is_live(*section)) {
                 self.note_faults(world, faults, section);
-                self.grounds.add_bars(world, [State::Tagged(section)], since);
+                self.grounds.add_bars(world, [State::Tagged(section), State::BelowRelayTag(section)], since);
                 let handles = holds.locking_out(section).filter(|_| will_be_live);
                 handles.for_each(|held| self.grounds.add_bar(State::Held(held)));
             }
