@@ -118,7 +118,7 @@ impl Layout<'_> {
         (self.silence_in(cell).or_else(|| bars().find(|why| matches!(why, Why::Blind(_)))))
             .or_else(held)
             .or_else(|| self.ban_in(cell))
-            .or_else(|| bars().min_by_key(|&why| why == Why::EvidenceLost))
+            .or_else(|| bars().next())
     }
 
     /// What keeps the switches of a dark section from being set so that `feed` feeds it, and it feeds only `onward`.

@@ -44,7 +44,6 @@ struct Routes<'a> {
 fn gravity(why: Why) -> u8 {
     match why {
         Why::Working => 0,
-        Why::EvidenceLost => 3,
         // It may be faulted, and then nothing else on the route matters.
         Why::Blind(_) => 6,
         Why::FaultUnheard(_) => 8,

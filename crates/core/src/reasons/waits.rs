@@ -22,8 +22,8 @@ pub const FRESH_FOR: Duration = ms(500);
 pub const MEMBERS_WAIT: Duration = ms(250);
 /// A cause that comes back this soon had only lapsed for another try.
 pub const RETRY_TAKES: Duration = ms(700);
-/// A permit that has not come by now, with nobody able to say why, has been lost.
-pub const PERMIT_PATIENCE: Duration = ms(4000);
+/// A hint that has not come by now, with nobody able to say why, is held up by a failed sensor if there is one.
+pub const HINT_PATIENCE: Duration = ms(4000);
 /// A section with no cause is called busy as late as the 6 s allow, since that word is good for only 5 s.
 pub const BUSY_AFTER: Duration = ms(5600);
 /// A section that has had no cause for this long gets the best there is.

@@ -3,6 +3,7 @@
 use super::Interlock;
 use crate::bars::warning::Heard;
 use crate::ledger::Entry;
+use crate::message::Ground;
 use crate::switch::Stance;
 use larkspur_grid::Side;
 use larkspur_switchgear::Reading;
@@ -31,8 +32,13 @@ impl Interlock {
             let beyond = side.other();
             let is_fed_beyond =
                 self.shows_supply(beyond, reading) || (self.stance() == Stance::Closed && reading.has_load());
-            self.bars.marks[side].warned |= is_new && self.may_owe_leave(beyond);
-            self.bars.marks[side].warned &= !is_fed_beyond;
+            if is_new && self.may_owe_leave(beyond) && !self.bars.marks[side].warned {
+                self.bars.marks[side].warned = true;
+                self.bars.warnings[side].is_unlit = self.bars.watch.is_on();
+            }
+            // A free key above shows that the close is not on its way either.
+            let came_to_nothing = self.may_shake_off_warning(side) && self.has_answer(side, Ground::Dark);
+            self.bars.marks[side].warned &= !is_fed_beyond && !came_to_nothing;
             self.pass_warning_on(side, is_new);
             let is_latched = !self.may_owe_leave(beyond)
                 || (self.bars.marks[side].warned && self.switch.has_saved(self.bars.marks, reading));
@@ -45,6 +51,12 @@ impl Interlock {
         }
     }
 
+    /// The warning on this side is over, and its close has not lit the line.
+    pub(super) fn may_shake_off_warning(&self, side: Side) -> bool {
+        let warnings = self.bars.warnings[side];
+        self.bars.marks[side].warned && warnings.heard.is_none() && warnings.is_unlit
+    }
+
     /// It lacks leave for this side, or may open and lack it.
     fn may_owe_leave(&self, side: Side) -> bool {
         self.sections[side].bus.is_none() && (self.stance() != Stance::Open || self.lacks_leave(side))
@@ -55,6 +67,8 @@ impl Interlock {
         let members = &self.sections[side].members;
         let now = members.others().find_map(|(ix, it)| Some((ix, it.status.warning.given?)));
         let ended = self.bars.warnings[side].heard.take_if(|heard| Some((heard.member, heard.id)) != now);
+        // An answer must be newer than the warning to show what came of it.
+        self.bars.inquiries[side].own.take_if(|_| ended.is_some());
         if let Some(ended) = ended.filter(|it| members[it.member].status.warning.withdrawn == Some(it.id)) {
             self.bars.marks[side].warned &= !ended.is_first;
             let onward = &mut self.bars.warnings[side.other()];

@@ -214,7 +214,7 @@ impl Review<'_, '_> {
                 let is_hopeless = at.section(supply).bus.is_some()
                     || at.notices(supply).any(|notice| notice.why.is_some_and(|why| why != Why::Working));
                 let wait = ms(supply_wait_ms.into()) * if is_hopeless { 1 } else { 2 };
-                // A permit may be behind the key. A new plan would give up the room that is booked for moved load.
+                // Word that a bar is down may be behind the key. A new plan would give up the room that is booked for moved load.
                 let is_passing = |why: Why| {
                     why == Why::Working
                         && job.heading.purpose.moves_live_load()
