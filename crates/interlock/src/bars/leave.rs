@@ -11,7 +11,7 @@ use crate::message::{Answers, Ground};
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Inquiry {
     /// The number of its newest question.
-    asked: u32,
+    newest: u32,
     pub own: Option<Question>,
     /// What it asks here for the members on its other side.
     pub relayed: Vec<Relayed>,
@@ -22,10 +22,18 @@ pub struct Inquiry {
 #[derive(Clone, Copy, Debug, Hash)]
 pub struct Question {
     pub number: u32,
-    /// How long the switch had stood open when it asked.
-    pub open_for: OpenFor,
+    pub asked: Asked,
     /// It has been answered from a free key or a trip. That is kept, since the member that said so may restart.
     pub is_dark_above: bool,
+}
+
+/// How the switch stood when it asked, which settles what the answer shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Asked {
+    /// Its line may have been live since, so the answer gives no leave.
+    OffWatch,
+    OnWatch,
+    Open(OpenFor),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,13 +46,13 @@ pub struct Relayed {
 
 impl Inquiry {
     pub fn next_number(&mut self) -> u32 {
-        self.asked = self.asked.wrapping_add(1);
-        self.asked
+        self.newest = self.newest.wrapping_add(1);
+        self.newest
     }
 
     /// The id that the members see. No other incarnation's question has it.
     pub fn id(&self, members: &Members) -> Option<u32> {
-        (self.own.is_some() || !self.relayed.is_empty()).then(|| members.fresh_number(self.asked))
+        (self.own.is_some() || !self.relayed.is_empty()).then(|| members.fresh_number(self.newest))
     }
 
     pub fn given_to(&self, member: usize) -> Answers {
@@ -55,10 +63,11 @@ impl Inquiry {
     pub fn is_answered(&self, members: &Members, number: u32, ground: Ground) -> bool {
         let heard = members.others().map(|(_, member)| member.reply.answers);
         let mut ids = heard.chain([self.given_to(members.me())]).filter_map(|answers| answers[ground]);
-        ids.any(|id| id.wrapping_sub(members.fresh_number(number)) <= self.asked.wrapping_sub(number))
+        ids.any(|id| id.wrapping_sub(members.fresh_number(number)) <= self.newest.wrapping_sub(number))
     }
 
+    /// It has an answer that will give it leave.
     pub fn is_dark_above(&self) -> bool {
-        self.own.is_some_and(|own| own.is_dark_above)
+        self.own.is_some_and(|own| own.is_dark_above && own.asked != Asked::OffWatch)
     }
 }

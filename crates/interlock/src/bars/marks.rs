@@ -16,10 +16,24 @@ pub struct Marks {
     /// This side was dark for another cause before any hold that the switch now has.
     pub was_dark: bool,
     /// An operator's close may have lit this side over a hold, so no leave can come from it.
-    pub warned: bool,
+    pub warned: Warned,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Warned {
+    #[default]
+    No,
+    /// The switch has been closed ever since, so whatever lit this side lit the other too.
+    WhileClosed,
+    /// It has been open since, so the other side may have been left dark.
+    WhileOpen,
 }
 
 impl Marks {
+    pub fn is_warned(self) -> bool {
+        self.warned != Warned::No
+    }
+
     /// The switch may have fed this side, and can't tell that no hold darkened it.
     pub fn lacks_leave(self) -> bool {
         !self.spared && !self.has_leave
@@ -28,7 +42,7 @@ impl Marks {
 
 pub fn encode(marks: [Marks; 2]) -> u64 {
     let bits = |Marks { spared, has_leave, was_dark, warned }| {
-        u64::from(spared) | u64::from(has_leave) << 1 | u64::from(was_dark) << 2 | u64::from(warned) << 3
+        u64::from(spared) | u64::from(has_leave) << 1 | u64::from(was_dark) << 2 | (warned as u64) << 3
     };
     FORMAT << FORMAT_AT | bits(marks[Side::B]) << BITS_FOR_A_SIDE | bits(marks[Side::A])
 }
@@ -36,7 +50,12 @@ pub fn encode(marks: [Marks; 2]) -> u64 {
 /// None if no controller of this version has written the word.
 pub fn decode(word: u64) -> Option<[Marks; 2]> {
     let marks = |bits: u64| {
-        let [spared, has_leave, was_dark, warned] = [0, 1, 2, 3].map(|at| bits >> at & 1 == 1);
+        let [spared, has_leave, was_dark] = [0, 1, 2].map(|at| bits >> at & 1 == 1);
+        let warned = match bits >> 3 & 3 {
+            0 => Warned::No,
+            1 => Warned::WhileClosed,
+            _ => Warned::WhileOpen,
+        };
         Marks { spared, has_leave, was_dark, warned }
     };
     (word >> FORMAT_AT == FORMAT).then(|| [marks(word), marks(word >> BITS_FOR_A_SIDE)])
@@ -49,9 +68,9 @@ mod tests {
     #[test]
     fn each_mark_keeps_its_place_in_the_word() {
         let a = Marks { spared: true, was_dark: true, ..Marks::default() };
-        let b = Marks { has_leave: true, warned: true, ..Marks::default() };
-        assert_eq!(encode([a, b]), 0x0100_0000_0000_0A05);
-        assert_eq!(decode(0x0100_0000_0000_0A05), Some([a, b]));
+        let b = Marks { has_leave: true, warned: Warned::WhileOpen, ..Marks::default() };
+        assert_eq!(encode([a, b]), 0x0100_0000_0000_1205);
+        assert_eq!(decode(0x0100_0000_0000_1205), Some([a, b]));
     }
 
     #[test]

@@ -12,8 +12,6 @@ pub struct Warnings {
     /// The last that it gave for a close that was never commanded.
     pub withdrawn: Option<u32>,
     pub heard: Option<Heard>,
-    /// The switch has been on watch since before this side was warned, so no close has lit it.
-    pub is_unlit: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -14,7 +14,7 @@ pub struct Watch {
     is_on: bool,
     /// If its line were live, it would show load current.
     pub can_show_load: bool,
-    /// The side was spared when the switch trapped its key, and has been given no voltage since.
+    /// The side has had no voltage since the switch set off to close, or turned.
     pub unfed: [bool; 2],
     /// The driver's count of spells of load when the switch last saw voltage, if it has not set off to close since.
     load_spells_when_live: Option<u32>,
@@ -32,24 +32,11 @@ struct Look {
 
 /// What has happened since the last look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sight {
-    /// It was open, and still is.
-    StillOpen,
-    NotOpen { has_stayed_dark: bool },
-    Opened { has_stayed_dark: bool },
-    /// It is open again after a close. For each side, whether that certainly did not land.
-    CloseEnded { came_to_nothing: [bool; 2] },
-}
-
-impl Sight {
-    /// The line may have been live since a question was asked with the contacts closed.
-    pub fn voids_answers(self) -> bool {
-        match self {
-            Sight::StillOpen => false,
-            Sight::NotOpen { has_stayed_dark } | Sight::Opened { has_stayed_dark } => !has_stayed_dark,
-            Sight::CloseEnded { .. } => true,
-        }
-    }
+pub struct Sight {
+    /// The contacts have parted, or a close has come to nothing.
+    pub has_opened: bool,
+    /// It was on watch, and has seen no sign of voltage since.
+    pub has_stayed_dark: bool,
 }
 
 /// Its own sensor shows voltage. A stand-in for one that has failed is only hearsay.
@@ -91,12 +78,7 @@ impl Watch {
             Stance::Open if last.stance != Stance::Open => self.counts_at_parting = now.counts,
             _ => {}
         }
-        match (last.stance, stance) {
-            (Stance::Open, Stance::Open) => Sight::StillOpen,
-            (Stance::Closing, Stance::Open) => Sight::CloseEnded { came_to_nothing: is_yet_to_land },
-            (_, Stance::Open) => Sight::Opened { has_stayed_dark },
-            _ => Sight::NotOpen { has_stayed_dark },
-        }
+        Sight { has_opened: stance == Stance::Open && last.stance != Stance::Open, has_stayed_dark }
     }
 
     pub fn is_on(&self) -> bool {
@@ -130,13 +112,13 @@ mod tests {
 
     #[test]
     fn a_switch_that_opens_on_watch_knows_that_its_line_stayed_dark() {
-        assert_eq!(on_watch().look(&DARK, Stance::Open, false), Sight::Opened { has_stayed_dark: true });
+        assert_eq!(on_watch().look(&DARK, Stance::Open, false), Sight { has_opened: true, has_stayed_dark: true });
     }
 
     #[test]
     fn a_spell_of_load_between_two_looks_ends_the_watch() {
         let later = Reading { load_spells: 1, ..DARK };
-        assert_eq!(on_watch().look(&later, Stance::Open, false), Sight::Opened { has_stayed_dark: false });
+        assert_eq!(on_watch().look(&later, Stance::Open, false), Sight { has_opened: true, has_stayed_dark: false });
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Its part in the warning that goes before an operator's close over a bar.
 
 use super::Interlock;
+use crate::bars::marks::Warned;
 use crate::bars::warning::Heard;
 use crate::ledger::Entry;
 use crate::message::Ground;
@@ -32,16 +33,18 @@ impl Interlock {
             let beyond = side.other();
             let is_fed_beyond =
                 self.shows_supply(beyond, reading) || (self.stance() == Stance::Closed && reading.has_load());
-            if is_new && self.may_owe_leave(beyond) && !self.bars.marks[side].warned {
-                self.bars.marks[side].warned = true;
-                self.bars.warnings[side].is_unlit = self.bars.watch.is_on();
-            }
-            // A free key above shows that the close is not on its way either.
-            let came_to_nothing = self.may_shake_off_warning(side) && self.has_answer(side, Ground::Dark);
-            self.bars.marks[side].warned &= !is_fed_beyond && !came_to_nothing;
+            // A free key above shows that the close is not on its way, so it has lit both sides or neither.
+            let is_spent = self.may_shake_off_warning(side) && self.has_answer(side, Ground::Dark);
+            let is_closed = matches!(self.stance(), Stance::Closed | Stance::Opening) && !reading.reclosing;
+            self.bars.marks[side].warned = match self.bars.marks[side].warned {
+                _ if is_fed_beyond || is_spent => Warned::No,
+                Warned::No if !is_new || !self.may_owe_leave(beyond) => Warned::No,
+                Warned::No | Warned::WhileClosed if is_closed => Warned::WhileClosed,
+                _ => Warned::WhileOpen,
+            };
             self.pass_warning_on(side, is_new);
             let is_latched = !self.may_owe_leave(beyond)
-                || (self.bars.marks[side].warned && self.switch.has_saved(self.bars.marks, reading));
+                || (self.bars.marks[side].is_warned() && self.switch.has_saved(self.bars.marks, reading));
             let is_passed_on = self.stance() == Stance::Open
                 || (self.feeds() == Some(beyond)
                     && self.bars.warnings[beyond].is_taken_by_all(&self.sections[beyond].members));
@@ -51,10 +54,9 @@ impl Interlock {
         }
     }
 
-    /// The warning on this side is over, and its close has not lit the line.
+    /// The warning on this side is over, and it has been closed throughout.
     pub(super) fn may_shake_off_warning(&self, side: Side) -> bool {
-        let warnings = self.bars.warnings[side];
-        self.bars.marks[side].warned && warnings.heard.is_none() && warnings.is_unlit
+        self.bars.marks[side].warned == Warned::WhileClosed && self.bars.warnings[side].heard.is_none()
     }
 
     /// It lacks leave for this side, or may open and lack it.
@@ -70,13 +72,15 @@ impl Interlock {
         // An answer must be newer than the warning to show what came of it.
         self.bars.inquiries[side].own.take_if(|_| ended.is_some());
         if let Some(ended) = ended.filter(|it| members[it.member].status.warning.withdrawn == Some(it.id)) {
-            self.bars.marks[side].warned &= !ended.is_first;
+            if ended.is_first {
+                self.bars.marks[side].warned = Warned::No;
+            }
             let onward = &mut self.bars.warnings[side.other()];
             if onward.given.is_some_and(|given| !given.is_own) {
                 onward.withdraw();
             }
         }
-        let (heard, is_first) = (&mut self.bars.warnings[side].heard, !self.bars.marks[side].warned);
+        let (heard, is_first) = (&mut self.bars.warnings[side].heard, !self.bars.marks[side].is_warned());
         let new = now.filter(|_| heard.is_none());
         *heard = heard.or(new.map(|(member, id)| Heard { member, id, is_first, is_taken: false }));
         new.is_some()

@@ -109,7 +109,7 @@ fn a_section_that_fell_behind_a_hold_waits_for_an_operator_even_beside_a_live_on
 }
 
 #[test]
-fn a_trip_gives_a_permit_only_at_lockout() {
+fn a_trip_gives_its_hint_only_at_lockout() {
     let mut file = line();
     file.switches[BA].reclose_ms = vec![300.0];
     let mut bench = Bench::new(file);
@@ -133,7 +133,7 @@ fn a_dead_sensor_does_not_pass_a_close_into_a_tagged_section_as_one_in_the_dark(
 }
 
 #[test]
-fn what_a_dip_leaves_dark_has_its_permit_only_after_the_ride_through() {
+fn what_a_dip_leaves_dark_has_its_hint_only_after_the_ride_through() {
     let mut bench = Bench::new(line());
     bench.plant(|circuit, grid, reach| circuit.set_supplied(grid, 0, false, reach));
     bench.settle();

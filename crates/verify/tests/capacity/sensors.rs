@@ -1,12 +1,9 @@
 //! A failed voltage sensor keeps no more dark than it must, and is named for what it does.
 
-use crate::play::{grid, play, play_breaking};
-use larkspur_check::Promise;
-use larkspur_core::Healer;
-use larkspur_lab::engine;
+use crate::play::{grid, play};
 
 #[test]
-fn a_sensor_that_was_mended_in_an_outage_costs_no_permit_in_a_restart() {
+fn a_sensor_that_was_mended_in_an_outage_strands_nothing_in_a_restart() {
     let grid = grid("North", "a1 300; spur 500", "BA North a1 4000; SP a1 spur");
     let events =
         "500 fault section=spur; 3000 dead_voltage_sensor switch=SP section=spur known=true for_ms=300;
@@ -17,7 +14,7 @@ fn a_sensor_that_was_mended_in_an_outage_costs_no_permit_in_a_restart() {
 }
 
 #[test]
-fn no_section_beyond_two_failed_sensors_blames_restarts() {
+fn what_lies_beyond_two_failed_sensors_is_restored() {
     let grid = grid(
         "North; South",
         "a1 300; a2 500; a3 500; b1 500",
@@ -26,8 +23,7 @@ fn no_section_beyond_two_failed_sensors_blames_restarts() {
     let events = "500 dead_voltage_sensor switch=A1 section=a1 known=true;
                   500 dead_voltage_sensor switch=A1 section=a2 known=true; 1000 kill switch=A1 for_ms=300;
                   6000 source_off source=North for_ms=3000";
-    // The known issue `dead-sensors-strand-all-beyond`.
-    for run in play_breaking(Some(Promise::Restore), engine::<Healer>, &grid, events, 22_000) {
-        assert!(run.last_reason_for("a3").starts_with("The voltage sensor of A1 has failed"));
+    for run in play(&grid, events, 22_000) {
+        assert_eq!(run.dark_at(14_000), [""; 0]);
     }
 }
