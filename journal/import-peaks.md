@@ -42,6 +42,22 @@ Its help text was read first, and each of these was then found by running it.
 Two guesses about generation were wrong. A solar plant was scaled by the peak of its shape, and OpenDSS stops it at `Pmpp`. And a
 generator's `kw` was taken as the most that it gives, but IEEE 9500 runs six of them at 0, so its `kVA` counts.
 
+A spreadsheet's ways of saving a shape found two silent misreads in the new reader: an empty file read as no shape, and
+semicolons with decimal commas lost each fraction. Both are now refused.
+
+## A switch with no impedance
+
+The library refuses a line whose matrix has no inverse. The first fix passed over that error where the line was ideal. Its case and
+its test passed, since they looked only at that switch and the load. The report showed the harm: after the error the library gives no
+line at all, so the whole model had no impedance, and no voltage limit. A resistance of 0 now becomes 10⁻¹² Ω before the library sees it,
+and the test looks at another line too.
+
+## On the public models
+
+No load, rating or impedance changed in any of the 14 files, so the kW restored are the same in each. Six gained `der_kw`, IEEE 9500 lost the two
+customers that were batteries, and CIGRE's overloaded source is marked as assumed. None has a shape that peaks above 1, so they
+could not have shown these bugs. The largest, IEEE 9500, imports in 0.3 to 0.4 s and 95 MB, as before.
+
 ## A capacitor at a better voltage
 
 A bank's current rises with voltage. A line that it filled to 95% at 0.936 p.u. went to 106% when a tie brought 1.041. A grid
@@ -49,4 +65,20 @@ has no highest voltage, and adding one would change the slices and the planner f
 would leave the overload. So `merge/banks.rs` finds each line that its own banks overload at 1.05 p.u., and keeps ties from feeding its
 section: `one_way` if the tie ends there, and otherwise a rating just below the load on the way.
 
+`restorations.py` now also draws models with a line that a bank fills to 97%, at the lowest bus. On 200 of them:
+
+| import | restorations | past a rating | fullest | kW through ties |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 646 | 31 | 103.4% | 526,015 |
+| With the rule | 563 | 0 | 99.3% | 384,513 |
+
+So a model that has such a line loses 27% of what its ties pick up, until the line is uprated. The public models have none.
+
 It can't stop the line's own feeder from rising when load drops off, and it takes the load beyond the line at its peak.
+
+## Left open: sections that read too low
+
+Three known issues leave load dark, or refuse a sound model, because a merged section reads below its real voltage. All err on the safe side,
+and no fix was tried. Taking out the second charge for a compensator's lift would be unsafe: a grid's floor for a section is its normal *reading*, so
+whatever lowers that reading lowers the floor, and only the ties can make it up. A floor of its own for each section would end that. Slices already
+carry one, but the planner and the checker would have to let the normal layout stand below it.

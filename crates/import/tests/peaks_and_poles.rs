@@ -44,6 +44,8 @@ fn a_shapes_file_is_read_and_one_that_is_missing_is_refused() {
         common::import_with(&[folder.path().join("a.dss")], &Options::default())
     };
     assert_eq!(with_file(b"hour,pu\r\n1,0.5\r\n2,3\r\n3,9\r\n").unwrap().section("a").load_kw, 300.0);
+    assert_refused(with_file(b"hour,pu\n"), "a.dss:3", "it has no points");
+    assert_refused(with_file(b"hour;pu\n1;2,75\n"), "a.dss:3", "has semicolons");
     assert_refused(with_file(b"hour,pu\n1,high\n"), "a.dss:3", "line 2 of Day.csv has no number in column 2");
     assert_refused(
         import_files(&[("a.dss", script)], &Options::default()),
@@ -116,13 +118,19 @@ fn a_switch_to_spare_nodes_is_open_unless_something_else_is_on_them() {
 }
 
 #[test]
-fn a_line_with_no_impedance_at_all_is_taken_and_one_that_lacks_a_part_is_refused() {
-    let with =
-        |ohms: &str| feeder(&format!("New Line.W a w switch=yes {ohms} normamps=90; load w 50; Solve"));
-    let ideal = with("r1=0 x1=0 r0=0 x0=0").unwrap();
-    assert_eq!((ideal.switch("W").r_ohm, ideal.section("w").load_kw), (0.0, 50.0));
-    assert_near(ideal.switch("W").rating_kw.unwrap(), 1559.0, 1.0);
-    assert_refused(with("r1=3 x1=0 r0=0 x0=0"), "a.dss:4", "Part of this line's impedance is 0");
+fn a_line_with_no_impedance_is_taken_and_the_others_keep_theirs() {
+    let with = |ohms: &str| {
+        feeder(&format!(
+            "New Line.W a w switch=yes {ohms} ! a note; load w 50; switch X a x; line l x y 90; load y 9; Solve"
+        ))
+    };
+    for (ohms, r_ohm) in [("r1=0 x1=0 r0=0 x0=0", 0.0), ("x1=0 x0=0 r1=3 r0=0 length=1", 3.0)] {
+        let model = with(ohms).unwrap();
+        assert_near(model.switch("W").r_ohm, r_ohm, 1e-6);
+        assert_near(model.switch("X").r_ohm, 1.0, 1e-6);
+    }
+    let zeros = "New Line.W a w rmatrix=[0|0 0|0 0 0] xmatrix=[0|0 0|0 0 0]";
+    assert_refused(feeder(zeros), "a.dss:4", "this line has no impedance");
 }
 
 #[test]

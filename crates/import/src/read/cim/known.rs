@@ -24,7 +24,7 @@ const SETTINGS: &str = "b g bch gch b0 g0 b0ch g0ch r0 x0 r2 x2 rn xn rground xg
     gmr radius coreRadius coreStrandCount strandCount material insulated insulationMaterial insulationThickness \
     sizeDescription rAC25 rAC50 rAC75 rDC20 direction acceptableDuration isInfiniteDuration limitType kind";
 
-/// Equipment that is off, whatever its settings.
+/// Equipment that is off, unless it draws power.
 pub const OFF: &str = "SynchronousMachine PowerElectronicsConnection LinearShuntCompensator NonlinearShuntCompensator \
     StaticVarCompensator";
 
@@ -36,7 +36,11 @@ const BYSTANDERS: &str = "Terminal Asset Name DiagramObject Analog Discrete Accu
     RatioTapChangerTablePoint EnergyConsumerPhase ACLineSegmentPhase SwitchPhase ConnectivityNode";
 
 pub fn audit(graph: &Graph, report: &mut Report) {
-    for object in graph.objects().filter(|object| object.is_used() && !lists(OFF, &object.class)) {
+    // Of a generating unit or a battery, only the limits and the state matter.
+    let is_off = |class: &str| {
+        lists(OFF, class) || class.ends_with("Unit") || class == "PowerElectronicsConnectionPhase"
+    };
+    for object in graph.objects().filter(|object| object.is_used() && !is_off(&object.class)) {
         for (field, value) in
             object.unread().filter(|(field, _)| !lists(LABELS, field) && !lists(SETTINGS, field))
         {

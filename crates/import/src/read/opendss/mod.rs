@@ -251,9 +251,9 @@ impl Reader<'_> {
         }
         let mut branch =
             self.branch(object, [&from.name, &to.name], &self.carried(object, self.nodes(object, "bus1")));
-        let code = object.get("linecode").and_then(|name| self.script.raw.find("linecode", &name.text));
-        let amps = [object].into_iter().chain(code).find_map(|it| self.script.number(it, "normamps"));
-        branch.ratings.extend(amps.filter(|&amps| amps > 0.0).map(Rating::Amps));
+        branch
+            .ratings
+            .extend(self.script.number(object, "normamps").filter(|&amps| amps > 0.0).map(Rating::Amps));
         let count = branch.phases.0.count_ones() as usize;
         match impedance::of_reactor(self.script, object, count).filter(|_| object.class == "reactor") {
             Some(impedance) => branch.impedance = impedance,

@@ -1,13 +1,12 @@
 //! Runs an OpenDSS script with `powerio-dist`.
 
 use super::history::{History, class_of};
-use super::impedance::last_of;
 use super::kron;
 use super::statements::{Statement, Statements, as_on_windows};
 use crate::read::files::Allowance;
 use crate::{Error, Place, Report};
 use powerio_dist::dss::raw::Loader;
-use powerio_dist::dss::{RawDss, RawObject, Value};
+use powerio_dist::dss::{RawDss, RawObject, Scanner, Value};
 use powerio_dist::{Diagnostic, DiagnosticSeverity, MulticonductorNetwork};
 use std::collections::HashSet;
 use std::io;
@@ -33,6 +32,7 @@ impl Script {
     pub fn run(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Result<Script, Error> {
         let mut statements = Statements::read(path, allowance)?;
         let history = History::trace(&mut statements, report)?;
+        lift_zeros(&mut statements.list, &history);
         reduce_line_codes(&mut statements.list, &history, allowance);
         let runs: Vec<&[Statement]> = statements.list.chunk_by(|a, b| a.folder == b.folder).collect();
         let mut raw = parse(&runs, allowance);
@@ -73,7 +73,11 @@ impl Script {
             {
                 return Ok(());
             }
-            _ if message.contains("Line primitive inversion") => return self.weigh_singular(place, message),
+            _ if message.contains("Line primitive inversion") => {
+                return Err(place.error(
+                    "this line has no impedance, which OpenDSS can't solve: give it a small resistance",
+                ));
+            }
             "INCLUDE_BUDGET" | "LINECODE_UNKNOWN" => true,
             "VALUE_CLAMPED" => message.contains("exceed"),
             "INCLUDE_LOAD_FAILED" | "GEOMETRY_UNRESOLVED" | "SOURCE_MALFORMED" => false,
@@ -84,31 +88,6 @@ impl Script {
         }
         report.leave_out("What the OpenDSS reader could not use:").about(&place, message);
         Ok(())
-    }
-
-    /// OpenDSS can't solve a line whose impedance matrix has no inverse. A grid can take one that has no impedance at all.
-    fn weigh_singular(&self, place: Place, message: &str) -> Result<(), Error> {
-        let is_zero = |holder: &RawObject, name: &str| {
-            let rows = holder.get(name).and_then(|value| value.to_rows(Some(&self.raw.vars)).ok());
-            rows.is_some_and(|rows| rows.concat().iter().all(|&cell| cell == 0.0))
-        };
-        let is_ideal = |holder: &RawObject| match last_of(holder, &["r1", "x1", "rmatrix", "xmatrix"]) {
-            Some("r1" | "x1") => is_zero(holder, "r1") && is_zero(holder, "x1"),
-            _ => is_zero(holder, "rmatrix") && is_zero(holder, "xmatrix"),
-        };
-        let words = message.split([' ', ':', '`', '.']);
-        let line = words.take(6).find_map(|name| self.raw.find("line", name));
-        let holder =
-            line.and_then(|line| match last_of(line, &["r1", "x1", "rmatrix", "xmatrix", "linecode"]) {
-                Some("linecode") => self.raw.find("linecode", &line.get("linecode")?.text),
-                _ => Some(line),
-            });
-        match holder.is_some_and(is_ideal) {
-            true => Ok(()),
-            false => Err(place.error(format!(
-                "{message}. Part of this line's impedance is 0: give r1 and x1 as 0 too, or give r0 and x0 their values"
-            ))),
-        }
     }
 
     /// A finding starts with a line of a run, or with its object.
@@ -137,6 +116,25 @@ impl Script {
 
     pub fn number(&self, object: &RawObject, property: &str) -> Option<f64> {
         object.get(property)?.to_f64(Some(&self.raw.vars)).ok()
+    }
+}
+
+/// The library gives up on every line if one has no impedance. So a resistance of 0 becomes one that rounds to 0.
+fn lift_zeros(statements: &mut [Statement], history: &History) {
+    for (statement, subject) in statements.iter_mut().zip(&history.subjects) {
+        if !matches!(class_of(subject), "line" | "linecode") {
+            continue;
+        }
+        let (mut scanner, mut zeros) = (Scanner::new(&statement.text, None), vec![]);
+        while let Some(word) = scanner.next_param() {
+            let name = word.name.unwrap_or_default().to_lowercase();
+            if matches!(name.rsplit('.').next(), Some("r1" | "r0")) && word.value.to_f64(None) == Ok(0.0) {
+                zeros.push((statement.text.trim_end().len() - scanner.remainder().len(), name));
+            }
+        }
+        for (after, name) in zeros.into_iter().rev() {
+            statement.text.insert_str(after, &format!(" {}=1e-12 ", &name[name.len() - 2..]));
+        }
     }
 }
 

@@ -140,6 +140,9 @@ impl Points {
                 _ => {}
             }
         }
+        if points.p.is_empty() && points.stated_kw.is_none() {
+            return Err(files.error("it has no points"));
+        }
         match points.p.iter().chain(&points.q).all(|number| number.is_finite()) {
             true => Ok(points),
             false => Err(files.error("one of its points is not a number")),
@@ -212,6 +215,10 @@ impl Files<'_> {
 
     fn column(&mut self, file: &str, column: usize, titles: usize, count: usize) -> Result<Vec<f64>, Error> {
         let text = self.allowance.text(&self.path(file)?)?;
+        // Its commas would be decimal marks, and each number would lose its fraction.
+        if text.contains(';') {
+            return Err(self.error(format!("{file} has semicolons: save it with commas and decimal points")));
+        }
         let rows = lines(&text).zip(1..).skip(titles).filter(|(row, _)| !row.trim().is_empty()).take(count);
         let number = |(row, line): (&str, usize)| {
             let cell = params(row, &self.script.raw.vars).nth(column);
