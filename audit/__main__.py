@@ -16,18 +16,12 @@ from pathlib import Path
 from .grid import Grid, Unusable
 from .judge import judge
 from .plan import Plan
+from .program import LARKSPUR, ROOT, TARGET, check, larkspur
 from .record import Record, read_lines, write_lines
 from .verdicts import Verdicts
 
-ROOT = Path(__file__).resolve().parent.parent
-TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target"))
-LARKSPUR = Path(os.environ.get("LARKSPUR", TARGET / "release" / "larkspur"))
 FULL_SIZE = 12_000
 CONTROLLERS_PER_CORE = 75
-
-
-def larkspur(*words: object) -> None:
-    subprocess.run([LARKSPUR, *map(str, words)], check=True)
 
 
 def make_plan(folder: Path, controllers: int, seed: int, reclosing: bool) -> Plan:
@@ -67,7 +61,7 @@ def run_cluster(folder: Path, plan: Plan, hosts: list[str]) -> None:
 
 
 def keep_checkers_verdicts(folder: Path, *words: object) -> None:
-    """They are for comparison, and have no say in the audit's."""
+    """The checker's whole report, for a reader."""
     with (folder / "check.txt").open("wb") as report:
         subprocess.run([LARKSPUR, *map(str, words)], stdout=report, check=False)
 
@@ -101,7 +95,7 @@ def audit(options: argparse.Namespace) -> Verdicts:
         else:
             run_cluster(options.out, plan, ["--hosts", options.hosts, "--key", options.key] if options.hosts else [])
     record = read_record(options.out)
-    verdicts = judge(record)
+    verdicts = judge(record, check(options.out))
     print(f"\n{describe(record)}\n\n{verdicts.table(options.show)}")
     if not options.judge_only:
         print(f"\n`larkspur check` on the same run: {options.out / 'check.txt'}")

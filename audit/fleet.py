@@ -33,6 +33,8 @@ class Fleet:
                 self.ready[record["by"]].append(record["t"])
             elif record["ev"] == "end":
                 ends[_identity(record)].append(record["t"])
+            elif record["ev"] == "starved":
+                self.down.add(record["switch"], record["since_ms"], record["t"])
             elif record["ev"] == "lost":
                 (sender, receiver), since = record["between"], record["since_ms"]
                 self.poor.add(Link((sender, receiver)), since, since + LOSS_WINDOW_MS)

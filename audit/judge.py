@@ -5,8 +5,9 @@ import os
 from collections.abc import Callable
 from functools import partial
 
-from . import capacity, durability, healing, holds, operators, ride_through, safety, views, why
+from . import capacity, deadlines, durability, holds, operators, ride_through, safety, views, why
 from .record import Record
+from .timeline import Json
 from .verdicts import Verdicts
 
 # The share of datagrams that the harness may drop by accident before the deadlines mean nothing.
@@ -18,7 +19,8 @@ Judge = Callable[[Record], None]
 _work: tuple[Record, list[Judge]]
 
 
-def judge(record: Record) -> Verdicts:
+def judge(record: Record, report: Json) -> Verdicts:
+    """`report` is that of `larkspur check` on the same trace."""
     global _work
     traced, verdicts = views.traced_views(record), record.verdicts
     judges: list[Judge] = [
@@ -42,7 +44,6 @@ def judge(record: Record) -> Verdicts:
     if any(line.get("dropped_by_accident", 0) > SWAMPED * line.get("datagrams", 0) for line in record.of_kind["stats"]):
         verdicts.fail("Harness", record.end, "it dropped so many datagrams that nothing timed is judged")
     else:
-        sections, shares = list(record.grid.load_kw), 2 * MOST_WORKERS
         judges += [
             partial(views.judge_traced_agreement, views=traced),
             partial(views.judge_answers, views=traced),
@@ -50,9 +51,7 @@ def judge(record: Record) -> Verdicts:
             views.judge_topologies,
             why.judge_why,
             operators.judge_orders,
-            healing.judge_faults,
-            healing.judge_restarts,
-            *(partial(healing.judge_dark_sections, sections=sections[one::shares]) for one in range(shares)),
+            partial(deadlines.take_verdicts, report=report),
         ]
     _work = record, judges
     with multiprocessing.get_context("fork").Pool(min(MOST_WORKERS, len(os.sched_getaffinity(0)))) as pool:

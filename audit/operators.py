@@ -1,9 +1,8 @@
-"""Orders are answered in time and truly, are done when they are safe, and act once."""
+"""Orders are answered in time and truly, and act once. Whether a refusal's reason holds is for the checker."""
 
 from collections import defaultdict
 
-from .grounds import grounds, is_hindered
-from .orders import ENDS_UP, REPLY_MS, TIMED_OUT, UNORDERED, Order, remembered
+from .orders import ENDS_UP, REPLY_MS, UNORDERED, Order, remembered
 from .record import Record
 
 ORDER_MS, NORMALIZE_MS = 5000, 30_000
@@ -19,23 +18,11 @@ def judge_orders(record: Record) -> None:
     fleet, verdicts = record.fleet, record.verdicts
     for order in (order for order in record.orders if order.kind not in UNORDERED):
         due, what = _due(order), f"{order.kind} at {order.switch}, asked at {order.asked:.0f} ms,"
-        said = f"{order.reason}: {order.detail}"
         if order.outcome not in ("done", "refused", "unknown") or order.ended > due:
             excuse = "controller not up" if fleet.down.touches(order.switch, order.asked, due) else None
             excuse = "bad disk" if fleet.disk_bad.touches(order.switch, order.asked, due) else excuse
             excuse = "run ended" if due > record.end else excuse
             verdicts.case("Operator", False, due, f"{what} had no answer", excuse, _ended_at_last(record, order))
-        elif order.outcome == "unknown":
-            excuse = "not together" if is_hindered(record, order) else None
-            excuse = "sluggish" if fleet.sluggish_ms(order.switch, order.asked) else excuse
-            verdicts.case("Operator", False, order.ended, f"{what} was told {said}", excuse, late=True)
-        elif order.outcome == "refused":
-            true, late = grounds(record, order), order.reason == TIMED_OUT or _was_overtaken(record, order)
-            verdicts.case("Operator", bool(true), order.ended, f"{what} was safe, and refused as {said}", late=late)
-            sentence = f"{what} was stopped by {sorted(true)}, and refused as {said}"
-            verdicts.case("True answers", not true or order.reason in true, order.ended, sentence, late=late)
-        else:
-            verdicts.hold("Operator")
         if order.outcome == "done":
             verdicts.case("True answers", _is_in_effect(record, order), order.ended, f"{what} was falsely called done")
         elif order.outcome == "refused":
@@ -43,13 +30,6 @@ def judge_orders(record: Record) -> None:
         if order.outcome == "refused" or (order.outcome, order.kind) == ("done", "normalize"):
             dark = _left_dark(record, order)
             verdicts.case("True answers", not dark, order.ended, f"{what} was {order.outcome}, and left {dark} dark")
-
-
-def _was_overtaken(record: Record, order: Order) -> bool:
-    """Whether a close was so slow that a later open held its switch, and it was refused for that."""
-    opens = (one for one in record.restrictions.orders_of[order.switch] if one.kind == "open")
-    is_refused_for_a_hold = (order.kind, order.reason) == ("close", "held_open")
-    return is_refused_for_a_hold and any(order.asked < one.asked < order.ended for one in opens)
 
 
 def _ended_at_last(record: Record, order: Order) -> bool:

@@ -234,34 +234,6 @@ class Plant:
             found += [far for name, far in across if far in self.fed_by and self.fed_by[far].at(when) == name]
         return found
 
-    def dark_area(self, section: str, t: float, closed_only: bool = False) -> list[str]:
-        found = [section]
-        for near in found:
-            for name in self.grid.boundary[near]:
-                far = self.grid.switches[name].other(near)
-                joined = not closed_only or self.position[name].at(t) == "closed"
-                if joined and far in self.live and far not in found and not self.is_live(far, t):
-                    found.append(far)
-        return found
-
-    def spare_kw(self, node: str, t: float) -> float:
-        """How much more the supply of a live node could carry, beside the load that is riding through."""
-        nodes, switches = self.supply(node, t)
-        spare = {name: self.grid.switches[name].rating_kw - self.flow_kw[name].at(t) for name in switches}
-        at_source = self.grid.capacity_kw[nodes[-1]] - self.source_kw[nodes[-1]].at(t)
-        for ride in (one for one in self.rides if one.start <= t < one.end and one.cause in self.position):
-            kw = sum(self.load_kw[section].at(t) for section in ride.sections)
-            near = next(end for end in self.grid.switches[ride.cause].ends if end not in ride.sections) if kw else node
-            above, through = self.supply(near, t)
-            at_source -= kw * (above[-1] == nodes[-1])
-            for name in spare.keys() & through:
-                spare[name] -= kw
-        return min([at_source, *spare.values()])
-
-    def has_known_fault(self, section: str, t: float) -> bool:
-        faults = self.faults if self.faulted.of(section) else []
-        return any(fault.section == section and fault.first_current <= t < fault.doubted for fault in faults)
-
 
 def _dead_times(trace: list[Json]) -> Spells[str]:
     dead_times, since = Spells[str](), dict[str, float]()

@@ -6,7 +6,7 @@ from math import inf
 
 from .orders import REPLY_MS, UNORDERED, Order
 from .plant import Move, Plant
-from .timeline import INSTANT, Spells
+from .timeline import Spells
 
 LIFTED_BY = {
     "tag": ("untag",),
@@ -25,7 +25,7 @@ class Hold:
 
 
 class Restrictions:
-    """Holds, tags and automation off. Each binds while it is sure, and excuses deadlines while it may be there."""
+    """Holds, tags and automation off. Each binds while it is sure."""
 
     def __init__(self, plant: Plant, orders: list[Order]) -> None:
         self._plant = plant
@@ -34,12 +34,8 @@ class Restrictions:
             self.orders_of[order.switch].append(order)
         self.holds: list[Hold] = []
         self.binding = {kind: Spells[str]() for kind in LIFTED_BY}
-        self.may_be_held, self.may_be_barred, self.locked_out = Spells[str](), Spells[str](), Spells[str]()
-        self.may_be_tagged = Spells[str]()
         # A tag bars the whole section, but hangs at one switch, and only that one shows it.
         self.hangs, self.may_hang = Spells[tuple[str, str]](), Spells[tuple[str, str]]()
-        # By kind, the ids at which one may have been there to lift.
-        self.liftable = Spells[tuple[str, str]]()
         for order in orders:
             if order.kind in ("open", *UNORDERED) and order.outcome != "lost":
                 self._note_hold(order)
@@ -100,17 +96,8 @@ class Restrictions:
         closes = [move for move in moves if move.to == "closed" and move.t > took_effect and self.is_operators(move)]
         closed = closes[0].t if closes else inf
         over = self._surely_over(order, "close", "release")
-        self.may_be_held.add(name, order.asked, over)
-        self.liftable.add(("hold", name), order.asked, over)
         enders = self._later(order, "close", "release")
         raised = min((other.asked for other in enders), default=inf) if order.kind == "hand_open" else -inf
-        for t in [move.t for move in openings if move.t <= over] or [order.asked]:
-            for place, section in enumerate(plant.last_fed(name, t - INSTANT)):
-                if not plant.is_live(section, t):
-                    relit = min(plant.live[section].changes(t, inf), default=inf)
-                    since = order.asked if not openings or t == openings[0].t else t
-                    self.may_be_barred.add(section, since, min(over, relit))
-                    self.locked_out.add(section, since, min(raised, relit) if place == 0 else -inf)
         if order.outcome == "done":
             # A close that was cut short may have ended the hold without moving the switch.
             unsure = (other for other in enders if other.kind == "release" or other.outcome not in ("done", "refused"))
@@ -119,20 +106,11 @@ class Restrictions:
             self.holds.append(Hold(name, start, min([closed, over, *released]), raised, opening))
 
     def _note_block(self, order: Order) -> None:
-        lifters, grid = LIFTED_BY[order.kind], self._plant.grid
+        lifters = LIFTED_BY[order.kind]
         if order.outcome == "done":
             lifted = min((other.asked for other in self._later(order, *lifters, "approve")), default=inf)
             self.binding[order.kind].add(order.section or order.switch, order.ended, lifted)
             if order.kind == "tag":
                 self.hangs.add((order.switch, order.section), order.ended, lifted)
-        over = self._surely_over(order, *lifters)
-        for where in (order.switch, order.section or order.switch):
-            self.liftable.add((order.kind, where), order.asked, over)
         if order.kind == "tag":
-            self.may_be_tagged.add(order.section, order.asked, over)
-            self.may_hang.add((order.switch, order.section), order.asked, over)
-            self.may_be_barred.add(order.section, order.asked, over)
-        for name in grid.boundary[order.section] if order.kind == "tag" else grid.switches_of[order.switch]:
-            for start, end, position in self._plant.position[name].pieces():
-                if position == "open" or order.kind == "advise_only":
-                    self.may_be_held.add(name, max(start, order.asked), min(end, over))
+            self.may_hang.add((order.switch, order.section), order.asked, self._surely_over(order, *lifters))

@@ -36,13 +36,11 @@ class Verdicts:
         self.broken: dict[str, list[tuple[float, str]]] = defaultdict(list)
         # The broken cases that a slower clock alone could explain.
         self.late: Counter[str] = Counter()
-        self.slowest_restart_ms = 0.0
         self.excused: dict[str, Counter[str]] = defaultdict(Counter)
 
     def add(self, other: "Verdicts") -> None:
         self.held += other.held
         self.late += other.late
-        self.slowest_restart_ms = max(self.slowest_restart_ms, other.slowest_restart_ms)
         for promise in PROMISES:
             self.broken[promise] += other.broken[promise]
             self.excused[promise] += other.excused[promise]
@@ -80,7 +78,6 @@ class Verdicts:
             held, broken, late = self.held[promise], len(self.broken[promise]), self.late[promise] or ""
             excuses = "; ".join(f"{count} {reason}" for reason, count in self.excused[promise].most_common())
             lines.append(f"{promise:24}{held or 'untested':>10}{broken:>8}{late:>11}  {excuses}".rstrip())
-        lines.append(f"The slowest restart took {self.slowest_restart_ms:.0f} ms.")
         for promise in PROMISES:
             lines += [f"{promise}, at {t:.0f} ms: {sentence}" for t, sentence in sorted(self.broken[promise])[:most]]
         return "\n".join(lines)

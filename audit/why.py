@@ -2,12 +2,12 @@
 
 from math import inf
 
-from .healing import REFUSE_MS
 from .orders import TIMED_OUT
-from .reasons import reason_held
 from .record import Record
 from .timeline import Json
 from .views import OWN_SWITCH_MS, TRACE_LAG_MS
+
+REFUSE_MS = 6000
 
 
 def judge_why(record: Record) -> None:
@@ -29,24 +29,28 @@ def judge_why(record: Record) -> None:
 
 
 def _judge_reason(record: Record, exchange: Json, went_dark: float) -> None:
+    """The checker judges the trace's refusals, so a client must be given one of those that stood lately."""
     reply, since, got = exchange["reply"], exchange["sent"] - REFUSE_MS, exchange["got"]
     section, reason = reply["section"], reply["reason"]
-    # The trace shows how long a `busy` stood. The last `why` comes when all is quiet.
-    unfinished = reason in ("busy", None, TIMED_OUT) and _explained_at_last(record, exchange, went_dark)
-    kept = reason_held(record, section, reply, since, got) or (reason == "busy" and unfinished)
+    traced = [line for line in record.of_kind["refused"] if section in line["sections"] and line["t"] >= went_dark]
+    standing = {line["by"]: line for line in traced if line["t"] <= since}
+    lately = [*standing.values(), *(line for line in traced if since < line["t"] <= got + TRACE_LAG_MS)]
+    # The last `why` comes when all is quiet.
+    unfinished = reason in ("busy", None, TIMED_OUT) and _explained_at_last(record, exchange, traced)
+    kept = any(line["reason"] == reason for line in lately) or (reason == "busy" and unfinished)
+    # A controller that can't be asked writes no refusal.
+    named = {word.strip(".,;:") for word in (reply["detail"] or "").split()} & record.grid.switches.keys()
+    kept = kept or (reason == TIMED_OUT and any(record.fleet.is_silent(name, since, got) for name in named))
     excuse = "restarted" if record.fleet.down.touches(reply["by"], since, got) else None
     excuse = "wrong flag" if record.wrong_flags.of_outage(section, went_dark, got) else excuse
     sentence = f"`why {section}`, dark since {went_dark:.0f} ms, gave {reason}: {reply['detail']}"
     record.verdicts.case("Refuse", kept, got, sentence, excuse, late=unfinished)
 
 
-def _explained_at_last(record: Record, exchange: Json, went_dark: float) -> bool:
-    """Whether the section came back, or a later `why` or refusal gave a true reason."""
+def _explained_at_last(record: Record, exchange: Json, traced: list[Json]) -> bool:
+    """Whether the section came back, or a later `why` or refusal gave a reason that the checker has judged."""
     section, sent = exchange["reply"]["section"], exchange["sent"]
-    if record.plant.live[section].changes(sent, inf):
-        return True
-    told = ((one["got"], one["reply"]) for one in record.answers("why") if one["sent"] > sent)
-    said = [(t, reply) for t, reply in told if reply["section"] == section]
-    traced = (line for line in record.of_kind["refused"] if line["t"] > sent - TRACE_LAG_MS)
-    said += [(line["t"], line) for line in traced if section in line["sections"]]
-    return any(reason_held(record, section, words, went_dark, t) for t, words in said)
+    reasons = {line["reason"] for line in traced} - {"busy"}
+    told = [one["reply"] for one in record.answers("why") if one["sent"] > sent and one["reply"]["section"] == section]
+    told += [line for line in traced if line["t"] > sent - TRACE_LAG_MS]
+    return bool(record.plant.live[section].changes(sent, inf)) or any(one.get("reason") in reasons for one in told)

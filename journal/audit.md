@@ -275,3 +275,21 @@ Each controller took 297 KiB. Seed 50, on the code of about b7e6a56, gave 94.1% 
 The run of 120,000 exits 2 and shows nothing about deadlines. It had 3,000 controllers a host, where 0.3.0's had 2,000, since 14 machines did
 not start. A reading took 650 ms to reach a host, and three disks were slow. The checker lists Agree 2,956, Own switch 46, Restore 27, Operator 27,
 Refuse 21 and True answers 1. It was not run again.
+
+## One judge for deadlines and reasons
+
+The audit judged Locate, Isolate, Restore, Refuse, Operator and Restart a second time, in 560 lines that had to follow every
+amendment of the promises. It now takes those six verdicts from `larkspur check`, and keeps its own safety checks and all that only a client sees.
+
+Its doctored records stayed, and now go through the checker. Of 88 tests, 81 passed unchanged. The other seven differ as follows.
+
+| record | the checker |
+| --- | --- |
+| Four have a reason that is false, or that later stops being true, beside what they were written to show | It also breaks Refuse, since it judges every refusal and not only the one that stands at 6 s. |
+| An order is refused for the wrong reason | It breaks Operator, where the audit said True answers. |
+| A `normalize` is refused after a repair that nobody has `cleared` | It blames Restore and not the refusal. With the `cleared`, it blames the refusal. |
+| A close is refused for an open that overtook it | It holds, as Holds demands. The audit still calls the overtaking late. |
+
+One check got weaker. The checker never sees the answers to `why`, so the audit now asks only that their reason is one which the trace has
+for that section, or names a silent controller. It no longer tests their sentences. With `--untimed`, a false reason counts as only late if
+any later refusal names the section, or it comes back.

@@ -2,10 +2,10 @@
 # Shows that the audit fails on doctored records. Then audits two storms in virtual time, where every deadline binds.
 . "$(dirname "$0")/../paths.sh"
 
+export LARKSPUR=$release/larkspur
 python3 -m unittest discover --start-directory audit --top-level-directory .
 out=$target/audit
 mkdir -p "$out"
-export LARKSPUR=$release/larkspur
 audit() { python3 -m audit --controllers 600 --sim "$@"; }
 audit --out "$out/sim" &
 audit --reclosing --out "$out/simreclosing" | tee "$out/reclosing.txt" || test $? -eq 1

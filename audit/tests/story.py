@@ -1,13 +1,19 @@
 """A small honest record, and the means to doctor it."""
 
 import copy
+import json
+import tempfile
+from pathlib import Path
 
 from audit.grid import Grid
 from audit.judge import judge
-from audit.record import Record
+from audit.orders import KIND_OF_CALL
+from audit.program import check
+from audit.record import Record, write_lines
 
 # North -BN- n1 -N1- n2 -T- s1 -BS- South, and a spur s1 -S1- s2 -S2- s3 with a tie U from s3 back to s1.
 GRID = {
+    "format": 1,
     "sources": [{"id": "North"}, {"id": "South"}],
     "sections": [{"id": name, "load_kw": 500} for name in ("n1", "n2", "s1", "s2", "s3")],
     "switches": [
@@ -96,9 +102,31 @@ class Story:
         self.drop(switch="T")
         self.drop(by="T", version=1700)
 
+    def overheard(self):
+        """The records that the harness makes of the clients' orders. A repeat makes none."""
+        orders = {one["call"]["id"]: one for one in reversed(self.calls) if one["call"]["ask"] in KIND_OF_CALL}
+        for number, one in enumerate(orders.values(), 1):
+            call, answer = one["call"], one["reply"] and one["reply"]["orders"][0]
+            order = {"do": KIND_OF_CALL[call["ask"]], "order": number}
+            order |= {"section": call["section"]} if call["section"] else {}
+            yield {"t": one["sent"], "ev": "event", "at_ms": max(0, one["sent"]), "switch": call["switch"], **order}
+            if answer and answer["outcome"] == "done":
+                yield {"t": one["got"], "ev": "served", "by": call["switch"], **order}
+            elif answer and answer["outcome"] == "refused":
+                words = {"reason": answer["reason"], "detail": answer["detail"] or ""}
+                yield {"t": one["got"], "ev": "refused", "by": call["switch"], **words, **order}
+
+    def report(self, trace):
+        with tempfile.TemporaryDirectory() as name:
+            folder = Path(name)
+            (folder / "grid.json").write_text(json.dumps(self.grid), encoding="utf-8")
+            (folder / "scenario.json").write_text(json.dumps({"duration_ms": END}), encoding="utf-8")
+            write_lines(folder / "trace.jsonl", sorted([*self.overheard(), *trace], key=lambda line: line["t"]))
+            return check(folder)
+
     def verdicts(self):
         trace = [*sorted(self.trace, key=lambda line: line["t"]), {"t": END, "ev": "done"}]
-        return judge(Record(Grid(self.grid), {}, trace, self.calls))
+        return judge(Record(Grid(self.grid), {}, trace, self.calls), self.report(trace))
 
     def broken(self):
         return self.verdicts().failures()

@@ -180,7 +180,7 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.never_restore()
         self.story.drop(switch="N1")
         self.story.refuse(3000, ["n2"], "unsafe")
-        self.breaks("Isolate", "Restore")
+        self.breaks("Isolate", "Restore", "Refuse")
 
     def test_a_stale_view_breaks_agree_and_is_owed_again_once_its_links_heal(self):
         self.story.drop(ev="view", by="N1", switch="T")
@@ -189,6 +189,14 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.event(1700, "cut", between=["N1", "BN"], for_ms=5000)
         self.breaks("Agree")
         self.story.add(8000, "view", by="N1", switch="T", position="closed", version=1700)
+        self.holds()
+
+    def test_a_controller_that_had_no_core_owes_no_view_until_it_runs(self):
+        self.story.drop(ev="view", by="T", switch="T")
+        self.story.add(4010, "view", by="T", switch="T", position="closed", version=1700)
+        self.story.add(4000, "starved", switch="U", since_ms=1650)
+        self.assertIn("Own switch", self.story.broken())
+        self.story.add(4000, "starved", switch="T", since_ms=1650)
         self.holds()
 
     def test_lost_datagrams_excuse_agree_only_if_they_were_needed(self):
@@ -223,6 +231,8 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.refuse(3000, ["n2"], "no_path")
         self.breaks("Refuse")
         self.story.refuse(7000, ["n2"], "no_capacity")
+        self.breaks("Refuse")
+        self.story.drop(reason="no_path")
         self.holds()
 
     def test_an_unanswered_order_breaks_operator(self):
@@ -240,6 +250,7 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.order(5000, "normalize", "BN", "refused")
         self.holds()
         self.story.event(9000, "repair", section="n1")
+        self.story.add(9100, "cleared", by="BN", section="n1")
         self.story.order(12_000, "normalize", "BN", "refused")
         self.assertIn("Operator", self.story.broken())
 
@@ -263,7 +274,7 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.event(9000, "open", switch="S1")
         self.story.add(9010, "served", by="S1", do="open")
         self.story.add(9020, "refused", by="S1", do="close", sections=[], reason="held_open", detail="S1 is held open.")
-        self.breaks("Orders in turn", "Operator")
+        self.breaks("Orders in turn")
         self.assertEqual(self.story.verdicts().failures(timed=False), set())
         self.story.drop(t=9020)
         self.story.add(9020, "served", by="S1", do="close")
@@ -295,6 +306,14 @@ class DoctoredRecordsFail(unittest.TestCase):
     def test_why_may_not_call_a_dark_section_live(self):
         self.story.call(4000, "why", "BN", {"section": "n1", "state": "live"})
         self.breaks("True answers")
+
+    def test_why_must_give_a_reason_that_the_checker_has_judged(self):
+        self.story.hold_the_spur()
+        reply = {"section": "s2", "state": "dark", "by": "S1", "detail": ""}
+        self.story.call(15_000, "why", "S1", reply | {"reason": "held_open"})
+        self.holds()
+        self.story.call(16_000, "why", "S1", reply | {"reason": "no_path"})
+        self.breaks("Refuse")
 
     def test_a_view_must_cover_exactly_the_domain(self):
         self.story.call(4000, "view", "U", {"switches": []})

@@ -164,7 +164,7 @@ class HoldsAndReasons(unittest.TestCase):
             self.fails("Refuse", broken)
 
     def test_unreachable_needs_something_that_is_down_now(self):
-        for for_ms, broken in ((1000, True), (9000, False)):
+        for for_ms, broken in ((1000, True), (9000, True), (27_000, False)):
             self.too_big()
             self.story.event(2000, "pause", switch="BS", for_ms=for_ms)
             self.story.refuse(2900, ["n2"], "unreachable")
@@ -181,7 +181,7 @@ class HoldsAndReasons(unittest.TestCase):
         for reason in ("no_capacity", "unreachable", "busy"):
             self.story = Story()
             self.story.order(5000, "close", "U", "refused", reason=reason)
-            self.breaks("True answers")
+            self.breaks("Operator")
 
     def test_an_order_that_was_carried_out_is_not_refused(self):
         self.story.hold_the_spur()

@@ -23,7 +23,7 @@ class Untimed(unittest.TestCase):
         self.story.never_restore()
         self.story.drop(switch="N1")
         self.story.refuse(3000, ["n2"], "unsafe")
-        self.assertEqual(self.story.verdicts().failures(timed=False), {"Isolate", "Restore"})
+        self.assertEqual(self.story.verdicts().failures(timed=False), {"Isolate", "Restore", "Refuse"})
         self.story.move(9000, "N1", "open")
         self.story.move(9500, "T", "closed")
         self.statuses(1, 0)
