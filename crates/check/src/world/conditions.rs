@@ -59,10 +59,11 @@ fn states(world: &World, action: Action) -> Vec<State> {
         Action::Disk { switch, state: DiskState::Full, .. } => vec![State::FullDisk(switch)],
         Action::Local { switch } => vec![State::Jammed(switch)],
         Action::Blind { switch, known: true } => vec![State::KnownBlind(switch)],
-        Action::DeadVoltageSensor { switch, section, .. } => world
+        Action::DeadVoltageSensor { switch, section, known } => world
             .sections_at(switch)
             .filter(|&other| other != section)
             .map(State::DeadSensor)
+            .chain(world.sections_at(switch).filter(|_| known).map(State::KnownDeadSensor))
             .chain([State::DeadSensorAt(switch), State::DeadSensorTowards(switch, section)])
             .collect(),
         Action::Kill { switch, disk, .. } if disk != Disk::Kept => vec![State::DiskLost(switch)],

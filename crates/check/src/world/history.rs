@@ -60,6 +60,8 @@ pub enum State {
     KnownBlind(usize),
     /// A switch on the section's boundary has a dead voltage sensor.
     DeadSensor(usize),
+    /// The same, and it has reported that.
+    KnownDeadSensor(usize),
     /// The switch has one.
     DeadSensorAt(usize),
     /// The switch has one towards this section.
@@ -84,6 +86,7 @@ impl State {
             State::Blind(_) | State::Misjudged(_) => Excuse::WrongFlag,
             State::KnownBlind(_)
             | State::DeadSensor(_)
+            | State::KnownDeadSensor(_)
             | State::DeadSensorAt(_)
             | State::DeadSensorTowards(..) => Excuse::SensorFailed,
             State::DiskLost(_) => Excuse::EvidenceLost,

@@ -276,3 +276,12 @@ fn a_current_that_was_taken_over_clears_no_section_below_a_blind_switch() {
     bench.excuses(Restore, &script("1050 blind N1 known=true"), Excuse::SensorFailed);
     bench.breaks(Restore, &script(""), "\"n2\" is still dark");
 }
+
+#[test]
+fn a_dead_voltage_sensor_excuses_locate_only_if_it_has_reported_its_failure() {
+    let script = |known: bool| {
+        format!("100 dead_voltage_sensor N1 section=n1 known={known}; 1000 fault n1; 1080 trips BN")
+    };
+    bench().excuses(Locate, &script(true), Excuse::SensorFailed);
+    bench().breaks(Locate, &script(false), "not located");
+}
