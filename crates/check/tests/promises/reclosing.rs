@@ -165,6 +165,7 @@ fn a_driver_may_lock_out_only_a_dead_time_that_has_no_supply() {
     assert_eq!(bench().with_drivers().judge(&script(lost)).exit_status(), 0);
     bench().with_drivers().breaks(RideThrough, &script(""), "still reclosing");
     bench().breaks(RideThrough, &script(lost), "was commanded");
+    bench().with_dated_logs().breaks(RideThrough, &script(lost), "was commanded");
 }
 
 #[test]
