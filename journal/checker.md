@@ -183,6 +183,13 @@ Each row is one change to the judge. Its tests are in `crates/check/tests/promis
 | Deadlines run from the fall, and a close may be refused until then | laxer | "Where generation holds an island up, Locate, Isolate, Restore and Refuse run from when its voltage falls." | `solar.rs`: each deadline, 1 ms late; a refusal after the fall |
 | Export must fit, and a path where it doesn't is not owed | both | Capacity: "Generation earns it no credit, and the export, at `der_kw` with no load, must fit too." | `solar.rs`: 1 kW over; Restore where it just fits |
 | Relieve and standing flows are net of generation | laxer | "A `load` event overloads a switch or source"; "flows which have stood for 5 s" | `solar.rs`: a net flow 1 kW over |
+| An unreported dead voltage sensor no longer excuses Locate | stricter | "no sensor on its boundary has reported its failure" | `sensors.rs` |
+| A `close` has no margins | stricter | Operator: "One that breaks no promise ... is done." Only Restore has margins | `operator.rs`: a refusal at 98% of a rating |
+| A driver with a dated log may not lock out by itself | stricter | Ride-through has no such exception, and the log makes it needless | `reclosing.rs` |
+
+The last three changed no verdict in 1,500 runs of `all`, 800 of `sensors` and 400 behind a dated log, from seed 8100000.
+Two excuses that have no argument remain. A `normalize` keeps its margins, since the controllers refuse a normal layout that is near its
+voltage floor. Blindness still counts from a flat 160 ms before an outage.
 
 "Comes back only by an operator's close" is read as what is owed, and not as a ban. A held switch that is released may rightly feed
 the sections between itself and the operator's island, since no crew can then rely on its hold.

@@ -156,7 +156,7 @@ impl Way {
         if let [(breaker, _)] = supplies[..]
             && let Ok(planned) = world.circuit.planned(breaker, |other| other == switch || is_closed(other))
         {
-            self.draw_on(world, world.limits.with_margin(), breaker, &planned, since);
+            self.draw_on(world, world.limits, breaker, &planned, since);
         }
     }
 

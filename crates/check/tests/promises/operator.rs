@@ -209,3 +209,11 @@ fn a_close_just_after_a_trip_may_be_refused_for_the_lag_of_a_relay_with_no_dated
     bench().with_dated_logs().keeps(Operator, &close(1020));
     bench().with_dated_logs().breaks(Operator, &close(1021), "does not hold");
 }
+
+#[test]
+fn a_close_that_fits_is_owed_with_no_margin() {
+    let rated = |kw: u32| bench().set("T", "r_ohm", 1).set("BS", "rating_kw", kw);
+    let refused = format!("{HELD}; 3000 close T; 3100 refused T no_capacity");
+    rated(4000).keeps(Operator, &refused);
+    rated(4100).breaks(Operator, &refused, "does not hold");
+}
