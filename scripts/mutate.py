@@ -77,6 +77,7 @@ CHECKS = [
     Check("direct tests", "interlock", "rules", ("interlock", "switchgear")),
     Check("model", "model", "larkspur-model", ("interlock",), f"{SOUND_WALK} --seeds 200"),
     Check("link tests", "mesh", "suite", ("mesh",)),
+    Check("DNP3 tests", "dnp3", "stack", ("dnp3",)),
     Check("hard cases", "verify", "hard_cases", ("core",)),
     Check("order tests", "verify", "orders", ("core",)),
     # A grid at a time, so that a walk which is known to break on one hides nothing on the others.

@@ -97,7 +97,7 @@ struct Unsaved {
 }
 
 impl Master {
-    /// `already_saved` has the last events that an earlier run saved, which the outstation may send again.
+    /// `already_saved` has the last events that an earlier run saved, up to 1,024 of them, which the outstation may send again.
     pub fn new(config: Config, already_saved: &[Measurement]) -> Master {
         Master {
             config,
@@ -193,7 +193,10 @@ impl Master {
         }
         let chores = &self.chores;
         Some(match self.errand.and_then(|errand| errand.next) {
-            Some(step) if step.is_sequel() => (Task::Errand(step), Time(0)),
+            // A read can show that this is the wrong outstation, before anything is written to it.
+            Some(step) if step.is_sequel() || step.function() == function::READ => {
+                (Task::Errand(step), Time(0))
+            }
             _ if chores.must_disable_unsolicited => (Task::DisableUnsolicited, chores.not_before),
             _ if chores.must_clear_restart => (Task::ClearRestart, chores.not_before),
             Some(step) => (Task::Errand(step), Time(0)),

@@ -6,7 +6,7 @@
 use crate::{Measurement, PointId, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Well over the 292 stamped events that a fragment can hold.
+/// A fragment holds about 500 stamped events at most.
 const REMEMBERED: usize = 1024;
 
 #[derive(Default)]

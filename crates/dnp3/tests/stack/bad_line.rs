@@ -239,6 +239,12 @@ fn events_keep_their_order_none_is_lost_in_silence_and_no_command_is_done_twice(
             world.tick(badness);
         }
         (0..GOOD_TICKS).for_each(|_| world.tick(0.0));
+        // No time is vouched for during the periodic integrity poll, so one that is under way may end.
+        for _ in 0..20 {
+            if world.reports.last().is_some_and(|report| !report.values.is_empty()) {
+                world.tick(0.0);
+            }
+        }
         world.check_commands();
         let lost_here = world.check_events();
         assert!(

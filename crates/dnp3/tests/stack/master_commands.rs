@@ -143,3 +143,10 @@ fn setting_the_clock_allows_for_the_line_and_is_a_gap() {
         assert_eq!((&news.reports[0].gaps, news.outcomes), (&vec![Gap::ClockStep], vec![Outcome::Accepted]));
     }
 }
+
+#[test]
+fn the_serial_number_can_be_checked_before_anything_is_written() {
+    let mut master = Scripted::master();
+    master.station.submit(Request::ReadSerialNumber, master.now + Duration::from_secs(1)).unwrap();
+    master.sends(&["c0 01 00f800 0000"]);
+}

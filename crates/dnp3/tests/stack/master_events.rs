@@ -226,3 +226,35 @@ fn a_flood_of_unsolicited_responses_fills_no_queue_and_is_not_confirmed() {
     assert_eq!(master.news().reports.len(), 64);
     assert_eq!(master.sent().iter().filter(|fragment| fragment[1] == 0).count(), 64);
 }
+
+#[test]
+fn the_next_poll_comes_at_once_only_if_the_last_left_events_waiting() {
+    for (iin, wait_ms) in [("0200", 0), ("0000", 20)] {
+        let mut master = Scripted::started();
+        master.next_request();
+        let asked_at = master.now;
+        master.hears(&format!("a2 81 0200 {}", event(0, true, 5)));
+        master.news();
+        master.hears(&format!("63 81 {iin} {}", event(0, false, 6)));
+        master.news();
+        master.next_request();
+        assert_eq!((master.now - asked_at).as_millis(), wait_ms);
+    }
+}
+
+#[test]
+fn a_poll_that_leaves_events_waiting_vouches_for_no_time() {
+    assert_eq!(Scripted::started().serve("0400").reports[0].whole_until, None);
+}
+
+#[test]
+fn saving_one_report_confirms_no_other() {
+    let mut master = Scripted::started();
+    master.hears(&format!("f1 82 0000 {}", event(0, true, 5)));
+    master.hears(&format!("f2 82 0000 {}", event(0, false, 6)));
+    let ((_, first), (_, second)) = (master.unsaved_report(), master.unsaved_report());
+    master.station.saved(master.now, second);
+    master.sends(&[]);
+    master.station.saved(master.now, first);
+    master.sends(&["d1 00", "d2 00"]);
+}
