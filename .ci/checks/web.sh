@@ -4,8 +4,8 @@
 
 export LARKSPUR=$release/larkspur
 cd crates/web/pages
-# Each file starts a browser and real controllers, whose page takes no orders once it is 1.8 s behind. So each gets four cores.
-at_once=$((($(nproc) + 3) / 4))
+# Each file starts a browser and real controllers, whose page takes no orders once it is 1.8 s behind. So each gets two cores.
+at_once=$((($(nproc) + 1) / 2))
 for browser in chromium firefox-esr; do printf "BROWSER=$browser node --test %s\n" tests/*.test.js; done |
   xargs -P "$at_once" -L 1 env
 
