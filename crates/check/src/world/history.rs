@@ -13,6 +13,8 @@ pub enum State {
     /// A temporary fault counts until its section has been live again, or is repaired.
     Faulted(usize),
     Dark(usize),
+    /// It has lost its supply, which counts as dark, and generation keeps its voltage up.
+    HeldUp(usize),
     /// Local mode counts as a jam too.
     Jammed(usize),
     Local(usize),
@@ -26,6 +28,8 @@ pub enum State {
     /// From a kill to `ready`, or to 5 s after the restart.
     Starting(usize),
     Paused(usize),
+    /// It was waiting for a core, which is known only afterwards.
+    Starved(usize),
     BadDisk(usize),
     FullDisk(usize),
     /// A link's ends are in ascending order.
@@ -46,6 +50,9 @@ pub enum State {
     AdviseOnly(usize),
     /// An operator's close has fed part of what a hold darkened, and this section is of the rest.
     LeftToOperator(usize),
+    /// The relay's own hot-line tag is on, and the section is one that such a device has fed meanwhile.
+    RelayTag(usize),
+    BelowRelayTag(usize),
     /// The device's reclosing is blocked by its latch.
     RecloseBlock(usize),
     /// The switch's flags miss fault current, and the second state says that this is reported.
@@ -67,9 +74,12 @@ impl State {
     fn excuse(self) -> Excuse {
         match self {
             State::SourceOff(_) | State::Faulted(_) | State::Dark(_) => Excuse::NoPath,
+            State::HeldUp(_) => Excuse::StillWaiting,
             State::Jammed(_) | State::Local(_) => Excuse::Jammed,
             State::Sluggish(_) | State::MovingSlowly(_) | State::SlowMove(_) => Excuse::SlowSwitch,
-            State::Dead(_) | State::Starting(_) | State::Paused(_) => Excuse::ControllerDown,
+            State::Dead(_) | State::Starting(_) | State::Paused(_) | State::Starved(_) => {
+                Excuse::ControllerDown
+            }
             State::BadDisk(_) | State::FullDisk(_) => Excuse::DiskTrouble,
             State::Blind(_) | State::Misjudged(_) => Excuse::WrongFlag,
             State::KnownBlind(_)
@@ -84,6 +94,8 @@ impl State {
             State::Held(_)
             | State::BehindHold(_)
             | State::LeftToOperator(_)
+            | State::RelayTag(_)
+            | State::BelowRelayTag(_)
             | State::Tagged(_)
             | State::RecloseBlock(_)
             | State::AutomationOff(_)
@@ -159,6 +171,12 @@ impl History {
         if let (0, Some(last)) = (spells.depth, spells.spans.last_mut()) {
             last[1] = t;
         }
+    }
+
+    /// For a spell that is told once it is over.
+    pub fn add_past(&mut self, state: State, [from, to]: [f64; 2]) {
+        self.begin(state, from.max(self.until(state)).min(to));
+        self.end(state, to);
     }
 
     /// For a state whose causes don't add up.
