@@ -61,7 +61,8 @@ the bits hid is then inside it.
 
 **Repeats.** The plan was to drop an event with the index, value and stamp of a recent one. That loses events in silence
 in two cases. If a contact bounces on, off and on within a millisecond, the second "on" goes, and the point is left
-wrong. And a clock that stands still makes every third event a repeat. So once one event of a point is new, all after it
+wrong. And a clock that stands still makes all but a point's first two events look like repeats.
+So once one event of a point is new, all after it
 in the fragment are, and what is remembered is forgotten when the queue is found empty. Two worlds still look the same:
 a lost confirm, and the very same changes again with the same stamps in the next poll. The second is taken for the
 first, and counted in `repeats`. An event with no stamp is never dropped, so it may come twice.
