@@ -33,7 +33,7 @@ impl Respite {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Block {
     respite: Option<Respite>,
     /// What was last sent, and when it was answered.

@@ -32,7 +32,8 @@ impl Controls {
         watch.is_at_rest() && self.unsent.is_none()
     }
 
-    pub fn obey(&mut self, watch: &mut Watch, latches: &mut Latches, command: Command) {
+    /// The relay was last read at `sensed_at`.
+    pub fn obey(&mut self, sensed_at: Time, watch: &mut Watch, latches: &mut Latches, command: Command) {
         let Command::Move(to) = command else { return watch.obey(latches, command) };
         let sample = latches.last;
         latches.move_refused = sample.local || (sample.handle_down && to == Position::Closed);
@@ -41,14 +42,14 @@ impl Controls {
             Some(travel) => travel.overdue && travel.to == Position::Open && to == Position::Open,
         };
         if sets_off && !latches.move_refused {
-            self.set_off(watch, latches, to);
+            self.set_off(sensed_at, watch, latches, to);
         }
     }
 
-    fn set_off(&mut self, watch: &mut Watch, latches: &mut Latches, to: Position) {
+    fn set_off(&mut self, taken_at: Time, watch: &mut Watch, latches: &mut Latches, to: Position) {
         let travel_before = latches.travel.replace(Travel { to, reply: Reply::Taken, overdue: false });
         watch.restart_travel_time();
-        self.unsent = Some(Unsent { to, travel_before, taken_at: watch.look.began });
+        self.unsent = Some(Unsent { to, travel_before, taken_at });
     }
 
     /// What the close was decided on may no longer hold. It is refused, since another try would be as slow.
@@ -70,7 +71,7 @@ impl Controls {
         // A reclose with no supply would try nothing, and leave the fault joined to whatever feeds the line next.
         if latches.has_no_supply() && is_in_dead_time && latches.travel.is_none() && now >= self.lock_out_at {
             self.lock_out_at = now + RETRY_EVERY;
-            self.set_off(watch, latches, Position::Open);
+            self.set_off(now, watch, latches, Position::Open);
         }
     }
 

@@ -1,17 +1,18 @@
 //! The driver's life: one connection after another, each with the page made anew.
 
 use crate::block::Respite;
+use crate::cabinet::Cabinet;
 use crate::error::{Error, Failure};
 use crate::latches::Latches;
 use crate::lease::LEASE;
 use crate::relay::{Connect, Model};
 use crate::saver::Saver;
-use crate::session::Session;
-use crate::setup::{Settings, Setup, Site, find_terminals};
+use crate::session::{Memory, Session};
+use crate::setup::Setup;
+use crate::site::{Settings, Site, find_terminals};
 use crate::store::Store;
+use larkspur_files::notice;
 use larkspur_grid::InputError;
-use larkspur_mesh::Time;
-use larkspur_node::notice;
 use larkspur_port::clock::boottime;
 use larkspur_port::{Gear, Progress};
 use std::convert::Infallible;
@@ -22,15 +23,20 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 pub struct Driver<C> {
     link: C,
     settings: Settings,
-    setup: Setup,
-    latches: Latches,
+    post: Post,
+    memory: Memory,
     saver: Saver,
-    /// It ends with the first connection.
-    respite: Option<Respite>,
-    /// When the relay was last seen to be working, if that is known.
-    watched_until: Option<Time>,
     /// Why the relay was last lost, until it is back.
     trouble: Option<String>,
+}
+
+/// What follows from the folder and the point map.
+struct Post {
+    site: Site,
+    model: Model,
+    setup: Setup,
+    /// It ends with the first connection.
+    respite: Option<Respite>,
 }
 
 impl<C: Connect> Driver<C> {
@@ -38,37 +44,36 @@ impl<C: Connect> Driver<C> {
         let site = Site::read(&settings.folder)?;
         let model = link.read_model(&site.switch)?;
         let store = Store::open(&settings.state, &site.switch.id)?;
-        let mut latches = store.latches();
-        let (setup, respite) = set_up(&settings, site, model, &mut latches)?;
         let watched_until = Gear::last_lease(&settings.page).map(|lease| lease.before(LEASE));
-        Ok(Driver {
-            link,
-            settings,
-            setup,
-            latches,
-            saver: Saver::start(store),
-            respite,
-            watched_until,
-            trouble: None,
-        })
+        let mut memory = Memory { latches: store.latches(), bookmark: store.bookmark(), watched_until };
+        let post = set_up(&settings, site, model, &mut memory.latches)?;
+        Ok(Driver { link, settings, post, memory, saver: Saver::start(store), trouble: None })
     }
 
     pub fn run(mut self) -> Result<Infallible, Error> {
         loop {
             let Err(failure) = self.connect_and_serve();
-            self.saver.save(&self.latches, Progress::default(), Duration::MAX)?;
+            let Memory { latches, bookmark, .. } = &mut self.memory;
+            self.saver.save(latches, bookmark.as_ref(), Progress::default(), Duration::MAX)?;
             match failure {
                 Failure::Fatal(error) => return Err(error),
                 Failure::Reprovisioned => {
                     notice!("The switch has been provisioned anew");
                     let site = Site::read(&self.settings.folder)?;
                     let model = self.link.read_model(&site.switch)?;
-                    (self.setup, self.respite) = set_up(&self.settings, site, model, &mut self.latches)?;
+                    self.post = set_up(&self.settings, site, model, latches)?;
                     continue;
                 }
-                Failure::Lost(cause) if self.trouble.as_ref() == Some(&cause) => {}
+                Failure::Lost(cause) | Failure::Gap(cause) if self.trouble.as_ref() == Some(&cause) => {}
                 Failure::Lost(cause) => {
                     notice!("The relay at {} is lost: {}", self.link, self.trouble.insert(cause));
+                }
+                Failure::Gap(cause) => {
+                    notice!(
+                        "The log of the relay at {} has a gap: {}",
+                        self.link,
+                        self.trouble.insert(cause)
+                    );
                 }
             }
             std::thread::sleep(RECONNECT_AFTER);
@@ -76,27 +81,28 @@ impl<C: Connect> Driver<C> {
     }
 
     fn connect_and_serve(&mut self) -> Result<Infallible, Failure> {
-        let Driver { settings, setup, latches, saver, .. } = self;
-        let respite = self.respite.take();
-        let relay = self.link.connect()?;
-        let watched_until = self.watched_until.filter(|_| setup.model.counters_outlast_restart);
-        let mut session = Session::begin(relay, settings, setup, latches, saver, watched_until, respite)?;
-        let Err(failure) = session.take_stock().and_then(|()| {
-            notice!("Connected to the {:?} at {}", setup.model.name, self.link);
-            self.trouble = None;
-            session.serve()
-        });
-        self.watched_until = session.end(self.watched_until);
+        let Driver { link, settings, post, memory, saver, trouble } = self;
+        let respite = post.respite.take();
+        let mut cabinet = Cabinet::new(link.connect()?, settings, &post.site, saver)?;
+        let mut session = Session::new(post.setup, std::mem::take(memory), respite);
+        let failure = loop {
+            let was_open = cabinet.is_open();
+            if let Err(failure) = session.turn(&mut cabinet).and_then(|()| Ok(cabinet.wait(session.wait())?))
+            {
+                break failure;
+            }
+            if cabinet.is_open() && !was_open {
+                notice!("Connected to the {:?} at {link}", post.model.name);
+                *trouble = None;
+            }
+        };
+        cabinet.close();
+        *memory = session.end();
         Err(failure)
     }
 }
 
-fn set_up(
-    settings: &Settings,
-    site: Site,
-    model: Model,
-    latches: &mut Latches,
-) -> Result<(Setup, Option<Respite>), Error> {
+fn set_up(settings: &Settings, site: Site, model: Model, latches: &mut Latches) -> Result<Post, Error> {
     let (given, [a, b]) = (&settings.source_side, &site.ends);
     let Some(terminals) = find_terminals(site.places, given, latches.terminals) else {
         let id = &site.switch.id;
@@ -116,11 +122,17 @@ fn set_up(
     if latches.connect(terminals) {
         notice!("The source side has changed. Each tag stays on its section");
     }
-    let setup = Setup { site, model, terminals };
+    let switch = &site.switch;
+    let mut setup = Setup::new(&model, switch.operate_ms, switch.flag_ms, switch.reclose_ms.len());
+    setup.crossed = terminals.crossed;
+    setup.feeds = site.normal_feed.filter(|_| !settings.power_flows_back).map(|side| setup.cross(side));
     let is_precaution = latches.follow_dead_times(setup.may_reclose());
-    let dead_time = setup.shortest_dead_time().filter(|_| is_precaution);
-    if !setup.may_reclose() && setup.model.can_block_reclosing {
+    let dead_time = site.shortest_dead_time().filter(|_| is_precaution);
+    if !setup.may_reclose() && model.can_block_reclosing {
         notice!("The grid gives this switch no reclose_ms, so its relay is kept from reclosing");
     }
-    Ok((setup, dead_time.map(|dead_time| Respite::new(boottime(), dead_time))))
+    for lack in model.unaccepted() {
+        notice!("This switch closes only on an order or an approval, unless its map accepts {lack}");
+    }
+    Ok(Post { site, model, setup, respite: dead_time.map(|dead_time| Respite::new(boottime(), dead_time)) })
 }

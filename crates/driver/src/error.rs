@@ -6,8 +6,6 @@ pub enum Error {
     #[error(transparent)]
     Input(#[from] InputError),
     #[error(transparent)]
-    Node(#[from] larkspur_node::Error),
-    #[error(transparent)]
     Port(#[from] larkspur_port::Error),
     #[error("can't set up its sockets: {0}")]
     Socket(std::io::Error),
@@ -18,6 +16,8 @@ pub enum Error {
 pub enum Failure {
     /// A new connection may do better.
     Lost(String),
+    /// The relay's log can't be followed on from the last entry that was read. It is taken up anew.
+    Gap(String),
     /// The controller has started from a folder that says something else of this switch.
     Reprovisioned,
     Fatal(Error),

@@ -3,31 +3,38 @@
 //! Everywhere but at the port itself, side A is the relay's source terminal and side B its load terminal.
 
 mod block;
+mod cabinet;
 mod controls;
 mod driver;
 mod error;
+mod fitness;
 mod latches;
 mod lease;
 mod log;
+mod playback;
 mod relay;
 mod sample;
 mod saver;
 mod session;
 mod setup;
+mod sight;
+mod site;
 mod store;
 mod watch;
 
 pub use driver::Driver;
 pub use error::{Error, Failure};
+pub use fitness::Lack;
 pub use lease::Lease;
-pub use relay::{Answer, Connect, Control, Look, MOST_SKEW, Model, Polled, Relay};
+pub use log::{Change, Entry, Excerpt, Mark, Status};
+pub use relay::{Answer, Connect, Control, Look, MOST_SKEW, Model, Polled, Power, Relay};
 pub use sample::{Counters, Sample};
-pub use setup::{Settings, commission, end_move};
+pub use site::{Settings, commission, end_move};
 
-/// The driver's decisions, with no I/O and no clock, for the simulator to run against its plant.
+/// The driver's loop, which has no I/O and no clock of its own, for the simulator to run against its plant.
 pub mod logic {
-    pub use crate::controls::Controls;
-    pub use crate::latches::{Latches, Reply};
-    pub use crate::log::{Change, Entry, Playback};
-    pub use crate::watch::{Timing, Watch};
+    pub use crate::latches::Latches;
+    pub use crate::session::{Host, Memory, Session};
+    pub use crate::setup::Setup;
+    pub use crate::sight::Bookmark;
 }

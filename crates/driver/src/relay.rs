@@ -1,10 +1,14 @@
 //! What the driver needs of a relay, whatever protocol reaches it.
 
 use crate::error::Failure;
+use crate::fitness::{Lack, MOST_STAMP_ERROR};
 use crate::lease::Lease;
+use crate::log::{Excerpt, Mark};
 use crate::sample::Sample;
-use larkspur_grid::{Edge, InputError, Position};
+use larkspur_grid::{Edge, InputError, Position, Side};
 use larkspur_mesh::Time;
+use larkspur_switchgear::Watts;
+use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -26,6 +30,10 @@ pub trait Connect: Display {
 pub trait Relay {
     fn poll(&mut self) -> Result<Look, Failure>;
 
+    /// Reads the clock, and then all the entries after that one. With no mark it only finds the log's end. It is asked
+    /// only of a model that has a `stamp_error`, and fails with [`Failure::Gap`] if any entry is lost or badly dated.
+    fn read_log(&mut self, after: Option<Mark>) -> Result<Excerpt, Failure>;
+
     /// A control that the map lacks is one that this relay doesn't need. In local mode a relay may refuse in any way.
     fn write(&mut self, control: Control, is_local: bool) -> Result<Answer, Failure>;
 
@@ -37,15 +45,38 @@ pub trait Relay {
 #[derive(Clone, Debug)]
 pub struct Model {
     pub name: String,
-    /// The most that one of its points lags another.
+    /// The most that one of its points lags another, or an entry of its log lags its stamp.
     pub skew: Duration,
+    /// The most that a stamp in its log errs. None if it has no log.
+    pub stamp_error: Option<Duration>,
+    pub has_serial: bool,
+    /// It counts the opens that neither the driver nor overcurrent protection asked for.
+    pub has_panel_opens: bool,
+    /// What the map's author has agreed to close without.
+    pub accepted: Vec<Lack>,
     /// Its counters keep their values when it restarts.
     pub counters_outlast_restart: bool,
     pub can_block_reclosing: bool,
 }
 
+impl Model {
+    /// What keeps it from closing with nobody's say.
+    pub fn unaccepted(&self) -> impl Iterator<Item = Lack> {
+        let lacks = [
+            (Lack::NoSerial, !self.has_serial),
+            (Lack::NoPanelOpens, !self.has_panel_opens),
+            (Lack::NoLog, self.stamp_error.is_none()),
+            (Lack::CoarseStamps, self.stamp_error > Some(MOST_STAMP_ERROR)),
+        ];
+        lacks
+            .into_iter()
+            .filter(|(lack, is_so)| *is_so && !self.accepted.contains(lack))
+            .map(|(lack, _)| lack)
+    }
+}
+
 /// One poll, and when its first request was sent and its last answered.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Look {
     pub polled: Polled,
     pub began: Time,
@@ -53,18 +84,39 @@ pub struct Look {
 }
 
 /// One poll: the sample, and what changes all the time.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Polled {
     pub sample: Sample,
     pub heartbeat: u16,
     pub amps: Option<u32>,
-    pub kw: Option<u32>,
+    pub power: Option<Power>,
     pub reclosing_blocked: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Power {
+    TowardsLoad(Watts),
+    /// The map doesn't say which way is positive.
+    EitherWay(Watts),
+}
+
+impl Power {
+    pub fn size_kw(self) -> u32 {
+        let (Power::TowardsLoad(watts) | Power::EitherWay(watts)) = self;
+        watts.size_kw()
+    }
 }
 
 impl Polled {
     pub(crate) fn is_loaded(&self) -> bool {
-        self.amps > Some(0) || self.kw > Some(0)
+        self.amps > Some(0) || self.power.map(Power::size_kw) > Some(0)
+    }
+
+    pub(crate) fn flows_into(&self) -> Option<Side> {
+        match self.power.filter(|power| power.size_kw() > 0)? {
+            Power::TowardsLoad(watts) => Some(if watts > Watts(0) { Side::B } else { Side::A }),
+            Power::EitherWay(_) => None,
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What the relay showed at one poll, and what two polls prove about the time between them.
 
+use crate::log::Status;
 use larkspur_grid::{Position, Side};
 use larkspur_switchgear::Cause;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,31 @@ pub struct Counters {
 }
 
 impl Sample {
+    /// From the two auxiliary contacts.
+    pub fn position(shows_open: bool, shows_closed: bool) -> Option<Position> {
+        match (shows_open, shows_closed) {
+            (true, false) => Some(Position::Open),
+            (false, true) => Some(Position::Closed),
+            _ => None,
+        }
+    }
+
+    pub fn shows(&self, status: Status) -> bool {
+        match status {
+            Status::Closed => self.position == Some(Position::Closed),
+            Status::Open => self.position == Some(Position::Open),
+            Status::Local => self.local,
+            Status::Live(side) => self.live[side],
+            Status::VoltageFailed(side) => self.voltage_failed[side],
+            Status::FaultCurrent => self.fault_current,
+            Status::FaultTowards(side) => self.fault_towards[side],
+            Status::FlagsFailed => self.flags_failed,
+            Status::Reclosing => self.reclosing,
+            Status::HandleDown => self.handle_down,
+            Status::HotLine => self.hot_line,
+        }
+    }
+
     /// How far each counter has risen. None if the counters contradict the two samples.
     pub fn since(&self, earlier: &Sample) -> Option<Counters> {
         let (now, then) = (self.counters, earlier.counters);

@@ -1,6 +1,8 @@
 //! Saves the latches on a thread of its own, so that a slow disk never holds up the polls that renew the lease.
 
 use crate::latches::Latches;
+use crate::log::Mark;
+use crate::sight::Bookmark;
 use crate::store::Store;
 use larkspur_grid::InputError;
 use larkspur_port::Progress;
@@ -8,28 +10,40 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
 pub struct Saver {
-    to_disk: Sender<Latches>,
+    to_disk: Sender<(Latches, Option<Bookmark>)>,
     from_disk: Receiver<Result<(), InputError>>,
-    on_its_way: Option<(Latches, Progress)>,
-    pub saved: Latches,
-    /// The commands whose effects are saved.
+    on_its_way: Option<Written>,
+    pub saved: Written,
+}
+
+#[derive(Clone, Copy)]
+pub struct Written {
+    pub latches: Latches,
+    /// The commands whose effects these latches have.
     pub progress: Progress,
+    mark: Option<Mark>,
 }
 
 impl Saver {
     pub fn start(mut store: Store) -> Saver {
-        let ((to_disk, work), (done, from_disk), saved) = (channel(), channel(), store.latches());
-        std::thread::spawn(move || work.into_iter().try_for_each(|latches| done.send(store.save(latches))));
-        Saver { to_disk, from_disk, on_its_way: None, saved, progress: Progress::default() }
+        let ((to_disk, work), (done, from_disk)) = (channel(), channel());
+        let mark = store.bookmark().as_ref().map(Bookmark::mark);
+        let saved = Written { latches: store.latches(), progress: Progress::default(), mark };
+        std::thread::spawn(move || {
+            work.into_iter().try_for_each(|(latches, bookmark)| done.send(store.save(latches, bookmark)))
+        });
+        Saver { to_disk, from_disk, on_its_way: None, saved }
     }
 
     /// Waits for each write for no longer than `patience`. Returns whether these latches are saved.
     pub fn save(
         &mut self,
         latches: &Latches,
+        bookmark: Option<&Bookmark>,
         progress: Progress,
         patience: Duration,
     ) -> Result<bool, InputError> {
+        let wanted = Written { latches: *latches, progress, mark: bookmark.map(Bookmark::mark) };
         loop {
             if let Some(written) = self.on_its_way {
                 match self.from_disk.recv_timeout(patience) {
@@ -37,14 +51,25 @@ impl Saver {
                     Err(RecvTimeoutError::Timeout) => return Ok(false),
                     Err(RecvTimeoutError::Disconnected) => panic!("the thread that saves has ended"),
                 }
-                ((self.saved, self.progress), self.on_its_way) = (written, None);
+                (self.saved, self.on_its_way) = (written, None);
             }
-            if *latches == self.saved {
-                self.progress = progress;
+            if wanted.latches == self.saved.latches && is_near(wanted.mark, self.saved.mark) {
+                self.saved.progress = progress;
                 return Ok(true);
             }
-            self.to_disk.send(*latches).expect("the thread that saves outlasts its sender");
-            self.on_its_way = Some((*latches, progress));
+            self.to_disk
+                .send((*latches, bookmark.cloned()))
+                .expect("the thread that saves outlasts its sender");
+            self.on_its_way = Some(wanted);
         }
+    }
+}
+
+/// Entries that change no latch need no write, until a restart might find that the log had dropped the saved place.
+fn is_near(mark: Option<Mark>, saved: Option<Mark>) -> bool {
+    const MOST_UNSAVED: u32 = 32;
+    match (mark, saved) {
+        (Some(mark), Some(saved)) => mark.number.abs_diff(saved.number) <= MOST_UNSAVED,
+        _ => mark == saved,
     }
 }

@@ -1,97 +1,76 @@
-//! What the driver is told, and what follows from that and from the controller's folder.
+//! How one switch's relay is wired and timed, and what it is fit for.
 
 use crate::error::Error;
-use crate::latches::{Place, Terminals};
-use crate::relay::Model;
-use crate::store::Store;
+use crate::latches::Latches;
+use crate::relay::{Model, Polled};
 use crate::watch::Timing;
-use larkspur_grid::{Edge, Key, Side};
-use larkspur_node::folder::Folder;
+use larkspur_grid::{InputError, Position, Side};
 use larkspur_switchgear::{Command, Reading, move_due_in};
-use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-pub struct Settings {
-    /// The controller's provisioned folder.
-    pub folder: PathBuf,
-    /// Where the latches are kept.
-    pub state: PathBuf,
-    /// The id of the section or source at the relay's source terminal.
-    pub source_side: String,
-    pub page: PathBuf,
-}
+/// A relay's clock counts in steps of this.
+const TICK: Duration = Duration::from_millis(1);
 
-/// Makes a new switch's latches: no hold, no tag, and no automation setting until it hears its feeder's.
-pub fn commission(folder: &Path, state: &Path) -> Result<(), Error> {
-    Ok(Store::create(state, &Folder::read(folder)?.links.id)?)
-}
-
-/// Forgets a move that was never finished, and holds the switch. Returns false if there was none.
-pub fn end_move(folder: &Path, state: &Path) -> Result<bool, Error> {
-    let mut store = Store::open(state, &Folder::read(folder)?.links.id)?;
-    let mut latches = store.latches();
-    let was_travelling = latches.end_move();
-    store.save(latches)?;
-    Ok(was_travelling)
-}
-
-/// All that the driver uses of the folder.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Site {
-    pub switch: Edge,
-    /// The ids of its sections or sources.
-    pub ends: [String; 2],
-    pub places: [Place; 2],
-    pub listen: SocketAddr,
-}
-
-impl Site {
-    pub fn read(folder: &Path) -> Result<Site, Error> {
-        let Folder { slice, links } = Folder::read(folder)?;
-        let switch = slice.edge().clone();
-        let cells = switch.ends.map(|end| &slice.domain.cells[usize::from(end)]);
-        let places = cells.map(|cell| {
-            let members =
-                cell.members.iter().map(|&member| slice.domain.edges[usize::from(member)].id.as_str());
-            Place { name: Key::of(&cell.id), boundary: Key::of(&Vec::from_iter(members).join("\n")) }
-        });
-        Ok(Site { switch, ends: cells.map(|cell| cell.id.clone()), places, listen: links.listen })
-    }
-}
-
+#[derive(Clone, Copy, Debug)]
 pub struct Setup {
-    pub site: Site,
-    pub model: Model,
-    pub terminals: Terminals,
+    pub(crate) timing: Timing,
+    pub(crate) counters_outlast_restart: bool,
+    pub(crate) can_block_reclosing: bool,
+    is_fit_to_close: bool,
+    /// The source terminal is at the second of the switch's `ends`.
+    pub(crate) crossed: bool,
+    /// The terminal that power should flow into, as the driver is first started. None if that is not known.
+    pub(crate) feeds: Option<Side>,
 }
 
 impl Setup {
-    pub fn timing(&self) -> Timing {
-        let operate_time = Duration::from_secs_f64(self.site.switch.operate_ms / 1e3);
-        Timing {
-            behind: Duration::ZERO,
-            skew: self.model.skew,
-            flag_time: Duration::from_secs_f64(self.site.switch.flag_ms / 1e3),
-            move_due_in: move_due_in(operate_time),
-            recloses: self.site.switch.reclose_ms.len(),
+    /// The times are the grid's. The source terminal is at the first of the switch's `ends`.
+    pub fn new(model: &Model, operate_ms: f64, flag_ms: f64, dead_times: usize) -> Setup {
+        let time = |ms: f64| Duration::from_secs_f64(ms / 1e3);
+        Setup {
+            timing: Timing {
+                skew: model.stamp_error.unwrap_or(model.skew),
+                behind: model.stamp_error.map_or(Duration::ZERO, |_| model.skew + TICK),
+                flag_time: time(flag_ms),
+                move_due_in: move_due_in(time(operate_ms)),
+                recloses: dead_times,
+            },
+            counters_outlast_restart: model.counters_outlast_restart,
+            can_block_reclosing: model.can_block_reclosing,
+            is_fit_to_close: model.unaccepted().next().is_none(),
+            crossed: false,
+            feeds: None,
         }
     }
 
     /// The controllers wait out only the dead times that the grid gives them.
     pub fn may_reclose(&self) -> bool {
-        !self.site.switch.reclose_ms.is_empty()
+        self.timing.recloses > 0
     }
 
-    pub fn shortest_dead_time(&self) -> Option<Duration> {
-        self.site.switch.reclose_ms.iter().map(|ms| Duration::from_secs_f64(ms / 1e3)).min()
+    /// With its terminals the wrong way round, a switch would show a dark line as live. Nothing but the direction of
+    /// its power shows that in time, so a new switch is refused if its power flows backwards.
+    pub(crate) fn check_source_side(&self, polled: &Polled, latches: &mut Latches) -> Result<(), Error> {
+        let is_closed = polled.sample.position == Some(Position::Closed);
+        let backwards = self.feeds.map(Side::other);
+        if latches.is_source_side_new && is_closed && backwards.is_some() && polled.flows_into() == backwards
+        {
+            let cause = "the relay measures power that flows towards this switch's normal supply, so --source-side \
+                         is most likely the wrong way round. If it is right, and the line is exporting or fed \
+                         from a tie, start the driver once with --power-flows-back";
+            return Err(InputError::new("the source side", cause).into());
+        }
+        latches.is_source_side_new = false;
+        Ok(())
     }
 
-    fn cross(&self, side: Side) -> Side {
-        if self.terminals.crossed { side.other() } else { side }
+    pub(crate) fn cross(&self, side: Side) -> Side {
+        if self.crossed { side.other() } else { side }
     }
 
-    pub fn to_port(&self, mut reading: Reading) -> Reading {
+    pub(crate) fn to_port(self, mut reading: Reading) -> Reading {
+        reading.unfit_to_close = !self.is_fit_to_close;
+        reading.flows_into = reading.flows_into.map(|side| self.cross(side));
         reading.sides = Side::BOTH.map(|side| reading.sides[self.cross(side)]);
         if let Some(interruption) = &mut reading.interruption {
             interruption.counts = Side::BOTH.map(|side| interruption.counts[self.cross(side)]);
@@ -100,81 +79,12 @@ impl Setup {
         reading
     }
 
-    pub fn to_relay(&self, mut command: Command) -> Command {
+    pub(crate) fn to_relay(self, mut command: Command) -> Command {
         if let Command::ResetFlag(side, _) | Command::Remember(side, _) | Command::SetHotLine(side, _) =
             &mut command
         {
             *side = self.cross(*side);
         }
         command
-    }
-}
-
-/// Which end is at the source terminal. `before` is how it was wired when the driver last ran.
-pub fn find_terminals(ends: [Place; 2], source_side: &str, before: Option<Terminals>) -> Option<Terminals> {
-    let given = Key::of(source_side);
-    let straight = Terminals { sections: ends, crossed: false, given };
-    let crossed = straight.reversed();
-    // If the option is as it was, only the grid can have changed, and the name may no longer mean what it did.
-    let Some(before) = before.filter(|before| before.given == given) else {
-        return [straight, crossed].into_iter().find(|it| it.sections[Side::A].name == given);
-    };
-    [straight, crossed].into_iter().find(|it| it.is_wired_as(&before))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::latches::Latches;
-
-    /// Each end is its name, a space, and the switches round it.
-    fn find(ends: [&str; 2], source_side: &str, before: Option<Terminals>) -> Option<Terminals> {
-        let place = |end: &str| {
-            let (name, boundary) = end.split_once(' ').unwrap();
-            Place { name: Key::of(name), boundary: Key::of(boundary) }
-        };
-        find_terminals(ends.map(place), source_side, before)
-    }
-
-    const ENDS: [&str; 2] = ["n1 B,N", "n2 N,T"];
-
-    #[test]
-    fn the_source_terminal_is_followed_through_swaps_new_names_and_splits_and_never_guessed() {
-        let before = find(ENDS, "n1", None);
-        for (ends, crossed) in [
-            (["n2 N,T", "n1 B,N"], Some(true)),
-            (["north B,N", "south N,T"], Some(false)),
-            (["n0 B,N", "n1 N,T"], Some(false)),
-            (["n2 B,N", "n1 N,T"], Some(false)),
-            (["n1b X,N", "n2 N,Y"], Some(false)),
-            (["n2 N,Y", "n1 X,N"], Some(true)),
-            (["n2 X,N", "n3 N,Y"], None),
-            (["n0 X,N", "n1 N,Y"], None),
-            (["n1b X,N", "n2a N,Y"], None),
-        ] {
-            let after = find(ends, "n1", before);
-            assert_eq!(after.map(|it| it.crossed), crossed, "{ends:?}");
-            let Some(after) = after else { continue };
-            assert_eq!(find(ends, "n1", Some(after)), Some(after), "and at the next start");
-            let mut latches = Latches::default();
-            latches.connect(before.unwrap());
-            assert!(!latches.connect(after), "each latch stays at its terminal");
-        }
-    }
-
-    #[test]
-    fn a_tag_stays_at_its_terminal_when_the_source_side_is_given_the_other_end_s_old_name() {
-        let (mut latches, before) = (Latches::default(), find(ENDS, "n1", None));
-        latches.connect(before.unwrap());
-        assert!(!latches.connect(find(["n2 X,N", "n3 N,Y"], "n2", before).unwrap()));
-    }
-
-    #[test]
-    fn a_tag_stays_on_its_section_when_the_source_side_is_corrected() {
-        let (mut latches, wrong) = (Latches::default(), find(ENDS, "n2", None));
-        latches.connect(wrong.unwrap());
-        latches.obey(Command::SetHotLine(Side::A, true));
-        latches.connect(find(ENDS, "n1", wrong).unwrap());
-        assert_eq!(latches.reading(&latches).sides.map(|side| side.hot_line), [false, true]);
     }
 }

@@ -1,12 +1,12 @@
 //! The latches on disk. No command is counted, and no move is sent, before its effect is here.
 
 use crate::latches::Latches;
+use crate::sight::Bookmark;
+use larkspur_files::{Readers, make_private_folder, replace};
 use larkspur_grid::{InputError, json};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
-use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 const FORMAT: u32 = 2;
@@ -19,24 +19,27 @@ struct Saved {
     format: u32,
     switch: String,
     latches: Latches,
+    /// A release that can't read it starts with a gap, and loses nothing else.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    bookmark: Option<serde_json::Value>,
 }
 
 pub struct Store {
     /// Its lock keeps a second driver out.
-    folder: File,
+    _folder: File,
     path: PathBuf,
     saved: Saved,
 }
 
 impl Store {
     pub fn create(folder: &Path, switch: &str) -> Result<(), InputError> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(|cause| error(folder, cause))?;
-        let (folder, path) = (lock(folder)?, folder.join(FILE));
+        make_private_folder(folder)?;
+        let (_folder, path) = (lock(folder)?, folder.join(FILE));
         if path.exists() {
             return Err(error(&path, "this switch is commissioned already"));
         }
         let latches = Latches::commissioned();
-        write(&folder, &path, &Saved { format: FORMAT, switch: switch.into(), latches })
+        write(&path, &Saved { format: FORMAT, switch: switch.into(), latches, bookmark: None })
     }
 
     pub fn open(folder: &Path, switch: &str) -> Result<Store, InputError> {
@@ -59,18 +62,21 @@ impl Store {
         } else if saved.switch != switch {
             return Err(error(&path, format!("holds the latches of {:?}, not of {switch:?}", saved.switch)));
         }
-        Ok(Store { folder, path, saved })
+        Ok(Store { _folder: folder, path, saved })
     }
 
     pub fn latches(&self) -> Latches {
         self.saved.latches
     }
 
-    pub fn save(&mut self, latches: Latches) -> Result<(), InputError> {
-        if std::mem::replace(&mut self.saved.latches, latches) == latches {
-            return Ok(());
-        }
-        write(&self.folder, &self.path, &self.saved)
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        Bookmark::deserialize(self.saved.bookmark.as_ref()?).ok()
+    }
+
+    pub fn save(&mut self, latches: Latches, bookmark: Option<Bookmark>) -> Result<(), InputError> {
+        self.saved.latches = latches;
+        self.saved.bookmark = bookmark.map(|it| serde_json::to_value(it).expect("plain data always encodes"));
+        write(&self.path, &self.saved)
     }
 }
 
@@ -83,17 +89,8 @@ fn lock(folder: &Path) -> Result<File, InputError> {
     Ok(file)
 }
 
-/// A loss of supply leaves the old file or the new.
-fn write(folder: &File, path: &Path, saved: &Saved) -> Result<(), InputError> {
-    let replace = || -> io::Result<()> {
-        let draft = path.with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(saved)?)?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        folder.sync_all()
-    };
-    replace().map_err(|cause| error(path, format!("can't be written: {cause}")))
+fn write(path: &Path, saved: &Saved) -> Result<(), InputError> {
+    replace(path, &serde_json::to_vec_pretty(saved).expect("plain data always encodes"), Readers::Owner)
 }
 
 fn error(path: &Path, cause: impl Display) -> InputError {
@@ -110,11 +107,11 @@ mod tests {
 
     fn open_and_save(text: &str) -> Latches {
         let folder = tempfile::tempdir().unwrap();
-        fs::write(folder.path().join(FILE), text).unwrap();
+        std::fs::write(folder.path().join(FILE), text).unwrap();
         let mut store = Store::open(folder.path(), "N1").unwrap();
         let mut latches = store.latches();
         latches.watermark += 2;
-        store.save(latches).unwrap();
+        store.save(latches, None).unwrap();
         drop(store);
         assert_eq!(Store::open(folder.path(), "N1").unwrap().latches(), latches);
         latches

@@ -1,8 +1,9 @@
 //! The point map: where one model of relay keeps what the driver needs.
 
+use crate::log::LogMap;
 use crate::point::{Image, Point, Role, Table};
-use larkspur_driver::{Control, Counters, MOST_SKEW, Model, Polled, Sample};
-use larkspur_grid::{Edge, InputError, Kind, Position, json};
+use larkspur_driver::{Control, Counters, Lack, MOST_SKEW, Model, Polled, Sample};
+use larkspur_grid::{Edge, InputError, Kind, json};
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use std::collections::BTreeMap;
@@ -68,6 +69,10 @@ pub struct Map {
     skew_ms: u64,
     #[serde(deserialize_with = "each_point_once")]
     points: BTreeMap<String, Point>,
+    pub log: Option<LogMap>,
+    /// What it may lack, and still close with nobody's say.
+    #[serde(default)]
+    accept: Vec<Lack>,
     #[serde(skip)]
     path: PathBuf,
 }
@@ -109,7 +114,7 @@ pub struct Run {
 
 impl Map {
     pub fn read(path: &Path, switch: &Edge, serial: Option<u32>) -> Result<Map, InputError> {
-        let map = Map { path: path.to_owned(), ..json::read(path, MAX_MIB)? };
+        let mut map = Map { path: path.to_owned(), ..json::read(path, MAX_MIB)? };
         if map.format != FORMAT {
             let cause = format!("is {}, and this program reads format {FORMAT}", map.format);
             return Err(InputError::new("format", cause).in_file(path));
@@ -120,7 +125,13 @@ impl Map {
             return Err(InputError::new("skew_ms", cause).in_file(path));
         }
         map.check_points()?;
+        if map.points.get("amps").is_some_and(|point| point.positive.is_some()) {
+            return Err(map.error("amps", "`positive` has no meaning for this point".into()));
+        }
         map.check_needs(switch)?;
+        if let Some(log) = &mut map.log {
+            log.resolve(&map.points).map_err(|error| error.in_file(path))?;
+        }
         match (map.points.contains_key("serial"), serial) {
             (true, None) => {
                 Err(map.error("serial", "needs --serial, to say which relay is this switch's".into()))
@@ -134,6 +145,10 @@ impl Map {
         Model {
             name: self.model.clone(),
             skew: self.skew(),
+            stamp_error: self.log.as_ref().map(LogMap::stamp_error),
+            has_serial: self.points.contains_key("serial"),
+            has_panel_opens: self.points.contains_key("panel_opens"),
+            accepted: self.accept.clone(),
             counters_outlast_restart: self.counters_outlast_restart,
             can_block_reclosing: self.control(Control::BlockReclosing(true)).is_some(),
         }
@@ -218,6 +233,11 @@ impl Map {
         self.error(control.name(), format!("the relay answers \"{answer}\" for it; addresses count from 0"))
     }
 
+    pub fn disowned_log(&self, answer: impl fmt::Display) -> InputError {
+        let cause = format!("the relay answers \"{answer}\" for it; addresses count from 0");
+        InputError::new("log", cause).in_file(&self.path)
+    }
+
     pub fn check_serial(&self, image: &Image, expected: Option<u32>) -> Result<(), InputError> {
         match self.points.get("serial").map(|point| point.raw(image)).zip(expected) {
             Some((found, expected)) if found != expected => Err(self
@@ -244,11 +264,7 @@ impl Map {
         let status = |name: &str| self.points.get(name).is_some_and(|point| point.status(image));
         let counter = |name: &str| self.points.get(name).map_or(0, |point| point.counter(image));
         let sample = Sample {
-            position: match (status("open"), status("closed")) {
-                (true, false) => Some(Position::Open),
-                (false, true) => Some(Position::Closed),
-                _ => None,
-            },
+            position: Sample::position(status("open"), status("closed")),
             live: ["source_live", "load_live"].map(status),
             voltage_failed: ["source_voltage_failed", "load_voltage_failed"].map(status),
             fault_current: status("fault_current"),
@@ -269,7 +285,7 @@ impl Map {
             sample,
             heartbeat: counter("heartbeat"),
             amps: self.load("amps", image),
-            kw: self.load("kw", image),
+            power: self.load("kw", image).and_then(|_| self.points["kw"].power(image)),
             reclosing_blocked: self.points.get("reclosing_blocked").map(|point| point.status(image)),
         }
     }

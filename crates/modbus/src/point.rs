@@ -1,5 +1,7 @@
 //! Where one value lies in a relay, and how it is coded.
 
+use larkspur_driver::Power;
+use larkspur_switchgear::Watts;
 use serde::{Deserialize, Deserializer};
 use std::collections::BTreeMap;
 
@@ -28,6 +30,15 @@ pub struct Point {
     #[serde(default, deserialize_with = "never_null")]
     pub scale: Option<f64>,
     pub value: Option<u16>,
+    pub positive: Option<Way>,
+}
+
+/// Which way power flows when its number is above 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Way {
+    TowardsLoad,
+    TowardsSource,
 }
 
 /// A program that writes JSON puts null for a number that it doesn't have, and 1 would be a guess.
@@ -63,6 +74,7 @@ impl Point {
             ("coding", self.coding.is_some(), matches!(role, Role::Counter | Role::Measurement)),
             ("low_word_first", self.low_word_first.is_some(), self.words() == 2),
             ("scale", self.scale.is_some(), role == Role::Measurement),
+            ("positive", self.positive.is_some(), role == Role::Measurement && self.is_signed()),
             ("value", self.value.is_some(), role == Role::Control),
         ];
         if let Some((name, ..)) = fields.iter().find(|(_, given, allowed)| *given && !allowed) {
@@ -100,6 +112,10 @@ impl Point {
             }
     }
 
+    fn is_signed(&self) -> bool {
+        matches!(self.coding, Some(Coding::I16 | Coding::I32 | Coding::F32))
+    }
+
     fn words(&self) -> u16 {
         if matches!(self.coding, Some(Coding::U32 | Coding::I32 | Coding::F32)) { 2 } else { 1 }
     }
@@ -126,8 +142,23 @@ impl Point {
         (self.counter(image) >> self.bit.unwrap_or(0) & 1 == 1) != self.invert.unwrap_or(false)
     }
 
-    /// Its size whatever its sign, rounded down. None for the codes with which meters say "not available".
+    /// Its size whatever its sign, rounded down.
     pub fn measurement(&self, image: &Image) -> Option<u32> {
+        self.number(image).map(|number| number.abs() as u32)
+    }
+
+    /// For a point in kW.
+    pub fn power(&self, image: &Image) -> Option<Power> {
+        let watts = Watts::from_kw(self.number(image)?);
+        Some(match self.positive {
+            Some(Way::TowardsLoad) => Power::TowardsLoad(watts),
+            Some(Way::TowardsSource) => Power::TowardsLoad(-watts),
+            None => Power::EitherWay(watts),
+        })
+    }
+
+    /// None for the codes with which meters say "not available".
+    fn number(&self, image: &Image) -> Option<f64> {
         let raw = self.raw(image);
         let number = match self.coding.unwrap_or(Coding::U16) {
             Coding::U16 if raw == 0xFFFF => return None,
@@ -139,7 +170,7 @@ impl Point {
             Coding::I32 => f64::from(raw as i32),
             Coding::F32 => f64::from(f32::from_bits(raw)),
         };
-        number.is_finite().then(|| (number * self.scale.unwrap_or(1.0)).abs() as u32)
+        number.is_finite().then(|| number * self.scale.unwrap_or(1.0))
     }
 }
 
@@ -165,6 +196,19 @@ mod tests {
             let (point, image) = read(fields, words);
             assert_eq!(point.measurement(&image), Some(size), "{fields}");
         }
+    }
+
+    #[test]
+    fn power_has_a_direction_only_if_the_map_says_which_way_is_positive() {
+        for (way, power) in [
+            ("", Power::EitherWay(Watts(-2000))),
+            (r#", "positive": "towards_load""#, Power::TowardsLoad(Watts(-2000))),
+            (r#", "positive": "towards_source""#, Power::TowardsLoad(Watts(2000))),
+        ] {
+            let (point, image) = read(&format!(r#""coding": "i16"{way}"#), [0xFFFE, 0]);
+            assert_eq!(point.power(&image), Some(power));
+        }
+        assert!(read(r#""positive": "towards_load""#, [0; 2]).0.check(Role::Measurement).is_err());
     }
 
     #[test]

@@ -1,10 +1,11 @@
 //! One Modbus TCP connection to the relay. Its answers are what renews the page's lease.
 
+use crate::log::{self, Registers};
 use crate::map::{Map, Run};
 use crate::point::{Image, Table};
-use larkspur_driver::{Answer, Connect, Control, Error, Failure, Lease, Look, Model, Relay};
+use larkspur_driver::{Answer, Connect, Control, Error, Excerpt, Failure, Lease, Look, Mark, Model, Relay};
+use larkspur_files::notice;
 use larkspur_grid::{Edge, InputError, Position};
-use larkspur_node::notice;
 use larkspur_port::clock::boottime;
 use std::fmt::{self, Display};
 use std::net::SocketAddr;
@@ -83,7 +84,7 @@ pub struct Connection {
 
 impl Connection {
     fn call(&mut self, request: Request<'_>) -> Result<Result<Response, ExceptionCode>, Failure> {
-        let answer = in_time(&self.runtime, self.context.call(request))?;
+        let answer = in_time(&self.runtime, async { self.context.call(request).await.map_err(describe) })?;
         if answer != Err(ServerDeviceBusy) {
             self.lease.renew();
         }
@@ -115,6 +116,49 @@ impl Connection {
         }
     }
 
+    fn write_point(
+        &mut self,
+        table: Table,
+        address: u16,
+        word: u16,
+    ) -> Result<Result<(), ExceptionCode>, Failure> {
+        let bit = word == 1;
+        let [single, multiple] = match table {
+            Table::Coil => [
+                (Request::WriteSingleCoil(address, bit), Response::WriteSingleCoil(address, bit)),
+                (
+                    Request::WriteMultipleCoils(address, vec![bit].into()),
+                    Response::WriteMultipleCoils(address, 1),
+                ),
+            ],
+            _ => [
+                (Request::WriteSingleRegister(address, word), Response::WriteSingleRegister(address, word)),
+                (
+                    Request::WriteMultipleRegisters(address, vec![word].into()),
+                    Response::WriteMultipleRegisters(address, 1),
+                ),
+            ],
+        };
+        let (mut answer, mut echo) = (self.call(single.0)?, single.1);
+        // Some relays have only the functions that write several values.
+        if answer == Err(IllegalFunction) {
+            (answer, echo) = (self.call(multiple.0)?, multiple.1);
+        }
+        match answer {
+            Ok(answer) if answer != echo => {
+                Err(Failure::Lost("its answer to a write is not the echo of that write".into()))
+            }
+            _ => Ok(answer.map(drop)),
+        }
+    }
+
+    fn refused_log(&self, code: ExceptionCode) -> Failure {
+        match code {
+            IllegalFunction | IllegalDataAddress => self.map.disowned_log(code).into(),
+            _ => Failure::Lost(format!("it answers \"{code}\" for its log")),
+        }
+    }
+
     /// A move can't be tried out. Some relays let no control be read, but one that lets one of the two be read has both.
     fn check_moves(&mut self) -> Result<(), Failure> {
         let (mut is_readable, mut lacking) = (false, None);
@@ -129,6 +173,23 @@ impl Connection {
         match lacking.filter(|_| is_readable) {
             Some(control) => Err(self.map.disowned_control(control, IllegalDataAddress).into()),
             None => Ok(()),
+        }
+    }
+}
+
+impl Registers for Connection {
+    fn read<const N: usize>(&mut self, first: u16) -> Result<[u16; N], Failure> {
+        let run = Run { table: Table::HoldingRegister, first, count: N as u16 };
+        let words = Connection::read(self, run)?.map_err(|code| self.refused_log(code))?;
+        words.try_into().map_err(|_| Failure::Lost("its answer is too short".into()))
+    }
+
+    fn write(&mut self, address: u16, word: u16) -> Result<(), Failure> {
+        loop {
+            match self.write_point(Table::HoldingRegister, address, word)? {
+                Err(ServerDeviceBusy) => self.lease.check().map(|()| std::thread::sleep(BUSY_FOR))?,
+                answer => return answer.map_err(|code| self.refused_log(code)),
+            }
         }
     }
 }
@@ -164,6 +225,10 @@ impl Relay for Connection {
         Ok(Look { polled: self.map.decode(&image), began, ended })
     }
 
+    fn read_log(&mut self, after: Option<Mark>) -> Result<Excerpt, Failure> {
+        log::read(self.map.clone().log.as_ref().expect("its model has a log"), self, after)
+    }
+
     fn read_back(&mut self, control: Control) -> Result<Option<bool>, Failure> {
         let Some(point) = self.map.control(control) else { return Ok(None) };
         let words = self.read(Run { table: point.table, first: point.address, count: 1 })?;
@@ -172,22 +237,7 @@ impl Relay for Connection {
 
     fn write(&mut self, control: Control, is_local: bool) -> Result<Answer, Failure> {
         let Some(point) = self.map.control(control) else { return Ok(Answer::Taken) };
-        let (address, word, bit) = (point.address, point.written(), point.written() == 1);
-        let (single, multiple) = match point.table {
-            Table::Coil => (
-                Request::WriteSingleCoil(address, bit),
-                Request::WriteMultipleCoils(address, vec![bit].into()),
-            ),
-            _ => (
-                Request::WriteSingleRegister(address, word),
-                Request::WriteMultipleRegisters(address, vec![word].into()),
-            ),
-        };
-        let mut answer = self.call(single)?;
-        // Some relays have only the functions that write several values.
-        if answer == Err(IllegalFunction) {
-            answer = self.call(multiple)?;
-        }
+        let answer = self.write_point(point.table, point.address, point.written())?;
         let Err(code) = answer else { return Ok(Answer::Taken) };
         if matches!(code, IllegalFunction | IllegalDataAddress) && !is_local {
             return Err(self.map.disowned_control(control, code).into());
@@ -198,6 +248,21 @@ impl Relay for Connection {
             ServerDeviceFailure => Answer::Failed,
             _ => Answer::Unsure,
         })
+    }
+}
+
+/// For a connection that the relay has closed, the library gives whatever error the thread last had.
+fn describe(error: tokio_modbus::Error) -> String {
+    use std::io::ErrorKind::{
+        ConnectionAborted, ConnectionReset, HostUnreachable, InvalidData, NetworkUnreachable, TimedOut,
+    };
+    match error {
+        tokio_modbus::Error::Transport(cause) => match cause.kind() {
+            ConnectionAborted | ConnectionReset | HostUnreachable | InvalidData | NetworkUnreachable
+            | TimedOut => cause.to_string(),
+            _ => "it has closed the connection".into(),
+        },
+        protocol => protocol.to_string(),
     }
 }
 

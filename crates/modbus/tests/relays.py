@@ -10,6 +10,7 @@ from typing import Any
 from pymodbus.constants import ExcCodes
 from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
+from relay_log import CLOCK, SELECTION, Log
 
 TRIP_S = 0.08
 # The auxiliary contacts report a little after the voltages do.
@@ -33,7 +34,9 @@ class Relay:
         self.openings = self.trips = self.panel_opens = self.shots = 0
         self.local = self.refuses = self.frozen = self.cut = self.blocked = self.moving = False
         self.ignores_controls = self.lacks_single_writes = self.tagged = False
-        self.answer_s = 0.0
+        self.answer_s, self.unit = 0.0, 1
+        # Changes an answer on the wire.
+        self.garble: Callable[[bytes], bytes] = lambda answer: answer
         self.busy_every = self.reads = 0
         self.current_towards: int | None = None
         self.tripping: asyncio.TimerHandle | None = None
@@ -42,15 +45,41 @@ class Relay:
         # Called with a move that is on the wire. It may cut the connection before or after the relay has it.
         self.on_move: Callable[[str, bool], None] = lambda move, delivered: None
         self.wires: set[asyncio.StreamWriter] = set()
+        # The power towards its load terminal, if that is not what the circuit gives.
+        self.kw: int | None = None
+        self.log = Log(self.statuses())
+
+    def statuses(self) -> dict[str, bool]:
+        return {
+            "closed": self.shows_closed,
+            "open": not self.shows_closed,
+            "local": self.local,
+            "reclosing": bool(self.reclosing),
+            "hot_line": self.tagged,
+            "source_live": self.live[0],
+            "load_live": self.live[1],
+            "fault_current": self.current_towards is not None,
+            "fault_towards_source": self.indicator[0],
+            "fault_towards_load": self.indicator[1],
+        }
+
+    def show_contacts(self, closed: bool) -> None:
+        self.shows_closed = closed
+        self.log.follow(self.statuses())
+
+    def measure_kw(self) -> int:
+        feeds = [fed for path in self.circuit.paths.values() for relay, fed in path if relay is self]
+        return 0 if not feeds else self.kw if self.kw is not None else [-600, 600][feeds[0]]
 
     def place(self, closed: bool) -> None:
         self.openings += self.closed and not closed
         self.closed, self.moving = closed, False
-        later(CONTACT_LAG_S, lambda: setattr(self, "shows_closed", self.closed))
+        later(CONTACT_LAG_S, lambda: self.show_contacts(closed))
         self.circuit.settle()
 
     def trip(self) -> None:
         self.trips, self.tripping = self.trips + 1, None
+        self.log.add("trip")
         if self.shots < len(self.reclose_ms) and not self.blocked:
             self.reclosing = later(self.reclose_ms[self.shots] / 1000, self.reclose)
         else:
@@ -67,6 +96,7 @@ class Relay:
         if self.reclosing:
             self.reclosing.cancel()
         self.shots, self.reclosing = 0, None
+        self.log.follow(self.statuses())
 
     def command(self, move: str) -> None:
         self.moves.append(move)
@@ -84,6 +114,7 @@ class Relay:
 
     def open_at_panel(self) -> None:
         self.panel_opens += 1
+        self.log.add("panel_open")
         self.lock_out()
         self.place(False)
 
@@ -101,6 +132,10 @@ class Relay:
         self.reads += function == READ_INPUTS
         if function == READ_INPUTS and self.busy_every and self.reads % self.busy_every == 0:
             return ExcCodes.DEVICE_BUSY
+        self.log.follow(self.statuses())
+        if written and address == SELECTION:
+            self.log.select(written[0])
+            return None
         if written and self.ignores_controls:
             return None
         if written and (self.local or self.refuses):
@@ -109,19 +144,21 @@ class Relay:
             self.command(MOVES[address])
         elif function == WRITE_COIL and written:
             self.indicator = [False, False]
+            self.log.follow(self.statuses())
         elif function == WRITE_REGISTER and written:
             self.blocked = written[0] == 1
             if self.blocked:
                 self.lock_out()
         elif function == READ_HOLDING:
             words[0] = self.blocked
+            words[SELECTION + 1 : SELECTION + 12], words[CLOCK : CLOCK + 7] = self.log.record, self.log.clock()
         elif function == READ_INPUTS and not self.frozen:
             contacts = self.shows_closed, not self.shows_closed
             words[0] = bits(*contacts, self.local, False, bool(self.reclosing), self.tagged)
         elif function == READ_REGISTERS and not self.frozen:
             status = bits(*self.live, self.current_towards is not None, *self.indicator)
             counters = [int(time.monotonic() * 10), *self.changes, self.openings, self.trips]
-            kw = -600 * (self.closed and self.live[0])
+            kw = self.measure_kw()
             numbers = [abs(kw) // 2, kw >> 16, kw, self.serial >> 16, self.serial, self.panel_opens]
             words[:12] = [word & 0xFFFF for word in [status, *counters, *numbers]]
         return None
@@ -129,8 +166,8 @@ class Relay:
     async def serve(self) -> None:
         """The driver connects through a wire that the test can cut."""
         flags = [[SimData(0, values=[False] * 16, datatype=DataType.BITS)] for _ in range(2)]
-        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (1, 12))
-        device = SimDevice(1, (flags[0], flags[1], holding, inputs), action=self.access)
+        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (CLOCK + 7, 12))
+        device = SimDevice(self.unit, (flags[0], flags[1], holding, inputs), action=self.access)
         self.server = ModbusTcpServer(device, address=("127.0.0.1", 0))
         await self.server.serve_forever(background=True)
         self.wire = await asyncio.start_server(self.carry, "127.0.0.1", 0)
@@ -152,7 +189,7 @@ class Relay:
                 if move:
                     self.on_move(move, True)
                 if not self.cut:
-                    driver.write(answer)
+                    driver.write(self.garble(answer))
         self.wires.remove(driver)
         driver.close()
         relay.close()
@@ -191,6 +228,7 @@ class Circuit:
             for terminal, end in enumerate(relay.ends):
                 relay.changes[terminal] += relay.live[terminal] != (end in self.paths)
                 relay.live[terminal] = end in self.paths
+            relay.log.follow(relay.statuses())
         for path in currents:
             protector = next(relay for relay, _ in path if relay.kind != "switch")
             protector.tripping = protector.tripping or later(TRIP_S, protector.trip)

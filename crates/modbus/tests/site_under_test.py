@@ -4,29 +4,40 @@ import asyncio
 import json
 import mmap
 import signal
+import subprocess
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
+from relay_log import EXAMPLES
 from relays import Circuit
 
-EXAMPLES = Path(__file__).parents[3] / "examples"
+Spawn = Callable[[], "subprocess.Popen[bytes]"]
+Wrapper = Callable[[Spawn], "subprocess.Popen[bytes]"]
 
 
 class Service:
-    def __init__(self, log: Path, *words: str | Path) -> None:
+    def __init__(self, log: Path, *words: str | Path, wrapper: Wrapper | None = None) -> None:
         self.log, self.words, self.starts, self.wanted = log, words, 0, True
-        self.process: asyncio.subprocess.Process | None = None
+        self.wrapper: Wrapper = wrapper or (lambda spawn: spawn())
+        self.process: subprocess.Popen[bytes] | None = None
         self.task = asyncio.create_task(self.keep_up())
+
+    def spawn(self) -> "subprocess.Popen[bytes]":
+        with self.log.open("a") as log:
+            return subprocess.Popen(self.words, stderr=log)
+
+    async def ended(self) -> None:
+        while self.process and self.process.poll() is None:
+            await asyncio.sleep(0.01)
 
     async def keep_up(self) -> None:
         while True:
             if self.wanted:
-                with self.log.open("a") as log:
-                    self.process = await asyncio.create_subprocess_exec(*self.words, stderr=log)
+                self.process = self.wrapper(self.spawn)
                 self.starts += 1
-                await self.process.wait()
+                await self.ended()
             await asyncio.sleep(0.3)
 
     def signal(self, number: int = signal.SIGKILL) -> None:
@@ -36,8 +47,7 @@ class Service:
     async def stop(self) -> None:
         self.wanted = False
         self.signal()
-        if self.process:
-            await self.process.wait()
+        await self.ended()
 
 
 class Site:
@@ -49,8 +59,14 @@ class Site:
         self.map = json.loads((EXAMPLES / "recloser.modbus.json").read_text())
         # Motors that are slower than the grid says.
         self.motor_ms: dict[str, float] = {}
+        self.wrappers: dict[str, Wrapper] = {}
         self.drivers: dict[str, Service] = {}
         self.nodes: dict[str, Service] = {}
+
+    def poll_only(self) -> None:
+        """Takes the log out of the map, and accepts that."""
+        del self.map["log"]
+        self.map["accept"] = ["no_log"]
 
     async def run(self, *words: str | Path) -> tuple[int, str]:
         pipe = asyncio.subprocess.PIPE
@@ -80,6 +96,7 @@ class Site:
     def driver_words(self, switch: str) -> list[str | Path]:
         relay = self.relays[switch]
         wiring = ["--relay", relay.address, "--serial", str(relay.serial), "--source-side", relay.ends[0]]
+        wiring = wiring if "serial" in self.map["points"] else wiring[:2] + wiring[4:]
         return ["modbus", "run", *self.place(switch), *self.page(switch), "--map", self.folder / "map.json", *wiring]
 
     async def up(self) -> None:
@@ -88,7 +105,7 @@ class Site:
 
     def launch(self, switch: str) -> None:
         log, node = self.folder / f"{switch}.log", self.larkspur.with_name("larkspur-node")
-        self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch))
+        self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch), wrapper=self.wrappers.get(switch))
         self.nodes[switch] = Service(log, node, self.place(switch)[0], *self.page(switch))
 
     async def start(self) -> None:

@@ -139,7 +139,7 @@ impl Bench {
 
     fn run_until(&mut self, ms: u64) -> Reading {
         self.watch =
-            self.watch.take().or_else(|| Some(Watch::begin(&self.latches, self.look(), None, TIMING)));
+            self.watch.take().or_else(|| Some(Watch::begin(&self.latches, self.look(), false, TIMING)));
         while self.now_ms + self.poll_ms <= ms {
             self.now_ms += self.poll_ms;
             let (look, watch) = (self.look(), self.watch.as_mut().unwrap());
@@ -163,7 +163,12 @@ impl Bench {
     fn away_until(&mut self, ms: u64, counters_last: bool) {
         let watched_until = counters_last.then_some(Time(self.now_ms * 1000));
         self.now_ms = ms;
-        self.watch = Some(Watch::begin(&self.latches, self.look(), watched_until, TIMING));
+        self.watch = Some(Watch::begin(
+            &self.latches,
+            self.look(),
+            is_counted(watched_until, Time(ms * 1000)),
+            TIMING,
+        ));
     }
 
     fn command(&mut self, to: Position) {
@@ -322,7 +327,12 @@ fn a_move_that_was_never_answered_is_not_sent_again() {
     for (steps, to) in [(&[(500, Panel)][..], Closed), (&[], Open)] {
         let (mut bench, mut controls) = (Bench::new(steps), Controls::default());
         bench.run_until(2000);
-        controls.obey(bench.watch.as_mut().unwrap(), &mut bench.latches, Command::Move(to));
+        controls.obey(
+            Time(bench.now_ms * 1000),
+            bench.watch.as_mut().unwrap(),
+            &mut bench.latches,
+            Command::Move(to),
+        );
         assert!(controls.unsent.take().is_some());
         bench.away_until(2500, true);
         assert_eq!(bench.run_until(5000).overdue, Some(to));
@@ -353,7 +363,7 @@ fn a_close_that_waits_long_for_the_disk_is_refused_and_an_open_is_not() {
         let (mut bench, mut controls) = (Bench::new(steps), Controls::default());
         bench.run_until(2000);
         let (watch, latches) = (bench.watch.as_mut().unwrap(), &mut bench.latches);
-        controls.obey(watch, latches, Command::Move(to));
+        controls.obey(watch.look.began, watch, latches, Command::Move(to));
         let refusals = [3_200_000, 3_300_000].map(|us| {
             controls.refuse_late_close(Time(us), latches);
             latches.move_refused

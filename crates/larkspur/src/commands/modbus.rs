@@ -28,8 +28,8 @@ enum Action {
         map: PathBuf,
         #[arg(long, value_name = "IP:PORT")]
         relay: SocketAddr,
-        /// The relay's Modbus unit identifier
-        #[arg(long, default_value_t = 1, value_name = "N")]
+        /// The relay's Modbus unit identifier. Some relays answer only to 255
+        #[arg(long, default_value_t = 1, value_name = "N", value_parser = unit)]
         unit: u8,
         /// What this switch's relay has at the map's `serial` point
         #[arg(long, value_name = "N")]
@@ -37,6 +37,9 @@ enum Action {
         /// The section or source at the relay's source terminal
         #[arg(long, value_name = "ID")]
         source_side: String,
+        /// Let a new switch start though its power flows towards its normal supply, as on a feeder that exports
+        #[arg(long)]
+        power_flows_back: bool,
         /// The switchgear port
         #[arg(long, value_name = "PAGE", default_value_os_t = Launch::new(PathBuf::new()).switchgear)]
         switchgear: PathBuf,
@@ -50,6 +53,13 @@ struct Place {
     /// Where the latches are kept. It must outlast a loss of supply
     #[arg(long, value_name = "DIR", default_value = "/var/lib/larkspur-modbus")]
     state: PathBuf,
+}
+
+fn unit(text: &str) -> Result<u8, String> {
+    match text.parse() {
+        Ok(0) => Err("unit 0 is the broadcast, which would work every relay behind a gateway".into()),
+        parsed => parsed.map_err(|_| "a unit is a number from 1 to 255".into()),
+    }
 }
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
@@ -73,9 +83,10 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             unit,
             serial,
             source_side,
+            power_flows_back,
             switchgear: page,
         } => {
-            let settings = Settings { folder, state, source_side, page };
+            let settings = Settings { folder, state, source_side, power_flows_back, page };
             let Err(error) = Driver::new(settings, Link::new(relay, unit, serial, map)).and_then(Driver::run);
             Err(error).into_diagnostic()
         }

@@ -1,0 +1,35 @@
+"""What keeps a new or ill-equipped switch from doing harm."""
+
+from cases import logged_case
+from site_under_test import Site
+
+
+@logged_case
+async def a_source_side_that_is_the_wrong_way_round_is_refused(site: Site) -> None:
+    await site.install()
+    words = site.driver_words("N1")
+    status, text = await site.run(*words[:-1], site.relays["N1"].ends[1])
+    assert status == 2 and "--power-flows-back" in text and not (site.folder / "N1.page").exists(), text
+    await site.start()
+    site.circuit.fault("n2")
+    await site.answers("why n2", "state", "faulted")
+
+
+@logged_case
+async def the_broadcast_unit_is_refused(site: Site) -> None:
+    await site.install()
+    status, text = await site.run(*site.driver_words("BN"), "--unit", "0")
+    assert status == 2 and "broadcast" in text, text
+
+
+@logged_case
+async def a_wrong_echo_is_no_answer_and_a_closed_connection_is_named(site: Site) -> None:
+    await site.up()
+    relay, log = site.relays["N1"], site.drivers["N1"].log
+    relay.garble = lambda answer: answer[:-1] + b"\x07" if answer[7] == 6 else answer
+    await site.until(lambda: "not the echo" in log.read_text(), "the echo is compared")
+    relay.garble = lambda answer: answer
+    await site.until(lambda: log.read_text().count("Connected") >= 2, "it connects again")
+    for wire in list(relay.wires):
+        wire.close()
+    await site.until(lambda: "it has closed the connection" in log.read_text(), "the end is named")

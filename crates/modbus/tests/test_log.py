@@ -1,0 +1,141 @@
+"""What a relay's dated log gives, and what is a gap in it."""
+
+import asyncio
+
+from cases import QUIET_S, healed, logged_case, polled_case
+from relays import later
+from site_under_test import Site
+
+
+async def stop_drivers(site: Site, *switches: str) -> None:
+    for switch in switches:
+        await site.drivers[switch].stop()
+
+
+def start_drivers(site: Site) -> None:
+    for driver in site.drivers.values():
+        driver.wanted = True
+
+
+async def gap_is_named(site: Site, switch: str, cause: str) -> None:
+    await site.until(lambda: cause in site.drivers[switch].log.read_text(), f"the driver says: {cause}")
+
+
+@logged_case
+async def a_fault_that_came_and_went_with_every_driver_dead_for_long_is_healed(site: Site) -> None:
+    await site.up()
+    await stop_drivers(site, *site.drivers)
+    for switch in site.drivers:
+        (site.folder / f"{switch}.page").unlink()
+    await asyncio.sleep(3)
+    site.circuit.fault("n1")
+    await asyncio.sleep(3)
+    start_drivers(site)
+    await healed(site)
+    assert not any("gap" in driver.log.read_text() for driver in site.drivers.values())
+
+
+@logged_case
+async def a_driver_that_is_killed_under_fault_current_doubts_no_healthy_section(site: Site) -> None:
+    await site.up()
+    site.circuit.fault("n2")
+    later(0.04, site.drivers["N1"].signal)
+    await site.until(lambda: site.relays["BN"].moves and site.relays["BN"].closed, "the breaker closes again")
+    assert site.moves() == {"N1": ["open"], "BN": ["close"]}, site.moves()
+
+
+async def repair_after_a_long_stop(site: Site) -> None:
+    await site.up()
+    site.circuit.fault("n1")
+    await healed(site)
+    await stop_drivers(site, "BN", "N1")
+    await asyncio.sleep(3)
+
+
+async def report_the_repair(site: Site) -> None:
+    start_drivers(site)
+    await site.all_ready()
+    site.circuit.faults.clear()
+    assert await site.order("repaired n1") == "done"
+
+
+async def stays_dark(site: Site) -> None:
+    await report_the_repair(site)
+    await asyncio.sleep(QUIET_S)
+    assert "n1" not in site.circuit.paths, site.moves()
+    assert await site.order("close BN") == "done"
+
+
+@logged_case
+async def a_repaired_section_comes_back_though_its_drivers_were_stopped_for_long(site: Site) -> None:
+    await repair_after_a_long_stop(site)
+    await report_the_repair(site)
+    await site.answers("why n1", "state", "live")
+
+
+@polled_case
+async def a_repaired_section_waits_for_an_operator_if_its_drivers_were_stopped_for_long(site: Site) -> None:
+    await repair_after_a_long_stop(site)
+    await report_the_repair(site)
+    await asyncio.sleep(QUIET_S)
+    assert "close" not in site.relays["N1"].moves, site.moves()
+
+
+@logged_case
+async def a_panel_open_that_no_driver_saw_is_held_until_it_is_released(site: Site) -> None:
+    await site.up()
+    await stop_drivers(site, "BN")
+    site.relays["BN"].open_at_panel()
+    await asyncio.sleep(3)
+    start_drivers(site)
+    await site.answers("switch BN", "held", True)
+    await asyncio.sleep(QUIET_S)
+    assert site.moves() == {}, site.moves()
+    assert await site.order("release BN") == "done"
+    await site.answers("why n2", "state", "live")
+
+
+async def trip_in_a_gap(site: Site, mishap: str, cause: str) -> None:
+    """Nothing shows that the trip was protection's, so the breaker is held and nothing is fed."""
+    await site.up()
+    await stop_drivers(site, "BN")
+    site.circuit.fault("n1")
+    await asyncio.sleep(3)
+    for _ in range(600 if mishap == "other" else 1):
+        site.relays["BN"].log.add(mishap)
+    start_drivers(site)
+    await gap_is_named(site, "BN", cause)
+    await site.answers("switch BN", "held", True)
+    await asyncio.sleep(QUIET_S)
+    assert "n2" not in site.circuit.paths, site.moves()
+
+
+@logged_case
+async def an_overflow_is_a_gap(site: Site) -> None:
+    await trip_in_a_gap(site, "other", "overflowed")
+
+
+@logged_case
+async def a_relay_s_restart_is_a_gap(site: Site) -> None:
+    await trip_in_a_gap(site, "start", "it has restarted")
+
+
+@logged_case
+async def a_step_of_the_clock_either_way_is_a_gap_after_which_it_heals(site: Site) -> None:
+    await site.up()
+    for switch, step_s in [("BN", 3600), ("N1", -3600)]:
+        site.relays[switch].log.clock_ahead_s += step_s
+        await gap_is_named(site, switch, "its clock has been stepped")
+    await asyncio.sleep(1)
+    await site.all_ready()
+    site.circuit.fault("n1")
+    await healed(site)
+
+
+@logged_case
+async def a_point_that_the_relay_does_not_log_is_found_out(site: Site) -> None:
+    await site.up()
+    site.relays["N1"].log.omits = {"panel_open", "open", "closed", "load_live"}
+    site.relays["N1"].open_at_panel()
+    await gap_is_named(site, "N1", "a change that its log lacks")
+    await site.answers("switch N1", "held", True)
