@@ -1,4 +1,4 @@
-"""Takes the verdicts on deadlines and reasons from `larkspur check`, and tells what was only late from what never came."""
+"""Takes the verdicts on deadlines and reasons from `larkspur check`, and tells the late from what never came."""
 
 import json
 import re
