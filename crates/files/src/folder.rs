@@ -172,7 +172,9 @@ fn decode_slice(bytes: &[u8]) -> Result<Slice, &'static str> {
     content
         .strip_prefix(SLICE_MAGIC)
         .and_then(|encoded| postcard::from_bytes(encoded).ok())
-        .or_else(|| postcard::from_bytes(&[content.strip_prefix(SLICE_2_MAGIC)?, &[false.into()]].concat()).ok())
+        .or_else(|| {
+            postcard::from_bytes(&[content.strip_prefix(SLICE_2_MAGIC)?, &[false.into()]].concat()).ok()
+        })
         .or_else(|| slice_1::decode(content))
         .ok_or("it was written by another version of Larkspur; provision it again")
 }

@@ -62,9 +62,12 @@ impl Errand {
         supplier.filter(|&by| grid.ends(by).iter().all(|end| end.section().is_some()))
     }
 
-    /// Its next request, unless it has just made that one.
+    /// Its next request, unless it has just made that one. A close that has warned its island is asked for again.
     pub fn advance(&mut self, world: &World) -> Option<(usize, Request)> {
-        let next = self.next(world).filter(|&next| self.asked != Some(next))?;
+        let members = &world.running(self.switch)?.sections()[self.fed].members;
+        let given = members.own().warning.given;
+        let has_warned = given.is_some() && members.others().all(|(_, it)| it.status.warning.taken == given);
+        let next = self.next(world).filter(|&next| self.asked != Some(next) || has_warned)?;
         (self.asked, self.left) = (Some(next), self.left.saturating_sub(1));
         Some(next)
     }

@@ -70,7 +70,7 @@ impl Grids {
     }
 }
 
-/// Variant 0 is the grid as it is written. Some of the others have late flags, or protection that recloses.
+/// Variant 0 is the grid as it is written. Some of the others have late flags, generation, or protection that recloses.
 fn vary(grid: &Grid, variant: u64, recloses: bool) -> Result<Arc<Arena>, String> {
     let mut file = grid.file().clone();
     for switch in file.switches.iter_mut().filter(|_| variant > 0) {
@@ -86,6 +86,9 @@ fn vary(grid: &Grid, variant: u64, recloses: bool) -> Result<Arc<Arena>, String>
         if recloses && variant >= VARIANTS * 3 / 4 && switch.kind != Kind::Switch {
             switch.reclose_ms = [300.0, 1000.0][..pick("recloses", 3)].to_vec();
         }
+    }
+    if variant % 4 == 1 {
+        file.sections.iter_mut().for_each(|section| section.der_kw = 1.0);
     }
     Arena::new(Grid::new(file).map_err(|error| error.to_string())?).map(Arc::new)
 }

@@ -15,7 +15,8 @@ pub struct LeaveTimer {
 impl LeaveTimer {
     pub fn count(&mut self, at: &Situation, wishes: &mut Wishes) {
         let is_open = at.stance() == Stance::Open;
-        for (open_for, wait) in [(OpenFor::UntilTold, DRIVER_TELLS_IN), (OpenFor::Long, LEAVE_IS_LATE_AFTER)] {
+        for (open_for, wait) in [(OpenFor::UntilTold, DRIVER_TELLS_IN), (OpenFor::Long, LEAVE_IS_LATE_AFTER)]
+        {
             if at.clock.lasted(is_open, &mut self.open_since, wait) && at.lock.open_for() < open_for {
                 wishes.request(Request::OpenFor(open_for));
             }

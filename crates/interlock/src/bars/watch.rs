@@ -62,7 +62,8 @@ impl Watch {
 
         // A close feeds nothing until it lands, though its supply is live.
         let is_yet_to_land = Side::BOTH.map(|side| {
-            let is_closing = stance == Stance::Closing || (last.stance, stance) == (Stance::Closing, Stance::Open);
+            let is_closing =
+                stance == Stance::Closing || (last.stance, stance) == (Stance::Closing, Stance::Open);
             let is_seen_dark = !reading.sides[side].live && !reading.sides[side].voltage_failed;
             let is_unchanged = (last.counts[side], last.interruption) == (now.counts[side], now.interruption);
             is_closing && is_seen_dark && is_unchanged && has_carried_nothing
@@ -112,13 +113,19 @@ mod tests {
 
     #[test]
     fn a_switch_that_opens_on_watch_knows_that_its_line_stayed_dark() {
-        assert_eq!(on_watch().look(&DARK, Stance::Open, false), Sight { has_opened: true, has_stayed_dark: true });
+        assert_eq!(
+            on_watch().look(&DARK, Stance::Open, false),
+            Sight { has_opened: true, has_stayed_dark: true }
+        );
     }
 
     #[test]
     fn a_spell_of_load_between_two_looks_ends_the_watch() {
         let later = Reading { load_spells: 1, ..DARK };
-        assert_eq!(on_watch().look(&later, Stance::Open, false), Sight { has_opened: true, has_stayed_dark: false });
+        assert_eq!(
+            on_watch().look(&later, Stance::Open, false),
+            Sight { has_opened: true, has_stayed_dark: false }
+        );
     }
 
     #[test]

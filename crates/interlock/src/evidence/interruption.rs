@@ -15,6 +15,11 @@ pub fn fed_last(reading: &Reading, side: Side) -> Option<Interruption> {
     cause_of_outage(reading, side).filter(|it| it.fed != Some(side.other()))
 }
 
+/// The switch's own opening darkened this side, which has been dark since.
+pub fn is_darkened_by_opening(reading: &Reading, side: Side) -> bool {
+    fed_last(reading, side).is_some_and(|it| it.cause != Cause::Supply)
+}
+
 /// Both sides went dark in one instant and have been dark since.
 pub fn fell_together(reading: &Reading) -> bool {
     Side::BOTH.into_iter().all(|side| cause_of_outage(reading, side).is_some())

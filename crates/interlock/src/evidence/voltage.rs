@@ -5,8 +5,8 @@
 //! switch follows the members. The count leaps whenever the stand-in may have lost its place, which voids every
 //! hint, flag and offset that was named by the old one.
 
+use crate::evidence::interruption::{fell_together, is_darkened_by_opening};
 use crate::evidence::memo::Memo;
-use crate::evidence::interruption::{fed_last, fell_together};
 use crate::members::LEAP;
 use crate::section::Section;
 use larkspur_grid::{Position, Side};
@@ -187,8 +187,9 @@ impl Voltages {
             share_voltage([a, b], sections);
         }
         for side in Side::BOTH {
+            // A side that its own opening darkened shows nothing of the other's outage.
             let is_watched =
-                self.closed && !failed[side.other()] && !is_dark_since_opening(raw, side.other());
+                self.closed && !failed[side.other()] && !is_darkened_by_opening(raw, side.other());
             reading.sides[side] = self.sides[side].show(raw.sides[side], is_watched, self.closed);
         }
 
@@ -359,11 +360,6 @@ fn has_run_out_of_shots(raw: &Reading) -> bool {
     let is_tagged = raw.sides.iter().any(|side| side.hot_line || side.panel_tag);
     let is_blocked = raw.hold.is_some() || raw.reclose_block || is_tagged;
     raw.contacts == Contacts::At(Position::Open) && !raw.reclosing && !is_blocked
-}
-
-/// The switch's own opening darkened this side, which has been dark since. So it shows nothing of the other side's outage.
-fn is_dark_since_opening(raw: &Reading, side: Side) -> bool {
-    fed_last(raw, side).is_some_and(|it| it.cause != Cause::Supply)
 }
 
 fn follow_members(stand_in: &mut StandIn, section: &Section) {

@@ -1,0 +1,385 @@
+//! Bars and leave. No test here gives an outage its hint, since no close rests on that.
+
+use crate::bench::*;
+use larkspur_grid::Side::{A, B};
+use larkspur_grid::{Position, Side};
+use larkspur_interlock::Authority::{Automatic, Operator};
+use larkspur_interlock::{OpenFor, Request, Stance, Terms};
+use larkspur_lab::Sensor;
+use larkspur_switchgear::{Command, Reading};
+
+fn open_at_its_panel(bench: &mut Bench, switch: usize) {
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, switch, reach));
+}
+
+fn fail_sensors(bench: &mut Bench, switch: usize, sides: &[Side]) {
+    for &side in sides {
+        let dead = Sensor::Failed { known: false };
+        bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(switch, side, dead, reach));
+    }
+}
+
+fn land(bench: &mut Bench, switch: usize) {
+    bench.plant(|circuit, grid, reach| circuit.land(grid, switch, reach));
+    bench.settle();
+}
+
+/// A2 is open, and has the key of a3 or has passed it to T.
+fn tie_closes(bench: &mut Bench) -> bool {
+    bench.pass_key(A2, B, T);
+    bench.books_and_closes(T, A, Automatic)
+}
+
+/// A1 is held, and A2 has opened behind it.
+fn opened_behind_a_hold() -> Bench {
+    let mut bench = Bench::new(line());
+    open_at_its_panel(&mut bench, A1);
+    bench.settle();
+    bench.ask(A2, Request::Open);
+    bench
+}
+
+#[test]
+fn a_switch_that_opens_behind_a_hold_has_no_leave_until_the_hold_ends() {
+    let mut bench = opened_behind_a_hold();
+    bench.ask(A2, Request::OpenFor(OpenFor::Long));
+    assert!(!tie_closes(&mut bench));
+    bench.ask(A1, Request::Release);
+    assert!(bench.books_and_closes(T, A, Automatic));
+}
+
+#[test]
+fn bars_and_leave_outlast_a_restart_of_every_controller() {
+    for is_released in [false, true] {
+        let mut bench = opened_behind_a_hold();
+        if is_released {
+            bench.ask(A1, Request::Release);
+            bench.frozen.push(BA);
+        }
+        [A1, A2, T].into_iter().for_each(|by| bench.restart(by));
+        bench.settle();
+        assert_eq!(tie_closes(&mut bench), is_released);
+    }
+}
+
+#[test]
+fn a_question_passes_closed_switches_and_stops_at_the_hold() {
+    let mut bench = Bench::new(line());
+    open_at_its_panel(&mut bench, BA);
+    [A1, A2].into_iter().for_each(|by| bench.restart(by));
+    bench.settle();
+    bench.ask(A2, Request::Open);
+    bench.ask(A2, Request::OpenFor(OpenFor::Long));
+    assert!(!tie_closes(&mut bench));
+    bench.ask(BA, Request::Release);
+    assert!(bench.books_and_closes(T, A, Automatic));
+}
+
+#[test]
+fn a_source_answers_only_a_question_that_was_asked_once_every_driver_had_told() {
+    let mut bench = Bench::new(line());
+    bench.late = [BA, A1].map(|by| (by, bench.reading(by))).to_vec();
+    open_at_its_panel(&mut bench, BA);
+    bench.ask(A2, Request::Open);
+    assert!(!tie_closes(&mut bench));
+
+    let mut bench = Bench::new(line());
+    bench.plant(|circuit, grid, reach| circuit.set_supplied(grid, 0, false, reach));
+    bench.ask(A2, Request::Open);
+    assert!(!tie_closes(&mut bench));
+    bench.ask(A2, Request::OpenFor(OpenFor::UntilTold));
+    assert!(bench.books_and_closes(T, A, Automatic));
+}
+
+#[test]
+fn an_early_answer_stands_while_the_watch_does() {
+    for is_relit in [false, true] {
+        let mut bench = Bench::new(line());
+        bench.ask(BA, Request::Open);
+        fail_sensors(&mut bench, A2, &[A, B]);
+        bench.frozen = vec![A2];
+        if is_relit {
+            assert!(bench.books_and_closes(BA, B, Automatic));
+            land(&mut bench, BA);
+            open_at_its_panel(&mut bench, BA);
+        }
+        bench.frozen = vec![BA, A1];
+        bench.ask(A2, Request::Open);
+        assert_eq!(bench.locks[A2].lacks_leave(B), is_relit);
+    }
+}
+
+#[test]
+fn a_trip_gives_leave_with_no_answer_unless_load_has_flowed_since() {
+    for is_relit in [false, true] {
+        let mut file = line();
+        file.switches[BA].reclose_ms = vec![300.0];
+        let mut bench = Bench::new(file);
+        bench.frozen = vec![BA, A1];
+        bench.fault("a3");
+        bench.settle();
+        fail_sensors(&mut bench, A2, &[A, B]);
+        if is_relit {
+            bench.plant(|circuit, grid, reach| {
+                circuit.set_faulted(grid, 2, false, reach);
+                circuit.reclose(grid, BA, reach)
+            });
+            open_at_its_panel(&mut bench, A1);
+        }
+        bench.step(A2, &[Request::OutageStands(A), Request::OutageStands(B)]);
+        bench.ask(A2, Request::Open);
+        assert_eq!((bench.locks[A2].stance(), bench.locks[A2].lacks_leave(B)), (Stance::Open, is_relit));
+    }
+}
+
+#[test]
+fn a_close_ends_the_leave() {
+    let mut bench = Bench::new(line());
+    bench.ask(A2, Request::Open);
+    assert!(bench.books_and_closes(A2, B, Automatic));
+    land(&mut bench, A2);
+    open_at_its_panel(&mut bench, A1);
+    bench.ask(A2, Request::Open);
+    assert!(!tie_closes(&mut bench));
+}
+
+#[test]
+fn a_close_in_the_dark_that_fed_nothing_gives_the_leave_back() {
+    let mut bench = Bench::new(line());
+    bench.ask(A2, Request::Open);
+    open_at_its_panel(&mut bench, A1);
+    bench.settle();
+    bench.book(A2, B, Terms::InTheDark);
+    assert!(bench.closes(A2, B, Operator));
+    land(&mut bench, A2);
+    bench.ask(A2, Request::Open);
+    assert!(tie_closes(&mut bench));
+}
+
+#[test]
+fn a_hold_that_darkened_nothing_binds_only_its_own_section() {
+    let mut bench = Bench::new(line());
+    bench.ask(BA, Request::Open);
+    open_at_its_panel(&mut bench, A1);
+    bench.restart(A2);
+    bench.settle();
+    assert!(bench.locks[A2].sections()[A].is_held());
+    bench.ask(A2, Request::Open);
+    assert!(tie_closes(&mut bench));
+}
+
+#[test]
+fn the_marks_are_saved_before_a_close_is_commanded() {
+    let mut bench = ready_to_transfer(line());
+    bench.book(T, A, Terms::Whole);
+    assert!(bench.closes(T, A, Automatic));
+    bench.take_commands_up_to_a_move(T);
+    bench.restart(T);
+    bench.frozen.push(T);
+    land(&mut bench, T);
+    open_at_its_panel(&mut bench, T);
+    bench.late.push((T, Reading { interruption: None, ..bench.reading(T) }));
+    bench.frozen.clear();
+    bench.settle();
+    assert!(bench.locks[A2].sections()[B].is_held());
+}
+
+#[test]
+fn a_switch_that_has_turned_keeps_the_key_until_its_marks_are_saved() {
+    let mut bench = Bench::new(line());
+    bench.ask(A1, Request::Open);
+    bench.pass_key(A1, B, A2);
+    bench.late.push((A2, bench.reading(A2)));
+    bench.ask(A2, Request::Turn);
+    bench.pass_key(A2, B, T);
+    assert!(!bench.locks[T].sections()[A].has_free_key());
+    bench.late.clear();
+    bench.pass_key(A2, B, T);
+    assert!(bench.books_and_closes(T, A, Automatic));
+    land(&mut bench, T);
+    open_at_its_panel(&mut bench, A2);
+    bench.settle();
+    assert!(bench.locks[A1].sections()[B].is_held());
+}
+
+#[test]
+fn a_switch_that_was_closed_at_its_panel_may_have_fed_either_side() {
+    for sees_it_closed in [false, true] {
+        let mut bench = Bench::new(line());
+        bench.ask(A2, Request::Open);
+        bench.frozen = vec![A2, T];
+        bench.plant(|circuit, grid, reach| {
+            circuit.command(T, Command::Move(Position::Closed), reach);
+            circuit.land(grid, T, reach)
+        });
+        if sees_it_closed {
+            bench.restart(T);
+            bench.take_commands_up_to_a_move(T);
+        }
+        open_at_its_panel(&mut bench, T);
+        if sees_it_closed {
+            bench.late.push((T, Reading { interruption: None, ..bench.reading(T) }));
+        }
+        bench.restart(T);
+        bench.frozen.clear();
+        bench.settle();
+        assert!(bench.locks[A2].sections()[B].is_held(), "{sees_it_closed}");
+    }
+}
+
+/// BA is held, and a second tie U has the key of a1.
+fn held_island() -> Bench {
+    let mut file = line();
+    file.switches.push(larkspur_grid::Switch::new(
+        "U",
+        ["b1", "a1"],
+        larkspur_grid::Kind::Switch,
+        Position::Open,
+    ));
+    let mut bench = Bench::new(file);
+    open_at_its_panel(&mut bench, BA);
+    bench.settle();
+    bench.pass_key(BA, B, U);
+    bench
+}
+
+const U: usize = BB + 1;
+
+#[test]
+fn an_operators_close_over_a_hold_gives_no_leave_to_a_switch_that_opened_behind_it() {
+    for opens_under_the_close in [false, true] {
+        let mut bench = held_island();
+        if !opens_under_the_close {
+            bench.ask(A2, Request::Open);
+        }
+        assert!(bench.books_and_closes(U, B, Operator));
+        if opens_under_the_close {
+            bench.ask(A2, Request::Open);
+        }
+        land(&mut bench, U);
+        bench.ask(BA, Request::Release);
+        assert!(bench.locks[A2].awaits_operator(B));
+        assert!(!bench.books_and_closes(A2, B, Automatic));
+        assert!(bench.closes(A2, B, Operator));
+    }
+}
+
+#[test]
+fn an_operators_close_over_a_hold_waits_until_the_whole_island_has_latched_its_warning() {
+    for is_frozen in [false, true] {
+        let mut bench = held_island();
+        bench.ask(A2, Request::Open);
+        match is_frozen {
+            true => bench.frozen.push(A2),
+            false => bench.late.push((A2, bench.reading(A2))),
+        }
+        assert!(!bench.books_and_closes(U, B, Operator));
+        (bench.frozen, bench.late) = Default::default();
+        assert!(bench.closes(U, B, Operator));
+    }
+}
+
+#[test]
+fn a_warning_whose_close_was_never_commanded_keeps_nothing_dark() {
+    let mut bench = held_island();
+    bench.ask(A2, Request::Open);
+    bench.book(U, B, Terms::Whole);
+    bench.ask(U, Request::Close(B, Operator));
+    assert!(bench.locks[A2].awaits_operator(B));
+    bench.ask(U, Request::Unbook);
+    bench.ask(BA, Request::Release);
+    assert!(tie_closes(&mut bench));
+}
+
+#[test]
+fn closed_switches_drop_a_warning_whose_giver_has_restarted() {
+    let mut bench = held_island();
+    bench.book(U, B, Terms::Whole);
+    bench.ask(U, Request::Close(B, Operator));
+    [U, A2].into_iter().for_each(|by| bench.restart(by));
+    bench.settle();
+    assert!(bench.locks[A2].awaits_operator(B));
+    bench.ask(BA, Request::Release);
+    bench.ask(A2, Request::Open);
+    assert!(tie_closes(&mut bench));
+}
+
+/// Generation on a3 holds up whatever island it is in.
+fn line_with_generation() -> Bench {
+    let mut file = line();
+    file.sections[2].der_kw = 50.0;
+    let mut bench = Bench::new(file);
+    (0..=BB).for_each(|by| bench.ask(by, Request::OpenFor(OpenFor::Long)));
+    bench.plant(|circuit, grid, reach| circuit.set_can_hold_up(grid, 2, true, reach));
+    bench
+}
+
+#[test]
+fn voltage_that_generation_holds_up_ends_no_bar() {
+    let mut bench = line_with_generation();
+    open_at_its_panel(&mut bench, A2);
+    bench.settle();
+    bench.pass_key(A2, B, T);
+    bench.frozen.push(A2);
+    bench.plant(|circuit, grid, reach| circuit.set_can_hold_up(grid, 2, false, reach));
+    bench.settle();
+    assert!(
+        bench.locks[T].draw(A, &bench.reading(T)).unwrap().blocks.contains(larkspur_interlock::Blocks::HELD)
+    );
+    bench.frozen.clear();
+    assert!(!bench.books_and_closes(T, A, Automatic));
+}
+
+#[test]
+fn voltage_that_generation_may_be_holding_up_gives_no_leave() {
+    for is_held in [true, false] {
+        let mut file = line();
+        file.sections[0].der_kw = 50.0;
+        let mut bench = Bench::new(file);
+        (0..=BB).for_each(|by| bench.ask(by, Request::OpenFor(OpenFor::Long)));
+        bench.plant(|circuit, grid, reach| circuit.set_can_hold_up(grid, 0, true, reach));
+        if is_held {
+            open_at_its_panel(&mut bench, BA);
+        }
+        bench.ask(A2, Request::Open);
+        bench.ask(A2, Request::OpenFor(OpenFor::UntilTold));
+        assert_eq!(tie_closes(&mut bench), !is_held);
+    }
+}
+
+/// Every driver's store is as version 0.5.0 left it, with a permit for the outages of these sides.
+fn upgrade(bench: &mut Bench, permits: &[(usize, Side)]) {
+    for by in 0..bench.locks.len() {
+        bench.plant(|circuit, _, reach| circuit.command(by, Command::RememberBars(0), reach));
+    }
+    for &(by, side) in permits {
+        let memo = u64::from(bench.reading(by).sides[side].changes) | 1 << 32 | 3 << 48;
+        bench.plant(|circuit, _, reach| circuit.command(by, Command::Remember(side, memo), reach));
+    }
+    (0..bench.locks.len()).for_each(|by| bench.restart(by));
+    bench.settle();
+}
+
+#[test]
+fn a_hold_and_a_tag_from_version_0_5_0_still_bind() {
+    let mut bench = opened_behind_a_hold();
+    bench.ask(T, Request::HotLine(A, true));
+    upgrade(&mut bench, &[]);
+    assert!(bench.locks[T].is_tag_in_force(A));
+    bench.ask(T, Request::HotLine(A, false));
+    assert!(!tie_closes(&mut bench));
+    bench.ask(A1, Request::Release);
+    assert!(bench.books_and_closes(T, A, Automatic));
+}
+
+#[test]
+fn a_side_that_version_0_5_0_kept_dark_beside_a_live_one_stays_dark() {
+    for had_permit in [false, true] {
+        let mut bench = held_island();
+        bench.ask(A2, Request::Open);
+        assert!(bench.books_and_closes(U, B, Operator));
+        land(&mut bench, U);
+        upgrade(&mut bench, if had_permit { &[(A2, B)] } else { &[] });
+        assert_eq!(tie_closes(&mut bench), had_permit);
+    }
+}
