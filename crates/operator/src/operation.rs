@@ -20,4 +20,6 @@ pub enum Why {
     Found,
     /// The name is that of whoever gave the order, and is empty if there was none or it was given elsewhere.
     Moved(Motive, OperatorName),
+    /// A trip or a reclose that was too brief for any reading. It has the time when the switchgear's count showed it.
+    Counted,
 }

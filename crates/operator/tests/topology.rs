@@ -78,3 +78,32 @@ fn a_section_that_a_neighbouring_feeders_standby_breaker_feeds_is_not_dark() {
     let text = topology_of(&Grid::new(file).unwrap(), &changed);
     assert!(text.contains("  W > a1") && !text.contains("Dark"), "{text}");
 }
+
+#[test]
+fn two_sources_that_a_tie_joins_are_in_parallel_and_neither_is_given_the_load() {
+    let text = topology(&[("T0", Some(Position::Closed))]);
+    let lines: Vec<&str> = text.lines().filter(|line| !line.starts_with([' ', 'O'])).collect();
+    assert_eq!(
+        lines,
+        [
+            "IN PARALLEL: B0, B1 (from source0, source1) feed the same 300 kW. Closed ties: T0",
+            "B0 from source0: in parallel, an unknown share of 1000 kW",
+            "B1 from source1: in parallel, an unknown share of 1000 kW",
+        ]
+    );
+}
+
+#[test]
+fn a_standby_breaker_beside_its_twin_is_in_parallel_and_a_ring_is_a_loop_live_or_dark() {
+    let mut file = grid(2).into_file();
+    for (id, twin) in [("W", "B0"), ("R", "S0")] {
+        let switch = file.switches.iter().find(|switch| switch.id == twin).unwrap().clone();
+        file.switches.push(Switch { id: id.into(), normal: Position::Open, ..switch });
+    }
+    let (grid, closed) = (Grid::new(file).unwrap(), Some(Position::Closed));
+    assert!(topology_of(&grid, &[("W", closed)]).starts_with("IN PARALLEL: B0, W (from source0) feed"));
+    for breaker in [Position::Closed, Position::Open] {
+        let text = topology_of(&grid, &[("R", closed), ("B0", Some(breaker))]);
+        assert!(text.starts_with("CLOSED LOOP. Closed ties: R\nB0 from source0: "), "{text}");
+    }
+}

@@ -31,6 +31,8 @@ pub struct Settings {
     pub point_list: PathBuf,
     /// The masters that may give commands.
     pub commands_from: Vec<IpAddr>,
+    /// Each lists the addresses of one master and its standbys.
+    pub same_masters: Vec<Vec<IpAddr>>,
     pub poll_period: Duration,
     pub timers: Timers,
 }
@@ -56,8 +58,16 @@ struct Hub {
 
 impl Gateway {
     pub fn new(roster: &Roster, settings: Settings) -> Result<Self, Error> {
-        let Settings { source, listen, common_address, point_list, commands_from, poll_period, timers } =
-            settings;
+        let Settings {
+            source,
+            listen,
+            common_address,
+            point_list,
+            commands_from,
+            same_masters,
+            poll_period,
+            timers,
+        } = settings;
         let controllers: Vec<Contact> =
             roster.contacts().iter().filter(|contact| contact.sources.contains(&source)).cloned().collect();
         if controllers.is_empty() {
@@ -69,10 +79,13 @@ impl Gateway {
             std::net::TcpListener::bind(listen).map_err(Error::while_doing(format!("listen on {listen}")))?;
         let points = PointList::update(&point_list, &source, &controllers)?;
         let queue_length = 3 * EVENTS_KEPT + points.iter().count();
+        let (station, mut outbox) = (Station::new(common_address, points), Outbox::new(same_masters));
+        // Whatever an earlier gateway had not delivered is gone.
+        outbox.event(station.end_of_initialization());
         let hub = Hub {
-            station: Station::new(common_address, points),
+            station,
             field: Field::new(controllers.clone(), poll_period, monotonic()),
-            outbox: Outbox::default(),
+            outbox,
             commands_from,
             connected: 0,
             connections_ever: 0,
@@ -132,7 +145,13 @@ impl Hub {
         let now = monotonic();
         match notice {
             Notice::Started(queue) => {
-                self.outbox.start(now, master, queue);
+                let lost = self.outbox.start(now, master, queue, self.station.loss_of_events());
+                if lost > 0 {
+                    notice!(
+                        "The master at {} has missed {lost} events that are no longer kept.",
+                        master.address
+                    );
+                }
                 self.station.commands().start(master);
             }
             Notice::Acknowledged(event) => self.outbox.acknowledged(master, event),

@@ -96,7 +96,7 @@ impl PointList {
     }
 }
 
-fn wanted<'a>(source: &str, controllers: &'a [Contact]) -> Vec<(&'a str, Kind)> {
+fn wanted<'a>(source: &'a str, controllers: &'a [Contact]) -> Vec<(&'a str, Kind)> {
     let ends = controllers
         .iter()
         .flat_map(|contact| Side::BOTH.map(|side| (&contact.sections[side], &contact.sources[side])));
@@ -107,7 +107,7 @@ fn wanted<'a>(source: &str, controllers: &'a [Contact]) -> Vec<(&'a str, Kind)> 
     let switches =
         controllers.iter().flat_map(|contact| Kind::OF_SWITCH.map(|kind| (contact.id.as_str(), kind)));
     let sections = sections.into_iter().flat_map(|section| Kind::OF_SECTION.map(|kind| (section, kind)));
-    let mut wanted: Vec<_> = switches.chain(sections).collect();
+    let mut wanted: Vec<_> = switches.chain(sections).chain([(source, Kind::EventsLost)]).collect();
     // The basic points come first, so a master that maps only those has one unbroken range.
     wanted.sort_by_key(|&(_, kind)| kind > Kind::Refusal);
     wanted

@@ -62,7 +62,33 @@ impl From<Unit> for Response {
 impl Station {
     pub fn new(address: u16, points: PointList) -> Self {
         let (values, asked_early, commands) = Default::default();
-        Self { address, points, values, asked_early, commands }
+        let mut station = Self { address, points, values, asked_early, commands };
+        if let Some((_, point)) = station.loss_point() {
+            station.set(point, Some(0), Moment::now());
+        }
+        station
+    }
+
+    fn loss_point(&self) -> Option<(u32, Point)> {
+        self.points.iter().find(|(_, point)| point.kind == Kind::EventsLost)
+    }
+
+    /// The pulse that tells one master that it has missed events.
+    pub fn loss_of_events(&self) -> Vec<Unit> {
+        let Some((address, point)) = self.loss_point() else { return Vec::new() };
+        let heading =
+            Heading { station: self.address, cause: Cot::SpontaneousData, originator: 0, test: false };
+        let edge = |code| {
+            asdu::values(heading, point.kind, Some(Moment::now()), &[(address, Value { code, valid: true })])
+        };
+        [1, 0].into_iter().flat_map(edge).collect()
+    }
+
+    /// The standard's word that a station has started afresh, here as at power on.
+    pub fn end_of_initialization(&self) -> Unit {
+        let [low, high] = self.address.to_le_bytes();
+        let bytes = [TypeId::M_EI_NA_1 as u8, 1, Cot::Initiated as u8, 0, low, high, 0, 0, 0, 0];
+        Unit::new(&bytes).expect("it has a whole header")
     }
 
     /// Returns what the masters must be told. A point that is no longer known keeps its value, marked invalid.

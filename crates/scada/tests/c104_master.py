@@ -33,7 +33,7 @@ TYPES = {
     "position": (c104.Type.M_DP_NA_1, c104.Type.M_DP_TB_1),
     "refusal": (c104.Type.M_ME_NB_1, c104.Type.M_ME_TE_1),
     "current": (c104.Type.M_ME_NC_1, c104.Type.M_ME_TF_1),
-    **{kind: SINGLE for kind in (*LATCHES, "sensor_failed", "live", "faulted", "tagged")},
+    **{kind: SINGLE for kind in (*LATCHES, "sensor_failed", "live", "faulted", "tagged", "events_lost")},
 }
 
 Name = tuple[str, str]
@@ -45,6 +45,7 @@ NORMAL: dict[Name, Value] = {
     **{(switch, "current"): amperes for switch, amperes in (("BN", 69), ("N1", 28), ("T", 0))},
     **{(switch, kind): False for switch in ("BN", "N1", "T") for kind in (*LATCHES, "sensor_failed")},
     **{(at, kind): kind == "live" for at in ("n1", "n2") for kind in ("live", "faulted", "refusal", "tagged")},
+    ("North", "events_lost"): False,
 }
 
 

@@ -190,7 +190,10 @@ fn ask(mut console: Console, question: Question, json: bool) -> Result<(String, 
     let text = match question {
         Question::Switch(of) => text_or_json(&console.switch(&of.contact(&console)?)?, json),
         Question::View(of) => text_or_json(&console.view(&of.contact(&console)?)?, json),
-        Question::Topology(of) => text_or_json(&console.topology(&of.contact(&console)?)?, json),
+        Question::Topology(of) => {
+            let topology = console.topology(&of.contact(&console)?)?;
+            return Ok((text_or_json(&topology, json), topology.meshes.is_empty()));
+        }
         Question::Log { of, last } => text_or_json(&console.log(&of.contact(&console)?, last)?, json),
         Question::Why { section } => text_or_json(&console.why(&section)?, json),
         Question::Agree(of) => {

@@ -2,7 +2,7 @@ use crate::output::print_line;
 use larkspur_operator::Roster;
 use larkspur_scada::{Gateway, Settings, Timers};
 use miette::IntoDiagnostic;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{AddrParseError, IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -25,6 +25,9 @@ pub struct Args {
     /// Take select-before-operate commands from the master at this address. May be repeated
     #[arg(long, value_name = "IP")]
     commands_from: Vec<IpAddr>,
+    /// Addresses that one master and its standbys use, and no other client. It is then sent fewer events twice. May be repeated
+    #[arg(long, value_name = "IP,IP", value_parser = addresses)]
+    same_master: Vec<Addresses>,
     /// How often each controller is asked
     #[arg(long, default_value_t = 1000, value_name = "MS", value_parser = clap::value_parser!(u64).range(50..=60_000))]
     poll_ms: u64,
@@ -39,12 +42,28 @@ pub struct Args {
     k: u16,
 }
 
+/// An alias, since clap would take a nested `Vec` for one value in each occurrence.
+type Addresses = Vec<IpAddr>;
+
+fn addresses(list: &str) -> Result<Addresses, AddrParseError> {
+    list.split(',').map(|address| Ok(address.trim().parse::<IpAddr>()?.to_canonical())).collect()
+}
+
 pub fn run(args: Args) -> miette::Result<ExitCode> {
-    let Args { dir, source, points, listen, common_address, commands_from, poll_ms, t1, t3, k } = args;
+    let Args { dir, source, points, listen, common_address, commands_from, same_master, poll_ms, t1, t3, k } =
+        args;
     let poll_period = Duration::from_millis(poll_ms);
     let timers = Timers { k, t1: Duration::from_secs(t1), t3: Duration::from_secs(t3) };
-    let settings =
-        Settings { source, listen, common_address, point_list: points, commands_from, poll_period, timers };
+    let settings = Settings {
+        source,
+        listen,
+        common_address,
+        point_list: points,
+        commands_from,
+        same_masters: same_master,
+        poll_period,
+        timers,
+    };
     let gateway = Gateway::new(&Roster::read(&dir).into_diagnostic()?, settings).into_diagnostic()?;
     print_line(format_args!("Serving IEC 60870-5-104 on {}", gateway.address().into_diagnostic()?))?;
     let Err(error) = gateway.run();

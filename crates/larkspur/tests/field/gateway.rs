@@ -94,7 +94,12 @@ fn the_window_is_kept_and_a_stopped_master_holds_up_no_other() {
     let frames: Vec<Vec<u8>> = (0..12).map(|_| master.receive().unwrap()).collect();
     assert!(frames.iter().zip(0..).all(|(frame, number)| frame[0] == number << 1));
     assert_eq!(
-        frames[1][4..14],
+        frames[0][4..],
+        [70, 1, 4, 0, 1, 0, 0, 0, 0, 0],
+        "a gateway's first event says that it has started"
+    );
+    assert_eq!(
+        frames[2][4..14],
         [3, 3, 20, 0, 1, 0, 1, 0, 0, 0x80],
         "a position is invalid until it is known"
     );
@@ -179,7 +184,9 @@ fn a_commanded_position_comes_before_the_termination_and_names_its_cause() {
 fn the_window_and_the_timers_can_be_set() {
     let mut rack = Rack::provisioned();
     let address = start_gateway(&mut rack, &["--k", "2", "--t1", "2", "--t3", "1"]);
-    assert_eq!(Master::connect(&address).receive().unwrap(), TEST);
+    let mut idle = Master::connect(&address);
+    idle.read_until(|unit| unit[0] == 70);
+    assert_eq!(idle.receive().unwrap(), TEST);
     let mut master = Master::connect(&address);
     master.interrogate(0);
     let frames = std::iter::from_fn(|| master.receive());

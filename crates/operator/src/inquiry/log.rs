@@ -23,6 +23,8 @@ pub struct LogRow {
     #[serde(flatten)]
     pub entry: Entry,
     pub why: &'static str,
+    /// Otherwise the move was made at some time before `at`.
+    pub timed: bool,
     /// The id of the order that it was made on.
     pub order: Option<u64>,
     pub ordered_by: Option<String>,
@@ -43,7 +45,8 @@ impl LogRow {
             _ => (None, None),
         };
         let ordered_by = ordered_by.filter(|name| !name.is_empty());
-        Self { at: at.unwrap_or(Timestamp::MAX), entry, why: word(why), order, ordered_by }
+        let timed = !matches!(why, Why::Found | Why::Counted);
+        Self { at: at.unwrap_or(Timestamp::MAX), entry, why: word(why), timed, order, ordered_by }
     }
 }
 
@@ -58,7 +61,7 @@ fn word(why: Why) -> &'static str {
         Why::Moved(Motive::Transfer, _) => "transfer",
         Why::Moved(Motive::Overload, _) => "overload",
         Why::Moved(Motive::Order(_), _) => "order",
-        Why::Moved(Motive::Protection, _) => "protection",
+        Why::Moved(Motive::Protection, _) | Why::Counted => "protection",
         Why::Moved(Motive::Handle, _) => "handle",
         Why::Moved(Motive::Other, _) => "other",
     }
@@ -69,7 +72,9 @@ impl fmt::Display for LogReport {
         let rows = self.operations.iter().map(|row| {
             let order = row.order.map(|id| format!(" {id}")).unwrap_or_default();
             let by = row.ordered_by.as_ref().map(|name| format!(" by {name}")).unwrap_or_default();
-            let why = format!("{}{order}{by}", row.why.replace('_', " "));
+            let counted =
+                if row.why == "protection" && !row.timed { " (counted, too brief to time)" } else { "" };
+            let why = format!("{}{order}{by}{counted}", row.why.replace('_', " "));
             [format!("{:.3}", row.at), text::entry(Some(row.entry)), why]
         });
         text::table(f, rows)

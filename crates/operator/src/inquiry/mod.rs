@@ -2,6 +2,7 @@
 
 mod agreement;
 mod log;
+mod open_point;
 mod orders;
 mod section;
 mod section_orders;
@@ -13,11 +14,13 @@ mod view;
 
 pub use agreement::{Agreement, Difference};
 pub use log::LogReport;
+pub use open_point::OpenPoint;
 pub use orders::{OrderReport, OrdersReport};
+pub(crate) use section::wrong_sensors;
 pub use section::{SectionReport, SectionState};
 pub use switch::SwitchReport;
 pub use testimony::{Testimony, Witness};
-pub use topology::{Fed, Feeder, Island, Supply, Tie, Topology};
+pub use topology::{Fed, Feeder, Island, Mesh, Supply, Tie, Topology};
 pub use view::{Owner, ViewReport, ViewRow};
 
 use crate::Error;

@@ -1,11 +1,12 @@
 //! "Why is this section dark?", put to every controller on its boundary.
 
-use super::{Console, Testimony, Witness, text};
+use super::{Console, OpenPoint, Testimony, Witness, text};
 use crate::Error;
 use crate::{Contact, Status};
 use larkspur_grid::Reason;
-use larkspur_mesh::Tag;
+use larkspur_mesh::{SensorFault, Tag};
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,8 @@ pub struct SectionReport {
     pub tagged_at: Vec<String>,
     /// Those that hold one which is not known to be in force.
     pub unconfirmed_at: Vec<String>,
+    /// Where the line seems to be open, in this section or on its way from the source.
+    pub open_point: Option<OpenPoint>,
     /// What the controllers on its boundary have found wrong with their sensors.
     pub wrong_sensors: Vec<String>,
     /// The controllers on its boundary that didn't answer.
@@ -54,6 +57,15 @@ impl Round {
     pub fn testimony(&self, section: &str) -> Testimony<'_> {
         let ids = self.contacts.iter().map(|contact| contact.id.as_str());
         Testimony::new(section, ids.zip(self.statuses.iter().map(Option::as_ref)))
+    }
+}
+
+/// Rounds, by their sections.
+struct Region(BTreeMap<String, Round>);
+
+impl Region {
+    fn testimony(&self, section: &str) -> Testimony<'_> {
+        self.0.get(section).map_or_else(|| Testimony::new(section, []), |round| round.testimony(section))
     }
 }
 
@@ -91,15 +103,37 @@ impl Console {
     }
 
     pub fn why(&mut self, section: &str) -> Result<SectionReport, Error> {
-        let round = self.fresh_round(section)?;
-        SectionReport::new(section, &round.testimony(section))
-            .ok_or_else(|| self.unheard(&round, section, &round.contacts[0].id))
+        let region = self.region(section)?;
+        SectionReport::new(section, &|section| region.testimony(section)).ok_or_else(|| {
+            let round = &region.0[section];
+            self.unheard(round, section, &round.contacts[0].id)
+        })
+    }
+
+    /// The section's round. Where a sensor is in doubt, also those of the sections that closed and dead switches lead to.
+    fn region(&mut self, section: &str) -> Result<Region, Error> {
+        let (mut rounds, mut unheard) = (BTreeMap::new(), vec![section.to_owned()]);
+        while let Some(section) = unheard.pop() {
+            if rounds.contains_key(&section) {
+                continue;
+            }
+            let round = self.fresh_round(&section)?;
+            let witnesses = round.testimony(&section).witnesses;
+            if witnesses.iter().any(|witness| witness.says().is_contradicted) {
+                let dead = witnesses.iter().filter(|witness| witness.is_dead_throughout());
+                let beyond = dead.map(|witness| witness.status.sides[witness.side.other()].id.clone());
+                unheard.extend(beyond.filter(|section| self.roster.around(section).next().is_some()));
+            }
+            rounds.insert(section, round);
+        }
+        Ok(Region(rounds))
     }
 }
 
 impl SectionReport {
-    /// None if there is no witness.
-    pub fn new(section: &str, testimony: &Testimony) -> Option<Self> {
+    /// `hear` gives any section's testimony. None if this one has no witness.
+    pub fn new<'a>(section: &str, hear: &impl Fn(&str) -> Testimony<'a>) -> Option<Self> {
+        let (testimony, open_point) = (&hear(section), OpenPoint::of(section, hear));
         let Testimony { witnesses, silent, unasked } = testimony;
         let knows = |witness: &&Witness| {
             (witness.voltage() == Some(true), witness.says().insight(), witness.voltage().is_some())
@@ -112,13 +146,19 @@ impl SectionReport {
             (Some(true), _, Some(advice)) if best.voltage() == Some(true) => {
                 (SectionState::Live, None, advice.detail.as_str())
             }
+            (Some(true), ..) if open_point.is_some() => {
+                (SectionState::Live, None, "Only a part of it has supply.")
+            }
             (Some(true), ..) => (SectionState::Live, None, "It has supply."),
             (_, Some(true), _) => {
                 (SectionState::Faulted, None, "It is confirmed as faulted, and awaits repair.")
             }
-            (None, ..) => {
-                (SectionState::Unknown, None, "Its voltage sensors have failed, so treat it as live.")
-            }
+            _ if open_point.is_some() => (SectionState::Dark, None, "No switch has cut it off."),
+            (None, ..) => (
+                SectionState::Unknown,
+                None,
+                "None of its voltage sensors can be trusted, so treat it as live.",
+            ),
             (_, _, Some(why)) => (SectionState::Dark, Some(why.reason), why.detail.as_str()),
             (_, _, None) => (SectionState::Dark, None, "No controller that answered has given up on it yet."),
         };
@@ -136,14 +176,27 @@ impl SectionReport {
             by: best.id.to_owned(),
             tagged_at: ids(tagged),
             unconfirmed_at: ids(unconfirmed),
-            wrong_sensors: witnesses
-                .iter()
-                .flat_map(|witness| witness.status.wrong_sensors.clone())
-                .collect(),
+            open_point,
+            wrong_sensors: witnesses.iter().flat_map(|witness| wrong_sensors(witness, hear)).collect(),
             silent: silent.iter().map(|&id| id.to_owned()).collect(),
             unasked: unasked.iter().map(|&id| id.to_owned()).collect(),
         })
     }
+}
+
+/// The sentences for those of a controller's sensors that no open point explains.
+pub(crate) fn wrong_sensors<'a>(witness: &Witness<'a>, hear: &impl Fn(&str) -> Testimony<'a>) -> Vec<String> {
+    let is_explained = |fault: SensorFault| {
+        let SensorFault::Voltage(side) = fault else { return false };
+        let witness = Witness { side, ..*witness };
+        // A closed switch's two sides are cut off by the same point.
+        let sides = if witness.is_dead_throughout() { vec![side, side.other()] } else { vec![side] };
+        let mut points =
+            sides.into_iter().filter_map(|side| OpenPoint::of(&witness.status.sides[side].id, hear));
+        points.any(|point| point.explains(&witness))
+    };
+    let wrong = witness.status.wrong_sensors.iter().filter(|&&(fault, _)| !is_explained(fault));
+    wrong.map(|(_, sentence)| sentence.clone()).collect()
 }
 
 impl fmt::Display for SectionReport {
@@ -158,6 +211,9 @@ impl fmt::Display for SectionReport {
             "{}",
             text::plain(&format!("{} is {state}, says {}. {}", self.section, self.by, self.detail))
         )?;
+        if let Some(point) = &self.open_point {
+            writeln!(f, "{}", text::plain(&point.sentence()))?;
+        }
         if !self.tagged_at.is_empty() {
             writeln!(f, "A hot-line tag hangs on it at {}.", text::list(&self.tagged_at))?;
         }

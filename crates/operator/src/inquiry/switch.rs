@@ -94,7 +94,7 @@ impl SwitchReport {
             advise_only: reading.automation == Automation::AdviseOnly,
             move_refused: reading.move_refused,
             fault_sensor_failed: reading.flags_failed,
-            wrong_sensors: status.wrong_sensors.clone(),
+            wrong_sensors: status.wrong_sensors.iter().map(|(_, sentence)| sentence.clone()).collect(),
             last_interruption: reading.interruption.map(|interruption| InterruptionReport {
                 cause: match interruption.cause {
                     Cause::Supply => "supply",

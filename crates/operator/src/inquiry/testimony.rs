@@ -1,8 +1,8 @@
 //! What the controllers round a section say of it, taken together. It goes by their names, and what is unheard is unknown.
 
 use crate::{SideStatus, Status};
-use larkspur_grid::Side;
-use larkspur_mesh::Tag;
+use larkspur_grid::{Position, Side};
+use larkspur_mesh::{Contacts, Tag};
 
 /// A controller on the section's boundary that has answered.
 #[derive(Clone, Copy)]
@@ -24,6 +24,18 @@ impl<'a> Witness<'a> {
         let side = reading.sides[self.side];
         let is_belied = !side.live && reading.load_amps > 0 && !reading.amps_unknown;
         (!side.voltage_failed && !is_belied).then_some(side.live)
+    }
+
+    /// Its switch is closed and measures no current, and both its voltage sensors read dead and report no failure.
+    pub fn is_dead_throughout(&self) -> bool {
+        let Status { reading, sides, .. } = self.status;
+        let reads_dead = |side: Side| {
+            !reading.sides[side].live && (!reading.sides[side].voltage_failed || sides[side].is_contradicted)
+        };
+        let has_no_current = reading.load_amps == 0 && !reading.amps_unknown;
+        reading.contacts == Contacts::At(Position::Closed)
+            && has_no_current
+            && Side::BOTH.into_iter().all(reads_dead)
     }
 }
 

@@ -5,12 +5,15 @@ use crate::Error;
 use crate::{Contact, ViewAnswer};
 use larkspur_grid::{CellKind, Domain, Edge, Position, Slice};
 use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Topology {
     pub by: String,
     pub feeders: Vec<Feeder>,
+    /// Where closed switches give a section more than one way to a source, or make a ring.
+    pub meshes: Vec<Mesh>,
     /// Groups of sections that no breaker of the domain reaches.
     pub islands: Vec<Island>,
     /// Open switches between sections.
@@ -27,13 +30,27 @@ pub struct Topology {
 pub struct Feeder {
     pub breaker: String,
     pub source: String,
-    /// Peak load of its sections in the domain, without losses.
-    pub load_kw: f64,
+    /// Peak load of its sections in the domain, without losses. None if it shares them with another breaker.
+    pub load_kw: Option<f64>,
     pub rating_kw: Option<f64>,
-    /// It feeds sections beyond the domain too, whose load is not counted.
+    /// A closed switch joins it to a feeder beyond the domain, which it feeds or is in parallel with. That is not counted.
     pub leaves_domain: bool,
     /// In the order of the walk.
     pub sections: Vec<Fed>,
+}
+
+/// Sections that are joined to one another, and are not radial.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Mesh {
+    /// The closed breakers that feed it. More than one are in parallel.
+    pub breakers: Vec<String>,
+    /// Their sources, each once.
+    pub sources: Vec<String>,
+    /// Its switches that are normally open, and stand closed.
+    pub closed_ties: Vec<String>,
+    /// It has a ring that passes no source.
+    pub has_loop: bool,
+    pub load_kw: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -87,7 +104,7 @@ impl Console {
 impl Topology {
     pub fn new(slice: &Slice, view: &ViewAnswer) -> Self {
         let domain = &*slice.domain;
-        let mut walk = Walk { domain, view, reached: vec![None; domain.cells.len()] };
+        let mut walk = Walk { domain, view, reached: vec![None; domain.cells.len()], meshes: Vec::new() };
         let mut breakers: Vec<&Edge> =
             domain.feeders.iter().map(|&edge| &domain.edges[usize::from(edge)]).collect();
         // A standby breaker of a neighbouring feeder heads a feeder of its own, which is not one of the domain's.
@@ -108,6 +125,7 @@ impl Topology {
         Self {
             by: slice.edge().id.clone(),
             feeders,
+            meshes: walk.meshes,
             islands,
             ties,
             unknown,
@@ -122,6 +140,7 @@ struct Walk<'a> {
     view: &'a ViewAnswer,
     /// For each section walked so far, the breaker that feeds it, if one does.
     reached: Vec<Option<Option<&'a str>>>,
+    meshes: Vec<Mesh>,
 }
 
 /// The sections joined to one another by closed switches.
@@ -152,10 +171,11 @@ impl<'a> Walk<'a> {
         let (source, head) = if self.is_source(a) { (a, b) } else { (b, a) };
         let closed = self.position(breaker) == Some(Position::Closed);
         let group = if closed { self.spread(head, Some(&breaker.id)) } else { Group::default() };
+        let is_shared = |mesh: &Mesh| mesh.breakers.len() > 1 && mesh.breakers.contains(&breaker.id);
         Feeder {
             breaker: breaker.id.clone(),
             source: self.domain.cells[source].id.clone(),
-            load_kw: group.load_kw(),
+            load_kw: (!self.meshes.iter().any(is_shared)).then(|| group.load_kw()),
             rating_kw: breaker.rating_kw,
             leaves_domain: group.leaves_domain,
             sections: group.sections,
@@ -176,7 +196,7 @@ impl<'a> Walk<'a> {
     }
 
     fn spread(&mut self, start: usize, breaker: Option<&'a str>) -> Group {
-        let mut group = Group::default();
+        let (mut group, mut closed) = (Group::default(), BTreeMap::new());
         let mut stack = vec![(start, breaker.unwrap_or_default(), 0)];
         while let Some((index, through, depth)) = stack.pop() {
             let cell = &self.domain.cells[index];
@@ -194,6 +214,7 @@ impl<'a> Walk<'a> {
             for edge in cell.members.iter().map(|&member| &self.domain.edges[usize::from(member)]) {
                 match self.position(edge) {
                     Some(Position::Closed) => {
+                        closed.insert(&edge.id, edge);
                         stack.extend(edge.ends.map(|end| (end.into(), &*edge.id, depth + 1)))
                     }
                     Some(Position::Open) => {}
@@ -201,7 +222,32 @@ impl<'a> Walk<'a> {
                 }
             }
         }
+        self.meshes.extend(self.mesh(&group, closed.into_values().collect()));
         group
+    }
+
+    /// `closed` are all the closed switches on the group's sections.
+    fn mesh(&self, group: &Group, closed: Vec<&Edge>) -> Option<Mesh> {
+        let cells = |edge: &Edge| edge.ends.map(|end| &self.domain.cells[usize::from(end)]);
+        let source_of =
+            |edge: &Edge| cells(edge).into_iter().find(|cell| matches!(cell.kind, CellKind::Source { .. }));
+        let is_inner =
+            |edge: &&&Edge| cells(edge).iter().all(|cell| matches!(cell.kind, CellKind::Section { .. }));
+        let breakers: Vec<String> =
+            closed.iter().filter(|edge| source_of(edge).is_some()).map(|edge| edge.id.clone()).collect();
+        let sources: BTreeSet<&String> =
+            closed.iter().filter_map(|edge| source_of(edge)).map(|cell| &cell.id).collect();
+        // A tree has one switch fewer than it has sections.
+        let has_loop =
+            !group.sections.is_empty() && closed.iter().filter(is_inner).count() >= group.sections.len();
+        let ties = closed.iter().filter(|edge| edge.normal == Position::Open);
+        (breakers.len() > 1 || has_loop).then(|| Mesh {
+            breakers,
+            sources: sources.into_iter().cloned().collect(),
+            closed_ties: ties.map(|edge| edge.id.clone()).collect(),
+            has_loop,
+            load_kw: group.load_kw(),
+        })
     }
 
     fn tie(&self, edge: &Edge) -> Option<Tie> {
@@ -219,10 +265,27 @@ impl<'a> Walk<'a> {
 impl fmt::Display for Topology {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut line = |line: String| writeln!(f, "{}", text::plain(&line));
+        for Mesh { breakers, sources, closed_ties, has_loop, load_kw } in &self.meshes {
+            let [feeds, sources, ties] = [breakers, sources, closed_ties].map(|ids| ids.join(", "));
+            if breakers.len() > 1 {
+                line(format!(
+                    "IN PARALLEL: {feeds} (from {sources}) feed the same {load_kw:.0} kW. Closed ties: {ties}"
+                ))?;
+            }
+            if *has_loop {
+                line(format!("CLOSED LOOP. Closed ties: {ties}"))?;
+            }
+        }
         for Feeder { breaker, source, load_kw, rating_kw, leaves_domain, sections } in &self.feeders {
+            let load =
+                load_kw.map_or("in parallel, an unknown share".into(), |load_kw| format!("{load_kw:.0}"));
             let rating = rating_kw.map(|rating| format!(" of {rating:.0}")).unwrap_or_default();
-            let beyond = if *leaves_domain { ", and more beyond this domain" } else { "" };
-            line(format!("{breaker} from {source}: {load_kw:.0}{rating} kW{beyond}"))?;
+            let beyond = if *leaves_domain {
+                ", and it feeds or is joined to a feeder beyond this domain"
+            } else {
+                ""
+            };
+            line(format!("{breaker} from {source}: {load}{rating} kW{beyond}"))?;
             for Fed { section, through, depth, load_kw } in sections {
                 line(format!("{}{through} > {section} ({load_kw:.0} kW)", "  ".repeat(depth.min(&40) + 1)))?;
             }

@@ -1,8 +1,10 @@
 //! The gateway's side towards the controllers: it polls each one, and passes on the masters' orders.
 
+mod chronicle;
 mod clock;
 mod ending;
 mod point;
+mod sections;
 mod sockets;
 #[cfg(test)]
 mod tests;
@@ -14,9 +16,10 @@ pub use point::{Kind, Point};
 pub use sockets::Sockets;
 pub use values::position_code;
 
-use crate::Operation;
-use crate::inquiry::{Testimony, Witness};
+use crate::inquiry::{Witness, wrong_sensors};
 use crate::{Answer, CallId, Client, Contact, Request, Status, Switchboard};
+use crate::{Change, Operation, Update, Why};
+use chronicle::Chronicle;
 use clock::Offset;
 use ending::{Ending, Next};
 use jiff::{SignedDuration, Timestamp};
@@ -52,12 +55,17 @@ pub enum News {
 pub struct Field {
     watches: Vec<Watch>,
     by_key: HashMap<Key, usize>,
-    /// The watches on each section's boundary.
-    boundaries: HashMap<Key, Vec<usize>>,
+    sections: HashMap<Key, Section>,
     switchboard: Switchboard,
     calls: HashMap<CallId, Waiting>,
     period: Duration,
     pub news: Vec<News>,
+}
+
+struct Section {
+    /// The watches on its boundary.
+    boundary: Vec<usize>,
+    voltage: Chronicle,
 }
 
 struct Watch {
@@ -71,7 +79,7 @@ struct Watch {
     polled: Option<Time>,
     /// None while it is unreachable.
     status: Option<Status>,
-    /// For each side, when another controller found it dark, if its own status is older than that.
+    /// For each side, when another controller showed a change of voltage there, if its own status is older than that.
     fell: [Option<Time>; 2],
     /// For each side that is left dark: the count of voltage changes that names the outage, and since when.
     refusing: [Option<(u32, Time)>; 2],
@@ -79,6 +87,10 @@ struct Watch {
     ending: Option<Ending>,
     /// The newest operation that has been told, and the life that showed it.
     told: Option<(Entry, Incarnation)>,
+    /// The newest change of its signs that has been told, and the life that showed it.
+    shown: Option<(Change, Incarnation)>,
+    /// For each side, the last voltage that its changes have shown.
+    voltage: [Option<bool>; 2],
     /// At a restart its clock may step.
     clock: Option<(Incarnation, Offset)>,
 }
@@ -97,7 +109,7 @@ struct Waiting {
 enum Purpose {
     Status,
     /// The status showed a new version, and the log says what happened and when.
-    Log(Box<Status>, Offset),
+    Log(Box<Update>, Offset),
     Order(Errand, OrderId),
 }
 
@@ -122,12 +134,18 @@ impl Field {
             ending: None,
             status: None,
             told: None,
+            shown: None,
+            voltage: [None; 2],
             clock: None,
         };
         let watches = controllers.into_iter().zip(0u32..).map(watch).collect();
         let (mut switchboard, calls, news) = <(Switchboard, _, _)>::default();
         switchboard.sign("SCADA".parse().expect("it is a short name"));
-        Self { watches, by_key, boundaries, switchboard, calls, period, news }
+        let section = |(key, boundary): (Key, Vec<usize>)| {
+            (key, Section { voltage: Chronicle::new(&boundary), boundary })
+        };
+        let sections = boundaries.into_iter().map(section).collect();
+        Self { watches, by_key, sections, switchboard, calls, period, news }
     }
 
     /// Its end comes as [`News::OrderOver`].
@@ -162,7 +180,8 @@ impl Field {
         for watch in 0..self.watches.len() {
             if matches!(self.watches[watch].poll, Poll::Due(due) if due <= now) {
                 self.watches[watch].asked = now;
-                self.poll(now, watch, Request::Status, Purpose::Status);
+                let shown = self.watches[watch].shown.map(|(change, life)| (life, change.number));
+                self.poll(now, watch, Request::Update(shown), Purpose::Status);
             }
             if Side::BOTH.into_iter().any(|side| self.watches[watch].is_outdated(now, side)) {
                 self.tell_sections(now, watch);
@@ -184,7 +203,7 @@ impl Field {
 
     fn conclude(&mut self, now: Time, Waiting { watch, purpose, until }: Waiting, answer: Option<Answer>) {
         let Watch { contact, told, poll, ending, clock, .. } = &mut self.watches[watch];
-        let status = match (purpose, answer) {
+        let update = match (purpose, answer) {
             (Purpose::Order(errand, id), answer) => {
                 *ending = Some(Ending::of(errand, id, answer, now + ORDER_PATIENCE, until + POLL_PATIENCE));
                 // A poll under way may have been answered before the move.
@@ -194,29 +213,76 @@ impl Field {
                 }
                 return;
             }
-            (Purpose::Status, Some(Answer::Status(status))) => {
+            (Purpose::Status, Some(Answer::Update(update))) => {
+                let status = &update.status;
                 let round_trip = SignedDuration::try_from((now + POLL_PATIENCE) - until).unwrap_or_default();
                 let polled = Offset::of_poll(round_trip, Timestamp::now(), status.wall_clock_us);
                 let earlier = clock.filter(|&(life, _)| life == status.life);
                 let offset = earlier.map_or(polled, |(_, earlier)| polled.narrowed_by(earlier));
                 *clock = Some((status.life, offset));
                 if told.zip(status.own).is_some_and(|((told, _), own)| own.version > told.version) {
-                    let purpose = Purpose::Log(status, offset);
+                    let purpose = Purpose::Log(update, offset);
                     return self.poll(now, watch, Request::Log(OPERATIONS_PER_POLL), purpose);
                 }
-                Some(*status)
+                Some((*update, offset))
             }
-            (Purpose::Log(status, offset), Some(Answer::Log(operations))) => {
-                self.tell_operations(watch, &status, offset, operations.unwrap_or_default());
-                Some(*status)
+            (Purpose::Log(update, offset), Some(Answer::Log(operations))) => {
+                self.tell_operations(watch, &update.status, offset, operations.unwrap_or_default());
+                Some((*update, offset))
             }
             _ => None,
         };
-        if let Some(status) = &status {
-            self.follow_outage(now, watch, status);
+        if let Some((update, offset)) = &update {
+            self.tell_changes(now, watch, update, *offset);
+            self.follow_outage(now, watch, &update.status);
         }
-        self.watches[watch].note(now, status, self.period);
+        self.watches[watch].note(now, update.map(|(update, _)| update.status), self.period);
         self.tell_status(now, watch);
+    }
+
+    /// Points that have had changes which are no longer kept are invalid for a moment, so that the gap shows.
+    fn tell_gap(&mut self, points: impl IntoIterator<Item = Point>, before: Moment) {
+        let moment = Moment { valid: false, ..before };
+        self.news.extend(points.into_iter().map(|point| News::Value(point, None, moment)));
+    }
+
+    fn tell_changes(&mut self, now: Time, watch: usize, Update { status, changes }: &Update, offset: Offset) {
+        let switch = self.watches[watch].contact.key;
+        for &change in changes {
+            let (shown, signs) = (self.watches[watch].shown.replace((change, status.life)), change.signs);
+            let Some((last, life)) = shown else {
+                self.watches[watch].voltage = signs.voltage;
+                continue;
+            };
+            let dated = offset.date(change.at_us).unwrap_or(Moment { valid: false, ..Moment::now() });
+            let next = if life == status.life { last.number.wrapping_add(1) } else { 0 };
+            let has_gap = change.number != next;
+            let moment = Moment { valid: dated.valid && change.is_timed && !has_gap, ..dated };
+            if has_gap {
+                let own =
+                    Kind::OF_SWITCH.into_iter().filter(|&kind| values::of_signs(kind, &signs).is_some());
+                let sections =
+                    status.sides.iter().map(|side| Point { of: Key::of(&side.id), kind: Kind::Live });
+                self.tell_gap(own.map(|kind| Point { of: switch, kind }).chain(sections), moment);
+            }
+            for kind in Kind::OF_SWITCH {
+                let value = values::of_signs(kind, &signs);
+                // Only the whole status shows that no sensor is wrong.
+                let is_known = kind != Kind::SensorFailed || signs.sensor_failed;
+                if value != values::of_signs(kind, &last.signs) && is_known {
+                    self.news.push(News::Value(Point { of: switch, kind }, value.map(u32::from), moment));
+                }
+            }
+            for side in Side::BOTH {
+                self.tell_change_in_section(
+                    now,
+                    watch,
+                    (side, &status.sides[side].id),
+                    [last.signs, signs],
+                    moment,
+                );
+            }
+        }
     }
 
     fn tell_operations(&mut self, watch: usize, status: &Status, offset: Offset, operations: Vec<Operation>) {
@@ -224,57 +290,36 @@ impl Field {
         // A controller that didn't answer may have been frozen, and then logged a move only when it woke.
         let has_watched = last_poll.is_some();
         let Some(((told, life), own)) = told.zip(status.own) else { return };
-        for Operation { entry, at_us, .. } in operations {
+        let point = Point { of: contact.key, kind: Kind::Position };
+        // The log has more, and they may be as new as these.
+        let mut has_gap = operations.len() == usize::from(OPERATIONS_PER_POLL)
+            && operations.iter().all(|operation| operation.entry.version > told.version);
+        for Operation { entry, at_us, why } in operations {
             if entry.version > told.version && entry.version <= own.version {
+                let is_timed = has_watched && why != Why::Counted;
                 let dated = offset.date(at_us).filter(|_| life == status.life);
-                let dated = dated.map(|moment| Moment { valid: moment.valid && has_watched, ..moment });
+                let dated = dated.map(|moment| Moment { valid: moment.valid && is_timed, ..moment });
                 let moment = dated.unwrap_or(Moment { valid: false, ..Moment::now() });
-                let point = Point { of: contact.key, kind: Kind::Position };
+                if std::mem::take(&mut has_gap) {
+                    self.tell_gap([point], moment);
+                }
                 self.news.push(News::Value(point, Some(position_code(entry.position)), moment));
             }
         }
     }
 
-    /// A fault hides its section's reasons, so their time counts only from its end.
-    fn forget_refusals_under_faults(&mut self, watch: usize) {
-        for section in self.watches[watch].contact.sections.clone() {
-            let testimony = self.testimony(&section);
-            if testimony.faulted() == Some(true) {
-                let witnesses =
-                    testimony.witnesses.iter().map(|witness| (self.watch_of(witness), witness.side));
-                for (watch, side) in witnesses.collect::<Vec<_>>() {
-                    self.watches[watch].refusing[side] = None;
-                }
-            }
-        }
-    }
-
-    fn testimony(&self, section: &str) -> Testimony<'_> {
-        let boundary = self.boundaries[&Key::of(section)].iter().map(|&watch| &self.watches[watch]);
-        Testimony::new(section, boundary.map(|watch| (&*watch.contact.id, watch.status.as_ref())))
-    }
-
-    fn watch_of(&self, witness: &Witness) -> usize {
-        self.by_key[&Key::of(witness.id)]
-    }
-
     fn tell_status(&mut self, now: Time, watch: usize) {
         self.forget_refusals_under_faults(watch);
         let Watch { contact, status, .. } = &self.watches[watch];
-        let value = |kind| status.as_ref().and_then(|status| values::of_switch(kind, status));
+        let witness = status.as_ref().map(|status| Witness { id: &contact.id, status, side: Side::A });
+        let is_wrong =
+            witness.is_some_and(|it| !wrong_sensors(&it, &|section| self.testimony(section)).is_empty());
+        let value = |kind| status.as_ref().and_then(|status| values::of_switch(kind, status, is_wrong));
         let (switch, moment) = (contact.key, Moment::now());
         let news = Kind::OF_SWITCH.map(|kind| News::Value(Point { of: switch, kind }, value(kind), moment));
         self.news.extend(news);
         self.tell_sections(now, watch);
         self.settle_order(now, watch);
-    }
-
-    fn tell_sections(&mut self, now: Time, watch: usize) {
-        let moment = Moment::now();
-        for section in &self.watches[watch].contact.sections {
-            let values = self.section_values(now, section);
-            self.news.extend(values.into_iter().map(|(point, code)| News::Value(point, code, moment)));
-        }
     }
 
     fn settle_order(&mut self, now: Time, watch: usize) {
@@ -284,33 +329,6 @@ impl Field {
             Next::Terminate { done } => self.news.push(News::OrderOver { switch: contact.key, done }),
             Next::LookAgain => (*ending, *poll) = (Some(over), Poll::Due(now + LOOK_EVERY)),
             Next::Repeat(errand, id) => self.give(now, errand, id),
-        }
-    }
-
-    /// Nothing, until all on its boundary have been polled: each answer would look like a change.
-    fn section_values(&self, now: Time, section: &str) -> Vec<(Point, Option<u32>)> {
-        let of = Key::of(section);
-        if self.boundaries[&of].iter().any(|&watch| self.watches[watch].polled.is_none()) {
-            return Vec::new();
-        }
-        let testimony = self.testimony(section);
-        let is_steady = |witness: &Witness| self.watches[self.watch_of(witness)].is_steady(witness.side);
-        let is_outdated =
-            |witness: &Witness| self.watches[self.watch_of(witness)].is_outdated(now, witness.side);
-        let value = |kind| values::of_section(kind, &testimony, is_steady, is_outdated);
-        Kind::OF_SECTION.map(|kind| (Point { of, kind }, value(kind))).into()
-    }
-
-    /// A section is dark only once all round it say so, so the first that does has the others asked.
-    fn follow_outage(&mut self, now: Time, watch: usize, status: &Status) {
-        let Some(before) = &self.watches[watch].status else { return };
-        let has_fallen = |&side: &Side| before.reading.sides[side].live && !status.reading.sides[side].live;
-        let fallen: Vec<Side> = Side::BOTH.into_iter().filter(has_fallen).collect();
-        for section in fallen.into_iter().map(|side| &status.sides[side].id) {
-            let boundary = self.boundaries.get(&Key::of(section)).into_iter().flatten();
-            for &other in boundary.filter(|&&other| other != watch) {
-                self.watches[other].doubt(now, section);
-            }
         }
     }
 }
@@ -337,7 +355,7 @@ impl Watch {
         self.poll = Poll::Due(if self.fell == [None; 2] { next } else { now });
     }
 
-    /// Another controller has found this section dark.
+    /// Another controller has shown a change in this section's voltage.
     fn doubt(&mut self, now: Time, section: &str) {
         if let Some(side) = self.contact.side_at(section) {
             self.fell[side].get_or_insert(now);

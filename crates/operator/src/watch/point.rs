@@ -21,6 +21,8 @@ pub enum Kind {
     Local,
     SensorFailed,
     Tagged,
+    /// Of the source: events have been lost.
+    EventsLost,
 }
 
 impl Kind {

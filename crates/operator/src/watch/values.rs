@@ -1,33 +1,44 @@
 //! What the controllers' statuses mean, as points' values. None means that a value is not known.
 
 use super::Kind;
-use crate::Status;
 use crate::inquiry::{Testimony, Witness};
-use larkspur_grid::{Position, Reason};
-use larkspur_mesh::{Automation, Contacts, HoldCause};
+use crate::{Signs, Status};
+use larkspur_grid::{Position, Reason, Side};
+use larkspur_mesh::Contacts;
 
-pub fn of_switch(kind: Kind, status: &Status) -> Option<u32> {
+/// The refusal of a section that an open point in the line has cut off. No controller gives it.
+pub const LINE_OPEN: u32 = 8;
+
+/// `has_wrong_sensor` says that the controller has found one, and no open point explains it.
+pub fn of_switch(kind: Kind, status: &Status, has_wrong_sensor: bool) -> Option<u32> {
     let reading = &status.reading;
-    let held_by = |cause| reading.hold.is_some_and(|hold| hold.cause == cause);
-    let on = match kind {
-        Kind::Position if reading.overdue.is_some() => return Some(3),
-        Kind::Position if reading.contacts == Contacts::Travelling => return Some(0),
-        Kind::Position => return status.own.map(|own| position_code(own.position)),
-        Kind::Current => return (!reading.amps_unknown).then_some(reading.load_amps),
-        Kind::Held => reading.hold.is_some(),
-        Kind::HandleDown => reading.handle_down,
-        Kind::OpenedElsewhere => held_by(HoldCause::Other),
-        Kind::Reclosing => reading.reclosing,
-        Kind::Local => reading.local,
-        Kind::AutomationOff => matches!(reading.automation, Automation::Off | Automation::Unset),
-        Kind::AdviseOnly => reading.automation == Automation::AdviseOnly,
+    match kind {
+        Kind::Position if reading.overdue.is_some() => Some(3),
+        Kind::Position if reading.contacts == Contacts::Travelling => Some(0),
+        Kind::Position => status.own.map(|own| position_code(own.position)),
+        Kind::Current => (!reading.amps_unknown).then_some(reading.load_amps),
         Kind::SensorFailed => {
-            let reported = reading.flags_failed || reading.sides.iter().any(|side| side.voltage_failed);
-            reported || !status.wrong_sensors.is_empty()
+            let is_reported =
+                |side: Side| reading.sides[side].voltage_failed && !status.sides[side].is_contradicted;
+            Some((has_wrong_sensor || reading.flags_failed || Side::BOTH.into_iter().any(is_reported)).into())
         }
-        Kind::Command | Kind::Live | Kind::Faulted | Kind::Refusal | Kind::Tagged => return None,
-    };
-    Some(on.into())
+        _ => of_signs(kind, &Signs::of(reading)).map(u32::from),
+    }
+}
+
+/// None for a kind that is not one of a switch's signs.
+pub fn of_signs(kind: Kind, signs: &Signs) -> Option<bool> {
+    match kind {
+        Kind::Held => Some(signs.held),
+        Kind::HandleDown => Some(signs.handle_down),
+        Kind::OpenedElsewhere => Some(signs.opened_elsewhere),
+        Kind::Reclosing => Some(signs.reclosing),
+        Kind::Local => Some(signs.local),
+        Kind::AutomationOff => Some(signs.automation_off),
+        Kind::AdviseOnly => Some(signs.advise_only),
+        Kind::SensorFailed => Some(signs.sensor_failed),
+        _ => None,
+    }
 }
 
 /// `is_steady` says whether a witness's reason for leaving the section dark has stood long enough to be no passing state.
@@ -35,12 +46,15 @@ pub fn of_switch(kind: Kind, status: &Status) -> Option<u32> {
 pub fn of_section(
     kind: Kind,
     testimony: &Testimony,
+    is_behind_open_point: bool,
     is_steady: impl Fn(&Witness) -> bool,
     is_outdated: impl Fn(&Witness) -> bool,
 ) -> Option<u32> {
     let mut seeing_voltage = testimony.witnesses.iter().filter(|witness| witness.voltage() == Some(true));
     match kind {
         _ if testimony.witnesses.is_empty() => None,
+        Kind::Live if is_behind_open_point => Some(0),
+        Kind::Refusal if is_behind_open_point && testimony.faulted() != Some(true) => Some(LINE_OPEN),
         Kind::Live if testimony.live() == Some(true) && seeing_voltage.all(is_outdated) => None,
         Kind::Live => testimony.live().map(u32::from),
         Kind::Faulted => testimony.faulted().map(u32::from),

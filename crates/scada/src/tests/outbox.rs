@@ -7,10 +7,11 @@ use tokio::sync::mpsc::{self, Receiver};
 const ACTIVE: Master = master(1);
 const STANDBY: Master = master(2);
 const OTHER: Master = master(3);
+const LOSS: &[u8] = &[1; 6];
 
 fn start(outbox: &mut Outbox, at: u64, master: Master) -> Receiver<Outgoing> {
     let (sender, queue) = mpsc::channel(3 * EVENTS_KEPT);
-    outbox.start(second(at), master, sender);
+    outbox.start(second(at), master, sender, vec![Unit::new(LOSS).unwrap()]);
     queue
 }
 
@@ -24,7 +25,7 @@ fn sent(mut queue: Receiver<Outgoing>) -> Vec<u64> {
 
 /// The active connection acknowledges event 0, and is last heard at 1 s. Another master acknowledges all three.
 fn with_a_dead_connection() -> (Outbox, [Receiver<Outgoing>; 2]) {
-    let mut outbox = Outbox::default();
+    let mut outbox = Outbox::new(vec![vec![ACTIVE.address, STANDBY.address]]);
     let queues = [ACTIVE, OTHER].map(|master| start(&mut outbox, 0, master));
     events(&mut outbox, 3);
     outbox.acknowledged(ACTIVE, 0);
@@ -43,26 +44,76 @@ fn a_standby_gets_what_a_dead_connection_did_not_acknowledge_before_or_after_it_
     }
 }
 
+const WEEK: u64 = 7 * 86_400;
+
 #[test]
-fn a_dead_connections_events_are_on_offer_for_a_minute_and_no_longer() {
-    let (mut outbox, _queues) = with_a_dead_connection();
-    outbox.end(second(16), ACTIVE);
-    for (at, later) in [(17, STANDBY), (75, master(4))] {
-        assert_eq!(sent(start(&mut outbox, at, later)), [1, 2]);
-        outbox.acknowledged(later, 2);
-        outbox.end(second(at), later);
+fn a_master_gets_just_what_it_lacks_however_long_it_is_away_and_whoever_acknowledges_it() {
+    for returning in [ACTIVE, STANDBY] {
+        let (mut outbox, _queues) = with_a_dead_connection();
+        outbox.end(second(16), ACTIVE);
+        outbox.end(second(100), OTHER);
+        events(&mut outbox, 1);
+        assert_eq!(sent(start(&mut outbox, 200, OTHER)), [3]);
+        outbox.acknowledged(OTHER, 3);
+        assert_eq!(sent(start(&mut outbox, WEEK, returning)), [1, 2, 3]);
+        outbox.acknowledged(returning, 3);
+        outbox.end(second(WEEK), returning);
+        assert_eq!(sent(start(&mut outbox, 2 * WEEK, ACTIVE)), [0; 0]);
     }
-    assert_eq!(sent(start(&mut outbox, 76, master(5))), [0; 0]);
 }
 
 #[test]
-fn what_another_master_has_acknowledged_waits_for_a_minute_and_the_rest_for_good() {
+fn an_address_that_is_new_gets_all_since_the_gateway_started() {
     let (mut outbox, _queues) = with_a_dead_connection();
-    for master in [ACTIVE, OTHER] {
-        outbox.end(second(16), master);
+    outbox.acknowledged(ACTIVE, 2);
+    assert_eq!(sent(start(&mut outbox, WEEK, master(9))), [0, 1, 2]);
+}
+
+#[test]
+fn another_client_on_a_masters_own_address_takes_no_events_from_it_for_a_day() {
+    for (returns_at, expected) in [(86_000, &[0, 1][..]), (WEEK, &[])] {
+        let (mut outbox, beside) = (Outbox::default(), Master { id: 9, ..ACTIVE });
+        start(&mut outbox, 0, ACTIVE);
+        outbox.end(second(100), ACTIVE);
+        events(&mut outbox, 2);
+        for at in [200, 300] {
+            start(&mut outbox, at, beside);
+            outbox.acknowledged(beside, 1);
+            outbox.end(second(at + 1), beside);
+        }
+        assert_eq!(sent(start(&mut outbox, returns_at, ACTIVE)), expected);
     }
-    events(&mut outbox, 1);
-    assert_eq!(sent(start(&mut outbox, 86_400, STANDBY)), [3]);
+}
+
+#[test]
+fn a_connection_that_was_replaced_before_it_timed_out_is_not_replayed_for_ever() {
+    let ((mut outbox, _queues), again) = (with_a_dead_connection(), Master { id: 9, ..ACTIVE });
+    let _again = start(&mut outbox, 5, again);
+    outbox.acknowledged(again, 2);
+    outbox.end(second(16), ACTIVE);
+    outbox.end(second(WEEK), again);
+    assert_eq!(sent(start(&mut outbox, WEEK + 1, ACTIVE)), [0; 0]);
+}
+
+#[test]
+fn a_master_is_told_of_a_loss_until_it_has_acknowledged_that_and_no_other_is() {
+    let (mut outbox, _queues) = with_a_dead_connection();
+    outbox.end(second(16), ACTIVE);
+    for _ in 0..4 {
+        events(&mut outbox, EVENTS_KEPT / 2);
+    }
+    outbox.acknowledged(OTHER, 2 * EVENTS_KEPT as u64 + 1);
+    outbox.end(second(17), OTHER);
+    let mut is_told = |at, master, acknowledges| {
+        let Outgoing { unit, event } = start(&mut outbox, at, master).try_recv().unwrap();
+        if acknowledges {
+            outbox.acknowledged(master, event.unwrap());
+        }
+        outbox.end(second(at), master);
+        unit.bytes() == LOSS
+    };
+    let told = [(18, OTHER, false), (19, ACTIVE, false), (20, ACTIVE, true), (21, ACTIVE, true)];
+    assert_eq!(told.map(|(at, master, acks)| is_told(at, master, acks)), [false, true, true, false]);
 }
 
 #[test]
@@ -82,10 +133,9 @@ fn the_newest_events_are_kept_and_measurements_push_none_out() {
     let mut outbox = Outbox::default();
     events(&mut outbox, 2 * EVENTS_KEPT);
     outbox.measurement(Unit::new(&[0; 6]).unwrap());
-    assert_eq!(
-        sent(start(&mut outbox, 0, ACTIVE)),
-        Vec::from_iter(EVENTS_KEPT as u64..2 * EVENTS_KEPT as u64)
-    );
+    let mut queue = start(&mut outbox, 0, ACTIVE);
+    assert_eq!(queue.try_recv().unwrap().unit.bytes(), LOSS);
+    assert_eq!(sent(queue), Vec::from_iter(EVENTS_KEPT as u64..2 * EVENTS_KEPT as u64));
 }
 
 #[test]
