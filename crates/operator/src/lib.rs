@@ -12,6 +12,7 @@ pub mod inquiry;
 mod messages;
 mod name;
 mod operation;
+mod outlets;
 mod repeat;
 mod roster;
 pub mod seal;

@@ -15,6 +15,11 @@ fn main() -> ExitCode {
         Some("-h" | "--help") => drop(writeln!(stdout(), "{}", Launch::USAGE)),
         Some("-V" | "--version") => drop(writeln!(stdout(), "larkspur-node {}", env!("CARGO_PKG_VERSION"))),
         _ => {
+            if let Err(cause) = larkspur_node::restart_with_environment() {
+                larkspur_files::notice!(
+                    "larkspur-node: can't start again with GLIBC_TUNABLES, so memory may creep up: {cause}"
+                );
+            }
             let launch = Launch::parse(std::env::args_os().skip(1));
             let Err(error) = launch.and_then(|launch| larkspur_node::run::<Healer>(&launch));
             larkspur_files::notice!("larkspur-node: {error}");

@@ -1,11 +1,14 @@
 //! The field program as a utility runs it: from provisioned folders, with no launcher and no relay.
 
+mod absent_hosts;
 mod bad_datagrams;
 mod disks;
 mod gateway;
 mod lost_latches;
+mod memory;
 mod modbus;
 mod orders;
+mod provisioning;
 mod questions;
 mod rack;
 mod real_switchgear;

@@ -24,7 +24,7 @@ use clock::Offset;
 use ending::{Ending, Next};
 use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::{Key, Side};
-use larkspur_mesh::{Entry, Incarnation, OrderId, Time};
+use larkspur_mesh::{Contacts, Entry, Incarnation, OrderId, Time};
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -38,6 +38,9 @@ const CONFIRM_VOLTAGE_WITHIN: Duration = Duration::from_millis(300);
 const ORDER_PATIENCE: Duration = Duration::from_secs(10);
 /// How often a switch is polled while a command's termination waits for it to come to rest.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// How long a controller may take to log a move before its position is invalid, and how often it is asked meanwhile.
+const LOGS_WITHIN: Duration = Duration::from_millis(500);
+const LOOK_FOR_LOG_EVERY: Duration = Duration::from_millis(100);
 /// How many operations between two polls are still told one by one.
 const OPERATIONS_PER_POLL: u16 = 16;
 /// While they restore a section, controllers pass through reasons why they can't. One that stands this long is real.
@@ -91,6 +94,8 @@ struct Watch {
     shown: Option<(Change, Incarnation)>,
     /// For each side, the last voltage that its changes have shown.
     voltage: [Option<bool>; 2],
+    /// Since when the life that showed that has had its contacts at rest, and no position in its log.
+    unlogged_since: Option<Time>,
     /// At a restart its clock may step.
     clock: Option<(Incarnation, Offset)>,
 }
@@ -134,6 +139,7 @@ impl Field {
             ending: None,
             status: None,
             told: None,
+            unlogged_since: None,
             shown: None,
             voltage: [None; 2],
             clock: None,
@@ -316,7 +322,11 @@ impl Field {
             witness.is_some_and(|it| !wrong_sensors(&it, &|section| self.testimony(section)).is_empty());
         let value = |kind| status.as_ref().and_then(|status| values::of_switch(kind, status, is_wrong));
         let (switch, moment) = (contact.key, Moment::now());
-        let news = Kind::OF_SWITCH.map(|kind| News::Value(Point { of: switch, kind }, value(kind), moment));
+        // The move will be told with its own time, and its position is not in doubt meanwhile.
+        let is_due = |&kind: &Kind| kind != Kind::Position || !self.watches[watch].is_logging(now);
+        let kinds = Kind::OF_SWITCH.into_iter().filter(is_due);
+        let news =
+            Vec::from_iter(kinds.map(|kind| News::Value(Point { of: switch, kind }, value(kind), moment)));
         self.news.extend(news);
         self.tell_sections(now, watch);
         self.settle_order(now, watch);
@@ -339,6 +349,11 @@ impl Watch {
         if let Some(Status { own: Some(own), life, .. }) = status {
             self.told = Some((own, life));
         }
+        let is_unlogged = status.as_ref().zip(self.told).is_some_and(|(status, (_, life))| {
+            let is_at_rest = status.reading.contacts != Contacts::Travelling;
+            status.own.is_none() && status.life == life && is_at_rest && !status.log_failed
+        });
+        self.unlogged_since = is_unlogged.then(|| self.unlogged_since.unwrap_or(now));
         for side in Side::BOTH {
             let outage = status.as_ref().and_then(|status| {
                 let why = status.sides[side].why_dark.as_ref()?;
@@ -352,6 +367,7 @@ impl Watch {
         let next = now + if first { period - self.stagger } else { period };
         let steady_at = self.refusing.iter().flatten().map(|&(_, since)| since + REFUSAL_STEADY_FOR);
         let next = steady_at.filter(|&at| at > now).fold(next, Time::min);
+        let next = if self.is_logging(now) { next.min(now + LOOK_FOR_LOG_EVERY) } else { next };
         self.poll = Poll::Due(if self.fell == [None; 2] { next } else { now });
     }
 
@@ -363,6 +379,10 @@ impl Watch {
         if let Poll::Due(due) = &mut self.poll {
             *due = now;
         }
+    }
+
+    fn is_logging(&self, now: Time) -> bool {
+        self.unlogged_since.is_some_and(|since| now - since < LOGS_WITHIN)
     }
 
     fn is_outdated(&self, now: Time, side: Side) -> bool {
