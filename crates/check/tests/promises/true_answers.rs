@@ -127,3 +127,26 @@ fn a_return_to_normal_that_is_served_leaves_dark_nothing_that_it_found_live() {
     );
     bench().keeps(TrueAnswers, &format!("{served}; 7000 closes N2"));
 }
+
+#[test]
+fn a_close_that_overtook_a_return_to_normal_may_be_undone_by_a_trip() {
+    let closes = |second_at: u32| {
+        let before = "100 fault n2; 180 trips BN; 600 opens N1; 700 normalize BN; 800 fault n1";
+        let first = "1300 close BN; 1360 closes BN; 1440 trips BN; 3000 served BN close";
+        format!("{before}; {first}; {second_at} close BN; 3001 served BN close")
+    };
+    bench().excuses(TrueAnswers, &closes(1400), Excuse::Superseded);
+    bench().breaks(TrueAnswers, &closes(1500), "shows otherwise");
+}
+
+#[test]
+fn load_that_relieve_must_give_up_is_not_darkened_by_the_order_that_came_meanwhile() {
+    let script = |kw: u32| {
+        let picked_up = "1000 fault n2; 1080 trips BN; 1500 opens N2; 9000 closes T";
+        format!(
+            "{picked_up}; 100 load n3 kw={kw}; 10000 normalize BS; 10500 opens T; 10600 served BS normalize"
+        )
+    };
+    bench().excuses(TrueAnswers, &script(2001), Excuse::OtherCause);
+    bench().breaks(TrueAnswers, &script(2000), "found \"n3\" live");
+}
