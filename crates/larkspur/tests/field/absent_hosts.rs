@@ -35,7 +35,7 @@ fn ip(arguments: &str) {
     assert!(Command::new("ip").args(arguments.split(' ')).status().unwrap().success(), "{arguments}");
 }
 
-/// BN runs, and its laterals' addresses lead to a link where nobody answers. Returns them, and last BN.
+/// N1 runs, and its laterals' addresses lead to a link where nobody answers. Returns them, and last N1.
 fn among_absent_neighbours() -> (Rack, Vec<Contact>) {
     ["link set lo up", "link add near up type veth peer name far", "link set far up"]
         .into_iter()
@@ -44,7 +44,7 @@ fn among_absent_neighbours() -> (Rack, Vec<Contact>) {
     let mut file = two_feeders();
     for n in 0..ABSENT {
         file.sections.push(Section::new(format!("l{n}"), 1.0));
-        let ends = ["n1".to_owned(), format!("l{n}")];
+        let ends = [format!("n{}", 1 + n % 2), format!("l{n}")];
         file.switches.push(Switch::new(format!("L{n}"), ends, Kind::Switch, Position::Closed));
     }
     let mut rack = Rack::install(file.clone());
@@ -55,9 +55,9 @@ fn among_absent_neighbours() -> (Rack, Vec<Contact>) {
     contacts
         .iter()
         .for_each(|contact| ip(&format!("route add table local {} dev near", contact.address.ip())));
-    contacts.push(roster.find("BN").unwrap().clone());
-    rack.start("BN");
-    rack.await_ready("BN");
+    contacts.push(roster.find("N1").unwrap().clone());
+    rack.start("N1");
+    rack.await_ready("N1");
     (rack, contacts)
 }
 
