@@ -88,7 +88,7 @@ fn a_client_hears_a_live_controller_behind_any_number_that_are_gone() {
     }
     let (_rack, contacts) = among_absent_neighbours();
     // Every tenth call is to the one that runs.
-    let asked = Vec::from_iter((0..400).map(|n| &contacts[if n % 10 == 9 { ABSENT } else { n % ABSENT }]));
+    let asked = Vec::from_iter((0..800).map(|n| &contacts[if n % 10 == 9 { ABSENT } else { n % ABSENT }]));
     let answered = Client::new(&contacts, Duration::from_secs(2)).unwrap().roll_call(&asked, Duration::MAX);
-    assert_eq!(answered.into_iter().filter(|&it| it).count(), 40);
+    assert_eq!(answered.into_iter().filter(|&it| it).count(), 80);
 }
