@@ -123,6 +123,10 @@ fn the_window_is_kept_and_a_stopped_master_holds_up_no_other() {
 fn a_master_that_breaks_the_protocol_is_dropped_and_the_gateway_goes_on() {
     let mut rack = Rack::provisioned();
     let address = start_gateway(&mut rack, &[]);
+    let mut first = Master::connect(&address);
+    first.read_until(|unit| unit[0] == 70);
+    first.send(&TEST);
+    assert_eq!(first.receive().unwrap(), TESTED);
     let out_of_sequence = [&[0x68, 14, 10, 0, 0, 0][..], &INTERROGATE].concat();
     for bytes in [
         b"GET / HTTP/1.1\r\n",

@@ -164,7 +164,9 @@ fn a_dead_voltage_sensor_is_reported_and_its_section_is_not_called_dark() {
         eventually(|| rack.ask("switch T")["sides"][0]["voltage_sensor_failed"] == true);
         let why = rack.ask("why n2");
         assert_eq!((&why["state"], &why["silent"]), (&"live".into(), &serde_json::json!([])));
-        assert_eq!(why["wrong_sensors"][0], "The voltage sensor of T on n2 has failed.");
+        // At an open switch, a sensor that reports no failure reads just as it would beyond a broken jumper.
+        let doubt = if known { "" } else { ", or the line is open on its way there" };
+        assert_eq!(why["wrong_sensors"][0], format!("The voltage sensor of T on n2 has failed{doubt}."));
         rack.fault("n1", true);
         eventually(|| rack.position("T") == "closed");
         assert_eq!(rack.commands(), [("N1", Open), ("T", Closed)]);

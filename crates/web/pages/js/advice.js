@@ -27,7 +27,11 @@ export function wayBack(network, section) {
  * @param {Network} network @param {number} breaker @returns {{order: string, fed: number[] | null} | null}
  */
 export function advisedOrder(network, breaker) {
-  const dark = network.darkSections().filter((node) => network.normal.breaker[node] === breaker);
+  // An outage on another feeder may wait for this one's approval, to close the tie between them.
+  const asks = [",", " too,"].map((rest) => `Approve at ${network.switches[breaker].id}${rest}`);
+  const dark = network
+    .darkSections()
+    .filter((node) => asks.some((ask) => network.newestRefusal([node])?.includes(ask)));
   const said = network.newestRefusal(dark)?.match(/Its controllers would (.*?)\.(?: Approve at .*)?$/s);
   if (!said) return null;
   const places = new Map(network.switches.map(({ id }, at) => [id, at]));

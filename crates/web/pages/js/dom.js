@@ -33,7 +33,8 @@ export function byId(id) {
 }
 
 /**
- * Replaces the contents only if they differ, so that a refresh doesn't swallow a click or drop the focus.
+ * Replaces the contents only if they differ, so that a refresh doesn't swallow a click. The keyboard's focus stays on a
+ * button with the same words, or else on the panel: never on another button, where Enter would do something else.
  * @param {HTMLElement} parent
  * @param {...Child} children
  */
@@ -41,7 +42,11 @@ export function fill(parent, ...children) {
   const fresh = [...el("div", ...children).childNodes];
   const old = parent.childNodes;
   if (fresh.length !== old.length || fresh.some((child, i) => !child.isEqualNode(old[i]))) {
+    const focused = [...parent.querySelectorAll("button")].find((it) => it === document.activeElement);
     parent.replaceChildren(...fresh);
+    if (!focused) return;
+    const twin = [...parent.querySelectorAll("button")].find((it) => it.textContent === focused.textContent);
+    (twin ?? Object.assign(parent.closest("section") ?? parent, { tabIndex: -1 })).focus({ preventScroll: true });
   }
 }
 

@@ -24,6 +24,26 @@ const say = (...sentences) => sentences.filter(Boolean).join(" ");
 const mayGetRoom = (network, sections) =>
   sections.length > 0 && `If that frees room, the controllers may also energize ${who(network, sections)}.`;
 
+/** Where an order or a report that bears on these sections is still under way. @param {Network} network @param {number[]} sections */
+function counted(network, sections) {
+  const switches = network
+    .all("releasing")
+    .filter((at) => network.switches[at].ends.some((end) => sections.includes(end)));
+  const nodes = sections.filter((node) => network.is("untagging", node) || network.is("reported", node));
+  const ids = [...switches.map((at) => network.switches[at].id), ...nodes.map((node) => network.nodes[node].id)];
+  return ids.length > 0 && `That counts what is still pending at ${someOf(ids, Infinity)}.`;
+}
+
+/** The map shows the plant, which may have a fault that has drawn no current. @param {Network} network @param {number[]} sections */
+function unseenFaults(network, sections) {
+  const ids = sections
+    .filter((node) => network.is("faulted", node) && !network.is("located", node))
+    .map((node) => network.nodes[node].id);
+  return (
+    ids.length > 0 && `The map shows a fault on ${someOf(ids, Infinity)}, which the controllers have not confirmed.`
+  );
+}
+
 /**
  * @param {Network} network @param {number[]} starts @param {import("larkspur/reach.js").Lifted} lifted
  * @param {number[]} named those that the order energizes by itself
@@ -31,10 +51,16 @@ const mayGetRoom = (network, sections) =>
 function mayEnergize(network, starts, lifted = {}, named = []) {
   const { near, waiting } = afterLifting(network, starts, lifted);
   const more = near.filter((node) => !named.includes(node));
+  const all = [...named, ...more, ...waiting];
   return say(
-    named.length + more.length + waiting.length === 0 && "It energizes nothing now.",
+    all.length === 0 && "It energizes nothing now.",
     more.length > 0 && `The controllers may then energize ${who(network, more)}, within a second.`,
     mayGetRoom(network, waiting),
+    counted(network, all),
+    unseenFaults(
+      network,
+      all.filter((node) => node !== lifted.repaired),
+    ),
   );
 }
 
@@ -116,14 +142,17 @@ export function normalize(network, breaker) {
 export const repair = (network, at) =>
   say(
     `This reports that every crew is clear of ${network.nodes[at].id}.`,
-    mayEnergize(network, [at], network.is("tagged", at) ? {} : { section: at }),
+    mayEnergize(network, [at], {
+      repaired: at,
+      section: network.is("tagged", at) && !network.is("untagging", at) ? undefined : at,
+    }),
   );
 
 /** @param {Network} network @param {number} at */
 export const untag = (network, at) =>
   say(
     `It lifts the tag at ${someOf(network.tagHolders(at), Infinity)}, whoever hung it.`,
-    mayEnergize(network, [at], network.is("located", at) ? {} : { section: at }),
+    mayEnergize(network, [at], network.is("located", at) && !network.is("reported", at) ? {} : { section: at }),
   );
 
 /** @param {Network} network @param {number} at */

@@ -3,7 +3,7 @@
 import { wayBack } from "larkspur/advice.js";
 import { button, el, fill, load, percent, power, someOf } from "larkspur/dom.js";
 import { NONE } from "larkspur/network.js";
-import { conditions, row, tagChip } from "larkspur/panels.js";
+import { conditions, pendingChip, row, tagChip } from "larkspur/panels.js";
 
 /** @typedef {import("larkspur/network.js").Network} Network */
 /** A name, and its value if it has one. @typedef {[string, string | false]} Fact */
@@ -41,6 +41,7 @@ function chips(network, { kind, at }) {
     network.isDark(at) ? el("span.chip", "dark") : el("span.chip.good", "live"),
     network.is("faulted", at) && el("span.chip.bad", "▲ fault"),
     network.is("located", at) && el("span.chip.bad", "located"),
+    pendingChip(network, at),
     network.is("tagged", at) && tagChip(network, at),
   ];
 }

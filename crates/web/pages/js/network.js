@@ -18,6 +18,8 @@ export class Network {
   #states = new Map();
   /** Switches and nodes both have this state, so it goes by kind too. @type {Map<string, number>} */
   #protected = new Map();
+  /** When each section's repair was last reported or confirmed. @type {Map<number, number>} */
+  #reported = new Map();
   /** Each breaker's switches. @type {Map<number, number[]>} */
   #feeders = new Map();
 
@@ -52,6 +54,7 @@ export class Network {
   /** @param {Change[]} changes */
   apply(changes) {
     for (const change of changes) {
+      if (change.state === "reported") this.#reported.set(change.at, change.t);
       if (change.state === "protected") this.#protected.set(`${change.kind} ${change.at}`, change.t);
       else if (change.on) this.#marks(change.state).set(change.at, change);
       else this.#marks(change.state).delete(change.at);
@@ -72,6 +75,7 @@ export class Network {
 
   /** What the trace says of a dark section: its fault, or the last refusal to name it. @param {number} node */
   whyDark(node) {
+    if (this.is("reported", node)) return "A crew has reported its repair, and no controller has confirmed that yet.";
     if (this.is("located", node)) return "It is confirmed as faulted, and stays dark until it is repaired.";
     if (this.is("faulted", node)) return "It has a fault, which the controllers have not confirmed.";
     return this.newestRefusal([node]);
@@ -91,6 +95,11 @@ export class Network {
   /** When the item was last held, tagged, struck or put in a mode. @param {Item} item */
   protectedAt({ kind, at }) {
     return [this.#protected.get(`${kind} ${at}`), this.#marks(kind === "node" ? "tagged" : "held").get(at)?.t];
+  }
+
+  /** It differs after each report of the section's repair, even one that is over by the next update. @param {number} node */
+  reportedAt(node) {
+    return this.#reported.get(node);
   }
 
   /** The ids of the switches where a section's tags hang. @param {number} node */

@@ -80,6 +80,8 @@ function forSource(network, at) {
 function forSection(network, at) {
   const section = network.nodes[at].id;
   const isFaulted = () => network.is("faulted", at) || network.is("located", at);
+  // The controllers may suspect a section that has no fault, and only their words show that.
+  const awaitsReport = network.isDark(at) && /\bcrew reports\b/.test(network.newestRefusal([at]) ?? "");
   const boundary = network.boundary[at];
   const asked = boundary.find((member) => network.isUp(member)) ?? boundary[0];
   return [
@@ -90,17 +92,20 @@ function forSection(network, at) {
       effect: () => effects.tag(network, at),
       operate: (press) => order(network, press, { do: "tag", section }, [asked]),
     },
-    isFaulted() && {
+    (isFaulted() || awaitsReport) && {
       label: "Report the repair",
       effect: () => effects.repair(network, at),
       ends: protections(network, "node", [at]),
-      operate: (press) =>
-        happen(
+      operate(press) {
+        const before = network.reportedAt(at);
+        const isOver = () => network.reportedAt(at) !== before || !network.isDark(at);
+        return happen(
           press,
           { do: "repair", section },
-          () => !isFaulted(),
-          "It is still marked as faulted. The crew keeps calling.",
-        ),
+          () => isOver() && !isFaulted() && !network.is("reported", at),
+          "No controller has confirmed the report. The crew keeps calling, so the line may go live at any time.",
+        );
+      },
     },
     !network.is("faulted", at) && {
       label: "Strike a fault",
@@ -140,6 +145,7 @@ function forSwitch(network, at) {
       ends: protections(network, "switch", [at]),
       operate: (press) =>
         happen(press, { do: "release", switch: id }, () => !network.is("held", at), "It is still held."),
+      aftermath: () => (network.is("handle", at) ? "The handle is still down." : "The handle was raised."),
     },
     feeder.length > 0 && offer("Return to normal", "normalize", effects.normalize, feeder),
     manual + advising > 0 && offer("Automation on", "automation_on", effects.resume, feeder),

@@ -51,6 +51,7 @@ export class Orders {
       ? { label, effect: offer.effect(), ends: offer.ends?.(), pictureMs, hasLapsed: false }
       : null;
     this.refresh();
+    byId("confirm").scrollIntoView({ block: "nearest" });
   }
 
   /** The selected offer, unless it would no longer do what was shown. @param {Offer[]} offers */

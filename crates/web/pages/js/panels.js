@@ -60,6 +60,9 @@ function list(parent, things, toRow, ifNone) {
   fill(parent, ...shown.map(toRow), things.length === 0 && el("p.note", ifNone), more);
 }
 
+/** @param {Network} network @param {number} at */
+export const pendingChip = (network, at) => network.is("reported", at) && el("span.chip.warn", "repair pending");
+
 /** Faulted sections, then the healthy ones that are dark, the largest first. @param {HTMLElement} parent @param {GridMap} map */
 function showOutages(parent, map) {
   const { network } = map;
@@ -69,7 +72,7 @@ function showOutages(parent, map) {
   /** @param {number} at */
   const toRow = (at) => {
     const fault = network.is("faulted", at) ? "▲ fault" : "marked faulted";
-    const chip = faults.has(at) ? el("span.chip.bad", fault) : el("span.chip", "dark");
+    const chip = pendingChip(network, at) || (faults.has(at) ? el("span.chip.bad", fault) : el("span.chip", "dark"));
     const { id } = network.nodes[at];
     return row(map, { kind: "node", at }, chip, el("span.grow", id), el("span.number", power(network.kw(at))));
   };
@@ -105,6 +108,7 @@ export function conditions(network, at, badges = BADGES) {
     ...badges
       .filter(({ state }) => network.is(state, at))
       .map(({ name, tone }) => el(`span.chip.${tone}`, name.toLowerCase())),
+    ...(network.is("releasing", at) ? [el("span.chip.warn", "order pending")] : []),
   ];
 }
 

@@ -39,8 +39,10 @@ type SwitchState =
   | "voltage_sensor"
   | "manual"
   | "advising"
+  | "releasing"
   | "protected";
-type NodeState = "faulted" | "located" | "off" | "tagged" | "unconfirmed" | "load" | "refused";
+type NodeState =
+  "faulted" | "located" | "off" | "tagged" | "unconfirmed" | "load" | "refused" | "untagging" | "reported";
 
 interface Change {
   t: number;

@@ -102,3 +102,8 @@ test("what an approval has left dark is told its shortfall, and not to approve a
   await find(page, "n4");
   await shows(page, "#why", "kW short");
 });
+
+test("one fault is not called faults", async () => {
+  const page = await reportOf([{ at_ms: 1000, do: "fault", section: "n3" }]);
+  assert.ok((await texts(page, "#figures .tile")).includes("1fault"));
+});

@@ -70,3 +70,21 @@ export function writeLoopedGrid(path) {
   writeFileSync(path, JSON.stringify(grid));
   return path;
 }
+
+/** Five sections in a row, with a tie at the fourth. */
+export function writeLongGrid(path) {
+  const grid = {
+    format: 1,
+    name: "Long",
+    sources: [{ id: "North" }, { id: "South" }],
+    sections: ["n1", "n2", "n3", "n4", "n5", "s1"].map((id) => ({ id, load_kw: 100, customers: 1000 })),
+    switches: [
+      line("BS", "South", "s1", { kind: "breaker", rating_kw: 4000 }),
+      line("BN", "North", "n1", { kind: "breaker", rating_kw: 4000 }),
+      ...[1, 2, 3, 4].map((n) => line(`N${n}`, `n${n}`, `n${n + 1}`)),
+      line("T", "n4", "s1", { normal: "open" }),
+    ],
+  };
+  writeFileSync(path, JSON.stringify(grid));
+  return path;
+}

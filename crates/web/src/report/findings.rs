@@ -49,7 +49,7 @@ pub fn figures(report: &Report) -> Vec<(&'static str, String)> {
     let longest = waits.reduce(f64::max).filter(|&ms| Some(ms) > slowest);
     let all = [
         ("controllers", Some(number(figures.controllers))),
-        ("faults", Some(number(report.faults.len() as u64))),
+        (if report.faults.len() == 1 { "fault" } else { "faults" }, Some(number(report.faults.len() as u64))),
         ("of restorable load back in 5 s", figures.on_time_share().map(account::percent)),
         ("median time to restore", restore.p50().filter(|ms| ms.is_finite()).map(seconds)),
         ("slowest to restore", slowest.map(seconds)),

@@ -32,6 +32,12 @@ pub enum State {
     /// It draws `kw`, and not its planned load.
     Load,
     Refused,
+    /// Its controller has taken a close or a release, and has yet to answer.
+    Releasing,
+    /// The same for an order to lift its tag.
+    Untagging,
+    /// A crew has reported its repair, and no controller has yet confirmed that.
+    Reported,
     /// Set anew by each hold, tag, mode or fault, even where one stands already and nothing else shows it.
     Protected,
 }
@@ -42,7 +48,18 @@ impl State {
         use State::*;
         matches!(
             self,
-            Open | Held | Handle | Manual | Advising | Faulted | Located | Off | Tagged | Protected
+            Open | Held
+                | Handle
+                | Manual
+                | Advising
+                | Faulted
+                | Located
+                | Off
+                | Tagged
+                | Protected
+                | Releasing
+                | Untagging
+                | Reported
         )
     }
 }

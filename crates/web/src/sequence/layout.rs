@@ -45,6 +45,10 @@ impl Layout {
         (0..grid.sections().len()).filter(|section| !live.contains(section)).collect()
     }
 
+    pub fn is_fed(&self, grid: &Grid, section: usize) -> bool {
+        self.island(grid, End::Section(section), usize::MAX).is_fed
+    }
+
     pub fn is_closed(&self, grid: &Grid, switch: usize) -> bool {
         grid.is_normally_closed(switch) != self.off_normal.contains(&switch)
     }

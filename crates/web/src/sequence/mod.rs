@@ -3,6 +3,7 @@
 mod entry;
 mod faults;
 mod layout;
+mod pending;
 mod sentences;
 
 pub use entry::{Change, Entry, Line, State};
@@ -14,6 +15,7 @@ use faults::Faults;
 use larkspur_grid::{Grid, Position};
 use larkspur_scenario::{Action, Cause, Ev, Latch, Record, Refusal, Request};
 use layout::Layout;
+use pending::Pending;
 use sentences::{begun, ended, latched, order, who};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -24,6 +26,9 @@ pub struct Sequence {
     spells: HashMap<(State, Item), u32>,
     located: HashSet<usize>,
     faults: Faults,
+    pending: Pending,
+    /// The switches whose last move was a commanded open.
+    opened_on_command: HashSet<usize>,
     /// The sections that draw something other than their planned load.
     loads: HashMap<usize, f64>,
     /// The switches where each section's tags hang.
@@ -62,6 +67,16 @@ impl Sequence {
             Ev::Latch { switch, latch: Latch::Reclosing, set: false } => {
                 self.end_dead_time(grid, switch, latched(grid, t, switch, Latch::Reclosing, false))
             }
+            // The switchgear can't tell an overdue open from a person's, but the trace can.
+            Ev::Latch { switch, latch: Latch::OpenedElsewhere, set: true }
+                if self.opened_on_command.contains(&switch) =>
+            {
+                let text = format!(
+                    "{} has opened late, and is held until an operator closes or releases it",
+                    switch_id(switch)
+                );
+                of_switch("latch", switch, text)
+            }
             Ev::Latch { switch, latch, set } => latched(grid, t, switch, latch, set),
             Ev::HotLine { switch, section, set } => self.tag(grid, t, switch, section, set),
             Ev::Ready { by } if t > 0.0 => {
@@ -95,6 +110,9 @@ impl Sequence {
             }
             _ => return None,
         };
+        let is_dead =
+            |switch| self.spells.get(&(State::Dead, Item::Switch(switch))).is_some_and(|&spells| spells > 0);
+        self.pending.follow(grid, &self.layout, is_dead, &record.ev, &mut entry);
         entry.line.by = record.ev.by();
         Some(entry)
     }
@@ -111,6 +129,10 @@ impl Sequence {
             (Cause::Hand, _) => ("opened", "opens by hand"),
             (Cause::Command, Position::Open) => ("opened", "opens"),
             (Cause::Command, Position::Closed) => ("closed", "closes"),
+        };
+        match (cause, to) {
+            (Cause::Command, Position::Open) => self.opened_on_command.insert(switch),
+            _ => self.opened_on_command.remove(&switch),
         };
         let sections = self.layout.move_switch(grid, switch, to);
         let effect = match to {
