@@ -2,7 +2,7 @@
 
 mod protection;
 
-use crate::docket::{Docket, Finding};
+use crate::docket::{Docket, Due, Finding};
 use crate::outage::Outages;
 use crate::report::Promise;
 use crate::rules::agree::Agree;
@@ -12,6 +12,7 @@ use crate::rules::hunting::Hunting;
 use crate::rules::operator::Operator;
 use crate::rules::overload::Overloads;
 use crate::rules::refuse::Refuse;
+use crate::rules::relay_tags::RelayTags;
 use crate::rules::restore::Restore;
 use crate::rules::views::Views;
 use crate::rules::{electrical, ride_through};
@@ -35,6 +36,7 @@ pub struct Plant<'a> {
     pub overloads: Overloads,
     pub hunting: Hunting,
     pub operator: Operator,
+    pub relay_tags: RelayTags,
     pub outages: Outages,
     /// Sections whose temporary faults have gone, and that have not been live since.
     unproven: Vec<usize>,
@@ -58,6 +60,7 @@ impl<'a> Plant<'a> {
             overloads: Overloads::default(),
             hunting: Hunting::default(),
             operator: Operator::default(),
+            relay_tags: RelayTags::default(),
             outages: Outages::default(),
             unproven: Vec::new(),
             closes: FxHashMap::default(),
@@ -115,6 +118,22 @@ impl<'a> Plant<'a> {
         world.circuit.loads.set(section, kw, supply.live, world.now);
         world.circuit.solve(supply.breaker, world.now);
         self.overloads.update(world, docket, world.circuit.flow(supply.breaker).source);
+    }
+
+    pub fn solar(&mut self, section: usize, kw: f64, island_ms: f64) {
+        let Plant { world, docket, .. } = self;
+        world.set_solar(section, kw, island_ms);
+        self.overloads.update(
+            world,
+            docket,
+            world.circuit.flow(world.circuit.supply[section].breaker).source,
+        );
+    }
+
+    pub fn follow_islands(&mut self, change: &Change) {
+        if let Some(at) = self.world.follow_islands(change) {
+            self.docket.schedule(at, Due::Fall);
+        }
     }
 
     pub fn source_changed(&mut self, source: usize) {
@@ -263,6 +282,7 @@ impl<'a> Plant<'a> {
         let Plant { world, docket, operator, .. } = self;
         let commanded_at = commanded_at.unwrap_or(world.now);
         electrical::judge_voltage_and_phases(world, docket, switch, &change);
+        electrical::judge_generation(world, docket, switch, &change);
         Overloads::judge_close(world, docket, switch, &change);
         self.faults.judge_close(world, docket, switch, commanded_at, &change);
         let age = operator.judge_age(world, switch, commanded_at).filter(|_| asked);
@@ -270,7 +290,12 @@ impl<'a> Plant<'a> {
             operator.holds.judge_close(world, switch, asked, commanded_at, &change.lit),
             operator.bans.judge_close(world, switch, asked, &change.lit),
         ];
-        docket.record(Promise::Holds, world.now, Finding::worst(findings.into_iter().chain(age)));
+        let tagged = (!asked).then(|| self.relay_tags.judge_close(world, switch, commanded_at, &change.lit));
+        docket.record(
+            Promise::Holds,
+            world.now,
+            Finding::worst(findings.into_iter().chain(age).chain(tagged)),
+        );
         if asked {
             operator.holds.leave_the_rest(world, switch, &change.lit);
         }
@@ -293,6 +318,7 @@ impl<'a> Plant<'a> {
 
     /// `through` is the switch whose move made the change.
     fn circuit_changed(&mut self, change: &Change, through: Option<usize>) {
+        self.follow_islands(change);
         let Plant { world, docket, .. } = self;
         for &section in &change.lit {
             world.causes.lit(section, world.now);
@@ -308,6 +334,7 @@ impl<'a> Plant<'a> {
             !is_proven && world.counts_as_faulted(section) && !world.is_faulted(section)
         });
         self.operator.holds.circuit_changed(world, change);
+        self.relay_tags.circuit_changed(world, change);
         self.faults.circuit_changed(world, docket, change, through.is_none());
         Harness::currents_began(world, docket, change);
         for &section in change.lit.iter().chain(&change.darkened) {
