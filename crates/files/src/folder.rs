@@ -9,7 +9,10 @@ use crate::{InFile, Readers, file_error, make_private_folder, random, replace};
 use larkspur_grid::{CellIx, CellKind, InputError, Key, Neighbour, Slice};
 use larkspur_mesh::Secret;
 use serde::{Deserialize, Serialize};
+use std::fs::{DirBuilder, File};
+use std::io::Write;
 use std::net::SocketAddr;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -162,6 +165,16 @@ impl Files {
         make_private_folder(folder)?;
         replace(&folder.join(SLICE_FILE), &self.slice, Readers::Owner)?;
         replace(&folder.join(LINKS_FILE), &self.links, Readers::Owner)
+    }
+
+    /// For a lab's folder, which lasts for one run and is written afresh whenever its host starts. It syncs nothing.
+    pub fn write_for_a_run(&self, folder: &Path) -> Result<(), InputError> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder).in_file(folder)?;
+        [(SLICE_FILE, &self.slice), (LINKS_FILE, &self.links)].into_iter().try_for_each(|(name, bytes)| {
+            let path = folder.join(name);
+            let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
+            file.and_then(|mut file| file.write_all(bytes)).in_file(&path)
+        })
     }
 }
 

@@ -67,7 +67,7 @@ pub enum Event {
     Ack(Entry),
     /// Why the move that follows is commanded.
     Moving(Motive),
-    /// The last close was undone between two readings. The next two entries are for it and for that opening.
+    /// A close and an opening both came between two readings. Two entries follow for them.
     ClosedUnseen,
     Located(CellIx),
     Cleared(CellIx),

@@ -186,18 +186,19 @@ fn faults(storm: &Storm) -> usize {
 }
 
 fn print_storm(grid: &Grid, storm: &Storm, out: &Path) -> miette::Result<()> {
+    let counted = |count: usize, noun: &str| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
     let events = || storm.scenario.events.iter();
     let kills = |lasting: bool| {
         events().filter(|e| matches!(e.action, Action::Kill { .. }) && e.for_ms.is_some() == lasting).count()
     };
     print_line(format_args!(
-        "{}: {} faults on {} feeders, {} reboots, {} dead controllers, {} moves planned by operators and crews",
+        "{}: {} on {}, {}, {}, {} planned by operators and crews",
         out.display(),
-        faults(storm),
-        storm.area.len(),
-        kills(true),
-        kills(false),
-        storm.planned_moves,
+        counted(faults(storm), "fault"),
+        counted(storm.area.len(), "feeder"),
+        counted(kills(true), "reboot"),
+        counted(kills(false), "dead controller"),
+        counted(storm.planned_moves, "move"),
     ))?;
     match &storm.contest {
         Some(contest) => {

@@ -202,3 +202,19 @@ fn a_controller_shows_its_switch_again_after_a_pause_in_which_nothing_moved() {
     assert_eq!(rack.position("N1"), "closed");
     assert_eq!(rack.order("open N1"), "done");
 }
+
+#[test]
+fn shots_that_the_driver_never_showed_are_in_the_log() {
+    let rack = rack_with("BN", |breaker| breaker.reclose_ms = vec![300.0, 300.0]);
+    rack.freeze_driver(Some("BN"));
+    rack.fault("n2", true);
+    // Nothing moves until the lockout.
+    eventually(|| rack.position("N1") == "open");
+    rack.freeze_driver(None);
+    let shots = || {
+        let log = rack.ask("log BN")["operations"].as_array().unwrap().clone();
+        Vec::from_iter(log.iter().filter(|it| it["why"] == "protection").map(|it| it["position"].clone()))
+    };
+    eventually(|| shots().len() >= 5);
+    assert_eq!(shots(), ["open", "closed", "open", "closed", "open"]);
+}

@@ -32,7 +32,7 @@ describe("with orders and reports under way", async () => {
     assert.match(lapsed, /Select again/);
     assert.match(fresh, /energize n4 and n5 .* pending at N3/);
     await lacks(page, "#off-normal", "controller dead");
-    for (const id of ["N3", "N4", "T"]) ask("release", id);
+    for (const order of ["close N3", "close N4", "release T"]) ask(...order.split(" "));
     await isNormal();
   });
 
@@ -68,7 +68,7 @@ describe("with faults that the controllers can't see", async () => {
     strike({ do: "blind", switch: "N4", known: true });
     await quiet(1000);
     strike({ do: "fault", section: "n4" });
-    await shows(page, "#lines", /leaves n5 dark/);
+    await shows(page, "#lines", /leaves n5 dark: .*crew reports/);
     await find(page, "n5");
     assert.ok((await texts(page, "#actions button")).includes("Report the repair"));
     await operate("n4", "Report the repair");

@@ -1,0 +1,80 @@
+//! Keeps protection's shots for the log. One can be over before a driver has told of it, but the relay counts its trip.
+
+use larkspur_grid::Position;
+use larkspur_mesh::{Command, Contacts, Effect, Reading};
+
+#[derive(Clone, Default)]
+pub struct Shots {
+    /// Where the contacts last rested, and the count of trips then.
+    rest: Option<(Position, u8)>,
+    /// A close has been commanded, and nothing has shown what came of it.
+    is_closing: bool,
+    /// The count has shown that close, before the protocol has.
+    is_close_counted: bool,
+}
+
+impl Shots {
+    /// Adds to a step's effects each pair of moves that no reading has shown, and that the protocol has not found itself.
+    pub fn follow(&mut self, reading: &Reading, effects: &mut Vec<Effect>) {
+        let unseen = self.count_unseen(reading);
+        let found = effects.iter().position(|effect| matches!(effect, Effect::ClosedUnseen));
+        if let Some(place) = found.filter(|_| self.is_close_counted) {
+            effects.remove(place);
+            self.is_close_counted = false;
+        } else if found.is_none() && unseen > 0 {
+            self.is_close_counted = self.is_closing && reading.contacts == Contacts::At(Position::Open);
+        }
+        if found.is_some() || unseen > 0 || reading.contacts == Contacts::At(Position::Closed) {
+            self.is_closing = false;
+        }
+        if effects.iter().any(|effect| matches!(effect, Effect::Command(Command::Move(Position::Closed)))) {
+            (self.is_closing, self.is_close_counted) = (true, false);
+        }
+        let told = effects.iter().filter(|effect| matches!(effect, Effect::ClosedUnseen)).count();
+        effects.extend((told..usize::from(unseen)).map(|_| Effect::ClosedUnseen));
+    }
+
+    fn count_unseen(&mut self, reading: &Reading) -> u8 {
+        let Contacts::At(position) = reading.contacts else { return 0 };
+        let Some((was_at, trips)) = self.rest.replace((position, reading.trips)) else { return 0 };
+        let is_one_shown = (was_at, position) == (Position::Closed, Position::Open);
+        reading.trips.wrapping_sub(trips).saturating_sub(is_one_shown.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Position::{Closed, Open};
+
+    const CLOSE: Effect = Effect::Command(Command::Move(Closed));
+
+    /// Each step is a position, a count of trips and the protocol's effect. Returns the unseen pairs of each.
+    fn pairs<const N: usize>(steps: [(Position, u8, Option<Effect>); N]) -> [usize; N] {
+        let mut shots = Shots::default();
+        steps.map(|(position, trips, effect)| {
+            let mut effects = Vec::from_iter(effect);
+            shots.follow(&Reading { trips, ..Reading::resting(Contacts::At(position), true) }, &mut effects);
+            effects.iter().filter(|effect| matches!(effect, Effect::ClosedUnseen)).count()
+        })
+    }
+
+    #[test]
+    fn each_trip_that_no_reading_showed_is_a_pair_of_moves() {
+        assert_eq!(
+            pairs([(Closed, 254, None), (Open, 255, None), (Open, 0, None), (Open, 1, None)]),
+            [0, 0, 1, 1]
+        );
+        assert_eq!(
+            pairs([(Closed, 0, None), (Open, 3, None), (Closed, 3, None), (Closed, 4, None)]),
+            [0, 2, 0, 1]
+        );
+    }
+
+    #[test]
+    fn a_commanded_close_onto_a_fault_is_logged_once_whichever_shows_it_first() {
+        let found = || Some(Effect::ClosedUnseen);
+        assert_eq!(pairs([(Open, 0, Some(CLOSE)), (Open, 2, found())]), [0, 2]);
+        assert_eq!(pairs([(Open, 0, Some(CLOSE)), (Open, 1, None), (Open, 1, found())]), [0, 1, 0]);
+    }
+}
