@@ -208,8 +208,8 @@ fn shots_that_the_driver_never_showed_are_in_the_log() {
     let rack = rack_with("BN", |breaker| breaker.reclose_ms = vec![300.0, 300.0]);
     rack.freeze_driver(Some("BN"));
     rack.fault("n2", true);
-    // Nothing moves until the lockout.
-    eventually(|| rack.position("N1") == "open");
+    // Longer than the whole sequence. A slow machine can only let the controller see more of it.
+    std::thread::sleep(Duration::from_secs(2));
     rack.freeze_driver(None);
     let shots = || {
         let log = rack.ask("log BN")["operations"].as_array().unwrap().clone();
