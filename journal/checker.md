@@ -187,9 +187,16 @@ Each row is one change to the judge. Its tests are in `crates/check/tests/promis
 | A `close` has no margins | stricter | Operator: "One that breaks no promise ... is done." Only Restore has margins | `operator.rs`: a refusal at 98% of a rating |
 | A driver with a dated log may not lock out by itself | stricter | Ride-through has no such exception, and the log makes it needless | `reclosing.rs` |
 
-The last three changed no verdict in 1,500 runs of `all`, 800 of `sensors` and 400 behind a dated log, from seed 8100000.
+Those last three changed no verdict in 1,500 runs of `all`, 800 of `sensors` and 400 behind a dated log, from seed 8100000.
 Two excuses that have no argument remain. A `normalize` keeps its margins, since the controllers refuse a normal layout that is near its
 voltage floor. Blindness still counts from a flat 160 ms before an outage.
+
+One amendment needs the controller to be mended with it: a reason "that is still true stays, and doesn't fall back to `busy`". Its judge is the
+commit "Blame a true reason that falls back to busy", with tests in `refuse.rs`. Until the controller keeps the rule, it fails four of the
+swarm's and the regressions' test programs. The first rule blamed any `busy` while a reason of the same kind held, and failed 52 of those 1,500
+runs. Some were false alarms, such as a `no_path` whose fault was repaired as its source went off. The checker knows what a `held_open` names.
+For the other reasons it waits for an earlier sentence to return, which fails 34 runs, and 40 sections of a storm on 600 controllers with spells
+of loss. It misses a fall back that a new sentence follows. A controller that has restarted may be `busy`, since it must work its reason out again.
 
 "Comes back only by an operator's close" is read as what is owed, and not as a ban. A held switch that is released may rightly feed
 the sections between itself and the operator's island, since no crew can then rely on its hold.
