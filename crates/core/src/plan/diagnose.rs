@@ -129,7 +129,7 @@ impl Layout<'_> {
         (self.has(feed, State::HELD).then(|| Why::Held(name(feed))))
             .or_else(|| {
                 stuck(State::ADVISES)
-                    .filter(|&edge| self.closed[edge])
+                    .filter(|&edge| self.closed[edge] && self.has(edge, State::AUTOMATION_OFF))
                     .map(|edge| self.why_automation_off(edge))
             })
             .or_else(|| {

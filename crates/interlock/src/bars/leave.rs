@@ -5,7 +5,7 @@
 
 use super::OpenFor;
 use crate::members::Members;
-use crate::message::{Answers, Ground};
+use crate::message::{Answers, Ground, Query};
 
 /// What a switch asks and answers in the section on one side.
 #[derive(Clone, Debug, Default, Hash)]
@@ -50,9 +50,10 @@ impl Inquiry {
         self.newest
     }
 
-    /// The id that the members see. No other incarnation's question has it.
-    pub fn id(&self, members: &Members) -> Option<u32> {
-        (self.own.is_some() || !self.relayed.is_empty()).then(|| members.fresh_number(self.newest))
+    /// What the members see. No other incarnation's question has its id.
+    pub fn query(&self, members: &Members) -> Option<Query> {
+        let is_early = self.relayed.is_empty() && self.own?.asked < Asked::Open(OpenFor::UntilTold);
+        Some(Query { id: members.fresh_number(self.newest), is_early })
     }
 
     pub fn given_to(&self, member: usize) -> Answers {

@@ -20,6 +20,7 @@ fn fail_sensors(bench: &mut Bench, switch: usize, sides: &[Side]) {
 }
 
 fn land(bench: &mut Bench, switch: usize) {
+    bench.settle();
     bench.plant(|circuit, grid, reach| circuit.land(grid, switch, reach));
     bench.settle();
 }

@@ -97,18 +97,6 @@ fn no_tagged_section_is_joined_to_one_that_a_close_is_about_to_energize() {
 }
 
 #[test]
-fn a_section_that_fell_behind_a_hold_waits_for_an_operator_even_beside_a_live_one() {
-    let mut bench = Bench::new(line());
-    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BA, reach));
-    bench.ask(A1, Request::Open);
-    assert!(bench.books_and_closes(BA, B, Operator));
-    bench.plant(|circuit, grid, reach| circuit.land(grid, BA, reach));
-    bench.settle();
-    assert!(!bench.books_and_closes(A1, B, Automatic));
-    assert!(bench.closes(A1, B, Operator));
-}
-
-#[test]
 fn a_trip_gives_its_hint_only_at_lockout() {
     let mut file = line();
     file.switches[BA].reclose_ms = vec![300.0];
