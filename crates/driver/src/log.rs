@@ -18,16 +18,19 @@ pub enum Status {
     Reclosing,
     HandleDown,
     HotLine,
+    Sagged(Side),
 }
 
 impl Status {
     /// Each with its name in a point map.
-    pub const ALL: [(&str, Status); 14] = [
+    pub const ALL: [(&str, Status); 16] = [
         ("closed", Status::Closed),
         ("open", Status::Open),
         ("local", Status::Local),
         ("source_live", Status::Live(Side::A)),
         ("load_live", Status::Live(Side::B)),
+        ("source_sagged", Status::Sagged(Side::A)),
+        ("load_sagged", Status::Sagged(Side::B)),
         ("source_voltage_failed", Status::VoltageFailed(Side::A)),
         ("load_voltage_failed", Status::VoltageFailed(Side::B)),
         ("fault_current", Status::FaultCurrent),

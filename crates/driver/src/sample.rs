@@ -13,6 +13,8 @@ pub struct Sample {
     /// None between the two.
     pub position: Option<Position>,
     pub live: [bool; 2],
+    #[serde(default)]
+    pub sagged: [bool; 2],
     pub voltage_failed: [bool; 2],
     pub fault_current: bool,
     pub fault_towards: [bool; 2],
@@ -50,6 +52,7 @@ impl Sample {
             Status::Open => self.position == Some(Position::Open),
             Status::Local => self.local,
             Status::Live(side) => self.live[side],
+            Status::Sagged(side) => self.sagged[side],
             Status::VoltageFailed(side) => self.voltage_failed[side],
             Status::FaultCurrent => self.fault_current,
             Status::FaultTowards(side) => self.fault_towards[side],
@@ -97,9 +100,9 @@ impl Sample {
         self.position == Some(position) && !(position == Position::Open && self.reclosing)
     }
 
-    /// Local mode and the relay's own tag are no part of an event, and are never waited for.
+    /// Local mode, the relay's own tag and a sag are no part of an event, and are never waited for.
     pub fn tells_the_same(&self, other: &Sample) -> bool {
-        *self == Sample { local: self.local, hot_line: self.hot_line, ..*other }
+        *self == Sample { local: self.local, hot_line: self.hot_line, sagged: self.sagged, ..*other }
     }
 
     /// The side whose indicator has lit since `earlier`.

@@ -24,7 +24,7 @@ enum Needed {
     Never,
 }
 
-const POINTS: [(&str, Role, Needed); 29] = [
+const POINTS: [(&str, Role, Needed); 31] = [
     ("closed", Role::Status, Needed::Always),
     ("open", Role::Status, Needed::Always),
     ("local", Role::Status, Needed::Always),
@@ -38,6 +38,8 @@ const POINTS: [(&str, Role, Needed); 29] = [
     ("handle_down", Role::Status, Needed::Never),
     ("hot_line", Role::Status, Needed::Never),
     ("flags_failed", Role::Status, Needed::Never),
+    ("source_sagged", Role::Status, Needed::Never),
+    ("load_sagged", Role::Status, Needed::Never),
     ("source_voltage_failed", Role::Status, Needed::Never),
     ("load_voltage_failed", Role::Status, Needed::Never),
     ("heartbeat", Role::Counter, Needed::Always),
@@ -266,6 +268,7 @@ impl Map {
         let sample = Sample {
             position: Sample::position(status("open"), status("closed")),
             live: ["source_live", "load_live"].map(status),
+            sagged: ["source_sagged", "load_sagged"].map(status),
             voltage_failed: ["source_voltage_failed", "load_voltage_failed"].map(status),
             fault_current: status("fault_current"),
             fault_towards: ["fault_towards_source", "fault_towards_load"].map(status),

@@ -3,7 +3,7 @@
 use super::gear::Gear;
 use super::per_end::PerEnd;
 use larkspur_grid::{End, Grid, Position};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct NodeState {
@@ -11,6 +11,7 @@ pub struct NodeState {
     pub supplied: bool,
     pub faulted: bool,
     pub live: bool,
+    /// A fault lies on its way to the source, or in the island that it is held up with.
     pub beyond_fault: bool,
     /// Its generation would keep the voltage up if the supply went, or is doing so.
     pub can_hold_up: bool,
@@ -101,10 +102,11 @@ impl Wires<'_> {
         before_faults
     }
 
-    /// The nodes that no source feeds and that generation keeps live. It picks up nothing that is dead.
-    pub fn held_up(&self, grid: &Grid, reach: &Reach) -> BTreeSet<End> {
+    /// The nodes that no source feeds and that generation keeps live, each with whether its island has a fault.
+    /// Generation picks up nothing that is dead.
+    pub fn held_up(&self, grid: &Grid, reach: &Reach) -> BTreeMap<End, bool> {
         let is_holding = |&&node: &&End| self.nodes[node].can_hold_up && reach.visits[node].fed_by.is_none();
-        let (mut walked, mut held_up) = (BTreeSet::new(), BTreeSet::new());
+        let (mut walked, mut held_up) = (BTreeSet::new(), BTreeMap::new());
         for &generator in reach.island.iter().filter(is_holding) {
             let mut piece = Vec::from_iter(walked.insert(generator).then_some(generator));
             let mut next = 0;
@@ -115,7 +117,8 @@ impl Wires<'_> {
                 );
             }
             if piece.iter().all(|&node| self.nodes[node].live) {
-                held_up.extend(piece);
+                let is_faulted = piece.iter().any(|&node| self.nodes[node].faulted);
+                held_up.extend(piece.into_iter().map(|node| (node, is_faulted)));
             }
         }
         held_up
