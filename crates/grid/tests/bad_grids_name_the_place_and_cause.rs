@@ -156,10 +156,14 @@ fn a_negative_zero_gives_the_same_slices_as_zero() {
 }
 
 #[test]
-fn generation_is_saved_and_changes_no_slice() {
+fn generation_is_saved_and_every_slice_tells_of_it() {
     let grid = Grid::from_json(&GOOD.replace("600", r#"600, "der_kw": 250"#)).unwrap();
     assert!(grid.file().to_json().contains(r#""der_kw":250.0"#));
-    assert_eq!(grid.slices(), Grid::from_json(GOOD).unwrap().slices());
+    let without = Grid::from_json(GOOD).unwrap().slices();
+    assert!(without.iter().all(|slice| !slice.has_generation));
+    let with: Vec<_> =
+        without.into_iter().map(|slice| larkspur_grid::Slice { has_generation: true, ..slice }).collect();
+    assert_eq!(grid.slices(), with);
     let error = Grid::from_json(&GOOD.replace("600", r#"600, "der_kw": -1"#)).unwrap_err();
     assert!(error.to_string().contains("der_kw is -1.0, and must be from 0"), "{error}");
 }

@@ -1,8 +1,12 @@
 use larkspur_model::{Bound, Feat, Findings, Grids, Menu, search, walk};
 
 fn assert_holds(name: &str, check: impl Fn(&Grids, &Menu) -> Findings) -> Findings {
+    assert_holds_without(&["blind", "flag_reset", "dead_voltage_sensor", "solar"], name, check)
+}
+
+fn assert_holds_without(kinds: &[&str], name: &str, check: impl Fn(&Grids, &Menu) -> Findings) -> Findings {
     let grids = Grids::named(name, true).unwrap();
-    let without = ["blind", "flag_reset", "dead_voltage_sensor"].map(String::from).to_vec();
+    let without = kinds.iter().copied().map(String::from).collect();
     let findings = check(&grids, &Menu { without });
     assert!(findings.is_clean(), "{}", findings.stories(&grids));
     findings
@@ -23,4 +27,11 @@ fn in_the_first_walks() {
             assert!(findings.reached(feat) >= 10, "{name} has too few of {feat:?}: {findings}");
         }
     }
+}
+
+#[test]
+fn with_dead_voltage_sensors_and_islands_that_generation_holds_up() {
+    let without = ["fault", "blind", "flag_reset"];
+    let findings = assert_holds_without(&without, Grids::RANDOM, |grids, menu| walk(grids, menu, 0..400));
+    assert!(findings.reached(Feat::WarnedClose) >= 10, "{findings}");
 }

@@ -15,6 +15,8 @@ pub struct Marks {
     pub has_leave: bool,
     /// This side was dark for another cause before any hold that the switch now has.
     pub was_dark: bool,
+    /// It has set off to close, and not seen voltage here since. The last opening that the driver latched may be older.
+    pub awaits_voltage: bool,
     /// An operator's close may have lit this side over a hold, so no leave can come from it.
     pub warned: Warned,
 }
@@ -41,8 +43,9 @@ impl Marks {
 }
 
 pub fn encode(marks: [Marks; 2]) -> u64 {
-    let bits = |Marks { spared, has_leave, was_dark, warned }| {
-        u64::from(spared) | u64::from(has_leave) << 1 | u64::from(was_dark) << 2 | (warned as u64) << 3
+    let bits = |Marks { spared, has_leave, was_dark, awaits_voltage, warned }| {
+        let flags = [spared, has_leave, was_dark, awaits_voltage].map(u64::from);
+        flags[0] | flags[1] << 1 | flags[2] << 2 | flags[3] << 3 | (warned as u64) << 4
     };
     FORMAT << FORMAT_AT | bits(marks[Side::B]) << BITS_FOR_A_SIDE | bits(marks[Side::A])
 }
@@ -50,13 +53,13 @@ pub fn encode(marks: [Marks; 2]) -> u64 {
 /// None if no controller of this version has written the word.
 pub fn decode(word: u64) -> Option<[Marks; 2]> {
     let marks = |bits: u64| {
-        let [spared, has_leave, was_dark] = [0, 1, 2].map(|at| bits >> at & 1 == 1);
-        let warned = match bits >> 3 & 3 {
+        let [spared, has_leave, was_dark, awaits_voltage] = [0, 1, 2, 3].map(|at| bits >> at & 1 == 1);
+        let warned = match bits >> 4 & 3 {
             0 => Warned::No,
             1 => Warned::WhileClosed,
             _ => Warned::WhileOpen,
         };
-        Marks { spared, has_leave, was_dark, warned }
+        Marks { spared, has_leave, was_dark, awaits_voltage, warned }
     };
     (word >> FORMAT_AT == FORMAT).then(|| [marks(word), marks(word >> BITS_FOR_A_SIDE)])
 }
@@ -69,8 +72,8 @@ mod tests {
     fn each_mark_keeps_its_place_in_the_word() {
         let a = Marks { spared: true, was_dark: true, ..Marks::default() };
         let b = Marks { has_leave: true, warned: Warned::WhileOpen, ..Marks::default() };
-        assert_eq!(encode([a, b]), 0x0100_0000_0000_1205);
-        assert_eq!(decode(0x0100_0000_0000_1205), Some([a, b]));
+        assert_eq!(encode([a, b]), 0x0100_0000_0000_2205);
+        assert_eq!(decode(0x0100_0000_0000_2205), Some([a, b]));
     }
 
     #[test]

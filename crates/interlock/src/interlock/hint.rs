@@ -29,8 +29,9 @@ impl Interlock {
                 Cause::Command | Cause::Handle | Cause::Other => {
                     reading.hold.is_none() && !self.switch.is_busy(reading)
                 }
+                // What it fed may have had its hint from another island, through a close in the dark.
                 Cause::Supply => {
-                    (changes_since(side) == 0 && section.has_hint())
+                    (changes_since(side) == 0 && section.has_hint() && last.fed != Some(side))
                         || (is_final && (carried_fault || section.bus.is_some()))
                 }
             }

@@ -145,6 +145,31 @@ fn a_close_ends_the_leave() {
 }
 
 #[test]
+fn an_opening_that_darkened_the_line_is_its_own_leave_until_the_next_close() {
+    for is_closed_again in [false, true] {
+        let mut bench = Bench::new(line());
+        bench.ask(A2, Request::Open);
+        let latched = bench.reading(A2);
+        if is_closed_again {
+            assert!(bench.books_and_closes(A2, B, Automatic));
+            bench.take_commands_up_to_a_move(A2);
+        } else {
+            bench.plant(|circuit, _, reach| circuit.command(A2, Command::RememberBars(0), reach));
+        }
+        bench.frozen.push(A2);
+        land(&mut bench, A2);
+        open_at_its_panel(&mut bench, A1);
+        open_at_its_panel(&mut bench, A2);
+        // Its sensor on a3 died before the close, and its driver made nothing of the fall on a2.
+        let mut reading = Reading { interruption: latched.interruption, ..bench.reading(A2) };
+        reading.sides[B].changes = latched.sides[B].changes;
+        bench.late.push((A2, reading));
+        bench.restart(A2);
+        assert_eq!(bench.locks[A2].lacks_leave(B), is_closed_again);
+    }
+}
+
+#[test]
 fn a_close_in_the_dark_that_fed_nothing_gives_the_leave_back() {
     let mut bench = Bench::new(line());
     bench.ask(A2, Request::Open);
