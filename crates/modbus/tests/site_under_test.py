@@ -108,10 +108,17 @@ class Site:
         self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch), wrapper=self.wrappers.get(switch))
         self.nodes[switch] = Service(log, node, self.place(switch)[0], *self.page(switch))
 
-    async def start(self) -> None:
+    async def start_advising(self) -> None:
         for switch in self.relays:
             self.launch(switch)
         await self.all_ready()
+        for switch in self.relays:
+            await self.answers(f"switch {switch}", "advise_only", True)
+
+    async def start(self) -> None:
+        await self.start_advising()
+        for breaker in ["BN", "BS"]:
+            assert await self.order(f"automation on {breaker}") == "done"
 
     async def down(self) -> None:
         for service in [*self.drivers.values(), *self.nodes.values()]:

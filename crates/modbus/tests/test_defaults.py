@@ -1,7 +1,40 @@
 """What keeps a new or ill-equipped switch from doing harm."""
 
-from cases import logged_case
+import asyncio
+import json
+
+from cases import QUIET_S, healed, logged_case
 from site_under_test import Site
+
+
+async def heals_only_when_approved(site: Site) -> None:
+    site.circuit.fault("n1")
+    await asyncio.sleep(QUIET_S)
+    assert site.moves() == {}, site.moves()
+    for breaker in ["BS", "BN"]:
+        assert await site.order(f"approve {breaker}") == "done"
+    await healed(site)
+
+
+@logged_case
+async def a_new_feeder_only_advises(site: Site) -> None:
+    await site.install()
+    await site.start_advising()
+    await heals_only_when_approved(site)
+
+
+@logged_case
+async def guesses_are_provisioned_only_if_each_kind_is_accepted(site: Site) -> None:
+    await site.install()
+    del site.grid["switches"][1]["flag_ms"]
+    site.grid["switches"][3]["rating_assumed"] = True
+    (site.folder / "grid.json").write_text(json.dumps(site.grid))
+    words = ["provision", "grid.json", "addresses.csv", "--out", "guessed"]
+    for accepted, named, unnamed in [("assumed-ratings", '"N1"', '"BS"'), ("unstated-flag-ms", '"BS"', '"N1"')]:
+        status, text = await site.run(*words, "--accept", accepted)
+        assert status == 2 and named in text and unnamed not in text, text
+    assert not (site.folder / "guessed").exists()
+    assert (await site.run(*words, "--accept", "assumed-ratings,unstated-flag-ms"))[0] == 0
 
 
 @logged_case

@@ -144,19 +144,25 @@ fn a_fault_keeps_both_parts_of_a_section_that_is_split_dark() {
 }
 
 #[test]
-fn a_new_fleet_turns_automation_on_and_a_new_computer_takes_its_feeders_setting() {
+fn a_new_fleet_only_advises_and_a_new_computer_takes_its_feeders_setting() {
     let (mut rack, all) = (Rack::provisioned(), ["BN", "N1", "T", "BS"]);
     all.into_iter().for_each(|id| rack.set_latch(id, Command::SetAutomation(Automation::Unset)));
     rack.start_all();
-    eventually(|| all.iter().all(|id| rack.ask(&format!("switch {id}"))["automation_off"] == false));
+    eventually(|| all.iter().all(|id| rack.ask(&format!("switch {id}"))["advise_only"] == true));
 
-    assert_eq!(rack.order("automation advise BN"), "done");
+    assert_eq!(rack.order("automation on BS"), "done");
     // The last leaves only the tie to remember.
     for replaced in [&["BN"][..], &["N1"], &["BN", "N1"]] {
         replace_computers(&mut rack, replaced);
         eventually(|| all[..3].iter().all(|id| rack.ask(&format!("switch {id}"))["advise_only"] == true));
     }
     assert_eq!(rack.ask("switch BS")["automation_off"], false);
+
+    assert_eq!(rack.order("automation on BN"), "done");
+    for replaced in [&["BN"][..], &["N1"], &["BN", "N1"]] {
+        replace_computers(&mut rack, replaced);
+        eventually(|| all.iter().all(|id| rack.ask(&format!("switch {id}"))["automation_off"] == false));
+    }
 }
 
 #[test]

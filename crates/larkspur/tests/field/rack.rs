@@ -128,7 +128,8 @@ impl Rack {
         let rows: String = file.switches.iter().map(|switch| row(&switch.id)).collect();
         fs::write(self.directory.path().join("addresses.csv"), format!("switch,address\n{rows}")).unwrap();
         fs::write(self.directory.path().join("grid.json"), file.to_json()).unwrap();
-        let (status, text) = self.larkspur("provision grid.json addresses.csv --out fleet --json");
+        let (status, text) =
+            self.larkspur("provision grid.json addresses.csv --out fleet --json --accept unstated-flag-ms");
         assert_eq!(status, 0, "{text}");
         serde_json::from_str::<Value>(&text).unwrap()["steps"].as_array().unwrap().clone()
     }

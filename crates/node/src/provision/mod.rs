@@ -1,10 +1,12 @@
 //! Turns a grid and an address list into a folder for each controller, or brings such folders up to date.
 
 mod addresses;
+mod guesses;
 mod orphans;
 mod steps;
 
 pub use addresses::{parse_addresses, read_addresses};
+pub use guesses::{Guess, refuse_guesses};
 pub use steps::{Action, Rollout, Step};
 
 use crate::Error;

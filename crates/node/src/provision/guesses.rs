@@ -1,0 +1,68 @@
+//! What a grid may leave to a guess in the lab, and not in the field. See journal/safe-defaults.md.
+
+use larkspur_grid::{Grid, InputError, json};
+use serde::Deserialize;
+use std::path::Path;
+
+/// How many of the switches a refusal names.
+const MOST_NAMED: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guess {
+    AssumedRatings,
+    UnstatedFlagMs,
+}
+
+impl Guess {
+    pub const ALL: [Guess; 2] = [Guess::AssumedRatings, Guess::UnstatedFlagMs];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Guess::AssumedRatings => "assumed-ratings",
+            Guess::UnstatedFlagMs => "unstated-flag-ms",
+        }
+    }
+
+    fn refusal(self, ids: &[&str]) -> String {
+        let mut named = Vec::from_iter(ids.iter().take(MOST_NAMED).map(|id| format!("{id:?}"))).join(", ");
+        if ids.len() > MOST_NAMED {
+            named += &format!(" and {} more", ids.len() - MOST_NAMED);
+        }
+        let trouble = match self {
+            Guess::AssumedRatings => format!(
+                "The import guessed the rating of {named}. If it is too high, a close can overload the line. Put in the \
+                 true one and delete its `rating_assumed` or `capacity_assumed`"
+            ),
+            Guess::UnstatedFlagMs => format!(
+                "No `flag_ms` is given for {named}. If a fault indicator is slower than that says, a tie can close onto \
+                 a fault. State it for each switch, even as 0"
+            ),
+        };
+        format!("{trouble}, or give --accept {}.", self.name())
+    }
+}
+
+/// A [`Grid`] can't tell a `flag_ms` of 0 from none, so `path` is the file that it was read from.
+pub fn refuse_guesses(grid: &Grid, path: &Path, accepted: &[Guess]) -> Result<(), InputError> {
+    #[derive(Deserialize)]
+    struct Stated {
+        switches: Vec<StatedSwitch>,
+    }
+    #[derive(Deserialize)]
+    struct StatedSwitch {
+        id: String,
+        flag_ms: Option<f64>,
+    }
+    let Stated { switches } = json::read(path, json::MAX_GRID_MIB)?;
+    let refusal = |guess: Guess| {
+        let ids: Vec<&str> = match guess {
+            Guess::AssumedRatings => grid.assumed_ratings().collect(),
+            Guess::UnstatedFlagMs => {
+                switches.iter().filter(|it| it.flag_ms.is_none()).map(|it| it.id.as_str()).collect()
+            }
+        };
+        (!ids.is_empty() && !accepted.contains(&guess)).then(|| guess.refusal(&ids))
+    };
+    let refusals: Vec<String> = Guess::ALL.into_iter().filter_map(refusal).collect();
+    if refusals.is_empty() { Ok(()) } else { Err(InputError::new("", refusals.join("\n")).in_file(path)) }
+}
