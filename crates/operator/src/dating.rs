@@ -1,7 +1,7 @@
 //! Carries the moment of an order's first asking from the asker's clock to the controller's.
 
 use larkspur_files::random;
-use larkspur_mesh::{Asked, Time};
+use larkspur_mesh::{Asked, Incarnation, Time};
 use larkspur_port::clock;
 use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
@@ -18,7 +18,11 @@ const LEAD: Duration = Duration::from_secs(1 << 32);
 
 /// When a person decided on an order, such as the moment of select. The order ends no protection that is newer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct FirstAsked(Time);
+pub struct FirstAsked {
+    moment: Time,
+    /// An earlier call may have given the order's id.
+    pub(crate) may_repeat: bool,
+}
 
 impl FirstAsked {
     pub fn now() -> Self {
@@ -26,21 +30,25 @@ impl FirstAsked {
     }
 
     pub(crate) fn at(moment: Time) -> Self {
-        Self(moment + LEAD)
+        Self { moment: moment + LEAD, may_repeat: false }
+    }
+
+    pub(crate) fn repeated(self) -> Self {
+        Self { may_repeat: true, ..self }
     }
 
     pub fn ago(age: Duration) -> Self {
-        Self(Self::now().0.before(age))
+        Self { moment: Self::now().moment.before(age), may_repeat: false }
     }
 
     /// In milliseconds since 1970, for another process to take up.
     pub(crate) fn wall_ms(self) -> u64 {
-        Time(clock::wall_us(0)).before(Self::now().0 - self.0).0 / 1000
+        Time(clock::wall_us(0)).before(Self::now().moment - self.moment).0 / 1000
     }
 
     /// A moment that is yet to come counts as now.
     pub(crate) fn from_wall_ms(ms: u64) -> Self {
-        Self::ago(Time(clock::wall_us(0)) - Time(ms.saturating_mul(1000)))
+        Self::ago(Time(clock::wall_us(0)) - Time(ms.saturating_mul(1000))).repeated()
     }
 }
 
@@ -51,17 +59,25 @@ pub struct Dates {
     pub asked: Time,
     pub ticket_came: Time,
     pub sent: Time,
+    /// The controller's life that the order was first sent to. None if an earlier call may have given its id.
+    pub first_sent_to: Option<Incarnation>,
 }
 
 impl Dates {
-    pub fn new(FirstAsked(asked): FirstAsked, ticket_came: Time, sent: Time) -> Self {
-        Self { clock: *CLOCK, asked, ticket_came: ticket_came + LEAD, sent: sent + LEAD }
+    pub fn new(asked: FirstAsked, ticket_came: Time, sent: Time, first_sent_to: Incarnation) -> Self {
+        Self {
+            clock: *CLOCK,
+            asked: asked.moment,
+            ticket_came: ticket_came + LEAD,
+            sent: sent + LEAD,
+            first_sent_to: (!asked.may_repeat).then_some(first_sent_to),
+        }
     }
 
     /// The ticket was issued before it came, and the call was sent before it arrived, however long either took.
     pub fn on_own_clock(self, ticket_issued: Time, arrived: Time) -> Asked {
         let drift = |one: Time, other: Time| Duration::from_micros(one.0.abs_diff(other.0) / DRIFT_PARTS);
-        let Self { clock, asked, ticket_came, sent } = self;
+        let Self { clock, asked, ticket_came, sent, .. } = self;
         let earliest = (ticket_issued + (asked - ticket_came)).before(ticket_came - asked);
         Asked {
             earliest: earliest.before(drift(asked, ticket_came)),

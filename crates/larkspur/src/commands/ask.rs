@@ -144,6 +144,7 @@ impl Id {
 
     /// A repeat keeps its first asking, unless it can end nothing. Each automation setting ends the others.
     fn date(&self, console: Console, order: Order) -> Console {
+        let console = console.repeating(self.id.is_some());
         match self.id.and_then(|given| given.asked) {
             Some(asked) if !matches!(order, Order::Open | Order::HotLine(_, true)) => console.dated(asked),
             _ => console,
@@ -230,7 +231,7 @@ impl SwitchOrder {
 
 impl SectionOrder {
     fn give(&self, console: Console, order: fn(Side) -> Order) -> Result<OrdersReport, Error> {
-        self.id.date(console, order(Side::A)).repeating(self.id.id.is_some()).order_for_section(
+        self.id.date(console, order(Side::A)).order_for_section(
             &self.section,
             self.at.as_deref(),
             self.id.or_fresh(),

@@ -129,6 +129,22 @@ fn a_repeated_tag_waits_for_the_slow_member_that_took_it() {
 }
 
 #[test]
+fn an_untag_gives_the_answer_of_a_member_that_was_tagged_after_its_canvass() {
+    let rack = Rack::up();
+    // The untag hears N1 with no tag and waits for T. Then N1 is slow to answer it, and T is not.
+    rack.signal("T", "STOP");
+    let mut untag = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"));
+    let untag = untag.arg("ask").arg(rack.fleet()).args(["untag", "n2", "--wait-ms", "60000"]);
+    let untag = untag.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    rack.order("tag n2 --at N1");
+    rack.set_disk("N1", DiskFault { delay: Duration::from_secs(2), ..DiskFault::default() });
+    rack.signal("T", "CONT");
+    let said = String::from_utf8(untag.wait_with_output().unwrap().stdout).unwrap();
+    assert!(said.starts_with("N1: refused (held_open)"), "{said}");
+}
+
+#[test]
 fn untag_waits_for_no_disk_of_a_member_without_a_tag() {
     let rack = Rack::up();
     assert_eq!(rack.order("tag n2 --at N1"), "done");

@@ -35,7 +35,6 @@ use std::time::Duration;
 pub struct Console {
     roster: Arc<Roster>,
     client: Client,
-    may_repeat: bool,
 }
 
 impl Console {
@@ -45,7 +44,7 @@ impl Console {
     }
 
     pub fn new(roster: Arc<Roster>, patience: Duration) -> Result<Self, Error> {
-        Ok(Self { client: Client::new(roster.contacts(), patience)?, roster, may_repeat: false })
+        Ok(Self { client: Client::new(roster.contacts(), patience)?, roster })
     }
 
     /// Names whoever gives its orders, for the operations log.
@@ -68,7 +67,7 @@ impl Console {
 
     /// Says that its orders' ids may have been given before, by a caller whose first asking is not known.
     pub fn repeating(mut self, may_repeat: bool) -> Self {
-        self.may_repeat = may_repeat;
+        self.client.may_repeat = may_repeat;
         self
     }
 

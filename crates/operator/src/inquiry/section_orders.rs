@@ -101,7 +101,7 @@ impl Console {
         let is_known = testimony.witnesses.iter().any(|witness| canvass.is_repeat_at(witness) == Some(true));
         let unheard = testimony.silent.iter().chain(&testimony.unasked).next();
         if let Some(unheard) =
-            unheard.filter(|_| self.may_repeat && !is_known && !order(first.side).is_guard())
+            unheard.filter(|_| self.client.may_repeat && !is_known && !order(first.side).is_guard())
         {
             return Err(Error::Invalid(format!(
                 "nothing was sent: {unheard:?} was not heard, and may have taken id {} before. If this is a new order, \
@@ -148,7 +148,7 @@ impl Console {
         }
         let recipients = canvass.recipients(&before, |_| true);
         // A member with no tag only has to remember the id.
-        let outcomes = self.give(&canvass, &recipients, |answers| {
+        let mut outcomes = self.give(&canvass, &recipients, |answers| {
             recipients
                 .iter()
                 .zip(answers)
@@ -156,6 +156,13 @@ impl Console {
         });
         let round = self.await_copies(section)?;
         let after = round.testimony(section);
+        // One that has been given a tag since was not waited for, and its answer matters after all.
+        for (witness, outcome) in recipients.iter().zip(&mut outcomes) {
+            let has_tag = after.witnesses.iter().any(|now| now.id == witness.id && is_own(now.says().tag));
+            if outcome.is_none() && has_tag && !is_own(witness.says().tag) {
+                *outcome = self.give(&canvass, &[*witness], |_| false).remove(0);
+            }
+        }
         let mut reports = Vec::new();
         for witness in &before.witnesses {
             let now = after.witnesses.iter().find(|now| now.id == witness.id);
@@ -196,7 +203,8 @@ impl Console {
     ) -> Result<Canvass<'a>, Error> {
         let (asked, contacts) = (self.client.first_asked(), self.boundary(section)?);
         let calls: Vec<_> = contacts.iter().map(|contact| (contact, Request::Canvass(id))).collect();
-        let rest_within = (!needs_all).then_some(if self.may_repeat { REPEAT_WAIT } else { STRAGGLERS_WAIT });
+        let rest_within =
+            (!needs_all).then_some(if self.client.may_repeat { REPEAT_WAIT } else { STRAGGLERS_WAIT });
         let mut statuses = Vec::new();
         let mut known: Vec<(String, KnownOrder)> = Vec::new();
         for (contact, answer) in contacts.iter().zip(self.client.ask_each(&calls, asked, |_| rest_within)) {
