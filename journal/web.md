@@ -98,3 +98,14 @@ Firefox on a busy machine. With 60 rows and a button for the rest, and no layout
 Playwright drives only its own patched Firefox; its channel for a stock one failed on Firefox ESR with an unknown command.
 Puppeteer drives both of Debian's browsers. Firefox hardly draws a window that is behind another, so waits that depend on
 animation frames took 30 s, and the tests poll instead.
+
+## What is still under way
+
+A preview was worked out from the plant as it stood. Two closes in a row showed the gap: the first waited 3 s for a dead controller, the second was between dark sections, and a section
+went live that neither preview had named. A repair report had the same gap. The page said "Done" once the lab's fault was gone, though no controller had taken the report, and the line went live 17 s later.
+
+The page could count only its own orders, but another operator's matter as much. So the picture now has them, from the trace: a close, a release or a lift from when a controller takes it until it answers, and a report until the
+section is cleared or live. A preview treats each as if it had ended its hold, tag or fault, which keeps it an upper bound. A selection lapses when one appears.
+
+With two feeders on advise only, the controllers went on asking for an approval that had been given. The first guess was that they chose the wrong one of a tie's two breakers. A tie-break there changed nothing, and was taken out.
+The search for a reason counted any switch on advise only as unable to open, approved or not.

@@ -109,6 +109,8 @@ impl History {
         if self.changes.len() == KEPT {
             self.changes.pop_front();
         }
+        // All at once, so that the program's memory doesn't grow with its storms.
+        self.changes.reserve_exact(KEPT - self.changes.len());
         self.changes.push_back(Change { number, at_us, is_timed, signs });
     }
 
