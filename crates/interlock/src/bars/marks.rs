@@ -1,11 +1,31 @@
-//! All that bars need to outlast a restart. The driver keeps both sides' marks in one word.
+//! All that bars need to outlast a restart. The driver keeps it in one word.
+//!
+//! | bits | what |
+//! | --- | --- |
+//! | 0 to 7, 8 to 15 | the marks of side A, and of side B |
+//! | 16 to 18, 19 to 21 | on watch: the first three marks that each side has in hand |
+//! | 22, 23 | it saw the last voltage; it is on watch |
+//! | 24 to 55 | on watch: a hash of the driver's counts |
+//! | 56 to 63 | the format |
 
 use larkspur_grid::Side;
 
-/// The top byte of the word. A word without it reads as no marks, which bars the most.
+/// A word of any other format reads as no marks, which bars the most.
 const FORMAT: u64 = 1;
-const FORMAT_AT: u32 = 56;
-const BITS_FOR_A_SIDE: u32 = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Saved {
+    pub marks: [Marks; 2],
+    pub watch: Option<SavedWatch>,
+}
+
+/// A watch goes on after a restart if the driver has counted no voltage and no load meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SavedWatch {
+    pub counts_hash: u32,
+    pub in_hand: [Marks; 2],
+    pub saw_the_last_voltage: bool,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Marks {
@@ -40,19 +60,23 @@ impl Marks {
     pub fn lacks_leave(self) -> bool {
         !self.spared && !self.has_leave
     }
-}
 
-pub fn encode(marks: [Marks; 2]) -> u64 {
-    let bits = |Marks { spared, has_leave, was_dark, awaits_voltage, warned }| {
-        let flags = [spared, has_leave, was_dark, awaits_voltage].map(u64::from);
-        flags[0] | flags[1] << 1 | flags[2] << 2 | flags[3] << 3 | (warned as u64) << 4
-    };
-    FORMAT << FORMAT_AT | bits(marks[Side::B]) << BITS_FOR_A_SIDE | bits(marks[Side::A])
-}
+    /// These marks, with those that the switch had in hand.
+    pub fn or(self, in_hand: Marks) -> Marks {
+        Marks {
+            spared: self.spared || in_hand.spared,
+            has_leave: self.has_leave || in_hand.has_leave,
+            was_dark: self.was_dark || in_hand.was_dark,
+            ..self
+        }
+    }
 
-/// None if no controller of this version has written the word.
-pub fn decode(word: u64) -> Option<[Marks; 2]> {
-    let marks = |bits: u64| {
+    fn bits(self) -> u64 {
+        let flags = [self.spared, self.has_leave, self.was_dark, self.awaits_voltage].map(u64::from);
+        flags[0] | flags[1] << 1 | flags[2] << 2 | flags[3] << 3 | (self.warned as u64) << 4
+    }
+
+    fn from_bits(bits: u64) -> Marks {
         let [spared, has_leave, was_dark, awaits_voltage] = [0, 1, 2, 3].map(|at| bits >> at & 1 == 1);
         let warned = match bits >> 4 & 3 {
             0 => Warned::No,
@@ -60,8 +84,31 @@ pub fn decode(word: u64) -> Option<[Marks; 2]> {
             _ => Warned::WhileOpen,
         };
         Marks { spared, has_leave, was_dark, awaits_voltage, warned }
-    };
-    (word >> FORMAT_AT == FORMAT).then(|| [marks(word), marks(word >> BITS_FOR_A_SIDE)])
+    }
+}
+
+impl Saved {
+    pub fn encode(self) -> u64 {
+        let watch = self.watch.map_or(0, |watch| {
+            let [a, b] = watch.in_hand.map(|marks| marks.bits() & 7);
+            a << 16
+                | b << 19
+                | u64::from(watch.saw_the_last_voltage) << 22
+                | 1 << 23
+                | u64::from(watch.counts_hash) << 24
+        });
+        self.marks[Side::A].bits() | self.marks[Side::B].bits() << 8 | watch | FORMAT << 56
+    }
+
+    /// None if no controller of this version has written the word.
+    pub fn decode(word: u64) -> Option<Saved> {
+        let watch = (word >> 23 & 1 == 1).then(|| SavedWatch {
+            counts_hash: (word >> 24) as u32,
+            in_hand: [16, 19].map(|at| Marks::from_bits(word >> at & 7)),
+            saw_the_last_voltage: word >> 22 & 1 == 1,
+        });
+        (word >> 56 == FORMAT).then(|| Saved { marks: [0, 8].map(|at| Marks::from_bits(word >> at)), watch })
+    }
 }
 
 #[cfg(test)]
@@ -72,12 +119,15 @@ mod tests {
     fn each_mark_keeps_its_place_in_the_word() {
         let a = Marks { spared: true, was_dark: true, ..Marks::default() };
         let b = Marks { has_leave: true, warned: Warned::WhileOpen, ..Marks::default() };
-        assert_eq!(encode([a, b]), 0x0100_0000_0000_2205);
-        assert_eq!(decode(0x0100_0000_0000_2205), Some([a, b]));
+        let in_hand = [Marks::default(), a];
+        let watch = Some(SavedWatch { counts_hash: 0xDEAD_BEEF, in_hand, saw_the_last_voltage: true });
+        let saved = Saved { marks: [a, b], watch };
+        assert_eq!(saved.encode(), 0x01DE_ADBE_EFE8_2205);
+        assert_eq!(Saved::decode(saved.encode()), Some(saved));
     }
 
     #[test]
     fn a_word_of_another_format_has_no_marks() {
-        assert_eq!([0, 0x0200_0000_0000_0F0F].map(decode), [None; 2]);
+        assert_eq!([0, 0x0200_0000_0000_0F0F].map(Saved::decode), [None; 2]);
     }
 }

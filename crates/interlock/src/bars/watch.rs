@@ -1,4 +1,4 @@
-//! What a switch that is not open has seen of its line. It is kept in memory only, so a restart makes it cautious.
+//! What a switch that is not open has seen of its line.
 //!
 //! A voltage sensor can fail unnoticed, and a hold can then darken a line that already reads dark. So a watch needs
 //! load current to be absent too, and a switch that would show none keeps no watch.
@@ -10,6 +10,8 @@ use larkspur_switchgear::Reading;
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Watch {
     last: Option<Look>,
+    /// Of the driver's own counts in the present reading. A stand-in's would not outlast a restart.
+    pub counts_hash: u32,
     /// The last look was of a dark line.
     is_on: bool,
     /// If its line were live, it would show load current.
@@ -44,6 +46,15 @@ pub fn sees_voltage(reading: &Reading, side: Side) -> bool {
     reading.sides[side].live && !reading.sides[side].voltage_failed
 }
 
+pub fn measures_load(reading: &Reading) -> bool {
+    !(reading.amps_unknown && reading.kw_unknown)
+}
+
+pub fn hash_counts(raw: &Reading) -> u32 {
+    let counts = [raw.sides[Side::A].changes, raw.sides[Side::B].changes, raw.load_spells];
+    counts.into_iter().fold(0, |hash: u32, count| (hash ^ count).wrapping_mul(0x9E37_79B9).rotate_left(15))
+}
+
 impl Watch {
     /// `is_said_live` if a member on either side tells of voltage that this switch has not seen.
     pub fn look(&mut self, reading: &Reading, stance: Stance, is_said_live: bool) -> Sight {
@@ -58,20 +69,25 @@ impl Watch {
         let last = self.last.replace(now).unwrap_or(Look { stance: Stance::Moving, ..now });
         let has_carried_nothing = last.load_spells == now.load_spells && !reading.has_load();
         let has_stayed_dark = self.is_on && is_dark && has_carried_nothing && last.counts == now.counts;
-        self.is_on = is_dark && stance != Stance::Open;
+        let was_on = std::mem::replace(&mut self.is_on, is_dark && stance != Stance::Open);
 
-        // A close feeds nothing until it lands, though its supply is live.
-        let is_yet_to_land = Side::BOTH.map(|side| {
-            let is_closing =
-                stance == Stance::Closing || (last.stance, stance) == (Stance::Closing, Stance::Open);
+        // Voltage on the other side does not reach this one before a close lands, or after the contacts have parted.
+        let has_opened = stance == Stance::Open && last.stance != Stance::Open;
+        let is_unlit = Side::BOTH.map(|side| {
+            let supply_changes = now.counts[side.other()].wrapping_sub(last.counts[side.other()]);
+            let was_apart = match last.stance {
+                _ if stance == Stance::Closing => true,
+                Stance::Closing => has_opened && supply_changes <= 1,
+                _ => has_opened && was_on && supply_changes <= 1,
+            };
             let is_seen_dark = !reading.sides[side].live && !reading.sides[side].voltage_failed;
             let is_unchanged = (last.counts[side], last.interruption) == (now.counts[side], now.interruption);
-            is_closing && is_seen_dark && is_unchanged && has_carried_nothing
+            was_apart && is_seen_dark && is_unchanged && has_carried_nothing && self.can_show_load
         });
         // A switch that closes in the dark begins its watch as it sets off.
         let has_set_off_dark = last.stance == Stance::Open && is_dark;
         for side in Side::BOTH {
-            self.unfed[side] &= has_stayed_dark || has_set_off_dark || is_yet_to_land[side];
+            self.unfed[side] &= has_stayed_dark || has_set_off_dark || is_unlit[side];
         }
         match stance {
             Stance::Closing => self.load_spells_when_live = None,
@@ -79,7 +95,13 @@ impl Watch {
             Stance::Open if last.stance != Stance::Open => self.counts_at_parting = now.counts,
             _ => {}
         }
-        Sight { has_opened: stance == Stance::Open && last.stance != Stance::Open, has_stayed_dark }
+        Sight { has_opened, has_stayed_dark }
+    }
+
+    /// Call it before the first look, with a watch that the driver's counts bear out.
+    pub fn resume(&mut self, reading: &Reading, saw_the_last_voltage: bool) {
+        (self.is_on, self.can_show_load, self.unfed) = (true, true, [true; 2]);
+        self.load_spells_when_live = saw_the_last_voltage.then_some(reading.load_spells);
     }
 
     pub fn is_on(&self) -> bool {

@@ -44,7 +44,8 @@ impl Interlock {
             };
             self.pass_warning_on(side, is_new);
             let is_latched = !self.may_owe_leave(beyond)
-                || (self.bars.marks[side].is_warned() && self.switch.has_saved(self.bars.marks, reading));
+                || (self.bars.marks[side].is_warned()
+                    && self.switch.has_saved(self.to_save(reading), reading));
             let is_passed_on = self.stance() == Stance::Open
                 || (self.feeds() == Some(beyond)
                     && self.bars.warnings[beyond].is_taken_by_all(&self.sections[beyond].members));
