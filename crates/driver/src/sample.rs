@@ -18,6 +18,9 @@ pub struct Sample {
     pub voltage_failed: [bool; 2],
     pub fault_current: bool,
     pub fault_towards: [bool; 2],
+    /// It was picked up when the voltage last went. None if the relay doesn't latch that.
+    #[serde(default)]
+    pub fault_at_loss: Option<bool>,
     pub flags_failed: bool,
     pub reclosing: bool,
     pub handle_down: bool,

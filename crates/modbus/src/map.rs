@@ -24,7 +24,7 @@ enum Needed {
     Never,
 }
 
-const POINTS: [(&str, Role, Needed); 31] = [
+const POINTS: [(&str, Role, Needed); 32] = [
     ("closed", Role::Status, Needed::Always),
     ("open", Role::Status, Needed::Always),
     ("local", Role::Status, Needed::Always),
@@ -33,6 +33,7 @@ const POINTS: [(&str, Role, Needed); 31] = [
     ("fault_current", Role::Status, Needed::Always),
     ("fault_towards_source", Role::Status, Needed::Always),
     ("fault_towards_load", Role::Status, Needed::Always),
+    ("fault_at_loss", Role::Status, Needed::Never),
     ("reclosing", Role::Status, Needed::IfItRecloses),
     ("reclosing_blocked", Role::Status, Needed::Never),
     ("handle_down", Role::Status, Needed::Never),
@@ -272,6 +273,11 @@ impl Map {
             voltage_failed: ["source_voltage_failed", "load_voltage_failed"].map(status),
             fault_current: status("fault_current"),
             fault_towards: ["fault_towards_source", "fault_towards_load"].map(status),
+            fault_at_loss: self
+                .points
+                .get("fault_at_loss")
+                .filter(|_| self.log.is_none())
+                .map(|it| it.status(image)),
             flags_failed: status("flags_failed"),
             reclosing: status("reclosing"),
             handle_down: status("handle_down"),

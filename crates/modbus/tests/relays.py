@@ -33,7 +33,7 @@ class Relay:
         self.live, self.changes, self.indicator = [True, True], [65_535, 7], [False, False]
         self.openings = self.trips = self.panel_opens = self.shots = 0
         self.local = self.refuses = self.frozen = self.cut = self.blocked = self.moving = False
-        self.ignores_controls = self.lacks_single_writes = self.tagged = False
+        self.ignores_controls = self.lacks_single_writes = self.tagged = self.fault_at_loss = False
         self.answer_s, self.unit = 0.0, 1
         # Changes an answer on the wire.
         self.garble: Callable[[bytes], bytes] = lambda answer: answer
@@ -156,7 +156,7 @@ class Relay:
             contacts = self.shows_closed, not self.shows_closed
             words[0] = bits(*contacts, self.local, False, bool(self.reclosing), self.tagged)
         elif function == READ_REGISTERS and not self.frozen:
-            status = bits(*self.live, self.current_towards is not None, *self.indicator)
+            status = bits(*self.live, self.current_towards is not None, *self.indicator) | self.fault_at_loss << 8
             counters = [int(time.monotonic() * 10), *self.changes, self.openings, self.trips]
             kw = self.measure_kw()
             numbers = [abs(kw) // 2, kw >> 16, kw, self.serial >> 16, self.serial, self.panel_opens]
@@ -221,7 +221,11 @@ class Circuit:
                 self.hazards.append(f"{relay.id} joins two feeds")
             self.paths[relay.ends[fed]] = [(relay, fed), *self.paths[relay.ends[1 - fed]]]
         currents = [self.paths[fault] for fault in self.faults if fault in self.paths]
+        # A fault takes all the current from those beyond it.
+        currents = [path for path in currents if not any(it.ends[fed] in self.faults for it, fed in path[1:])]
         for relay in self.relays.values():
+            if any(was_live and end not in self.paths for was_live, end in zip(relay.live, relay.ends, strict=True)):
+                relay.fault_at_loss = relay.current_towards is not None
             relay.current_towards = next((fed for path in currents for on, fed in path if on is relay), None)
             if relay.current_towards is not None:
                 relay.indicator[relay.current_towards] = True

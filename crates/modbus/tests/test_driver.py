@@ -7,7 +7,7 @@ import shutil
 import signal
 import time
 
-from cases import QUIET_S, at_first_move, case, healed, polled_case
+from cases import QUIET_S, at_first_move, case, healed, logged_case, polled_case
 from relays import later
 from site_under_test import Site
 from slow_disk import SlowDisk
@@ -381,3 +381,48 @@ async def a_disk_that_hangs_for_a_while_stops_no_controller(site: Site) -> None:
     assert site.nodes["N1"].starts == starts and site.moves() == {}, site.moves()
     disk.hangs = False
     await healed(site)
+
+
+@case
+async def an_open_that_lands_after_it_is_overdue_is_held(site: Site) -> None:
+    """A person may as well have finished it."""
+    site.motor_ms["N1"] = 1700
+    await site.up()
+    site.circuit.fault("n1")
+    await site.answers("switch N1", "held", True)
+    await asyncio.sleep(QUIET_S)
+    assert "T" not in site.moves(), site.moves()
+    assert await site.order("close T") == "done"
+
+
+@logged_case
+async def a_new_computer_that_hears_only_of_a_hold_and_not_of_its_release_sets_it_again(site: Site) -> None:
+    """It can't tell that from a hold that still stands."""
+    await site.up()
+    assert await site.order("open T") == "done"
+    await asyncio.sleep(1)
+    await site.nodes["BS"].stop()
+    assert await site.order("release T") == "done"
+    for service in [site.nodes["N1"], site.nodes["T"], site.drivers["T"]]:
+        await service.stop()
+    for folder in ["T.state", "fleet/controllers/T/disk"]:
+        shutil.rmtree(site.folder / folder)
+    (site.folder / "T.page").unlink()
+    assert (await site.run("modbus", "commission", *site.place("T")))[0] == 0
+    site.nodes["BS"].wanted = site.nodes["T"].wanted = site.drivers["T"].wanted = True
+    await site.answers("switch T", "held", True)
+    site.nodes["N1"].wanted = True
+    await site.all_ready()
+    assert await site.order("release T") == "done"
+
+
+@case
+async def a_close_that_lands_after_it_is_overdue_is_logged_as_nobody_s(site: Site) -> None:
+    """Somebody else may have closed it by hand."""
+    await site.up()
+    assert await site.order("open N1 --as ana") == "done"
+    site.relays["N1"].operate_ms = 3000
+    await site.ask("close N1 --as ben")
+    await site.answers("switch N1", "position", "closed")
+    newest = (await site.run("ask", "fleet", "log", "N1"))[1].splitlines()[-1]
+    assert "closed" in newest and "ben" not in newest and "ana" not in newest, newest

@@ -139,3 +139,14 @@ async def a_point_that_the_relay_does_not_log_is_found_out(site: Site) -> None:
     site.relays["N1"].open_at_panel()
     await gap_is_named(site, "N1", "a change that its log lacks")
     await site.answers("switch N1", "held", True)
+
+
+@polled_case
+async def the_latch_shows_that_a_second_fault_took_the_current(site: Site) -> None:
+    site.map["points"]["fault_at_loss"] = {"table": "input_register", "address": 0, "bit": 8}
+    await site.up()
+    site.circuit.fault("n2")
+    later(0.06, lambda: site.circuit.fault("n1"))
+    await site.answers("why n1", "state", "faulted")
+    await asyncio.sleep(QUIET_S)
+    assert not any("close" in moves for moves in site.moves().values()), site.moves()

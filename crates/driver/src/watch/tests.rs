@@ -63,6 +63,9 @@ fn truth(steps: &[(u64, Step)]) -> Vec<(u64, Sample)> {
         }
         now.live[1] = closed && now.live[0];
         now.fault_current &= now.live[1];
+        if (0..2).any(|side| was_live[side] && !now.live[side]) {
+            now.fault_at_loss = Some(history.last().unwrap().1.fault_current);
+        }
         (0..2).for_each(|side| now.counters.changes[side] += u16::from(now.live[side] != was_live[side]));
         history.push((at, now));
     }
@@ -76,6 +79,7 @@ struct Bench {
     failed: Option<Side>,
     /// The points and the heartbeat stand still between these times.
     frozen_ms: [u64; 2],
+    has_loss_latch: bool,
     poll_ms: u64,
     heartbeat_ms: u64,
     load_amps: Option<u32>,
@@ -94,6 +98,7 @@ impl Bench {
             lags_ms: Default::default(),
             failed: None,
             frozen_ms: [0; 2],
+            has_loss_latch: false,
             poll_ms: POLL_MS,
             heartbeat_ms: 100,
             load_amps: None,
@@ -120,6 +125,7 @@ impl Bench {
             reclosing: late(5).reclosing,
             flags_failed: late(3).flags_failed,
             counters: late(2).counters,
+            fault_at_loss: late(5).fault_at_loss.filter(|_| self.has_loss_latch),
             panel_opens: late(7).panel_opens,
             ..Sample::default()
         };
@@ -797,4 +803,17 @@ fn a_current_whose_indicator_a_reset_wiped_is_still_counted() {
     bench.run_until(1205);
     bench.reset_ms = 1215;
     assert_eq!(bench.run_until(2000).sides[1].record.pickups, 2);
+}
+
+#[test]
+fn the_relays_latch_tells_a_current_that_a_nearer_fault_took_from_one_that_lasted() {
+    let age = |steps: &[(u64, Step)], has_loss_latch| {
+        let reading = Bench { has_loss_latch, ..Bench::new(steps) }.run_until(2000);
+        reading.sides[1].record.seen(Flag::Into).unwrap()
+    };
+    let lasted = [(1000, Current(true)), (1080, Supply(false))];
+    let taken = [(1000, Current(true)), (1050, Current(false)), (1080, Supply(false))];
+    assert!(age(&taken, false).lasted_as_long_as(age(&lasted, false)), "polls alone can't tell");
+    assert!(!age(&taken, true).lasted_as_long_as(age(&lasted, true)));
+    assert!(age(&lasted, true).is_fresh() && age(&lasted, true).lasted_as_long_as(age(&lasted, false)));
 }

@@ -1,0 +1,67 @@
+# Reading the relay's own log
+
+## The problem
+
+Up to 0.5.0 the driver polled a relay's points, which may lag each other by 100 ms, and guessed the order of events from them. In 8,000
+random runs behind it, 66 broke an "always" promise and 50 closed onto a fault. Most were one kind: a second, nearer fault took over the
+current just before the trip, and the lag hid that the first current had ended. No cleverer inference can mend that, since the two worlds give
+the same polls. A whole release of such mending had left the figure where it was.
+
+The simulator made it worse by having its own copy of the driver's loop. That copy had no reclosing block and refused no late close.
+
+## Options
+
+The first five rows are from a prototype, on 2,000 runs of the `sensors` profile or on the same 8,000.
+
+| option | result |
+| --- | --- |
+| Leave every doubt dark behind polls | Every plain fault leaves a doubt above it. The on-time share of five storms fell from 98.6% to 46.7%. |
+| Read again after the trip | The driver did already, and the first fault has lit the indicator by then. |
+| Believe a counted trip whenever `panel_opens` stood still | Late runs fell from 126 to 37, but some relays count a person's trip, and a test that guards crews failed. |
+| A log with stamps good to 16 ms | Closes onto faults fell from 27 to 9. |
+| **A log with stamps good to 4 ms** | They fell from 27 to 0. Of the 8,000, the runs that broke an "always" promise fell from 66 to 11 by this alone. |
+| **A latch for "picked up when the voltage went", with polls** | In 1,500 `sensors` runs from seed 9600000, closes onto faults fell from 22 to 6, and all "always" failures from 27 to 10. False reasons stayed (70 and 73). |
+
+The log is used where there is one, and the latch is the fallback. The latch was measured by setting `fault_at_loss` in the lab's relay by hand. No
+scenario can ask for it yet.
+
+## The design
+
+**The port carries no log.** The driver plays the entries back as the polls that a relay with no lag would have given, `skew_ms` behind the relay's clock,
+where nothing more can come. The fault recorder and the latches are the same for both kinds of relay, and DNP3 can supply the same entries.
+
+**Entries are points going on and off.** The prototype logged counters' values, which few relays do. The driver now counts for itself, and compares its
+counts with the relay's. That also finds a point that was left out of the relay's list of events, which would otherwise look like one that never changes.
+
+**All of playback runs on the relay's clock.** Mapping each stamp onto the driver's clock was weighed and dropped: the estimate of the offset moves by the
+length of a slow poll, which would stretch a current. The driver's clock only serves to notice a step.
+
+**A restart is no gap, because the watch is saved with the latches.** Saving only the place in the log is not enough. A restart in the middle of a current would
+begin a new recorder, which counts one more pickup and one more live spell. Replaying from an older, quiet place fails too, since commands have changed the latches
+since. So each write of the latches carries the state of the recorder at that place. It is no stored format: a release that can't read it starts with a gap.
+
+**The driver trusts no place that the relay keeps.** It reads the newest record at each poll, and goes back to the last one that it knows, by number and stamp. That costs three
+requests a poll, and catches a cleared log, an overflow and another client alike. The layout is that of ABB's Modbus manuals for the 615 and 620 series. No real relay has been tried.
+
+**One loop.** A session reaches the relay, the disk, the port and the clock through one trait, which the simulator implements. Calls in place of returned actions kept the loop as it
+was, in order. The simulator's kills now also lose what the driver had not saved.
+
+## Wrong guesses
+
+- The prototype told an event as soon as the log had rested for 4 ms. That works only in a plant whose contacts, voltages and trips change in the same instant. A real trip comes
+  before its opening, and auxiliary contacts are late, so the opening would have had no cause and been held. An event that is half told now waits up to 100 ms.
+  For the same reason a switch stops counting as closed at its trip.
+- Points that had frozen were taken for a log that lacked a change, and the gap then stranded a tie. They are a witness only once their heartbeat has moved.
+- A hold was dated by the end of its event, so a `release` that came just after a handle was refused if a fault's entries followed. It is dated by the handle's own entry.
+- Local mode after a command was taken for a person's open. That is needed only where the relay doesn't count them.
+
+## What it gained besides
+
+The log names overcurrent protection's own trip, so a trip with a blind fault sensor is believed. With that and the real loop, failing runs among 1,000 of `sensors` from
+seed 9400000 fell from 51 to 18. The prototype's 35 wrong holds among them fell to none.
+
+## What a log can't do
+
+- Within the stamps' error, a fault that goes by itself just before a person opens the breaker looks like one that the breaker's trip ended. So only the switch that tripped says that a current ended its supply.
+- A close that is lost on the wire looks like a slow motor, and an open that lands late like a person's. The first is never sent again, and the second is held.
+- An open can be sent some tens of ms into a current that no driver has seen. The relay must refuse it, as ABB's `BLK_OPEN` input can.
