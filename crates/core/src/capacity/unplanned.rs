@@ -3,6 +3,7 @@
 use crate::capacity::waits::{LOAD_FALLS_IN, LOAD_STANDS_IN, LOAD_UNEXPLAINED_FOR};
 use crate::situation::Situation;
 use crate::situation::patience::slowest_move;
+use crate::waits::ms;
 use larkspur_mesh::Time;
 
 /// A booking is a bound, and the flow that it stands for may be this much less.
@@ -19,6 +20,8 @@ pub struct Unplanned {
     since: [Option<Time>; 2],
     /// The highest measure since it has been below, and the flow then.
     highest: (u32, u32),
+    /// A further fall, with the same bookings: since when the measure has been below that one too, and its highest since.
+    further: Option<(Time, (u32, u32))>,
     /// The flow has fallen with the measure, even if a close has raised it since.
     pub has_fallen: bool,
 }
@@ -49,13 +52,23 @@ impl Unplanned {
         if below.is_none() || watts >= self.highest.0 {
             self.highest = (watts, flow_watts);
         }
+        let falls_further = watts < self.highest.0 && booked_watts == was_booked;
+        self.further = falls_further.then(|| match self.further {
+            Some((since, highest)) => (since, highest.max((watts, flow_watts))),
+            None => (at.clock.now, (watts, flow_watts)),
+        });
         if at.clock.lasted(watts > self.watts, above, LOAD_STANDS_IN)
             | at.clock.lasted(watts < self.watts, below, falls_in)
             | (watts == self.watts)
         {
             // It falls only as far as has stood for the whole wait. A booking may have come just now.
-            let (watts, flow_watts) = self.highest;
+            let ((watts, flow_watts), further) = (self.highest, self.further);
             *self = Unplanned { watts, flow_watts, booked_watts, ..Unplanned::default() };
+            // The wait for the further fall has been running meanwhile, and is looked at straight away.
+            if let Some((since, highest)) = further {
+                (self.since, self.highest) = ([None, Some(since)], highest);
+                at.clock.waited(at.clock.now, ms(1));
+            }
         }
     }
 }
