@@ -1,5 +1,6 @@
 //! What the relay showed at one poll, and what two polls prove about the time between them.
 
+use crate::log::Status;
 use larkspur_grid::{Position, Side};
 use larkspur_switchgear::Cause;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ pub struct Sample {
     /// None between the two.
     pub position: Option<Position>,
     pub live: [bool; 2],
+    #[serde(default)]
+    pub sagged: [bool; 2],
     pub voltage_failed: [bool; 2],
     pub fault_current: bool,
     pub fault_towards: [bool; 2],
@@ -34,6 +37,32 @@ pub struct Counters {
 }
 
 impl Sample {
+    /// From the two auxiliary contacts.
+    pub fn position(shows_open: bool, shows_closed: bool) -> Option<Position> {
+        match (shows_open, shows_closed) {
+            (true, false) => Some(Position::Open),
+            (false, true) => Some(Position::Closed),
+            _ => None,
+        }
+    }
+
+    pub fn shows(&self, status: Status) -> bool {
+        match status {
+            Status::Closed => self.position == Some(Position::Closed),
+            Status::Open => self.position == Some(Position::Open),
+            Status::Local => self.local,
+            Status::Live(side) => self.live[side],
+            Status::Sagged(side) => self.sagged[side],
+            Status::VoltageFailed(side) => self.voltage_failed[side],
+            Status::FaultCurrent => self.fault_current,
+            Status::FaultTowards(side) => self.fault_towards[side],
+            Status::FlagsFailed => self.flags_failed,
+            Status::Reclosing => self.reclosing,
+            Status::HandleDown => self.handle_down,
+            Status::HotLine => self.hot_line,
+        }
+    }
+
     /// How far each counter has risen. None if the counters contradict the two samples.
     pub fn since(&self, earlier: &Sample) -> Option<Counters> {
         let (now, then) = (self.counters, earlier.counters);
@@ -71,9 +100,9 @@ impl Sample {
         self.position == Some(position) && !(position == Position::Open && self.reclosing)
     }
 
-    /// Local mode and the relay's own tag are no part of an event, and are never waited for.
+    /// Local mode, the relay's own tag and a sag are no part of an event, and are never waited for.
     pub fn tells_the_same(&self, other: &Sample) -> bool {
-        *self == Sample { local: self.local, hot_line: self.hot_line, ..*other }
+        *self == Sample { local: self.local, hot_line: self.hot_line, sagged: self.sagged, ..*other }
     }
 
     /// The side whose indicator has lit since `earlier`.

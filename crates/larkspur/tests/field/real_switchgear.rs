@@ -164,7 +164,9 @@ fn a_dead_voltage_sensor_is_reported_and_its_section_is_not_called_dark() {
         eventually(|| rack.ask("switch T")["sides"][0]["voltage_sensor_failed"] == true);
         let why = rack.ask("why n2");
         assert_eq!((&why["state"], &why["silent"]), (&"live".into(), &serde_json::json!([])));
-        assert_eq!(why["wrong_sensors"][0], "The voltage sensor of T on n2 has failed.");
+        // At an open switch, a sensor that reports no failure reads just as it would beyond a broken jumper.
+        let doubt = if known { "" } else { ", or the line is open on its way there" };
+        assert_eq!(why["wrong_sensors"][0], format!("The voltage sensor of T on n2 has failed{doubt}."));
         rack.fault("n1", true);
         eventually(|| rack.position("T") == "closed");
         assert_eq!(rack.commands(), [("N1", Open), ("T", Closed)]);
@@ -199,4 +201,20 @@ fn a_controller_shows_its_switch_again_after_a_pause_in_which_nothing_moved() {
     eventually(|| rack.reports("N1")[earlier..].iter().any(is_own));
     assert_eq!(rack.position("N1"), "closed");
     assert_eq!(rack.order("open N1"), "done");
+}
+
+#[test]
+fn shots_that_the_driver_never_showed_are_in_the_log() {
+    let rack = rack_with("BN", |breaker| breaker.reclose_ms = vec![300.0, 300.0]);
+    rack.freeze_driver(Some("BN"));
+    rack.fault("n2", true);
+    // Longer than the whole sequence. A slow machine can only let the controller see more of it.
+    std::thread::sleep(Duration::from_secs(2));
+    rack.freeze_driver(None);
+    let shots = || {
+        let log = rack.ask("log BN")["operations"].as_array().unwrap().clone();
+        Vec::from_iter(log.iter().filter(|it| it["why"] == "protection").map(|it| it["position"].clone()))
+    };
+    eventually(|| shots().len() >= 5);
+    assert_eq!(shots(), ["open", "closed", "open", "closed", "open"]);
 }

@@ -6,7 +6,7 @@ use super::statements::{Statement, Statements, as_on_windows};
 use crate::read::files::Allowance;
 use crate::{Error, Place, Report};
 use powerio_dist::dss::raw::Loader;
-use powerio_dist::dss::{RawDss, RawObject, Value};
+use powerio_dist::dss::{RawDss, RawObject, Scanner, Value};
 use powerio_dist::{Diagnostic, DiagnosticSeverity, MulticonductorNetwork};
 use std::collections::HashSet;
 use std::io;
@@ -32,6 +32,7 @@ impl Script {
     pub fn run(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Result<Script, Error> {
         let mut statements = Statements::read(path, allowance)?;
         let history = History::trace(&mut statements, report)?;
+        lift_zeros(&mut statements.list, &history);
         reduce_line_codes(&mut statements.list, &history, allowance);
         let runs: Vec<&[Statement]> = statements.list.chunk_by(|a, b| a.folder == b.folder).collect();
         let mut raw = parse(&runs, allowance);
@@ -64,6 +65,7 @@ impl Script {
             | "PROPERTY_UNKNOWN"
             | "SOURCE_UNRESOLVED"
             | "SOURCE_DISABLED"
+            | "LOADSHAPE_UNRESOLVED"
             | "FAULT_UNRESOLVED" => return Ok(()),
             _ if ["solution mode", "swtcontrol ", "regcontrol ", "OpenDSS buscoords"]
                 .iter()
@@ -71,11 +73,14 @@ impl Script {
             {
                 return Ok(());
             }
+            _ if message.contains("Line primitive inversion") => {
+                return Err(place.error(
+                    "this line has no impedance, which OpenDSS can't solve: give it a small resistance",
+                ));
+            }
             "INCLUDE_BUDGET" | "LINECODE_UNKNOWN" => true,
             "VALUE_CLAMPED" => message.contains("exceed"),
-            "INCLUDE_LOAD_FAILED" | "LOADSHAPE_UNRESOLVED" | "GEOMETRY_UNRESOLVED" | "SOURCE_MALFORMED" => {
-                false
-            }
+            "INCLUDE_LOAD_FAILED" | "GEOMETRY_UNRESOLVED" | "SOURCE_MALFORMED" => false,
             _ => finding.severity() == DiagnosticSeverity::Error,
         };
         if is_fatal {
@@ -111,6 +116,25 @@ impl Script {
 
     pub fn number(&self, object: &RawObject, property: &str) -> Option<f64> {
         object.get(property)?.to_f64(Some(&self.raw.vars)).ok()
+    }
+}
+
+/// The library gives up on every line if one has no impedance. So a resistance of 0 becomes one that rounds to 0.
+fn lift_zeros(statements: &mut [Statement], history: &History) {
+    for (statement, subject) in statements.iter_mut().zip(&history.subjects) {
+        if !matches!(class_of(subject), "line" | "linecode") {
+            continue;
+        }
+        let (mut scanner, mut zeros) = (Scanner::new(&statement.text, None), vec![]);
+        while let Some(word) = scanner.next_param() {
+            let name = word.name.unwrap_or_default().to_lowercase();
+            if matches!(name.rsplit('.').next(), Some("r1" | "r0")) && word.value.to_f64(None) == Ok(0.0) {
+                zeros.push((statement.text.trim_end().len() - scanner.remainder().len(), name));
+            }
+        }
+        for (after, name) in zeros.into_iter().rev() {
+            statement.text.insert_str(after, &format!(" {}=1e-12 ", &name[name.len() - 2..]));
+        }
     }
 }
 
@@ -154,7 +178,8 @@ impl Loader for Files<'_> {
         }
     }
 
-    fn load_bytes(&mut self, path: &Path) -> io::Result<Vec<u8>> {
-        self.allowance.bytes(&as_on_windows(path))
+    /// Only load shapes are asked for in this way, and the reader has its own use of those.
+    fn load_bytes(&mut self, _: &Path) -> io::Result<Vec<u8>> {
+        Ok(vec![])
     }
 }
