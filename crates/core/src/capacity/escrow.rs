@@ -3,6 +3,7 @@
 //! While load keeps to its plan, nothing competes for the trunk above that fork. An ask then stops at the fork, and no
 //! controller on the trunk has to be up for it. With load above the plan the escrow could deny a spur, and is given back.
 
+use crate::capacity::losses::with_hidden_room;
 use crate::capacity::waits::{ESCROW_RETRY, ESCROW_SETTLES};
 use crate::messages::record::Room;
 use crate::situation::{Situation, Wishes};
@@ -89,7 +90,10 @@ impl Escrow {
 /// What a plan's ask is cut down to here, which saves it a trip along the trunk for nothing. With impedances it would
 /// also spoil the asks behind it: each is relayed with the voltage for all before it, and would be denied in turn.
 pub fn limit(escrow: Option<Escrow>, at: &Situation, fed: Side) -> Option<u32> {
-    let room = || if let Room::Watts(room) = at.room(fed.other())? { Some(room) } else { None };
+    let room = || match with_hidden_room(at, fed, at.room(fed.other())?) {
+        Room::Watts(room) => Some(room),
+        _ => None,
+    };
     match escrow.zip(at.escrow(fed)) {
         Some((escrow, held)) => (!escrow.books_voltage).then(|| room().unwrap_or(0).max(held)),
         None if at.lock.feeds() == Some(fed) && at.is_live(fed) && at.draw(fed)?.has_losses() => room(),
