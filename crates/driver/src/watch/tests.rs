@@ -817,3 +817,12 @@ fn the_relays_latch_tells_a_current_that_a_nearer_fault_took_from_one_that_laste
     assert!(!age(&taken, true).lasted_as_long_as(age(&lasted, true)));
     assert!(age(&lasted, true).is_fresh() && age(&lasted, true).lasted_as_long_as(age(&lasted, false)));
 }
+
+#[test]
+fn the_count_of_spells_of_load_jumps_over_a_gap() {
+    let mut bench = Bench { load_amps: Some(5), ..Bench::new(&[]) };
+    let before = bench.run_until(500).load_spells;
+    assert_eq!(bench.run_until(900).load_spells, before);
+    bench.away_until(1000, true);
+    assert_ne!(bench.run_until(1500).load_spells, before);
+}
