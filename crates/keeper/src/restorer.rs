@@ -6,6 +6,7 @@ use crate::relatch::{Loss, is_restrictive};
 use larkspur_grid::{CellKind, Key, Position, Side, Slice};
 use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading};
 
+#[derive(Clone)]
 pub struct Restorer {
     /// For each side: the tag there was hung because a section's boundary changed.
     pub is_inherited: [bool; 2],

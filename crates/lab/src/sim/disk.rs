@@ -1,21 +1,36 @@
-//! A controller's disk, as far as it can be seen through the operations log.
+//! A controller's disk, as far as it can be seen through the operations log and the keeper's note.
 
 use crate::DiskHealth;
+use larkspur_keeper::Guards;
 use larkspur_mesh::{Entry, SyncToken, Time};
 use larkspur_scenario::Disk as Found;
 use rand::Rng;
+use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Default)]
 pub struct Disk {
     pub health: DiskHealth,
-    durable: Option<Entry>,
-    at_time_zero: Option<Entry>,
-    unsynced: Option<Write>,
+    durable: Contents,
+    at_time_zero: Contents,
+    /// Each file is synced apart from the other.
+    unsynced: [Option<Write>; 2],
+}
+
+/// The newest record of each file.
+#[derive(Clone, Default)]
+pub struct Contents {
+    pub logged: Option<Entry>,
+    pub noted: Option<Arc<Guards>>,
+}
+
+pub enum Record {
+    Operation(SyncToken),
+    Note(Arc<Guards>),
 }
 
 struct Write {
-    token: SyncToken,
+    record: Record,
     /// False if the disk was full.
     written: bool,
     /// When a healthy disk would have synced it.
@@ -24,50 +39,67 @@ struct Write {
 
 impl Disk {
     /// A sync takes a few milliseconds, and now and then some tens.
-    pub fn append(&mut self, now: Time, token: SyncToken, rng: &mut impl Rng) {
+    pub fn append(&mut self, now: Time, record: Record, rng: &mut impl Rng) {
         let longest_us = if rng.random_ratio(1, 100) { 30_000 } else { 3_000 };
         let healthy_end = now + Duration::from_micros(rng.random_range(300..longest_us));
-        self.unsynced = Some(Write { token, written: !self.health.full, healthy_end });
+        let file = usize::from(matches!(record, Record::Note(_)));
+        self.unsynced[file] = Some(Write { record, written: !self.health.full, healthy_end });
     }
 
-    /// It moves with the disk's health, so that a slow spell leaves nothing slow behind it.
+    /// When the next sync ends. It moves with the disk's health, so that a slow spell leaves nothing slow behind it.
     pub fn sync_ends(&self) -> Option<Time> {
-        self.unsynced.as_ref().map(|write| write.healthy_end + self.health.delay)
+        self.unsynced.iter().flatten().map(|write| write.healthy_end + self.health.delay).min()
     }
 
-    /// The append's token, and whether its entry is now durable.
-    pub fn finish_sync(&mut self) -> Option<(SyncToken, bool)> {
-        let Write { token, written, .. } = self.unsynced.take()?;
-        if written {
-            self.durable = Some(token.entry());
+    /// A record whose sync has ended by `now`, and whether it is durable.
+    pub fn finish_sync(&mut self, now: Time) -> Option<(Record, bool)> {
+        let has_ended = |write: &mut Write| write.healthy_end + self.health.delay <= now;
+        let write = self.unsynced.iter_mut().find_map(|write| write.take_if(has_ended))?;
+        self.keep(&write);
+        Some((write.record, write.written))
+    }
+
+    fn keep(&mut self, write: &Write) {
+        match &write.record {
+            _ if !write.written => {}
+            Record::Operation(token) => self.durable.logged = Some(token.entry()),
+            Record::Note(guards) => self.durable.noted = Some(guards.clone()),
         }
-        Some((token, written))
     }
 
-    /// An unsynced entry may have reached the disk whole, or torn, or not at all. The log reads a torn one as absent.
+    /// An unsynced record may have reached the disk whole, or torn, or not at all. A log reads a torn one as absent.
     pub fn crash(&mut self, rng: &mut impl Rng) {
-        if rng.random_ratio(1, 3) {
-            self.finish_sync();
+        for write in std::mem::take(&mut self.unsynced).iter().flatten() {
+            if rng.random_ratio(1, 3) {
+                self.keep(write);
+            }
         }
-        self.unsynced = None;
     }
 
     /// None while a write is under way, since its token can't be copied.
     pub fn copy(&self) -> Option<Disk> {
-        self.unsynced.is_none().then_some(Disk { unsynced: None, ..*self })
+        self.sync_ends().is_none().then(|| Disk {
+            health: self.health,
+            durable: self.durable.clone(),
+            at_time_zero: self.at_time_zero.clone(),
+            unsynced: Default::default(),
+        })
     }
 
     pub fn remember_time_zero(&mut self) {
-        self.at_time_zero = self.durable;
+        self.at_time_zero = self.durable.clone();
     }
 
-    /// The log's last entry, as a starting controller finds it.
-    pub fn recover(&mut self, found: Found) -> Option<Entry> {
-        self.durable = match found {
-            Found::Kept => self.durable,
-            Found::Old => self.at_time_zero,
-            Found::Empty | Found::Corrupt => None,
-        };
-        self.durable
+    /// Makes it what a restarting controller is to find.
+    pub fn leave_as(&mut self, found: Found) {
+        match found {
+            Found::Kept => {}
+            Found::Old => self.durable = self.at_time_zero.clone(),
+            Found::Empty | Found::Corrupt => self.durable = Contents::default(),
+        }
+    }
+
+    pub fn contents(&self) -> &Contents {
+        &self.durable
     }
 }

@@ -1,0 +1,78 @@
+//! Which note is to be written next. One is written at a time, and only the newest counts.
+
+use crate::guards::Guards;
+use larkspur_grid::Side;
+use larkspur_mesh::Time;
+use std::sync::Arc;
+use std::time::Duration;
+
+const RETRY_GAP: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub struct Notes {
+    newest: Option<Arc<Guards>>,
+    synced: Option<Arc<Guards>>,
+    pen: Pen,
+}
+
+#[derive(Clone)]
+enum Pen {
+    Idle,
+    Writing(Arc<Guards>),
+    /// The write may have left either note on the disk, so the newest is written even if it was synced before.
+    Failed {
+        retry_at: Time,
+    },
+}
+
+impl Notes {
+    pub fn new(on_disk: Option<Guards>) -> Self {
+        let newest = on_disk.map(Arc::new);
+        Self { synced: newest.clone(), newest, pen: Pen::Idle }
+    }
+
+    pub fn newest(&self) -> Option<&Guards> {
+        self.newest.as_deref()
+    }
+
+    pub(crate) fn set(&mut self, guards: Guards) {
+        // Most controllers never have any, and need no file.
+        if self.newest().map_or_else(|| !guards.is_empty(), |newest| *newest != guards) {
+            self.newest = Some(Arc::new(guards));
+        }
+    }
+
+    /// When [`Notes::begin_write`] will have a note.
+    pub fn next_wake(&self) -> Option<Time> {
+        match self.pen {
+            Pen::Idle => (self.newest != self.synced).then_some(Time(0)),
+            Pen::Writing(_) => None,
+            Pen::Failed { retry_at } => Some(retry_at),
+        }
+    }
+
+    /// The note to write and sync now, if any. Call [`Notes::end_write`] when that is over.
+    pub fn begin_write(&mut self, now: Time) -> Option<Arc<Guards>> {
+        self.next_wake().filter(|&due| due <= now)?;
+        let guards = self.newest.clone()?;
+        self.pen = Pen::Writing(guards.clone());
+        Some(guards)
+    }
+
+    pub fn end_write(&mut self, now: Time, is_synced: bool) {
+        let Pen::Writing(guards) = std::mem::replace(&mut self.pen, Pen::Idle) else {
+            panic!("only a write that has begun can end");
+        };
+        if is_synced {
+            self.synced = Some(guards);
+        } else {
+            self.pen = Pen::Failed { retry_at: now + RETRY_GAP };
+        }
+    }
+
+    /// The newest note has a repair report on this side, which is not yet on the disk.
+    pub fn is_repair_unsynced(&self, side: Side) -> bool {
+        let repaired = |guards: &Option<Arc<Guards>>| guards.as_ref()?.sides[side].repaired();
+        repaired(&self.newest).is_some() && repaired(&self.newest) != repaired(&self.synced)
+    }
+}
