@@ -38,7 +38,7 @@ impl Store {
         if path.exists() {
             return Err(error(&path, "this switch is commissioned already"));
         }
-        let latches = Latches::commissioned();
+        let latches = Latches::commissioned(larkspur_files::random::number() as u32);
         write(&path, &Saved { format: FORMAT, switch: switch.into(), latches, bookmark: None })
     }
 

@@ -104,6 +104,11 @@ pub enum Action {
         disk: Disk,
         clock_back_ms: f64,
     },
+    /// The driver stops, and its store is replaced: by a new one, or by a copy from time 0.
+    Store {
+        switch: usize,
+        is_old: bool,
+    },
     Pause {
         switch: usize,
     },
@@ -225,6 +230,8 @@ impl Action {
             Action::Jam { .. } => "jam",
             Action::Sluggish { .. } => "sluggish",
             Action::Kill { .. } => "kill",
+            Action::Store { is_old: false, .. } => "new_store",
+            Action::Store { is_old: true, .. } => "old_store",
             Action::Pause { .. } => "pause",
             Action::Cut { .. } => "cut",
             Action::Slow { .. } => "slow",
@@ -261,6 +268,7 @@ impl Action {
             | DeadVoltageSensor { switch, .. }
             | Sluggish { switch, .. }
             | Kill { switch, .. }
+            | Store { switch, .. }
             | Disk { switch, .. } => switch,
         }
     }
@@ -284,6 +292,11 @@ impl Action {
                 | Action::Lossy { .. }
                 | Disk { .. }
         )
+    }
+
+    /// Whether it can happen only where the scenario puts a driver before each controller.
+    pub fn needs_driver(&self) -> bool {
+        matches!(self, Action::Store { .. })
     }
 
     /// For an operator's request, its kind and the controller that is asked.
@@ -352,6 +365,7 @@ impl RecordFields for Action {
             | Action::Local { switch }
             | Action::RelayTag { switch }
             | Action::Jam { switch }
+            | Action::Store { switch, .. }
             | Action::Pause { switch } => visit(Field::Switch(switch)),
             Action::Tag { section, switch } | Action::Untag { section, switch } => {
                 visit(Field::Section(section));

@@ -45,6 +45,8 @@ pub(crate) const ACTIONS: &[(&str, ReadAction)] = &[
     ("jam", |o| Ok(Action::Jam { switch: switch(o)? })),
     ("sluggish", |o| Ok(Action::Sluggish { switch: switch(o)?, delay_ms: o.need("delay_ms")?.ms()? })),
     ("kill", kill),
+    ("new_store", |o| Ok(Action::Store { switch: switch(o)?, is_old: false })),
+    ("old_store", |o| Ok(Action::Store { switch: switch(o)?, is_old: true })),
     ("pause", |o| Ok(Action::Pause { switch: switch(o)? })),
     ("cut", |o| {
         Ok(Action::Cut { between: link(o)?, one_way: o.optional("one_way", Item::flag)? == Some(true) })

@@ -44,6 +44,11 @@ pub enum Strike {
         side: Side,
         health: Sensor,
     },
+    /// Its driver's store is replaced, by a new one or by a copy from time 0.
+    Store {
+        switch: usize,
+        is_old: bool,
+    },
     FlagReset {
         switch: usize,
     },

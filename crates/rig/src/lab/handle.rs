@@ -39,6 +39,9 @@ impl Handle {
 
     /// The same, unless it would end a fault or a hold that came after it was `asked`, on CLOCK_MONOTONIC.
     pub fn strike_dated(&self, event: Event, asked: Option<Time>) -> Result<()> {
+        if event.action.needs_driver() {
+            return Err(Error(format!("{} needs a driver, which only sim can play", event.action.name())));
+        }
         self.status()?.t_ms.ok_or_else(|| Error("the controllers are still starting".into()))?;
         let (answer, answers) = bounded(1);
         self.0.send(Input::Strike(event, asked, answer)).map_err(|_| stopped())?;
