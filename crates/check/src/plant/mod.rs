@@ -271,7 +271,9 @@ impl<'a> Plant<'a> {
         {
             return;
         }
-        if !self.overdue.contains(&switch) {
+        // A store that has been replaced since has no word of who opened it.
+        let is_forgotten = world.history.until(State::StoreLost(switch)) > world.circuit.moved_at[switch];
+        if !self.overdue.contains(&switch) && !is_forgotten {
             let sentence = format!(
                 "The driver of {:?} has held it, though no person opened it.",
                 world.switch_id(switch)

@@ -123,7 +123,7 @@ impl Excuse {
             Excuse::SearchGaveUp => "there were too many paths to try",
             Excuse::CapacityReserved => "the capacity may have been promised to a silent controller",
             Excuse::StillWaiting => "protection was reclosing, or the ride-through had not ended",
-            Excuse::EvidenceLost => "a lost disk took the evidence of why it went dark",
+            Excuse::EvidenceLost => "a lost disk or store took the evidence of why it went dark",
             Excuse::WrongFlag => "a flag was wrong",
             Excuse::SensorFailed => "a sensor beside it had failed",
             Excuse::JustAfterATrip => "the opening could as well have come just after a trip",

@@ -110,6 +110,13 @@ impl Bans {
         }
     }
 
+    /// The controller has set it with no request, and has it until one lifts it.
+    pub fn may_stand(&mut self, world: &mut World, ban: State, controller: usize) {
+        let state = self.bans.entry(ban).or_default().entry(controller).or_default();
+        state.claims = state.claims.max(1);
+        world.history.set(ban, true, world.now);
+    }
+
     /// An `approve` covers no outage that begins after it was answered or lost.
     pub fn close_approval(&mut self, world: &World, asked: &Asked) {
         for Approval { window, .. } in self.approvals_of(world, asked) {

@@ -24,6 +24,7 @@ pub mod restart;
 pub mod restore;
 pub mod ride_through;
 pub mod routes;
+pub mod stores;
 pub mod true_answers;
 pub mod views;
 

@@ -70,6 +70,8 @@ pub enum State {
     Misjudged(usize),
     /// From a kill that loses the disk to the restart.
     DiskLost(usize),
+    /// From the replacement of the driver's store to its controller's next `ready`.
+    StoreLost(usize),
 }
 
 impl State {
@@ -89,7 +91,7 @@ impl State {
             | State::KnownDeadSensor(_)
             | State::DeadSensorAt(_)
             | State::DeadSensorTowards(..) => Excuse::SensorFailed,
-            State::DiskLost(_) => Excuse::EvidenceLost,
+            State::DiskLost(_) | State::StoreLost(_) => Excuse::EvidenceLost,
             State::Cut(_) | State::CutIn(_) => Excuse::LinkCut,
             State::Slow(_) | State::SlowIn(_) => Excuse::SlowLink,
             State::Lossy(_) | State::LossyIn(_) => Excuse::LostFiveTimes,

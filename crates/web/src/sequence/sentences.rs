@@ -59,7 +59,9 @@ pub fn begun(grid: &Grid, t: f64, action: Action) -> Entry {
         Action::Load { kw, .. } => entry(format!("{id} now draws {}", power(kw))).drawing(kw),
         Action::Solar { kw, .. } => entry(format!("{id} now generates {}", power(kw))),
         Action::Store { is_old: false, .. } => entry(format!("The driver of {id} gets a new store")),
-        Action::Store { is_old: true, .. } => entry(format!("The driver of {id} gets an old copy of its store")),
+        Action::Store { is_old: true, .. } => {
+            entry(format!("The driver of {id} gets an old copy of its store"))
+        }
         Action::Jam { .. } => entry(format!("{id} jams")),
         Action::Sluggish { .. } => entry(format!("{id} becomes slow to move")),
         Action::Kill { disk, .. } => {

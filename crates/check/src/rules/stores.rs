@@ -1,0 +1,66 @@
+//! What a switch may latch by itself once its driver's store has been replaced.
+//!
+//! Holds, tags and modes go on binding whatever is lost. One that was lifted may come back, but only if the controller's
+//! own disk or some neighbour can have missed the lift. It then excuses deadlines, and binds nobody.
+
+use super::HEARING_MS;
+use super::operator::Operator;
+use crate::docket::{Docket, Finding};
+use crate::report::Promise;
+use crate::world::World;
+use crate::world::history::{NEVER, State, link};
+use larkspur_scenario::{Ev, Latch};
+
+/// Call it for each `latch` and `hot_line` record.
+pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, ev: &Ev) {
+    let (&Ev::Latch { switch, set: true, .. } | &Ev::HotLine { switch, set: true, .. }) = ev else { return };
+    let Some(&[lost_at, _]) = world.history.spans(State::StoreLost(switch)).last() else { return };
+    let is_back = |world: &World, bar: State| world.history.until(bar) <= lost_at;
+    let mut judge = |world: &World, bar: State, what: String| {
+        let lifted_at = world.history.until(bar);
+        if lifted_at == NEVER || !may_have_been_missed(world, switch, [lifted_at, lost_at]) {
+            let id = world.switch_id(switch);
+            let sentence =
+                format!("{id:?} has set {what} by itself, which no disk or neighbour had cause to keep.");
+            docket.record(Promise::Restore, world.now, Finding::Late(sentence));
+        }
+    };
+    match *ev {
+        Ev::Latch { latch: Latch::Hold, .. } if is_back(world, State::Held(switch)) => {
+            // A driver's own hold, in doubt of who opened the switch, is judged apart.
+            if world.circuit.closed[switch] || world.history.until(State::Held(switch)) > NEVER {
+                judge(world, State::Held(switch), "its hold".into());
+            }
+            operator.holds.may_begin(world, switch);
+        }
+        Ev::HotLine { section, .. } if is_back(world, State::Tagged(section)) => {
+            judge(world, State::Tagged(section), format!("a tag on {:?}", world.section_id(section)));
+            operator.bans.may_stand(world, State::Tagged(section), switch);
+        }
+        // A breaker whose setting nobody remembers takes the one that a new feeder starts with.
+        Ev::Latch { latch: mode @ (Latch::AutomationOff | Latch::AdviseOnly), .. } => {
+            let headed = world.grid.feeders().iter().position(|feeder| feeder.breaker == switch);
+            let Some(feeder) = headed.filter(|&feeder| is_back(world, State::AutomationOff(feeder))) else {
+                return;
+            };
+            operator.bans.may_stand(world, State::AutomationOff(feeder), switch);
+            if mode == Latch::AdviseOnly {
+                operator.bans.may_stand(world, State::AdviseOnly(feeder), switch);
+            }
+        }
+        _ => {}
+    }
+}
+
+/// Whether the switch's disk or one of its neighbours had no time to hear of anything in the window.
+fn may_have_been_missed(world: &World, switch: usize, window: [f64; 2]) -> bool {
+    let own = [State::Starting(switch), State::Paused(switch)];
+    let had_no_time =
+        |apart: &[State]| world.history.longest_free(&[&own, apart].concat(), window) < HEARING_MS;
+    let has_missed = |other: usize| {
+        let between = link([switch, other]);
+        let down = [State::Starting(other), State::Paused(other), State::BadDisk(other)];
+        had_no_time(&[&down[..], &[State::Cut(between), State::Slow(between)]].concat())
+    };
+    had_no_time(&[State::BadDisk(switch)]) || world.grid.neighbours(switch).into_iter().any(has_missed)
+}
