@@ -271,8 +271,9 @@ impl<'a> Plant<'a> {
         {
             return;
         }
-        // A store that has been replaced since has no word of who opened it.
-        let is_forgotten = world.history.until(State::StoreLost(switch)) > world.circuit.moved_at[switch];
+        // An old store that has come since has no word of who opened it.
+        let is_forgotten = world.history.holds(State::OldStore(switch))
+            && world.history.until(State::StoreLost(switch)) > world.circuit.moved_at[switch];
         if !self.overdue.contains(&switch) && !is_forgotten {
             let sentence = format!(
                 "The driver of {:?} has held it, though no person opened it.",

@@ -26,9 +26,13 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         }
     };
     match *ev {
-        Ev::Latch { latch: Latch::Hold, .. } if is_back(world, State::Held(switch)) => {
+        Ev::Latch { latch: Latch::Hold, .. }
+            if is_back(world, State::Held(switch)) && !world.circuit.closed[switch] =>
+        {
             // A driver's own hold, in doubt of who opened the switch, is judged apart.
-            if world.circuit.closed[switch] || world.history.until(State::Held(switch)) > NEVER {
+            let is_in_doubt =
+                world.history.holds(State::OldStore(switch)) && world.circuit.moved_at[switch] > 0.0;
+            if !is_in_doubt && world.circuit.moved_at[switch] < lost_at {
                 judge(world, State::Held(switch), "its hold".into());
             }
             operator.holds.may_begin(world, switch);

@@ -72,6 +72,8 @@ pub enum State {
     DiskLost(usize),
     /// From the replacement of the driver's store to its controller's next `ready`.
     StoreLost(usize),
+    /// The store that it last got was a copy from time 0.
+    OldStore(usize),
 }
 
 impl State {
@@ -91,7 +93,7 @@ impl State {
             | State::KnownDeadSensor(_)
             | State::DeadSensorAt(_)
             | State::DeadSensorTowards(..) => Excuse::SensorFailed,
-            State::DiskLost(_) | State::StoreLost(_) => Excuse::EvidenceLost,
+            State::DiskLost(_) | State::StoreLost(_) | State::OldStore(_) => Excuse::EvidenceLost,
             State::Cut(_) | State::CutIn(_) => Excuse::LinkCut,
             State::Slow(_) | State::SlowIn(_) => Excuse::SlowLink,
             State::Lossy(_) | State::LossyIn(_) => Excuse::LostFiveTimes,

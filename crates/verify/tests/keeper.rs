@@ -1,0 +1,188 @@
+//! What docs/deploy.md says becomes of tags, holds and modes when a computer is replaced, behind the real driver.
+
+use larkspur_core::Healer;
+use larkspur_lab::engine;
+use larkspur_scenario::{Ev, Latch, Scenario};
+use larkspur_verify::{Trial, cases};
+use std::collections::BTreeSet;
+
+/// A protection, at a switch that has two neighbours.
+struct Guard {
+    switch: &'static str,
+    neighbours: [&'static str; 2],
+    set: &'static str,
+    lift: &'static str,
+    latch: &'static str,
+}
+
+const TAG: Guard = Guard {
+    switch: "A2",
+    neighbours: ["A1", "A3"],
+    set: r#""do": "tag", "section": "a3""#,
+    lift: r#""do": "untag", "section": "a3""#,
+    latch: "tag",
+};
+const HOLD: Guard = Guard {
+    switch: "T",
+    neighbours: ["A3", "B2"],
+    set: r#""do": "open""#,
+    lift: r#""do": "release""#,
+    latch: "hold",
+};
+/// A breaker has one neighbour.
+const MODE: Guard = Guard {
+    switch: "BA",
+    neighbours: ["A1", "A1"],
+    set: r#""do": "automation_off""#,
+    lift: r#""do": "automation_on""#,
+    latch: "off",
+};
+
+fn event(at_ms: u32, switch: &str, fields: &str) -> String {
+    format!(r#"{{"at_ms": {at_ms}, "switch": "{switch}", {fields}}}"#)
+}
+
+fn kill([from, to]: [u32; 2], switch: &str, disk: &str) -> String {
+    event(from, switch, &format!(r#""do": "kill", "disk": "{disk}", "for_ms": {}"#, to - from))
+}
+
+impl Guard {
+    fn set(&self, at_ms: u32) -> String {
+        event(at_ms, self.switch, self.set)
+    }
+
+    fn lift(&self, at_ms: u32) -> String {
+        event(at_ms, self.switch, self.lift)
+    }
+
+    /// The computer is off for 100 ms.
+    fn replace(&self, at_ms: u32, store: &str, disk: &str) -> String {
+        let store = event(at_ms, self.switch, &format!(r#""do": "{store}_store""#));
+        format!("{}, {store}", kill([at_ms, at_ms + 100], self.switch, disk))
+    }
+
+    fn kill_neighbours(&self, spell: [u32; 2], disk: &str) -> String {
+        self.neighbours.map(|neighbour| kill(spell, neighbour, disk)).join(",")
+    }
+
+    /// Whether its switch has it latched at the end. No promise may break.
+    fn stands_after(&self, events: &[String]) -> bool {
+        let outcome = trial(events).run(engine::<Healer>());
+        assert_eq!(outcome.failure, None, "{}", self.latch);
+        let at = trial(&[]).grid.switch_index(self.switch).unwrap();
+        let mut latched = BTreeSet::new();
+        for record in &outcome.records {
+            let (latch, set) = match record.ev {
+                Ev::HotLine { switch, set, .. } if switch == at => ("tag", set),
+                Ev::Latch { switch, latch: Latch::Hold, set } if switch == at => ("hold", set),
+                Ev::Latch { switch, latch: Latch::AutomationOff, set } if switch == at => ("off", set),
+                _ => continue,
+            };
+            _ = if set { latched.insert(latch) } else { latched.remove(latch) };
+        }
+        latched.contains(self.latch)
+    }
+}
+
+fn trial(events: &[String]) -> Trial {
+    let grid = cases::named("one-fault").unwrap().trial.grid;
+    let events = events.join(",");
+    let text = format!(r#"{{"duration_ms": 20000, "skew_ms": 0, "stamp_ms": 4, "events": [{events}]}}"#);
+    Trial { scenario: Scenario::parse(&text, &grid).unwrap(), grid }
+}
+
+#[test]
+fn the_controllers_own_note_is_enough_when_only_the_store_is_lost() {
+    for (it, store) in [(TAG, "new"), (TAG, "old"), (HOLD, "new"), (HOLD, "old"), (MODE, "old")] {
+        let events = [it.set(0), it.kill_neighbours([3000, 9000], "empty"), it.replace(3000, store, "kept")];
+        assert!(it.stands_after(&events), "{} in a {store} store", it.latch);
+    }
+}
+
+#[test]
+fn a_note_that_a_full_disk_refused_is_written_once_there_is_room() {
+    let full = event(0, TAG.switch, r#""do": "disk", "state": "full", "for_ms": 2000"#);
+    let forgetful = TAG.kill_neighbours([3000, 9000], "empty");
+    assert!(TAG.stands_after(&[full, TAG.set(100), forgetful, TAG.replace(3000, "new", "kept")]));
+}
+
+#[test]
+fn the_neighbours_hand_back_what_a_new_computer_or_an_old_image_lacks() {
+    for it in [TAG, HOLD, MODE] {
+        for (store, disk) in [("new", "empty"), ("old", "old")] {
+            assert!(it.stands_after(&[it.set(0), it.replace(3000, store, disk)]), "{}, {store}", it.latch);
+        }
+    }
+}
+
+#[test]
+fn they_do_so_after_a_restart_of_their_own() {
+    for it in [TAG, HOLD, MODE] {
+        let events = [it.set(0), it.kill_neighbours([3000, 6000], "kept"), it.replace(3000, "old", "old")];
+        assert!(it.stands_after(&events), "{}", it.latch);
+    }
+}
+
+#[test]
+fn an_old_image_whose_watermark_has_passed_the_deposit_is_still_behind() {
+    let (away, image) = (TAG.kill_neighbours([3000, 14_000], "kept"), TAG.replace(3000, "old", "old"));
+    let (hold, restart) = (event(7000, "A2", HOLD.set), kill([10_000, 10_100], "A2", "kept"));
+    assert!(TAG.stands_after(&[TAG.set(0), away, image, hold, restart]));
+}
+
+#[test]
+fn what_every_neighbour_knows_to_be_lifted_stays_lifted() {
+    for it in [TAG, HOLD, MODE] {
+        for (store, disk) in [("new", "kept"), ("new", "empty"), ("old", "old")] {
+            let events = [it.set(0), it.lift(2000), it.replace(6000, store, disk)];
+            assert!(!it.stands_after(&events), "{}, {store}, {disk}", it.latch);
+        }
+    }
+}
+
+#[test]
+fn a_restart_takes_back_no_lift_that_the_note_has_missed() {
+    for it in [TAG, HOLD] {
+        let slow =
+            event(1500, it.switch, r#""do": "disk", "state": "slow", "delay_ms": 3000, "for_ms": 2000"#);
+        let events = [it.set(0), slow, it.lift(2000), kill([3000, 3600], it.switch, "kept")];
+        assert!(!it.stands_after(&events), "{}", it.latch);
+    }
+}
+
+#[test]
+fn nor_one_that_a_neighbour_has_missed_however_often_it_restarts_meanwhile() {
+    let away = kill([1500, 14_000], HOLD.neighbours[0], "kept");
+    let restarts = [4000, 9000].map(|at_ms| kill([at_ms, at_ms + 100], HOLD.switch, "kept")).join(",");
+    assert!(!HOLD.stands_after(&[HOLD.set(0), away, HOLD.lift(2000), restarts]));
+}
+
+/// If it hears the one that missed the lift first, nothing tells it from a computer whose hold was never lifted.
+#[test]
+fn a_new_computer_believes_a_missed_lift_only_from_the_neighbour_that_it_hears_first() {
+    let [missed, knows] = HOLD.neighbours;
+    let stands = |missed_until, knows_until| {
+        let away = [kill([1500, missed_until], missed, "kept"), kill([5000, knows_until], knows, "kept")];
+        HOLD.stands_after(&[HOLD.set(0), HOLD.lift(2000), away.join(","), HOLD.replace(6000, "new", "empty")])
+    };
+    assert!(!stands(12_000, 6050));
+    assert!(stands(6050, 12_000));
+}
+
+/// The close is asked again and again, so that one comes before the tag has been handed back.
+#[test]
+fn no_neighbour_acts_on_an_old_images_word_that_its_section_has_no_tag() {
+    let mut events = vec![event(0, "A1", HOLD.set), event(0, "A3", HOLD.set), TAG.set(2000)];
+    events.push(r#"{"at_ms": 4000, "do": "slow", "between": ["A2", "A3"], "delay_ms": 400}"#.into());
+    events.push(r#"{"at_ms": 4000, "do": "slow", "between": ["A2", "A1"], "delay_ms": 400}"#.into());
+    events.push(TAG.replace(5000, "old", "old"));
+    events.extend((5000..9000).step_by(500).map(|at_ms| event(at_ms, "A3", r#""do": "close""#)));
+    assert!(TAG.stands_after(&events));
+}
+
+#[test]
+fn a_store_can_be_replaced_only_where_there_is_a_driver() {
+    let text = format!(r#"{{"duration_ms": 1000, "events": [{}]}}"#, TAG.replace(0, "new", "kept"));
+    let error = Scenario::parse(&text, &trial(&[]).grid).unwrap_err().to_string();
+    assert!(error.contains("new_store needs a driver"), "{error}");
+}
