@@ -77,7 +77,8 @@ impl Watch {
             let supply_changes = now.counts[side.other()].wrapping_sub(last.counts[side.other()]);
             let was_apart = match last.stance {
                 _ if stance == Stance::Closing => true,
-                Stance::Closing => has_opened && supply_changes <= 1,
+                // The supply may have gone just before the close landed.
+                Stance::Closing => (has_opened || is_dark) && supply_changes <= 1,
                 _ => has_opened && was_on && supply_changes <= 1,
             };
             let is_seen_dark = !reading.sides[side].live && !reading.sides[side].voltage_failed;
