@@ -8,6 +8,9 @@ out=$target/audit
 mkdir -p "$out"
 audit() { python3 -m audit --controllers 600 --sim "$@"; }
 audit --out "$out/sim" &
-audit --reclosing --out "$out/simreclosing" | tee "$out/reclosing.txt" || test $? -eq 1
-sed -nE '/^[^,]+, at -?[0-9]+ ms: /s/^/reclosing: /p' "$out/reclosing.txt" | expect audit
+finding='^[^,]+, at -?[0-9]+ ms: '
+# Python exits with 1 on a crash too.
+audit --reclosing --out "$out/simreclosing" | tee "$out/reclosing.txt" ||
+  { test $? -eq 1 && grep -qE "$finding" "$out/reclosing.txt"; } || exit
+sed -nE "/$finding/s/^/reclosing: /p" "$out/reclosing.txt" | expect audit
 wait $!

@@ -7,7 +7,8 @@ swarm() {
   local name=$1 seeds=$2 told=$target/swarm-$1.txt out=$target/failures/$1
   shift 2
   rm -rf "$out"
-  "$release/larkspur" verify swarm "$@" --seeds "$seeds" --keep "$seeds" --unshrunk --out "$out" >"$told" || test $? -eq 1
+  "$release/larkspur" verify swarm "$@" --seeds "$seeds" --keep "$seeds" --unshrunk --out "$out" >"$told" ||
+    test $? -eq 1 || return
   echo "== $name"
   sed '/ runs failed$/q' "$told"
   # Each failure is told in three lines, of which the last replays it.
