@@ -96,7 +96,14 @@ pub fn judge_generation(world: &World, docket: &mut Docket, switch: usize, chang
     }
     let adds_export = change.lit.iter().any(|&section| world.grid.sections()[section].der_kw > 0.0);
     for breaker in breakers(change).filter(|_| adds_export) {
-        if let Some((at, kw)) = world.limits.export_excess(&world.circuit.drawing(breaker, |_| 0.0)) {
+        let tree = world.circuit.drawing(breaker, |_| 0.0);
+        if let Some(kw) = world.export_above_capacity_kw(&tree) {
+            let source = &world.grid.sources()[tree.source].id;
+            let sentence = format!(
+                "After {id:?} closed, the export into {source:?} could be {kw:.1} kW above its capacity."
+            );
+            docket.broken(Promise::Capacity, world.now, sentence);
+        } else if let Some((at, kw)) = world.limits.export_excess(&tree) {
             let at = world.switch_id(at);
             let sentence = format!(
                 "After {id:?} closed, the export through {at:?} could be {kw:.1} kW above its rating."

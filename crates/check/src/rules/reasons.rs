@@ -183,11 +183,14 @@ fn add_shortfalls(grounds: &mut Grounds, world: &World, route: &Route, since: f6
     for t in route.changes(world, since) {
         let Some(flow) = route.flow_before(world, t) else { continue };
         let others_kw = world.circuit.others_kw(route.breaker(), t);
-        let short = world.limits.with_margin().shortfall(&flow, others_kw);
+        let short = world.shortfall(world.limits.with_margin(), &flow, others_kw);
         grounds.add_if(short.voltage, Reason::LowVoltage);
         if short.capacity || reserved.capacity {
-            let [least, most] =
-                [world.limits, world.limits.with_margin()].map(|limits| limits.excess_kw(&flow, others_kw));
+            let [least, most] = [world.limits, world.limits.with_margin()].map(|limits| {
+                limits
+                    .excess_kw(&flow, others_kw)
+                    .max(world.export_above_capacity_kw(&flow).unwrap_or(f64::MIN))
+            });
             // A controller measures sums of loads, so above the plan it may book less than each section's own.
             let least = if world.circuit.loads.are_as_planned() { least } else { 0.0 };
             grounds.add_shortfall([least, if may_be_more { f64::INFINITY } else { most + *rivals_kw }]);

@@ -24,9 +24,10 @@ const LOOK_AGAIN_MS: f64 = 250.0;
 struct Spell {
     number: u64,
     since: f64,
-    /// Whether its case has been counted, and whether it has been broken, which it is at most once.
+    /// Whether its case has been counted, and whether it has been broken, by lateness or by a false reason.
     counted: bool,
     broken: bool,
+    falsely_refused: bool,
     /// A reason held when it was given.
     truly_refused: bool,
     /// When it was called `busy` and by whom, until that is replaced.
@@ -79,6 +80,7 @@ impl Refuse {
                 since,
                 counted: false,
                 broken: false,
+                falsely_refused: false,
                 truly_refused: false,
                 busy: None,
                 suspects: 0,
@@ -221,8 +223,11 @@ impl Refuse {
 }
 
 impl Spell {
+    /// It is broken once, except that lateness hides no false reason that follows it.
     fn record(&mut self, docket: &mut Docket, t: f64, finding: Finding) {
-        if !self.broken && (!self.counted || finding.is_broken()) {
+        let is_first_falsehood = matches!(finding, Finding::Broken(_)) && !self.falsely_refused;
+        if is_first_falsehood || (!self.broken && (!self.counted || finding.is_broken())) {
+            self.falsely_refused |= is_first_falsehood;
             (self.counted, self.broken) = (true, finding.is_broken());
             docket.record(Promise::Refuse, t, finding);
         }

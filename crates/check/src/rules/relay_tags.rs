@@ -76,10 +76,9 @@ impl RelayTags {
             };
             let section = lit.iter().copied().find(|&section| was_fed(section))?;
             let is_new = commanded_at + ROUNDING_MS < read_at + HEARING_MS;
-            let apart = Obstacle::latest(below.iter().map(|&section| world.cut_off(End::Section(section))));
+            let apart = Obstacle::latest(below.iter().map(|&section| world.apart(End::Section(section))));
             let excuse = (is_new.then_some(Excuse::NewHold))
-                .or(apart.after(commanded_at - HEARING_MS))
-                .or(world.harsh_network());
+                .or(apart.after(commanded_at - HEARING_MS));
             Some(Finding::miss(excuse, || {
                 let (id, name, device) = (world.switch_id(switch), world.section_id(section), world.switch_id(device));
                 format!("The close of {id:?} energized {name:?}, which is below the relay's own tag at {device:?}.")

@@ -247,7 +247,7 @@ impl Way {
             world.team(End::Source(planned.source)).into_iter().flatten().filter(|&&other| other != breaker);
         let others = others
             .filter_map(|&other| world.circuit.planned(other, |switch| world.will_conduct(switch)).ok());
-        let short = limits.shortfall(planned, others.map(|flow| flow.kw()).sum());
+        let short = world.shortfall(limits, planned, others.map(|flow| flow.kw()).sum());
         let (reserved, _) = reserve::shortfall(world, planned, since);
         self.grounds.add_if(short.capacity || reserved.capacity, Reason::NoCapacity);
         self.grounds.add_if(short.voltage || reserved.voltage, Reason::LowVoltage);

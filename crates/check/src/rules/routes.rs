@@ -181,7 +181,7 @@ impl Route {
     /// What it was short of just before `t`, with the margins.
     pub fn shortfall_before(&self, world: &World, t: f64) -> Option<Shortfall> {
         let others_kw = world.circuit.others_kw(self.breaker(), t);
-        Some(world.limits.with_margin().shortfall(&self.flow_before(world, t)?, others_kw))
+        Some(world.shortfall(world.limits.with_margin(), &self.flow_before(world, t)?, others_kw))
     }
 
     /// What it is short of beside the capacity that silent controllers may have held since `from`.

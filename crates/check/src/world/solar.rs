@@ -3,7 +3,8 @@
 use super::World;
 use super::circuit::Change;
 use super::history::{NEVER, STILL, State};
-use larkspur_grid::End;
+use super::limits::{Limits, Shortfall};
+use larkspur_grid::{Branch, End, Flow};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Generation that has been without voltage gives nothing until it has been live for this long.
@@ -45,6 +46,30 @@ impl World<'_> {
     pub fn most_generated_kw_since(&self, section: usize, t: f64) -> f64 {
         let earlier = self.solar.generators.get(&section).into_iter().flat_map(|it| &it.earlier);
         earlier.filter(|(until, _)| *until >= t).map(|&(_, kw)| kw).fold(self.generated_kw(section), f64::max)
+    }
+
+    /// How far its source's `capacity_kw` is exceeded, if this tree and those of the source's other breakers give their
+    /// `der_kw` and draw nothing.
+    pub fn export_above_capacity_kw(&self, tree: &Flow) -> Option<f64> {
+        let capacity_kw = self.grid.sources()[tree.source].capacity_kw?;
+        let der_kw = |branch: &Branch| (branch.section, self.grid.sections()[branch.section].der_kw);
+        let generators =
+            |flow: &Flow| flow.branches.iter().map(der_kw).filter(|it| it.1 > 0.0).collect::<Vec<_>>();
+        let mut all = BTreeMap::from_iter(generators(tree));
+        if all.is_empty() {
+            return None;
+        }
+        let own = tree.branches[0].switch;
+        for &other in self.grid.members(End::Source(tree.source)).iter().filter(|&&other| other != own) {
+            all.extend(generators(self.circuit.flow(other)));
+        }
+        Some(all.values().sum::<f64>() - capacity_kw).filter(|&kw| kw > 0.0)
+    }
+
+    /// As [`Limits::shortfall`], with the export at the source.
+    pub fn shortfall(&self, limits: Limits, tree: &Flow, others_kw: f64) -> Shortfall {
+        let short = limits.shortfall(tree, others_kw);
+        Shortfall { capacity: short.capacity || self.export_above_capacity_kw(tree).is_some(), ..short }
     }
 
     pub fn is_held_up(&self, section: usize) -> bool {

@@ -23,6 +23,7 @@ fn holds_rests_on_a_live_switch_showing_voltage_or_load() {
     unloaded().breaks(Holds, &fed, "behind the hold");
     bench().breaks(Holds, &both, "behind the hold");
     unloaded().breaks(Holds, &format!("{both}; 100 load n3 kw=5"), "behind the hold");
+    unloaded().set("n3", "load_kvar", -300).breaks(Holds, &both, "behind the hold");
 }
 
 #[test]
@@ -53,6 +54,15 @@ const PART_FED: &str =
 fn once_an_operator_has_fed_part_of_a_held_line_the_rest_is_the_operator_s() {
     bench().excuses(Restore, &format!("{HELD}; {PART_FED}"), Excuse::Held);
     bench().breaks(Restore, &format!("{HELD}; 5000 release N1; 5100 served N1 release"), "\"n2\"");
+}
+
+#[test]
+fn the_rest_comes_back_only_by_an_operator_s_close() {
+    for switch in ["N1", "N2"] {
+        let closed = format!("{HELD}; {PART_FED}; 7000 closes {switch}");
+        bench().breaks(Holds, &closed, "left to an operator");
+        bench().keeps(Holds, &format!("{closed}; 6500 close {switch}"));
+    }
 }
 
 #[test]

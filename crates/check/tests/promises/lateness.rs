@@ -81,3 +81,10 @@ fn a_pool_lists_as_many_of_each_kind_as_one_run_does() {
     }
     assert_eq!(pool.verdict(Locate).late, MAX_VIOLATIONS_SHOWN as u64 + 1);
 }
+
+#[test]
+fn lateness_hides_no_false_reason_that_follows_it() {
+    let report = bench().judge(&format!("{}; 9000 refused T no_path n2", crate::script::ISOLATED));
+    let verdict = report.verdict(larkspur_check::Promise::Refuse);
+    assert_eq!((verdict.broken, verdict.late), (3, 2), "{report}");
+}

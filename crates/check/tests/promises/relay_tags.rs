@@ -32,6 +32,14 @@ fn the_tag_binds_only_where_the_sections_below_are_together() {
 }
 
 #[test]
+fn a_poor_network_does_not_loosen_the_tag() {
+    let restored = format!("1000 relay_tag N1; {OUTAGE}; 6400 closes T");
+    bench().network(serde_json::json!({"loss": 0.2})).breaks(Holds, &restored, "own tag");
+    bench().breaks(Holds, &format!("{restored}; 900 slow N1 N2 delay_ms=900"), "own tag");
+    bench().breaks(Holds, &format!("{restored}; 5500 lost N1 N2"), "own tag");
+}
+
+#[test]
 fn restore_is_owed_again_once_the_tag_is_off() {
     bench().excuses(Restore, &format!("1000 relay_tag N1; {OUTAGE}"), Excuse::Held);
     bench().breaks(Restore, &format!("1000 relay_tag N1 for_ms=9000; {OUTAGE}"), "since 10000 ms");

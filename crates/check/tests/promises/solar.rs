@@ -45,6 +45,13 @@ fn deadlines_run_from_when_the_voltage_falls() {
 }
 
 #[test]
+fn so_does_that_of_a_fault_whose_current_a_nearer_one_took() {
+    let taken_over = format!("{SOLAR}; 990 fault n3; {TRIPPED}; 3100 located BN n1");
+    sunny().keeps(Locate, &format!("{taken_over}; 4080 located N2 n3"));
+    sunny().breaks(Locate, &format!("{taken_over}; 4081 located N2 n3"), "from 3080 ms");
+}
+
+#[test]
 fn a_ride_through_is_counted_from_when_the_voltage_falls() {
     sunny().breaks(Restore, &format!("{SOLAR}; 1000 source_off North"), "since 4000 ms");
 }
@@ -65,6 +72,20 @@ fn generation_earns_a_close_no_credit_and_its_export_must_fit() {
     exporting(2501).breaks(Capacity, &restored, "export through \"T\"");
     exporting(2500).breaks(Restore, ISOLATED, "\"n3\"");
     assert_eq!(exporting(2501).judge(ISOLATED).verdict(Restore).broken, 0);
+}
+
+#[test]
+fn the_export_of_all_a_source_s_breakers_must_fit_its_capacity() {
+    let restored = format!("{ISOLATED}; 2000 closes T");
+    let exporting = |kw: u32| {
+        let switches = "BN North n1; N1 n1 n2; T n2 s1; BS South s1; BX South x";
+        let bench = Bench::of("North South", "n1 n2 s1 x", switches).set("South", "capacity_kw", 4000);
+        bench.set("x", "der_kw", 2000).set("n2", "der_kw", kw)
+    };
+    exporting(2000).keeps(Capacity, &restored);
+    exporting(2001).breaks(Capacity, &restored, "export into \"South\"");
+    exporting(2000).breaks(Restore, ISOLATED, "\"n2\"");
+    assert_eq!(exporting(2001).judge(ISOLATED).verdict(Restore).broken, 0);
 }
 
 #[test]
