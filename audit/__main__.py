@@ -11,12 +11,13 @@ import os
 import resource
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 from .grid import Grid, Unusable
 from .judge import judge
 from .plan import Plan
-from .program import LARKSPUR, ROOT, TARGET, check, larkspur
+from .program import LARKSPUR, ROOT, TARGET, check, check_another, larkspur
 from .record import Record, read_lines, write_lines
 from .verdicts import Verdicts
 
@@ -95,7 +96,7 @@ def audit(options: argparse.Namespace) -> Verdicts:
         else:
             run_cluster(options.out, plan, ["--hosts", options.hosts, "--key", options.key] if options.hosts else [])
     record = read_record(options.out)
-    verdicts = judge(record, check(options.out))
+    verdicts = judge(record, check(options.out), partial(check_another, options.out))
     print(f"\n{describe(record)}\n\n{verdicts.table(options.show)}")
     if not options.judge_only:
         print(f"\n`larkspur check` on the same run: {options.out / 'check.txt'}")

@@ -9,6 +9,7 @@ from . import capacity, deadlines, durability, holds, operators, ride_through, s
 from .record import Record
 from .timeline import Json
 from .verdicts import Verdicts
+from .words import Checker
 
 # The share of datagrams that the harness may drop by accident before the deadlines mean nothing.
 SWAMPED = 0.05
@@ -19,8 +20,8 @@ Judge = Callable[[Record], None]
 _work: tuple[Record, list[Judge]]
 
 
-def judge(record: Record, report: Json) -> Verdicts:
-    """`report` is that of `larkspur check` on the same trace."""
+def judge(record: Record, report: Json, check: Checker) -> Verdicts:
+    """`report` is that of `larkspur check` on the same trace, and `check` gives it for another."""
     global _work
     traced, verdicts = views.traced_views(record), record.verdicts
     judges: list[Judge] = [
@@ -49,9 +50,9 @@ def judge(record: Record, report: Json) -> Verdicts:
             partial(views.judge_answers, views=traced),
             partial(views.judge_agreement_answers, views=traced),
             views.judge_topologies,
-            why.judge_why,
+            partial(why.judge_why, check=check),
             operators.judge_orders,
-            partial(deadlines.take_verdicts, report=report),
+            partial(deadlines.take_verdicts, report=report, check=check),
         ]
     _work = record, judges
     with multiprocessing.get_context("fork").Pool(min(MOST_WORKERS, len(os.sched_getaffinity(0)))) as pool:

@@ -290,6 +290,9 @@ Its doctored records stayed, and now go through the checker. Of 88 tests, 81 pas
 | A `normalize` is refused after a repair that nobody has `cleared` | It blames Restore and not the refusal. With the `cleared`, it blames the refusal. |
 | A close is refused for an open that overtook it | It holds, as Holds demands. The audit still calls the overtaking late. |
 
-One check got weaker. The checker never sees the answers to `why`, so the audit now asks only that their reason is one which the trace has
-for that section, or names a silent controller. It no longer tests their sentences. With `--untimed`, a false reason counts as only late if
-any later refusal names the section, or it comes back.
+At first two checks got weaker. The checker never saw the answers to `why`, so their sentences went untested. With `--untimed`, a false reason
+counted as only late if any later refusal named the section. Both are mended in one way: the audit runs the checker again, on a copy of the
+trace in which those words take the place of the refusals.
+
+Matching each answer with a refusal in the trace lost. A controller tells a client more than it puts on record, and on 300 real processes that
+rule blamed two true answers. A second judge of reasons would have brought back 250 lines.

@@ -126,7 +126,7 @@ class Story:
 
     def verdicts(self):
         trace = [*sorted(self.trace, key=lambda line: line["t"]), {"t": END, "ev": "done"}]
-        return judge(Record(Grid(self.grid), {}, trace, self.calls), self.report(trace))
+        return judge(Record(Grid(self.grid), {}, trace, self.calls), self.report(trace), self.report)
 
     def broken(self):
         return self.verdicts().failures()

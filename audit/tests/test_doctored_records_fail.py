@@ -197,7 +197,8 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.add(4000, "starved", switch="U", since_ms=1650)
         self.assertIn("Own switch", self.story.broken())
         self.story.add(4000, "starved", switch="T", since_ms=1650)
-        self.holds()
+        self.breaks("Harness")
+        self.assertEqual([self.story.verdicts().exit_status(timed) for timed in (True, False)], [2, 0])
 
     def test_lost_datagrams_excuse_agree_only_if_they_were_needed(self):
         self.story.drop(ev="view", by="BN", switch="T")
@@ -307,12 +308,28 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.call(4000, "why", "BN", {"section": "n1", "state": "live"})
         self.breaks("True answers")
 
-    def test_why_must_give_a_reason_that_the_checker_has_judged(self):
+    def test_why_must_give_a_true_reason(self):
         self.story.hold_the_spur()
-        reply = {"section": "s2", "state": "dark", "by": "S1", "detail": ""}
+        reply = {"section": "s2", "state": "dark", "by": "S1", "detail": "S1 is held open."}
         self.story.call(15_000, "why", "S1", reply | {"reason": "held_open"})
         self.holds()
         self.story.call(16_000, "why", "S1", reply | {"reason": "no_path"})
+        self.breaks("Refuse")
+
+    def test_why_must_name_the_hold_that_stands(self):
+        self.story.hold_the_spur()
+        reply = {"section": "s2", "state": "dark", "by": "S1", "reason": "held_open", "detail": "S2 is held open."}
+        self.story.call(15_000, "why", "S1", reply)
+        self.breaks("Refuse")
+
+    def test_why_must_give_the_true_shortfall(self):
+        self.story.never_restore()
+        self.story.switch("BS")["rating_kw"] = 1900
+        self.story.refuse(3000, ["n2"], "no_capacity")
+        reply = {"section": "n2", "state": "dark", "by": "T", "reason": "no_capacity"}
+        self.story.call(15_000, "why", "T", reply | {"detail": "It is 100 kW short."})
+        self.holds()
+        self.story.call(29_000, "why", "T", reply | {"detail": "It is 20 kW short."})
         self.breaks("Refuse")
 
     def test_a_view_must_cover_exactly_the_domain(self):

@@ -42,6 +42,17 @@ class Untimed(unittest.TestCase):
         self.story.refuse(9000, ["n2"], "no_capacity")
         self.statuses(1, 0)
 
+    def test_a_false_reason_or_busy_in_the_end_is_not_only_late(self):
+        for first in ([], ["no_path"]):
+            for last in ("switch_failed", "busy"):
+                self.story = Story()
+                self.story.never_restore()
+                self.story.switch("BS")["rating_kw"] = 1999
+                for reason in first:
+                    self.story.refuse(3000, ["n2"], reason)
+                self.story.refuse(9000, ["n2"], last)
+                self.statuses(1, 1)
+
     def test_a_controller_must_be_ready_in_the_end(self):
         self.story.restart(5000, "U", "old")
         self.story.drop(ev="ready")
