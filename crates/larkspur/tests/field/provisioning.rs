@@ -10,7 +10,7 @@ fn provision_under_strace(rack: &Rack, options: &[&str]) -> (bool, Vec<String>) 
     strace.args(["-f", "-y", "-o", "calls", "-e", "trace=fsync,/rename"]).args(options);
     strace
         .arg(env!("CARGO_BIN_EXE_larkspur"))
-        .args("provision grid.json addresses.csv --out other".split(' '));
+        .args("provision grid.json addresses.csv --out other --accept unstated-flag-ms".split(' '));
     let output = strace.env("RAYON_NUM_THREADS", "1").current_dir(rack.directory.path()).output().unwrap();
     let calls = fs::read_to_string(rack.directory.path().join("calls")).unwrap();
     (output.status.success(), calls.lines().map(String::from).collect())
