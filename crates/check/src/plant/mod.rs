@@ -271,7 +271,10 @@ impl<'a> Plant<'a> {
         {
             return;
         }
-        if !self.overdue.contains(&switch) {
+        // An old store that has come since has no word of who opened it.
+        let is_forgotten = world.history.holds(State::OldStore(switch))
+            && world.history.until(State::StoreLost(switch)) > world.circuit.moved_at[switch];
+        if !self.overdue.contains(&switch) && !is_forgotten {
             let sentence = format!(
                 "The driver of {:?} has held it, though no person opened it.",
                 world.switch_id(switch)
