@@ -5,7 +5,7 @@
 
 use crate::switch::Stance;
 use larkspur_grid::Side;
-use larkspur_switchgear::Reading;
+use larkspur_switchgear::{Hold, Reading};
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Watch {
@@ -29,6 +29,7 @@ struct Look {
     stance: Stance,
     counts: [u32; 2],
     load_spells: u32,
+    hold: Option<Hold>,
     interruption: Option<[u32; 2]>,
 }
 
@@ -62,6 +63,7 @@ impl Watch {
             stance,
             counts: reading.sides.map(|side| side.changes),
             load_spells: reading.load_spells,
+            hold: reading.hold,
             interruption: reading.interruption.map(|it| it.counts),
         };
         let is_live = Side::BOTH.into_iter().any(|side| sees_voltage(reading, side));
@@ -77,6 +79,8 @@ impl Watch {
             let supply_changes = now.counts[side.other()].wrapping_sub(last.counts[side.other()]);
             let was_apart = match last.stance {
                 _ if stance == Stance::Closing => true,
+                // Whoever opened it again would have set a hold.
+                Stance::Closing if has_opened && last.hold == now.hold => true,
                 // The supply may have gone just before the close landed.
                 Stance::Closing => (has_opened || is_dark) && supply_changes <= 1,
                 _ => has_opened && was_on && supply_changes <= 1,
