@@ -21,6 +21,8 @@ pub const GUARD_PASSES_AFTER: Duration = ms(2000);
 pub const NEWS_PATIENCE: Duration = ms(1000);
 /// How soon a close whose room is only booked asks again.
 pub const ASK_AGAIN_AFTER: Duration = ms(50);
+/// How long it then waits where it doesn't fit. Other orders behind it wait too.
+pub const KEEP_PLACE_FOR: Duration = ms(2500);
 /// Long enough to approve a second feeder, and short enough that no move comes as a surprise.
 pub const APPROVAL_LASTS: Duration = ms(60_000);
 /// How soon a transfer that was turned back is tried again.

@@ -52,8 +52,8 @@ impl Ceder {
             return;
         }
         match at.stance() {
-            Stance::Open if !larkspur_grid::tries("nogive") && !has_given_way && !is_settled => self.give_way(at, fed, executor, wishes),
-            Stance::Closed if !larkspur_grid::tries("nocede") && interrupted_at.is_some() && at.is_live(fed) && executor.is_idle() => {
+            Stance::Open if !has_given_way && !is_settled => self.give_way(at, fed, executor, wishes),
+            Stance::Closed if interrupted_at.is_some() && at.is_live(fed) && executor.is_idle() => {
                 self.cede(at, fed, executor, wishes)
             }
             _ => {}
@@ -94,8 +94,7 @@ impl Ceder {
             return;
         }
         if let Some(mut order) = at.layout().give_way(fed) {
-            larkspur_grid::note(|| "GIVEWAY".into());
- wishes.mark("a close gave way to a rival");
+            wishes.mark("a close gave way to a rival");
             order.yield_tenths = order.yield_tenths.max((RIVAL_BOOKS_IN.as_millis() / 100) as u8);
             self.load.iter_mut().for_each(|load| load.has_given_way = true);
             executor.begin(at, fed, order, Purpose::Restoration);
