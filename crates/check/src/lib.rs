@@ -38,4 +38,3 @@ pub fn check_file(grid: &Grid, scenario: &Scenario, trace: &Path) -> Result<Repo
     }
     Ok(Report { ignored_records: reader.ignored(), ..checker.finish() })
 }
-pub use rules::LIMIT;

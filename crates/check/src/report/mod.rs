@@ -13,7 +13,7 @@ use larkspur_scenario::Stats;
 use serde::Serialize;
 
 /// A report spells out this many late violations of each promise and as many others, and counts the rest.
-pub const MAX_VIOLATIONS_SHOWN: usize = 500;
+pub const MAX_VIOLATIONS_SHOWN: usize = 50;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {

@@ -21,7 +21,6 @@ pub mod request_safety;
 pub mod reserve;
 pub mod restart;
 pub mod restore;
-pub use restore::LIMIT;
 pub mod ride_through;
 pub mod routes;
 pub mod true_answers;

@@ -12,7 +12,7 @@ use larkspur_grid::End;
 
 use rustc_hash::FxHashMap;
 
-thread_local! { pub static LIMIT: std::cell::Cell<f64> = const { std::cell::Cell::new(5000.0) }; }
+const RESTORE_MS: f64 = 5_000.0;
 
 /// One stretch in which a section is both healthy and dark.
 struct Spell {
@@ -42,13 +42,13 @@ impl Restore {
         } else if !self.spells.contains_key(&section) {
             self.begun += 1;
             self.spells.insert(section, Spell { number: self.begun, counted: false });
-            docket.schedule(world.now + LIMIT.get(), Due::Restore { section, spell: self.begun });
+            docket.schedule(world.now + RESTORE_MS, Due::Restore { section, spell: self.begun });
         }
     }
 
     /// Call it when anything may have opened a path. One that opens from now on can't be owed sooner.
     pub fn wake(&mut self, world: &World, docket: &mut Docket) {
-        self.dormant.drain(..).for_each(|due| docket.schedule(world.now + LIMIT.get(), due));
+        self.dormant.drain(..).for_each(|due| docket.schedule(world.now + RESTORE_MS, due));
     }
 
     /// Returns whether a path to the section has lasted 5 s, whatever the network was like.
@@ -56,10 +56,10 @@ impl Restore {
         let Some(spell) = self.spells.get_mut(&section).filter(|spell| spell.number == number) else {
             return false;
         };
-        let (from, due) = (world.now - LIMIT.get(), Due::Restore { section, spell: number });
+        let (from, due) = (world.now - RESTORE_MS, Due::Restore { section, spell: number });
         let starts_at = world.waiting(section).until;
         if starts_at > from + ROUNDING_MS {
-            docket.schedule(starts_at.min(world.now) + LIMIT.get(), due);
+            docket.schedule(starts_at.min(world.now) + RESTORE_MS, due);
             return false;
         }
         let counted = std::mem::replace(&mut spell.counted, true);
@@ -100,7 +100,7 @@ impl Restore {
                 return true;
             }
             Some((obstacle, _)) => {
-                docket.schedule(obstacle.until + LIMIT.get(), due);
+                docket.schedule(obstacle.until + RESTORE_MS, due);
                 if obstacle.excuse == Excuse::NoPath { Excuse::PathCameLate } else { obstacle.excuse }
             }
             None => {
