@@ -8,4 +8,6 @@
 
 **Test.** The regression of this name, which failed on 10 of 10 network seeds. **Cost.** None known.
 
-**Still open:** `the-normal-layout-is-a-kw-short`, which has a capacitor. `the-normal-layout-is-short-at-its-source` has two feeders on one source.
+**Still open:** `the-normal-layout-is-a-kw-short`, which has a capacitor.
+
+`the-normal-layout-is-short-at-its-source` had two feeders on one source, and there the offer was too small for any plan to ask. A breaker now adds the source's bounds on losses to its offer, up to what its own feeder lacks of its normal load. It failed on 10 of 10 network seeds, and now on none.

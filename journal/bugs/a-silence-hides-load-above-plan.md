@@ -13,6 +13,6 @@
 
 **Tests.** The regressions of those two names. They failed on 30 and 11 of 30 network seeds, and now on none.
 
-**Cost.** A load that falls in two steps can take a second wait to leave the books.
+**Cost.** A load that falls in two steps took a second wait to leave the books, until each step was timed from when it came (`load-that-falls-in-two-steps-delays-restoration`).
 
 **Not covered,** by reading: an excess that the stale booking hides whole from its start, or one in the silent member's own section. Either shows 1 s after the silence ends.

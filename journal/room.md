@@ -1,0 +1,129 @@
+# Room on a backup while operators switch
+
+## The problem
+
+The brief promises that a section is back within 5 s whenever it can be. Our own storms keep each operator's job apart from the rest, and there 0.5.0 missed
+a deadline in about one storm in eight. With jobs inside each other, of uneven length, on the struck feeders and their backups, it missed one in over half, with no controller down.
+That storm is now the benchmark's row `mixed`. The goal was 10 storms in 96. **We did not come near it.** This entry says what was tried, and what stands in the way.
+
+The usual miss is a leftover piece of 56 kW, with 25 kW to spare, 27 hops from its source. In 113 misses of Restore, 78 spent most of their 5 s waiting for an earlier piece's close,
+17 for their own ask, 16 for an offer of room, and 2 for an operator's close. On such a feeder an ask and its grant take 1.3 to 2.9 s. So the first close lands about 2.2 s after the fault,
+a second plan's at 3.5 to 4.5 s, and a third is late.
+
+## How we measured
+
+All figures are from the simulator, and ± is one standard error of a paired difference. A miss is a feeder that breaks Restore, Refuse or Operator in a storm.
+
+| set | what it is |
+| --- | --- |
+| `mixed` | 96 storms from seed 20000. One takes about 6 s of a core. |
+| `whole` | 64 cut-down storms, from seeds 20000 and 21000 |
+| The hard set | The 145 independent groups of feeders in those `mixed` storms that missed Restore by a deadline of 4 s under an early variant, on new network seeds. It is a quarter of the switches. It is only for exploring. |
+
+A change has to remove about a quarter of the misses to show in one run. Judging Restore at 4 s too doubles the count, and halves none of the doubt: the misses only double for each second.
+
+## What an opened switch keeps
+
+In 0.5.0 a switch that a person opened kept its allowance for a second, in case it was closed again. That hid the room from everybody else. Spurs that were switched in turn could hide it for good,
+and a safe close was then refused with a false shortfall.
+
+| design | `mixed`: storms that miss; misses | MW on time | `whole`: storms; misses | MW on time | datagrams in `whole` | commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| Keep it for 1 s | 51; 90 | 3,495 | 8; 8 | 5,483 | 54.7 M | |
+| **Keep nothing** | 46; 71 ±10 | +70 ±14 | 16; 22 ±6 | −33 ±15 | +15% | |
+| Keep it, leave it out of offers, and recall it for an ask that waits at the limit | 46; 75 ±10 | +67 ±13 | In 24 storms, 17 ±6 misses against 3 | +1 ±7 | +9% | 56b7abef |
+| Keep it only while the view shows no tie of the feeder closed or dark | 43; 65 ±10 | +103 ±11 | In 24 storms, 17 ±5 against 3 | 0 ±10 | +11% | 996f431e |
+| Keep it for 0.3 s | In 51 storms, 47 ±9 against 56 | +18 ±8 | 12; 16 ±5 | −39 ±22 | +4% | 75645c3d |
+| Keep it for 1 s only if the switch's last close came that quickly | Not run | | In 30 storms, 7 ±2 against 5 | −12 ±9 | +4% | 75645c3d |
+
+An earlier 96 storms, from the generator's prototype, gave 81 misses for 0.5.0, 47 ±9 with nothing kept, and 53 ±9 with the recall. The first four changes each mend `close-asks-three-times`,
+`room-kept-for-open-spurs` and `safe-close-refused-for-kept-room`, which failed on every network seed.
+
+**Every way of freeing that room sooner makes `whole` worse.** Its operators close a spur again 0.2 to 0.6 s after it has opened, five times running. With the allowance kept, that close needs no trip, and the offers stand still.
+Without it, the offers flicker. Plans chase room that is about to be taken back, and each close races them to the limit. In the late closes that we read, the first ask was denied after a trip,
+the second waited 2.5 s at the limit and was withdrawn, and a third or fourth was served. A spur that loses its race stays dark, and is one more piece to restore. Keeping the allowance is a bet on when the switch will be closed again,
+and the two storms reward opposite bets.
+
+We keep nothing. It ends a wrong answer, it deletes a timer, it changes no message, and a person seldom closes a switch within a second of opening it. The cost is plain in the table: twice as many `whole` storms miss a deadline.
+The last row is the one to try next if that cost matters, though we expect it to bring those three cases back.
+
+## What a new ledger could give
+
+We first bounded it, on the hard set with nothing kept.
+
+| network | misses | MW on time |
+| --- | --- | --- |
+| The storm's | 69 | 730 |
+| Every feeder that is not struck, and every tie to one, is on fiber | 24 ±9 | +22 ±7 |
+| Every radio hop takes a third as long | 8 ±8 | +68 ±11 |
+| Every hop takes under 1 ms, and nothing is lost | 0 | +107 ±12 |
+
+The last two rows had the recall's code in as well. **The planner is good enough, and the misses are trips.** The second row stands for a perfect ledger on the backups, whose offers, asks and grants take no time.
+It would end two thirds of the misses. A real one saves at most two of those three trips, and only some of the time.
+
+We then built the part that seemed to hold most of that: **a tie keeps room in hand for the pieces beyond it** (4ba95102, `TRY=res`). Each dark piece tells the least and the most that it could use, and that is added up on the way to the tie.
+The tie keeps what its close left over, asks for more whenever the offer has room for a piece, and grants from its own hand. It gives the room back when no piece has asked for 1.2 s.
+That needs no new rule in the interlock.
+
+| hard set, on top of the recall with nothing kept | misses | at 4 s | MW on time |
+| --- | --- | --- | --- |
+| None | 72 | 116 | 731 |
+| The tie keeps room | 70 ±9 | 123 ±9 | −2 ±6 |
+| A tie asks for a sixth more than its plan, for joins that come before the key | 79 ±9 | 126 ±7 | −5 ±5 |
+| Both, with no foreseen denial and no giving way | 74 ±10 | 113 ±8 | +2 ±7 |
+| No giving way and no ceding | 60 ±7 | 107 ±7 | −6 ±5 |
+
+It takes `cut-off-pieces-come-back-one-by-one` from 6 failures in 6 to 1, and gains nothing in storms, so it is not kept. In the runs that we read, the tie's own ask took the same trip as the piece's would have, and began only when the tie closed.
+It also held room that another tie of the same plan was waiting for.
+
+**A grant for each ask was not built.** What it would allow, an ask that stands at the limit and holds nobody up, was tried in two weaker forms below, and neither gained. We would not start the redesign on this evidence.
+If it is started, the figure to beat is the fiber row, and asks must be able to stand before their pieces are cut.
+
+## Zero is out of reach
+
+Take a backup with 100 kW to spare and 40 spurs of 30 kW, and an island of 40 laterals of 30 kW. After the fault, crews open a spur by hand every 0.3 s. A close may use only room that is free when it is commanded,
+since in a world that looks the same so far, the crews stop. It takes 0.4 s to land, and by then another spur is off. So at every moment each dark lateral would fit, and Restore owes all 40 within 5 s.
+By then there is room for 20. With hops under 1 ms, the checker counts 21 broken cases. No safe protocol does better.
+
+`mixed` has milder races of this kind. The checker counts only load that flows, but a close takes its room a second before that, and an opening elsewhere can hide it.
+`bench quick` sorts the misses of Restore by this. We added no excuse. If room counted as used from the grant of a close that then lands, only those whose room was always free would remain, which is about a quarter.
+
+## Giving way on long feeders
+
+Several misses began with a tie that had its key and its grant, and gave way to a rival. It cut its island into five, and the pieces came back in turn. With no giving way at all, the hard set
+had 119 ±8 misses on two network seeds against 133, and 217 ±8 against 247 at 4 s, with the same load. But giving way is worth half a point in `gusts`, and is how priority wins between islands.
+Giving way for load alone only while the slowest restoration would still be in time gave 128 ±4, which is within the noise. It was one condition, and was not committed.
+
+## Earlier tries that gave nothing
+
+These ran on 2,000 storms of one to three faults, or on the 117 of those that had failed. Differences under 25 are noise in both.
+
+| try | the 117, from 158 misses | all 2,000, from 126 |
+| --- | --- | --- |
+| Keep nothing | 79 | 83 ±13 |
+| No foreseen denial; a closer gives back what its plan won't use; no setback for watts | 168; 159; 157 | |
+| Cut pieces plan at once; no giving way or ceding; no escrow | 154; 150; 172 | |
+| Operators never wait for booked room; they wait from their first ask | 154; 183 | |
+| Plans wait for idle room; and recall it; and operators wait too | 126; 94; 99 | The last, 146 ±17 |
+| Plans pass operators | 102. Restore's misses fell from 83 to 65, and Operator's rose from 21 to 45 | |
+| Nothing kept, and each dark piece leaves a wish that stands at the limit | 82 | 96 ±13 |
+| Nothing kept, and plans avoid leaving small pieces | | 78 ±13 |
+| Nothing kept, with four of the single conditions above | | 90 ±14 |
+
+Wishes failed because each link carried only one, so the second piece needed another trip. In 96 large storms they gave 85 ±12 misses, against 47 without them.
+
+On 0.4.0, in the `switching` storm, these were all within ±11 MW of nothing: a tie books headroom for held spurs; plans count held spurs as present; no join is granted while a plan has the key;
+the key waits beside a held tie; and a join feeds the held side. Keeping an opened switch's share for good lost 18 ±11 MW, and making joins wait for a restoration lost as much.
+Nearly all that switching costs there is transfers that hold a tie. Taking out escrow lost 12 ±6 MW, and taking out the kept allowance 39 ±9 MW.
+
+The executor is not the limit either. In a model, a plan that every switch works out for itself has the same trips as today's tasks, and gained 0.2 ±0.3 points at 5 s. About 0.6 s of the median in `whole` is controllers
+that are rebooting, and 0.2 s is operators' closes. Hurrying the records of orders gained nothing. Two quicker rules were unsafe: a spur that keeps its room in the dark closed beside a located fault, and a close that doesn't wait for an operator's open may part contacts under a fault.
+
+## What is left
+
+| case | what stands in the way |
+| --- | --- |
+| `cut-off-pieces-come-back-one-by-one` | A tie that keeps room mends it, and nothing else that we could measure. |
+| `order-unanswered-in-5-s`, `restored-after-5-s`, `late-on-oberrhein` | We aimed nothing at them. |
+| `the-normal-layout-is-a-kw-short` | The breaker would have to know that each capacitor is connected. One that comes with the very close can still be cut off after the grant, and the smaller need is then covered. |
+| `crossed-feeders-never-normalize` | Whichever tie opens first, the second close may find its switch jammed after the first has taken the room. Only moving load off its normal supply again would bring that section back, and no plan can do that yet. |
