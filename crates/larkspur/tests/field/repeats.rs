@@ -47,12 +47,12 @@ fn a_repeated_tag_hangs_nothing_while_the_controller_that_took_it_is_down() {
     assert_eq!(rack.order("open T --id 7"), "done");
 }
 
-/// Gives an order while the controller is down, and returns the command that the error says to repeat it with.
+/// Gives an order while the controller is frozen, and returns the command that the error says to repeat it with.
 fn order_unheard(rack: &mut Rack, id: &str, order: &str) -> String {
-    rack.kill(id);
+    rack.signal(id, "STOP");
     let (status, error) = rack.larkspur(&format!("ask fleet {order} --wait-ms 100"));
     assert_eq!(status, 2);
-    rack.start_all();
+    rack.signal(id, "CONT");
     let words = error.split_whitespace().skip_while(|&word| word != "--id");
     format!("{order} {}", Vec::from_iter(words).join(" "))
 }
@@ -67,9 +67,24 @@ fn a_repeat_that_no_controller_knows_ends_nothing_newer_than_its_first_asking() 
     assert_eq!(rack.order("untag n2"), "done");
     assert_eq!(rack.order(&close), "refused held_open");
     // This is from before the machine was started, and its order's id is 5.
-    assert_eq!(rack.order("release N1 --id 100000000000000000000005"), "refused held_open");
-    assert_eq!(rack.order("release N1 --id 5"), "refused held_open");
+    assert_eq!(rack.order("release N1 --id 100000000000000000000005"), "refused unreachable");
     assert_eq!(rack.ask("switch N1")["held"], true);
+}
+
+#[test]
+fn a_repeat_from_before_a_start_moves_nothing_and_a_new_order_waits_for_that_start() {
+    let mut rack = Rack::up();
+    let (open, normalize) =
+        (order_unheard(&mut rack, "T", "open T"), order_unheard(&mut rack, "BN", "normalize BN"));
+    ["T", "BN"].into_iter().for_each(|id| rack.restart(id));
+    assert_eq!([rack.order(&normalize), rack.order(&open)], ["refused unreachable", "done"]);
+    rack.kill("N1");
+    let mut release = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"));
+    let release = release.arg("ask").arg(rack.fleet()).args(["release", "N1", "--wait-ms", "60000"]);
+    let release = release.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    rack.start_all();
+    assert_eq!(String::from_utf8(release.wait_with_output().unwrap().stdout).unwrap(), "N1: done.\n");
 }
 
 #[test]
@@ -85,12 +100,13 @@ fn a_repeated_setting_that_no_controller_knows_ends_no_later_one() {
 #[test]
 fn a_setting_that_a_repeat_has_made_is_newer_than_an_order_asked_in_between() {
     let rack = Rack::up();
-    let [off, on] = [("off", 1, 7200), ("on", 2, 3600)].map(|(mode, id, age_s)| {
+    let [off, on] = [("off", 1, 7200), ("on", 2, 0)].map(|(mode, id, age_s)| {
         let asked = Some(FirstAsked::ago(Duration::from_secs(age_s)));
         format!("automation {mode} BN --id {}", GivenId { id: OrderId(id), asked })
     });
+    std::thread::sleep(Duration::from_millis(200));
     assert_eq!(rack.order(&off), "done");
-    // If the setting bore its order's date, only the controller's start would be in the way, which is told as `unreachable`.
+    // If the setting bore its order's date, this would end it.
     assert_eq!(rack.order(&on), "refused held_open");
     assert_eq!(rack.ask("switch BN")["automation_off"], true);
 }

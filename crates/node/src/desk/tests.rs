@@ -38,7 +38,7 @@ impl Pair {
         OPERATORS_CLOCK.set(Time(1) + AHEAD);
         let (recorded_calls, recorded_replies, answers) = Default::default();
         let contact = Contact { id: "T".into(), key, address, secret, sections, sources };
-        let desk = Desk::new(key, SECTIONS.map(Key::of), secret, Incarnation(1), Vec::new());
+        let desk = Desk::new(key, SECTIONS.map(Key::of), secret, Incarnation(1), Time(0), Vec::new());
         Self { now: Time(1), contact, switchboard, desk, disk, recorded_calls, recorded_replies, answers }
     }
 
@@ -48,6 +48,7 @@ impl Pair {
             SECTIONS.map(Key::of),
             self.contact.secret,
             Incarnation(self.now.0),
+            self.now,
             logged,
         );
     }
@@ -133,6 +134,39 @@ fn an_order_cut_off_by_a_restart_is_not_acted_on_again() {
     }
     pair.call(OPEN);
     assert_eq!((pair.acted_on(), pair.answers), (vec![1], vec![Answer::Order(Outcome::Interrupted); 2]));
+}
+
+fn is_told_unknown(pair: &Pair) -> bool {
+    matches!(pair.answers.last(), Some(Answer::Order(Outcome::Refused(it))) if it.detail.starts_with("Outcome unknown"))
+}
+
+#[test]
+fn after_a_lost_disk_only_a_protection_acts_again() {
+    for (order, acted_on) in [(Order::Normalize, vec![1]), (Order::Close, vec![1]), (Order::Open, vec![1, 1])]
+    {
+        let mut pair = Pair::new();
+        pair.call(Request::Order(OrderId(1), order));
+        pair.restart(Vec::new());
+        (0..5).for_each(|_| pair.settle());
+        assert_eq!((pair.acted_on(), is_told_unknown(&pair)), (acted_on, !order.is_guard()));
+    }
+}
+
+#[test]
+fn an_order_that_later_ones_have_pushed_out_does_not_act_again() {
+    let (mut pair, close) = (Pair::new(), Request::Order(OrderId(1), Order::Close));
+    // This operator's calls get through, and the answer to them doesn't.
+    let mut waiting = Switchboard::with_clock(|| OPERATORS_CLOCK.get());
+    pair.call(close);
+    std::mem::swap(&mut pair.switchboard, &mut waiting);
+    pair.serve(1);
+    for id in 2..300 {
+        pair.call(Request::Order(OrderId(id), Order::Release));
+        pair.serve(id);
+    }
+    pair.switchboard = waiting;
+    pair.settle();
+    assert_eq!((pair.acted_on(), is_told_unknown(&pair)), (Vec::from_iter(1..300), true));
 }
 
 #[test]
@@ -238,7 +272,7 @@ fn an_order_keeps_its_date_through_a_restart_and_a_delay_on_the_way() {
     pair.now = Time(5_000_000);
     pair.call(Request::Ping);
     let asked_at = pair.now;
-    pair.switchboard.call(&pair.contact, Request::Order(OrderId(1), Order::Close));
+    pair.switchboard.call(&pair.contact, OPEN);
     (0..10).for_each(|_| pair.exchange(|| false, &Answer::Ping));
     pair.restart(Vec::new());
     pair.exchange(|| true, &Answer::Ping);
