@@ -1,0 +1,88 @@
+use super::*;
+use larkspur_grid::Side;
+
+const LATE_BY: Duration = Duration::from_millis(100);
+const PICKUP: Change = Change::Status(Status::FaultCurrent, true);
+const DROPOUT: Change = Change::Status(Status::FaultCurrent, false);
+const DARK: Change = Change::Status(Status::Live(Side::B), false);
+
+fn ms(ms: u64) -> Time {
+    Time(ms * 1000)
+}
+
+fn closed(heartbeat: u16) -> Polled {
+    let sample = Sample { position: Some(Position::Closed), live: [true; 2], ..Sample::default() };
+    Polled { sample, heartbeat, ..Polled::default() }
+}
+
+fn excerpt(clock_ms: u64, entries: &[(u64, Change)]) -> Excerpt {
+    let entries = entries.iter().map(|&(at, change)| Entry { stamp: ms(at), change }).collect();
+    Excerpt { clock: ms(clock_ms), between: [Time(0); 2], entries, mark: Mark::default() }
+}
+
+fn begin() -> Playback {
+    Playback::begin(closed(0), &excerpt(1000, &[]), LATE_BY).0
+}
+
+fn play(playback: &mut Playback, clock_ms: u64, entries: &[(u64, Change)]) -> Vec<Look> {
+    playback.take_in(closed(0), excerpt(clock_ms, entries)).unwrap();
+    std::iter::from_fn(|| playback.next_look()).collect()
+}
+
+#[test]
+fn entries_that_come_out_of_order_are_played_by_their_stamps() {
+    let mut playback = begin();
+    let mut looks = play(&mut playback, 1090, &[(1080, DARK)]);
+    assert!(playback.has_news() && looks.iter().all(|look| look.polled.sample == closed(0).sample));
+    looks.extend(play(&mut playback, 1100, &[(1001, PICKUP)]));
+    looks.extend(play(&mut playback, 1300, &[(1050, DROPOUT)]));
+    let flowing = Vec::from_iter(looks.iter().filter(|look| look.polled.sample.fault_current));
+    assert_eq!((flowing[0].ended, flowing[flowing.len() - 1].ended + INSTANT), (ms(1001), ms(1050)));
+    let dark = looks.iter().find(|look| !look.polled.sample.live[Side::B]).unwrap();
+    assert_eq!((dark.ended, dark.polled.sample.counters.changes), (ms(1080), [0, 1]));
+}
+
+#[test]
+fn a_pickup_within_one_tick_is_seen() {
+    let looks = play(&mut begin(), 1300, &[(1001, PICKUP), (1001, DROPOUT)]);
+    assert!(looks.iter().any(|look| look.polled.sample.fault_current));
+    assert!(!looks[looks.len() - 1].polled.sample.fault_current);
+}
+
+#[test]
+fn a_quiet_month_is_played_at_once_and_the_polls_are_close_round_what_follows() {
+    const MONTH_MS: u64 = 30 * 86_400_000;
+    let looks = play(&mut begin(), MONTH_MS + 1000, &[(MONTH_MS, PICKUP), (MONTH_MS + 80, DROPOUT)]);
+    let near = Vec::from_iter(looks.iter().map(|look| look.ended).filter(|&at| at >= ms(MONTH_MS - 21)));
+    assert!(looks.len() < 1000 && near[0] < ms(MONTH_MS - 1));
+    assert!(near.is_sorted_by(|&a, &b| b - a <= POLL_EVERY));
+}
+
+#[test]
+fn an_opening_is_counted_once_whichever_contact_is_stamped_first() {
+    let [opens, leaves] = [Change::Status(Status::Open, true), Change::Status(Status::Closed, false)];
+    for entries in [[(1001, opens), (1003, leaves)], [(1001, leaves), (1003, opens)]] {
+        let sample = play(&mut begin(), 1300, &entries).pop().unwrap().polled.sample;
+        assert_eq!((sample.position, sample.counters.openings), (Some(Position::Open), 1));
+    }
+}
+
+#[test]
+fn a_late_entry_a_restart_and_a_clock_set_back_are_gaps() {
+    for (clock_ms, entries) in [(1320, &[(1100, PICKUP)][..]), (1320, &[(1310, Change::Start)]), (500, &[])] {
+        let mut playback = begin();
+        play(&mut playback, 1300, &[]);
+        assert!(playback.take_in(closed(0), excerpt(clock_ms, entries)).is_err(), "{entries:?}");
+    }
+}
+
+#[test]
+fn points_that_disagree_with_the_log_are_a_gap_unless_they_have_frozen() {
+    for (heartbeat, is_gap) in [(0, false), (1, true)] {
+        let mut playback = begin();
+        play(&mut playback, 1300, &[(1001, DARK)]);
+        assert!(playback.check_against_points().is_ok() && playback.has_news());
+        playback.take_in(closed(heartbeat), excerpt(1800, &[])).unwrap();
+        assert_eq!(playback.check_against_points().is_err(), is_gap);
+    }
+}
