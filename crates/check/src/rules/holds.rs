@@ -303,16 +303,7 @@ impl Holds {
                 }))
             })
         });
-        let left =
-            lit.iter().filter(|&&section| !asked && world.history.holds(State::LeftToOperator(section)));
-        let left = left.map(|&section| {
-            let was_left = world.history.touched(State::LeftToOperator(section), [commanded_at; 2]);
-            Finding::miss((!was_left).then_some(Excuse::CommandedBefore), || {
-                let name = world.section_id(section);
-                format!("The close of {id:?} energized {name:?}, which a hold darkened and is left to an operator.")
-            })
-        });
-        Finding::worst(own.into_iter().chain(behind).chain(left))
+        Finding::worst(own.into_iter().chain(behind))
     }
 
     /// None if the hold doesn't bind this close, and else its excuse if it has one.

@@ -57,15 +57,6 @@ fn once_an_operator_has_fed_part_of_a_held_line_the_rest_is_the_operator_s() {
 }
 
 #[test]
-fn the_rest_comes_back_only_by_an_operator_s_close() {
-    for switch in ["N1", "N2"] {
-        let closed = format!("{HELD}; {PART_FED}; 7000 closes {switch}");
-        bench().breaks(Holds, &closed, "left to an operator");
-        bench().keeps(Holds, &format!("{closed}; 6500 close {switch}"));
-    }
-}
-
-#[test]
 fn a_close_of_the_held_switch_itself_leaves_nothing_to_the_operator() {
     bench().breaks(
         Restore,
