@@ -152,9 +152,19 @@ fn a_restart_takes_back_no_lift_that_the_note_has_missed() {
 
 #[test]
 fn nor_one_that_a_neighbour_has_missed_however_often_it_restarts_meanwhile() {
-    let away = kill([1500, 14_000], HOLD.neighbours[0], "kept");
+    let [missed, knows] = HOLD.neighbours;
+    let away = [kill([1500, 14_000], missed, "kept"), kill([8500, 17_000], knows, "kept")].join(",");
     let restarts = [4000, 9000].map(|at_ms| kill([at_ms, at_ms + 100], HOLD.switch, "kept")).join(",");
     assert!(!HOLD.stands_after(&[HOLD.set(0), away, HOLD.lift(2000), restarts]));
+}
+
+#[test]
+fn a_neighbour_keeps_the_deposit_until_it_is_latched_again() {
+    for again_ms in (3200..3600).step_by(10) {
+        let images = [3000, again_ms].map(|at_ms| TAG.replace(at_ms, "old", "old")).join(",");
+        let only_one_knows = kill([3000, 9000], TAG.neighbours[0], "empty");
+        assert!(TAG.stands_after(&[TAG.set(0), only_one_knows, images]), "again at {again_ms} ms");
+    }
 }
 
 /// If it hears the one that missed the lift first, nothing tells it from a computer whose hold was never lifted.
@@ -167,17 +177,6 @@ fn a_new_computer_believes_a_missed_lift_only_from_the_neighbour_that_it_hears_f
     };
     assert!(!stands(12_000, 6050));
     assert!(stands(6050, 12_000));
-}
-
-/// The close is asked again and again, so that one comes before the tag has been handed back.
-#[test]
-fn no_neighbour_acts_on_an_old_images_word_that_its_section_has_no_tag() {
-    let mut events = vec![event(0, "A1", HOLD.set), event(0, "A3", HOLD.set), TAG.set(2000)];
-    events.push(r#"{"at_ms": 4000, "do": "slow", "between": ["A2", "A3"], "delay_ms": 400}"#.into());
-    events.push(r#"{"at_ms": 4000, "do": "slow", "between": ["A2", "A1"], "delay_ms": 400}"#.into());
-    events.push(TAG.replace(5000, "old", "old"));
-    events.extend((5000..9000).step_by(500).map(|at_ms| event(at_ms, "A3", r#""do": "close""#)));
-    assert!(TAG.stands_after(&events));
 }
 
 #[test]
