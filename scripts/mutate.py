@@ -80,7 +80,8 @@ CHECKS = [
     Check("DNP3 tests", "dnp3", "stack", ("dnp3",)),
     Check("hard cases", "verify", "hard_cases", ("core",)),
     Check("order tests", "verify", "orders", ("core",)),
-    Check("keeper tests", "verify", "keeper", ("keeper",)),
+    Check("keeper tests", "verify", "keeper", ("keeper", "core")),
+    Check("deposit tests", "keeper", "deposits", ("keeper",)),
     # A grid at a time, so that a walk which is known to break on one hides nothing on the others.
     *(
         Check("model", "model", "larkspur-model", ("interlock",), f"{SOUND_WALK} --seed 200 --seeds 2500 --grid {grid}")

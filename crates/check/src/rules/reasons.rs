@@ -3,6 +3,7 @@
 use super::faults::Faults;
 use super::grounds::Grounds;
 use super::routes::{self, Route};
+use super::stores::{doubters, is_doubted};
 use crate::docket::ROUNDING_MS;
 use crate::report::Excuse;
 use crate::world::World;
@@ -104,6 +105,8 @@ fn of_section(world: &World, faults: &Faults, section: usize, since: f64) -> Gro
         ],
         since,
     );
+    grounds.add_bars(world, doubters(world, section, since).map(State::Held), since);
+    grounds.add_if(is_doubted(world, section, since), Reason::Unsafe);
     let evidence = world.evidence_kept_away(section);
     grounds.evidence_lost = evidence.after(since) == Some(Excuse::EvidenceLost);
     let is_cut_off =
@@ -223,7 +226,9 @@ fn rivals_kw(world: &World, route: &Route) -> f64 {
 /// Whether it has been no path at all, as against one that is held, short of something or out of reach.
 fn is_shut(world: &World, faults: &Faults, route: &Route, since: f64) -> bool {
     let is_shut_at = |section: usize| {
-        world.history.until(State::Faulted(section)) > since || faults.was_located_after(section, since)
+        world.history.until(State::Faulted(section)) > since
+            || faults.was_located_after(section, since)
+            || is_doubted(world, section, since)
     };
     // No live load has to be moved, so a path begins only once its sections are no longer fed another way.
     let from = since.max(world.circuit.supply[route.steps[0].0].since);

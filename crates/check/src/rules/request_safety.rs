@@ -6,6 +6,7 @@ use super::grounds::Grounds;
 use super::holds::Holds;
 use super::request::Asked;
 use super::reserve;
+use super::stores::is_doubted;
 use crate::report::Excuse;
 use crate::world::World;
 use crate::world::circuit::Island;
@@ -236,6 +237,7 @@ impl Way {
         for reason in [Reason::Unsafe, Reason::NoPath] {
             self.grounds.add_if(world.has_shown_fault(section) || faults.is_located(section), reason);
         }
+        self.grounds.add_if(is_doubted(world, section, world.now), Reason::Unsafe);
         if !world.is_live(section) && world.misread(section).stands() {
             add_sensor_failure(&mut self.grounds);
         }

@@ -56,6 +56,19 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
     }
 }
 
+/// The switches round the section whose stores were replaced in an outage of it that lasted past `since`. Their drivers
+/// can't rule out a fault there, nor that a hold of theirs darkened it.
+pub fn doubters(world: &World, section: usize, since: f64) -> impl Iterator<Item = usize> {
+    world.boundary(section).filter(move |&switch| {
+        let mut outages = world.history.within(State::Dark(section), [since, world.now]);
+        outages.any(|outage| world.history.touched(State::StoreLost(switch), outage))
+    })
+}
+
+pub fn is_doubted(world: &World, section: usize, since: f64) -> bool {
+    doubters(world, section, since).next().is_some()
+}
+
 /// Whether the switch's disk or one of its neighbours had no time to hear of anything in the window.
 fn may_have_been_missed(world: &World, switch: usize, window: [f64; 2]) -> bool {
     let own = [State::Starting(switch), State::Paused(switch)];

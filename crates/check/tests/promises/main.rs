@@ -28,6 +28,7 @@ mod script;
 mod sensors;
 mod solar;
 mod starved;
+mod stores;
 mod suspects;
 mod switchgear;
 mod true_answers;
