@@ -167,7 +167,8 @@ fn a_burst_of_orders_is_done_in_turn_until_time_is_up_and_the_rest_are_busy() {
     let burst: Vec<String> = (0..60).map(|n| format!("1000 {} A2", ["open", "close"][n % 2])).collect();
     let answers = run(&line(3), &burst.join(";")).answers;
     let count = |ending: &str| answers.iter().filter(|answer| answer.ends_with(ending)).count();
-    assert!(answers[..10].iter().all(|answer| answer.ends_with("done")), "{answers:?}");
+    // Each close asks for its room, so the tenth order may begin with less than its travel, its delays and 1 s left.
+    assert!(answers[..9].iter().all(|answer| answer.ends_with("done")), "{answers:?}");
     assert!(count("busy") > 0 && count("done") + count("busy") == 60, "{answers:?}");
 }
 
