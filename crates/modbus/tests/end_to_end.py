@@ -26,8 +26,8 @@ async def play(name: str, site: Site) -> bool:
         return True
     except (AssertionError, KeyError):
         lines = [f"FAILED  {name}\n{traceback.format_exc()}moves: {site.moves()}"]
-        for switch, driver in site.drivers.items():
-            lines += [f"  {switch}: {line}" for line in dict.fromkeys(driver.log.read_text().splitlines())]
+        for switch, service in [*site.drivers.items(), *site.nodes.items()]:
+            lines += [f"  {switch}: {line}" for line in dict.fromkeys(service.log.read_text().splitlines())]
         print("\n".join(lines), flush=True)
         return False
     finally:

@@ -33,7 +33,7 @@ class Relay:
         self.live, self.changes, self.indicator = [True, True], [65_535, 7], [False, False]
         self.openings = self.trips = self.panel_opens = self.shots = 0
         self.local = self.refuses = self.frozen = self.cut = self.blocked = self.moving = False
-        self.ignores_controls = self.lacks_single_writes = self.tagged = self.fault_at_loss = False
+        self.ignores_controls = self.lacks_single_writes = self.tagged = self.fault_at_loss = self.hangs_up = False
         self.answer_s, self.unit = 0.0, 1
         # Changes an answer on the wire.
         self.garble: Callable[[bytes], bytes] = lambda answer: answer
@@ -184,6 +184,8 @@ class Relay:
                     self.on_move(move, False)
                 if self.cut:
                     continue
+                if self.hangs_up:
+                    break
                 relay.write(request)
                 answer = await frame(answers)
                 if move:

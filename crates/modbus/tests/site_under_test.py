@@ -106,7 +106,7 @@ class Site:
     def launch(self, switch: str) -> None:
         log, node = self.folder / f"{switch}.log", self.larkspur.with_name("larkspur-node")
         self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch), wrapper=self.wrappers.get(switch))
-        self.nodes[switch] = Service(log, node, self.place(switch)[0], *self.page(switch))
+        self.nodes[switch] = Service(log.with_suffix(".node.log"), node, self.place(switch)[0], *self.page(switch))
 
     async def start_advising(self) -> None:
         for switch in self.relays:

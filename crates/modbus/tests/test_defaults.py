@@ -63,6 +63,5 @@ async def a_wrong_echo_is_no_answer_and_a_closed_connection_is_named(site: Site)
     await site.until(lambda: "not the echo" in log.read_text(), "the echo is compared")
     relay.garble = lambda answer: answer
     await site.until(lambda: log.read_text().count("Connected") >= 2, "it connects again")
-    for wire in list(relay.wires):
-        wire.close()
+    relay.hangs_up = True
     await site.until(lambda: "it has closed the connection" in log.read_text(), "the end is named")
