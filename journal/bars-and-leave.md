@@ -1,0 +1,84 @@
+# Bars and leave
+
+## The problem
+
+[Permits](permits.md) said why a line went dark, and named each outage by a count of voltage changes. That rebuilds history from sensors
+that fail and controllers that restart. Every guard against a stale permit stranded load, and every guard that was left out fed a held line.
+0.5.0 listed a dozen known issues of this one kind, two of them unsafe. In 3,000 runs that are dense in dead voltage sensors, restarts and holds,
+932 ended with load stranded after every hold had been released.
+
+## The design
+
+Turn it round: keep no evidence that a line may be fed, and make every open switch owe proof. [The architecture](../docs/architecture.md#bars-and-leave)
+has the rules, and `crates/interlock/src/bars/` the code. A bar lives in the ledger, so the keys that keep sources apart carry it too. Nothing is dated.
+Losing what a controller remembers costs one more question, where losing a permit cost an operator's visit.
+
+The permit survives as a hint in memory that planning may begin. It moved out of the interlock's clearance, so the model check now tests Holds
+with no hint at all.
+
+## The hazards that permits met
+
+| hazard | permits | bars |
+| --- | --- | --- |
+| A crew opens a dead controller's switch just before a trip. | No permit passed a silent switch. | No question passes one. Only a switch whose own voltage ended with the fault current needs none. |
+| A dead sensor misses a live spell, and old evidence passes for new. | A tally modulo 15, leaps of the count, and forgetting hearsay at a restart. Two known issues remained. | An early answer stands only while the driver counts no voltage and no load current. Any other is asked after the contacts parted. |
+| Several outages pass while a switch is held, or its controller is down. | Three remembered interruptions, and one bit from the driver. | There is no history. The question is about the present. |
+| A restart loses the only witness of an outage. | The load waited for an operator. | The marks are in the driver, and the question is asked again. |
+| A closed switch has lost both voltage sensors. | It passed no permit, and stranded all beyond it. | It relays questions like any other. |
+| A hold must bind the side that it fed, whatever the sensors said. | The interruption's direction, and two bits to back it up. | Any side that has not been live since the switch trapped its key. |
+| A switch turns, is opened by hand, and its controller dies. | The same two bits, written late. | The key that a turn frees waits until the marks are saved. The port saves them before a close. |
+| An operator's close lands just after its supply has tripped. | The block stays booked above. | The same. |
+| An operator feeds part of a held line. | The rest had no permit until the hold ended. | The warning. The rest then needs an operator, even after the hold. |
+| A line is opened in a dip. | The permit waited for the ride-through. | The hint does. |
+| Generation holds an island up. | Not met. | A side whose key is free is never supplied. Other unbroken voltage counts only after 2.5 s. |
+
+## The rivals
+
+A small abstract model came first, with keys, the census, late and lost messages, crashes, holds, trips and dead sensors. Holds and One source held
+in 10 complete searches of 15 million states and in 180,000 random storms, and it caught all 19 of its mutations. Those that apply are now in
+`scripts/mutants/bars.toml`, against the real interlock.
+
+| rival or guess | result |
+| --- | --- |
+| Bar only the side whose key is trapped. | Holds breaks after a turn. |
+| Keep watch on voltage alone. | Holds breaks when one switch has lost both sensors. |
+| Warn only the open switches on the island's edge. | Holds breaks, since a closed one can open before the close lands. |
+| A warned switch bars nothing once it is closed. | Holds breaks after a close in the dark. |
+| Lock the line while an early answer stands. | It is safe with no load, but restores nothing past a dead controller, and `whole` was no better. |
+| Keep no watch, and ask only after parting. | It trusts no sensor. On time fell from 89.4% to 86.7% with dead controllers, with 726 deadlines missed, and from 97.1% to 94.8% in `whole`. |
+| Wait out an island on every grid, with or without `der_kw`. | Not built. It would add a quarter of a second and a round trip to every blink of moved load. |
+| Let the voltage carry the warning, so that a close need not wait for a dead controller. | Not built. A switch that is down through the close and a later transfer would never hear it. |
+
+**One limit can't be avoided while Restore stands.** A fault trips a breaker, and a controller between them is down. In one world the line stays dark, and Restore
+demands a close. In the other the breaker recloses, the sensors below show nothing, and a crew opens the dead controller's switch. Only load current tells them apart.
+0.5.0 closed in both. Now it takes a line with no load as well.
+
+## From the first design to the prototype
+
+The first design lost 1.5 points in `whole`. These steps won most of that back, on 18 storms whose noise is about 0.3 points. Permits gave 97.12%.
+
+| step | on time |
+| --- | --- |
+| Holds that darkened nothing stop no question, with locked early answers | 95.75% |
+| No lock, and a tie that closed and opened in the dark bars nothing | 96.27% |
+| Leave is asked for as the line goes dark, since a later question meets dead holders | 96.72% |
+| A hold that is about to darken nothing stops no plan | 96.80% |
+
+The prototype is commit 7ebed525.
+
+## The prototype's faults, by cause
+
+| fault | cause | remedy |
+| --- | --- | --- |
+| Two switches were told to open under fault current. | With both voltage sensors dead the side read dark, and a hint made an old record harmless. | Flowing current bars an open, live or not. |
+| Operators' closes went unanswered in `whole`. | Most were joins in the dark, stopped by an unrelated rule that overlooked a switch's own report. We had blamed the warning. | That rule was mended, and missed deadlines fell from 130 to 70 with the next change. |
+| A whole island stayed dark after a warning. | The close landed just after its supply tripped, or its controller restarted, so nothing took the mark off. | A switch that has been closed throughout drops the warning once a free key answers it. The close then lit both its sides or neither. |
+| Holds were named that did not bind, and their lines stayed dark. | A close in the dark ended the leave for good. A restart ended the watch. A switch with no key kept none. | A close or turn that fed nothing gives the marks back. The watch is saved with a hash of the driver's counts. The first alone took Restore's breaks in the dense runs from 39 to 19. |
+| A switch that opened under load had no leave after a restart, if a hold had come above since. | Only voltage seen at the time counted. | The driver's record of that opening counts, if the supply side was live and no close has come since. |
+| A section was `busy` for good. | The key had been walked away from the hold, and the reason travelled only down. | It travels both ways. |
+| A question to a source that was off got no answer. | A switch on watch let its own question stand for it, and a watch can't use a source's answer. | A question says whether it is an early one. |
+| A breaker opened inside its ride-through. | A hint came through a close in the dark, and went up across an open switch. | It crosses only downwards. |
+| A healthy section was located beside two dead sensors. | The switch's old "dark" lined up with the new outage. | A switch that carries load with no voltage makes no report. |
+
+A wrong guess along the way: the checker briefly took "the rest comes back only by an operator's close" for a ban. No protocol can keep that. If the part that was
+fed lies beyond an open tie, the held switch sees the same as if it had not been, and Restore then demands its close.
