@@ -179,6 +179,15 @@ fn a_new_computer_believes_a_missed_lift_only_from_the_neighbour_that_it_hears_f
     assert!(stands(6050, 12_000));
 }
 
+/// Only a breaker deposits its mode. The others hear theirs from above, which this one can't.
+#[test]
+fn an_old_image_turns_no_automation_on_at_its_switch_or_below_it() {
+    let events = [MODE.set(0), kill([2000, 30_000], "A1", "kept"), TAG.replace(3000, "old", "old")];
+    for switch in ["A2", "A3", "T"] {
+        assert!(Guard { switch, ..MODE }.stands_after(&events), "{switch}");
+    }
+}
+
 #[test]
 fn a_store_can_be_replaced_only_where_there_is_a_driver() {
     let text = format!(r#"{{"duration_ms": 1000, "events": [{}]}}"#, TAG.replace(0, "new", "kept"));

@@ -29,10 +29,11 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         Ev::Latch { latch: Latch::Hold, .. }
             if is_back(world, State::Held(switch)) && !world.circuit.closed[switch] =>
         {
-            // A driver's own hold, in doubt of who opened the switch, is judged apart.
-            let is_in_doubt =
-                world.history.holds(State::OldStore(switch)) && world.circuit.moved_at[switch] > 0.0;
-            if !is_in_doubt && world.circuit.moved_at[switch] < lost_at {
+            // A driver with an old store finds in the relay's log each handle and opening since then, and holds for it.
+            let has_a_past =
+                world.circuit.moved_at[switch] > 0.0 || world.history.until(State::Held(switch)) > NEVER;
+            let is_from_the_log = world.history.holds(State::OldStore(switch)) && has_a_past;
+            if !is_from_the_log && world.circuit.moved_at[switch] < lost_at {
                 judge(world, State::Held(switch), "its hold".into());
             }
             operator.holds.may_begin(world, switch);
