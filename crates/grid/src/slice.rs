@@ -25,6 +25,8 @@ pub struct Slice {
     pub cell_digests: [u64; 2],
     /// In order of key. Empty unless [`Domain::reach`] is 2.
     pub bypasses: Vec<Bypass>,
+    /// Some section of the whole grid has generation, so voltage may outlast its supply.
+    pub has_generation: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
