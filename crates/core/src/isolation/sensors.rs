@@ -1,10 +1,8 @@
 //! Tells the operators when one of this switch's sensors is wrong, and when it is right again.
 
-use crate::isolation::waits::LONGEST_SHOT;
 use crate::situation::Situation;
-use crate::waits::CONTRADICTED_FOR;
 use larkspur_grid::Side;
-use larkspur_interlock::{Report, Stance, Verdict};
+use larkspur_interlock::{CONTRADICTED_FOR, Report, SHOT_SHOWS_FOR, Stance, Verdict};
 use larkspur_mesh::{Effect, Reading, SensorFault, Time};
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -51,7 +49,7 @@ impl Sensors {
         self.alibi.take_if(|&mut (supply, changes)| {
             let fed = supply.other();
             at.section(supply).changes() != changes
-                || (at.is_live(fed) && at.clock.waited(at.peers[fed].changed_at, 2 * LONGEST_SHOT))
+                || (at.is_live(fed) && at.clock.waited(at.peers[fed].changed_at, 2 * SHOT_SHOWS_FOR))
         });
         self.alibi.is_some() && at.stance() == Stance::Open && Side::BOTH.into_iter().all(is_faulted)
     }

@@ -2,7 +2,6 @@
 
 pub mod automation;
 pub mod load;
-pub mod protection;
 pub mod record;
 pub mod signal;
 pub mod stall;

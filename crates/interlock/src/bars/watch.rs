@@ -35,10 +35,16 @@ struct Look {
 pub enum Sight {
     /// It was open, and still is.
     StillOpen,
-    NotOpen { has_stayed_dark: bool },
-    Opened { has_stayed_dark: bool },
+    NotOpen {
+        has_stayed_dark: bool,
+    },
+    Opened {
+        has_stayed_dark: bool,
+    },
     /// It is open again after a close. For each side, whether that certainly did not land.
-    CloseEnded { came_to_nothing: [bool; 2] },
+    CloseEnded {
+        came_to_nothing: [bool; 2],
+    },
 }
 
 impl Sight {
@@ -75,7 +81,8 @@ impl Watch {
 
         // A close feeds nothing until it lands, though its supply is live.
         let is_yet_to_land = Side::BOTH.map(|side| {
-            let is_closing = stance == Stance::Closing || (last.stance, stance) == (Stance::Closing, Stance::Open);
+            let is_closing =
+                stance == Stance::Closing || (last.stance, stance) == (Stance::Closing, Stance::Open);
             let is_seen_dark = !reading.sides[side].live && !reading.sides[side].voltage_failed;
             let is_unchanged = (last.counts[side], last.interruption) == (now.counts[side], now.interruption);
             is_closing && is_seen_dark && is_unchanged && has_carried_nothing

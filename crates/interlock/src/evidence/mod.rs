@@ -4,4 +4,5 @@ pub mod fault;
 pub mod interruption;
 pub mod memo;
 pub mod tally;
+pub mod timing;
 pub mod voltage;

@@ -5,8 +5,8 @@
 //! switch follows the members. The count leaps whenever the stand-in may have lost its place, which voids every
 //! hint, flag and offset that was named by the old one.
 
-use crate::evidence::memo::Memo;
 use crate::evidence::interruption::{fed_last, fell_together};
+use crate::evidence::memo::Memo;
 use crate::members::LEAP;
 use crate::section::Section;
 use larkspur_grid::{Position, Side};

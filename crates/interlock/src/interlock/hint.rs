@@ -16,7 +16,8 @@ impl Interlock {
     pub(super) fn hint_from_interruption(&mut self, reading: &Reading) {
         let Some(last) = reading.interruption else { return };
         let changes_since = |side: Side| reading.sides[side].changes.wrapping_sub(last.counts[side]);
-        let darkened = Side::BOTH.into_iter().filter(|&side| last.cause == Cause::Supply || last.fed == Some(side));
+        let darkened =
+            Side::BOTH.into_iter().filter(|&side| last.cause == Cause::Supply || last.fed == Some(side));
         let carried_fault = last.after_fault || self.carried_fault;
         let is_earned = |side: Side| {
             let section = &self.sections[side];
@@ -75,8 +76,8 @@ impl Interlock {
             && !self.awaits_ride_through(side, reading)
     }
 
-    /// What a dip has left dark rides it through, so a hint for this side waits for [`crate::Request::RiddenThrough`].
-    pub fn awaits_ride_through(&self, side: Side, reading: &Reading) -> bool {
+    /// What a dip has left dark rides it through, so a hint for this side waits that long.
+    pub(super) fn awaits_ride_through(&self, side: Side, reading: &Reading) -> bool {
         let section = &self.sections[side];
         outlasts_supply(reading, side) && !section.has_hint() && !section.since_change.ridden_through
     }

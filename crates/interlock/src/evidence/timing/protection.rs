@@ -1,6 +1,6 @@
 //! What a switch tells the section that it feeds of the reclosing above.
 
-use crate::waits::ms;
+use super::waits::ms;
 use larkspur_grid::{Edge, Kind};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;

@@ -1,0 +1,50 @@
+//! When voltage has lasted for longer than any fault would have let it.
+
+use super::scene::Scene;
+use super::waits::{CONTRADICTED_FOR, SUPPLY_STANDS_IN};
+use crate::evidence::interruption::fed_last;
+use crate::switch::Stance;
+use larkspur_grid::Side;
+use larkspur_switchgear::{Cause, Time};
+
+/// For the section on one side.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Proof {
+    /// Since when a stand-in has read live, with a record and no current.
+    unproved_since: Option<Time>,
+}
+
+impl Proof {
+    /// It needs to know that the members whose word its stand-in follows are still there.
+    pub fn is_under_way(&self) -> bool {
+        self.unproved_since.is_some()
+    }
+
+    /// False unless something is waiting for that.
+    pub fn has_supply_stood(&mut self, at: &Scene, side: Side) -> bool {
+        let sensed = at.reading.sides[side];
+        let has_spent_record = sensed.live && !sensed.record.is_empty() && !sensed.record.flowing;
+        let is_unproved = sensed.voltage_failed && has_spent_record && is_vouched_for(at, side);
+        at.clock.lasted(is_unproved, &mut self.unproved_since, CONTRADICTED_FOR)
+            || (sensed.live && !sensed.voltage_failed && (outlasts_opening(at, side) || is_tried(at, side)))
+    }
+}
+
+fn outlasts_opening(at: &Scene, supply: Side) -> bool {
+    let has_opened = fed_last(at.reading, supply.other()).is_some_and(|it| it.cause != Cause::Supply);
+    has_opened && at.dark_for(supply.other(), SUPPLY_STANDS_IN)
+}
+
+fn is_tried(at: &Scene, side: Side) -> bool {
+    at.sections[side].memo.is_untried
+        && Side::BOTH.into_iter().all(|it| at.unchanged_for(it, SUPPLY_STANDS_IN))
+}
+
+/// A member with a sound sensor reads voltage on this side, or on one that the switch joins to it.
+fn is_vouched_for(at: &Scene, side: Side) -> bool {
+    let is_seen_live = |side: Side| {
+        let members = &at.sections[side].members;
+        at.answering(side).any(|it| members.is_current(it) && it.status.live && !it.status.sensor_failed)
+    };
+    is_seen_live(side) || (at.stance == Stance::Closed && is_seen_live(side.other()))
+}
