@@ -2,6 +2,7 @@
 
 pub mod fault;
 pub mod interruption;
+pub mod island;
 pub mod memo;
 pub mod tally;
 pub mod timing;
