@@ -4,7 +4,7 @@ use crate::bench::*;
 use larkspur_grid::Side::{A, B};
 use larkspur_grid::{Position, Side};
 use larkspur_interlock::Authority::{Automatic, Operator};
-use larkspur_interlock::{OpenFor, Request, Stance, Terms};
+use larkspur_interlock::{Request, Stance, Terms};
 use larkspur_lab::Sensor;
 use larkspur_switchgear::{Command, Reading};
 
@@ -42,7 +42,7 @@ fn opened_behind_a_hold() -> Bench {
 #[test]
 fn a_switch_that_opens_behind_a_hold_has_no_leave_until_the_hold_ends() {
     let mut bench = opened_behind_a_hold();
-    bench.ask(A2, Request::OpenFor(OpenFor::Long));
+    bench.idle(2500);
     assert!(!tie_closes(&mut bench));
     bench.ask(A1, Request::Release);
     assert!(bench.books_and_closes(T, A, Automatic));
@@ -69,7 +69,7 @@ fn a_question_passes_closed_switches_and_stops_at_the_hold() {
     [A1, A2].into_iter().for_each(|by| bench.restart(by));
     bench.settle();
     bench.ask(A2, Request::Open);
-    bench.ask(A2, Request::OpenFor(OpenFor::Long));
+    bench.idle(2500);
     assert!(!tie_closes(&mut bench));
     bench.ask(BA, Request::Release);
     assert!(bench.books_and_closes(T, A, Automatic));
@@ -87,7 +87,7 @@ fn a_source_answers_only_a_question_that_was_asked_once_every_driver_had_told() 
     bench.plant(|circuit, grid, reach| circuit.set_supplied(grid, 0, false, reach));
     bench.ask(A2, Request::Open);
     assert!(!tie_closes(&mut bench));
-    bench.ask(A2, Request::OpenFor(OpenFor::UntilTold));
+    bench.idle(250);
     assert!(bench.books_and_closes(T, A, Automatic));
 }
 
@@ -126,7 +126,7 @@ fn a_trip_gives_leave_with_no_answer_unless_load_has_flowed_since() {
             });
             open_at_its_panel(&mut bench, A1);
         }
-        bench.step(A2, &[Request::OutageStands(A), Request::OutageStands(B)]);
+        bench.idle(2500);
         bench.ask(A2, Request::Open);
         assert_eq!((bench.locks[A2].stance(), bench.locks[A2].lacks_leave(B)), (Stance::Open, is_relit));
     }
@@ -309,7 +309,7 @@ fn line_with_generation() -> Bench {
     let mut file = line();
     file.sections[2].der_kw = 50.0;
     let mut bench = Bench::new(file);
-    (0..=BB).for_each(|by| bench.ask(by, Request::OpenFor(OpenFor::Long)));
+    bench.idle(2500);
     bench.plant(|circuit, grid, reach| circuit.set_can_hold_up(grid, 2, true, reach));
     bench
 }
@@ -336,13 +336,13 @@ fn voltage_that_generation_may_be_holding_up_gives_no_leave() {
         let mut file = line();
         file.sections[0].der_kw = 50.0;
         let mut bench = Bench::new(file);
-        (0..=BB).for_each(|by| bench.ask(by, Request::OpenFor(OpenFor::Long)));
+        bench.idle(2500);
         bench.plant(|circuit, grid, reach| circuit.set_can_hold_up(grid, 0, true, reach));
         if is_held {
             open_at_its_panel(&mut bench, BA);
         }
         bench.ask(A2, Request::Open);
-        bench.ask(A2, Request::OpenFor(OpenFor::UntilTold));
+        bench.idle(250);
         assert_eq!(tie_closes(&mut bench), !is_held);
     }
 }

@@ -141,7 +141,7 @@ fn what_a_dip_leaves_dark_has_its_hint_only_after_the_ride_through() {
     bench.plant(|circuit, grid, reach| circuit.set_supplied(grid, 0, true, reach));
     bench.settle();
     assert!(!bench.locks[T].sections()[A].may_be_restored());
-    bench.ask(A1, Request::RiddenThrough(B));
+    bench.idle(1000);
     assert!(bench.locks[T].sections()[A].may_be_restored());
 }
 
