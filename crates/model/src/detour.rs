@@ -4,8 +4,7 @@ use crate::fingerprint;
 use crate::station::posts;
 use crate::world::World;
 use larkspur_grid::Side;
-use larkspur_interlock::{Interlock, Request};
-use larkspur_mesh::Reading;
+use larkspur_interlock::{Clock, Interlock, Moment, Request};
 
 pub fn usual_request(world: &World) -> Option<(usize, Request)> {
     let running = || world.arena.switches().filter_map(|by| Some((by, world.running(by)?)));
@@ -22,14 +21,18 @@ pub fn usual_request(world: &World) -> Option<(usize, Request)> {
                 Request::HearLoan(side, _) => lock.borrowing(side).is_some(),
                 _ => false,
             };
-            is_wanted && world.is_true(by, request) && changes(lock, &world.field.plant.reading(by), request)
+            is_wanted && world.is_true(request) && changes(world, by, lock, request)
         };
         Some((by, *current.iter().find(is_due)?))
     })
 }
 
-fn changes(lock: &Interlock, reading: &Reading, request: Request) -> bool {
+fn changes(world: &World, by: usize, lock: &Interlock, request: Request) -> bool {
+    let (clock, silent, reading) =
+        (&Clock::new(world.field.now), &world.silent(by), &world.field.plant.reading(by));
     let mut after = lock.clone();
-    let step = std::panic::AssertUnwindSafe(|| after.step(reading, &[request], &mut Vec::new()));
+    let step = std::panic::AssertUnwindSafe(|| {
+        after.step(Moment { clock, silent }, reading, &[request], &mut Vec::new())
+    });
     std::panic::catch_unwind(step).is_err() || fingerprint(&after) != fingerprint(lock)
 }
