@@ -1,0 +1,50 @@
+//! A closed switch with no voltage sensor dates a fault current by its load current, which ends with the voltage.
+
+use super::scene::Scene;
+use super::waits::SHOT_SHOWS_FOR;
+use crate::switch::Stance;
+use larkspur_switchgear::{Age, Time};
+use std::time::Duration;
+
+/// What the load has done since the last fault current.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub enum LoadSince {
+    #[default]
+    Unknown,
+    Flowing {
+        since: Time,
+        until: Time,
+    },
+    Ended {
+        after: Duration,
+    },
+}
+
+impl LoadSince {
+    pub fn follow(&mut self, at: &Scene) {
+        let (sides, now) = (at.reading.sides, at.clock.now);
+        let has_no_sensor = sides.iter().all(|side| side.voltage_failed);
+        let has_ended_current = sides.iter().any(|side| side.record.seen.is_some() && !side.record.flowing);
+        *self = match (*self, at.reading.has_load()) {
+            _ if !(has_no_sensor && has_ended_current) => LoadSince::Unknown,
+            (LoadSince::Flowing { since, .. }, true) => LoadSince::Flowing { since, until: now },
+            (LoadSince::Flowing { since, .. }, false) => LoadSince::Ended { after: now - since },
+            (_, true) if at.stance == Stance::Closed => LoadSince::Flowing { since: now, until: now },
+            (before, _) => before,
+        };
+    }
+
+    /// The switchgear shows any current as having lasted until the outage. Load that lags by less than a shot shows nothing.
+    pub fn date(self, current: Age) -> Age {
+        let outlasted_by = match self {
+            LoadSince::Unknown => Duration::ZERO,
+            LoadSince::Flowing { since, until } => until - since,
+            LoadSince::Ended { after } => after,
+        };
+        let least_ms = u16::try_from(outlasted_by.as_millis()).unwrap_or(u16::MAX);
+        match outlasted_by > SHOT_SHOWS_FOR {
+            true => Age { least_ms, most_ms: least_ms.saturating_add(1), ..current },
+            false => current,
+        }
+    }
+}
