@@ -5,7 +5,7 @@ use super::waits::{CONTRADICTED_FOR, SUPPLY_STANDS_IN};
 use crate::evidence::interruption::fed_last;
 use crate::switch::Stance;
 use larkspur_grid::Side;
-use larkspur_switchgear::{Cause, Time};
+use larkspur_switchgear::{Cause, LONGEST_ISLAND, Time};
 
 /// For the section on one side.
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -24,8 +24,12 @@ impl Proof {
     pub fn has_supply_stood(&mut self, at: &Scene, side: Side) -> bool {
         let sensed = at.reading.sides[side];
         let has_spent_record = sensed.live && !sensed.record.is_empty() && !sensed.record.flowing;
-        let is_unproved = sensed.voltage_failed && has_spent_record && is_vouched_for(at, side);
-        at.clock.lasted(is_unproved, &mut self.unproved_since, CONTRADICTED_FOR)
+        // The switchgear ends the record itself if a sound sensor is joined to that side.
+        let is_watched = at.stance == Stance::Closed && !at.reading.sides[side.other()].voltage_failed;
+        let is_unproved =
+            sensed.voltage_failed && !is_watched && has_spent_record && is_vouched_for(at, side);
+        let wait = CONTRADICTED_FOR + LONGEST_ISLAND * u32::from(at.slice.has_generation);
+        at.clock.lasted(is_unproved, &mut self.unproved_since, wait)
             || (sensed.live && !sensed.voltage_failed && (outlasts_opening(at, side) || is_tried(at, side)))
     }
 }
