@@ -238,8 +238,10 @@ class Circuit:
             if relay.current_towards is not None:
                 relay.indicator[relay.current_towards] = True
             for terminal, end in enumerate(relay.ends):
-                relay.changes[terminal] += relay.live[terminal] != (end in self.paths)
-                relay.live[terminal] = end in self.paths
+                relay.sagged[terminal] = end in self.held_up and end not in self.paths
+                is_live = end in self.paths or relay.sagged[terminal]
+                relay.changes[terminal] += relay.live[terminal] != is_live
+                relay.live[terminal] = is_live
             relay.log.follow(relay.statuses())
         for path in currents:
             protector = next(relay for relay, _ in path if relay.kind != "switch")
