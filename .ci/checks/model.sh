@@ -3,7 +3,7 @@
 . "$(dirname "$0")/../paths.sh"
 
 model=$target/debug/larkspur-model
-sound=(--without "blind,flag_reset,dead_voltage_sensor")
+sound=(--without "blind,flag_reset,dead_voltage_sensor,solar")
 
 searches() {
   "$model" search "${sound[@]}" --choices 2
@@ -15,14 +15,16 @@ searches() {
 walk() {
   local name=$1 told=$target/walk-$1.txt
   shift
-  "$model" walk "$@" | tee "$told" || test $? -eq 1
+  # `set -e` is off where the caller tests the status.
+  "$model" walk "$@" | tee "$told" || { test $? -eq 1 && grep -q ' is broken in ' "$told"; } || return
   awk '/^[a-z-]+: [0-9]+ runs/ { grid = $1 } / is broken in / { print grid, $0 }' "$told" | expect "walk-$name"
 }
 
 searches &
 status=0
 walk sound "${sound[@]}" --seeds 20000 || status=1
-walk one-fault --without second_fault,reclose,source_off,dead_voltage_sensor --seeds 5000 || status=1
+walk one-fault --without second_fault,reclose,source_off,dead_voltage_sensor,solar --seeds 5000 || status=1
+walk holds --without fault,blind,flag_reset --seeds 5000 || status=1
 walk all --seeds 3000 || status=1
 wait $!
 exit "$status"
