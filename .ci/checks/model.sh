@@ -3,7 +3,7 @@
 . "$(dirname "$0")/../paths.sh"
 
 model=$target/debug/larkspur-model
-sound=(--without "blind,flag_reset,dead_voltage_sensor,solar")
+sound=(--without "blind,flag_reset,dead_voltage_sensor")
 
 searches() {
   "$model" search "${sound[@]}" --choices 2
@@ -23,7 +23,7 @@ walk() {
 searches &
 status=0
 walk sound "${sound[@]}" --seeds 20000 || status=1
-walk one-fault --without second_fault,reclose,source_off,dead_voltage_sensor,solar --seeds 5000 || status=1
+walk one-fault --without second_fault,reclose,source_off,dead_voltage_sensor --seeds 5000 || status=1
 walk holds --without fault,blind,flag_reset --seeds 5000 || status=1
 walk all --seeds 3000 || status=1
 wait $!

@@ -1,7 +1,7 @@
 use larkspur_model::{Bound, Feat, Findings, Grids, Menu, search, walk};
 
 fn assert_holds(name: &str, check: impl Fn(&Grids, &Menu) -> Findings) -> Findings {
-    assert_holds_without(&["blind", "flag_reset", "dead_voltage_sensor", "solar"], name, check)
+    assert_holds_without(&["blind", "flag_reset", "dead_voltage_sensor"], name, check)
 }
 
 fn assert_holds_without(kinds: &[&str], name: &str, check: impl Fn(&Grids, &Menu) -> Findings) -> Findings {

@@ -346,8 +346,10 @@ fn voltage_that_generation_holds_up_ends_no_bar() {
     open_at_its_panel(&mut bench, A2);
     bench.settle();
     bench.pass_key(A2, B, T);
-    bench.frozen.push(A2);
+    assert!(bench.locks[A2].sections()[B].has_free_key() && bench.locks[T].sections()[A].is_held());
     bench.plant(|circuit, grid, reach| circuit.set_can_hold_up(grid, 2, false, reach));
+    bench.pass_key(A2, B, T);
+    bench.frozen.push(A2);
     bench.settle();
     assert!(
         bench.locks[T].draw(A, &bench.reading(T)).unwrap().blocks.contains(larkspur_interlock::Blocks::HELD)
