@@ -12,6 +12,7 @@ from pathlib import Path
 
 import test_defaults  # noqa: F401
 import test_driver  # noqa: F401
+import test_islands  # noqa: F401
 import test_log  # noqa: F401
 from cases import CASES
 from site_under_test import Site
