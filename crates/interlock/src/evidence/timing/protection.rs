@@ -5,7 +5,7 @@ use larkspur_grid::{Edge, Kind};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// A longer sequence is not counted, and its lockout is known by its permit.
+/// A longer sequence is not counted, and its lockout is known by its hint.
 pub const MOST_SHOTS: usize = 4;
 
 /// The protective devices between a section and its source. A dark one has none if none of them is going to reclose.
