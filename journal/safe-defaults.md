@@ -26,6 +26,22 @@ The price is that a feeder which is upgraded with its old maps drops to advise o
 New latches take their feeder's setting from any switch that remembers it. Only if none does is the feeder new, and it then starts on advise only. So an upgraded feeder and a replaced computer
 keep their mode. The lab's switchgear starts with automation on, and never gets here.
 
+## A relay's own hot-line tag
+
+The tag must keep dark all that the device fed, through an outage in which switches below it open, and through their restarts.
+
+| option | verdict |
+| --- | --- |
+| Read it from the view, and bar all that is normally below | The view is no ground for safety, and the normal layout is not what the device fed. |
+| Treat it as a hold | A hold binds only what its own opening darkened. Here any device may open. |
+| **Hand it down, as a hot-line tag on each section** | A switch covers a side that it may have fed, if another member covers its other side. The ledgers then block every close, as for any tag. |
+
+"May have fed" is the mark that bars keep already, so an opened switch goes on covering its dark side, and stops once that has another supply. One bit in the memo keeps the cover
+through a restart while the switch above is down. The word carries a count of switches, since two of them in a ring could otherwise keep a lifted tag alive between them.
+
+It costs what any tag costs: an operator's close is refused too, and reclosers below stop reclosing. In 600 random runs with such tags no close broke it. Six of them failed because the
+tag also blocks the reclosers above it, as it did in 0.5.0, and the checker knows no cause for that. The swarm's profiles don't draw the event yet.
+
 ## Guesses in the grid
 
 `provision` refuses them, and `sim` and `run` don't, since guesses are how a study begins. A grid in memory can't tell a `flag_ms` of 0 from none, and making it do so would touch slices and

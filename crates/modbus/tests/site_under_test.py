@@ -108,6 +108,15 @@ class Site:
         self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch), wrapper=self.wrappers.get(switch))
         self.nodes[switch] = Service(log.with_suffix(".node.log"), node, self.place(switch)[0], *self.page(switch))
 
+    async def change_map(self, switch: str) -> None:
+        """Restarts one driver with the map as it now is. The others keep the one that they have read."""
+        await self.drivers[switch].stop()
+        await self.nodes[switch].stop()
+        (self.folder / "map.json").write_text(json.dumps(self.map))
+        self.drivers[switch].words = (self.larkspur, *self.driver_words(switch))
+        self.drivers[switch].wanted = self.nodes[switch].wanted = True
+        await self.all_ready()
+
     async def start_advising(self) -> None:
         for switch in self.relays:
             self.launch(switch)

@@ -65,3 +65,66 @@ async def a_wrong_echo_is_no_answer_and_a_closed_connection_is_named(site: Site)
     await site.until(lambda: log.read_text().count("Connected") >= 2, "it connects again")
     relay.hangs_up = True
     await site.until(lambda: "it has closed the connection" in log.read_text(), "the end is named")
+
+
+@logged_case
+async def a_feeder_that_exports_backs_up_another(site: Site) -> None:
+    site.grid["switches"][3]["rating_kw"] = 2000
+    await site.up()
+    site.relays["BS"].kw = -2400
+    await site.answers("switch BS", "load_kw", 2400)
+    await asyncio.sleep(QUIET_S)
+    site.circuit.fault("n1")
+    await healed(site)
+
+
+@logged_case
+async def each_lack_keeps_the_feeder_on_advise_only_until_it_is_accepted(site: Site) -> None:
+    await site.up()
+    fit = json.dumps(site.map)
+    for lack in ["no_serial", "no_panel_opens", "no_log", "coarse_stamps"]:
+        site.map = json.loads(fit)
+        if lack == "no_serial":
+            del site.map["points"]["serial"]
+        elif lack == "no_panel_opens":
+            del site.map["points"]["panel_opens"], site.map["log"]["events"]["panel_open"]
+        elif lack == "no_log":
+            del site.map["log"]
+        else:
+            site.map["log"]["stamp_ms"] = 5
+        await site.change_map("N1")
+        await site.answers("switch BN", "advise_only", True)
+        status, text = await site.run("ask", "fleet", "automation", "on", "BN")
+        assert status != 0 and "relay of N1 is not fit" in text, text
+        assert lack in site.drivers["N1"].log.read_text() and not (await site.ask("switch BS"))["advise_only"]
+        site.map["accept"] = [lack]
+        await site.change_map("N1")
+        assert await site.order("automation on BN") == "done"
+    site.circuit.fault("n1")
+    await healed(site)
+
+
+@logged_case
+async def a_feeder_with_an_unfit_relay_heals_on_an_approval(site: Site) -> None:
+    del site.map["log"]
+    await site.install()
+    await site.start_advising()
+    assert await site.order("automation on BN") == "refused"
+    await heals_only_when_approved(site)
+
+
+@logged_case
+async def a_relay_s_own_tag_keeps_all_that_it_fed_dark_until_it_is_lifted(site: Site) -> None:
+    await site.up()
+    site.relays["BN"].tagged = True
+    await asyncio.sleep(2)
+    assert await site.order("untag n2") == "refused"
+    site.circuit.fault("n1")
+    await asyncio.sleep(QUIET_S)
+    assert "BN has a hot-line tag" in (await site.run("ask", "fleet", "why", "n2"))[1]
+    await site.nodes["BN"].stop()
+    site.nodes["N1"].signal()
+    await asyncio.sleep(QUIET_S)
+    assert "T" not in site.moves(), site.moves()
+    site.relays["BN"].tagged, site.nodes["BN"].wanted = False, True
+    await healed(site)

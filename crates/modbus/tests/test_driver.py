@@ -130,12 +130,9 @@ async def an_opening_at_the_panel_that_no_driver_saw_is_held_through_a_loss_of_s
     await site.answers("switch BN", "held", True)
     await asyncio.sleep(QUIET_S)
     assert site.moves() == {} and site.relays["BN"].blocked, site.moves()
-    # For all that the driver knows, the relay was down too, so only an operator may feed the line.
     assert await site.order("release BN") == "done"
-    await asyncio.sleep(QUIET_S)
-    assert site.moves() == {}, site.moves()
-    assert await site.order("close BN") == "done"
     await site.answers("why n2", "state", "live")
+    assert site.moves() == {"BN": ["close"]}, site.moves()
 
 
 @polled_case

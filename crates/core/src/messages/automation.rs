@@ -1,5 +1,6 @@
 //! What switches tell each other of a feeder's automation setting, and of approvals.
 
+use larkspur_grid::Key;
 use larkspur_mesh::{Automation, OrderId};
 use serde::{Deserialize, Serialize};
 
@@ -10,12 +11,14 @@ pub enum Remembered {
     /// A tie's may be that of its other feeder, if it has not heard this one's since it started.
     ByTie(Automation),
     OnFeeder(Automation),
+    /// It is said in place of those once the feeder has a setting: this switch's relay is not fit for closing.
+    Unfit(Key),
 }
 
 impl Remembered {
     pub fn rank(self) -> (u8, u8) {
         match self {
-            Remembered::Nothing => (0, 0),
+            Remembered::Nothing | Remembered::Unfit(_) => (0, 0),
             Remembered::ByTie(setting) => (1, setting as u8),
             Remembered::OnFeeder(setting) => (2, setting as u8),
         }

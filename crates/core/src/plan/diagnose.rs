@@ -8,7 +8,7 @@ use super::routes::{self, Clear};
 use crate::messages::record::{Account, Beyond, Mark, State};
 use crate::messages::why::Why;
 use larkspur_grid::walk::{Visit, is_section, side_at, walk};
-use larkspur_grid::{CellKind, Phases, Side};
+use larkspur_grid::{CellKind, Edge, Phases, Side};
 use larkspur_interlock::{Need, Shortfall};
 
 impl Layout<'_> {
@@ -90,13 +90,41 @@ impl Layout<'_> {
         Some(Why::Silent(self.domain.edges[silent].key))
     }
 
+    /// A tag that an order hung is lifted at its section, and a relay's own at that relay.
+    pub fn why_tag_on(&self, cell: usize) -> Why {
+        let tags = |edge: &usize| self.has(*edge, State::tags(side_at(&self.domain.edges[*edge], cell)));
+        let is_relays = |edge: usize| self.has(edge, State::PANEL_TAG) || self.has(edge, State::COVERS);
+        if !self.members(cell).filter(tags).any(is_relays) {
+            return Why::Tagged(self.domain.cells[cell].key);
+        }
+        // It goes up through the switches that hand the tag on.
+        let (mut cells, mut next) = (vec![cell], 0);
+        while let Some(&cell) = cells.get(next) {
+            next += 1;
+            for edge in self.members(cell) {
+                let Edge { key, ends, .. } = &self.domain.edges[edge];
+                let side = side_at(&self.domain.edges[edge], cell);
+                let above = usize::from(ends[side.other()]);
+                if self.has(edge, State::PANEL_TAG) {
+                    return Why::RelayTag(*key);
+                } else if self.has(edge, State::COVERS)
+                    && self.has(edge, State::tags(side))
+                    && !cells.contains(&above)
+                {
+                    cells.push(above);
+                }
+            }
+        }
+        Why::Working
+    }
+
     /// A hot-line tag or automation off, which bars every close at the section.
     pub(super) fn ban_in(&self, cell: usize) -> Option<Why> {
         let CellKind::Section { feeder, .. } = self.domain.cells[cell].kind else { return None };
         let breaker = &self.domain.edges[usize::from(self.domain.feeders[usize::from(feeder)])];
         let off =
             self.normal_feeders[cell].map(usize::from).filter(|&edge| self.has(edge, State::AUTOMATION_OFF));
-        (self.marker(cell, Mark::Tagged).map(|_| Why::Tagged(self.domain.cells[cell].key))).or(
+        (self.marker(cell, Mark::Tagged).map(|_| self.why_tag_on(cell))).or(
             off.map(|edge| self.who_hides_setting(cell).unwrap_or(self.why_not_automatic(edge, breaker.key)))
         )
     }
@@ -159,7 +187,7 @@ impl Layout<'_> {
         let marks: &[Mark] = if is_tagged { &[Mark::Tagged] } else { &[Mark::Held, Mark::Barred] };
         let is_marked = |visit: &&Visit| marks.iter().any(|&mark| self.marker(visit.cell, mark).is_some());
         let why = |&Visit { cell, .. }: &Visit| match is_tagged {
-            true => self.silence_in(cell).or(Some(Why::Tagged(self.domain.cells[cell].key))),
+            true => self.silence_in(cell).or(Some(self.why_tag_on(cell))),
             false => self.in_the_way(cell),
         };
         island.iter().filter(is_marked).find_map(why).unwrap_or(Why::Working)

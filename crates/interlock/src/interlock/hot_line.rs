@@ -23,9 +23,33 @@ impl Interlock {
         self.switch.latch(Latch::HotLine(side, hung), out);
     }
 
+    /// A relay's own tag covers all that its switch may have fed. Each switch below hands that on, open or closed, until
+    /// the word ends or its side has another supply. Returns how many switches above this one the tag hangs.
+    pub(super) fn cover(&self, side: Side, reading: &Reading) -> Option<u8> {
+        if self.bars.marks[side].spared || self.sections[side].bus.is_some() {
+            return None;
+        }
+        if reading.sides[side].panel_tag {
+            return Some(0);
+        }
+        let above = || self.sections[side.other()].members.others().map(|(_, member)| member);
+        // The count runs out, so that no ring of switches keeps a lifted tag alive.
+        let heard = above().filter_map(|member| member.status.cover?.checked_add(1)).min();
+        let is_one_unheard = above().any(|member| member.incarnation.is_none());
+        heard.or((is_one_unheard && self.sections[side].memo.is_covered).then_some(1))
+    }
+
+    /// A restart must not end a cover while the switch above is down.
+    fn remember_covers(&mut self, reading: &Reading) {
+        for side in Side::BOTH {
+            self.sections[side].memo.is_covered = self.cover(side, reading).is_some();
+        }
+    }
+
     /// Only its own latch locks protection out, so a switch that recloses copies the tags on its sections.
     /// Any switch lifts a copy, since it may have reclosed in an earlier revision of the grid.
     pub(super) fn copy_tags(&mut self, reading: &Reading, out: &mut Vec<Output>) {
+        self.remember_covers(reading);
         for side in Side::BOTH {
             if let Some(hung) = tag::copy_due(&self.sections[side], reading.sides[side])
                 .filter(|&hung| (self.recloses() || !hung) && !self.is_busy(reading))
