@@ -15,4 +15,4 @@ restart does no more with a report than a freeze would.
 **Tests.** Those in `field/repairs.rs` failed before. The last also fails if the other member's count is left out of the comparison.
 
 **Cost.** On a slow disk the answer waits for two records. The report is still kept in memory alone if this switch never heard the other in this outage, or if either
-one's voltage sensor has failed: `a-restart-loses-an-undated-repair-report`. `sim` has no `guards.log`, and loses the report as before.
+one's voltage sensor has failed, and is then [not told as done](../reasons.md#repair-reports). `sim` has no `guards.log`, and loses the report as before.

@@ -4,7 +4,7 @@
 so that the regression `tag-with-a-full-log` would pass.
 
 **Fix.** The simulator refuses it too. The checker got no excuse, so a run in which every disk round a repaired section stays full now breaks Refuse.
-That is the known issue `full-disks-refuse-a-repair-report`.
+The field program has [since come to take such a report](../reasons.md#repair-reports), and the simulator with it.
 
 **Test.** `a_repair_report_waits_until_a_disk_has_room_as_in_the_field`, in `verify/tests/orders/guards.rs`.
 

@@ -70,9 +70,9 @@ impl Notes {
         }
     }
 
-    /// The newest note has a repair report on this side, which is not yet on the disk.
-    pub fn is_repair_unsynced(&self, side: Side) -> bool {
+    /// The newest note has a repair report on this side, and so has the disk.
+    pub fn is_repair_synced(&self, side: Side) -> bool {
         let repaired = |guards: &Option<Arc<Guards>>| guards.as_ref()?.sides[side].repaired();
-        repaired(&self.newest).is_some() && repaired(&self.newest) != repaired(&self.synced)
+        repaired(&self.newest).is_some() && repaired(&self.newest) == repaired(&self.synced)
     }
 }

@@ -77,3 +77,36 @@ fn a_report_on_an_old_disk_clears_no_later_fault_though_its_switch_has_missed_th
     assert!(commands.iter().all(|&(id, to)| to == Position::Open || id == "BN"), "{commands:?}");
     assert_eq!(rack.ask("why n2")["state"], "faulted");
 }
+
+#[test]
+fn a_report_that_a_restart_would_lose_is_not_told_as_done() {
+    let mut rack = Rack::up();
+    rack.kill("T");
+    rack.fault("n2", true);
+    eventually(|| rack.position("BN") == "open" || rack.position("N1") == "open");
+    rack.kill("N1");
+    rack.start("T");
+    rack.await_ready("T");
+    rack.fault("n2", false);
+    let report = &rack.ask("repaired n2 --at T")["orders"][0];
+    let detail = report["detail"].as_str().unwrap_or_default();
+    assert!(detail.starts_with("Outcome unknown: the controller of N1"), "{report}");
+    rack.start_all();
+    eventually(|| rack.order("repaired n2 --at T") == "done");
+    eventually(|| rack.ask("why n2")["state"] == "live");
+}
+
+#[test]
+fn full_disks_refuse_only_a_report_whose_id_may_come_again_without_its_date() {
+    let rack = Rack::up();
+    fault_n2(&rack);
+    rack.fault("n2", false);
+    for id in ["N1", "T"] {
+        rack.set_disk(id, DiskFault { full: true, delay: Duration::ZERO });
+        eventually(|| rack.order(&format!("release {id}")) == "refused switch_failed");
+    }
+    assert_eq!(rack.order("repaired n2 --id 7"), "refused switch_failed");
+    assert_eq!(rack.ask("why n2")["state"], "faulted");
+    assert_eq!(rack.order("repaired n2"), "done");
+    eventually(|| rack.ask("why n2")["state"] != "faulted");
+}

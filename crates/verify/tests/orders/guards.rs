@@ -84,11 +84,11 @@ fn a_close_from_a_section_whose_sensor_has_failed_is_refused_for_that() {
 }
 
 #[test]
-fn a_repair_report_waits_until_a_disk_has_room_as_in_the_field() {
+fn a_repair_report_is_taken_though_every_disk_is_full_as_in_the_field() {
     let full = |id: &str| format!(r#"2000 disk {id} {{"state":"full","for_ms":3000}}"#);
     let story = run(&line(1), &format!("0 fault a1; {}; {}; 2100 repair a1", full("A1"), full("T")));
     assert_eq!(story.moves_from(0.0), ["A1 closed"]);
-    assert_eq!(story.moves_from(5000.0), ["A1 closed"]);
+    assert!(story.moves_from(5000.0).is_empty(), "{:?}", story.moves);
 }
 
 #[test]
