@@ -2,4 +2,7 @@
 
 pub mod account;
 pub mod explain;
+mod search;
+mod sightings;
+mod teller;
 mod waits;

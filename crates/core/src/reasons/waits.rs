@@ -13,7 +13,7 @@ pub const DEAD_TIME_TOLD_AFTER: Duration = ms(2500);
 /// already dead when the outage began.
 pub const STEADY_FOR: Duration = ms(2800);
 /// When a reason is due, it is enough to outlast one late datagram.
-pub const REPLACE_BUSY_AFTER: Duration = ms(900);
+pub const OUTLASTS_A_DELAY: Duration = ms(900);
 /// Or, for a cause that one record shows, to be found by two searches.
 pub const FIRM_AFTER: Duration = ms(300);
 /// A cause that has just passed is still why the section is dark.
@@ -26,7 +26,3 @@ pub const RETRY_TAKES: Duration = ms(700);
 pub const HINT_PATIENCE: Duration = ms(4000);
 /// A section with no cause is called busy as late as the 6 s allow, since that word is good for only 5 s.
 pub const BUSY_AFTER: Duration = ms(5600);
-/// A section that has had no cause for this long gets the best there is.
-pub const BUSY_LASTS: Duration = ms(4000);
-/// A reason that is no longer fresh is replaced this soon, by `busy` if need be.
-pub const LAPSED_FOR: Duration = ms(600);

@@ -1,0 +1,84 @@
+//! What the view shows to be in the way of a dark section. A search is costly, so each is kept for a while.
+
+use crate::messages::record::{Beyond, Detail};
+use crate::messages::why::Why;
+use crate::plan::Clear;
+use crate::reasons::waits::{DIAGNOSE_AFTER, LOOK_BEYOND_AFTER};
+use crate::situation::{Condition, Situation};
+use crate::waits::DIAGNOSIS_GAP;
+use larkspur_grid::Side;
+use larkspur_mesh::Time;
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct Search {
+    /// With the ties that word of it has crossed.
+    pub found: Option<(Why, u8)>,
+    /// What was found stops another route than the best.
+    pub is_next_best: bool,
+    /// As a tie: what this side has to offer the other.
+    pub beyond: Option<Beyond>,
+    at: Time,
+    basis: Basis,
+}
+
+/// All that a search depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Basis {
+    view_changes: u64,
+    own: Detail,
+    clear: Clear,
+}
+
+impl Basis {
+    fn of(at: &Situation, clear: Clear) -> Basis {
+        Basis { view_changes: at.view.changes(), own: at.detail, clear }
+    }
+}
+
+impl Search {
+    /// None while nobody needs one. With [`Clear::Offered`], a route that only may be clear doesn't hide the next best.
+    pub fn renew(
+        last: Option<Search>,
+        at: &Situation,
+        side: Side,
+        is_healthy: bool,
+        clear: Clear,
+    ) -> Option<Search> {
+        let for_itself = is_healthy && at.dark_for(side, DIAGNOSE_AFTER);
+        let for_others = at.is_tie()
+            && at.condition(side.other()) != Condition::Faulted
+            && at.dark_for(side.other(), LOOK_BEYOND_AFTER);
+        if !for_itself && !for_others {
+            return None;
+        }
+        let basis = Basis::of(at, clear);
+        let will_do = |last: &Search| {
+            (last.found.is_some(), last.beyond.is_some()) == (for_itself, for_others)
+                && (last.basis == basis || !at.clock.waited(last.at, DIAGNOSIS_GAP))
+        };
+        if let Some(last) = last.filter(will_do) {
+            return Some(last);
+        }
+        let layout = at.layout();
+        let beyond = for_others.then(|| layout.look_beyond(side, at.is_live(side)));
+        let best =
+            for_itself.then(|| layout.past_approval(side, Clear::Any, layout.diagnose(side, Clear::Any)));
+        let next_best = best
+            .filter(|&(why, _)| why == Why::Working && clear == Clear::Offered)
+            .map(|_| layout.diagnose(side, Clear::Offered))
+            .filter(|(why, _)| why.is_of_one_route());
+        let (found, is_next_best) = (next_best.or(best), next_best.is_some());
+        Some(Search { found, is_next_best, beyond, at: at.clock.now, basis })
+    }
+
+    pub fn is_out_of_date(&self, at: &Situation) -> bool {
+        self.basis != Basis::of(at, self.basis.clear)
+    }
+}
+
+impl Situation<'_> {
+    /// Between two feeders, neither of whose domains holds the other.
+    pub(super) fn is_tie(&self) -> bool {
+        self.slice().edge().feeders.len() > 1
+    }
+}

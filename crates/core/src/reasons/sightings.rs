@@ -1,0 +1,128 @@
+//! The answers that a controller has lately had for one dark section, and for how long it has had each.
+//!
+//! On poor radios the answer flickers, as one neighbour after another falls silent for a moment. So a cause earns belief
+//! by the time that it has shown in all, and keeps that through a short absence.
+
+use crate::clock::Clock;
+use crate::messages::why::{Id, Why};
+use crate::reasons::waits::{RETRY_TAKES, STEADY_FOR};
+use larkspur_grid::Reason;
+use larkspur_mesh::Time;
+use std::cmp::Reverse;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Answer {
+    pub why: Why,
+    pub id: Option<Id>,
+    /// Word that goes round a ring of feeders is never steady, because this grows.
+    pub ties: u8,
+}
+
+impl Answer {
+    pub fn without_figure(self) -> Answer {
+        Answer { why: self.why.without_figure(), ..self }
+    }
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Sightings(Vec<Sighting>);
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Sighting {
+    answer: Answer,
+    /// Its first showing, put off by the time that it has been absent.
+    since: Time,
+    presence: Presence,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+enum Presence {
+    Showing,
+    /// Only silences have shown in its place since then, which says nothing against it.
+    Hidden(Time),
+    /// It last showed then, and news has come that may have ended it.
+    Displaced(Time),
+}
+
+impl Sighting {
+    fn last_seen(&self, now: Time) -> Time {
+        match self.presence {
+            Presence::Showing => now,
+            Presence::Hidden(at) | Presence::Displaced(at) => at,
+        }
+    }
+
+    fn shown_for(&self, now: Time) -> Duration {
+        self.last_seen(now) - self.since
+    }
+
+    fn has_passed(&self, clock: &Clock) -> bool {
+        match self.presence {
+            Presence::Showing => false,
+            Presence::Hidden(at) => clock.waited(at, STEADY_FOR),
+            Presence::Displaced(at) => clock.waited(at, RETRY_TAKES),
+        }
+    }
+}
+
+impl Sightings {
+    /// A shortfall is also a sighting of the same with no figure.
+    pub fn see(&mut self, answer: Answer, clock: &Clock) {
+        let (now, plain) = (clock.now, answer.without_figure());
+        let is_silence = answer.why.reason() == Reason::Unreachable;
+        self.0.retain(|sighting| !sighting.has_passed(clock));
+        for sighting in &mut self.0 {
+            let last_seen = sighting.last_seen(now);
+            sighting.presence = match sighting.presence {
+                _ if is_same(sighting.answer, answer) || is_same(sighting.answer, plain) => {
+                    sighting.since = sighting.since + (now - last_seen);
+                    sighting.answer.id = sighting.answer.id.or(answer.id);
+                    Presence::Showing
+                }
+                Presence::Showing | Presence::Hidden(_) if is_silence => Presence::Hidden(last_seen),
+                _ => Presence::Displaced(last_seen),
+            };
+        }
+        self.0.retain(|sighting| !sighting.has_passed(clock));
+        for answer in [answer, plain] {
+            if answer.why != Why::Working && self.find(answer).is_none() {
+                self.0.push(Sighting { answer, since: now, presence: Presence::Showing });
+            }
+        }
+    }
+
+    fn find(&self, answer: Answer) -> Option<&Sighting> {
+        self.0.iter().find(|sighting| is_same(sighting.answer, answer))
+    }
+
+    /// It is showing, or has yet to pass.
+    pub fn stands(&self, why: Why) -> bool {
+        self.0.iter().any(|sighting| sighting.answer.why == why)
+    }
+
+    /// Whether it has shown for so long in all.
+    pub fn has_shown(&self, answer: Answer, wait: Duration, clock: &Clock) -> bool {
+        self.find(answer).is_some_and(|sighting| match sighting.presence {
+            Presence::Showing => clock.waited(sighting.since, wait),
+            _ => sighting.shown_for(clock.now) >= wait,
+        })
+    }
+
+    /// The causes that have shown within this time, the longest shown first.
+    pub fn recent(&self, within: Duration, now: Time) -> impl Iterator<Item = Answer> {
+        let mut recent: Vec<_> = self.0.iter().filter(|it| now - it.last_seen(now) <= within).collect();
+        recent.sort_by_key(|it| (Reverse(it.shown_for(now)), it.answer == it.answer.without_figure()));
+        recent.into_iter().map(|it| it.answer)
+    }
+
+    /// The cause that has shown longest, of those that no news has displaced.
+    pub fn firmest(&self, now: Time) -> Option<Answer> {
+        let standing = self.0.iter().filter(|it| !matches!(it.presence, Presence::Displaced(_)));
+        standing.min_by_key(|it| Reverse(it.shown_for(now))).map(|it| it.answer)
+    }
+}
+
+fn is_same(one: Answer, other: Answer) -> bool {
+    (one.why, one.ties) == (other.why, other.ties)
+}

@@ -1,0 +1,86 @@
+use super::*;
+use crate::waits::ms;
+use larkspur_grid::Key;
+use larkspur_interlock::Shortfall;
+
+const BUSY: Why = Why::Working;
+
+fn no_path() -> Why {
+    Why::NoPath { fault: Some(Key::of("n1")) }
+}
+
+fn silent(id: &str) -> Why {
+    Why::Silent(Key::of(id))
+}
+
+fn short(watts: u32) -> Why {
+    Why::BackupShort { via: Key::of("B"), at: Key::of("B"), lack: Shortfall::Watts(watts) }
+}
+
+/// Shows each answer for its milliseconds, and returns what was told and when.
+fn told_beside(told_by_others: &[Why], answers: &[(Why, u64)]) -> Vec<(u64, Why)> {
+    let (mut teller, mut sightings, mut told) = (Teller::default(), Sightings::default(), Vec::new());
+    told_by_others.iter().for_each(|&why| teller.hear(why, Time(0)));
+    let steps = answers.iter().flat_map(|&(why, for_ms)| std::iter::repeat_n(why, for_ms as usize / 50));
+    for (at_ms, why) in (0..).step_by(50).zip(steps) {
+        let (clock, answer) = (Clock::new(Time(0) + ms(at_ms)), Answer { why, id: None, ties: 0 });
+        sightings.see(answer, &clock);
+        let evidence =
+            Evidence { answer, is_next_best: false, sightings: &sightings, told_by_others, is_holder: true };
+        if let Some(Answer { why, .. }) = teller.due(&evidence, &clock) {
+            teller.tell(why, clock.now);
+            told.push((at_ms, why));
+        }
+    }
+    told
+}
+
+fn told(answers: &[(Why, u64)]) -> Vec<(u64, Why)> {
+    told_beside(&[], answers)
+}
+
+#[test]
+fn a_cause_that_silences_keep_hiding_is_steady_by_its_time_in_all() {
+    let flicker = [(no_path(), 1000), (silent("A"), 200), (silent("B"), 200)];
+    assert_eq!(told(&flicker.repeat(10)), [(3600, no_path())]);
+}
+
+#[test]
+fn a_cause_stays_through_short_silences() {
+    let flicker = [(silent("A"), 1500), (silent("B"), 500), (no_path(), 200)].repeat(10);
+    assert_eq!(told(&[&[(no_path(), 3000)], &flicker[..]].concat()), [(2800, no_path())]);
+}
+
+#[test]
+fn a_silence_that_lasts_replaces_what_it_hides() {
+    assert_eq!(told(&[(no_path(), 3000), (silent("A"), 9000)]), [(2800, no_path()), (5800, silent("A"))]);
+}
+
+#[test]
+fn a_cause_that_news_has_ended_is_taken_back_within_a_second() {
+    assert_eq!(told(&[(no_path(), 3000), (BUSY, 9000)]), [(2800, no_path()), (4000, BUSY)]);
+}
+
+#[test]
+fn a_shortfall_outlasts_the_tries_against_it_and_is_taken_back_once_it_has_gone() {
+    let tries = [(short(9), 3000), (BUSY, 2000)].repeat(3);
+    assert_eq!(told(&[&tries[..], &[(BUSY, 9000)]].concat()), [(2800, short(9)), (16_500, BUSY)]);
+}
+
+#[test]
+fn a_figure_that_moves_is_left_out_until_it_rests() {
+    let moving = Vec::from_iter((1..=7).map(|watts| (short(watts), 1000)));
+    let answers = [&moving[..], &[(short(9), 4000)]].concat();
+    assert_eq!(told(&answers), [(5600, short(1).without_figure()), (9800, short(9))]);
+}
+
+#[test]
+fn busy_comes_as_late_as_it_may_and_a_cause_then_replaces_it_at_once() {
+    assert_eq!(told(&[(BUSY, 7000), (short(9), 500)]), [(5600, BUSY), (7000, short(9).without_figure())]);
+}
+
+#[test]
+fn a_member_with_no_cause_of_its_own_leaves_anothers_standing() {
+    assert_eq!(told_beside(&[no_path()], &[(BUSY, 9000)]), []);
+    assert_eq!(told_beside(&[no_path()], &[(silent("A"), 9000)]), [(2800, silent("A"))]);
+}
