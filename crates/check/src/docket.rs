@@ -20,6 +20,7 @@ pub enum Due {
     Refuse { section: usize, spell: u64 },
     Answer { controller: usize, number: u64 },
     Busy { section: usize, since: f64 },
+    FellBack { section: usize, since: f64 },
     Reason { number: u64 },
     AfterRefusal { number: u64 },
     Reclose { device: usize, since: f64 },

@@ -11,7 +11,7 @@ use crate::world::World;
 use crate::world::history::{NEVER, Obstacle, State};
 use larkspur_grid::{End, Reason};
 use larkspur_scenario::Refusal;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 const REFUSE_MS: f64 = 6_000.0;
 const BUSY_MS: f64 = 5_000.0;
@@ -32,8 +32,28 @@ struct Spell {
     truly_refused: bool,
     /// When it was called `busy` and by whom, until that is replaced.
     busy: Option<(f64, usize)>,
+    fell_back: Option<FellBack>,
+    /// Each sentence that has been given for it, and by whom.
+    said: FxHashSet<(usize, String)>,
     /// How many of its shortfalls are still to be judged.
     suspects: u32,
+}
+
+/// A `busy` that took the place of a reason which still held. Voltage within 5 s shows that there was work to be done.
+struct FellBack {
+    by: usize,
+    at: f64,
+    /// The very thing that it named still stood. Otherwise another of its kind may have taken that one's place, and only
+    /// the return of an earlier sentence shows that nothing had changed.
+    is_certain: bool,
+    finding: Finding,
+}
+
+struct Given {
+    by: usize,
+    at: f64,
+    reason: Reason,
+    detail: String,
 }
 
 /// A shortfall that a rival's close may yet make true.
@@ -49,7 +69,7 @@ struct Suspect {
 pub struct Refuse {
     spells: FxHashMap<usize, Spell>,
     /// For each dark section, each controller's last reason since it went dark, while it was faulted too.
-    given: FxHashMap<usize, Vec<(usize, Reason, String)>>,
+    given: FxHashMap<usize, Vec<Given>>,
     suspects: FxHashMap<u64, Suspect>,
     numbered: u64,
     /// Reasons that can't go out of date until something changes.
@@ -83,6 +103,8 @@ impl Refuse {
                 falsely_refused: false,
                 truly_refused: false,
                 busy: None,
+                fell_back: None,
+                said: FxHashSet::default(),
                 suspects: 0,
             };
             self.spells.insert(section, spell);
@@ -101,11 +123,19 @@ impl Refuse {
         for &section in refusal.sections.iter().filter(|&&section| !world.is_live(section)) {
             let given = self.given.entry(section).or_default();
             if reason != Reason::Busy {
-                given.retain(|one| one.0 != by);
-                given.push((by, reason, detail.clone()));
+                given.retain(|one| one.by != by);
+                given.push(Given { by, at: world.now, reason, detail: detail.clone() });
             }
             let Some(spell) = self.spells.get_mut(&section) else { continue };
             if reason == Reason::Busy {
+                let own = given
+                    .iter()
+                    .find(|one| one.by == by)
+                    .filter(|_| spell.busy.is_none() && spell.fell_back.is_none());
+                if let Some(fell_back) = own.and_then(|own| judge_fall_back(world, faults, section, own)) {
+                    spell.fell_back = Some(fell_back);
+                    docket.schedule(world.now + BUSY_MS, Due::FellBack { section, since: world.now });
+                }
                 spell.busy.get_or_insert_with(|| {
                     docket.schedule(world.now + BUSY_MS, Due::Busy { section, since: world.now });
                     (world.now, by)
@@ -113,6 +143,12 @@ impl Refuse {
                 continue;
             }
             spell.busy = None;
+            let is_a_repeat = !spell.said.insert((by, detail.clone()));
+            if let Some(FellBack { at, finding, .. }) =
+                spell.fell_back.take_if(|it| it.by == by && !it.is_certain).filter(|_| is_a_repeat)
+            {
+                spell.record(docket, at, finding);
+            }
             let finding = judge_reason(world, faults, section, refusal);
             if finding == Finding::Held {
                 spell.truly_refused = true;
@@ -144,6 +180,13 @@ impl Refuse {
         } else {
             spell.suspects -= 1;
             spell.record(docket, at, suspect.finding);
+        }
+    }
+
+    pub fn fell_back_due(&mut self, docket: &mut Docket, section: usize, since: f64) {
+        let Some(spell) = self.spells.get_mut(&section) else { return };
+        if let Some(fell_back) = spell.fell_back.take_if(|it| it.at == since).filter(|it| it.is_certain) {
+            spell.record(docket, since, fell_back.finding);
         }
     }
 
@@ -189,7 +232,9 @@ impl Refuse {
         let given = self.given.get(&section).map_or(&[][..], Vec::as_slice);
         let is_named = |grounds: &Grounds| {
             spell.busy.is_some()
-                || given.iter().any(|(_, reason, detail)| grounds.flaw(world, *reason, detail).is_none())
+                || given
+                    .iter()
+                    .any(|Given { reason, detail, .. }| grounds.flaw(world, *reason, detail).is_none())
         };
         let grounds = grounds(world, faults, section, from.max(spell.since), is_named);
         if is_named(&grounds) || (spell.truly_refused && !spell.counted) {
@@ -198,10 +243,9 @@ impl Refuse {
         let excuse = down.after(from).or_else(|| slow_way(world, section, from));
         let finding = Finding::overdue(excuse, || {
             let (id, since) = (world.section_id(section), spell.since);
-            match given
-                .last()
-                .and_then(|(_, reason, detail)| Some((reason, detail, grounds.flaw(world, *reason, detail)?)))
-            {
+            match given.last().and_then(|Given { reason, detail, .. }| {
+                Some((reason, detail, grounds.flaw(world, *reason, detail)?))
+            }) {
                 Some((reason, detail, flaw)) => {
                     format!(
                         "{id:?} has been dark since {since:.0} ms, and stands refused as {reason} ({detail:?}), {flaw}."
@@ -260,6 +304,20 @@ fn judge_reason(world: &World, faults: &Faults, section: usize, refusal: &Refusa
     Finding::miss(excuse, || {
         let (id, by) = (world.section_id(section), world.switch_id(by));
         format!("{by:?} refused {id:?} as {reason} ({detail:?}), {wrong}. {}", world.outage_sentence(section))
+    })
+}
+
+/// Judges a `busy` that takes the place of the same controller's reason. None if that has stopped being true, or if the
+/// controller has since restarted, and so has to work it out again.
+fn judge_fall_back(world: &World, faults: &Faults, section: usize, given: &Given) -> Option<FellBack> {
+    let Given { by, at, reason, ref detail } = *given;
+    let remembers = world.history.until(State::Starting(by)) < at;
+    (remembers && flaw(world, faults, section, reason, detail, world.now).is_none()).then(|| {
+        let finding = Finding::miss(misled(world, section), || {
+            let (id, by) = (world.section_id(section), world.switch_id(by));
+            format!("{by:?} fell back to busy for {id:?}, though its reason of {reason} ({detail:?}) was still true.")
+        });
+        FellBack { by, at: world.now, is_certain: reason == Reason::HeldOpen, finding }
     })
 }
 

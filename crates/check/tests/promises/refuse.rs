@@ -230,3 +230,33 @@ fn a_reason_that_its_controller_has_replaced_no_longer_stands() {
     bench.breaks(Refuse, &told, "stands refused as switch_failed");
     bench.keeps(Refuse, &format!("{told}; 4500 refused N2 no_capacity n2 n3"));
 }
+
+#[test]
+fn a_reason_that_is_still_true_does_not_fall_back_to_busy() {
+    let flapped = format!(
+        "{ISOLATED}; 100 jam T for_ms=30000; 2000 refused N1 switch_failed n2 n3; 9000 refused N1 busy n2"
+    );
+    let again = "9500 refused N1 switch_failed n2";
+    bench().breaks(Refuse, &format!("{flapped}; {again}"), "fell back to busy");
+    bench().keeps(Refuse, &format!("{flapped}; {again}; 8000 kill N1 for_ms=100; 8500 ready N1"));
+}
+
+#[test]
+fn a_section_is_busy_again_once_its_reason_has_ended_or_if_it_then_comes_back() {
+    let refused = format!("{ISOLATED}; 2000 refused N1 switch_failed n2 n3; 9000 refused N1 busy n2 n3");
+    bench().keeps(Refuse, &format!("{refused}; 100 jam T for_ms=8800; 9500 closes T"));
+    bench().keeps(Refuse, &format!("{refused}; 100 jam T for_ms=9000; 9600 closes T"));
+    let next = "9100 jam T; 9500 refused N1 switch_failed n2 n3";
+    bench().keeps(Refuse, &format!("{refused}; 100 jam T for_ms=8800; {next}"));
+}
+
+#[test]
+fn a_section_may_be_busy_between_one_cause_and_another_of_its_kind_but_not_while_a_named_hold_stands() {
+    let jams = "100 jam T; 2000 refused N1 switch_failed n2 n3 detail=One";
+    let busy = "9000 refused N1 busy n2";
+    bench()
+        .keeps(Refuse, &format!("{ISOLATED}; {jams}; {busy}; 9500 refused N1 switch_failed n2 detail=Other"));
+    let held = "1000 hand_open N1; 1000 drops N1; 2000 refused N1 held_open n2 n3 detail=N1~is~held.";
+    let other = "9500 refused N1 held_open n2 detail=The~handle~of~N1~is~down.";
+    bench().breaks(Refuse, &format!("{held}; {busy}; {other}"), "fell back to busy");
+}
