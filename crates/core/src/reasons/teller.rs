@@ -110,7 +110,9 @@ impl Teller {
                     .unwrap_or(busy)
             }),
             Standing::Lapsed(since) => believed(false).or_else(|| {
-                let wait = if self.told.is_some_and(is_tried_again) { STEADY_FOR } else { FIRM_AFTER };
+                // A route may look clear until word comes that the same silence stops it too.
+                let may_return = |told: Why| is_tried_again(told) || told.reason() == Reason::Unreachable;
+                let wait = if self.told.is_some_and(may_return) { STEADY_FOR } else { FIRM_AFTER };
                 (answer.why == Why::Working && clock.waited(since, wait + turn)).then_some(busy)
             }),
             Standing::Busy(since) => believed(clock.waited(since, OUTLASTS_A_DELAY)),

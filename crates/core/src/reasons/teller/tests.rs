@@ -57,6 +57,11 @@ fn a_silence_that_lasts_replaces_what_it_hides() {
 }
 
 #[test]
+fn a_silence_is_not_taken_back_while_another_route_only_looks_clear() {
+    assert_eq!(told(&[(silent("A"), 3000), (BUSY, 3000), (silent("A"), 9000)]), [(2800, silent("A"))]);
+}
+
+#[test]
 fn a_cause_that_news_has_ended_is_taken_back_within_a_second() {
     assert_eq!(told(&[(no_path(), 3000), (BUSY, 9000)]), [(2800, no_path()), (4000, BUSY)]);
 }
