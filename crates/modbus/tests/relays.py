@@ -17,6 +17,8 @@ TRIP_S = 0.08
 CONTACT_LAG_S = 0.04
 WRITE_COIL, READ_INPUTS, READ_REGISTERS, WRITE_REGISTER = 5, 2, 4, 6
 WRITE_COILS, WRITE_REGISTERS, READ_HOLDING = 15, 16, 3
+# Where the two undervoltage elements are, which the example leaves out.
+SAG_BIT = 9
 MOVES = ["open", "close"]
 
 
@@ -47,6 +49,7 @@ class Relay:
         self.wires: set[asyncio.StreamWriter] = set()
         # The power towards its load terminal, if that is not what the circuit gives.
         self.kw: int | None = None
+        self.sagged = [False, False]
         self.log = Log(self.statuses())
 
     def statuses(self) -> dict[str, bool]:
@@ -58,6 +61,8 @@ class Relay:
             "hot_line": self.tagged,
             "source_live": self.live[0],
             "load_live": self.live[1],
+            "source_sagged": self.sagged[0],
+            "load_sagged": self.sagged[1],
             "fault_current": self.current_towards is not None,
             "fault_towards_source": self.indicator[0],
             "fault_towards_load": self.indicator[1],
@@ -157,6 +162,7 @@ class Relay:
             words[0] = bits(*contacts, self.local, False, bool(self.reclosing), self.tagged)
         elif function == READ_REGISTERS and not self.frozen:
             status = bits(*self.live, self.current_towards is not None, *self.indicator) | self.fault_at_loss << 8
+            status |= bits(*self.sagged) << SAG_BIT
             counters = [int(time.monotonic() * 10), *self.changes, self.openings, self.trips]
             kw = self.measure_kw()
             numbers = [abs(kw) // 2, kw >> 16, kw, self.serial >> 16, self.serial, self.panel_opens]
@@ -204,6 +210,8 @@ class Circuit:
         self.faults: set[str] = set()
         self.temporary: set[str] = set()
         self.hazards: list[str] = []
+        # The sections that generation keeps live, at a sagging voltage, while they have no supply.
+        self.held_up: set[str] = set()
         self.settle()
 
     def fault(self, section: str, temporary: bool = False) -> None:
@@ -232,8 +240,10 @@ class Circuit:
             if relay.current_towards is not None:
                 relay.indicator[relay.current_towards] = True
             for terminal, end in enumerate(relay.ends):
-                relay.changes[terminal] += relay.live[terminal] != (end in self.paths)
-                relay.live[terminal] = end in self.paths
+                relay.sagged[terminal] = end in self.held_up and end not in self.paths
+                is_live = end in self.paths or relay.sagged[terminal]
+                relay.changes[terminal] += relay.live[terminal] != is_live
+                relay.live[terminal] = is_live
             relay.log.follow(relay.statuses())
         for path in currents:
             protector = next(relay for relay, _ in path if relay.kind != "switch")

@@ -77,8 +77,8 @@ impl Interlock {
             && !self.awaits_ride_through(side, reading)
     }
 
-    /// What a dip has left dark rides it through, so a hint for this side waits for [`crate::Request::RiddenThrough`].
-    pub fn awaits_ride_through(&self, side: Side, reading: &Reading) -> bool {
+    /// What a dip has left dark rides it through, so a hint for this side waits that long.
+    pub(super) fn awaits_ride_through(&self, side: Side, reading: &Reading) -> bool {
         let section = &self.sections[side];
         outlasts_supply(reading, side) && !section.has_hint() && !section.since_change.ridden_through
     }
