@@ -3,10 +3,10 @@
 //! On poor radios the answer flickers, as one neighbour after another falls silent for a moment. So a cause earns belief
 //! by the time that it has shown in all, and keeps that through a short absence.
 
-use crate::clock::Clock;
 use crate::messages::why::{Id, Why};
 use crate::reasons::waits::{RETRY_TAKES, STEADY_FOR};
 use larkspur_grid::Reason;
+use larkspur_interlock::Clock;
 use larkspur_mesh::Time;
 use std::cmp::Reverse;
 use std::time::Duration;

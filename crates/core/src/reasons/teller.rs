@@ -3,11 +3,11 @@
 //! A cause is told once it is steady, and stays for as long as it keeps showing. Where the section is owed a word and no
 //! cause is steady, the best that can be believed is told, or else `busy`.
 
-use crate::clock::Clock;
 use crate::messages::why::Why;
 use crate::reasons::sightings::{Answer, Sightings};
 use crate::reasons::waits::{BUSY_AFTER, FIRM_AFTER, FRESH_FOR, MEMBERS_WAIT, OUTLASTS_A_DELAY, STEADY_FOR};
 use larkspur_grid::Reason;
+use larkspur_interlock::Clock;
 use larkspur_mesh::Time;
 use std::time::Duration;
 
