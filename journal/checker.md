@@ -191,11 +191,10 @@ Those last three changed no verdict in 1,500 runs of `all`, 800 of `sensors` and
 Two excuses that have no argument remain. A `normalize` keeps its margins, since the controllers refuse a normal layout that is near its
 voltage floor. Blindness still counts from a flat 160 ms before an outage.
 
-One amendment needs the controller to be mended with it: a reason "that is still true stays, and doesn't fall back to `busy`". Its judge is the
-commit "Blame a true reason that falls back to busy", with tests in `refuse.rs`. Until the controller keeps the rule, it fails four of the
-swarm's and the regressions' test programs. The first rule blamed any `busy` while a reason of the same kind held, and failed 52 of those 1,500
+One amendment needs the controller to be mended with it: a reason "that is still true stays, and doesn't fall back to `busy`". Its judge has
+tests in `refuse.rs`, and landed with [the mend](reasons.md). The first rule blamed any `busy` while a reason of the same kind held, and failed 52 of those 1,500
 runs. Some were false alarms, such as a `no_path` whose fault was repaired as its source went off. The checker knows what a `held_open` names.
-For the other reasons it waits for an earlier sentence to return, which fails 34 runs, and 40 sections of a storm on 600 controllers with spells
+For the other reasons it waits for an earlier sentence to return, which failed 34 runs before that mend, and 40 sections of a storm on 600 controllers with spells
 of loss. It misses a fall back that a new sentence follows. A controller that has restarted may be `busy`, since it must work its reason out again.
 
 A second reader then got four wrong traces past these rules. Each is now a test that fails without its mend.

@@ -110,8 +110,6 @@ impl Teller {
                     .unwrap_or(busy)
             }),
             Standing::Lapsed(since) => believed(false).or_else(|| {
-                // A route may look clear until word comes that the same silence stops it too.
-                let may_return = |told: Why| is_tried_again(told) || told.reason() == Reason::Unreachable;
                 let wait = if self.told.is_some_and(may_return) { STEADY_FOR } else { FIRM_AFTER };
                 (answer.why == Why::Working && clock.waited(since, wait + turn)).then_some(busy)
             }),
@@ -142,6 +140,11 @@ impl Teller {
 /// The controllers keep trying against such a cause, so a route that looks clear for a while doesn't show that it has gone.
 pub fn is_tried_again(why: Why) -> bool {
     why.is_lack_of_room() || matches!(why, Why::Jammed(_))
+}
+
+/// A route may also look clear until word comes that the same silence stops it too, or that an approval has failed.
+fn may_return(why: Why) -> bool {
+    is_tried_again(why) || why.reason() == Reason::Unreachable || matches!(why, Why::AdviseOnly(_))
 }
 
 impl Evidence<'_> {

@@ -1,0 +1,72 @@
+# Reasons that stay, and answers that are kept
+
+[refusals.md](refusals.md) says how a cause is found. This page is about when it is told, and about the answers to orders that a controller may have forgotten.
+
+## A reason flapped
+
+**The problem.** Ten faults struck 600 controllers, of which 3% were dead, on radios that lose 5% in spells of 300 ms. Long after the last move the dark sections
+were still being refused again and again, often as `busy`. Each refusal is an alarm. The checker passed the run, until it was taught to blame a true reason that
+falls back to `busy`. It then failed one swarm run in 44.
+
+**The cause.** We printed one controller's answer each time that it changed. It changed about once a second, between `no_path` and the silence of whichever
+neighbour had just lost a few datagrams. All of these answers were true. But a cause had to stand for 2.8 s without a break, and was taken back 1.1 s after one.
+So the old reason lapsed, no new one was steady, and `busy` was all that was left. The first guess, that a route looked clear in between, was wrong for that storm.
+
+**The rule.** `reasons/sightings.rs` keeps each recent answer with the time that it has shown in all. A silence hides a cause and says nothing against it, so a hidden
+cause lasts 2.8 s. News that displaces a cause ends it after 0.7 s. `reasons/teller.rs` has four states for what the operators have: nothing, a cause, a cause that has
+lapsed, and `busy`. It says `busy` over a cause only while a route looks clear. That replaced a dozen fields, of which six were timers, and the teller now has tests of its own.
+
+| storms, same grids and seeds | refusals | of them `busy` | `busy` after 20 s | runs with a late reason |
+| --- | --- | --- | --- | --- |
+| 3 with spells of loss, before | 1,306 | 337 | 230 | 0 |
+| The same, after | 259 | 2 | 0 | 0 |
+| 12 ordinary ones on 600 controllers, before | 1,632 | 249 | | 0 |
+| The same, after | 1,460 | 136 | | 0 |
+| 48 on `case136ma`, before | 14,572 | 4,684 | | 5 |
+| The same, after | 10,260 | 3,244 | | 4 |
+
+None of these runs gave a false reason. The "after" rows are of the first form, in which `busy` waited 2.8 s after any cause. That left a repaired fault named for
+as long, and a test of prompt withdrawal forbids it. So the long wait is kept only for causes that a clear route doesn't disprove: a shortfall, a jam, a silence and
+advise only. The last two were added after the checker had caught each falling back.
+
+Two rules of the old explainer went with no loss that these storms show: the separate wait for a supply's offer before the next best cause, and the longer wait beside
+a source with a capacity.
+
+## Smaller causes of false reasons
+
+| cause | rule |
+| --- | --- |
+| A controller woke from a freeze, and told what its old view showed | A step that comes over 500 ms late forgets the sightings |
+| A dead controller further up hid a lockout, and was blamed for a section that came back without it | A silence that is only relayed is no cause until the longest dead time has passed |
+
+The second leaves such a section `busy`. To say that protection may reclose would be what the controller believes, but it is false from the lockout on.
+
+## Repair reports
+
+**A report in memory cleared a later fault.** A reading of the code had suspected it, and nobody had shown it. A switch took the crew's word, and its voltage sensor
+died unnoticed. It was frozen or cut off while the section came back and faulted again, so its own count never moved. The fault's controller restarted, lined the
+counts up afresh, believed the word, and closed onto the fault. That happened in 44 of 80 scenarios drawn round this story, and 0.5.0 does it too. A first set of 80 showed nothing, because the switch with the dead sensor made the close itself and so
+found its sensor out.
+
+The word now ends when any member gives a count that the switch doesn't know. A member believes a switch only after that has answered its probe, so the word
+is gone by then. None of the 80 fails. The shared tally was not used, because it comes round again after eight spells and a failed sensor has none.
+A report that is held up on its way for the whole of such a story is not covered, and was not tried.
+
+**A report that can't be dated is not told as done.** In one world a switch has never heard the fault's controller, takes a report, and restarts. In the other it
+comes back with an old disk and a dead sensor, in a later fault. The note on its disk is the same, so it must not act. What was wrong was the answer. It is now `done` only once no
+member has a record left or the dated note is synced, and otherwise "Outcome unknown" with the member's name.
+
+**Full disks.** A report needed a record only because its id might come again with no date. The controller can't tell that, but the caller can. An order now carries
+the controller's life that it was first sent to, unless its id was given by the user. Such a report is taken with no record. A script that repeats the bare id from an
+answer that it has already had defeats this, as it defeats a lost disk.
+
+## Orders older than the controller's memory
+
+A repeat that a controller doesn't know may have acted before, if it was first asked before the controller's start or before the last 256 orders. A protection is set
+again, and any other order is told as "Outcome unknown".
+
+| option | why not |
+| --- | --- |
+| Trust a log of orders that is not empty | An old disk looks the same |
+| Refuse every order that is older than the start | An order given during a reboot would fail, though it was never sent to an earlier life. The caller now says so |
+
