@@ -13,8 +13,9 @@ pub struct Sample {
     /// None between the two.
     pub position: Option<Position>,
     pub live: [bool; 2],
+    /// None unless the relay has both points.
     #[serde(default)]
-    pub sagged: [bool; 2],
+    pub sagged: Option<[bool; 2]>,
     pub voltage_failed: [bool; 2],
     pub fault_current: bool,
     pub fault_towards: [bool; 2],
@@ -55,7 +56,7 @@ impl Sample {
             Status::Open => self.position == Some(Position::Open),
             Status::Local => self.local,
             Status::Live(side) => self.live[side],
-            Status::Sagged(side) => self.sagged[side],
+            Status::Sagged(side) => self.sagged.is_some_and(|sagged| sagged[side]),
             Status::VoltageFailed(side) => self.voltage_failed[side],
             Status::FaultCurrent => self.fault_current,
             Status::FaultTowards(side) => self.fault_towards[side],

@@ -266,10 +266,11 @@ impl Map {
     pub fn decode(&self, image: &Image) -> Polled {
         let status = |name: &str| self.points.get(name).is_some_and(|point| point.status(image));
         let counter = |name: &str| self.points.get(name).map_or(0, |point| point.counter(image));
+        let sags = ["source_sagged", "load_sagged"];
         let sample = Sample {
             position: Sample::position(status("open"), status("closed")),
             live: ["source_live", "load_live"].map(status),
-            sagged: ["source_sagged", "load_sagged"].map(status),
+            sagged: sags.iter().all(|&name| self.points.contains_key(name)).then(|| sags.map(status)),
             voltage_failed: ["source_voltage_failed", "load_voltage_failed"].map(status),
             fault_current: status("fault_current"),
             fault_towards: ["fault_towards_source", "fault_towards_load"].map(status),

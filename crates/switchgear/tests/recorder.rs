@@ -14,7 +14,7 @@ struct Points {
     indicator_from: Option<u64>,
     flag_time: Duration,
     blind: Range<u64>,
-    sagged: Range<u64>,
+    sagged: Option<Range<u64>>,
 }
 
 fn play(skew: Duration, points: &Points, until_ms: u64) -> Recorder {
@@ -28,7 +28,7 @@ fn play(skew: Duration, points: &Points, until_ms: u64) -> Recorder {
             pickup: within(&points.pickup),
             towards: points.indicator_from.is_some_and(is_shown).then_some(B),
             blind: points.blind.contains(&ms),
-            sagged: [points.sagged.contains(&ms); 2],
+            sagged: points.sagged.as_ref().map(|span| [span.contains(&ms); 2]),
             ..Poll::default()
         };
         recorder.observe(Duration::from_millis(ms), poll);
@@ -213,7 +213,7 @@ fn voltage_beyond_open_contacts_is_no_quiet_before_the_next_shot() {
 
 #[test]
 fn sagged_voltage_ends_no_record_however_long_it_lasts() {
-    let points = Points { sagged: 1000..6000, ..faulted(1000..1080, &[]) };
+    let points = Points { sagged: Some(1000..6000), ..faulted(1000..1080, &[]) };
     let is_kept = |until_ms| play(Duration::ZERO, &points, until_ms).records()[B].seen.is_some();
     assert_eq!([6195, 6200].map(is_kept), [true, false]);
 }
@@ -225,4 +225,11 @@ fn a_slow_indicator_gives_its_direction_to_a_pickup_that_an_island_has_outlasted
     let recorder = play(Duration::ZERO, &points, 3000);
     assert!(age_into(&recorder).is_dated());
     assert_eq!(recorder.records()[B].missed_into, None);
+}
+
+#[test]
+fn full_voltage_ends_a_record_of_current_in_for_good() {
+    let points = Points { sagged: Some(0..0), ..faulted(1000..1080, &[(2000, 9000)]) };
+    let records = play(Duration::ZERO, &points, 3000).records();
+    assert_eq!(records.map(|record| record.seen.map(|(flag, _)| flag)), [Some(Flag::OutOf), None]);
 }
