@@ -18,6 +18,8 @@ pub enum Loss {
     Untold(Side),
     Tag(Side),
     Hold,
+    /// New latches have found the switch open beside a dark line, which a hold that they never had may have darkened.
+    Unexplained,
     Mode(Automation),
 }
 
@@ -151,6 +153,14 @@ fn digest(switches: &[Key]) -> [u8; 8] {
     *blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash is longer than a digest")
 }
 
+/// The hold must be there before the controller starts. One that a neighbour hands back later would pass for a hold that
+/// darkened nothing, and the line beyond its first section would be restored.
+pub fn is_unexplained(reading: &Reading) -> bool {
+    let is_new = reading.automation == Automation::Unset;
+    let stands_open = reading.contacts == Contacts::At(Position::Open) && !reading.reclosing;
+    is_new && stands_open && reading.hold.is_none() && reading.sides.iter().any(|side| !side.live)
+}
+
 pub fn is_restrictive(mode: Automation) -> bool {
     matches!(mode, Automation::Off | Automation::AdviseOnly)
 }
@@ -161,7 +171,7 @@ impl Loss {
             Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => {
                 P::tag_commands(side, reading.sides[side])
             }
-            Loss::Hold => vec![Command::Hold],
+            Loss::Hold | Loss::Unexplained => vec![Command::Hold],
             Loss::Mode(mode) => vec![Command::SetAutomation(mode)],
         }
     }
@@ -184,6 +194,11 @@ impl Loss {
             ),
             Loss::Tag(side) => again(&format!("the tag on {:?}", section(side))),
             Loss::Hold => again("its hold"),
+            Loss::Unexplained => {
+                "the switchgear's latches are new, and the switch is open beside a dark line, so it is now \
+                 held. Release it once that line may be energized"
+                    .into()
+            }
             Loss::Mode(_) => again("its automation setting"),
         }
     }

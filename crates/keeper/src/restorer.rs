@@ -91,7 +91,9 @@ impl Restorer {
     pub(crate) fn orders_due<P: Protocol>(&mut self, reading: &Reading) -> Vec<(OrderId, Order)> {
         self.wanted.retain(|&loss| match loss {
             Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => !P::has_tag(reading.sides[side]),
-            Loss::Hold => reading.hold.is_none() && reading.contacts != Contacts::At(Position::Closed),
+            Loss::Hold | Loss::Unexplained => {
+                reading.hold.is_none() && reading.contacts != Contacts::At(Position::Closed)
+            }
             Loss::Mode(mode) => reading.automation != mode,
         });
         if self.has_caught_up() {
@@ -128,7 +130,7 @@ impl Restorer {
 fn order_for(loss: Loss) -> Order {
     match loss {
         Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => Order::HotLine(side, true),
-        Loss::Hold => Order::Open,
+        Loss::Hold | Loss::Unexplained => Order::Open,
         Loss::Mode(Automation::AdviseOnly) => Order::AdviseOnly,
         Loss::Mode(_) => Order::Automation(false),
     }

@@ -1,5 +1,6 @@
 //! What docs/deploy.md says becomes of tags, holds and modes when a computer is replaced, behind the real driver.
 
+use larkspur_check::Promise;
 use larkspur_core::Healer;
 use larkspur_lab::engine;
 use larkspur_scenario::{Ev, Latch, Scenario};
@@ -177,6 +178,17 @@ fn a_new_computer_believes_a_missed_lift_only_from_the_neighbour_that_it_hears_f
     };
     assert!(!stands(12_000, 6050));
     assert!(stands(6050, 12_000));
+}
+
+/// A hold that came back a moment after the start would pass for one that darkened nothing.
+#[test]
+fn all_that_a_hold_darkened_stays_dark_whether_or_not_a_neighbour_hands_it_back() {
+    let it = Guard { switch: "A1", neighbours: ["BA", "A2"], ..HOLD };
+    for disk in ["kept", "empty"] {
+        let events = [it.set(0), it.kill_neighbours([3000, 3100], disk), it.replace(3000, "new", "empty")];
+        let broken = trial(&events).run(engine::<Healer>()).report.verdict(Promise::Holds).broken;
+        assert_eq!(broken, 0, "the neighbours' disks are {disk}");
+    }
 }
 
 /// Only a breaker deposits its mode. The others hear theirs from above, which this one can't.

@@ -9,6 +9,7 @@ use crate::docket::{Docket, Finding};
 use crate::report::Promise;
 use crate::world::World;
 use crate::world::history::{NEVER, State, link};
+use larkspur_grid::End;
 use larkspur_scenario::{Ev, Latch};
 
 /// Call it for each `latch` and `hot_line` record.
@@ -33,7 +34,14 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
             let has_a_past =
                 world.circuit.moved_at[switch] > 0.0 || world.history.until(State::Held(switch)) > NEVER;
             let is_from_the_log = world.history.holds(State::OldStore(switch)) && has_a_past;
-            if !is_from_the_log && world.circuit.moved_at[switch] < lost_at {
+            // A new store can't tell whether a hold darkened the line beside its open switch.
+            let was_dark = |end: End| match end {
+                End::Section(section) => world.history.until(State::Dark(section)) > lost_at,
+                End::Source(source) => world.history.until(State::SourceOff(source)) > lost_at,
+            };
+            let is_new = !world.history.holds(State::OldStore(switch));
+            let is_unexplained = is_new && world.grid.ends(switch).into_iter().any(was_dark);
+            if !is_from_the_log && !is_unexplained && world.circuit.moved_at[switch] < lost_at {
                 judge(world, State::Held(switch), "its hold".into());
             }
             operator.holds.may_begin(world, switch);
