@@ -271,10 +271,9 @@ impl<'a> Plant<'a> {
         {
             return;
         }
-        // An old store that has come since the command has no word of it.
+        // A store that has been replaced since the command has no word of it.
         let commanded_at = world.circuit.moved_at[switch] - world.grid.operate_ms(switch);
-        let is_forgotten = world.history.holds(State::OldStore(switch))
-            && world.history.until(State::StoreLost(switch)) > commanded_at;
+        let is_forgotten = world.history.until(State::StoreLost(switch)) > commanded_at;
         if !self.overdue.contains(&switch) && !is_forgotten {
             let sentence = format!(
                 "The driver of {:?} has held it, though no person opened it.",
