@@ -73,8 +73,11 @@ The prototype is commit 7ebed525.
 | Two switches were told to open under fault current. | With both voltage sensors dead the side read dark, and a hint made an old record harmless. | Flowing current bars an open, live or not. |
 | Operators' closes went unanswered in `whole`. | Most were joins in the dark, stopped by an unrelated rule that overlooked a switch's own report. We had blamed the warning. | That rule was mended, and missed deadlines fell from 130 to 70 with the next change. |
 | A whole island stayed dark after a warning. | The close landed just after its supply tripped, or its controller restarted, so nothing took the mark off. | A switch that has been closed throughout drops the warning once a free key answers it. The close then lit both its sides or neither. |
-| Holds were named that did not bind, and their lines stayed dark. | A close in the dark ended the leave for good. A restart ended the watch. A switch with no key kept none. | A close or turn that fed nothing gives the marks back. The watch is saved with a hash of the driver's counts. The first alone took Restore's breaks in the dense runs from 39 to 19. |
+| Holds were named that did not bind, and their lines stayed dark. | A close in the dark ended the leave for good. A restart ended the watch. A switch with no key kept none. | A close or turn that fed nothing gives the marks back. The watch is saved with a hash of the driver's counts, and so is the sight of a trip. The first alone took Restore's breaks in the dense runs from 39 to 19. |
 | A switch that opened under load had no leave after a restart, if a hold had come above since. | Only voltage seen at the time counted. | The driver's record of that opening counts, if the supply side was live and no close has come since. |
+| Lines with no planned load were bound by holds that had darkened nothing. | The prototype kept no watch on them. | It keeps one unless it knows that both its voltage sensors have failed. That is the limit that Holds already states. |
+| A ring stayed dark after its hold had ended. | A close in the dark brought a switch's own bar round to stop its question. We had meant to refuse such a close. | A bar that outstays its leave is shown to planners, who cut the ring. No close is refused. |
+| A switch parted under a tie's close, to keep a late hold. | It opened at once, lest word of the hold be lost. | A holder that can't hear it already holds its closes back, so it has time to make the switches above stand back. |
 | A section was `busy` for good. | The key had been walked away from the hold, and the reason travelled only down. | It travels both ways. |
 | A question to a source that was off got no answer. | A switch on watch let its own question stand for it, and a watch can't use a source's answer. | A question says whether it is an early one. |
 | A breaker opened inside its ride-through. | A hint came through a close in the dark, and went up across an open switch. | It crosses only downwards. |

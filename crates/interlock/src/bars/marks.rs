@@ -5,7 +5,7 @@
 //! | 0 to 7, 8 to 15 | the marks of side A, and of side B |
 //! | 16 to 18, 19 to 21 | on watch: the first three marks that each side has in hand |
 //! | 22, 23 | it saw the last voltage; it is on watch |
-//! | 24 to 55 | on watch: a hash of the driver's counts |
+//! | 24 to 55 | on watch: a hash of the driver's counts. Otherwise, with bit 22, its count of spells of load |
 //! | 56 to 63 | the format |
 
 use larkspur_grid::Side;
@@ -16,15 +16,17 @@ const FORMAT: u64 = 1;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Saved {
     pub marks: [Marks; 2],
-    pub watch: Option<SavedWatch>,
+    pub watch: SavedWatch,
 }
 
-/// A watch goes on after a restart if the driver has counted no voltage and no load meanwhile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SavedWatch {
-    pub counts_hash: u32,
-    pub in_hand: [Marks; 2],
-    pub saw_the_last_voltage: bool,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SavedWatch {
+    #[default]
+    None,
+    /// It is closed, and saw voltage in this spell of load. So it can still tell a trip that comes while it is down.
+    Live { load_spells: u32 },
+    /// The watch goes on after a restart, if the driver has counted no voltage and no load meanwhile.
+    Dark { counts_hash: u32, in_hand: [Marks; 2], saw_the_last_voltage: bool },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -89,24 +91,30 @@ impl Marks {
 
 impl Saved {
     pub fn encode(self) -> u64 {
-        let watch = self.watch.map_or(0, |watch| {
-            let [a, b] = watch.in_hand.map(|marks| marks.bits() & 7);
-            a << 16
-                | b << 19
-                | u64::from(watch.saw_the_last_voltage) << 22
-                | 1 << 23
-                | u64::from(watch.counts_hash) << 24
-        });
+        let watch = match self.watch {
+            SavedWatch::None => 0,
+            SavedWatch::Live { load_spells } => 1 << 22 | u64::from(load_spells) << 24,
+            SavedWatch::Dark { counts_hash, in_hand, saw_the_last_voltage } => {
+                let [a, b] = in_hand.map(|marks| marks.bits() & 7);
+                a << 16
+                    | b << 19
+                    | u64::from(saw_the_last_voltage) << 22
+                    | 1 << 23
+                    | u64::from(counts_hash) << 24
+            }
+        };
         self.marks[Side::A].bits() | self.marks[Side::B].bits() << 8 | watch | FORMAT << 56
     }
 
     /// None if no controller of this version has written the word.
     pub fn decode(word: u64) -> Option<Saved> {
-        let watch = (word >> 23 & 1 == 1).then(|| SavedWatch {
-            counts_hash: (word >> 24) as u32,
-            in_hand: [16, 19].map(|at| Marks::from_bits(word >> at & 7)),
-            saw_the_last_voltage: word >> 22 & 1 == 1,
-        });
+        let (count, saw_the_last_voltage) = ((word >> 24) as u32, word >> 22 & 1 == 1);
+        let in_hand = [16, 19].map(|at| Marks::from_bits(word >> at & 7));
+        let watch = match word >> 23 & 1 == 1 {
+            true => SavedWatch::Dark { counts_hash: count, in_hand, saw_the_last_voltage },
+            false if saw_the_last_voltage => SavedWatch::Live { load_spells: count },
+            false => SavedWatch::None,
+        };
         (word >> 56 == FORMAT).then(|| Saved { marks: [0, 8].map(|at| Marks::from_bits(word >> at)), watch })
     }
 }
@@ -120,10 +128,12 @@ mod tests {
         let a = Marks { spared: true, was_dark: true, ..Marks::default() };
         let b = Marks { has_leave: true, warned: Warned::WhileOpen, ..Marks::default() };
         let in_hand = [Marks::default(), a];
-        let watch = Some(SavedWatch { counts_hash: 0xDEAD_BEEF, in_hand, saw_the_last_voltage: true });
+        let watch = SavedWatch::Dark { counts_hash: 0xDEAD_BEEF, in_hand, saw_the_last_voltage: true };
         let saved = Saved { marks: [a, b], watch };
         assert_eq!(saved.encode(), 0x01DE_ADBE_EFE8_2205);
         assert_eq!(Saved::decode(saved.encode()), Some(saved));
+        let live = Saved { watch: SavedWatch::Live { load_spells: 7 }, ..saved };
+        assert_eq!((live.encode(), Saved::decode(live.encode())), (0x0100_0000_0740_2205, Some(live)));
     }
 
     #[test]

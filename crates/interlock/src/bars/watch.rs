@@ -1,8 +1,9 @@
 //! What a switch that is not open has seen of its line.
 //!
 //! A voltage sensor can fail unnoticed, and a hold can then darken a line that already reads dark. So a watch needs
-//! load current to be absent too, and a switch that would show none keeps no watch.
+//! load current to be absent too, and a switch that measures none keeps no watch.
 
+use super::marks::{Marks, SavedWatch};
 use crate::switch::Stance;
 use larkspur_grid::Side;
 use larkspur_switchgear::{Hold, Reading};
@@ -14,8 +15,8 @@ pub struct Watch {
     pub counts_hash: u32,
     /// The last look was of a dark line.
     is_on: bool,
-    /// If its line were live, it would show load current.
-    pub can_show_load: bool,
+    /// Load is planned beyond it, so its line would show current if it were live.
+    pub feeds_load: bool,
     /// The side has had no voltage since the switch set off to close, or turned.
     pub unfed: [bool; 2],
     /// The driver's count of spells of load when the switch last saw voltage, if it has not set off to close since.
@@ -67,7 +68,9 @@ impl Watch {
             interruption: reading.interruption.map(|it| it.counts),
         };
         let is_live = Side::BOTH.into_iter().any(|side| sees_voltage(reading, side));
-        let is_dark = self.can_show_load && !is_live && !is_said_live && !reading.has_load();
+        let has_a_sensor = self.feeds_load || !reading.sides.iter().all(|side| side.voltage_failed);
+        let is_dark =
+            measures_load(reading) && has_a_sensor && !is_live && !is_said_live && !reading.has_load();
         let last = self.last.replace(now).unwrap_or(Look { stance: Stance::Moving, ..now });
         let has_carried_nothing = last.load_spells == now.load_spells && !reading.has_load();
         let has_stayed_dark = self.is_on && is_dark && has_carried_nothing && last.counts == now.counts;
@@ -77,17 +80,18 @@ impl Watch {
         let has_opened = stance == Stance::Open && last.stance != Stance::Open;
         let is_unlit = Side::BOTH.map(|side| {
             let supply_changes = now.counts[side.other()].wrapping_sub(last.counts[side.other()]);
+            // If the other side has changed once, only the load bears this side's sensor out.
+            let may_have_crossed = supply_changes <= 1 && self.feeds_load && measures_load(reading);
             let was_apart = match last.stance {
                 _ if stance == Stance::Closing => true,
                 // Whoever opened it again would have set a hold.
                 Stance::Closing if has_opened && last.hold == now.hold => true,
-                // The supply may have gone just before the close landed.
-                Stance::Closing => (has_opened || is_dark) && supply_changes <= 1,
-                _ => has_opened && was_on && supply_changes <= 1,
+                Stance::Closing => (has_opened || is_dark) && may_have_crossed,
+                _ => has_opened && was_on && may_have_crossed,
             };
             let is_seen_dark = !reading.sides[side].live && !reading.sides[side].voltage_failed;
             let is_unchanged = (last.counts[side], last.interruption) == (now.counts[side], now.interruption);
-            was_apart && is_seen_dark && is_unchanged && has_carried_nothing && self.can_show_load
+            was_apart && is_seen_dark && is_unchanged && has_carried_nothing
         });
         // A switch that closes in the dark begins its watch as it sets off.
         let has_set_off_dark = last.stance == Stance::Open && is_dark;
@@ -103,10 +107,34 @@ impl Watch {
         Sight { has_opened, has_stayed_dark }
     }
 
-    /// Call it before the first look, with a watch that the driver's counts bear out.
-    pub fn resume(&mut self, reading: &Reading, saw_the_last_voltage: bool) {
-        (self.is_on, self.can_show_load, self.unfed) = (true, true, [true; 2]);
-        self.load_spells_when_live = saw_the_last_voltage.then_some(reading.load_spells);
+    /// What may outlast a restart. `in_hand` are the marks that the watch keeps.
+    pub fn to_save(&self, reading: &Reading, in_hand: [Marks; 2], is_trip_old: bool) -> SavedWatch {
+        let saw_the_last_voltage = self.saw_the_last_voltage(reading) && !is_trip_old;
+        match self.last {
+            _ if self.is_on => {
+                SavedWatch::Dark { counts_hash: self.counts_hash, in_hand, saw_the_last_voltage }
+            }
+            Some(last) if saw_the_last_voltage && last.stance != Stance::Open => {
+                SavedWatch::Live { load_spells: last.load_spells }
+            }
+            _ => SavedWatch::None,
+        }
+    }
+
+    /// Call it before the first look. Returns the marks in hand, if the driver's counts bear the watch out.
+    pub fn resume(&mut self, saved: SavedWatch, raw: &Reading) -> [Marks; 2] {
+        match saved {
+            SavedWatch::Dark { counts_hash, in_hand, saw_the_last_voltage }
+                if counts_hash == hash_counts(raw) =>
+            {
+                (self.is_on, self.unfed) = (true, [true; 2]);
+                self.load_spells_when_live = saw_the_last_voltage.then_some(raw.load_spells);
+                return in_hand;
+            }
+            SavedWatch::Live { load_spells } => self.load_spells_when_live = Some(load_spells),
+            SavedWatch::Dark { .. } | SavedWatch::None => {}
+        }
+        Default::default()
     }
 
     pub fn is_on(&self) -> bool {
@@ -133,7 +161,7 @@ mod tests {
     const DARK: Reading = Reading::resting(Contacts::At(Position::Closed), false);
 
     fn on_watch() -> Watch {
-        let mut watch = Watch { can_show_load: true, ..Watch::default() };
+        let mut watch = Watch::default();
         watch.look(&DARK, Stance::Closed, false);
         watch
     }
@@ -156,9 +184,9 @@ mod tests {
     }
 
     #[test]
-    fn a_switch_that_would_show_no_load_keeps_no_watch() {
+    fn a_switch_that_measures_no_load_keeps_no_watch() {
         let mut watch = Watch::default();
-        watch.look(&DARK, Stance::Closed, false);
+        watch.look(&Reading { amps_unknown: true, kw_unknown: true, ..DARK }, Stance::Closed, false);
         assert!(!watch.is_on());
     }
 }

@@ -134,6 +134,25 @@ fn a_trip_gives_leave_with_no_answer_unless_load_has_flowed_since() {
 }
 
 #[test]
+fn a_watch_outlasts_a_restart_unless_the_line_carried_load_meanwhile() {
+    for is_relit in [false, true] {
+        let mut bench = Bench::new(line());
+        bench.ask(BA, Request::Open);
+        fail_sensors(&mut bench, A2, &[A, B]);
+        bench.frozen = vec![A2];
+        if is_relit {
+            assert!(bench.books_and_closes(BA, B, Automatic));
+            land(&mut bench, BA);
+            open_at_its_panel(&mut bench, BA);
+        }
+        open_at_its_panel(&mut bench, A2);
+        bench.late.push((A2, Reading { interruption: None, ..bench.reading(A2) }));
+        bench.restart(A2);
+        assert_eq!(bench.locks[A2].lacks_leave(B), is_relit);
+    }
+}
+
+#[test]
 fn a_close_ends_the_leave() {
     let mut bench = Bench::new(line());
     bench.ask(A2, Request::Open);
@@ -311,7 +330,7 @@ fn a_warning_whose_close_was_never_commanded_keeps_nothing_dark() {
     bench.ask(A2, Request::Open);
     bench.book(U, B, Terms::Whole);
     bench.ask(U, Request::Close(B, Operator));
-    assert!(bench.locks[A2].awaits_operator(B));
+    assert!(bench.locks[A2].sections()[A].members.own().warning.taken.is_some());
     bench.ask(U, Request::Unbook);
     bench.ask(BA, Request::Release);
     assert!(tie_closes(&mut bench));
