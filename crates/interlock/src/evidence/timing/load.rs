@@ -29,6 +29,8 @@ impl LoadSince {
             _ if !(has_no_sensor && has_ended_current) => LoadSince::Unknown,
             (LoadSince::Flowing { since, .. }, true) => LoadSince::Flowing { since, until: now },
             (LoadSince::Flowing { since, .. }, false) => LoadSince::Ended { after: now - since },
+            // A later live spell with no current leaves that one no newer.
+            (LoadSince::Ended { after }, _) if after > SHOT_SHOWS_FOR => LoadSince::Ended { after },
             (_, true) if at.stance == Stance::Closed => LoadSince::Flowing { since: now, until: now },
             (before, _) => before,
         };
