@@ -2,37 +2,10 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { find, lacks, larkspur, shows } from "./browser.js";
+import { lacks, shows } from "./browser.js";
 import { cluster, SETTLES_IN_MS } from "./cluster.js";
 import { writeCrowdedGrid, writeLoopedGrid } from "./fixture.js";
-
-/**
- * Selects and operates in one turn of the page, so that nothing changes in between. Returns the sections that the
- * plant then has live, of those that the page had dark. A slow controller can only make these fewer.
- */
-async function give({ page, folder, quiet }, id, label, isOver = () => {}) {
-  await find(page, id);
-  await quiet();
-  const seen = await page.evaluate(async (label) => {
-    const { network } = (await import("larkspur/live.js")).map;
-    const offer = [...document.querySelectorAll("#actions button")].find((it) => it.textContent === label);
-    if (!offer) return { preview: "", dark: [] };
-    offer.click();
-    const preview = document.querySelector("#confirm p").textContent;
-    document.querySelector(".operate").click();
-    return { preview, dark: network.darkSections().map((node) => network.nodes[node].id) };
-  }, label);
-  await lacks(page, ".receipt", "Waiting");
-  await isOver();
-  await quiet(700);
-  const { dark } = JSON.parse(larkspur("cluster", "status", folder, "--json"));
-  const energized = seen.dark.filter((section) => !dark.includes(section));
-  const lists = [...seen.preview.matchAll(/energizes? ([^(]*) \(/g)];
-  const named = lists.flatMap(([, list]) => list.split(/, | and /));
-  const unnamed = energized.filter((section) => !named.includes(section));
-  assert.deepEqual(unnamed, [], `${id}: ${label}. ${seen.preview}`);
-  return { energized, named };
-}
+import { give } from "./give.js";
 
 const goesLive = (lab, section) => () => lacks(lab.page, "#outages", section);
 
@@ -115,64 +88,5 @@ describe("with load on a tie within its own feeder, and another feeder's behind 
     await lab.quiet(SETTLES_IN_MS);
     await lab.select("BN", "Return to normal");
     await shows(lab.page, "#confirm p", "supply blinks on n3 and s2 (");
-  });
-});
-
-/** Park and Miller's generator. */
-const dice = (seed) => (choices) => {
-  seed = (seed * 48271) % 2147483647;
-  return choices[seed % choices.length];
-};
-
-// Each round keeps to one feeder and lifts by steps, so a restoration that comes late is due in the next preview too.
-describe("on random layouts", async () => {
-  const lab = await cluster((path) => larkspur("generate", "utility", "--controllers", "100", "--out", path) && path);
-  const { page, ask, strike, quiet } = lab;
-  const pick = dice(Number(process.env.SEED ?? 20270106));
-  const feeders = await page.evaluate(async () => {
-    const { network } = (await import("larkspur/live.js")).map;
-    return network.breakers().map((breaker) => ({
-      switches: network.switchesOf(breaker).flatMap((at) => (network.switches[at].tie ? [] : network.switches[at].id)),
-      sections: network.nodes.filter((_, node) => network.normal.breaker[node] === breaker).map(({ id }) => id),
-    }));
-  });
-
-  /** Holds and tags in any order, so that some lie behind others. Returns the orders that end them. */
-  function protect({ switches, sections }) {
-    const lifts = [];
-    for (const kind of ["open", ...[1, 2, 3, 4].map(() => pick(["open", "tag"]))]) {
-      const id = pick(kind === "open" ? switches.slice(0, 12) : sections.slice(0, 12));
-      try {
-        ask(kind, id);
-      } catch (error) {
-        // A refusal only makes for another layout.
-        if (!error.status) throw error;
-      }
-      const lift =
-        kind === "tag"
-          ? [[id, "Lift the tag"]]
-          : [
-              pick([
-                [id, "Release"],
-                [id, "Close"],
-              ]),
-              [id, "Release"],
-            ];
-      lifts.splice(pick([...lifts.keys(), lifts.length]), 0, lift);
-    }
-    return lifts.flat();
-  }
-
-  test("nested holds, tags and faults are lifted with no section going live unnamed", async () => {
-    let energized = 0;
-    for (let round = 0; round < Number(process.env.ROUNDS ?? 3); round++) {
-      const feeder = feeders[round % feeders.length];
-      const faulted = round % 2 ? pick(feeder.sections) : null;
-      if (faulted) strike({ do: "fault", section: faulted });
-      await quiet();
-      const lifts = [...protect(feeder), ...(faulted ? [[faulted, "Report the repair"]] : [])];
-      for (const [id, label] of lifts) energized += (await give(lab, id, label)).energized.length;
-    }
-    assert.ok(energized > 0);
   });
 });

@@ -1,0 +1,3 @@
+import { playShare } from "./layouts.js";
+
+playShare(0);
