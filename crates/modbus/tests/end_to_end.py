@@ -12,6 +12,7 @@ from pathlib import Path
 
 import test_defaults  # noqa: F401
 import test_driver  # noqa: F401
+import test_islands  # noqa: F401
 import test_log  # noqa: F401
 from cases import CASES
 from site_under_test import Site
@@ -26,8 +27,8 @@ async def play(name: str, site: Site) -> bool:
         return True
     except (AssertionError, KeyError):
         lines = [f"FAILED  {name}\n{traceback.format_exc()}moves: {site.moves()}"]
-        for switch, driver in site.drivers.items():
-            lines += [f"  {switch}: {line}" for line in dict.fromkeys(driver.log.read_text().splitlines())]
+        for switch, service in [*site.drivers.items(), *site.nodes.items()]:
+            lines += [f"  {switch}: {line}" for line in dict.fromkeys(service.log.read_text().splitlines())]
         print("\n".join(lines), flush=True)
         return False
     finally:

@@ -11,6 +11,8 @@ _MAP = json.loads((EXAMPLES / "recloser.modbus.json").read_text())["log"]
 SELECTION: int = _MAP["selection"]
 CLOCK: int = _MAP["clock"]
 OTHER_EVENT = 1000
+SAG_EVENTS = {"source_sagged": 901, "load_sagged": 902}
+EVENTS: dict[str, int] = _MAP["events"] | SAG_EVENTS
 
 
 class Log:
@@ -35,7 +37,7 @@ class Log:
         year, month, day, hour, minute, second, ms = clock or self.clock()
         self.number = self.number % 65_535 + 1
         stamp = [(year - 2000) << 8 | month, day << 8 | hour, minute << 8 | second, ms]
-        self.records.append([self.number, 0, *stamp, 0, 0, _MAP["events"].get(name, OTHER_EVENT), int(value), 0])
+        self.records.append([self.number, 0, *stamp, 0, 0, EVENTS.get(name, OTHER_EVENT), int(value), 0])
 
     def follow(self, statuses: dict[str, bool]) -> None:
         clock = self.clock()

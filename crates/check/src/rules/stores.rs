@@ -29,10 +29,11 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         Ev::Latch { latch: Latch::Hold, .. }
             if is_back(world, State::Held(switch)) && !world.circuit.closed[switch] =>
         {
-            // A driver's own hold, in doubt of who opened the switch, is judged apart.
-            let is_in_doubt =
-                world.history.holds(State::OldStore(switch)) && world.circuit.moved_at[switch] > 0.0;
-            if !is_in_doubt && world.circuit.moved_at[switch] < lost_at {
+            // A driver with an old store finds in the relay's log each handle and opening since then, and holds for it.
+            let has_a_past =
+                world.circuit.moved_at[switch] > 0.0 || world.history.until(State::Held(switch)) > NEVER;
+            let is_from_the_log = world.history.holds(State::OldStore(switch)) && has_a_past;
+            if !is_from_the_log && world.circuit.moved_at[switch] < lost_at {
                 judge(world, State::Held(switch), "its hold".into());
             }
             operator.holds.may_begin(world, switch);
@@ -54,6 +55,19 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         }
         _ => {}
     }
+}
+
+/// The switches round the section whose stores were replaced in an outage of it that lasted past `since`. Their drivers
+/// can't rule out a fault there, nor that a hold of theirs darkened it.
+pub fn doubters(world: &World, section: usize, since: f64) -> impl Iterator<Item = usize> {
+    world.boundary(section).filter(move |&switch| {
+        let mut outages = world.history.within(State::Dark(section), [since, world.now]);
+        outages.any(|outage| world.history.touched(State::StoreLost(switch), outage))
+    })
+}
+
+pub fn is_doubted(world: &World, section: usize, since: f64) -> bool {
+    doubters(world, section, since).next().is_some()
 }
 
 /// Whether the switch's disk or one of its neighbours had no time to hear of anything in the window.

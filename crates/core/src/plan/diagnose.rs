@@ -118,7 +118,7 @@ impl Layout<'_> {
         (self.silence_in(cell).or_else(|| bars().find(|why| matches!(why, Why::Blind(_)))))
             .or_else(held)
             .or_else(|| self.ban_in(cell))
-            .or_else(|| bars().min_by_key(|&why| why == Why::EvidenceLost))
+            .or_else(|| bars().next())
     }
 
     /// What keeps the switches of a dark section from being set so that `feed` feeds it, and it feeds only `onward`.
@@ -129,7 +129,7 @@ impl Layout<'_> {
         (self.has(feed, State::HELD).then(|| Why::Held(name(feed))))
             .or_else(|| {
                 stuck(State::ADVISES)
-                    .filter(|&edge| self.closed[edge])
+                    .filter(|&edge| self.closed[edge] && self.has(edge, State::AUTOMATION_OFF))
                     .map(|edge| self.why_automation_off(edge))
             })
             .or_else(|| {
@@ -156,7 +156,7 @@ impl Layout<'_> {
     /// The tag, or else the hold, that the view shows in the island on this side of the own switch.
     pub fn why_blocked(&self, side: Side, is_tagged: bool) -> Why {
         let island = self.island(side);
-        let marks: &[Mark] = if is_tagged { &[Mark::Tagged] } else { &[Mark::Held, Mark::NoPermit] };
+        let marks: &[Mark] = if is_tagged { &[Mark::Tagged] } else { &[Mark::Held, Mark::Barred] };
         let is_marked = |visit: &&Visit| marks.iter().any(|&mark| self.marker(visit.cell, mark).is_some());
         let why = |&Visit { cell, .. }: &Visit| match is_tagged {
             true => self.silence_in(cell).or(Some(Why::Tagged(self.domain.cells[cell].key))),

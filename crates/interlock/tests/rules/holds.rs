@@ -97,27 +97,15 @@ fn no_tagged_section_is_joined_to_one_that_a_close_is_about_to_energize() {
 }
 
 #[test]
-fn a_section_that_fell_behind_a_hold_waits_for_an_operator_even_beside_a_live_one() {
-    let mut bench = Bench::new(line());
-    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BA, reach));
-    bench.ask(A1, Request::Open);
-    assert!(bench.books_and_closes(BA, B, Operator));
-    bench.plant(|circuit, grid, reach| circuit.land(grid, BA, reach));
-    bench.settle();
-    assert!(!bench.books_and_closes(A1, B, Automatic));
-    assert!(bench.closes(A1, B, Operator));
-}
-
-#[test]
-fn a_trip_gives_a_permit_only_at_lockout() {
+fn a_trip_gives_its_hint_only_at_lockout() {
     let mut file = line();
     file.switches[BA].reclose_ms = vec![300.0];
     let mut bench = Bench::new(file);
     bench.fault("a1");
     bench.settle();
-    assert!(!bench.locks[T].sections()[A].has_permit());
+    assert!(!bench.locks[T].sections()[A].may_be_restored());
     bench.ask(BA, Request::Open);
-    assert!(bench.locks[T].sections()[A].has_permit());
+    assert!(bench.locks[T].sections()[A].may_be_restored());
 }
 
 #[test]
@@ -133,16 +121,16 @@ fn a_dead_sensor_does_not_pass_a_close_into_a_tagged_section_as_one_in_the_dark(
 }
 
 #[test]
-fn what_a_dip_leaves_dark_has_its_permit_only_after_the_ride_through() {
+fn what_a_dip_leaves_dark_has_its_hint_only_after_the_ride_through() {
     let mut bench = Bench::new(line());
     bench.plant(|circuit, grid, reach| circuit.set_supplied(grid, 0, false, reach));
     bench.settle();
     bench.ask(A1, Request::Open);
     bench.plant(|circuit, grid, reach| circuit.set_supplied(grid, 0, true, reach));
     bench.settle();
-    assert!(!bench.locks[T].sections()[A].has_permit());
-    bench.ask(A1, Request::RiddenThrough(B));
-    assert!(bench.locks[T].sections()[A].has_permit());
+    assert!(!bench.locks[T].sections()[A].may_be_restored());
+    bench.idle(1000);
+    assert!(bench.locks[T].sections()[A].may_be_restored());
 }
 
 #[test]
