@@ -124,3 +124,25 @@ describe("at a switch", async () => {
     assert.equal(cut, 0);
   });
 });
+
+describe("on two feeders that only advise", async () => {
+  const { page, quiet, select, operate, strike, ask } = await cluster(writeLongGrid);
+
+  test("once one has approved, only the other is asked, and it is shown what it approves", async () => {
+    for (const breaker of ["BN", "BS"]) ask("automation", "advise", breaker);
+    strike({ do: "fault", section: "n2" });
+    await shows(page, "#lines", "Approve at BS too");
+    await operate("BN", "Approve");
+    await shows(page, "#lines", "BN closes");
+    await quiet(4000);
+    await select("BS", "Approve");
+    assert.match((await texts(page, "#confirm p"))[0], /last advised: close T\. That energizes n3, n4 and n5/);
+    for (const section of ["n3", "n4", "n5"]) {
+      await find(page, section);
+      await shows(page, "#answer .why", "Approve at BS");
+      assert.doesNotMatch((await texts(page, "#answer .why"))[0], /Approve at BN/);
+    }
+    await operate("BS", "Approve");
+    await lacks(page, "#outages", "n5");
+  });
+});
