@@ -6,6 +6,6 @@
 
 **Fix.** On a feeder that advises, Approve, Automation on and Automation off name all the picked-up load that flows through its switches.
 
-**Test.** "each order that lets it give up load names that load", in `previews.test.js`, failed before.
+**Test.** "each order that lets it give up load names that load", in `feeder-previews.test.js`, failed before.
 
 **Cost.** That load is named even if nothing is overloaded, since load can rise before the order is given.

@@ -6,6 +6,6 @@
 
 **Fix.** It names whatever is fed through a tie, and all that hangs on that. The preview of relief uses the same set.
 
-**Test.** "a return to normal names all that it blinks", in `previews.test.js`.
+**Test.** "a return to normal names all that it blinks", in `feeder-previews.test.js`.
 
 **Cost.** None.

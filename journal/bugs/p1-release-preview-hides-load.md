@@ -16,7 +16,7 @@ ends in "and N more".
 the page, where a mistake hides a live line. Naming every waiting section of the whole grid was dropped too: in a storm no
 selection would stand long enough to open a switch. "Two ties" is argued from how a transfer works, not proved.
 
-**Tests.** `previews.test.js`: this case, and random nested holds, tags and faults on 100 controllers, judged by the plant's own list
+**Tests.** `previews.test.js` has this case, and `layouts.js` random nested holds, tags and faults on 100 controllers, judged by the plant's own list
 of dark sections. A round keeps to one feeder and only lifts, so a slow controller can hide a miss but can't fail the test.
 Once, outside the tests, the previews were also set beside 240 simulated runs of faults and every kind of order on 200 controllers:
 after 2,424 orders 1,377 sections went live, all of them named, of 6,225 that were named.

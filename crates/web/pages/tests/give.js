@@ -30,3 +30,5 @@ export async function give({ page, folder, quiet }, id, label, isOver = () => {}
   assert.deepEqual(unnamed, [], `${id}: ${label}. ${seen.preview}`);
   return { energized, named };
 }
+
+export const goesLive = (lab, section) => () => lacks(lab.page, "#outages", section);
