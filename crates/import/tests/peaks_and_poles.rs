@@ -162,3 +162,9 @@ fn the_grid_names_each_rating_and_capacity_that_was_guessed() {
     let model = by_default(&format!("{unit}; {feeders}")).unwrap();
     assert_eq!(model.grid.assumed_ratings().collect::<Vec<_>>(), ["bar", "A"]);
 }
+
+#[test]
+fn an_edit_of_the_built_in_shape_is_refused() {
+    let edited = feeder("Edit Loadshape.Default npts=2 mult=(1 2); Edit Load.a daily=default");
+    assert!(edited.is_err_and(|error| error.cause.contains("built-in load shape")));
+}

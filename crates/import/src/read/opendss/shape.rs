@@ -61,6 +61,12 @@ impl Shapes {
                 }
                 let shape = match script.raw.find("loadshape", &name) {
                     Some(shape) => Points::replay(script, shape, &mut allowance)?.extremes(),
+                    None if name == "default"
+                        && script.history.last_edits.contains_key("loadshape.default") =>
+                    {
+                        let cause = "an edit of the built-in load shape can't be read: give the new shape a name of its own";
+                        return Err(script.place(object).error(cause));
+                    }
                     None if name == "default" => {
                         Points { p: BUILT_IN.into(), ..Points::default() }.extremes()
                     }

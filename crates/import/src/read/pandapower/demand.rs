@@ -24,10 +24,28 @@ pub fn is_profile(row: &Row) -> bool {
     })
 }
 
+/// Refuses a profile that can raise a load in a way that [`Profiles`] doesn't hold.
+fn check_is_held(row: &Row) -> Result<(), Error> {
+    let Some((class, settings)) = row.object() else { return Ok(()) };
+    let [table, column] = ["element", "variable"].map(|it| settings[it].as_str().unwrap_or_default());
+    let raises_load =
+        table == "asymmetric_load" || (["load", "storage"].contains(&table) && column == "in_service");
+    if class == "ConstControl" && raises_load && !settings["data_source"].is_null() {
+        return Err(row.place.error(format!(
+            "a profile of {table}'s `{column}` can't be read: save that {table} at its peak, and take this controller out of service"
+        )));
+    }
+    Ok(())
+}
+
 impl Profiles {
     pub fn read(tables: &Tables) -> Result<Profiles, Error> {
         let mut written: HashMap<_, Vec<f64>> = HashMap::new();
-        for row in tables.rows("controller").iter().filter(|row| row.is("in_service") && is_profile(row)) {
+        for row in tables.rows("controller").iter().filter(|row| row.is("in_service")) {
+            if !is_profile(row) {
+                check_is_held(row)?;
+                continue;
+            }
             let Some((_, settings)) = row.object().filter(|(_, it)| !it["data_source"].is_null()) else {
                 continue;
             };
@@ -37,13 +55,26 @@ impl Profiles {
             let frame = unwrapped(&unwrapped(&settings["data_source"])["df"]);
             let (columns, points) =
                 frame["columns"].as_array().zip(frame["data"].as_array()).ok_or_else(unreadable)?;
-            let names = match unwrapped(&settings["profile_name"]) {
+            let names = unwrapped(&settings["profile_name"]);
+            // A series keeps its items under `data`.
+            let names = match names.get("data").cloned().unwrap_or(names) {
                 Value::Array(names) => names.iter().map(unwrapped).collect(),
                 name => vec![name],
             };
-            let scale = numbers(&settings["scale_factor"]).pop().unwrap_or(1.0);
+            let scale = &settings["scale_factor"];
+            let scales = if scale.is_null() { vec![1.0] } else { numbers(scale) };
+            let indexes = wholes(&settings["element_index"]);
+            let fits = |count| count == 1 || count == indexes.len();
+            let drives_nothing = unwrapped(&settings["element_index"]).as_array().is_some_and(Vec::is_empty);
+            if !drives_nothing && (indexes.is_empty() || !fits(names.len()) || !fits(scales.len())) {
+                return Err(row.place.error(
+                    "it isn't clear which rows this profile is for: give element_index, profile_name and scale_factor as lists of one length",
+                ));
+            }
             let [table, column] = ["element", "variable"].map(|it| settings[it].as_str().unwrap_or_default());
-            for (index, name) in wholes(&settings["element_index"]).into_iter().zip(names.iter().cycle()) {
+            for ((index, name), scale) in
+                indexes.into_iter().zip(names.iter().cycle()).zip(scales.iter().cycle())
+            {
                 let at = columns.iter().position(|it| it == name).ok_or_else(unreadable)?;
                 let values = points.iter().filter_map(|point| point[at].as_f64()).map(|value| value * scale);
                 let extremes = span(values).ok_or_else(unreadable)?;

@@ -146,14 +146,26 @@ pub fn unwrapped(value: &Value) -> Value {
     }
 }
 
-/// A Python or a NumPy number, or a list, array or index of them.
+/// A Python or a NumPy number, or a list, range, array, series or index of them.
 pub fn numbers(value: &Value) -> Vec<f64> {
     match value {
-        Value::Object(wrapped) => wrapped.get("_object").map(numbers).unwrap_or_default(),
+        Value::Object(wrapped) => {
+            wrapped.get("_object").or(wrapped.get("data")).map(numbers).unwrap_or_default()
+        }
         Value::Array(items) => items.iter().flat_map(numbers).collect(),
-        Value::String(text) => serde_json::from_str(text).map(|inner| numbers(&inner)).unwrap_or_default(),
+        Value::String(text) => match serde_json::from_str(text) {
+            Ok(inner) => numbers(&inner),
+            Err(_) => range(text).unwrap_or_default(),
+        },
         number => Vec::from_iter(number.as_f64()),
     }
+}
+
+/// A Python range is saved as its text, such as `range(1, 3)`.
+fn range(text: &str) -> Option<Vec<f64>> {
+    let (start, end) = text.strip_prefix("range(")?.strip_suffix(')')?.split_once(", ")?;
+    let range = start.parse::<u32>().ok()?..end.parse().ok()?;
+    (range.len() <= MAX_CELLS / 10).then(|| range.map(f64::from).collect())
 }
 
 /// Those of the [`numbers`] that are whole.
