@@ -110,7 +110,7 @@ impl Console {
         })
     }
 
-    /// The section's round. Where a sensor is in doubt, also those of the sections that closed and dead switches lead to.
+    /// The section's round. Where equipment is blamed, also those of the sections that closed and dead switches lead to.
     fn region(&mut self, section: &str) -> Result<Region, Error> {
         let (mut rounds, mut unheard) = (BTreeMap::new(), vec![section.to_owned()]);
         while let Some(section) = unheard.pop() {
@@ -118,9 +118,9 @@ impl Console {
                 continue;
             }
             let round = self.fresh_round(&section)?;
-            let witnesses = round.testimony(&section).witnesses;
-            if witnesses.iter().any(|witness| witness.says().is_contradicted) {
-                let dead = witnesses.iter().filter(|witness| witness.is_dead_throughout());
+            let testimony = round.testimony(&section);
+            if !rounds.is_empty() || testimony.blames_equipment() {
+                let dead = testimony.witnesses.iter().filter(|witness| witness.is_dead_throughout());
                 let beyond = dead.map(|witness| witness.status.sides[witness.side.other()].id.clone());
                 unheard.extend(beyond.filter(|section| self.roster.around(section).next().is_some()));
             }

@@ -32,6 +32,8 @@ pub struct SwitchReport {
     pub last_interruption: Option<InterruptionReport>,
     pub load_amps: u32,
     pub load_kw: u32,
+    /// The side that those kW flow into, which is towards the source if generation beyond it exports.
+    pub flows_into: Option<String>,
     pub sides: [SideReport; 2],
     pub neighbours: Vec<NeighbourReport>,
     pub log_failed: bool,
@@ -108,6 +110,7 @@ impl SwitchReport {
             }),
             load_amps: reading.load_amps,
             load_kw: reading.load_kw,
+            flows_into: reading.flows_into.map(|side| status.sides[side].id.clone()),
             sides: Side::BOTH.map(|side| SideReport::new(&status.sides[side], reading.sides[side])),
             neighbours: status.neighbours.iter().map(NeighbourReport::new).collect(),
             log_failed: status.log_failed,
@@ -161,10 +164,11 @@ impl fmt::Display for SwitchReport {
             (!self.ready, "not ready"),
             (self.log_failed, "its log can't be written"),
         ]);
-        let Self { load_amps, load_kw, .. } = self;
+        let Self { load_amps, load_kw, flows_into, .. } = self;
+        let into = flows_into.as_ref().map(|side| format!(" into {}", text::plain(side))).unwrap_or_default();
         writeln!(
             f,
-            "{}: {}, {load_amps} A, {load_kw} kW{state}",
+            "{}: {}, {load_amps} A, {load_kw} kW{into}{state}",
             text::plain(&self.switch),
             text::entry(entry)
         )?;

@@ -1,7 +1,7 @@
 //! What the controllers round a section say of it, taken together. It goes by their names, and what is unheard is unknown.
 
 use crate::{SideStatus, Status};
-use larkspur_grid::{Position, Side};
+use larkspur_grid::{Position, Reason, Side};
 use larkspur_mesh::{Contacts, Tag};
 
 /// A controller on the section's boundary that has answered.
@@ -70,6 +70,15 @@ impl<'a> Testimony<'a> {
     /// A failed sensor may read dead unawares, so one that sees voltage is believed over those that don't.
     pub fn live(&self) -> Option<bool> {
         self.witnesses.iter().filter_map(Witness::voltage).max()
+    }
+
+    /// Whether a member doubts a sensor here, or gives a failure elsewhere as why it is dark. An open point looks like
+    /// that: the doubt spreads from it by one section every few seconds.
+    pub fn blames_equipment(&self) -> bool {
+        self.witnesses.iter().map(Witness::says).any(|side| {
+            side.is_contradicted
+                || side.why_dark.as_ref().is_some_and(|why| why.reason == Reason::SwitchFailed)
+        })
     }
 
     /// Only one member may have the verdict.

@@ -23,6 +23,8 @@ struct Account {
     untold: Vec<(Turn, Time)>,
     /// How many changes were told from another's account that it has yet to show, and when the last of them was.
     behind: Option<(usize, Timestamp)>,
+    /// Changes before this may be missing from it, so it is no word against another's.
+    whole_from: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -56,17 +58,30 @@ impl Chronicle {
             .collect()
     }
 
+    /// The member no longer has all the changes that it saw before `until`, or wasn't running to see them.
+    pub fn hear_of_gap(&mut self, member: usize, until: Timestamp) {
+        if let Some(account) = self.accounts.get_mut(&member) {
+            account.whole_from = Some(until);
+        }
+    }
+
     /// The changes that have led to `live`. `agreeing` are the members whose sensors show that now.
     pub fn tell(&mut self, now: Time, live: bool, agreeing: &[usize]) -> Vec<Turn> {
         let was_live = self.told.replace(live);
+        let untold = self.accounts.values().flat_map(|account| &account.untold);
+        let first = untold.map(|(turn, _)| turn.moment.at).min();
         let leads_there = |member: &usize| {
-            let untold = self.accounts.get(member)?.untold.iter().map(|&(turn, _)| turn);
+            let account = self.accounts.get(member)?;
+            let has_gap = first.zip(account.whole_from).is_some_and(|(first, from)| first <= from);
+            let untold = account.untold.iter().map(|&(turn, _)| turn);
             let turns: Vec<Turn> = untold.skip_while(|turn| Some(turn.live) == was_live).collect();
-            (turns.last().map_or(was_live?, |last| last.live) == live).then_some(turns)
+            (turns.last().map_or(was_live?, |last| last.live) == live).then_some((has_gap, turns))
         };
         let accounts = agreeing.iter().filter_map(leads_there);
-        let turns = was_live.and_then(|was_live| accounts.min_by_key(|turns| darkness(was_live, turns)));
-        let turns = turns.unwrap_or_default();
+        let best = was_live.and_then(|was_live| {
+            accounts.min_by_key(|(has_gap, turns)| (*has_gap, darkness(was_live, turns)))
+        });
+        let (_, turns) = best.unwrap_or_default();
         for account in self.accounts.values_mut() {
             let Some(last) = turns.last() else {
                 account.untold.retain(|&(_, until)| now < until && was_live == Some(live));

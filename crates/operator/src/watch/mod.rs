@@ -96,6 +96,8 @@ struct Watch {
     voltage: [Option<bool>; 2],
     /// Since when the life that showed that has had its contacts at rest, and no position in its log.
     unlogged_since: Option<Time>,
+    /// When it last showed a gap in those changes.
+    gap_at: Option<Time>,
     /// At a restart its clock may step.
     clock: Option<(Incarnation, Offset)>,
 }
@@ -142,6 +144,7 @@ impl Field {
             unlogged_since: None,
             shown: None,
             voltage: [None; 2],
+            gap_at: None,
             clock: None,
         };
         let watches = controllers.into_iter().zip(0u32..).map(watch).collect();
@@ -225,8 +228,15 @@ impl Field {
                 let polled = Offset::of_poll(round_trip, Timestamp::now(), status.wall_clock_us);
                 let earlier = clock.filter(|&(life, _)| life == status.life);
                 let offset = earlier.map_or(polled, |(_, earlier)| polled.narrowed_by(earlier));
-                *clock = Some((status.life, offset));
-                if told.zip(status.own).is_some_and(|((told, _), own)| own.version > told.version) {
+                let has_restarted = clock.replace((status.life, offset)).is_some() && earlier.is_none();
+                let has_moved =
+                    told.zip(status.own).is_some_and(|((told, _), own)| own.version > told.version);
+                if has_restarted {
+                    // Nothing logs the moves that are made while it is down.
+                    let position = Point { of: contact.key, kind: Kind::Position };
+                    self.tell_gap([position], Moment::now());
+                }
+                if has_moved {
                     let purpose = Purpose::Log(update, offset);
                     return self.poll(now, watch, Request::Log(OPERATIONS_PER_POLL), purpose);
                 }
@@ -261,15 +271,15 @@ impl Field {
                 continue;
             };
             let dated = offset.date(change.at_us).unwrap_or(Moment { valid: false, ..Moment::now() });
-            let next = if life == status.life { last.number.wrapping_add(1) } else { 0 };
-            let has_gap = change.number != next;
+            // A restart takes with it whatever the last poll had not fetched.
+            let has_gap = life != status.life || change.number != last.number.wrapping_add(1);
             let moment = Moment { valid: dated.valid && change.is_timed && !has_gap, ..dated };
             if has_gap {
                 let own =
                     Kind::OF_SWITCH.into_iter().filter(|&kind| values::of_signs(kind, &signs).is_some());
-                let sections =
-                    status.sides.iter().map(|side| Point { of: Key::of(&side.id), kind: Kind::Live });
-                self.tell_gap(own.map(|kind| Point { of: switch, kind }).chain(sections), moment);
+                self.tell_gap(own.map(|kind| Point { of: switch, kind }), moment);
+                self.watches[watch].gap_at = Some(now);
+                status.sides.iter().for_each(|side| self.tell_gap_in_section(now, watch, &side.id, moment));
             }
             for kind in Kind::OF_SWITCH {
                 let value = values::of_signs(kind, &signs);

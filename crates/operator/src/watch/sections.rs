@@ -36,6 +36,20 @@ impl Field {
         self.sections.get(&Key::of(section)).map_or(&[], |section| &section.boundary)
     }
 
+    /// One member's changes have a gap that ends at `moment`. It shows only if no other member's can fill it.
+    pub(super) fn tell_gap_in_section(&mut self, now: Time, watch: usize, id: &str, moment: Moment) {
+        let (of, overlap) = (Key::of(id), self.period + POLL_PATIENCE);
+        let Some(section) = self.sections.get_mut(&of) else { return };
+        section.voltage.hear_of_gap(watch, moment.at);
+        let is_whole = |witness: &Witness| {
+            let gap_at = self.watches[self.watch_of(witness)].gap_at;
+            witness.voltage().is_some() && gap_at.is_none_or(|at| at + overlap < now)
+        };
+        if !self.testimony(id).witnesses.iter().any(is_whole) {
+            self.tell_gap([Point { of, kind: Kind::Live }], moment);
+        }
+    }
+
     /// `place` is the controller's own side and name for the section.
     pub(super) fn tell_change_in_section(
         &mut self,
@@ -83,7 +97,7 @@ impl Field {
         let is_awaited =
             |witness: &Witness| member(witness).fell[witness.side].is_some() && !is_outdated(witness);
         let is_cut_off = testimony.live() != Some(true)
-            && testimony.witnesses.iter().any(|witness| witness.says().is_contradicted)
+            && testimony.blames_equipment()
             && OpenPoint::of(section, &|section| self.testimony(section)).is_some();
         let value = |kind| values::of_section(kind, &testimony, is_cut_off, is_steady, is_outdated);
         let (values, live) =
