@@ -59,3 +59,19 @@ With the default poll, 5 of 5 blinks are now told within 100 ms of the breaker's
 
 This had a side effect. The prompt polls often caught a breaker between its move and its sync, when it shows no position. That was sent as invalid, and the dated move
 was then sent twice, because it was older than that: 6 and 7 trips were counted for 5 blinks, in 2 of 4 runs at a poll of 50 ms. A position now has 0.5 s to be logged before it is invalid.
+
+## A restart is a gap
+
+An outside trial compared every event with the lab's trace, through random shots and blinks. With no controller failing, all 230 changes of position, `live` and `local` came in order and within 60 ms.
+But the rule of the most voltage had a hole. A controller that restarts between two polls has an empty account, which won, so a blink that its neighbour had dated was dropped.
+Nor did any point show that its memory had gone, since a new life's first change was taken to follow on. A blink is just when a controller is likely to restart.
+
+| option | why not |
+| --- | --- |
+| Make `live` invalid at every member's restart | It still drops a blink that another member has, and raises an alarm for a section that was watched throughout |
+| **An account with a gap ranks last, for changes from before the gap's end** | Chosen. The switch's own points show the gap, and a section's only if no other member was watching |
+
+With a controller killed for 20 ms just after each of 11 blinks, all are now told at all four sections.
+
+The same rule picks the latest account of a fall. So a member that was frozen for 300 ms, too briefly to notice, dated one 210 ms late. The earliest account would
+instead let a failing sensor date it early, so this was left, and the manual says so.

@@ -82,3 +82,9 @@ Three known issues leave load dark, or refuse a sound model, because a merged se
 and no fix was tried. Taking out the second charge for a compensator's lift would be unsafe: a grid's floor for a section is its normal *reading*, so
 whatever lowers that reading lowers the floor, and only the ties can make it up. A floor of its own for each section would end that. Slices already
 carry one, but the planner and the checker would have to let the normal layout stand below it.
+
+## What a second reader's models found
+
+Of 56 small OpenDSS scripts and 21 pandapower nets, written as utilities write them and solved hour by hour, most matched. The misses were in how Python saves a controller's lists.
+A `range` is saved as its text and a series under `data`, and either was read as no rows, so 1,400 kW came in as 300. With a scale for each row, all got the last one.
+Those are now read, and whatever else can't be matched to its rows is refused. Two misses stay: a growth shape is listed and not read, and a store's idling draw, 1% of its rating by default, is not counted.
