@@ -20,7 +20,7 @@ All figures are from the simulator, and ± is one standard error of a paired dif
 | `whole` | 64 cut-down storms, from seeds 20000 and 21000 |
 | The hard set | The 145 independent groups of feeders in those `mixed` storms that missed Restore by a deadline of 4 s under an early variant, on new network seeds. It is a quarter of the switches. It is only for exploring. |
 
-A change has to remove about a quarter of the misses to show in one run. Judging Restore at 4 s too doubles the count, and halves none of the doubt: the misses only double for each second.
+A change has to remove about a quarter of the misses to show in one run. We also judged Restore at 4 s, to have more misses to count. That only doubles them, so saving a second ends about half.
 
 ## What an opened switch keeps
 
@@ -34,7 +34,7 @@ and a safe close was then refused with a false shortfall.
 | Keep it, leave it out of offers, and recall it for an ask that waits at the limit | 46; 75 ±10 | +67 ±13 | In 24 storms, 17 ±6 misses against 3 | +1 ±7 | +9% | 56b7abef |
 | Keep it only while the view shows no tie of the feeder closed or dark | 43; 65 ±10 | +103 ±11 | In 24 storms, 17 ±5 against 3 | 0 ±10 | +11% | 996f431e |
 | Keep it for 0.3 s | In 51 storms, 47 ±9 against 56 | +18 ±8 | 12; 16 ±5 | −39 ±22 | +4% | 75645c3d |
-| Keep it for 1 s only if the switch's last close came that quickly | Not run | | In 30 storms, 7 ±2 against 5 | −12 ±9 | +4% | 75645c3d |
+| Keep it for 1 s only if the switch's last close came that quickly | 50; 86 ±10 | +49 ±13 | In 30 storms, 7 ±2 against 5 | −12 ±9 | +4% | 75645c3d |
 
 An earlier 96 storms, from the generator's prototype, gave 81 misses for 0.5.0, 47 ±9 with nothing kept, and 53 ±9 with the recall. The first four changes each mend `close-asks-three-times`,
 `room-kept-for-open-spurs` and `safe-close-refused-for-kept-room`, which failed on every network seed.
@@ -44,8 +44,11 @@ Without it, the offers flicker. Plans chase room that is about to be taken back,
 the second waited 2.5 s at the limit and was withdrawn, and a third or fourth was served. A spur that loses its race stays dark, and is one more piece to restore. Keeping the allowance is a bet on when the switch will be closed again,
 and the two storms reward opposite bets.
 
-We keep nothing. It ends a wrong answer, it deletes a timer, it changes no message, and a person seldom closes a switch within a second of opening it. The cost is plain in the table: twice as many `whole` storms miss a deadline.
-The last row is the one to try next if that cost matters, though we expect it to bring those three cases back.
+We keep nothing. It ends a wrong answer, it changes no message, and a person seldom closes a switch within a second of opening it. The cost is plain in the table: twice as many `whole` storms miss a deadline.
+The last row spares `whole`, but gains little in `mixed`, and two of those three cases fail again.
+
+On 96 fresh `mixed` storms from seed 30000, against 0.5.0, 44 storms missed a deadline in place of 53. Counted for each promise, the misses fell by 28 ±14 from 110. The share on time went from 94.2% to 95.0%, or by 54 ±13 MW.
+Operations for each fault rose by 4%, datagrams by 9% and the median by 0.13 s, and no untouched customer was blinked. Dropped load rose from 6 to 19 kW a storm, which we did not trace.
 
 ## What a new ledger could give
 
@@ -58,8 +61,8 @@ We first bounded it, on the hard set with nothing kept.
 | Every radio hop takes a third as long | 8 ±8 | +68 ±11 |
 | Every hop takes under 1 ms, and nothing is lost | 0 | +107 ±12 |
 
-The last two rows had the recall's code in as well. **The planner is good enough, and the misses are trips.** The second row stands for a perfect ledger on the backups, whose offers, asks and grants take no time.
-It would end two thirds of the misses. A real one saves at most two of those three trips, and only some of the time.
+The last two rows had the recall's code in as well, and are paired with its 72 misses. **The planner is good enough, and the misses are trips.** The second row stands for a perfect ledger on the backups that are not struck themselves,
+whose offers, asks and grants take no time. It would end two thirds of the misses. A real one saves at most two of those three trips, and only some of the time.
 
 We then built the part that seemed to hold most of that: **a tie keeps room in hand for the pieces beyond it** (4ba95102, `TRY=res`). Each dark piece tells the least and the most that it could use, and that is added up on the way to the tie.
 The tie keeps what its close left over, asks for more whenever the offer has room for a piece, and grants from its own hand. It gives the room back when no piece has asked for 1.2 s.
@@ -74,7 +77,7 @@ That needs no new rule in the interlock.
 | No giving way and no ceding | 60 ±7 | 107 ±7 | −6 ±5 |
 
 It takes `cut-off-pieces-come-back-one-by-one` from 6 failures in 6 to 1, and gains nothing in storms, so it is not kept. In the runs that we read, the tie's own ask took the same trip as the piece's would have, and began only when the tie closed.
-It also held room that another tie of the same plan was waiting for.
+It may also hold room that another tie of the same plan is waiting for.
 
 **A grant for each ask was not built.** What it would allow, an ask that stands at the limit and holds nobody up, was tried in two weaker forms below, and neither gained. We would not start the redesign on this evidence.
 If it is started, the figure to beat is the fiber row, and asks must be able to stand before their pieces are cut.
@@ -86,7 +89,16 @@ since in a world that looks the same so far, the crews stop. It takes 0.4 s to l
 By then there is room for 20. With hops under 1 ms, the checker counts 21 broken cases. No safe protocol does better.
 
 `mixed` has milder races of this kind. The checker counts only load that flows, but a close takes its room a second before that, and an opening elsewhere can hide it.
-`bench quick` sorts the misses of Restore by this. We added no excuse. If room counted as used from the grant of a close that then lands, only those whose room was always free would remain, which is about a quarter.
+`bench quick` sorts the misses of Restore by this. These are the fresh storms.
+
+| beside the closes under way, the room was | 0.5.0 | nothing kept |
+| --- | --- | --- |
+| Always free | 25 | 18 |
+| Free in time for an offer, an ask and a grant | 8 | 5 |
+| Free in time only for an ask that already stood at the limit | 12 | 11 |
+| Taken until too late for any grant | 35 | 23 |
+
+So a grant for each ask is aimed at 11 of 57. We added no excuse. If room counted as used from the grant of a close that then lands, only the first row would remain.
 
 ## Giving way on long feeders
 
