@@ -382,13 +382,18 @@ async def a_disk_that_hangs_for_a_while_stops_no_controller(site: Site) -> None:
 
 @case
 async def an_open_that_lands_after_it_is_overdue_is_held(site: Site) -> None:
-    """A person may as well have finished it."""
-    site.motor_ms["N1"] = 1700
+    """A person may as well have finished it. No controller runs, since an open that is sent again has its time again."""
+    site.motor_ms["N1"] = 600_000
     await site.up()
-    site.circuit.fault("n1")
+    words = await site.take_over_port("N1")
+    command_open(words)
+    await site.until(lambda: words[13] >> 16 & 0xFF == 1, "the open is overdue")
+    site.relays["N1"].land(False)
+    await site.until(lambda: words[10] & 0xFF == 0, "it is open")
+    site.nodes["N1"].wanted = True
     await site.answers("switch N1", "held", True)
     await asyncio.sleep(QUIET_S)
-    assert "T" not in site.moves(), site.moves()
+    assert site.moves() == {"N1": ["open"]}, site.moves()
     assert await site.order("close T") == "done"
 
 
