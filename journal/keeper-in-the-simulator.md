@@ -73,11 +73,13 @@ Of seeds 0 to 1,999, 87 fail.
 
 | runs | cause | known issue |
 | --- | --- | --- |
-| 55 | A wholly new computer that no neighbour remembers starts its versions again | `a-new-computer-starts-its-versions-again` |
+| 55 | A new computer or an old image that no neighbour remembers starts its versions again | `a-new-computer-starts-its-versions-again` |
 | 26 | Its hold is named too widely | `a-new-stores-hold-is-blamed-too-widely` |
 | 3 | Every copy of a tag or a mode is lost | `a-tag-is-lost-with-every-copy` |
 | 2 | Healthy line further off stays dark | `a-new-store-strands-the-line-beyond` |
 | 1 | The checker blamed a driver for a command that only its lost store knew of. It no longer does | |
+
+A later run of 500 seeds added one false reason that has not been traced, `a-running-controller-is-called-silent`.
 
 A missed lift still comes back. A new computer that hears only the neighbour which missed it has the same inputs as one whose hold was never lifted. Lifting it again
 when the other neighbour is heard would take a hold from a crew that may have seen it. Making the lift wait for every neighbour would let one dead controller block it.
