@@ -50,3 +50,8 @@ pub fn is_answered(at: &Situation, supply: Side) -> bool {
     at.section(supply).bus.is_some()
         || at.others(supply).all(|(.., peer)| peer.brief.stands_back || peer.gone || peer.is_missing())
 }
+
+/// The same for a switch that keeps a hold, and so can't wait until a silent member is missing.
+pub fn is_answered_or_silent(at: &Situation, supply: Side) -> bool {
+    is_answered(at, supply) || at.others(supply).all(|(.., peer)| peer.brief.stands_back || peer.is_silent())
+}
