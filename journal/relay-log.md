@@ -60,6 +60,20 @@ was, in order. The simulator's kills now also lose what the driver had not saved
 The log names overcurrent protection's own trip, so a trip with a blind fault sensor is believed. With that and the real loop, failing runs among 1,000 of `sensors` from
 seed 9400000 fell from 51 to 18. The prototype's 35 wrong holds among them fell to none.
 
+## Where it stands
+
+The goals were no "always" promise broken in 20,000 runs, and one false reason in 1,000. Neither is met. [The manual](../docs/modbus.md#the-price-of-polling) has the figures of the 14,000 that were run.
+The three grave runs are shrunk in `known-issues/modbus`, and not traced. By their wording, which is all that was read, the 25 false reasons are these:
+
+| runs | the reason |
+| --- | --- |
+| 6 | It blames a silent controller where something else, or nothing, was in the way. |
+| 6 | It names a hold or advise only, and is not what held. |
+| 4 | It says that a switch may have missed fault current. |
+| 3 | It names a fault on the path, where capacity or a silence held. |
+| 3 | It blames a switch that failed. |
+| 3 | It is a shortfall or a `normalize` refused for the wrong cause. |
+
 ## What a log can't do
 
 - Within the stamps' error, a fault that goes by itself just before a person opens the breaker looks like one that the breaker's trip ended. So only the switch that tripped says that a current ended its supply.
