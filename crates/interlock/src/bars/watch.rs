@@ -108,7 +108,7 @@ impl Watch {
     }
 
     /// What may outlast a restart. `in_hand` are the marks that the watch keeps.
-    pub fn to_save(&self, reading: &Reading, in_hand: [Marks; 2], is_trip_old: bool) -> SavedWatch {
+    pub fn saved(&self, reading: &Reading, in_hand: [Marks; 2], is_trip_old: bool) -> SavedWatch {
         let saw_the_last_voltage = self.saw_the_last_voltage(reading) && !is_trip_old;
         match self.last {
             _ if self.is_on => {
