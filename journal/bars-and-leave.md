@@ -78,6 +78,7 @@ The prototype is commit 7ebed525.
 | Lines with no planned load were bound by holds that had darkened nothing. | The prototype kept no watch on them. | It keeps one unless it knows that both its voltage sensors have failed. That is the limit that Holds already states. |
 | A ring stayed dark after its hold had ended. | A close in the dark brought a switch's own bar round to stop its question. We had meant to refuse such a close. | A bar that outstays its leave is shown to planners, who cut the ring. No close is refused. |
 | A switch parted under a tie's close, to keep a late hold. | It opened at once, lest word of the hold be lost. | A holder that can't hear it already holds its closes back, so it has time to make the switches above stand back. |
+| Whole islands stayed `busy` in storms with nested switching. | An operator closed a warned switch in the dark. It barred both its sides, and told no planner. | It bars only the side beyond, and planners cut that off. |
 | A section was `busy` for good. | The key had been walked away from the hold, and the reason travelled only down. | It travels both ways. |
 | A question to a source that was off got no answer. | A switch on watch let its own question stand for it, and a watch can't use a source's answer. | A question says whether it is an early one. |
 | A breaker opened inside its ride-through. | A hint came through a close in the dark, and went up across an open switch. | It crosses only downwards. |

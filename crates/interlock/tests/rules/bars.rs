@@ -325,6 +325,24 @@ fn an_operators_close_over_a_hold_waits_until_the_whole_island_has_latched_its_w
 }
 
 #[test]
+fn a_warned_switch_that_is_closed_in_the_dark_still_bars_what_lies_beyond_it_and_nothing_else() {
+    let mut bench = held_island();
+    bench.ask(A2, Request::Open);
+    assert!(bench.books_and_closes(U, B, Operator));
+    land(&mut bench, U);
+    bench.ask(U, Request::Open);
+    bench.book(A2, B, Terms::InTheDark);
+    assert!(bench.closes(A2, B, Operator));
+    land(&mut bench, A2);
+    assert!(!bench.books_and_closes(U, B, Automatic));
+    assert!(
+        bench.locks[A1].sections()[B].may_be_restored() && !bench.locks[T].sections()[A].may_be_restored()
+    );
+    bench.ask(A2, Request::Open);
+    assert!(bench.books_and_closes(U, B, Automatic));
+}
+
+#[test]
 fn a_warning_whose_close_was_never_commanded_keeps_nothing_dark() {
     let mut bench = held_island();
     bench.ask(A2, Request::Open);
