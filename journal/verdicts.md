@@ -86,8 +86,22 @@ mends `nearer-faults-in-turn-outlast-a-record`, but an island can outlast severa
 looks like a break in the voltage. Only the sag point mends those. The SEL-351A's manual lists an undervoltage element for each phase
 among the bits that its logic and its event log can use. A simulated relay with no log has no such point, so both designs are tested.
 
+At first every relay recalled its records. Beside a dead voltage sensor the record of the current out could not come back, so the
+current in made a suspect of a healthy section. A relay that has shown full voltage for 200 ms has ruled a faulted island out, so it now
+recalls only a current out. That is harmless, and answers the record of a relay above that can't tell sags.
+
+The swarm and the model then found five more places where an island's voltage had passed for supply.
+
+| what went wrong | rule |
+| --- | --- |
+| A key was passed on while its island was live, to a holder with no flag | A key stays until its island has fallen |
+| A stand-in's record was reset after 900 ms of voltage | It waits 2 s longer where there is generation |
+| Behind a driver, a short island's trip dated its own record afresh, and 38 runs of 1,000 located the healthy section above | A pickup that the log has dated keeps its date |
+| Sagged voltage before a shot passed for quiet | Quiet needs full voltage, and closed contacts |
+| A lost source vouched for a line that a reclose had joined to its island | It vouches only for what has been closed for longer than an island lasts |
+
 **What can't be done.** Without word from the tripped device, a current that ended 0.5 s before the fall has two histories. The
-supply was cut and an island lasted, or the fault went by itself and the supply was cut later. We name a suspect, which misses
+supply was cut and an island lasted, or a nearer fault took the current and this one has gone. We name a suspect, which misses
 Locate's letter in about 2% of `solar` runs.
 
 ## Dead voltage sensors
@@ -123,3 +137,19 @@ shot, of 140 and 160 ms. The second is now the first plus a poll.
 
 A recloser told of its draw as idle after 1 s of a dead time. The switch above took a lower flow for a fall in load after 1 s too,
 and won that race. Where load is above its plan, the draw is now told at once. Elsewhere nothing more is sent.
+
+## Measured
+
+On the same ten storms (`bench quick --seed 970000`), moving the waits and adding the rules for islands took `faults` from 99.61% on time to
+99.63%, and `whole` from 96.90% to 96.65%. The noise in `whole` is about 0.3 points. That was before relays that tell sags stopped recalling records.
+
+These are fresh seeds, from 7300000, shortly before the last three mends. The table counts runs that broke an "always" promise.
+
+| profile | no driver, 4,000 runs | behind a relay with a log, 2,000 runs |
+| --- | --- | --- |
+| `sensors` | 1 | 0 |
+| `solar` | 2 | 0 |
+| `all` | | 2 |
+
+One of those in `solar` closed onto a fault, and is the last row of the table of islands. The other passed a rating that generation had hidden.
+The one in `sensors` is `a-cut-off-island-moves-in-a-dead-time`. The two in `all` locate a healthy section after a restart.
