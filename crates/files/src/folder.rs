@@ -1,6 +1,7 @@
 //! A controller's folder: all that it is given, and the place of what it writes.
 
 mod slice_1;
+mod slice_2;
 
 use crate::codec::{checked, encode_onto, with_checksum};
 use crate::contact::Contact;
@@ -22,8 +23,6 @@ pub const SLICE_FILE: &str = "slice.bin";
 pub const LINKS_FILE: &str = "links.json";
 
 const SLICE_MAGIC: &[u8] = b"larkspur slice 3\n";
-/// Versions 0.4.0 and 0.5.0 wrote the same without its last field, `has_generation`.
-const SLICE_2_MAGIC: &[u8] = b"larkspur slice 2\n";
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Folder {
@@ -185,9 +184,7 @@ fn decode_slice(bytes: &[u8]) -> Result<Slice, &'static str> {
     content
         .strip_prefix(SLICE_MAGIC)
         .and_then(|encoded| postcard::from_bytes(encoded).ok())
-        .or_else(|| {
-            postcard::from_bytes(&[content.strip_prefix(SLICE_2_MAGIC)?, &[false.into()]].concat()).ok()
-        })
+        .or_else(|| slice_2::decode(content))
         .or_else(|| slice_1::decode(content))
         .ok_or("it was written by another version of Larkspur; provision it again")
 }

@@ -14,6 +14,8 @@ pub(crate) struct NormalLayout {
     pub places: Vec<(usize, usize)>,
     /// For each section, its own phases and those of all that it feeds.
     phases: Vec<Phases>,
+    /// For each section, its own `der_kw` and that of all that it feeds.
+    export_kw: Vec<f64>,
 }
 
 impl NormalLayout {
@@ -34,13 +36,15 @@ impl NormalLayout {
             return Err(unfed_error(grid, section, places.iter().filter(|place| place.is_none()).count()));
         }
         let phases = present_phases(grid, &flows);
-        let layout = NormalLayout { flows, places: places.into_iter().flatten().collect(), phases };
+        let export_kw = exports(grid, &flows);
+        let layout = NormalLayout { flows, places: places.into_iter().flatten().collect(), phases, export_kw };
         for (breaker, flow) in &layout.flows {
             check_ratings(grid, *breaker, flow)?;
             check_phases(grid, flow)?;
             check_directions(grid, flow)?;
         }
         layout.check_capacities(grid)?;
+        layout.check_exports(grid)?;
         layout.check_tie_voltages(grid)?;
         Ok(layout)
     }
@@ -57,6 +61,23 @@ impl NormalLayout {
         self.flows.iter().for_each(|(_, flow)| drawn_kw[flow.source] += flow.kw());
         drawn_kw.into_iter().enumerate().try_for_each(|(source, kw)| {
             within_limit(kw, "capacity_kw", grid.sources()[source].capacity_kw)
+                .map_err(|cause| grid.file().end_error(End::Source(source), cause))
+        })
+    }
+
+    /// Otherwise a breaker that had tripped could never close again onto its whole feeder.
+    fn check_exports(&self, grid: &Grid) -> Result<(), InputError> {
+        let mut taken_kw = vec![0.0; grid.sources().len()];
+        for (_, flow) in &self.flows {
+            taken_kw[flow.source] += flow.branches.first().map_or(0.0, |head| self.export_kw[head.section]);
+            for branch in &flow.branches {
+                let rating_kw = grid.switches()[branch.switch].rating_kw;
+                export_within_limit(self.export_kw[branch.section], "rating_kw", rating_kw)
+                    .map_err(|cause| grid.file().switch_error(branch.switch, cause))?;
+            }
+        }
+        taken_kw.into_iter().enumerate().try_for_each(|(source, kw)| {
+            export_within_limit(kw, "capacity_kw", grid.sources()[source].capacity_kw)
                 .map_err(|cause| grid.file().end_error(End::Source(source), cause))
         })
     }
@@ -88,14 +109,34 @@ fn present_phases(grid: &Grid, flows: &[(usize, Flow)]) -> Vec<Phases> {
     phases
 }
 
-fn within_limit(kw: f64, field: &str, limit_kw: Option<f64>) -> Result<(), String> {
-    match limit_kw {
-        Some(limit_kw) if kw > limit_kw + ROUNDING_KW => {
-            let kw = (kw * 1e6).round() / 1e6;
-            Err(format!("overload in the normal layout: it carries {kw} kW, and its {field} is {limit_kw}"))
+fn exports(grid: &Grid, flows: &[(usize, Flow)]) -> Vec<f64> {
+    let mut kw: Vec<f64> = grid.sections().iter().map(|section| section.der_kw).collect();
+    for (_, flow) in flows {
+        for branch in flow.branches.iter().rev() {
+            if let Some(parent) = branch.parent {
+                kw[flow.branches[parent].section] += kw[branch.section];
+            }
         }
-        _ => Ok(()),
     }
+    kw
+}
+
+/// The figure and the limit as a message gives them, if it is over.
+fn over_limit(kw: f64, limit_kw: Option<f64>) -> Option<(f64, f64)> {
+    Some(((kw * 1e6).round() / 1e6, limit_kw.filter(|limit_kw| kw > limit_kw + ROUNDING_KW)?))
+}
+
+fn within_limit(kw: f64, field: &str, limit_kw: Option<f64>) -> Result<(), String> {
+    let Some((kw, limit_kw)) = over_limit(kw, limit_kw) else { return Ok(()) };
+    Err(format!("overload in the normal layout: it carries {kw} kW, and its {field} is {limit_kw}"))
+}
+
+fn export_within_limit(kw: f64, field: &str, limit_kw: Option<f64>) -> Result<(), String> {
+    let Some((kw, limit_kw)) = over_limit(kw, limit_kw) else { return Ok(()) };
+    Err(format!(
+        "too much export in the normal layout: the sections that it feeds have {kw} kW of der_kw, and its {field} is \
+         {limit_kw}; where a limit is set on the generation, give that as der_kw"
+    ))
 }
 
 fn check_ratings(grid: &Grid, breaker: usize, flow: &Flow) -> Result<(), InputError> {
@@ -175,6 +216,11 @@ impl Grid {
     /// The flow of a feeder in the normal layout.
     pub fn normal_flow(&self, feeder: usize) -> &Flow {
         &self.normal.flows[feeder].1
+    }
+
+    /// The most that can flow back through the switch that normally feeds a section: all the `der_kw` beyond it.
+    pub fn normal_export_kw(&self, section: usize) -> f64 {
+        self.normal.export_kw[section]
     }
 
     /// A section's branch in the normal layout: the switch that feeds it, the flow in that, and its voltage.

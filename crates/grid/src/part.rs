@@ -30,14 +30,18 @@ impl Grid {
         })
     }
 
-    /// The source with only the capacity that the feeders left out don't use.
+    /// The source with only the capacity that the feeders left out don't use. One figure limits export too, so it
+    /// is never less than the generation of those that are kept.
     fn less_the_others(&self, source: usize, kept: &BTreeSet<usize>) -> Source {
         let closed =
             self.members(End::Source(source)).iter().filter(|&&breaker| self.is_normally_closed(breaker));
         let others =
             closed.map(|&breaker| self.feeders_of(breaker)[0]).filter(|feeder| !kept.contains(feeder));
         let others_kw: f64 = others.map(|feeder| self.normal_flow(feeder).kw()).sum();
+        let fed = kept.iter().map(|&feeder| &self.feeders()[feeder]).filter(|feeder| feeder.source == source);
+        let sections = fed.flat_map(|feeder| &feeder.sections);
+        let export_kw = sections.fold(0.0, |kw, &section| kw + self.sections()[section].der_kw);
         let source = self.sources()[source].clone();
-        Source { capacity_kw: source.capacity_kw.map(|kw| (kw - others_kw).max(0.0)), ..source }
+        Source { capacity_kw: source.capacity_kw.map(|kw| (kw - others_kw).max(export_kw)), ..source }
     }
 }

@@ -82,6 +82,8 @@ pub enum CellKind {
         /// The grid's `min_voltage_pu`, or this section's voltage in the normal layout if that is lower.
         floor_pu: f64,
         feeder: FeederIx,
+        /// The most that its generation can give.
+        der_kw: f64,
     },
     /// The far end of a tie that leaves the domain.
     Outside,

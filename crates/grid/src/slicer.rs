@@ -190,6 +190,7 @@ fn cell_kind(grid: &Grid, end: End, feeder_of: &FxHashMap<usize, FeederIx>) -> C
                 phases: section.phases,
                 floor_pu: grid.floor_pu(index),
                 feeder,
+                der_kw: section.der_kw,
             })
         }
     }
@@ -208,10 +209,8 @@ fn digest(grid: &Grid, end: End) -> u64 {
         }
         End::Section(index) => {
             let section = &grid.sections()[index];
-            append(
-                vec![1],
-                (&section.id, section.load_kw, section.load_kvar, section.priority, section.phases),
-            )
+            let data = (&section.id, section.load_kw, section.load_kvar, section.priority, section.phases);
+            if section.der_kw > 0.0 { append(vec![2], (data, section.der_kw)) } else { append(vec![1], data) }
         }
     };
     for (id, index) in

@@ -161,9 +161,28 @@ fn generation_is_saved_and_every_slice_tells_of_it() {
     assert!(grid.file().to_json().contains(r#""der_kw":250.0"#));
     let without = Grid::from_json(GOOD).unwrap().slices();
     assert!(without.iter().all(|slice| !slice.has_generation));
-    let with: Vec<_> =
-        without.into_iter().map(|slice| larkspur_grid::Slice { has_generation: true, ..slice }).collect();
-    assert_eq!(grid.slices(), with);
+    let generating = grid.sections().iter().position(|section| section.der_kw > 0.0).unwrap();
+    for (switch, (with, without)) in grid.slices().iter().zip(without).enumerate() {
+        assert!(with.has_generation);
+        // A member that has yet to be told of it is on another revision of that section, and of no other.
+        let differs = [0, 1].map(|side| with.cell_digests[side] != without.cell_digests[side]);
+        assert_eq!(differs, grid.ends(switch).map(|end| end.section() == Some(generating)));
+    }
     let error = Grid::from_json(&GOOD.replace("600", r#"600, "der_kw": -1"#)).unwrap_err();
     assert!(error.to_string().contains("der_kw is -1.0, and must be from 0"), "{error}");
+}
+
+#[test]
+fn the_normal_layout_must_carry_its_export() {
+    let exporting = |der_kw: f64, capacity_kw: f64| {
+        let mut file = Grid::from_json(GOOD).unwrap().file().clone();
+        file.sections[..2].iter_mut().for_each(|section| section.der_kw = der_kw / 2.0);
+        (file.switches[0].rating_kw, file.sources[0].capacity_kw) = (Some(4000.0), Some(capacity_kw));
+        Grid::new(file).map(drop).map_err(|error| error.to_string())
+    };
+    assert_eq!(exporting(4000.0, 4000.0), Ok(()));
+    let error = exporting(4001.0, 5000.0).unwrap_err();
+    assert!(error.contains("switches[0]") && error.contains("4001 kW of der_kw, and its rating_kw is 4000"), "{error}");
+    let error = exporting(4000.0, 3999.0).unwrap_err();
+    assert!(error.contains("sources[0]") && error.contains("its capacity_kw is 3999"), "{error}");
 }

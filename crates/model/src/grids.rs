@@ -10,7 +10,7 @@ macro_rules! grids {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../grids/", $name, ".json")))),*] };
 }
 
-const BUILT_IN: [(&str, &str); 13] = grids![
+const BUILT_IN: [(&str, &str); 14] = grids![
     "one-tie",
     "junction",
     "two-ties",
@@ -23,7 +23,8 @@ const BUILT_IN: [(&str, &str); 13] = grids![
     "small-source",
     "weak-lines",
     "long-backup",
-    "thin-backup"
+    "thin-backup",
+    "exports"
 ];
 
 /// The ids choose each section's first member, the order of ends breaks ties, and the timings order the moves.

@@ -160,7 +160,7 @@ impl<'a> Feeder<'a> {
         ceiling
     }
 
-    /// None if the trunk can't carry that much more.
+    /// None if the trunk can't carry that much more. With it goes all the export that the trunk has room for.
     fn draw_with(&self, fork: usize, watts: u32) -> Option<Need> {
         let domain = &self.site.slice.domain;
         let trunk = self.way_up(fork).map(|place| domain.edges[self.tree[place].edge].phases.0);
@@ -182,6 +182,9 @@ impl<'a> Feeder<'a> {
             }
         }
         let fits = self.way_up(fork).all(|place| line(place).admits(draws[place]).is_ok());
-        (fits && self.bus.admits(draws[0], draws[0]).is_ok()).then_some(draws[fork])
+        let spare = |place: usize| line(place).rating_watts.saturating_sub(draws[place].export_watts);
+        let more_export = self.way_up(fork).map(spare).min().filter(|_| self.site.slice.has_generation);
+        let draw = draws[fork].plus(Need::default().exporting(more_export.unwrap_or(0)));
+        (fits && self.bus.admits(draws[0], draws[0]).is_ok()).then_some(draw)
     }
 }

@@ -30,6 +30,7 @@ impl Layout<'_> {
             (detail.state, detail.room) = (detail.state - DARK - State::SAGS, None);
             detail.carries.take_if(|_| !self.closed[ix]);
         }
+        self.export_rooms.clear();
         let mut order = self.plan_whole(goal).ok()?;
         order.tasks.iter_mut().for_each(book_nothing_ahead);
         Some(order)

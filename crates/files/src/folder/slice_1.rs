@@ -1,5 +1,6 @@
 //! The slice file of version 0.3.0. Postcard has no field tags, so these keep that version's fields and their order.
 
+use super::slice_2::Cell2;
 use larkspur_grid::{
     Cell, CellIx, Comms, DEFAULT_REACH, DEFAULT_RIDE_THROUGH_MS, Domain, Edge, EdgeIx, FeederIx, Key, Kind,
     Neighbour, Phases, Position, Slice,
@@ -11,7 +12,7 @@ const MAGIC: &[u8] = b"larkspur slice 1\n";
 
 #[derive(Deserialize)]
 struct Slice1 {
-    cells: Vec<Cell>,
+    cells: Vec<Cell2>,
     edges: Vec<Edge1>,
     feeders: Vec<EdgeIx>,
     own: EdgeIx,
@@ -40,7 +41,7 @@ struct Edge1 {
 pub(super) fn decode(content: &[u8]) -> Option<Slice> {
     let old: Slice1 = postcard::from_bytes(content.strip_prefix(MAGIC)?).ok()?;
     let domain = Domain {
-        cells: old.cells,
+        cells: old.cells.into_iter().map(Cell::from).collect(),
         edges: old.edges.into_iter().map(Edge::from).collect(),
         feeders: old.feeders,
         ride_through_ms: DEFAULT_RIDE_THROUGH_MS,

@@ -6,7 +6,7 @@ use larkspur_interlock::{Need, Request, Terms};
 use larkspur_switchgear::Command;
 
 /// BB has opened and A2 is frozen, so T has asked in vain to feed b1.
-fn stalled(file: GridFile) -> Bench {
+pub fn stalled(file: GridFile) -> Bench {
     let mut bench = Bench::new(file);
     bench.ask(BB, Request::Open);
     bench.pass_key(BB, A, T);
@@ -16,7 +16,7 @@ fn stalled(file: GridFile) -> Bench {
 }
 
 /// A1 hears T, and T hears the answer if there is one.
-fn go_round(bench: &mut Bench) {
+pub fn go_round(bench: &mut Bench) {
     bench.ask(T, Request::Borrow(A));
     let Some(borrowing) = bench.locks[T].borrowing(A) else { return };
     (0..2).for_each(|_| bench.ask(A1, Request::Lend(B, borrowing)));

@@ -1,5 +1,6 @@
 //! Ratings, relief and the return to normal, each on the smallest grid that shows it.
 
+mod export;
 mod nested;
 mod normalize;
 mod overloads;

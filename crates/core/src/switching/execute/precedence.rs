@@ -54,7 +54,7 @@ impl Precedence {
         let rival = late.filter(|&close| competes(at, close));
         let has_room = rival.is_some_and(|Intent { fed, .. }| match at.room(fed.other()) {
             Some(Room::Watts(watts)) => watts >= at.section(fed).load.watts,
-            Some(Room::Stalled | Room::Unreachable | Room::Unanswered) => false,
+            Some(_) => false,
             None => true,
         });
         let has_stood = at.clock.lasted(has_room, &mut self.room_since, HANDOVER_ASKS_AGAIN_IN);
