@@ -37,7 +37,8 @@ impl NormalLayout {
         }
         let phases = present_phases(grid, &flows);
         let export_kw = exports(grid, &flows);
-        let layout = NormalLayout { flows, places: places.into_iter().flatten().collect(), phases, export_kw };
+        let layout =
+            NormalLayout { flows, places: places.into_iter().flatten().collect(), phases, export_kw };
         for (breaker, flow) in &layout.flows {
             check_ratings(grid, *breaker, flow)?;
             check_phases(grid, flow)?;

@@ -182,7 +182,10 @@ fn the_normal_layout_must_carry_its_export() {
     };
     assert_eq!(exporting(4000.0, 4000.0), Ok(()));
     let error = exporting(4001.0, 5000.0).unwrap_err();
-    assert!(error.contains("switches[0]") && error.contains("4001 kW of der_kw, and its rating_kw is 4000"), "{error}");
+    assert!(
+        error.contains("switches[0]") && error.contains("4001 kW of der_kw, and its rating_kw is 4000"),
+        "{error}"
+    );
     let error = exporting(4000.0, 3999.0).unwrap_err();
     assert!(error.contains("sources[0]") && error.contains("its capacity_kw is 3999"), "{error}");
 }

@@ -109,7 +109,9 @@ impl Routes<'_> {
         let layout = self.layout;
         let mut best = Beyond::near(Why::NoPath { fault: None });
         let rank = |found: &Beyond| match found.why {
-            Why::BackupShort { lack: Shortfall::Watts(watts) | Shortfall::Export(watts), .. } => (gravity(found.why), 0, watts),
+            Why::BackupShort { lack: Shortfall::Watts(watts) | Shortfall::Export(watts), .. } => {
+                (gravity(found.why), 0, watts)
+            }
             why => (gravity(why), found.ties, u32::MAX),
         };
         let mut sorts = vec![Vec::new(); layout.domain.cells.len()];

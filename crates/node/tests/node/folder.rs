@@ -76,7 +76,8 @@ proptest! {
 fn a_folder_from_an_earlier_release_gives_the_slice_and_digests_of_today() {
     // Release 0.4.0 wrote the same slices as 0.5.0.
     for (release, magic) in [("0.3.0", b"larkspur slice 1\n"), ("0.5.0", b"larkspur slice 2\n")] {
-        let path = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/provisioned-by-{release}"));
+        let path =
+            std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/provisioned-by-{release}"));
         assert!(fs::read(path.join(SLICE_FILE)).unwrap().starts_with(magic));
         let grid = larkspur_grid::Grid::load(path.join("grid.json")).unwrap();
         assert_eq!(*Folder::read(&path).unwrap().slice, grid.slices()[grid.switch_index("T").unwrap()]);

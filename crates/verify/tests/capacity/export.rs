@@ -29,7 +29,11 @@ fn a_tie_stays_open_if_the_export_would_pass_its_rating() {
 #[test]
 fn load_and_export_each_have_the_whole_rating() {
     let switches = "BN North n1 4000; N1 n1 n2; N2 n2 n3; T n3 s1 rating_kw=2000; BS South s1 4000";
-    assert_leaves_dark(&grid("North; South", "n1 900; n2 0 der_kw=2000; n3 2000; s1 700", switches), &["n1"], "");
+    assert_leaves_dark(
+        &grid("North; South", "n1 900; n2 0 der_kw=2000; n3 2000; s1 700", switches),
+        &["n1"],
+        "",
+    );
 }
 
 #[test]
