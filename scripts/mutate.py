@@ -70,6 +70,7 @@ MODEL_GRIDS = (
     "weak-lines",
     "long-backup",
     "thin-backup",
+    "exports",
     "random",
 )
 # The quickest come first.

@@ -74,3 +74,22 @@ fn a_ratio_raises_the_second_end_and_lowers_the_first_with_no_change_in_losses()
         assert!((branch.voltage_pu - pu).abs() < 1e-9 && (branch.kw - 1000.0).abs() < 1e-6, "{branch:?}");
     }
 }
+
+#[test]
+fn flow_that_runs_backwards_matches_opendss() {
+    // By OpenDSSDirect.py 0.9.4, with the same lines, constant-power loads, and generators at b and d.
+    let kw_kvar_pu = [
+        [-3544.454, 934.858, 1.039400],
+        [-2346.975, -48.992, 1.107814],
+        [-2326.632, 325.543, 1.049104],
+        [-2852.176, 0.0, 1.103477],
+    ];
+    let (grid, net_kw) = (Grid::from_json(GRID).unwrap(), [1000.0, -2500.0, 500.0, -3000.0]);
+    let flow = grid.flow_with_loads(0, |switch| switch < 4, |section| net_kw[section]).unwrap();
+    assert_eq!(flow.branches.len(), 4);
+    for branch in flow.branches {
+        let [kw, kvar, pu] = kw_kvar_pu[branch.section];
+        assert!((branch.kw - kw).abs() < 0.01 && (branch.kvar - kvar).abs() < 0.01, "{branch:?}");
+        assert!((branch.voltage_pu - pu).abs() < 1e-6, "{branch:?}");
+    }
+}

@@ -87,6 +87,12 @@ fn generation_that_is_in_service_is_its_sections_der_kw() {
 }
 
 #[test]
+fn an_unrated_breaker_is_rated_for_its_export_where_that_is_more_than_its_load() {
+    let model = feeder("New Generator.g bus1=a kw=400 kva=400").unwrap();
+    assert_eq!(model.switch("B").rating_kw, Some(600.0));
+}
+
+#[test]
 fn a_pole_that_is_open_in_any_way_carries_nothing_once_its_tie_closes() {
     for more in [
         "switch T a c; Open Line.T 1; New Fuse.f Line.s ratedcurrent=200 state=[closed open closed]",

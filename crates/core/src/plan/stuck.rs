@@ -1,7 +1,7 @@
 //! A closed switch that can't open, as in local mode, can still turn round: that moves only its key.
 
 use super::layout::Layout;
-use super::region::{Goal, Region};
+use super::region::{Goal, Region, can_direct};
 use super::search;
 use super::tasks::{self, SwitchingOrder};
 use crate::messages::record::State;
@@ -37,7 +37,7 @@ impl Layout<'_> {
             let Some(above) = visit.from else { continue };
             let is_fixed = |edge: usize| self.closed[edge] && layout.has(edge, State::JAMMED | State::UNSURE);
             let has_other = self.silence_in(above).is_some() || self.members(above).any(is_fixed);
-            let freed_watts = self.watts_beyond(*visit);
+            let freed_watts = self.need_beyond(*visit).watts;
             for member in self.members(above) {
                 let side = side_at(&self.domain.edges[member], above);
                 let fixed = &mut layout.details[member].fixed_watts[side];
@@ -51,11 +51,20 @@ impl Layout<'_> {
         layout
     }
 
+    /// The generation that no plan can cut off a dark cell. Records tell only of such load, so this goes by the slice.
+    pub(super) fn fixed_export_watts(&self, here: Visit) -> u32 {
+        let is_fixed =
+            |&edge: &usize| edge != here.edge && self.closed[edge] && !can_direct(self, here, edge);
+        let start = |edge: usize| Visit { cell: self.across(edge, here.cell), edge, from: None };
+        let needs = self.members(here.cell).filter(is_fixed).map(|edge| self.need_beyond(start(edge)));
+        needs.fold(Need::default(), Need::plus).export_watts
+    }
+
     /// The planned load that this closed switch joins to the section above it.
-    fn watts_beyond(&self, start: Visit) -> u32 {
+    fn need_beyond(&self, start: Visit) -> Need {
         let enters = |_, next: Visit| self.closed[next.edge] && next.edge != start.edge;
         let beyond = walk(self.domain, start, &mut vec![false; self.domain.cells.len()], enters);
         let loads = beyond.iter().map(|visit| Need::of(&self.domain.cells[visit.cell].kind));
-        loads.fold(Need::default(), Need::plus).watts
+        loads.fold(Need::default(), Need::plus)
     }
 }

@@ -53,6 +53,20 @@ fn export_that_the_view_cannot_show_is_learned_from_a_denial() {
 }
 
 #[test]
+fn generation_that_cannot_be_cut_off_goes_to_the_backup_that_has_room_for_it() {
+    let sections = "n1 900; n2 0; n3 0 der_kw=1500; s1 100; w1 100; w2 100; w3 100";
+    let switches = "BN North n1 4000; N1 n1 n2; N2 n2 n3; TS n2 s1; BS South s1 1000; \
+                    TW n2 w3 operate_ms=900; W2 w2 w3; W1 w1 w2; BW West w1 4000";
+    for run in play(
+        &grid("North; South; West", sections, switches),
+        &format!("100 local switch=N2; {FAULT}"),
+        12_000,
+    ) {
+        assert_eq!(run.dark_at(6000), ["n1"]);
+    }
+}
+
+#[test]
 fn an_operators_close_is_refused_for_its_export() {
     let sections = "n1 900; n2 600 der_kw=3000; s1 700 der_kw=1500";
     let grid = grid("North; South", sections, "BN North n1 4000; N1 n1 n2; T n2 s1; BS South s1 4000");

@@ -133,6 +133,16 @@ impl Run {
         dark
     }
 
+    /// The last sentence on why a section is dark.
+    pub fn last_reason_for(&self, section: &str) -> &str {
+        let is_named = |&named: &usize| self.grid.sections()[named].id == section;
+        let last = self.records.iter().rev().find_map(|record| match &record.ev {
+            Ev::Refused(refusal) if refusal.sections.iter().any(is_named) => Some(refusal),
+            _ => None,
+        });
+        &last.expect("no refusal names the section").detail
+    }
+
     /// Those of orders, and not of dark sections.
     pub fn refusals(&self) -> Vec<&Refusal> {
         let refusals = self.records.iter().filter_map(|record| match &record.ev {
