@@ -1,0 +1,66 @@
+# Holding export to ratings
+
+## The problem
+
+The Capacity promise says that the export, at `der_kw` with no load, must fit every rating and capacity. No controller read `der_kw`.
+A hand-written case showed it: a tie rated 2,000 kW closed onto a section of 600 kW with 3,000 kW of generation.
+
+The first guess was that this was why 74 of 200 seeds of the `solar` swarm failed. That was wrong. Its sections never generate more than their
+load, so it can't pass a rating by export. Those failures were verdicts that came late beside a held-up island, and were mended apart from this.
+The `export` profile was added to reach the bug. Its sections have up to five times the mean load in `der_kw`.
+
+## The rule
+
+A need has one more figure, `export_watts`. It adds up along a tree, loses nothing on a line, and must fit the limits that load must.
+Every ledger, grant and census already carries whole needs, so none of them changed. Three places do arithmetic of their own:
+
+| place | what it does with export |
+| --- | --- |
+| A worst case | Counts all the generation that could lie beyond, up to the rating. The latched ceiling bounds export as it does watts and vars, so the memo needs no new bits. |
+| A loan | Books only the export that it adds. Booking the whole, as is done for vars, would count the silent switch's own twice. |
+| A part of an ask | Keeps all its export, since nothing tells which sections it leaves out. An ask that exports too much is denied whole, with the excess. |
+
+These were weighed and not built:
+
+| option | why not |
+| --- | --- |
+| Book the greater of each section's load and `der_kw` as its load | It is the smallest change, and safe. But 2,000 kW of load beside 2,000 kW of generation would need a rating of 4,000, and Restore is owed at 2,000. |
+| Publish room for export as it is for load, and the export of every tie and feeder | Every record and brief would grow, on grids with no generation too. |
+
+## Plans
+
+A planner reads `der_kw` from its slice, so within its view it plans right the first time. It can't see a source's other feeders, or what a tie
+feeds in another domain. It learns that from a denial, which has the exact excess: the switch that was denied publishes the most export that it could take,
+for as long as any other setback lasts. That costs one more round trip and perhaps one more cut. Such a refusal has no figure in its sentence, since the view's may be too low.
+
+The swarm found two mistakes in the first version. A figure was given at a source whose other breakers were out of view (135 kW, where 554 were short).
+And generation behind a switch that couldn't open was in no plan, so with no load there the same tie was asked again and again, and the section stayed `busy`.
+
+## The normal layout
+
+A grid whose normal layout exports past a limit is refused when it is read, as an overloaded one is. If it were accepted, a breaker that had tripped could either never
+take its whole feeder back, or would break the promise. No release has read a grid with `der_kw`, so no stored grid is lost. The import takes the greater of flow and export
+as a switch's normal flow, so a rating that it assumes or raises covers both.
+
+## Slices
+
+Format 3 has each section's `der_kw`. Formats 1 and 2 open with none. A section's digest has `der_kw` only where it is above 0, so old folders agree with new ones elsewhere.
+While a section's members differ on it they are on different revisions, and grant each other nothing there. A controller further up with an older slice still
+checks the export in each need against its own rating. Its worst cases leave out generation that it has not been told of, and so does a ceiling that was latched before: provision generation before it is connected.
+
+## Cost
+
+On the radio the new figure takes one byte where it is 0, and two flags of a need now share a byte, so a need is as long as it was. The room for export is a new kind of room, and is sent only after a denial.
+Of the first 60 regression cases, all but 5 of those with no generation gave the same trace as before, byte for byte. Those 5 differ by 1 to 3 radio bytes in all where that was read, or by a microsecond in some times.
+The cause of those bytes was not traced. It is enough to change a few swarm seeds.
+
+## Reverse flow
+
+The plant and the checker share one solver. With 5,500 kW of generation on a feeder of four sections, it matches OpenDSS within 0.01 kW and 0.000001 p.u. That case is a test of the `grid` crate.
+
+## What is left
+
+- Generation can hide load above its plan from the switches above it: `known-issues/restoration/generation-hides-load-above-its-plan`.
+- Nothing limits the voltage rise that export causes. The case above reaches 1.108 p.u.
+- A worst case whose export fills a rating denies even an ask with no generation.
+- `Grid::around`, which the studies use, has one capacity for a source whose other feeders it leaves out, and takes only their load off it. Where generation is near that capacity, a study's figures are inexact.
