@@ -70,3 +70,19 @@ again, and any other order is told as "Outcome unknown".
 | Trust a log of orders that is not empty | An old disk looks the same |
 | Refuse every order that is older than the start | An order given during a reboot would fail, though it was never sent to an earlier life. The caller now says so |
 
+## What is left
+
+The goal of one false reason in 10,000 runs was missed. With bars in place, 26,000 runs of nine profiles from seed 31000000 gave 55 before this work. Of the 19,000
+that were run again with the first form of the teller, 39 were false, against 35 before, which is within the noise. So the teller mends the flapping, and not the false reasons.
+On fresh seeds from 32000000, 8,000 runs of `all` gave 12 false reasons and 7 that fell back to `busy`. They were sorted by their wording, and a sample was shrunk.
+
+| kind, in those 8,000 | runs | known issue |
+| --- | --- | --- |
+| A suspect, or a sensor that may have missed a current, is named where the checker finds no doubt | 4 | |
+| A hold or a tag is named that doesn't bind, or on a route with an unheard fault | 4 | `a-hold-is-named-that-does-not-bind`, `a-reason-is-older-than-a-silence` |
+| A dead controller that is off the way | 1 | `a-dead-controller-off-the-way-is-blamed` |
+| A voltage, a fault or a return to normal, with nothing in the way | 3 | |
+| A reason falls back to `busy` | 7 | `a-reason-falls-back-to-busy` |
+
+A close that is still waiting after 8.5 s, with nothing known to stop it, is told as `unreachable` with nobody named. No reason that the promises allow is true of it.
+A section on `case136ma` still stays `busy` for over 5 s on about one network seed in 12.
