@@ -36,6 +36,9 @@ for as long as any other setback lasts. That costs one more round trip and perha
 The swarm found two mistakes in the first version. A figure was given at a source whose other breakers were out of view (135 kW, where 554 were short).
 And generation behind a switch that couldn't open was in no plan, so with no load there the same tie was asked again and again, and the section stayed `busy`.
 
+After both were mended, 3,000 seeds of `export` broke no "always" promise, and 22 failed: 11 on a reason and 11 on a deadline. Seventeen also fail with every `der_kw` cut to 0.1 kW.
+The other five (307, 594, 996, 1732 and 1744) give a wrong `unreachable` or `held_open`, or fall back to `busy`. The last three are on links that lose 20 or 30% in bursts. None was traced to its cause.
+
 ## The normal layout
 
 A grid whose normal layout exports past a limit is refused when it is read, as an overloaded one is. If it were accepted, a breaker that had tripped could either never
