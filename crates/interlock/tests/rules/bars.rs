@@ -339,6 +339,7 @@ fn a_warned_switch_that_is_closed_in_the_dark_still_bars_what_lies_beyond_it_and
         bench.locks[A1].sections()[B].may_be_restored() && !bench.locks[T].sections()[A].may_be_restored()
     );
     bench.ask(A2, Request::Open);
+    assert!(bench.locks[A2].awaits_operator(B));
     assert!(bench.books_and_closes(U, B, Automatic));
 }
 
