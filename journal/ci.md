@@ -1,0 +1,43 @@
+# The checks: build once, and share the machine
+
+## The problem
+
+At 0.5.0 `.ci/run` took 2,259 s on 32 cores, and a step that failed by chance had twice kept finished work out. Five scripts built the command again with other
+features, seven checks with real processes took turns while they mostly slept, and the regressions ran on one thread. Recording the swarm's expected failures
+once rewrote 190 files. The 26 known issues that had a script could never fail the run.
+
+A review put the work at four minutes of 32 cores. That was too low, since it had not timed the mutants, the public grids or the browsers:
+
+| piece, at e293cbeb | core-seconds |
+| --- | --- |
+| Swarms | 2,280 |
+| Mutants, with their own build | 2,060 |
+| Builds: tests; release; clippy | 1,490; 970; 280 |
+| Model check | 1,460 |
+| Public grids; seeded imports | 1,450; 300 |
+| Browsers; `cargo test` | 450; 430 |
+| All the rest | 690 |
+
+That is 11,900 core-seconds, so the floor on 32 cores is 6.2 minutes.
+
+## What was chosen
+
+- **One build of each kind**, before any check starts. The long runs on real processes use the test build's test programs, and are given the path of the release command.
+- **Real-time checks get cores of their own, and virtual-time work runs at idle priority on all 32.** The review proposed 14 cores for the first and 18 for the second.
+  That was not tried: 7,700 core-seconds on 18 cores is already 7 minutes after the builds. A waking process displaces idle work at once.
+- **The mutants' patience is counted in processor time.** At idle priority a limit on the clock means nothing. Their swarm runs in pieces of 100 seeds and stops at the first new failure.
+  Alone that would have been laxer, since a change of timing can move an open bug into a piece that had none. So a promise that any piece breaks untouched catches nothing.
+- **Expected failures are one generated list.** A failure enters it only if an open bug's `wording.txt` matches. This sorts by symptom, which is not always by cause.
+  Naming each seed's bug by hand was rejected, because every change to the controller draws other seeds.
+- **A scripted known issue fails the run if it never shows in five tries.** One showing proves the bug, so more tries can't hide a fix.
+
+## What went wrong
+
+- The first version gave the browsers eight cores, at four for each file. On a busy machine they took 900 s, of which one test in Firefox took 320. They now have two cores for each file, and the long files are split.
+- A second reader found three ways for that version to pass when it should fail: a check whose shell was killed, a model walk that crashed, and an audit that crashed.
+- Idle priority starves beside any other work. With other builds and swarms on the machine, the virtual-time checks had not finished after 27 minutes. The run wants a machine to itself.
+
+## What is still a lottery
+
+Several checks play one seeded storm and demand every deadline of it. Storms miss a deadline often enough that any change to the controller's timing can fail one.
+They have found real regressions that way, so they stay. The cure is a controller that misses fewer.
