@@ -117,6 +117,13 @@ Sensors that die unreported also look like an outage, whose "no current" then pa
 earlier tries in the driver had failed. Holding such a report back would slow every restoration behind a driver, so only the
 announcement waits, while a member that reads dark still shows load or has an event to tell.
 
+## Currents shorter than a poll
+
+The model's walks closed onto a fault after a blink of 0.1 ms. Its current fell between two polls while a slow indicator was still to light for the
+one before, so the blink passed for healthy voltage. With a slow indicator, a live spell of one poll or less now disproves nothing.
+
+A nearer fault in the last poll before a trip still looks like one fault. The breaker closes once, and that section is then located.
+
 ## A dead recloser that closes in the dark
 
 A switch waited for a silent recloser's report if the outage came within a dead time of a current. The wait was worked out afresh
