@@ -76,6 +76,7 @@ MODEL_GRIDS = (
 # The quickest come first.
 CHECKS = [
     Check("direct tests", "interlock", "rules", ("interlock", "switchgear")),
+    Check("recorder tests", "switchgear", "recorder", ("switchgear",)),
     Check("model", "model", "larkspur-model", ("interlock",), f"{SOUND_WALK} --seeds 200"),
     Check("link tests", "mesh", "suite", ("mesh",)),
     Check("DNP3 tests", "dnp3", "stack", ("dnp3",)),
@@ -90,7 +91,7 @@ CHECKS = [
     ),
     # In pieces, so that it stops at the first new failure.
     *(Check("swarm", "larkspur", "larkspur", ("core",), f"{SWARM} --from {first}") for first in range(0, 1500, 100)),
-    Check("regressions", "verify", "regressions", ("core",)),
+    Check("regressions", "verify", "regressions", ("core", "interlock")),
 ]
 # A failed test, a finding of the model, and a row of the swarm's table with a count under "broken".
 FAILURE = re.compile(r"^test (\S+) \.\.\. FAILED|^(.+) is broken in|^(\w[\w -]+?) +\d+ +[1-9]\d* +\d+$", re.MULTILINE)

@@ -24,6 +24,7 @@ for profile in faults reboots failures operators; do swarm "$profile" 2000 --pro
 swarm stores 500 --profile stores || status=1
 swarm dense 500 --profile dense || status=1
 swarm worn 500 --profile worn || status=1
+swarm solar 1000 --profile solar || status=1
 for profile in all switchgear sensors; do
   swarm "driver-$profile" 1000 --profile "$profile" --skew-ms 100 --stamp-ms 4 || status=1
 done
