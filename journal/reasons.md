@@ -72,9 +72,10 @@ again, and any other order is told as "Outcome unknown".
 
 ## What is left
 
-The goal of one false reason in 10,000 runs was missed. With bars in place, 26,000 runs of nine profiles from seed 31000000 gave 55 before this work. Of the 19,000
-that were run again with the first form of the teller, 39 were false, against 35 before, which is within the noise. So the teller mends the flapping, and not the false reasons.
+The goal of one false reason in 10,000 runs was missed. With bars in place, 25,000 runs of nine profiles from seed 31000000 gave 55 before this work. Of the 23,000
+that were run again with the first form of the teller, 52 were false, against 48 before, which is within the noise. So the teller mends the flapping, and not the false reasons.
 On fresh seeds from 32000000, 8,000 runs of `all` gave 12 false reasons and 7 that fell back to `busy`. They were sorted by their wording, and a sample was shrunk.
+Behind drivers, 1,000 runs each of `all` and `sensors` from seed 33000000 gave 3 false reasons and 2 that fell back, against a goal of 1 in 1,000.
 
 | kind, in those 8,000 | runs | known issue |
 | --- | --- | --- |
