@@ -26,6 +26,8 @@ swarm dense 500 --profile dense || status=1
 swarm worn 500 --profile worn || status=1
 swarm solar 1000 --profile solar || status=1
 for profile in all switchgear sensors; do
-  swarm "driver-$profile" 1000 --profile "$profile" --skew-ms 100 --stamp-ms 4 || status=1
+  swarm "driver-$profile" 1000 --profile "$profile" --skew-ms 100 || status=1
 done
+swarm polled-all 500 --profile all --skew-ms 100 --polled || status=1
+swarm export 500 --profile export || status=1
 exit "$status"
