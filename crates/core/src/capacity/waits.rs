@@ -26,5 +26,5 @@ pub const ALLOWANCE_WATCH: Duration = ms(1000);
 pub const ALLOWANCE_LAPSES_IN: Duration = ms(2000);
 /// Time for the switches below an escrow to hear that its grants are void.
 pub const GRANTS_RECALLED_IN: Duration = ms(500);
-/// A close that was waiting when a person opened the switch may use its old allowance. This soon, it is taken to be that one.
-pub const OLD_ALLOWANCE_WITHIN: Duration = ms(1000);
+/// The longest that a switch which a person has opened keeps what it drew.
+pub const LONGEST_KEEP: Duration = ms(1000);

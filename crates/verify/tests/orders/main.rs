@@ -149,7 +149,16 @@ fn a_close_that_fits_what_flows_is_not_starved_by_closes_nearer_the_breaker() {
 }
 
 #[test]
-fn a_spur_leaves_its_room_to_a_restoration_as_soon_as_it_opens() {
+fn a_far_spur_keeps_its_room_from_a_restoration_for_a_second_after_it_opens() {
+    let grid = with_lateral(with_lateral(line(14), "p", "a14", 150), "b2", "b1", 150);
+    let grid = with(with(grid, "A1", "rating_kw", 1600.into()), "T", "ends", json!(["a14", "b2"]));
+    let closed_at = |ms: u32| run(&grid, &format!("0 fault b1; 3000 open P; {ms} close P"));
+    assert_eq!(closed_at(4300).moves_from(3000.0), ["P open", "P closed"]);
+    assert_eq!(closed_at(7000).moves_from(3000.0), ["P open", "T closed"]);
+}
+
+#[test]
+fn a_spur_near_its_source_leaves_its_room_to_a_restoration_soon_after_it_opens() {
     let grid = with_lateral(with_lateral(line(3), "p", "a2", 150), "b2", "b1", 150);
     let grid = with(with(grid, "A1", "rating_kw", 500.into()), "T", "ends", json!(["a3", "b2"]));
     let closed_at = |ms: u32| run(&grid, &format!("0 fault b1; 3000 open P; {ms} close P"));
