@@ -79,6 +79,9 @@ The prototype is commit 7ebed525.
 | A ring stayed dark after its hold had ended. | A close in the dark brought a switch's own bar round to stop its question. We had meant to refuse such a close. | A bar that outstays its leave is shown to planners, who cut the ring. No close is refused. |
 | A switch parted under a tie's close, to keep a late hold. | It opened at once, lest word of the hold be lost. | A holder that can't hear it already holds its closes back, so it has time to make the switches above stand back. |
 | Whole islands stayed `busy` in storms with nested switching. | An operator closed a warned switch in the dark. It barred both its sides, and told no planner. | It bars only the side beyond, and planners cut that off. |
+| The controllers fed a held line, once in 96 storms with nested switching. | A warned switch was closed in the dark and asked again. The operator's close had taken the hold's bar down by then. | An answer is no leave for a switch that was open under a warning. |
+| A tripped breaker waited 5 s on an imported grid with generation. | Spurs that had just opened still lacked leave, and their closes in the dark booked that bar up to the breaker. | Such a close waits for its leave before it asks. |
+| After an upgrade, a tie carried one feeder's hold across to another. | It had no marks, so it barred both sides. | A side is spared if the old memo and the driver's last interruption agree that another switch fed it. |
 | A section was `busy` for good. | The key had been walked away from the hold, and the reason travelled only down. | It travels both ways. |
 | A question to a source that was off got no answer. | A switch on watch let its own question stand for it, and a watch can't use a source's answer. | A question says whether it is an early one. |
 | A breaker opened inside its ride-through. | A hint came through a close in the dark, and went up across an open switch. | It crosses only downwards. |

@@ -439,6 +439,16 @@ fn a_hold_and_a_tag_from_version_0_5_0_still_bind() {
 }
 
 #[test]
+fn a_hold_from_version_0_5_0_binds_nothing_across_an_open_tie() {
+    let mut bench = Bench::new(line());
+    [A2, BB].into_iter().for_each(|switch| open_at_its_panel(&mut bench, switch));
+    bench.settle();
+    upgrade(&mut bench, &[]);
+    bench.ask(A2, Request::Release);
+    assert!(bench.books_and_closes(A2, B, Automatic));
+}
+
+#[test]
 fn a_side_that_version_0_5_0_kept_dark_beside_a_live_one_stays_dark() {
     for had_permit in [false, true] {
         let mut bench = held_island();
