@@ -13,6 +13,7 @@ mod lease;
 mod log;
 mod playback;
 mod relay;
+mod resets;
 mod sample;
 mod saver;
 mod session;
