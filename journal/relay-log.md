@@ -63,7 +63,7 @@ seed 9400000 fell from 51 to 18. The prototype's 35 wrong holds among them fell 
 ## Where it stands
 
 The goals were no "always" promise broken in 20,000 runs, and one false reason in 1,000. Neither is met. [The manual](../docs/modbus.md#the-price-of-polling) has the figures of the 14,000 that were run.
-The three grave runs are shrunk in `known-issues/modbus`, and not traced. By their wording, which is all that was read, the 25 false reasons are these:
+[The three grave runs](#three-grave-runs) have been traced since. By their wording, which is all that was read, the 25 false reasons are these:
 
 | runs | the reason |
 | --- | --- |
@@ -73,6 +73,31 @@ The three grave runs are shrunk in `known-issues/modbus`, and not traced. By the
 | 3 | It names a fault on the path, where capacity or a silence held. |
 | 3 | It blames a switch that failed. |
 | 3 | It is a shortfall or a `normalize` refused for the wrong cause. |
+
+## Three grave runs
+
+Two of them came from a kill between a command and the driver's write of it. No run without a driver has that window.
+
+**A reset showed before it was saved.** Records were shown at once, as something that a restart would find out again from the relay. A reset is not. A breaker reset its spent
+record, the switch below dropped its own on that word, and the breaker's driver was killed 2 ms later. The restart brought back a current that went in and never left, so a healthy
+section was located. In another run the same window brought back a repaired fault. The port now shows the old record until the reset is saved. Showing the saved record instead
+needs no state, but a slow disk can leave that a whole outage behind.
+
+**A verdict's latch was lost behind its own open.** A breaker opens on a present fault before its verdict is certain, and the driver takes no command while a move waits to be saved.
+So the verdict was announced, and its latch was still in the port at the kill. Our first guess, that the two commands were only in the wrong order, was wrong. The source then came back 15 µs
+before the contacts parted, and with no latch that spell with no current disproved the record. The rule that a spell proves nothing if the switch itself cut it shorter than a shot was
+there already, but only for a current of that same spell. It now covers earlier ones. Announcing a verdict only once its latch shows was weighed, and not built: it delays every verdict by a turn of the
+driver, and the breaker would have closed onto the same fault, only unannounced. So a verdict can still be announced a turn before it is saved.
+
+**A voltage sensor's blink aged one record and not its neighbour's.** That run had been mended already, when a relay that shows full voltage stopped recalling a current in (4b595c03). It still fails behind a
+relay with no log, as `known-issues/modbus/a-polled-relay-suspects-a-spent-record`.
+
+| 1,000 `sensors` runs from seed 12300000 that failed, none of them an "always" promise | before the two mends | after |
+| --- | --- | --- |
+| With no driver | 7 | 7 |
+| With `--skew-ms 100` | 6 | 7 |
+
+The one more is a late refusal, which both builds show with each of 16 other network seeds. These runs are too few to show a gain. Over 40 network seeds each, the three shrunk cases of the two mends failed 8 times before, and never after.
 
 ## What a log can't do
 
