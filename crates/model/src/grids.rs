@@ -89,7 +89,12 @@ fn vary(grid: &Grid, variant: u64, recloses: bool) -> Result<Arc<Arena>, String>
         }
     }
     if variant % 4 == 1 {
-        file.sections.iter_mut().for_each(|section| section.der_kw = 1.0);
+        let mut generating = file.clone();
+        generating.sections.iter_mut().for_each(|section| section.der_kw = 1.0);
+        // A limit of 0 kW leaves no room for any export.
+        if Grid::new(generating.clone()).is_ok() {
+            file = generating;
+        }
     }
     Arena::new(Grid::new(file).map_err(|error| error.to_string())?).map(Arc::new)
 }
