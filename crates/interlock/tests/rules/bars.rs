@@ -445,6 +445,7 @@ fn a_hold_from_version_0_5_0_binds_nothing_across_an_open_tie() {
     bench.settle();
     upgrade(&mut bench, &[]);
     bench.ask(A2, Request::Release);
+    bench.pass_key(T, A, A2);
     assert!(bench.books_and_closes(A2, B, Automatic));
 }
 
