@@ -82,6 +82,7 @@ The prototype is commit 7ebed525.
 | The controllers fed a held line, once in 96 storms with nested switching. | A warned switch was closed in the dark and asked again. The operator's close had taken the hold's bar down by then. | An answer is no leave for a switch that was open under a warning. |
 | A tripped breaker waited 5 s on an imported grid with generation. | Spurs that had just opened still lacked leave, and their closes in the dark booked that bar up to the breaker. | Such a close waits for its leave before it asks. |
 | After an upgrade, a tie carried one feeder's hold across to another. | It had no marks, so it barred both sides. | A side is spared if the old memo and the driver's last interruption agree that another switch fed it. |
+| A switch opened inside a ride-through, after a hold or a census had freed a key in the dip. | Whoever held a free key gave the hint. | It first rides the outage through itself, unless a trip or its supply's hint says better. |
 | A section was `busy` for good. | The key had been walked away from the hold, and the reason travelled only down. | It travels both ways. |
 | A question to a source that was off got no answer. | A switch on watch let its own question stand for it, and a watch can't use a source's answer. | A question says whether it is an early one. |
 | A breaker opened inside its ride-through. | A hint came through a close in the dark, and went up across an open switch. | It crosses only downwards. |
@@ -89,3 +90,17 @@ The prototype is commit 7ebed525.
 
 A wrong guess along the way: the checker briefly took "the rest comes back only by an operator's close" for a ban. No protocol can keep that. If the part that was
 fed lies beyond an open tie, the held switch sees the same as if it had not been, and Restore then demands its close.
+
+## Results
+
+| 3,000 dense runs on one grid | 0.5.0 | the prototype | now, on fresh seeds |
+| --- | --- | --- | --- |
+| Load stranded after every release | 932 | 21 | 19 |
+| Restore broken | 649 | 39 | 17 |
+| Refuse broken | 91 | 40 | 32 |
+
+No "always" promise broke in the last column. The goal of 10 stranded runs is missed. Eight of the 19 wait for an operator behind a warned switch, as the promise says. In the other 11 a switch with dead
+voltage sensors can't date a fault record, and its section waits for a repair report.
+
+On the same 27 storms of `whole`, bars as first merged were on time for 96.42% against 96.57% without them, and missed 20 deadlines against 9. The noise is about 0.3 points, and later remedies were not measured there.
+In 96 storms with nested switching, misses rose from 82 to 113 before the last two remedies. What is left of that has not been sorted.

@@ -75,6 +75,17 @@ impl Interlock {
             && is_own_bar_down
             && section.ledger().is_some_and(|ledger| !ledger.iter().any(Entry::stops_questions))
             && !self.awaits_ride_through(side, reading)
+            && !self.doubts_outage(side)
+    }
+
+    /// A key can come free in a dip, by a hold or in a census. Its holder rides that through, unless it hears better.
+    pub(super) fn doubts_outage(&self, side: Side) -> bool {
+        let section = &self.sections[side];
+        section.has_free_key()
+            && !section.has_hint()
+            && !section.was_tripped()
+            && !section.since_change.ridden_through
+            && !self.sections[side.other()].has_hint()
     }
 
     /// What a dip has left dark rides it through, so a hint for this side waits that long.
