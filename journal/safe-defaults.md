@@ -19,6 +19,10 @@ Each of these has two worlds that give the same bytes, so no logic can mend it. 
 
 The price is that a feeder which is upgraded with its old maps drops to advise only, and needs `automation on` once they are mended. It also isolates nothing until it is approved.
 
+The latch alone was not enough. With an unfit tie's controller down and its feeder restarted, nobody knew why the feeder advised, so `automation on` took force and another tie closed.
+Each switch now keeps one bit in its memo, and refuses while a member below is unheard. To refuse whenever one is unheard would also stop feeders whose relays are all fit.
+`automation off` is still taken, since it closes nothing by itself either.
+
 `accept` names each risk apart. One switch for all would also have accepted whatever a later release adds.
 
 ## A new feeder

@@ -128,3 +128,38 @@ async def a_relay_s_own_tag_keeps_all_that_it_fed_dark_until_it_is_lifted(site: 
     assert "T" not in site.moves(), site.moves()
     site.relays["BN"].tagged, site.nodes["BN"].wanted = False, True
     await healed(site)
+
+
+@logged_case
+async def an_unfit_relay_is_remembered_while_its_controller_is_down(site: Site) -> None:
+    await site.up()
+    log = site.map.pop("log")
+    await site.change_map("T")
+    await site.answers("switch BN", "advise_only", True)
+    assert await site.order("automation off BN") == "done"
+    await site.nodes["T"].stop()
+    others = [switch for switch in site.nodes if switch != "T"]
+    for switch in others:
+        await site.nodes[switch].stop()
+    for switch in others:
+        site.nodes[switch].wanted = True
+    await asyncio.sleep(QUIET_S)
+    status, text = await site.run("ask", "fleet", "automation", "on", "BN")
+    assert status != 0 and "of T does not answer" in text and "Outcome unknown" not in text, text
+    site.map["log"] = log
+    await site.change_map("T")
+    for breaker in ["BN", "BS"]:
+        assert await site.order(f"automation on {breaker}") == "done"
+    site.circuit.fault("n1")
+    await healed(site)
+
+
+@logged_case
+async def an_untag_below_a_relay_s_own_tag_says_that_it_may_be_that_one(site: Site) -> None:
+    await site.up()
+    assert await site.order("tag n2") == "done"
+    site.relays["BN"].tagged = True
+    await asyncio.sleep(2)
+    text = (await site.run("ask", "fleet", "untag", "n2"))[1]
+    assert "still tagged" in text and "relay's own panel" in text, text
+    assert await site.order("untag n2") == "refused"

@@ -13,12 +13,18 @@ pub enum Remembered {
     OnFeeder(Automation),
     /// It is said in place of those once the feeder has a setting: this switch's relay is not fit for closing.
     Unfit(Key),
+    /// Likewise: a relay below was not fit before a restart, and this switch has not been heard since.
+    Unheard(Key),
 }
 
 impl Remembered {
+    pub fn is_of_fitness(self) -> bool {
+        matches!(self, Remembered::Unfit(_) | Remembered::Unheard(_))
+    }
+
     pub fn rank(self) -> (u8, u8) {
         match self {
-            Remembered::Nothing | Remembered::Unfit(_) => (0, 0),
+            Remembered::Nothing | Remembered::Unfit(_) | Remembered::Unheard(_) => (0, 0),
             Remembered::ByTie(setting) => (1, setting as u8),
             Remembered::OnFeeder(setting) => (2, setting as u8),
         }

@@ -86,3 +86,13 @@ fn points_that_disagree_with_the_log_are_a_gap_unless_they_have_frozen() {
         assert_eq!(playback.check_against_points().is_err(), is_gap);
     }
 }
+
+#[test]
+fn an_entry_is_a_gap_if_it_is_ahead_of_a_clock_that_was_read_after_it() {
+    for (next_clock_ms, is_gap) in [(1320, true), (3300, false)] {
+        let mut playback = begin();
+        // The driver may have stalled between the clock and the log.
+        play(&mut playback, 1300, &[(3300, DARK)]);
+        assert_eq!(playback.take_in(closed(0), excerpt(next_clock_ms, &[])).is_err(), is_gap);
+    }
+}

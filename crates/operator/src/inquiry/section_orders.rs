@@ -173,8 +173,8 @@ impl Console {
             reports.push(match answer {
                 Some(None) if has_had_own => return Err(self.lost_at(&canvass, witness)),
                 Some(Some(Outcome::Done)) if is_own(tag) => {
-                    let detail = Some("A tag that was hung after this order still hangs here.".to_owned());
-                    OrderReport { detail, ..canvass.report(witness, Outcome::Done) }
+                    let detail = "The section is still tagged here, by a later order or at a relay's own panel.";
+                    OrderReport { detail: Some(detail.to_owned()), ..canvass.report(witness, Outcome::Done) }
                 }
                 Some(Some(outcome)) if has_had_own && outcome != Outcome::Done => canvass.report(witness, outcome),
                 None if is_own(tag) => {
