@@ -339,6 +339,7 @@ fn a_warned_switch_that_is_closed_in_the_dark_still_bars_what_lies_beyond_it_and
         bench.locks[A1].sections()[B].may_be_restored() && !bench.locks[T].sections()[A].may_be_restored()
     );
     bench.ask(A2, Request::Open);
+    assert!(bench.locks[A2].awaits_operator(B));
     assert!(bench.books_and_closes(U, B, Automatic));
 }
 
@@ -435,6 +436,17 @@ fn a_hold_and_a_tag_from_version_0_5_0_still_bind() {
     assert!(!tie_closes(&mut bench));
     bench.ask(A1, Request::Release);
     assert!(bench.books_and_closes(T, A, Automatic));
+}
+
+#[test]
+fn a_hold_from_version_0_5_0_binds_nothing_across_an_open_tie() {
+    let mut bench = Bench::new(line());
+    [A2, BB].into_iter().for_each(|switch| open_at_its_panel(&mut bench, switch));
+    bench.settle();
+    upgrade(&mut bench, &[]);
+    bench.ask(A2, Request::Release);
+    bench.pass_key(T, A, A2);
+    assert!(bench.books_and_closes(A2, B, Automatic));
 }
 
 #[test]
