@@ -83,6 +83,7 @@ The prototype is commit 7ebed525.
 | A tripped breaker waited 5 s on an imported grid with generation. | Spurs that had just opened still lacked leave, and their closes in the dark booked that bar up to the breaker. | Such a close waits for its leave before it asks. |
 | After an upgrade, a tie carried one feeder's hold across to another. | It had no marks, so it barred both sides. | A side is spared if the old memo and the driver's last interruption agree that another switch fed it. |
 | A switch opened inside a ride-through, after a hold or a census had freed a key in the dip. | Whoever held a free key gave the hint. | It first rides the outage through itself, unless a trip or its supply's hint says better. |
+| The model fed a held line. | A panel trip overtook the switch's own command to open. It began a watch on the line that it had just darkened, and took its hold for one that darkened nothing. | Parted contacts begin no watch and pass no question. |
 | A section was `busy` for good. | The key had been walked away from the hold, and the reason travelled only down. | It travels both ways. |
 | A question to a source that was off got no answer. | A switch on watch let its own question stand for it, and a watch can't use a source's answer. | A question says whether it is an early one. |
 | A breaker opened inside its ride-through. | A hint came through a close in the dark, and went up across an open switch. | It crosses only downwards. |

@@ -5,8 +5,8 @@
 
 use super::marks::{Marks, SavedWatch};
 use crate::switch::Stance;
-use larkspur_grid::Side;
-use larkspur_switchgear::{Hold, Reading};
+use larkspur_grid::{Position, Side};
+use larkspur_switchgear::{Contacts, Hold, Reading};
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Watch {
@@ -48,6 +48,11 @@ pub fn sees_voltage(reading: &Reading, side: Side) -> bool {
     reading.sides[side].live && !reading.sides[side].voltage_failed
 }
 
+/// Something else has opened it while its own command to open is still on its way.
+pub fn has_parted_early(reading: &Reading, stance: Stance) -> bool {
+    stance == Stance::Opening && reading.contacts == Contacts::At(Position::Open)
+}
+
 pub fn measures_load(reading: &Reading) -> bool {
     !(reading.amps_unknown && reading.kw_unknown)
 }
@@ -74,7 +79,9 @@ impl Watch {
         let last = self.last.replace(now).unwrap_or(Look { stance: Stance::Moving, ..now });
         let has_carried_nothing = last.load_spells == now.load_spells && !reading.has_load();
         let has_stayed_dark = self.is_on && is_dark && has_carried_nothing && last.counts == now.counts;
-        let was_on = std::mem::replace(&mut self.is_on, is_dark && stance != Stance::Open);
+        // A line that this switch's own contacts have just darkened begins no watch.
+        let may_watch = stance != Stance::Open && (has_stayed_dark || !has_parted_early(reading, stance));
+        let was_on = std::mem::replace(&mut self.is_on, is_dark && may_watch);
 
         // Voltage on the other side does not reach this one before a close lands, or after the contacts have parted.
         let has_opened = stance == Stance::Open && last.stance != Stance::Open;
@@ -155,8 +162,6 @@ impl Watch {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use larkspur_grid::Position;
-    use larkspur_switchgear::Contacts;
 
     const DARK: Reading = Reading::resting(Contacts::At(Position::Closed), false);
 
@@ -181,6 +186,13 @@ mod tests {
             on_watch().look(&later, Stance::Open, false),
             Sight { has_opened: true, has_stayed_dark: false }
         );
+    }
+
+    #[test]
+    fn contacts_that_part_before_the_command_is_taken_begin_no_watch() {
+        let (mut watch, open) = (Watch::default(), Reading::resting(Contacts::At(Position::Open), false));
+        watch.look(&open, Stance::Opening, false);
+        assert!(!watch.is_on() && !watch.look(&open, Stance::Open, false).has_stayed_dark);
     }
 
     #[test]
