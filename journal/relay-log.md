@@ -54,6 +54,8 @@ was, in order. The simulator's kills now also lose what the driver had not saved
 - Points that had frozen were taken for a log that lacked a change, and the gap then stranded a tie. They are a witness only once their heartbeat has moved.
 - A hold was dated by the end of its event, so a `release` that came just after a handle was refused if a fault's entries followed. It is dated by the handle's own entry.
 - Local mode after a command was taken for a person's open. That is needed only where the relay doesn't count them.
+- A log that the points contradict was only a gap. With the two directions' ids swapped in a map, a breaker then closed onto a lasting fault. Such a log has already been played, so the relay
+  now counts as unfit, and its feeder advises.
 
 ## What it gained besides
 

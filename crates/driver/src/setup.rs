@@ -69,7 +69,7 @@ impl Setup {
     }
 
     pub(crate) fn to_port(self, mut reading: Reading) -> Reading {
-        reading.unfit_to_close = !self.is_fit_to_close;
+        reading.unfit_to_close |= !self.is_fit_to_close;
         reading.flows_into = reading.flows_into.map(|side| self.cross(side));
         reading.sides = Side::BOTH.map(|side| reading.sides[self.cross(side)]);
         if let Some(interruption) = &mut reading.interruption {

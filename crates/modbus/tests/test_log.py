@@ -150,3 +150,17 @@ async def the_latch_shows_that_a_second_fault_took_the_current(site: Site) -> No
     await site.answers("why n1", "state", "faulted")
     await asyncio.sleep(QUIET_S)
     assert not any("close" in moves for moves in site.moves().values()), site.moves()
+
+
+@logged_case
+async def a_log_that_its_points_contradict_puts_the_feeder_on_advise_only(site: Site) -> None:
+    events = site.map["log"]["events"]
+    source, load = "fault_towards_source", "fault_towards_load"
+    events[source], events[load] = events[load], events[source]
+    await site.up()
+    site.circuit.fault("n2")
+    await gap_is_named(site, "BN", "a change that its log lacks")
+    await asyncio.sleep(2 * QUIET_S)
+    assert not any("close" in moves for moves in site.moves().values()), site.moves()
+    await site.answers("switch BN", "advise_only", True)
+    assert await site.order("automation on BN") == "refused"
