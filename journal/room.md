@@ -30,13 +30,13 @@ and a safe close was then refused with a false shortfall.
 | design | `mixed`: storms that miss; misses | MW on time | `whole`: storms; misses | MW on time | datagrams in `whole` | commit |
 | --- | --- | --- | --- | --- | --- | --- |
 | Keep it for 1 s | 51; 90 | 3,495 | 8; 8 | 5,483 | 54.7 M | |
-| **Keep nothing** | 46; 71 ±10 | +70 ±14 | 16; 22 ±6 | −33 ±15 | +15% | |
+| Keep nothing | 46; 71 ±10 | +70 ±14 | 16; 22 ±6 | −33 ±15 | +15% | |
 | Keep it, leave it out of offers, and recall it for an ask that waits at the limit | 46; 75 ±10 | +67 ±13 | In 24 storms, 17 ±6 misses against 3 | +1 ±7 | +9% | 56b7abef |
 | Keep it only while the view shows no tie of the feeder closed or dark | 43; 65 ±10 | +103 ±11 | In 24 storms, 17 ±5 against 3 | 0 ±10 | +11% | 996f431e |
 | Keep it for 0.3 s | In 51 storms, 47 ±9 against 56 | +18 ±8 | 12; 16 ±5 | −39 ±22 | +4% | 75645c3d |
 | Keep it for 1 s only if the switch's last close came that quickly | 50; 86 ±10 | +49 ±13 | In 30 storms, 7 ±2 against 5 | −12 ±9 | +4% | 75645c3d |
 
-An earlier 96 storms, from the generator's prototype, gave 81 misses for 0.5.0, 47 ±9 with nothing kept, and 53 ±9 with the recall. The first four changes each mend `close-asks-three-times`,
+An earlier 96 storms, from the generator's prototype, gave 81 misses for 0.5.0, 47 ±9 with nothing kept, and 53 ±9 with the recall. Keeping nothing, the recall and the next two rows each mend `close-asks-three-times`,
 `room-kept-for-open-spurs` and `safe-close-refused-for-kept-room`, which failed on every network seed.
 
 **Every way of freeing that room sooner makes `whole` worse.** Its operators close a spur again 0.2 to 0.6 s after it has opened, five times running. With the allowance kept, that close needs no trip, and the offers stand still.
@@ -44,11 +44,25 @@ Without it, the offers flicker. Plans chase room that is about to be taken back,
 the second waited 2.5 s at the limit and was withdrawn, and a third or fourth was served. A spur that loses its race stays dark, and is one more piece to restore. Keeping the allowance is a bet on when the switch will be closed again,
 and the two storms reward opposite bets.
 
-We keep nothing. It ends a wrong answer, it changes no message, and a person seldom closes a switch within a second of opening it. The cost is plain in the table: twice as many `whole` storms miss a deadline.
-The last row spares `whole`, but gains little in `mixed`, and two of those three cases fail again.
+We first chose to keep nothing (18d8a529), since it ends a wrong answer and a person seldom closes a switch within a second of opening it. **That was a mistake.** The storm round the hard cases, which has one very long feeder under constant switching,
+then missed Operator on most network seeds. There a close waited 6 s for its grant. Closes that could not fit waited at a rating for the asks before them to be answered, a round trip each, and every ask behind waited too.
 
-On 96 fresh `mixed` storms from seed 30000, against 0.5.0, 44 storms missed a deadline in place of 53. Counted for each promise, the misses fell by 28 ±14 from 110. The share on time went from 94.2% to 95.0%, or by 54 ±13 MW.
+| design | network seeds on which that storm breaks a promise |
+| --- | --- |
+| Keep it for 1 s | 0 of 12 |
+| Keep nothing | 5 of 6 |
+| And a close never withdraws its waiting ask | 5 of 6 |
+| And a close that doesn't fit is denied at once if others wait behind it: unless it is first; always | 8 of 8; 5 of 8 |
+| Keep it for 0.3 s | 6 of 8 |
+| Keep it only if the last close came quickly | 4 of 8 |
+| **Keep it for as long as a new ask would take: 75 ms a section, up to 1 s** | 1 of 12 |
+
+We chose the last. It mends the three cases, whose spurs are near their source. Far spurs still hide their room (`room-kept-for-far-spurs`). **It has not been run on `mixed` or `whole`.** The misses there are mostly on long feeders,
+where it is the same as 0.5.0, so we expect little gain and little loss. Operators' closes that queue behind one that can't fit are the best case that we found for a grant for each ask. With that, keeping nothing might do.
+
+On 96 fresh `mixed` storms from seed 30000, with nothing kept and against 0.5.0, 44 storms missed a deadline in place of 53. Counted for each promise, the misses fell by 28 ±14 from 110. The share on time went from 94.2% to 95.0%, or by 54 ±13 MW.
 Operations for each fault rose by 4%, datagrams by 9% and the median by 0.13 s, and no untouched customer was blinked. Dropped load rose from 6 to 19 kW a storm, which we did not trace.
+Once bars had replaced permits (e3fba36b), the same storms gave 54 and 121 misses, 39 ±12 more. In the largest, an island stayed `busy` after an operator had closed a tie, opened it and released it. We did not trace that either.
 
 ## What a new ledger could give
 
@@ -79,7 +93,7 @@ That needs no new rule in the interlock.
 It takes `cut-off-pieces-come-back-one-by-one` from 6 failures in 6 to 1, and gains nothing in storms, so it is not kept. In the runs that we read, the tie's own ask took the same trip as the piece's would have, and began only when the tie closed.
 It may also hold room that another tie of the same plan is waiting for.
 
-**A grant for each ask was not built.** What it would allow, an ask that stands at the limit and holds nobody up, was tried in two weaker forms below, and neither gained. We would not start the redesign on this evidence.
+**A grant for each ask was not built.** What it would allow, an ask that stands at the limit and holds nobody up, was tried in two weaker forms below, and neither gained. We would not start the redesign for the misses of Restore alone.
 If it is started, the figure to beat is the fiber row, and asks must be able to stand before their pieces are cut.
 
 ## Zero is out of reach

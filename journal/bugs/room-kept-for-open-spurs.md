@@ -1,6 +1,6 @@
 # Room that is kept for an open spur hides it from others
 
-**Mended** with close-asks-three-times and safe-close-refused-for-kept-room, by [keeping nothing](../room.md). Before that, three recalls were tried, and each cost more than it gave.
+**Mended near the source**, with close-asks-three-times and safe-close-refused-for-kept-room, by the shorter keep below. [It is still open for far spurs](../room.md). Before that, three recalls were tried, and each cost more than it gave.
 
 **Found.** By the study of untuned storms, in the simulator.
 
