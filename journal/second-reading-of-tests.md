@@ -3,7 +3,7 @@
 A change that also edits its own test proves little. So each test and judge that changed after 2e5373a5 was read again, by a model that had written
 none of them, against its old form and against the promises. [The checker's entry](checker.md) has the earlier reading of that crate.
 
-Nothing was built for this, and no test suite or mutant was run. The figures come from `larkspur sim` at 331f1d8b. Each known issue that had lost its
+Nothing was built for this, and no test suite or mutant was run. The reading goes up to db310e7b. The figures come from `larkspur sim` at 331f1d8b. Each known issue that had lost its
 folder and had a scenario was played from its 0.5.0 files, on its own seed and the next nine.
 
 ## What hid a broken "always" promise
@@ -17,14 +17,15 @@ added, which is another plant. Behind polled relays, which a map may accept with
 | `a-fault-just-before-a-trip-is-not-located` | All break Locate, and one closes onto the fault | Only within one poll of the trip. The wider window of `skew_ms` is not. |
 | `a-sensor-that-dies-in-a-dead-time-ends-it` | All break Ride-through | Yes, and a test of the driver has the safer action. |
 
-The smallest mend is to put the folders back. CI's swarms also had no polled relays, and no `solar`, which is the only profile with generation.
-Of that profile's first 500 seeds, 10 missed Locate and one gave a false reason.
+The folders are back. CI's swarms also had no polled relays, and no `solar`, which is the only profile with generation.
+Of that profile's first 500 seeds, 10 missed Locate and one gave a false reason. Both swarms were added, and each then found a broken "always"
+promise: `a-polled-switch-closes-while-held` and `a-breaker-closes-onto-a-fault-beside-generation`.
 
 **The rest of a held line comes back by itself.** The promise is that once an operator's close has fed part of what a hold darkened, the rest comes back
 only by an operator's close. The checker's ban was taken back in 3bde201b, for a case that needs a dead controller. But it happens with all of them up.
 On `North -B- n1 -N1- n2 -N2- n3 -T- s1`, give `trip B`, `open N2`, `close T` and `release B`. B closes 60 ms later, and the checker passes the run. All
-12 variants that were tried did so. No standing hold is crossed, and only the released switch closes. The mend is to list it, or to bring the ban back where
-the sections are together.
+12 variants that were tried did so. No standing hold is crossed, and only the released switch closes. It is now the known issue
+`a-release-feeds-what-is-left-to-an-operator`. The checker still passes it, and should bring the ban back where the sections are together.
 
 ## Judges
 
@@ -38,7 +39,7 @@ the sections are together.
 | Automation that comes back off, or on advise only | No. It excuses the whole feeder, and is never judged as a hold or tag is. Only `keeper.rs` would notice. | Call `judge` in that arm where a disk or neighbour had kept the setting. |
 | "Its two sections are not energized until an operator has set them again" | Not judged. `new_store` stands for a store that a person has already commissioned, and `old_store` can't be noticed. `a-tag-is-lost-with-every-copy` is what that costs. | |
 | The model | Yes. Its assumption only follows a renaming. No kind of event left a walk, and generation and a walk for holds were added. | |
-| Mutants | Ten went with permits, and bars have their own. None gained a mark of `redundant` or `untested`. `supply-said-live` is now taken out only along with `holder-reported`. | Reword the `redundant` sentence in `isolation.toml`, which still argues from permits. |
+| Mutants | Ten went with permits, and bars have their own. None gained a mark of `redundant` or `untested`. `supply-said-live` and `kept-live` are now taken out only along with `holder-reported`. | Reword the `redundant` sentence in `isolation.toml`, which still argues from permits. |
 | Expected failures | A finding must match a bug's wording and be recorded by seed. Some wordings fit any breach of their kind, such as that of `a-cut-off-island-moves-in-a-dead-time`. So recording can file a new bug under an old name. | Read the difference in `expected.txt` at each recording. |
 
 ## Tests
@@ -51,7 +52,7 @@ the sections are together.
 | The disk that hangs | Stricter. It must now heal afterwards. |
 | Two relay benches became one | Every case of the old `end_to_end.py` is there. The other bench only ran known issues. |
 | A burst of orders has 9 done, not 10 | Laxer than before, and exactly what the promise owes at 400 ms a move. Keep the 9: the checker allows `busy` once earlier orders have taken 1 s, which is far laxer than the promise. |
-| A spur leaves its room as soon as it opens | It asserts the opposite of the old test, and follows the promise on room that is kept and not used. An operator who opens a spur can now be refused its close a second later. |
+| A spur near its source leaves its room soon after it opens | It asserts the opposite of the old test, which now stands only for a far spur. It follows the promise on room that is kept and not used. An operator who opens a near spur can now be refused its close a second later. |
 | A repair report is taken with full disks | The opposite of the old test. A report whose id has no date is still refused, and that is tested. |
 | `a_section_that_fell_behind_a_hold_waits_for_an_operator_even_beside_a_live_one` is gone | `bars.rs` has it for a close of another switch. After a close of the held switch itself, nothing now requires the rest to wait. |
 | `a_located_section_keeps_no_permit_through_a_gap...` is gone | Its subject went with permits. Bars are tested through restarts, and not through that same gap. |
