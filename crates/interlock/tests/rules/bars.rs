@@ -104,7 +104,7 @@ fn an_early_answer_stands_while_the_watch_does() {
             land(&mut bench, BA);
             open_at_its_panel(&mut bench, BA);
         }
-        bench.frozen = vec![BA, A1];
+        bench.frozen = vec![BA, A1, T];
         bench.ask(A2, Request::Open);
         assert_eq!(bench.locks[A2].lacks_leave(B), is_relit);
     }
