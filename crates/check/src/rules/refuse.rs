@@ -12,6 +12,7 @@ use crate::world::history::{NEVER, Obstacle, State};
 use larkspur_grid::{End, Reason};
 use larkspur_scenario::Refusal;
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::cell::LazyCell;
 
 const REFUSE_MS: f64 = 6_000.0;
 const BUSY_MS: f64 = 5_000.0;
@@ -231,13 +232,13 @@ impl Refuse {
         }
         let given = self.given.get(&section).map_or(&[][..], Vec::as_slice);
         let is_named = |grounds: &Grounds| {
-            spell.busy.is_some()
-                || given
-                    .iter()
-                    .any(|Given { reason, detail, .. }| grounds.flaw(world, *reason, detail).is_none())
+            given.iter().any(|Given { reason, detail, .. }| grounds.flaw(world, *reason, detail).is_none())
         };
-        let grounds = grounds(world, faults, section, from.max(spell.since), is_named);
-        if is_named(&grounds) || (spell.truly_refused && !spell.counted) {
+        // With no reason to hold against them, the grounds would be sought along every path, which can take minutes.
+        let since = from.max(spell.since);
+        let grounds = LazyCell::new(|| grounds(world, faults, section, since, is_named));
+        let is_settled = spell.busy.is_some() || (spell.truly_refused && !spell.counted);
+        if is_settled || (!given.is_empty() && is_named(&grounds)) {
             return spell.record(docket, world.now, Finding::Held);
         }
         let excuse = down.after(from).or_else(|| slow_way(world, section, from));
