@@ -41,6 +41,12 @@ a source with a capacity.
 
 The second leaves such a section `busy`. To say that protection may reclose would be what the controller believes, but it is false from the lockout on.
 
+## Reasons that came late
+
+A section that a lost source darkens is owed no word until the ride-through has ended. The teller added that time whenever it heard of a lost source,
+even where a hold or a fault had begun the outage. Now only the first origin counts, and only if word of it comes within 0.9 s.
+That mended 8 of the 17 swarm runs in which no refusal named a dark section, and three sections of the audit's storm.
+
 ## Repair reports
 
 **A report in memory cleared a later fault.** A reading of the code had suspected it, and nobody had shown it. A switch took the crew's word, and its voltage sensor
