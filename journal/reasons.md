@@ -46,6 +46,7 @@ The second leaves such a section `busy`. To say that protection may reclose woul
 A section that a lost source darkens is owed no word until the ride-through has ended. The teller added that time whenever it heard of a lost source,
 even where a hold or a fault had begun the outage. Now only the first origin counts, and only if word of it comes within 0.9 s.
 That mended 8 of the 17 swarm runs in which no refusal named a dark section, and three sections of the audit's storm.
+A member also left the key's holder 250 ms to speak when that holder was out of reach, which with a polled relay made it late. Not waiting then mended 4 more.
 
 ## Repair reports
 

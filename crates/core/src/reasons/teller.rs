@@ -40,8 +40,8 @@ pub struct Evidence<'a> {
     pub sightings: &'a Sightings,
     /// The last word of each member that is in touch.
     pub told_by_others: &'a [Why],
-    /// The holder of the key speaks first.
-    pub is_holder: bool,
+    /// The holder of the key speaks first. Where it can't be reached, nobody waits for it.
+    pub speaks_first: bool,
 }
 
 impl Teller {
@@ -93,7 +93,7 @@ impl Teller {
         }
         let owed_since = *self.owed_since.get_or_insert(clock.now);
         self.follow_cause(evidence, clock.now);
-        let turn = if evidence.is_holder { Duration::ZERO } else { MEMBERS_WAIT };
+        let turn = if evidence.speaks_first { Duration::ZERO } else { MEMBERS_WAIT };
         let is_steady = || sightings.has_shown(answer, STEADY_FOR + turn, clock);
         let believed = |is_pressed: bool| {
             let mut showing = [answer, answer.without_figure()].into_iter();

@@ -25,8 +25,13 @@ fn told_beside(told_by_others: &[Why], answers: &[(Why, u64)]) -> Vec<(u64, Why)
     for (at_ms, why) in (0..).step_by(50).zip(steps) {
         let (clock, answer) = (Clock::new(Time(0) + ms(at_ms)), Answer { why, id: None, ties: 0 });
         sightings.see(answer, &clock);
-        let evidence =
-            Evidence { answer, is_next_best: false, sightings: &sightings, told_by_others, is_holder: true };
+        let evidence = Evidence {
+            answer,
+            is_next_best: false,
+            sightings: &sightings,
+            told_by_others,
+            speaks_first: true,
+        };
         if let Some(Answer { why, .. }) = teller.due(&evidence, &clock) {
             teller.tell(why, clock.now);
             told.push((at_ms, why));
