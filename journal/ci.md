@@ -35,6 +35,7 @@ That is 11,900 core-seconds, so the floor on 32 cores is 6.2 minutes.
 
 - The first version gave the browsers eight cores, at four for each file. On a busy machine they took 900 s, of which one test in Firefox took 320. They now have two cores for each file, and the long files are split.
 - A second reader found three ways for that version to pass when it should fail: a check whose shell was killed, a model walk that crashed, and an audit that crashed.
+- The storms on real processes were first given six cores beside the rest. In both runs of the largest, on 2,000 processes, a controller waited 1.7 to 3.8 s for a core, and once that gave false reasons. They now run last and alone.
 - Idle priority starves beside any other work. With other builds and swarms on the machine, the virtual-time checks had not finished after 27 minutes. The run wants a machine to itself.
 
 ## What is still a lottery
