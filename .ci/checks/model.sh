@@ -8,7 +8,11 @@ sound=(--without "blind,flag_reset,dead_voltage_sensor")
 searches() {
   "$model" search "${sound[@]}" --choices 2
   "$model" search "${sound[@]}" --choices 3 --grid one-tie
-  "$model" search "${sound[@]}" --choices 1 --deviations 1 --after 150 --seeds 6 --grid one-tie
+  local midway=("${sound[@]}" --after 150 --grid one-tie)
+  "$model" search "${midway[@]}" --choices 1 --deviations 1 --seed 0 --seeds 2
+  "$model" search "${midway[@]}" --choices 1 --deviations 1 --seed 3 --seeds 4
+  # This start has 700,000 states before any choice is made, and too many to finish with one.
+  "$model" search "${midway[@]}" --choices 0 --deviations 0 --seed 2
 }
 
 # walk NAME OPTION... The walks that break are counted by grid and promise.
