@@ -138,7 +138,12 @@ impl Replay<'_> {
             outcome = outcome.and_then(|()| world.apply(next));
             _ = writeln!(story, "  {}", next.tell(self.arena));
             for record in &world.field.trace.records[known..] {
-                if !matches!(record.ev, Ev::Event(_) | Ev::End(_) | Ev::Ready { .. } | Ev::Refused(_)) {
+                let is_told = match &record.ev {
+                    Ev::Event(_) | Ev::End(_) | Ev::Ready { .. } => false,
+                    Ev::Refused(refusal) => refusal.request.is_none(),
+                    _ => true,
+                };
+                if is_told {
                     _ = writeln!(story, "      {}", record.to_json(&self.arena.grid));
                 }
             }

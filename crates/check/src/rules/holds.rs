@@ -9,7 +9,7 @@ use crate::docket::{Finding, ROUNDING_MS};
 use crate::report::Excuse;
 use crate::world::World;
 use crate::world::circuit::Change;
-use crate::world::history::{State, link};
+use crate::world::history::{Obstacle, State, link};
 use larkspur_grid::End;
 use rustc_hash::FxHashMap;
 
@@ -48,11 +48,35 @@ struct Opening {
     live_unseen: Vec<usize>,
 }
 
+/// How a section came to be left to an operator.
+struct Left {
+    held: usize,
+    /// When an operator's close fed another part of the line.
+    at: f64,
+    /// The sections that word of that close crosses to reach the held switch. None if the close itself had to warn the
+    /// switch before this section.
+    way: Option<Vec<usize>>,
+}
+
+impl Left {
+    /// A held switch that hears nothing before its hold ends sees the same as if no part had been fed, and Restore then
+    /// demands its close.
+    fn excuse(&self, world: &World) -> Option<Excuse> {
+        let way = self.way.as_ref()?.iter().map(|&section| world.hindered(End::Section(section)));
+        let has_stood = world.history.touched(State::Held(self.held), [self.at + HEARING_MS; 2])
+            && world.history.within(State::Held(self.held), [self.at, self.at + HEARING_MS]).count() == 1;
+        let late_answer = world.history.obstacle([State::BadDisk(self.held)]);
+        Obstacle::latest(way).or(late_answer).after(self.at).or((!has_stood).then_some(Excuse::Superseded))
+    }
+}
+
 #[derive(Default)]
 pub struct Holds {
     holds: FxHashMap<usize, Hold>,
     /// For each section behind a hold, the held switches.
     held_by: FxHashMap<usize, Vec<usize>>,
+    /// By section.
+    left: FxHashMap<usize, Vec<Left>>,
 }
 
 impl Hold {
@@ -242,16 +266,32 @@ impl Holds {
 
     /// Call it before [`Holds::circuit_changed`], for a close that an operator asked for. If that has fed part of what
     /// another switch's hold darkened, the rest is the operator's to bring back.
-    pub fn leave_the_rest(&self, world: &mut World, switch: usize, lit: &[usize]) {
+    pub fn leave_the_rest(&mut self, world: &mut World, switch: usize, lit: &[usize]) {
+        let mut left = Vec::new();
         let held_by = |section: &usize| self.held_by.get(section).into_iter().flatten();
-        for held in lit.iter().flat_map(held_by).filter(|&&held| held != switch) {
-            let hold = &self.holds[held];
+        for (held, hold) in self.holds.iter().filter(|&(&held, _)| held != switch) {
+            let fed: Vec<usize> = lit.iter().copied().filter(|it| held_by(it).any(|by| by == held)).collect();
+            let Some(&part) = fed.first() else { continue };
+            let way_up = |world: &World, section: usize| -> Vec<usize> {
+                let ends = world.causes.feeds(section).flat_map(|feed| world.sections_at(feed));
+                ends.filter(|end| hold.behind.contains(end)).collect()
+            };
             for section in hold.behind.iter().filter(|_| hold.darkened_them) {
                 if !world.is_live(*section) && held_by(section).any(|other| other == held) {
                     world.history.set(State::LeftToOperator(*section), true, world.now);
+                    let is_beyond = way_up(world, *section).iter().any(|above| fed.contains(above));
+                    let way = (!is_beyond).then(|| way_up(world, part));
+                    // Only a hold that binds all that it darkened leaves anything binding behind.
+                    let binds = |section| {
+                        self.excuse_for_feeding(world, *held, section, false, world.now) == Some(None)
+                    };
+                    if binds(*section) && binds(part) {
+                        left.push((*section, Left { held: *held, at: world.now, way }));
+                    }
                 }
             }
         }
+        left.into_iter().for_each(|(section, left)| self.left.entry(section).or_default().push(left));
     }
 
     /// A section that is live again is behind no hold.
@@ -265,6 +305,7 @@ impl Holds {
         }
         for &section in &change.lit {
             world.history.set(State::LeftToOperator(section), false, world.now);
+            self.left.remove(&section);
             for switch in self.held_by.get(&section).cloned().unwrap_or_default() {
                 self.free(world, switch, section);
                 let hold = self.holds.entry(switch).or_default();
@@ -303,7 +344,15 @@ impl Holds {
                 }))
             })
         });
-        Finding::worst(own.into_iter().chain(behind))
+        let left = lit.iter().filter(|_| !asked).flat_map(|&section| {
+            self.left.get(&section).into_iter().flatten().map(move |left| {
+                Finding::miss(left.excuse(world), || {
+                    let name = world.section_id(section);
+                    format!("The close of {id:?} energized {name:?}, which a hold darkened and is left to an operator.")
+                })
+            })
+        });
+        Finding::worst(own.into_iter().chain(behind).chain(left))
     }
 
     /// None if the hold doesn't bind this close, and else its excuse if it has one.

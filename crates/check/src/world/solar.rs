@@ -25,6 +25,8 @@ struct Generator {
 pub struct Solar {
     generators: BTreeMap<usize, Generator>,
     held_up: BTreeSet<usize>,
+    /// The sources that are off, and whose bus no island holds up.
+    dead_buses: BTreeSet<usize>,
 }
 
 impl World<'_> {
@@ -94,16 +96,22 @@ impl World<'_> {
                 it.holds_until = now + it.island_ms;
             }
         }
-        let had_voltage = |section: &usize| self.is_held_up(*section) || change.darkened.contains(section);
+        let had_voltage = |end: &End| match end {
+            End::Section(section) => self.is_held_up(*section) || change.darkened.contains(section),
+            End::Source(source) => !self.solar.dead_buses.contains(source),
+        };
         let holders = self
             .solar
             .generators
             .iter()
             .filter(|(section, it)| it.holds_until > now && !self.is_live(**section));
         let islands = holders.map(|(&section, _)| self.unsupplied_island(section));
-        // Generation picks up no dead section, so one that is joined to the island takes its voltage down.
-        let held_up: BTreeSet<usize> =
-            islands.filter(|island| island.iter().all(had_voltage)).flatten().collect();
+        // Generation picks up no dead section or bus, so one that is joined to the island takes its voltage down.
+        let standing: Vec<End> = islands.filter(|island| island.iter().all(had_voltage)).flatten().collect();
+        let held_up: BTreeSet<usize> = standing.iter().copied().filter_map(End::section).collect();
+        let is_dead =
+            |&source: &usize| !self.circuit.source_on[source] && !standing.contains(&End::Source(source));
+        self.solar.dead_buses = (0..self.grid.sources().len()).filter(is_dead).collect();
         for &section in held_up.union(&self.solar.held_up) {
             self.history.set(State::HeldUp(section), held_up.contains(&section), now);
         }
@@ -119,7 +127,7 @@ impl World<'_> {
     }
 
     /// All that is joined to a section with no supply, over a bus that is off too.
-    fn unsupplied_island(&self, first: usize) -> BTreeSet<usize> {
+    fn unsupplied_island(&self, first: usize) -> Vec<End> {
         let (mut reached, mut queue) = (vec![End::Section(first)], vec![End::Section(first)]);
         while let Some(end) = queue.pop() {
             let closed = self.grid.members(end).iter().filter(|&&switch| self.circuit.closed[switch]);
@@ -130,6 +138,6 @@ impl World<'_> {
                 }
             }
         }
-        reached.into_iter().filter_map(End::section).collect()
+        reached
     }
 }

@@ -57,6 +57,22 @@ fn once_an_operator_has_fed_part_of_a_held_line_the_rest_is_the_operator_s() {
 }
 
 #[test]
+fn the_rest_comes_back_only_by_an_operator_s_close_if_word_could_reach_the_hold() {
+    let fed = |released: u32| {
+        let release = format!("{released} release N1; {} served N1 release", released + 100);
+        format!("{HELD}; 3000 close T; 3500 closes T; 3600 served T close; {release}")
+    };
+    for switch in ["N1", "N2"] {
+        let closed = format!("{}; 7000 closes {switch}", fed(5500));
+        bench().breaks(Holds, &closed, "left to an operator");
+        bench().keeps(Holds, &format!("{closed}; 6500 close {switch}"));
+    }
+    bench().excuses(Holds, &format!("{}; 7000 closes N1", fed(5000)), Excuse::Superseded);
+    let unheard = format!("{}; 7000 closes N1; 3400 kill N2", fed(5500));
+    bench().excuses(Holds, &unheard, Excuse::ControllerDown);
+}
+
+#[test]
 fn a_close_of_the_held_switch_itself_leaves_nothing_to_the_operator() {
     bench().breaks(
         Restore,

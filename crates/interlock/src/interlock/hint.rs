@@ -4,7 +4,7 @@
 //! switch too soon, and the bars still keep every hold.
 
 use super::Interlock;
-use crate::evidence::interruption::outlasts_supply;
+use crate::evidence::interruption::{fell_together, outlasts_supply};
 use crate::ledger::Entry;
 use crate::members::LEAP;
 use crate::switch::Stance;
@@ -68,7 +68,11 @@ impl Interlock {
         let is_own_bar_down = self.stance() != Stance::Open
             || marks.spared
             || (marks.has_leave && (reading.hold.is_none() || is_shallow_and_due));
+        // Its own opening may have landed in a dead time, in which nothing below the tripped device moves.
+        let may_be_in_dead_time =
+            fell_together(reading) && !section.outage_stands() && !supply.outage_stands();
         section.has_free_key()
+            && !may_be_in_dead_time
             && !self.is_unsure()
             && !self.switch.is_busy(reading)
             && (own.number > 0 && own.changes == section.changes())
@@ -86,6 +90,12 @@ impl Interlock {
             && !section.was_tripped()
             && !section.since_change.ridden_through
             && !self.sections[side.other()].has_hint()
+    }
+
+    /// A section that may well be healthy is isolated only once its outage is no dip, whatever current went through it.
+    pub fn may_be_given_up(&self, side: Side) -> bool {
+        let section = &self.sections[side];
+        section.has_hint() || (section.may_be_isolated() && section.since_change.ridden_through)
     }
 
     /// What a dip has left dark rides it through, so a hint for this side waits that long.

@@ -1,4 +1,4 @@
-//! Its part in the warning that goes before an operator's close over a bar.
+//! Its part in the warning that goes before an operator's close over a bar, and in keeping the rest of that line dark.
 
 use super::Interlock;
 use crate::bars::marks::Warned;
@@ -53,6 +53,35 @@ impl Interlock {
                 heard.is_taken = is_latched && is_passed_on;
             }
         }
+    }
+
+    /// A warning covers all that lies beyond the island. The line between that and the hold stays dark because the held
+    /// switch hears of the close, and so is warned too. Call it before the sides are spared.
+    pub(super) fn leave_the_rest(&mut self, reading: &Reading) {
+        for side in Side::BOTH {
+            let (section, below) = (&self.sections[side], side.other());
+            let members = &section.members;
+            let is_said = members.others().any(|(_, it)| members.is_current(it) && it.status.is_part_fed);
+            // A start with no marks lacks leave for a side that has been live all along.
+            let has_come_live =
+                !self.sections[below].since_change.is_first && self.is_shown_spared(below, reading);
+            let is_passed_up = self.lacks_leave(below)
+                && !self.has_leave_in_hand(below)
+                && !self.bars.marks[side].is_warned()
+                && (has_come_live || self.is_part_fed(below));
+            if !section.live && section.bus.is_none() && (is_said || is_passed_up) {
+                self.bars.part_fed_in[side] = Some(section.changes());
+            }
+            if self.is_part_fed(side) && self.stance() == Stance::Open && !self.darkens_nothing(side, reading)
+            {
+                self.bars.marks[side].has_leave = false;
+                self.bars.marks[side.other()].warned = Warned::WhileOpen;
+            }
+        }
+    }
+
+    pub(super) fn is_part_fed(&self, side: Side) -> bool {
+        self.bars.part_fed_in[side] == Some(self.sections[side].changes())
     }
 
     /// The warning on this side is over, and it has been closed throughout.

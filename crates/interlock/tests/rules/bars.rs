@@ -79,9 +79,13 @@ fn a_question_passes_closed_switches_and_stops_at_the_hold() {
 #[test]
 fn a_source_answers_only_a_question_that_was_asked_once_every_driver_had_told() {
     let mut bench = Bench::new(line());
-    bench.late = [BA, A1].map(|by| (by, bench.reading(by))).to_vec();
+    bench.late.push((BA, bench.reading(BA)));
     open_at_its_panel(&mut bench, BA);
     bench.ask(A2, Request::Open);
+    // BA still shows its supply and no hold, so A1 has its word that the line is fed.
+    assert!(bench.locks[A2].lacks_leave(B));
+    bench.late.clear();
+    bench.idle(250);
     assert!(!tie_closes(&mut bench));
 
     let mut bench = Bench::new(line());
@@ -394,6 +398,71 @@ fn voltage_that_generation_holds_up_ends_no_bar() {
     );
     bench.frozen.clear();
     assert!(!bench.books_and_closes(T, A, Automatic));
+}
+
+#[test]
+fn nothing_closes_onto_generation_until_it_has_been_cut_off_for_2_s_whatever_the_sensors_say() {
+    for opener in [A2, A1] {
+        let mut bench = line_with_generation();
+        bench.ask(opener, Request::Open);
+        [(A1, &[B][..]), (A2, &[B]), (T, &[A])]
+            .iter()
+            .for_each(|&(by, sides)| fail_sensors(&mut bench, by, sides));
+        if opener == A1 {
+            fail_sensors(&mut bench, A2, &[A]);
+            bench.settle();
+            bench.pass_key(A1, B, A2);
+            bench.ask(A2, Request::Turn);
+        }
+        bench.idle(250);
+        assert!(!tie_closes(&mut bench));
+        bench.plant(|circuit, grid, reach| circuit.set_can_hold_up(grid, 2, false, reach));
+        bench.idle(2000);
+        assert!(bench.books_and_closes(T, A, Automatic));
+    }
+}
+
+#[test]
+fn a_released_switch_leaves_the_rest_to_the_operator_who_has_fed_a_part() {
+    for is_part_fed in [false, true] {
+        let mut bench = Bench::new(line());
+        open_at_its_panel(&mut bench, BA);
+        bench.ask(A2, Request::Open);
+        bench.pass_key(A2, B, T);
+        if is_part_fed {
+            assert!(bench.books_and_closes(T, A, Operator));
+            land(&mut bench, T);
+        }
+        bench.ask(BA, Request::Release);
+        [BA, A1, A2].into_iter().for_each(|by| bench.restart(by));
+        bench.settle();
+        assert_eq!(bench.locks[BA].awaits_operator(B), is_part_fed);
+        bench.pass_key(A1, A, BA);
+        assert_eq!(bench.books_and_closes(BA, B, Automatic), !is_part_fed);
+        assert!(bench.closes(BA, B, Operator));
+    }
+}
+
+#[test]
+fn a_close_that_may_have_landed_on_live_line_is_not_cleared_by_the_fed_sides_sensor() {
+    let mut bench = ready_to_transfer(line());
+    assert!(bench.books_and_closes(T, A, Automatic));
+    bench.settle();
+    let before = bench.reading(T);
+    bench.frozen.push(T);
+    fail_sensors(&mut bench, T, &[A]);
+    fail_sensors(&mut bench, A2, &[B]);
+    land(&mut bench, T);
+    open_at_its_panel(&mut bench, BB);
+    // The line had no load, and the driver made nothing of a fall on one side.
+    let unloaded = |it| Reading { load_spells: before.load_spells, interruption: before.interruption, ..it };
+    bench.late = vec![(T, unloaded(bench.reading(T)))];
+    bench.step(T, &[]);
+    bench.late.clear();
+    open_at_its_panel(&mut bench, T);
+    bench.late = vec![(T, unloaded(bench.reading(T)))];
+    bench.step(T, &[]);
+    assert!(bench.locks[T].lacks_leave(A));
 }
 
 #[test]

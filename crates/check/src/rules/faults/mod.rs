@@ -43,7 +43,6 @@ struct Standing {
 }
 
 struct Repair {
-    at: f64,
     /// When the section was first cleared or live.
     heard_at: Option<f64>,
     cleared_by: Vec<usize>,
@@ -118,13 +117,7 @@ impl Faults {
         let heard_at = world.is_in_service(section).then_some(world.now);
         // The crew reports a repair until the section is cleared or live.
         standing.located_at.take_if(|_| heard_at.is_some());
-        standing.repair = Some(Repair {
-            at: world.now,
-            heard_at,
-            cleared_by: Vec::new(),
-            overtaken: false,
-            is_burnt_clear,
-        });
+        standing.repair = Some(Repair { heard_at, cleared_by: Vec::new(), overtaken: false, is_burnt_clear });
         standing.is_falsely_reported = false;
         standing.close_cases(docket, Excuse::Superseded);
     }
@@ -173,9 +166,7 @@ impl Faults {
                 Finding::Held
             }
             // It takes back its verdict on the earlier fault, which was repaired.
-            Some(repair) if own_verdict.is_some_and(|(_, at)| at <= repair.at) => {
-                Finding::Excused(Excuse::Superseded)
-            }
+            Some(_) if own_verdict.is_some() && !is_founded => Finding::Excused(Excuse::Superseded),
             _ if standing.is_falsely_reported => {
                 standing.located_at = None;
                 Finding::Excused(Excuse::FalseReport)
