@@ -9,7 +9,7 @@ use crate::station::{Master, Station};
 use crate::{Error, Kind, PointList};
 use larkspur_files::notice;
 use larkspur_grid::json::nearest;
-use larkspur_operator::watch::{Field, News, Sockets};
+use larkspur_operator::watch::{Field, News, Sockets, TICK};
 use larkspur_operator::{Contact, Roster};
 use larkspur_port::clock::monotonic;
 use std::convert::Infallible;
@@ -21,7 +21,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
 const MAX_MASTERS: usize = 8;
-const TICK: Duration = Duration::from_millis(20);
 
 pub struct Settings {
     /// The substation's bus.
@@ -178,6 +177,7 @@ impl Hub {
                     Some(unit) => self.outbox.event(unit),
                     None => {}
                 },
+                News::Status(_) => {}
                 News::OrderOver { switch, done } => {
                     // As an event, since another connection may have taken over from the one that gave the command.
                     if let Some(termination) = self.station.commands().terminate(switch, done) {

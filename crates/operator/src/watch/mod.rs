@@ -1,8 +1,10 @@
-//! The gateway's side towards the controllers: it polls each one, and passes on the masters' orders.
+//! Keeps each controller's newest status, for SCADA and for the [fleet's picture](crate::fleet), and passes on the masters'
+//! orders. A controller is polled when it gives notice of a change, and otherwise only to learn that it is still there.
 
 mod chronicle;
 mod clock;
 mod ending;
+mod notices;
 mod point;
 mod sections;
 mod sockets;
@@ -18,7 +20,7 @@ pub use values::position_code;
 
 use crate::inquiry::{Witness, wrong_sensors};
 use crate::{Answer, CallId, Client, Contact, Request, Status, Switchboard};
-use crate::{Change, Operation, Update, Why};
+use crate::{Change, Operation, Seen, Update, Watcher, Why};
 use chronicle::Chronicle;
 use clock::Offset;
 use ending::{Ending, Next};
@@ -46,7 +48,14 @@ const OPERATIONS_PER_POLL: u16 = 16;
 /// While they restore a section, controllers pass through reasons why they can't. One that stands this long is real.
 const REFUSAL_STEADY_FOR: Duration = Duration::from_secs(1);
 
+/// More would overflow a socket's buffer, or a gateway radio's, when a whole fleet is first asked.
+const POLLS_PER_TICK: usize = 256;
+/// How often [`Field::tick`] is to be called.
+pub const TICK: Duration = Duration::from_millis(20);
+
 pub enum News {
+    /// This switch's controller has a new status, or has fallen silent.
+    Status(Key),
     /// The value may be the same as before. None means that it is not known now.
     Value(Point, Option<u32>, Moment),
     OrderOver {
@@ -62,6 +71,10 @@ pub struct Field {
     switchboard: Switchboard,
     calls: HashMap<CallId, Waiting>,
     period: Duration,
+    /// Names it among the controllers' subscribers.
+    id: u32,
+    /// The watch that the next tick begins with, so that none waits for ever behind busier ones.
+    first_in_line: usize,
     pub news: Vec<News>,
 }
 
@@ -78,6 +91,11 @@ struct Watch {
     stagger: Duration,
     /// When its last poll began.
     asked: Time,
+    /// When the poll that brought its status began.
+    fresh_as_of: Time,
+    polls_made: u64,
+    /// The controller's life and clock at its newest notice.
+    noticed: Option<(Incarnation, u64)>,
     /// When its last poll ended. None before the first has.
     polled: Option<Time>,
     /// None while it is unreachable.
@@ -135,6 +153,9 @@ impl Field {
             poll: Poll::Due(now),
             stagger: gap * place,
             asked: now,
+            fresh_as_of: now,
+            polls_made: 0,
+            noticed: None,
             polled: None,
             fell: [None; 2],
             refusing: [None; 2],
@@ -154,7 +175,27 @@ impl Field {
             (key, Section { voltage: Chronicle::new(&boundary), boundary })
         };
         let sections = boundaries.into_iter().map(section).collect();
-        Self { watches, by_key, sections, switchboard, calls, period, news }
+        let id = larkspur_files::random::number() as u32;
+        Self { watches, by_key, sections, switchboard, calls, period, id, first_in_line: 0, news }
+    }
+
+    /// The status of the controller at this place among those given, unless it is silent.
+    pub(crate) fn status(&self, watch: usize) -> Option<&Status> {
+        self.watches[watch].status.as_ref()
+    }
+
+    pub(crate) fn has_polled_all(&self) -> bool {
+        self.watches.iter().all(|watch| watch.polled.is_some())
+    }
+
+    /// Whether it is silent, or has answered a poll that began after `since`. If not, it is asked now.
+    pub(crate) fn refresh(&mut self, now: Time, watch: usize, since: Time) -> bool {
+        let watch = &mut self.watches[watch];
+        let is_fresh = watch.status.is_none() || watch.fresh_as_of > since;
+        if !is_fresh {
+            watch.poll_by(now);
+        }
+        is_fresh
     }
 
     /// Its end comes as [`News::OrderOver`].
@@ -186,11 +227,13 @@ impl Field {
             self.switchboard.hang_up(self.watches[waiting.watch].contact.key, call);
             self.conclude(now, waiting, None);
         }
-        for watch in 0..self.watches.len() {
-            if matches!(self.watches[watch].poll, Poll::Due(due) if due <= now) {
-                self.watches[watch].asked = now;
-                let shown = self.watches[watch].shown.map(|(change, life)| (life, change.number));
-                self.poll(now, watch, Request::Update(shown), Purpose::Status);
+        let (first, mut polls) = (self.first_in_line, 0);
+        for watch in (first..self.watches.len()).chain(0..first) {
+            if polls < POLLS_PER_TICK && matches!(self.watches[watch].poll, Poll::Due(due) if due <= now) {
+                let request = self.watches[watch].begin_poll(now, self.id);
+                self.poll(now, watch, request, Purpose::Status);
+                polls += 1;
+                self.first_in_line = if polls == POLLS_PER_TICK { watch + 1 } else { 0 };
             }
             if Side::BOTH.into_iter().any(|side| self.watches[watch].is_outdated(now, side)) {
                 self.tell_sections(now, watch);
@@ -203,6 +246,7 @@ impl Field {
     }
 
     pub fn receive(&mut self, now: Time, datagram: &[u8]) {
+        self.take_notice(now, datagram);
         if let Some((call, answer)) = self.switchboard.receive(datagram)
             && let Some(waiting) = self.calls.remove(&call)
         {
@@ -211,7 +255,15 @@ impl Field {
     }
 
     fn conclude(&mut self, now: Time, Waiting { watch, purpose, until }: Waiting, answer: Option<Answer>) {
-        let Watch { contact, told, poll, ending, clock, .. } = &mut self.watches[watch];
+        let Watch { contact, told, poll, ending, clock, status, polled, .. } = &mut self.watches[watch];
+        let (answer, is_news) = match (answer, status) {
+            (Some(Answer::Unchanged(meters)), Some(status)) => {
+                let update = Update { status: status.with_meters(meters), changes: Vec::new() };
+                (Some(Answer::Update(Box::new(update))), false)
+            }
+            (None, None) => (None, polled.is_none()),
+            (answer, _) => (answer, true),
+        };
         let update = match (purpose, answer) {
             (Purpose::Order(errand, id), answer) => {
                 *ending = Some(Ending::of(errand, id, answer, now + ORDER_PATIENCE, until + POLL_PATIENCE));
@@ -251,7 +303,9 @@ impl Field {
         if let Some((update, offset)) = &update {
             self.tell_changes(now, watch, update, *offset);
             self.follow_outage(now, watch, &update.status);
+            self.follow_links(now, watch, &update.status);
         }
+        self.news.extend(is_news.then_some(News::Status(self.watches[watch].contact.key)));
         self.watches[watch].note(now, update.map(|(update, _)| update.status), self.period);
         self.tell_status(now, watch);
     }
@@ -354,6 +408,19 @@ impl Field {
 }
 
 impl Watch {
+    fn begin_poll(&mut self, now: Time, id: u32) -> Request {
+        let change = self.shown.map(|(change, life)| (life, change.number));
+        let watcher = Watcher { id, turn: self.polls_made };
+        (self.asked, self.polls_made) = (now, self.polls_made + 1);
+        Request::Update(watcher, Seen { change, gist: self.status.as_ref().map(Status::gist) })
+    }
+
+    fn poll_by(&mut self, latest: Time) {
+        if let Poll::Due(due) = &mut self.poll {
+            *due = latest.min(*due);
+        }
+    }
+
     fn note(&mut self, now: Time, status: Option<Status>, period: Duration) {
         let first = self.polled.replace(now).is_none();
         if let Some(Status { own: Some(own), life, .. }) = status {
@@ -373,7 +440,7 @@ impl Watch {
             self.refusing[side] = known.or(outage.map(|outage| (outage, now)));
         }
         self.fell = self.fell.map(|fell| fell.filter(|&fell| status.is_some() && self.asked < fell));
-        self.status = status;
+        (self.status, self.fresh_as_of) = (status, self.asked);
         let next = now + if first { period - self.stagger } else { period };
         let steady_at = self.refusing.iter().flatten().map(|&(_, since)| since + REFUSAL_STEADY_FOR);
         let next = steady_at.filter(|&at| at > now).fold(next, Time::min);
@@ -386,9 +453,7 @@ impl Watch {
         if let Some(side) = self.contact.side_at(section) {
             self.fell[side].get_or_insert(now);
         }
-        if let Poll::Due(due) = &mut self.poll {
-            *due = now;
-        }
+        self.poll_by(now);
     }
 
     fn is_logging(&self, now: Time) -> bool {
