@@ -180,16 +180,16 @@ impl Field {
     }
 
     /// The status of the controller at this place among those given, unless it is silent.
-    pub(crate) fn status(&self, watch: usize) -> Option<&Status> {
+    pub fn status(&self, watch: usize) -> Option<&Status> {
         self.watches[watch].status.as_ref()
     }
 
-    pub(crate) fn has_polled_all(&self) -> bool {
+    pub fn has_polled_all(&self) -> bool {
         self.watches.iter().all(|watch| watch.polled.is_some())
     }
 
     /// Whether it is silent, or has answered a poll that began after `since`. If not, it is asked now.
-    pub(crate) fn refresh(&mut self, now: Time, watch: usize, since: Time) -> bool {
+    pub fn refresh(&mut self, now: Time, watch: usize, since: Time) -> bool {
         let watch = &mut self.watches[watch];
         let is_fresh = watch.status.is_none() || watch.fresh_as_of > since;
         if !is_fresh {
