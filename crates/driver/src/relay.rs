@@ -91,6 +91,14 @@ pub struct Polled {
     pub amps: Option<u32>,
     pub power: Option<Power>,
     pub reclosing_blocked: Option<bool>,
+    #[serde(default)]
+    pub battery_low: Option<bool>,
+    /// The relay's own settings, where the map has them.
+    #[serde(default)]
+    pub dead_times_ms: [Option<u32>; 4],
+    /// The sample's counters mean nothing, so they are counted from the log alone.
+    #[serde(default)]
+    pub lacks_counters: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

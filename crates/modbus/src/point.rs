@@ -1,8 +1,7 @@
 //! Where one value lies in a relay, and how it is coded.
 
-use larkspur_driver::Power;
-use larkspur_switchgear::Watts;
-use serde::{Deserialize, Deserializer};
+use larkspur_driver::{MapPoint, Role, Way, check_fields, never_null};
+use serde::Deserialize;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -33,19 +32,6 @@ pub struct Point {
     pub positive: Option<Way>,
 }
 
-/// Which way power flows when its number is above 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Way {
-    TowardsLoad,
-    TowardsSource,
-}
-
-/// A program that writes JSON puts null for a number that it doesn't have, and 1 would be a guess.
-fn never_null<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<f64>, D::Error> {
-    f64::deserialize(deserializer).map(Some)
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Coding {
@@ -56,19 +42,37 @@ pub enum Coding {
     F32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Status,
-    Counter,
-    Measurement,
-    Control,
+impl Point {
+    fn is_signed(&self) -> bool {
+        matches!(self.coding, Some(Coding::I16 | Coding::I32 | Coding::F32))
+    }
+
+    fn words(&self) -> u16 {
+        if matches!(self.coding, Some(Coding::U32 | Coding::I32 | Coding::F32)) { 2 } else { 1 }
+    }
+
+    pub fn places(self) -> impl Iterator<Item = (Table, u16)> {
+        (0..self.words()).map(move |word| (self.table, self.address + word))
+    }
+
+    pub fn written(&self) -> u16 {
+        self.value.unwrap_or(1)
+    }
+
+    pub fn raw(&self, image: &Image) -> u32 {
+        let raw = self.places().fold(0, |raw, place| raw << 16 | u32::from(image[&place]));
+        if self.low_word_first == Some(true) { raw.rotate_left(16) } else { raw }
+    }
 }
 
-impl Point {
-    /// Says what keeps it from playing that role.
-    pub fn check(&self, role: Role) -> Result<(), String> {
+impl MapPoint for Point {
+    type Image = Image;
+
+    const NEEDS_COUNTERS: bool = true;
+
+    fn check(&self, role: Role) -> Result<(), String> {
         let is_register = matches!(self.table, Table::InputRegister | Table::HoldingRegister);
-        let fields = [
+        check_fields(&[
             ("bit", self.bit.is_some(), role == Role::Status && is_register),
             ("invert", self.invert.is_some(), role == Role::Status),
             ("coding", self.coding.is_some(), matches!(role, Role::Counter | Role::Measurement)),
@@ -76,10 +80,7 @@ impl Point {
             ("scale", self.scale.is_some(), role == Role::Measurement),
             ("positive", self.positive.is_some(), role == Role::Measurement && self.is_signed()),
             ("value", self.value.is_some(), role == Role::Control),
-        ];
-        if let Some((name, ..)) = fields.iter().find(|(_, given, allowed)| *given && !allowed) {
-            return Err(format!("`{name}` has no meaning for this point"));
-        }
+        ])?;
         let cause = match role {
             Role::Status if is_register && self.bit.is_none_or(|bit| bit > 15) => {
                 "a status in a register needs a `bit` from 0 to 15"
@@ -101,7 +102,7 @@ impl Point {
     }
 
     /// Points may share a place only as different bits, as different values written, or as a control and its status.
-    pub fn clashes(&self, role: Role, other: &Point, other_role: Role) -> bool {
+    fn clashes(&self, role: Role, other: &Point, other_role: Role) -> bool {
         let shares_a_place = self.places().any(|place| other.places().any(|theirs| theirs == place));
         shares_a_place
             && match (role, other_role) {
@@ -112,49 +113,20 @@ impl Point {
             }
     }
 
-    fn is_signed(&self) -> bool {
-        matches!(self.coding, Some(Coding::I16 | Coding::I32 | Coding::F32))
+    fn is_inverted(&self) -> bool {
+        self.invert == Some(true)
     }
 
-    fn words(&self) -> u16 {
-        if matches!(self.coding, Some(Coding::U32 | Coding::I32 | Coding::F32)) { 2 } else { 1 }
+    fn positive(&self) -> Option<Way> {
+        self.positive
     }
 
-    pub fn places(self) -> impl Iterator<Item = (Table, u16)> {
-        (0..self.words()).map(move |word| (self.table, self.address + word))
-    }
-
-    pub fn written(&self) -> u16 {
-        self.value.unwrap_or(1)
-    }
-
-    pub fn raw(&self, image: &Image) -> u32 {
-        let raw = self.places().fold(0, |raw, place| raw << 16 | u32::from(image[&place]));
-        if self.low_word_first == Some(true) { raw.rotate_left(16) } else { raw }
-    }
-
-    /// The low 16 bits.
-    pub fn counter(&self, image: &Image) -> u16 {
+    fn counter(&self, image: &Image) -> u16 {
         self.raw(image) as u16
     }
 
-    pub fn status(&self, image: &Image) -> bool {
-        (self.counter(image) >> self.bit.unwrap_or(0) & 1 == 1) != self.invert.unwrap_or(false)
-    }
-
-    /// Its size whatever its sign, rounded down.
-    pub fn measurement(&self, image: &Image) -> Option<u32> {
-        self.number(image).map(|number| number.abs() as u32)
-    }
-
-    /// For a point in kW.
-    pub fn power(&self, image: &Image) -> Option<Power> {
-        let watts = Watts::from_kw(self.number(image)?);
-        Some(match self.positive {
-            Some(Way::TowardsLoad) => Power::TowardsLoad(watts),
-            Some(Way::TowardsSource) => Power::TowardsLoad(-watts),
-            None => Power::EitherWay(watts),
-        })
+    fn status(&self, image: &Image) -> bool {
+        (self.counter(image) >> self.bit.unwrap_or(0) & 1 == 1) != self.is_inverted()
     }
 
     /// None for the codes with which meters say "not available".
@@ -177,6 +149,8 @@ impl Point {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use larkspur_driver::Power;
+    use larkspur_switchgear::Watts;
 
     fn read(fields: &str, words: [u16; 2]) -> (Point, Image) {
         let point = format!(r#"{{"table": "input_register", "address": 7, {fields}}}"#);

@@ -214,14 +214,10 @@ impl Relay for Connection {
             let cause = format!("the {} requests of one poll take over {LONGEST_POLL:?}", self.runs.len());
             return Err(Failure::Lost(cause));
         }
-        self.map.check_serial(&image, self.serial)?;
-        let bad_loads = self.map.bad_loads(&image);
-        for name in bad_loads.iter().filter(|name| !self.bad_loads.contains(name)) {
-            notice!(
-                "The relay's `{name}` is marked as not available, or is impossibly large, so it is ignored"
-            );
+        if let Some(serial) = self.serial {
+            self.map.check_serial(self.map.points["serial"].raw(&image), serial)?;
         }
-        self.bad_loads = bad_loads;
+        self.map.name_bad_loads(&image, &mut self.bad_loads);
         Ok(Look { polled: self.map.decode(&image), began, ended })
     }
 

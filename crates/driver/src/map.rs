@@ -1,0 +1,361 @@
+//! The point map: where one model of relay keeps what the driver needs. Each protocol has its own kind of point.
+
+use crate::fitness::Lack;
+use crate::log::{Change, Status};
+use crate::point::{MapPoint, Role};
+use crate::relay::{Control, MOST_SKEW, Model, Polled};
+use crate::sample::{Counters, Sample};
+use larkspur_files::notice;
+use larkspur_grid::{Edge, InputError, Kind, json};
+use serde::de::{self, DeserializeOwned, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::marker::PhantomData;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const FORMAT: u32 = 1;
+const MAX_MIB: u64 = 1;
+/// More than any distribution switch carries, in amperes or in kW.
+const MAX_LOAD: u32 = 1_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Needed {
+    Always,
+    /// A protocol that always has a log may do without all of these.
+    IfItCounts,
+    IfItCountsAndTrips,
+    IfItRecloses,
+    Never,
+}
+
+const POINTS: [(&str, Role, Needed); 37] = [
+    ("closed", Role::Status, Needed::Always),
+    ("open", Role::Status, Needed::Always),
+    ("local", Role::Status, Needed::Always),
+    ("source_live", Role::Status, Needed::Always),
+    ("load_live", Role::Status, Needed::Always),
+    ("fault_current", Role::Status, Needed::Always),
+    ("fault_towards_source", Role::Status, Needed::Always),
+    ("fault_towards_load", Role::Status, Needed::Always),
+    ("fault_at_loss", Role::Status, Needed::Never),
+    ("reclosing", Role::Status, Needed::IfItRecloses),
+    ("reclosing_blocked", Role::Status, Needed::Never),
+    ("handle_down", Role::Status, Needed::Never),
+    ("hot_line", Role::Status, Needed::Never),
+    ("flags_failed", Role::Status, Needed::Never),
+    ("source_sagged", Role::Status, Needed::Never),
+    ("load_sagged", Role::Status, Needed::Never),
+    ("source_voltage_failed", Role::Status, Needed::Never),
+    ("load_voltage_failed", Role::Status, Needed::Never),
+    ("battery_low", Role::Status, Needed::Never),
+    ("heartbeat", Role::Counter, Needed::Always),
+    ("source_changes", Role::Counter, Needed::IfItCounts),
+    ("load_changes", Role::Counter, Needed::IfItCounts),
+    ("openings", Role::Counter, Needed::IfItCounts),
+    ("trips", Role::Counter, Needed::IfItCountsAndTrips),
+    ("panel_opens", Role::Counter, Needed::Never),
+    ("serial", Role::Counter, Needed::Never),
+    ("amps", Role::Measurement, Needed::Never),
+    ("kw", Role::Measurement, Needed::Never),
+    ("dead_time_1", Role::Measurement, Needed::Never),
+    ("dead_time_2", Role::Measurement, Needed::Never),
+    ("dead_time_3", Role::Measurement, Needed::Never),
+    ("dead_time_4", Role::Measurement, Needed::Never),
+    ("do_open", Role::Control, Needed::Always),
+    ("do_close", Role::Control, Needed::Always),
+    ("reset_flags", Role::Control, Needed::Always),
+    ("block_reclosing", Role::Control, Needed::IfItRecloses),
+    ("allow_reclosing", Role::Control, Needed::IfItRecloses),
+];
+
+/// A protocol's `log` in a point map.
+pub trait MapLog: DeserializeOwned {
+    fn stamp_ms(&self) -> u8;
+
+    /// The id by which the log names each event.
+    fn events(&self) -> &BTreeMap<String, u32>;
+
+    /// Checks that it has an event for each status that needs one and for each of the `pulses`, and no other.
+    fn meanings(
+        &self,
+        points: &BTreeMap<String, impl MapPoint>,
+        pulses: &[Change],
+    ) -> Result<Meanings, InputError> {
+        if !(1..=100).contains(&self.stamp_ms()) {
+            return Err(InputError::new("log.stamp_ms", "must be from 1 to 100"));
+        }
+        let error =
+            |name: &str, cause: String| InputError::new(format!("log.events.{}", name.escape_debug()), cause);
+        let statuses = Status::ALL.into_iter().filter_map(|(name, status)| {
+            Some((name, (Change::Status(status, true), points.get(name)?.is_inverted())))
+        });
+        let pulses = PULSES.into_iter().filter(|(_, pulse)| pulses.contains(pulse));
+        let needed: BTreeMap<_, _> =
+            statuses.chain(pulses.map(|(name, change)| (name, (change, false)))).collect();
+        if let Some(name) = self.events().keys().find(|name| !needed.contains_key(name.as_str())) {
+            let nearest = json::nearest(name, needed.keys().copied()).unwrap_or_default();
+            return Err(error(
+                name,
+                format!("this map has no point for it; the nearest event is `{nearest}`"),
+            ));
+        }
+        let mut meanings = BTreeMap::new();
+        for (name, meaning) in needed {
+            let id = self
+                .events()
+                .get(name)
+                .ok_or_else(|| error(name, "is missing, and the log needs it".into()))?;
+            if meanings.insert(*id, meaning).is_some() {
+                return Err(error(name, format!("another event has the id {id} too")));
+            }
+        }
+        Ok(Meanings(meanings))
+    }
+}
+
+/// The events that are not points.
+const PULSES: [(&str, Change); 3] =
+    [("trip", Change::Trip), ("panel_open", Change::PanelOpen), ("start", Change::Start)];
+
+/// For each id in a log: its change, and whether its value is inverted.
+#[derive(Debug, Default)]
+pub struct Meanings(BTreeMap<u32, (Change, bool)>);
+
+impl Meanings {
+    pub fn knows(&self, id: u32) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    /// None for an event about something else, and for the end of a pulse.
+    pub fn change(&self, id: u32, is_on: bool) -> Option<Change> {
+        match *self.0.get(&id)? {
+            (Change::Status(status, _), is_inverted) => Some(Change::Status(status, is_on != is_inverted)),
+            (pulse, _) => is_on.then_some(pulse),
+        }
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a point map: an object with a format, a model and points")]
+pub struct PointMap<P, L> {
+    format: u32,
+    model: String,
+    /// The relay's counters keep their values when it restarts.
+    #[serde(default)]
+    counters_outlast_restart: bool,
+    /// The most that one of its points lags another.
+    #[serde(default = "most_skew_ms")]
+    skew_ms: u64,
+    #[serde(deserialize_with = "each_point_once", bound(deserialize = "P: Deserialize<'de>"))]
+    pub points: BTreeMap<String, P>,
+    pub log: Option<L>,
+    /// What it may lack, and still close with nobody's say.
+    #[serde(default)]
+    accept: Vec<Lack>,
+    #[serde(skip)]
+    path: PathBuf,
+}
+
+fn most_skew_ms() -> u64 {
+    MOST_SKEW.as_millis() as u64
+}
+
+/// JSON allows a name twice, and the later one would win.
+fn each_point_once<'de, D: Deserializer<'de>, P: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<String, P>, D::Error> {
+    struct Points<P>(PhantomData<P>);
+    impl<'de, P: Deserialize<'de>> Visitor<'de> for Points<P> {
+        type Value = BTreeMap<String, P>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("an object with a point for each name")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+            let mut points = BTreeMap::new();
+            while let Some((name, point)) = entries.next_entry::<String, P>()? {
+                if points.insert(name.clone(), point).is_some() {
+                    return Err(de::Error::custom(format!("{name:?} is given twice")));
+                }
+            }
+            Ok(points)
+        }
+    }
+    deserializer.deserialize_map(Points(PhantomData))
+}
+
+impl<P: MapPoint, L: MapLog> PointMap<P, L> {
+    pub fn read(path: &Path, switch: &Edge, is_serial_given: bool) -> Result<Self, InputError> {
+        let map = Self { path: path.to_owned(), ..json::read(path, MAX_MIB)? };
+        if map.format != FORMAT {
+            let cause = format!("is {}, and this program reads format {FORMAT}", map.format);
+            return Err(InputError::new("format", cause).in_file(path));
+        }
+        if map.skew() > MOST_SKEW {
+            let cause =
+                format!("is {}, and no relay's points may lag by over {}", map.skew_ms, most_skew_ms());
+            return Err(InputError::new("skew_ms", cause).in_file(path));
+        }
+        map.check_points()?;
+        if map.points.get("amps").is_some_and(|point| point.positive().is_some()) {
+            return Err(map.error("amps", "`positive` has no meaning for this point".into()));
+        }
+        map.check_needs(switch)?;
+        match (map.points.contains_key("serial"), is_serial_given) {
+            (true, false) => {
+                Err(map.error("serial", "needs --serial, to say which relay is this switch's".into()))
+            }
+            (false, true) => Err(map.error("serial", "is missing, and --serial needs it".into())),
+            _ => Ok(map),
+        }
+    }
+
+    pub fn model(&self) -> Model {
+        Model {
+            name: self.model.clone(),
+            skew: self.skew(),
+            stamp_error: self.log.as_ref().map(|log| Duration::from_millis(log.stamp_ms().into())),
+            has_serial: self.points.contains_key("serial"),
+            has_panel_opens: self.points.contains_key("panel_opens"),
+            accepted: self.accept.clone(),
+            counters_outlast_restart: self.counters_outlast_restart,
+            can_block_reclosing: self.control(Control::BlockReclosing(true)).is_some(),
+        }
+    }
+
+    fn skew(&self) -> Duration {
+        Duration::from_millis(self.skew_ms)
+    }
+
+    fn check_points(&self) -> Result<(), InputError> {
+        let mut earlier: Vec<(&str, P, Role)> = Vec::new();
+        for (name, point) in &self.points {
+            let Some(&(_, role, _)) = POINTS.iter().find(|(known, ..)| known == name) else {
+                let nearest = json::nearest(name, POINTS.map(|(known, ..)| known)).unwrap_or_default();
+                return Err(self.error(name, format!("unknown point; the nearest known one is `{nearest}`")));
+            };
+            point.check(role).map_err(|cause| self.error(name, cause))?;
+            let clashes = |(_, other, other_role): &&(&str, P, Role)| point.clashes(role, other, *other_role);
+            if let Some(&(other, ..)) = earlier.iter().find(clashes) {
+                let why = match (other, name.as_str()) {
+                    ("closed", "open") => {
+                        "; one auxiliary contact can't show when the main contacts have parted"
+                    }
+                    _ => "",
+                };
+                return Err(self.error(name, format!("it is in the same place as `{other}`{why}")));
+            }
+            earlier.push((name, *point, role));
+        }
+        Ok(())
+    }
+
+    fn check_needs(&self, switch: &Edge) -> Result<(), InputError> {
+        let is_given = |name: &str| self.points.contains_key(name);
+        let recloses = !switch.reclose_ms.is_empty()
+            || POINTS.iter().any(|&(name, _, needed)| needed == Needed::IfItRecloses && is_given(name));
+        let is_counter = |needed| matches!(needed, Needed::IfItCounts | Needed::IfItCountsAndTrips);
+        let counts = POINTS.iter().any(|&(name, _, needed)| is_counter(needed) && is_given(name));
+        for (name, _, needed) in POINTS.into_iter().filter(|(name, ..)| !is_given(name)) {
+            let who = match needed {
+                Needed::Always => "every relay",
+                Needed::IfItCounts if P::NEEDS_COUNTERS => "every relay",
+                Needed::IfItCounts if counts => "a map with any of the other counters",
+                Needed::IfItCountsAndTrips if counts && switch.kind != Kind::Switch => {
+                    "a breaker or a recloser"
+                }
+                Needed::IfItRecloses if recloses => "a relay that recloses",
+                _ => continue,
+            };
+            return Err(self.error(name, format!("is missing, and {who} needs it")));
+        }
+        Ok(())
+    }
+
+    /// An error in one of its points.
+    pub fn error(&self, name: &str, cause: String) -> InputError {
+        self.error_at(format!("points.{}", name.escape_debug()), cause)
+    }
+
+    pub fn error_at(&self, field: String, cause: String) -> InputError {
+        InputError::new(field, cause).in_file(&self.path)
+    }
+
+    /// All its points but the controls.
+    pub fn inputs(&self) -> impl Iterator<Item = (&'static str, P)> {
+        let inputs = POINTS.into_iter().filter(|&(_, role, _)| role != Role::Control);
+        inputs.filter_map(|(name, ..)| Some((name, *self.points.get(name)?)))
+    }
+
+    pub fn check_serial<S: PartialEq + Display>(&self, found: S, expected: S) -> Result<(), InputError> {
+        if found == expected {
+            return Ok(());
+        }
+        Err(self.error("serial", format!("this relay's is {found}, and this switch's relay has {expected}")))
+    }
+
+    fn load(&self, name: &str, image: &P::Image) -> Option<u32> {
+        self.points.get(name)?.measurement(image).filter(|&load| load <= MAX_LOAD)
+    }
+
+    /// Names each load that has become unusable. `named` has those that were so at the last poll.
+    pub fn name_bad_loads(&self, image: &P::Image, named: &mut Vec<&'static str>) {
+        let is_bad = |name: &&str| self.points.contains_key(*name) && self.load(name, image).is_none();
+        let bad: Vec<_> = ["amps", "kw"].into_iter().filter(is_bad).collect();
+        for name in bad.iter().filter(|name| !named.contains(name)) {
+            notice!(
+                "The relay's `{name}` is marked as not available, or is impossibly large, so it is ignored"
+            );
+        }
+        *named = bad;
+    }
+
+    /// None if the relay does without it.
+    pub fn control(&self, control: Control) -> Option<P> {
+        self.points.get(control.name()).copied()
+    }
+
+    pub fn decode(&self, image: &P::Image) -> Polled {
+        let status = |name: &str| self.points.get(name).is_some_and(|point| point.status(image));
+        let counter = |name: &str| self.points.get(name).map_or(0, |point| point.counter(image));
+        let sags = ["source_sagged", "load_sagged"];
+        let sample = Sample {
+            position: Sample::position(status("open"), status("closed")),
+            live: ["source_live", "load_live"].map(status),
+            sagged: sags.iter().all(|&name| self.points.contains_key(name)).then(|| sags.map(status)),
+            voltage_failed: ["source_voltage_failed", "load_voltage_failed"].map(status),
+            fault_current: status("fault_current"),
+            fault_towards: ["fault_towards_source", "fault_towards_load"].map(status),
+            fault_at_loss: self
+                .points
+                .get("fault_at_loss")
+                .filter(|_| self.log.is_none())
+                .map(|it| it.status(image)),
+            flags_failed: status("flags_failed"),
+            reclosing: status("reclosing"),
+            handle_down: status("handle_down"),
+            local: status("local"),
+            hot_line: status("hot_line"),
+            counters: Counters {
+                changes: ["source_changes", "load_changes"].map(counter),
+                openings: counter("openings"),
+                trips: counter("trips"),
+            },
+            panel_opens: self.points.get("panel_opens").map(|point| point.counter(image)),
+        };
+        Polled {
+            sample,
+            heartbeat: counter("heartbeat"),
+            amps: self.load("amps", image),
+            power: self.load("kw", image).and_then(|_| self.points["kw"].power(image)),
+            battery_low: self.points.get("battery_low").map(|point| point.status(image)),
+            dead_times_ms: ["dead_time_1", "dead_time_2", "dead_time_3", "dead_time_4"]
+                .map(|name| Some(self.points.get(name)?.number(image)?.round() as u32)),
+            lacks_counters: !self.points.contains_key("openings"),
+            reclosing_blocked: self.points.get("reclosing_blocked").map(|point| point.status(image)),
+        }
+    }
+}
