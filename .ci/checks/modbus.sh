@@ -2,4 +2,4 @@
 # Tests real controllers and Modbus drivers against relays that pymodbus plays.
 . "$(dirname "$0")/../paths.sh"
 
-"$venv/bin/python" crates/modbus/tests/end_to_end.py "$release/larkspur"
+"$venv/bin/python" crates/driver/tests/bench/end_to_end.py "$release/larkspur" modbus

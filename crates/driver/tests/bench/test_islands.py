@@ -3,8 +3,8 @@
 import asyncio
 
 from cases import case, healed
-from relay_log import SAG_EVENTS
-from relays import SAG_BIT, TRIP_S
+from circuit import TRIP_S
+from modbus_relay import SAG_BIT, SAG_EVENTS
 from site_under_test import Site
 
 
@@ -27,8 +27,9 @@ async def a_fault_is_located_though_generation_holds_its_voltage_up(site: Site) 
 
 @case
 async def sagged_voltage_ends_no_record_even_of_an_island_that_lasts_too_long(site: Site) -> None:
-    for bit, name in enumerate(SAG_EVENTS, SAG_BIT):
-        site.map["points"][name] = {"table": "input_register", "address": 0, "bit": bit}
-    if "log" in site.map:
-        site.map["log"]["events"] |= SAG_EVENTS
+    if site.protocol == "modbus":
+        for bit, name in enumerate(SAG_EVENTS, SAG_BIT):
+            site.map["points"][name] = {"table": "input_register", "address": 0, "bit": bit}
+        if "log" in site.map:
+            site.map["log"]["events"] |= SAG_EVENTS
     await fault_outlasts_an_island(site, 4)

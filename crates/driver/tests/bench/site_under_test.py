@@ -8,11 +8,11 @@ import subprocess
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
-from relay_log import EXAMPLES
-from relays import Circuit
+from circuit import EXAMPLES, Circuit, Relay
 
+Make = TypeVar("Make", bound=Relay)
 Spawn = Callable[[], "subprocess.Popen[bytes]"]
 Wrapper = Callable[[Spawn], "subprocess.Popen[bytes]"]
 
@@ -53,15 +53,21 @@ class Service:
 class Site:
     """North -BN- n1 -N1- n2 -T- s1 -BS- South. T and N1 have their relays' source terminals at the second end."""
 
-    def __init__(self, larkspur: Path, folder: Path, network: str) -> None:
+    def __init__(self, larkspur: Path, folder: Path, network: str, make: type[Relay]) -> None:
+        self.make, self.protocol = make, make.protocol
         self.larkspur, self.folder, self.network = larkspur, folder, network
         self.grid = json.loads((EXAMPLES / "two-feeders.grid.json").read_text())
-        self.map = json.loads((EXAMPLES / "recloser.modbus.json").read_text())
+        self.map = json.loads((EXAMPLES / f"recloser.{self.protocol}.json").read_text())
         # Motors that are slower than the grid says.
         self.motor_ms: dict[str, float] = {}
         self.wrappers: dict[str, Wrapper] = {}
         self.drivers: dict[str, Service] = {}
         self.nodes: dict[str, Service] = {}
+
+    def relay(self, switch: str, make: type[Make]) -> Make:
+        relay = self.relays[switch]
+        assert isinstance(relay, make)
+        return relay
 
     def poll_only(self) -> None:
         """Takes the log out of the map, and accepts that."""
@@ -75,7 +81,7 @@ class Site:
         return await process.wait(), (out or error).decode()
 
     async def install(self) -> None:
-        self.circuit = Circuit(self.grid, crossed={"T", "N1"})
+        self.circuit = Circuit(self.grid, crossed={"T", "N1"}, make=self.make)
         self.relays = self.circuit.relays
         rows = [f"{switch},{self.network}.{host}:7400\n" for host, switch in enumerate(self.relays, 1)]
         (self.folder / "addresses.csv").write_text("switch,address\n" + "".join(rows))
@@ -85,7 +91,7 @@ class Site:
         for switch, relay in self.relays.items():
             relay.operate_ms = self.motor_ms.get(switch, relay.operate_ms)
             await relay.serve()
-            assert (await self.run("modbus", "commission", *self.place(switch)))[0] == 0
+            assert (await self.run(self.protocol, "commission", *self.place(switch)))[0] == 0
 
     def place(self, switch: str) -> list[str | Path]:
         return [self.folder / "fleet/controllers" / switch, "--state", self.folder / f"{switch}.state"]
@@ -95,9 +101,9 @@ class Site:
 
     def driver_words(self, switch: str) -> list[str | Path]:
         relay = self.relays[switch]
-        wiring = ["--relay", relay.address, "--serial", str(relay.serial), "--source-side", relay.ends[0]]
-        wiring = wiring if "serial" in self.map["points"] else wiring[:2] + wiring[4:]
-        return ["modbus", "run", *self.place(switch), *self.page(switch), "--map", self.folder / "map.json", *wiring]
+        serial = ["--serial", str(relay.serial)] if "serial" in self.map["points"] else []
+        wiring = [*relay.line_words(), *serial, "--source-side", relay.ends[0]]
+        return [self.protocol, "run", *self.place(switch), *self.page(switch), "--map", self.folder / "map.json", *wiring]
 
     async def up(self) -> None:
         await self.install()

@@ -7,8 +7,9 @@ import shutil
 import signal
 import time
 
-from cases import QUIET_S, at_first_move, case, healed, logged_case, polled_case
-from relays import later
+from cases import QUIET_S, at_first_move, case, healed, logged_case, only_for, polled_case
+from circuit import later
+from modbus_relay import ModbusRelay
 from site_under_test import Site
 from slow_disk import SlowDisk
 
@@ -91,7 +92,7 @@ async def a_close_that_is_lost_on_its_way_waits_for_a_person_to_end_it(site: Sit
     await fault_and_cut_at_first_move(site, ["T"], delivered=False)
     await asyncio.sleep(QUIET_S)
     assert site.moves() == {"N1": ["open"]}, site.moves()
-    end_move = ["modbus", "end-move", *site.place("T")]
+    end_move = [site.protocol, "end-move", *site.place("T")]
     status, text = await site.run(*end_move)
     assert status == 2 and "another driver" in text, text
     await site.drivers["T"].stop()
@@ -227,6 +228,7 @@ async def a_temporary_fault_moves_nothing_and_a_tag_blocks_reclosing(site: Site)
 
 
 @case
+@only_for("modbus")
 async def an_address_that_the_relay_lacks_is_named(site: Site) -> None:
     site.map["points"]["kw"]["address"] = 300
     await site.install()
@@ -235,6 +237,7 @@ async def an_address_that_the_relay_lacks_is_named(site: Site) -> None:
 
 
 @case
+@only_for("modbus")
 async def a_control_that_the_relay_lacks_is_named(site: Site) -> None:
     for control in ["do_open", "reset_flags", "block_reclosing"]:
         site.map["points"][control]["address"] += 300
@@ -280,8 +283,9 @@ async def a_relay_that_is_swapped_under_a_running_driver_is_not_moved(site: Site
 @polled_case
 async def relays_that_are_slow_or_busy_or_lack_single_writes_restart_nothing(site: Site) -> None:
     await site.install()
-    site.relays["BN"].answer_s = site.relays["T"].answer_s = 0.1
-    site.relays["N1"].busy_every, site.relays["N1"].lacks_single_writes = 5, True
+    breaker, switch, tie = (site.relay(name, ModbusRelay) for name in ["BN", "N1", "T"])
+    breaker.answer_s = tie.answer_s = 0.1
+    switch.busy_every, switch.lacks_single_writes = 5, True
     await site.start()
     site.circuit.fault("n1")
     await healed(site)
@@ -410,7 +414,7 @@ async def a_new_computer_that_hears_only_of_a_hold_and_not_of_its_release_sets_i
     for folder in ["T.state", "fleet/controllers/T/disk"]:
         shutil.rmtree(site.folder / folder)
     (site.folder / "T.page").unlink()
-    assert (await site.run("modbus", "commission", *site.place("T")))[0] == 0
+    assert (await site.run(site.protocol, "commission", *site.place("T")))[0] == 0
     site.nodes["BS"].wanted = site.nodes["T"].wanted = site.drivers["T"].wanted = True
     await site.answers("switch T", "held", True)
     site.nodes["N1"].wanted = True

@@ -1,4 +1,4 @@
-"""Real controllers and Modbus drivers against pymodbus relays. Usage: end_to_end.py LARKSPUR [PART OF A NAME]"""
+"""Real controllers and drivers against bench relays. Usage: end_to_end.py LARKSPUR PROTOCOL [PART OF A NAME]"""
 
 import asyncio
 import os
@@ -14,7 +14,8 @@ import test_defaults  # noqa: F401
 import test_driver  # noqa: F401
 import test_islands  # noqa: F401
 import test_log  # noqa: F401
-from cases import CASES
+from cases import CASES, ONLY_FOR
+from makes import MAKES
 from site_under_test import Site
 
 
@@ -35,20 +36,21 @@ async def play(name: str, site: Site) -> bool:
         await site.down()
 
 
-def try_case(name: str, larkspur: Path, network: str) -> bool:
+def try_case(name: str, larkspur: Path, protocol: str, network: str) -> bool:
     with tempfile.TemporaryDirectory() as folder:
-        return asyncio.run(play(name, Site(larkspur, Path(folder), network)))
+        return asyncio.run(play(name, Site(larkspur, Path(folder), network, MAKES[protocol])))
 
 
-def main(larkspur: Path, part: str) -> int:
+def main(larkspur: Path, protocol: str, part: str) -> int:
     # Each site has a loopback network and a process of its own, so that none can hold up another's relays.
     block = random.randrange(1, 128)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)) * 3 // 2) as pool:
-        chosen = [(name, f"127.{block}.{number}") for number, name in enumerate(CASES) if part in name]
-        tries = [pool.submit(try_case, name, larkspur, network) for name, network in chosen]
+        names = [name for name, test in CASES.items() if part in name and ONLY_FOR.get(test, protocol) == protocol]
+        chosen = [(name, f"127.{block}.{number}") for number, name in enumerate(names)]
+        tries = [pool.submit(try_case, name, larkspur, protocol, network) for name, network in chosen]
         passed = [each.result() for each in tries]
     return 0 if passed and all(passed) else 1
 
 
 if __name__ == "__main__":
-    sys.exit(main(Path(sys.argv[1]).resolve(), "".join(sys.argv[2:])))
+    sys.exit(main(Path(sys.argv[1]).resolve(), sys.argv[2], "".join(sys.argv[3:])))

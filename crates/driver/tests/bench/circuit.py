@@ -1,29 +1,54 @@
-"""Relays for examples/recloser.modbus.json, served by pymodbus, on a small circuit of their own."""
+"""Switches and their relays on a small circuit of their own. Each protocol adds a way to reach a relay."""
 
 import asyncio
-import contextlib
 import time
 import zlib
+from abc import ABC, abstractmethod
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
-from pymodbus.constants import ExcCodes
-from pymodbus.server import ModbusTcpServer
-from pymodbus.simulator import DataType, SimData, SimDevice
-from relay_log import CLOCK, SELECTION, Log
-
+EXAMPLES = Path(__file__).parents[4] / "examples"
 TRIP_S = 0.08
 # The auxiliary contacts report a little after the voltages do.
 CONTACT_LAG_S = 0.04
-WRITE_COIL, READ_INPUTS, READ_REGISTERS, WRITE_REGISTER = 5, 2, 4, 6
-WRITE_COILS, WRITE_REGISTERS, READ_HOLDING = 15, 16, 3
-# Where the two undervoltage elements are, which the example leaves out.
-SAG_BIT = 9
-MOVES = ["open", "close"]
 
 
-class Relay:
+class Log(ABC):
+    """A relay's dated log."""
+
+    def __init__(self, statuses: dict[str, bool]) -> None:
+        self.last = statuses
+        self.clock_ahead_s = 1_800_000_000 - time.monotonic()
+        # Points that were left out of the relay's list of events.
+        self.omits: set[str] = set()
+
+    @abstractmethod
+    def record(self, name: str, value: bool, clock_s: float) -> None: ...
+
+    def clock_s(self) -> float:
+        return time.monotonic() + self.clock_ahead_s
+
+    def add(self, name: str) -> None:
+        """Something that is no status: trip, panel_open, start, or any other event."""
+        if name not in self.omits:
+            self.record(name, True, self.clock_s())
+
+    def follow(self, statuses: dict[str, bool]) -> None:
+        clock_s = self.clock_s()
+        for name, value in statuses.items():
+            if value != self.last[name] and name not in self.omits:
+                self.record(name, value, clock_s)
+        self.last = statuses
+
+
+class Relay(ABC):
     """One switch and its control. Terminal 0 is the source terminal."""
+
+    # The command that drives it.
+    protocol: str
+    log: Log
+    address: str
 
     def __init__(self, circuit: "Circuit", spec: dict[str, Any], crossed: bool) -> None:
         self.circuit, self.id, self.kind = circuit, str(spec["id"]), str(spec["kind"])
@@ -35,11 +60,7 @@ class Relay:
         self.live, self.changes, self.indicator = [True, True], [65_535, 7], [False, False]
         self.openings = self.trips = self.panel_opens = self.shots = 0
         self.local = self.refuses = self.frozen = self.cut = self.blocked = self.moving = False
-        self.ignores_controls = self.lacks_single_writes = self.tagged = self.fault_at_loss = self.hangs_up = False
-        self.answer_s, self.unit = 0.0, 1
-        # Changes an answer on the wire.
-        self.garble: Callable[[bytes], bytes] = lambda answer: answer
-        self.busy_every = self.reads = 0
+        self.ignores_controls = self.tagged = self.fault_at_loss = self.hangs_up = False
         self.current_towards: int | None = None
         self.tripping: asyncio.TimerHandle | None = None
         self.reclosing: asyncio.TimerHandle | None = None
@@ -50,7 +71,14 @@ class Relay:
         # The power towards its load terminal, if that is not what the circuit gives.
         self.kw: int | None = None
         self.sagged = [False, False]
-        self.log = Log(self.statuses())
+
+    @abstractmethod
+    async def serve(self, port: int = 0) -> None:
+        """Listens on loopback, behind a wire that a test can cut."""
+
+    def line_words(self) -> list[str]:
+        """The options by which a driver reaches it."""
+        return ["--relay", self.address]
 
     def statuses(self) -> dict[str, bool]:
         return {
@@ -127,85 +155,22 @@ class Relay:
         for wire in list(self.wires):
             wire.transport.abort()
 
-    async def access(
-        self, function: int, _start: int, address: int, _count: int, words: list[int], written: Any
-    ) -> ExcCodes | None:
-        await asyncio.sleep(self.answer_s)
-        if function in (WRITE_COIL, WRITE_REGISTER) and self.lacks_single_writes:
-            return ExcCodes.ILLEGAL_FUNCTION
-        function = {WRITE_COILS: WRITE_COIL, WRITE_REGISTERS: WRITE_REGISTER}.get(function, function)
-        self.reads += function == READ_INPUTS
-        if function == READ_INPUTS and self.busy_every and self.reads % self.busy_every == 0:
-            return ExcCodes.DEVICE_BUSY
-        self.log.follow(self.statuses())
-        if written and address == SELECTION:
-            self.log.select(written[0])
-            return None
-        if written and self.ignores_controls:
-            return None
-        if written and (self.local or self.refuses):
-            return ExcCodes.ILLEGAL_VALUE
-        if function == WRITE_COIL and written and address < 2:
-            self.command(MOVES[address])
-        elif function == WRITE_COIL and written:
+    def obey(self, control: str) -> None:
+        """The control has its name in a point map."""
+        if control.startswith("do_"):
+            self.command(control.removeprefix("do_"))
+        elif control == "reset_flags":
             self.indicator = [False, False]
-            self.log.follow(self.statuses())
-        elif function == WRITE_REGISTER and written:
-            self.blocked = written[0] == 1
+        else:
+            self.blocked = control == "block_reclosing"
             if self.blocked:
                 self.lock_out()
-        elif function == READ_HOLDING:
-            words[0] = self.blocked
-            words[SELECTION + 1 : SELECTION + 12], words[CLOCK : CLOCK + 7] = self.log.record, self.log.clock()
-        elif function == READ_INPUTS and not self.frozen:
-            contacts = self.shows_closed, not self.shows_closed
-            words[0] = bits(*contacts, self.local, False, bool(self.reclosing), self.tagged)
-        elif function == READ_REGISTERS and not self.frozen:
-            status = bits(*self.live, self.current_towards is not None, *self.indicator) | self.fault_at_loss << 8
-            status |= bits(*self.sagged) << SAG_BIT
-            counters = [int(time.monotonic() * 10), *self.changes, self.openings, self.trips]
-            kw = self.measure_kw()
-            numbers = [abs(kw) // 2, kw >> 16, kw, self.serial >> 16, self.serial, self.panel_opens]
-            words[:12] = [word & 0xFFFF for word in [status, *counters, *numbers]]
-        return None
-
-    async def serve(self) -> None:
-        """The driver connects through a wire that the test can cut."""
-        flags = [[SimData(0, values=[False] * 16, datatype=DataType.BITS)] for _ in range(2)]
-        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (CLOCK + 7, 12))
-        device = SimDevice(self.unit, (flags[0], flags[1], holding, inputs), action=self.access)
-        self.server = ModbusTcpServer(device, address=("127.0.0.1", 0))
-        await self.server.serve_forever(background=True)
-        self.wire = await asyncio.start_server(self.carry, "127.0.0.1", 0)
-        self.address = f"127.0.0.1:{self.wire.sockets[0].getsockname()[1]}"
-
-    async def carry(self, requests: asyncio.StreamReader, driver: asyncio.StreamWriter) -> None:
-        listener: Any = self.server.transport
-        answers, relay = await asyncio.open_connection(*listener.sockets[0].getsockname())
-        self.wires.add(driver)
-        with contextlib.suppress(ConnectionError, asyncio.IncompleteReadError, asyncio.CancelledError):
-            while request := await frame(requests):
-                move = MOVES[request[9]] if request[7] == WRITE_COIL and request[9] < 2 else None
-                if move:
-                    self.on_move(move, False)
-                if self.cut:
-                    continue
-                if self.hangs_up:
-                    break
-                relay.write(request)
-                answer = await frame(answers)
-                if move:
-                    self.on_move(move, True)
-                if not self.cut:
-                    driver.write(self.garble(answer))
-        self.wires.remove(driver)
-        driver.close()
-        relay.close()
+        self.log.follow(self.statuses())
 
 
 class Circuit:
-    def __init__(self, grid: dict[str, Any], crossed: set[str]) -> None:
-        self.relays = {spec["id"]: Relay(self, spec, spec["id"] in crossed) for spec in grid["switches"]}
+    def __init__(self, grid: dict[str, Any], crossed: set[str], make: type[Relay]) -> None:
+        self.relays = {spec["id"]: make(self, spec, spec["id"] in crossed) for spec in grid["switches"]}
         self.sources: list[str] = [source["id"] for source in grid["sources"]]
         self.faults: set[str] = set()
         self.temporary: set[str] = set()
@@ -252,12 +217,3 @@ class Circuit:
 
 def later(seconds: float, action: Callable[[], None]) -> asyncio.TimerHandle:
     return asyncio.get_running_loop().call_later(seconds, action)
-
-
-def bits(*flags: bool) -> int:
-    return sum(flag << place for place, flag in enumerate(flags))
-
-
-async def frame(stream: asyncio.StreamReader) -> bytes:
-    header = await stream.readexactly(6)
-    return header + await stream.readexactly(int.from_bytes(header[4:], "big"))

@@ -7,6 +7,8 @@ from site_under_test import Site
 
 Case = Callable[[Site], Awaitable[None]]
 CASES: dict[str, Case] = {}
+# The protocol of each case that is not for all.
+ONLY_FOR: dict[Case, str] = {}
 # Longer than the controllers may take to restore.
 QUIET_S = 6
 
@@ -16,13 +18,21 @@ def logged_case(test: Case) -> Case:
     return test
 
 
+def only_for(protocol: str) -> Callable[[Case], Case]:
+    def mark(test: Case) -> Case:
+        ONLY_FOR[test] = protocol
+        return test
+
+    return mark
+
+
 def polled_case(test: Case) -> Case:
     @functools.wraps(test)
     async def with_no_log(site: Site) -> None:
         site.poll_only()
         await test(site)
 
-    CASES[f"{test.__name__}, polled"] = with_no_log
+    CASES[f"{test.__name__}, polled"] = only_for("modbus")(with_no_log)
     return test
 
 

@@ -3,7 +3,7 @@
 import asyncio
 
 from cases import QUIET_S, healed, logged_case, polled_case
-from relays import later
+from circuit import later
 from site_under_test import Site
 
 
