@@ -116,6 +116,14 @@ impl Power {
 }
 
 impl Polled {
+    /// Nothing counted for a relay that lacks counters, so its counts jump from the `last`, as if they had been reset.
+    pub fn after_gap(mut self, last: &Sample) -> Polled {
+        if self.lacks_counters {
+            self.sample.counters = last.counters.jumped();
+        }
+        self
+    }
+
     pub(crate) fn is_loaded(&self) -> bool {
         self.amps > Some(0) || self.power.map(Power::size_kw) > Some(0)
     }

@@ -40,6 +40,13 @@ pub struct Counters {
     pub trips: u16,
 }
 
+impl Counters {
+    /// Counts from which nothing follows about the time since these.
+    pub(crate) fn jumped(self) -> Counters {
+        Counters { trips: self.trips.wrapping_add(2 * MAX_RISE), ..self }
+    }
+}
+
 impl Sample {
     /// From the two auxiliary contacts.
     pub fn position(shows_open: bool, shows_closed: bool) -> Option<Position> {
