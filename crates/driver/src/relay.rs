@@ -91,6 +91,14 @@ pub struct Polled {
     pub amps: Option<u32>,
     pub power: Option<Power>,
     pub reclosing_blocked: Option<bool>,
+    #[serde(default)]
+    pub battery_low: Option<bool>,
+    /// The relay's own settings, where the map has them.
+    #[serde(default)]
+    pub dead_times_ms: [Option<u32>; 4],
+    /// The sample's counters mean nothing, so they are counted from the log alone.
+    #[serde(default)]
+    pub lacks_counters: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +116,14 @@ impl Power {
 }
 
 impl Polled {
+    /// Nothing counted for a relay that lacks counters, so its counts jump from the `last`, as if they had been reset.
+    pub fn after_gap(mut self, last: &Sample) -> Polled {
+        if self.lacks_counters {
+            self.sample.counters = last.counters.jumped();
+        }
+        self
+    }
+
     pub(crate) fn is_loaded(&self) -> bool {
         self.amps > Some(0) || self.power.map(Power::size_kw) > Some(0)
     }
