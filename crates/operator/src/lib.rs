@@ -6,6 +6,7 @@
 mod client;
 mod dating;
 mod error;
+pub mod fleet;
 mod forwarder;
 mod history;
 pub mod inquiry;
@@ -31,6 +32,6 @@ pub use messages::{Answer, KnownOrder, NeighbourStatus, Outcome, Request, SideSt
 pub use name::OperatorName;
 pub use operation::{Operation, Why};
 pub use repeat::GivenId;
-pub use roster::{ROSTER_FILE, Roster};
+pub use roster::{GRID_FILE, ROSTER_FILE, Roster};
 pub use subscription::{Gist, Meters, Seen, Subscribers, Watcher};
 pub use switchboard::{CallId, Switchboard};

@@ -4,12 +4,14 @@ use crate::Contact;
 use larkspur_files::folder::{Folder, LINKS_FILE};
 use larkspur_files::private_file::{FORMAT, read_json, to_json};
 use larkspur_files::{Readers, replace};
-use larkspur_grid::InputError;
+use larkspur_grid::{Grid, InputError};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
 /// The roster's name in a provisioned fleet's directory, and in a cluster's.
 pub const ROSTER_FILE: &str = "operator.json";
+/// The copy of the whole grid that lies beside it. No controller reads it.
+pub const GRID_FILE: &str = "fleet.grid.json";
 /// About 2,000,000 controllers.
 const MAX_ROSTER_MIB: u64 = 1024;
 
@@ -39,6 +41,19 @@ impl Roster {
 
     pub fn write(&self, directory: &Path) -> Result<(), InputError> {
         replace(&directory.join(ROSTER_FILE), &to_json(self), Readers::Owner)
+    }
+
+    pub fn write_grid(grid: &Grid, directory: &Path) -> Result<(), InputError> {
+        replace(&directory.join(GRID_FILE), grid.file().to_json().as_bytes(), Readers::Owner)
+    }
+
+    pub fn read_grid(directory: &Path) -> Result<Grid, InputError> {
+        let path = directory.join(GRID_FILE);
+        if !path.exists() {
+            let cause = "is missing; give the whole fleet's directory, and provision it again if an earlier release made it";
+            return Err(InputError::new("", cause).in_file(&path));
+        }
+        Grid::load(path)
     }
 
     pub fn contacts(&self) -> &[Contact] {

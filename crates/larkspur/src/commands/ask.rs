@@ -1,4 +1,5 @@
 mod batch;
+mod fleet;
 mod repair;
 
 use crate::output::{print, text_or_json};
@@ -34,6 +35,10 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum What {
+    /// All that is wrong in the whole fleet: alarms, outages, holds, tags, and feeders that are not ready to heal
+    Status,
+    /// The same, and then each change as it comes, one to a line
+    Watch,
     #[command(flatten)]
     Question(Question),
     #[command(flatten)]
@@ -77,6 +82,9 @@ enum Instruction {
     /// Say what the switches of a breaker's feeder may do by themselves
     Automation {
         mode: Mode,
+        /// Set it on every feeder, and name the controllers that don't confirm it. Those that only advise are left so
+        #[arg(long, conflicts_with_all = ["switch", "id"])]
+        all: bool,
         #[command(flatten)]
         of: SwitchOrder,
     },
@@ -104,6 +112,16 @@ enum Mode {
     Off,
     /// Locate and plan, and move nothing until it is approved
     Advise,
+}
+
+impl Mode {
+    fn order(self) -> Order {
+        match self {
+            Mode::On => Order::Automation(true),
+            Mode::Off => Order::Automation(false),
+            Mode::Advise => Order::AdviseOnly,
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -158,6 +176,8 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     };
     let answer = match args.what {
         What::Batch => return batch::run(&args.dir, operator(args.name)),
+        What::Status => return fleet::status(&args.dir, args.json),
+        What::Watch => return fleet::watch(&args.dir, args.json),
         What::Question(question) => ask(console(3000)?, question, args.json),
         What::Order(instruction) => {
             // A whole feeder's switching may take 30 s.
@@ -205,15 +225,17 @@ fn ask(mut console: Console, question: Question, json: bool) -> Result<(String, 
     Ok((text, true))
 }
 
-fn give(console: Console, instruction: Instruction, json: bool) -> Result<(String, bool), Error> {
+fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(String, bool), Error> {
     let report = match instruction {
         Instruction::Open(of) => of.give(console, Order::Open),
         Instruction::Close(of) => of.give(console, Order::Close),
         Instruction::Release(of) => of.give(console, Order::Release),
         Instruction::Normalize(of) => of.give(console, Order::Normalize),
-        Instruction::Automation { mode: Mode::On, of } => of.give(console, Order::Automation(true)),
-        Instruction::Automation { mode: Mode::Off, of } => of.give(console, Order::Automation(false)),
-        Instruction::Automation { mode: Mode::Advise, of } => of.give(console, Order::AdviseOnly),
+        Instruction::Automation { mode, all: true, of } => {
+            let report = console.set_automation_everywhere(of.id.or_fresh(), mode.order());
+            return Ok((text_or_json(&report, json), report.done));
+        }
+        Instruction::Automation { mode, of, .. } => of.give(console, mode.order()),
         Instruction::Approve(of) => of.give(console, Order::Approve),
         Instruction::Tag(of) => of.give(console, |side| Order::HotLine(side, true)),
         Instruction::Untag(of) => of.give(console, |side| Order::HotLine(side, false)),

@@ -38,6 +38,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         matches!(printed, Ok(true))
     };
     provision(&grid, &addresses, &args.out, list).into_diagnostic()?;
+    larkspur_operator::Roster::write_grid(&grid, &args.out).into_diagnostic()?;
     printed?;
     Ok(ExitCode::SUCCESS)
 }

@@ -16,5 +16,6 @@ mod repairs;
 mod repeats;
 mod rolling_change;
 mod sections;
+mod status;
 mod switchgear;
 mod system_calls;

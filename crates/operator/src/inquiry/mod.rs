@@ -1,6 +1,7 @@
 //! An operator's questions and orders, in the grid's own names. Every report prints as text and as JSON.
 
 mod agreement;
+mod everywhere;
 mod log;
 mod open_point;
 mod orders;
@@ -8,11 +9,12 @@ mod section;
 mod section_orders;
 mod switch;
 mod testimony;
-mod text;
+pub(crate) mod text;
 mod topology;
 mod view;
 
 pub use agreement::{Agreement, Difference};
+pub use everywhere::EverywhereReport;
 pub use log::LogReport;
 pub use open_point::OpenPoint;
 pub use orders::{OrderReport, OrdersReport};

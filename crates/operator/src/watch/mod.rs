@@ -9,7 +9,7 @@ mod point;
 mod sections;
 mod sockets;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod values;
 
 pub use clock::Moment;
@@ -189,11 +189,11 @@ impl Field {
     }
 
     /// Whether it is silent, or has answered a poll that began after `since`. If not, it is asked now.
-    pub fn refresh(&mut self, now: Time, watch: usize, since: Time) -> bool {
+    pub fn refresh(&mut self, watch: usize, since: Time) -> bool {
         let watch = &mut self.watches[watch];
         let is_fresh = watch.status.is_none() || watch.fresh_as_of > since;
         if !is_fresh {
-            watch.poll_by(now);
+            watch.poll_by(since);
         }
         is_fresh
     }

@@ -1,0 +1,55 @@
+//! What would keep a feeder from healing its next fault by itself.
+
+use super::{Condition, Kind, Subject, Survey};
+use larkspur_mesh::Automation;
+use std::collections::{BTreeMap, BTreeSet};
+
+impl Survey<'_> {
+    pub(super) fn unreadiness(&self, breaker: usize) -> Option<Condition> {
+        let members = &self.grid.feeders()[self.grid.feeders_of(breaker)[0]].switches;
+        let mut causes: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
+        for &switch in members {
+            self.hindrances(switch)
+                .into_iter()
+                .for_each(|cause| causes.entry(cause).or_default().push(switch));
+        }
+        let sentences = Vec::from_iter(causes.iter().map(|(cause, at)| match at == members {
+            true => format!("{cause} at every switch."),
+            false => format!("{cause} at {}.", self.list(at)),
+        }));
+        let at = Vec::from_iter(BTreeSet::from_iter(causes.into_values().flatten()));
+        let condition =
+            Condition::new(self.grid, Kind::NotReady, Subject::Feeder(breaker), sentences.join(" "));
+        (!at.is_empty()).then(|| Condition { switches: self.ids(&at), ..condition })
+    }
+
+    fn hindrances(&self, switch: usize) -> Vec<&'static str> {
+        let Some(status) = self.statuses[switch] else { return vec!["The controller is silent"] };
+        let reading = &status.reading;
+        // A silent neighbour is named for itself.
+        let answers =
+            |id: &str| self.grid.switch_index(id).is_some_and(|other| self.statuses[other].is_some());
+        let is_cut = status
+            .neighbours
+            .iter()
+            .any(|link| !link.is_up() && !link.health.other_revision && answers(&link.id));
+        let candidates = [
+            (!status.ready, "The controller has not caught up since its start"),
+            (reading.automation == Automation::Off, "Automation is off"),
+            (reading.automation == Automation::AdviseOnly, "Automation only advises"),
+            (reading.automation == Automation::Unset, "Automation has not been set"),
+            (reading.local, "The switchgear is in local mode"),
+            (reading.unfit_to_close, "The relay is not fit for unattended closing"),
+            (reading.move_refused || reading.overdue.is_some(), "The last move failed"),
+            (reading.hold.is_some(), "A hold stands"),
+            (status.log_failed, "The log can't be written"),
+            (!self.failed_sensors(switch).is_empty(), "A sensor has failed"),
+            (
+                status.neighbours.iter().any(|link| link.health.other_revision),
+                "A neighbour runs another revision of the grid",
+            ),
+            (is_cut, "A link to a neighbour is down"),
+        ];
+        candidates.into_iter().filter_map(|(holds, cause)| holds.then_some(cause)).collect()
+    }
+}

@@ -1,0 +1,138 @@
+use super::*;
+use crate::{Status, watch};
+use larkspur_mesh::{Automation, Contacts, Tag};
+
+const BN: usize = 0;
+const N1: usize = 1;
+const T: usize = 2;
+const BS: usize = 3;
+
+/// Two tied feeders, and what their controllers say.
+struct Scene {
+    grid: Grid,
+    statuses: Vec<Option<Status>>,
+    picture: Picture,
+}
+
+impl Scene {
+    fn normal() -> Self {
+        let text = r#"{"format": 1, "name": "two", "sources": [{"id": "North"}, {"id": "South"}],
+          "sections": [{"id": "n1", "load_kw": 900, "customers": 90}, {"id": "n2", "load_kw": 600}, {"id": "s1", "load_kw": 700}],
+          "switches": [
+            {"id": "BN", "ends": ["North", "n1"], "kind": "breaker", "normal": "closed", "rating_kw": 4000},
+            {"id": "N1", "ends": ["n1", "n2"], "kind": "switch", "normal": "closed"},
+            {"id": "T", "ends": ["n2", "s1"], "kind": "recloser", "normal": "open"},
+            {"id": "BS", "ends": ["South", "s1"], "kind": "breaker", "normal": "closed", "rating_kw": 1500}]}"#;
+        let mut scene = Self {
+            grid: Grid::from_json(text).unwrap(),
+            statuses: vec![None; 4],
+            picture: Picture::default(),
+        };
+        [BN, N1, BS].into_iter().for_each(|switch| scene.set(switch, Position::Closed, [true; 2]));
+        scene.set(T, Position::Open, [true; 2]);
+        assert!(scene.turns().is_empty());
+        scene
+    }
+
+    fn set(&mut self, switch: usize, position: Position, live: [bool; 2]) {
+        let mut status = watch::tests::status(0, true);
+        status.reading.contacts = Contacts::At(position);
+        for (side, end) in self.grid.ends(switch).into_iter().enumerate() {
+            (status.sides[side].id, status.reading.sides[side].live) =
+                (self.grid.end_id(end).into(), live[side]);
+        }
+        self.statuses[switch] = Some(status);
+    }
+
+    fn status(&mut self, switch: usize) -> &mut Status {
+        self.statuses[switch].as_mut().unwrap()
+    }
+
+    /// Each as "raised dark n1".
+    fn turns(&mut self) -> Vec<String> {
+        let survey =
+            Survey { grid: &self.grid, statuses: self.statuses.iter().map(Option::as_ref).collect() };
+        let subjects = (0..3)
+            .map(Subject::Section)
+            .chain((0..4).map(Subject::Switch))
+            .chain([BN, BS].map(Subject::Feeder));
+        let turns = self.picture.revise(&survey, &subjects.collect(), &Vec::from_iter(&survey.rings()));
+        let words = |turn: Turn| {
+            let (event, it) = match turn {
+                Turn::Raised(it) => ("raised", it),
+                Turn::Changed(it) => ("changed", it),
+                Turn::Unknown(it) => ("unknown", it),
+                Turn::Ended(it) => ("ended", it),
+                other => panic!("{other}"),
+            };
+            format!("{event} {:?} {}", it.kind, it.id)
+        };
+        turns.into_iter().map(words).collect()
+    }
+
+    fn turns_of(&mut self, word: &str) -> Vec<String> {
+        self.turns().into_iter().filter(|turn| turn.contains(word)).collect()
+    }
+}
+
+#[test]
+fn an_outage_whose_controllers_fall_silent_is_unknown_and_is_not_told_as_over() {
+    let mut scene = Scene::normal();
+    scene.set(BN, Position::Open, [true, false]);
+    scene.set(N1, Position::Open, [false, true]);
+    assert_eq!(scene.turns_of("n1"), ["raised Dark n1"]);
+    assert_eq!(FleetReport::new(&scene.grid, &scene.picture).dark.customers, 90);
+
+    (scene.statuses[BN], scene.statuses[N1]) = (None, None);
+    assert_eq!(scene.turns_of("n1"), ["raised Unknown n1", "unknown Dark n1"]);
+    let report = FleetReport::new(&scene.grid, &scene.picture);
+    assert_eq!((report.dark.customers, report.unknown.customers, report.answered), (0, 90, 2));
+    assert!(scene.turns().is_empty());
+
+    scene.set(BN, Position::Closed, [true; 2]);
+    assert_eq!(scene.turns_of("n1"), ["ended Unknown n1", "ended Dark n1"]);
+}
+
+#[test]
+fn a_tag_does_not_end_when_the_controller_that_has_it_falls_silent() {
+    let mut scene = Scene::normal();
+    scene.status(N1).sides[1].tag = Some(Tag::InForce);
+    assert_eq!(scene.turns(), ["raised Tagged n2"]);
+    scene.statuses[N1] = None;
+    assert_eq!(scene.turns(), ["unknown Tagged n2", "raised Silent N1", "raised NotReady BN"]);
+}
+
+#[test]
+fn a_parallel_stands_until_one_of_its_switches_is_known_to_be_open() {
+    let mut scene = Scene::normal();
+    scene.set(T, Position::Closed, [true; 2]);
+    assert_eq!(scene.turns_of("Parallel"), ["raised Parallel T"]);
+    scene.statuses[BS] = None;
+    assert_eq!(scene.turns_of("Parallel"), ["unknown Parallel T"]);
+    scene.set(N1, Position::Open, [true; 2]);
+    assert_eq!(scene.turns_of("Parallel"), ["ended Parallel T"]);
+}
+
+#[test]
+fn a_break_in_a_line_is_an_alarm_and_an_outage_beyond_it() {
+    let mut scene = Scene::normal();
+    scene.set(N1, Position::Closed, [false; 2]);
+    scene.set(T, Position::Open, [false, true]);
+    let beyond = scene.status(N1);
+    (beyond.sides[0].is_contradicted, beyond.reading.sides[0].voltage_failed, beyond.reading.load_amps) =
+        (true, true, 0);
+    assert_eq!(scene.turns(), ["raised LineOpen n1", "raised Dark n2"]);
+}
+
+#[test]
+fn a_feeder_that_is_not_ready_gives_each_cause_with_its_switches() {
+    let mut scene = Scene::normal();
+    [BN, N1, T].into_iter().for_each(|switch| scene.status(switch).reading.automation = Automation::Off);
+    scene.status(N1).reading.flags_failed = true;
+    assert_eq!(scene.turns(), ["raised SensorFailed N1", "raised NotReady BN", "raised NotReady BS"]);
+    let causes = [BN, BS].map(|breaker| &*scene.picture.of(Subject::Feeder(breaker))[0].detail);
+    assert_eq!(
+        causes,
+        ["A sensor has failed at N1. Automation is off at every switch.", "Automation is off at T."]
+    );
+}

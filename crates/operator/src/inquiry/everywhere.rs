@@ -1,0 +1,99 @@
+//! One order that sets automation on every feeder, and then has every controller confirm it.
+
+use super::{Console, OrderReport, text};
+use crate::{Answer, Contact, Request};
+use larkspur_grid::Side;
+use larkspur_mesh::{Automation, Order, OrderId};
+use serde::Serialize;
+use std::fmt;
+use std::time::Duration;
+
+/// No dead breaker may hold the order back for long.
+const FIRST_LOOK: Duration = Duration::from_secs(1);
+const ROLL_CALL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct EverywhereReport {
+    /// Every controller has confirmed it.
+    pub done: bool,
+    pub confirmed: usize,
+    /// The controllers that answered, and have not taken the setting.
+    pub unchanged: Vec<String>,
+    /// Those that didn't answer.
+    pub silent: Vec<String>,
+    /// The breakers whose feeders only advised, and were left so.
+    pub left_advising: Vec<String>,
+    /// The answers of the breakers that didn't say "done".
+    pub orders: Vec<OrderReport>,
+}
+
+impl Console {
+    /// A feeder that only advises is left so, since either other setting would let it move by itself.
+    pub fn set_automation_everywhere(&mut self, id: OrderId, order: Order) -> EverywhereReport {
+        let (roster, asked) = (self.roster.clone(), self.client.first_asked());
+        let is_breaker =
+            |it: &&Contact| Side::BOTH.into_iter().any(|side| it.sections[side] == it.sources[side]);
+        let breakers = Vec::from_iter(roster.contacts().iter().filter(is_breaker));
+        let resumes = order == Order::Automation(true);
+        let (mut calls, mut left_advising) = (Vec::new(), Vec::new());
+        for (&breaker, mode) in breakers.iter().zip(self.modes(&breakers, FIRST_LOOK)) {
+            let its_order = match mode {
+                Some(Automation::AdviseOnly) if order != Order::AdviseOnly => {
+                    left_advising.push(breaker.id.clone());
+                    Order::AdviseOnly
+                }
+                // It may be one that only advises.
+                None if resumes => continue,
+                _ => order,
+            };
+            calls.push((breaker, Request::Order(id, its_order)));
+        }
+        let answers = calls.iter().zip(self.client.ask_each(&calls, asked, |_| None));
+        let orders = answers.filter_map(|((breaker, _), answer)| match answer? {
+            Answer::Order(outcome) => {
+                Some(OrderReport::new(id, &breaker.id, outcome)).filter(|it| !it.is_done())
+            }
+            _ => None,
+        });
+        let (orders, all) = (orders.collect(), Vec::from_iter(roster.contacts()));
+        let (mut unchanged, mut silent) = (Vec::new(), Vec::new());
+        for (contact, mode) in all.iter().zip(self.modes(&all, ROLL_CALL)) {
+            match (mode, resumes) {
+                (None, _) => silent.push(contact.id.clone()),
+                // Latches that are not set will take their feeder's setting, which may be either.
+                (Some(Automation::Unset), _)
+                | (Some(Automation::On), false)
+                | (Some(Automation::Off), true) => unchanged.push(contact.id.clone()),
+                _ => {}
+            }
+        }
+        let confirmed = all.len() - unchanged.len() - silent.len();
+        EverywhereReport { done: confirmed == all.len(), confirmed, unchanged, silent, left_advising, orders }
+    }
+
+    fn modes(&mut self, contacts: &[&Contact], patience: Duration) -> Vec<Option<Automation>> {
+        let calls = Vec::from_iter(contacts.iter().map(|&contact| (contact, Request::Status)));
+        let mode = |answer| {
+            if let Some(Answer::Status(status)) = answer { Some(status.reading.automation) } else { None }
+        };
+        self.client.ask_each_within(&calls, patience).into_iter().map(mode).collect()
+    }
+}
+
+impl fmt::Display for EverywhereReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let all = self.confirmed + self.unchanged.len() + self.silent.len();
+        writeln!(f, "Confirmed by {} of {all} controllers.", self.confirmed)?;
+        let lists = [
+            ("NOT CONFIRMED, and still as they were", &self.unchanged),
+            ("NOT CONFIRMED, and silent", &self.silent),
+            ("These feeders still only advise", &self.left_advising),
+        ];
+        for (heading, ids) in lists.into_iter().filter(|(_, ids)| !ids.is_empty()) {
+            writeln!(f, "{heading}: {}.", text::list(ids))?;
+        }
+        self.orders.iter().try_for_each(|OrderReport { by, detail, .. }| {
+            writeln!(f, "{}", text::plain(&format!("{by}: {}", detail.as_deref().unwrap_or_default())))
+        })
+    }
+}
