@@ -78,7 +78,7 @@ fn a_feeder_shares_one_copy_of_its_domain() {
 }
 
 #[test]
-fn reordering_the_file_changes_no_slice_and_a_new_load_changes_only_its_own_digest() {
+fn reordering_the_file_changes_no_slice_and_a_new_load_changes_no_shape() {
     let grid = utility(&UtilitySpec::new(600, 1)).unwrap();
     let before = grid.slices();
     let mut file = grid.file().clone();
@@ -90,8 +90,7 @@ fn reordering_the_file_changes_no_slice_and_a_new_load_changes_only_its_own_dige
     let mut file = grid.file().clone();
     file.sections[5].load_kw += 1.0;
     for (switch, after) in Grid::new(file).unwrap().slices().iter().enumerate() {
-        let changed = [0, 1].map(|side| after.cell_digests[side] != before[switch].cell_digests[side]);
-        assert_eq!(changed, grid.ends(switch).map(|end| end == End::Section(5)));
+        assert!(after.has_shapes_of(&before[switch]));
     }
 }
 

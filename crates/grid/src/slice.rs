@@ -21,8 +21,10 @@ pub struct Slice {
     pub own: EdgeIx,
     /// In order of key.
     pub neighbours: Vec<Neighbour>,
-    /// For each side, a hash of the cell there: its own data and all its members' data.
-    pub cell_digests: [u64; 2],
+    /// The revision of the grid that last changed this slice. 0 until [`crate::number_slices`] has numbered it.
+    pub revision: u64,
+    /// For each side, the revision that gave the cell there its [`Slice::shape`].
+    pub shaped_at: [u64; 2],
     /// In order of key. Empty unless [`Domain::reach`] is 2.
     pub bypasses: Vec<Bypass>,
     /// Some section of the whole grid has generation, so voltage may outlast its supply.

@@ -1,12 +1,8 @@
 //! Cuts a grid into the slices that its controllers are given.
 
 use crate::feeders::sorted_set;
-use crate::{
-    Bypass, Cell, CellKind, DEFAULT_RIDE_THROUGH_MS, Domain, Edge, EdgeIx, End, FeederIx, Grid, Key,
-    Neighbour, Slice,
-};
+use crate::{Bypass, Cell, CellKind, Domain, Edge, EdgeIx, End, FeederIx, Grid, Key, Neighbour, Slice};
 use rustc_hash::FxHashMap;
-use serde::Serialize;
 use std::sync::Arc;
 
 impl Grid {
@@ -23,7 +19,6 @@ impl Grid {
             common: FxHashMap::default(),
             keys: FxHashMap::default(),
             cell_keys: FxHashMap::default(),
-            digests: FxHashMap::default(),
         };
         controllers.into_iter().map(|controller| slicer.slice(controller)).collect()
     }
@@ -44,7 +39,6 @@ struct Slicer<'g> {
     common: FxHashMap<[Home<'g>; 2], Arc<[EdgeIx]>>,
     keys: FxHashMap<usize, Key>,
     cell_keys: FxHashMap<End, Key>,
-    digests: FxHashMap<End, u64>,
 }
 
 impl Slicer<'_> {
@@ -63,10 +57,16 @@ impl Slicer<'_> {
             .collect();
         neighbours.sort_unstable_by_key(|neighbour| neighbour.key);
         let own = edge_with_key(&domain, self.key(controller)).expect("a domain holds its own controllers");
-        let cell_digests =
-            grid.ends(controller).map(|end| *self.digests.entry(end).or_insert_with(|| digest(grid, end)));
         let bypasses = self.bypasses(controller, &neighbours, &domain);
-        Slice { domain, own, neighbours, cell_digests, bypasses, has_generation: grid.has_generation }
+        Slice {
+            domain,
+            own,
+            neighbours,
+            revision: 0,
+            shaped_at: [0; 2],
+            bypasses,
+            has_generation: grid.has_generation,
+        }
     }
 
     fn bypasses(&mut self, controller: usize, neighbours: &[Neighbour], domain: &Domain) -> Vec<Bypass> {
@@ -194,44 +194,4 @@ fn cell_kind(grid: &Grid, end: End, feeder_of: &FxHashMap<usize, FeederIx>) -> C
             })
         }
     }
-}
-
-/// Leaves out what is only drawn or reported, and `floor_pu`, which a distant load can move.
-/// Settings that 0.3.0 lacked count only where they are used, so a folder from then agrees with a new one.
-fn digest(grid: &Grid, end: End) -> u64 {
-    fn append(bytes: Vec<u8>, value: impl Serialize) -> Vec<u8> {
-        postcard::to_extend(&value, bytes).expect("a vector has room for any tuple")
-    }
-    let mut bytes = match end {
-        End::Source(index) => {
-            let source = &grid.sources()[index];
-            append(vec![0], (&source.id, source.capacity_kw, source.kv, source.voltage_pu))
-        }
-        End::Section(index) => {
-            let section = &grid.sections()[index];
-            let data = (&section.id, section.load_kw, section.load_kvar, section.priority, section.phases);
-            if section.der_kw > 0.0 { append(vec![2], (data, section.der_kw)) } else { append(vec![1], data) }
-        }
-    };
-    for (id, index) in
-        sorted_set(grid.members(end).iter().map(|&member| (&grid.switches()[member].id, member)))
-    {
-        let switch = &grid.switches()[index];
-        let line = (switch.rating_kw, switch.r_ohm, switch.x_ohm, switch.phases);
-        bytes = append(
-            bytes,
-            (id, &switch.ends, switch.kind, switch.normal, line, grid.operate_ms(index), grid.comms(index)),
-        );
-        if !switch.reclose_ms.is_empty() || switch.flag_ms > 0.0 || switch.one_way {
-            bytes = append(bytes, (&switch.reclose_ms, switch.flag_ms, switch.one_way));
-        }
-        if switch.ratio != 1.0 {
-            bytes = append(bytes, switch.ratio);
-        }
-    }
-    if grid.file().ride_through_ms != DEFAULT_RIDE_THROUGH_MS {
-        bytes = append(bytes, grid.file().ride_through_ms);
-    }
-    let hash = blake3::hash(&bytes);
-    u64::from_le_bytes(std::array::from_fn(|i| hash.as_bytes()[i]))
 }

@@ -1,4 +1,4 @@
-//! What never changes about a switch.
+//! What the grid says about a switch.
 
 use crate::need::{Bus, Line, Need};
 use larkspur_grid::walk::normal_feeders;

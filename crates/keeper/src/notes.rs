@@ -42,6 +42,11 @@ impl Notes {
         }
     }
 
+    /// A restart would find the newest note.
+    pub fn is_synced(&self) -> bool {
+        matches!(self.pen, Pen::Idle) && self.newest == self.synced
+    }
+
     /// When [`Notes::begin_write`] will have a note.
     pub fn next_wake(&self) -> Option<Time> {
         match self.pen {

@@ -18,5 +18,5 @@ pub use director::{Cue, Delivery, Director, DiskHealth, refused};
 pub use muster::Muster;
 pub use network::{Fate, LinkChange, Network};
 pub use plant::{Circuit, News, Plant, Poller, Reach, Sensor, Strike, TRIP_AFTER};
-pub use sim::{Engine, Fleet, Observer, Player, Recorder, SimError, Started, engine, simulate};
+pub use sim::{Engine, Fleet, Observer, Player, Push, Recorder, SimError, Started, engine, simulate};
 pub use time::{millis, trace_ms};

@@ -35,6 +35,11 @@ impl Escrow {
         Some(Escrow { fed, ceiling: feeder.ceiling(own)?, books_voltage, asked_at: None })
     }
 
+    /// What it asks the trunk for.
+    pub fn claim(self) -> (Side, Need) {
+        (self.fed, self.ceiling)
+    }
+
     pub fn step(&mut self, at: &Situation, is_above_plan: bool, wishes: &mut Wishes) {
         let (fed, supply) = (self.fed, self.fed.other());
         if at.lock.feeds() != Some(fed) || at.stance() != Stance::Closed || !at.is_live(fed) {

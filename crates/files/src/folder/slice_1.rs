@@ -17,7 +17,7 @@ struct Slice1 {
     feeders: Vec<EdgeIx>,
     own: EdgeIx,
     neighbours: Vec<Neighbour>,
-    cell_digests: [u64; 2],
+    _cell_digests: [u64; 2],
 }
 
 #[derive(Deserialize)]
@@ -55,7 +55,8 @@ pub(super) fn decode(content: &[u8]) -> Option<Slice> {
         domain: Arc::new(domain),
         own: old.own,
         neighbours: old.neighbours,
-        cell_digests: old.cell_digests,
+        revision: 0,
+        shaped_at: [0; 2],
     })
 }
 

@@ -16,7 +16,7 @@ struct Slice2 {
     reach: u8,
     own: EdgeIx,
     neighbours: Vec<Neighbour>,
-    cell_digests: [u64; 2],
+    _cell_digests: [u64; 2],
     bypasses: Vec<Bypass>,
 }
 
@@ -39,10 +39,18 @@ enum CellKind2 {
 pub(super) fn decode(content: &[u8]) -> Option<Slice> {
     let old: Slice2 = postcard::from_bytes(content.strip_prefix(MAGIC)?).ok()?;
     let Slice2 { edges, feeders, ride_through_ms, longest_dead_ms, reach, .. } = old;
-    let Slice2 { own, neighbours, cell_digests, bypasses, .. } = old;
+    let Slice2 { own, neighbours, bypasses, .. } = old;
     let (cells, derived) = (old.cells.into_iter().map(Cell::from).collect(), Default::default());
     let domain = Domain { cells, edges, feeders, ride_through_ms, longest_dead_ms, reach, derived };
-    Some(Slice { domain: Arc::new(domain), own, neighbours, cell_digests, bypasses, has_generation: false })
+    Some(Slice {
+        domain: Arc::new(domain),
+        own,
+        neighbours,
+        revision: 0,
+        shaped_at: [0; 2],
+        bypasses,
+        has_generation: false,
+    })
 }
 
 impl From<Cell2> for Cell {

@@ -1,6 +1,7 @@
+use super::folder::{Folder, Push, domain_switches};
 use super::{Observer, SimError, world::World};
-use larkspur_grid::{Comms, Grid, Neighbour, Slice};
-use larkspur_mesh::{Protocol, Secret};
+use larkspur_grid::{Grid, Slice};
+use larkspur_mesh::Protocol;
 use larkspur_scenario::Scenario;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -8,25 +9,24 @@ use std::sync::Arc;
 /// A grid's controllers, provisioned once for any number of runs.
 pub struct Fleet<'g> {
     pub(super) grid: &'g Grid,
-    pub(super) slices: Vec<Arc<Slice>>,
-    /// For each controller, the grid's index of each of its slice's peers, and the link's medium.
-    pub(super) neighbours: Vec<Box<[(usize, Comms)]>>,
-    /// For each controller, the grid's index of each edge of its domain.
-    pub(super) domain_switches: Vec<Arc<[u32]>>,
+    pub(super) folders: Vec<Arc<Folder>>,
+    pub(super) pushes: Vec<Push>,
 }
 
 impl<'g> Fleet<'g> {
     pub fn new(grid: &'g Grid) -> Fleet<'g> {
-        let slices: Vec<Arc<Slice>> = grid.slices().into_iter().map(Arc::new).collect();
-        let index = |id: &str| grid.switch_index(id).expect("a slice names only its grid's switches");
-        let link = |other: &Neighbour| (index(&other.id), other.comms);
-        let neighbours = slices.iter().map(|slice| slice.peers().map(link).collect());
         let mut by_domain: FxHashMap<_, Arc<[u32]>> = FxHashMap::default();
-        let domain_switches = slices.iter().map(|slice| {
-            let switches = || slice.domain.edges.iter().map(|edge| index(&edge.id) as u32).collect();
-            by_domain.entry(Arc::as_ptr(&slice.domain)).or_insert_with(switches).clone()
-        });
-        Fleet { grid, neighbours: neighbours.collect(), domain_switches: domain_switches.collect(), slices }
+        let folder = |slice: Slice| {
+            let switches = by_domain.entry(Arc::as_ptr(&slice.domain));
+            let switches = switches.or_insert_with(|| domain_switches(grid, &slice.domain)).clone();
+            Arc::new(Folder::new(grid, Arc::new(slice), switches))
+        };
+        Fleet { grid, folders: grid.slices().into_iter().map(folder).collect(), pushes: Vec::new() }
+    }
+
+    /// Every run gives the controllers these slices too, whether they are running or not.
+    pub fn with_pushes(self, pushes: Vec<Push>) -> Fleet<'g> {
+        Fleet { pushes, ..self }
     }
 
     pub fn grid(&self) -> &'g Grid {
@@ -49,15 +49,6 @@ impl<'g> Fleet<'g> {
         let mut world = World::new(self, like, &mut unheard);
         let outcome = world.start_up();
         play(&Started { fleet: self, world, outcome })
-    }
-
-    /// Nobody listens in on a simulation, so a pair's secret need only differ from the other pairs'.
-    pub(super) fn secrets(&self, switch: usize) -> Vec<Secret> {
-        let secret = |&(other, _): &(usize, Comms)| {
-            let words = [switch.min(other), switch.max(other), 0, 0].map(|word| (word as u64).to_le_bytes());
-            Secret(std::array::from_fn(|i| words.as_flattened()[i]))
-        };
-        self.neighbours[switch].iter().map(secret).collect()
     }
 }
 

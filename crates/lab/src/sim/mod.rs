@@ -2,6 +2,7 @@
 
 mod disk;
 mod fleet;
+mod folder;
 mod machine;
 mod narrate;
 mod recorder;
@@ -10,6 +11,7 @@ mod watch;
 mod world;
 
 pub use fleet::{Fleet, Started};
+pub use folder::Push;
 pub use recorder::Recorder;
 
 use larkspur_grid::Grid;

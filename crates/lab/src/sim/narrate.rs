@@ -1,18 +1,17 @@
 //! Turns what a controller says, in its slice's terms, into the trace's records.
 
-use super::Fleet;
+use super::folder::Folder;
 use crate::{Director, refused};
-use larkspur_grid::{CellIx, EdgeIx};
+use larkspur_grid::{CellIx, EdgeIx, Grid};
 use larkspur_mesh::Event;
 use larkspur_scenario::{Ev, SensorReport};
 
 /// None for what the trace leaves out: marks, warnings, and the ends of orders that no scenario's operator gave.
 /// There is no director before time 0.
-pub fn narrate(fleet: &Fleet, by: usize, event: Event, director: Option<&Director>) -> Option<Ev> {
-    let switch =
-        |edge: EdgeIx| fleet.domain_switches[by].get(usize::from(edge)).map(|&switch| switch as usize);
-    let section =
-        |cell: CellIx| fleet.grid.section_index(&fleet.slices[by].domain.cells.get(usize::from(cell))?.id);
+pub fn narrate(grid: &Grid, folder: &Folder, event: Event, director: Option<&Director>) -> Option<Ev> {
+    let by = folder.switch;
+    let switch = |edge: EdgeIx| folder.domain_switches.get(usize::from(edge)).map(|&switch| switch as usize);
+    let section = |cell: CellIx| grid.section_index(&folder.slice.domain.cells.get(usize::from(cell))?.id);
     Some(match event {
         Event::Ready => Ev::Ready { by },
         Event::View { edge, position, version } => Ev::View { by, switch: switch(edge)?, position, version },
@@ -25,7 +24,7 @@ pub fn narrate(fleet: &Fleet, by: usize, event: Event, director: Option<&Directo
         }
         Event::Served(id, outcome) => director?.served(by, id, outcome)?,
         Event::Sensor(fault, true) => {
-            Ev::Sensor(Box::new(SensorReport { by, switch: by, detail: fault.sentence(&fleet.slices[by]) }))
+            Ev::Sensor(Box::new(SensorReport { by, switch: by, detail: fault.sentence(&folder.slice) }))
         }
         Event::Sensor(_, false)
         | Event::Moving(_)

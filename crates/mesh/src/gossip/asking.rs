@@ -32,6 +32,11 @@ impl Asking {
         }
     }
 
+    /// Switches have joined the domain, and the neighbours get their time to vouch for them.
+    pub fn await_vouches_again(&mut self, now: Time) {
+        self.doubted_at = now;
+    }
+
     pub fn heard_unproved(&mut self, now: Time) {
         self.doubted_at = self.doubted_at.min(now);
     }

@@ -132,7 +132,7 @@ impl Writer<'_> {
             return None;
         }
         let urgency = match Folder::read(&path) {
-            Ok(old) if old.slice.cell_digests != folder.slice.cell_digests => Urgency::Membership,
+            Ok(old) if !old.slice.has_shapes_of(&folder.slice) => Urgency::Membership,
             Ok(old) if old.links != folder.links => Urgency::Link,
             Ok(_) => Urgency::DomainOnly,
             Err(_) => Urgency::Membership,

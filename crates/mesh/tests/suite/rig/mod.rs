@@ -28,7 +28,7 @@ pub struct Pole {
     suspended_ms: u64,
     pub events: Vec<(u64, Event)>,
     syncing: Option<(u64, SyncToken)>,
-    highest_shown: BTreeMap<EdgeIx, u64>,
+    highest_shown: BTreeMap<String, u64>,
     stirred: bool,
 }
 
@@ -132,6 +132,23 @@ impl Rig {
         let secrets = vec![SECRET; pole.slice.peers().count()];
         let controller = Controller::start(pole.slice.clone(), &secrets, boot, now);
         pole.controller = Some(controller.with_radio_kbps(self.radio_kbps));
+    }
+
+    /// Gives a running controller a slice, and starts it afresh if it asks for that.
+    pub fn push(&mut self, index: usize, slice: &Slice, secret: Secret) -> Uptake {
+        let running = self.poles.iter_mut().filter_map(|pole| pole.controller.as_mut());
+        running.for_each(|controller| controller.protocol_mut().may_hear_again = true);
+        let (now, pole) = (self.clock(index), &mut self.poles[index]);
+        let secrets = vec![secret; slice.peers().count()];
+        let offer = Offer { slice: Arc::new(slice.clone()), secrets, since: now, needs_new_life: false };
+        let uptake = pole.controller.as_mut().expect("it is running").offer(now, &offer, true);
+        if matches!(uptake, Uptake::Taken | Uptake::NeedsNewLife) {
+            (pole.slice, pole.stirred) = (offer.slice, true);
+        }
+        if uptake == Uptake::NeedsNewLife {
+            self.start(index);
+        }
+        uptake
     }
 
     pub fn kill(&mut self, pole: usize) {
@@ -284,7 +301,7 @@ impl Rig {
             Action::Event(event) => {
                 if let Event::View { edge, version, .. } = event {
                     let owner = pole.slice.domain.edges[usize::from(edge)].id.clone();
-                    let before = pole.highest_shown.insert(edge, version);
+                    let before = pole.highest_shown.insert(owner.clone(), version);
                     assert!(before <= Some(version), "{from} shows {owner} at {version} after {before:?}");
                     assert!(self.synced.contains(&(owner, version)), "shown before it was synced");
                 }

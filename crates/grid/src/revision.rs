@@ -1,0 +1,57 @@
+//! What a new revision of the grid changes for a controller: only figures, or the shape of one of its sections.
+
+use crate::{CellKind, Side, Slice};
+use rustc_hash::FxHashMap;
+
+impl Slice {
+    /// A digest of what all the members of the cell on this side must have been told alike, to share its key.
+    ///
+    /// Loads, ratings and settings are no part of it, since each is used by one member at a time, and that one goes by
+    /// its own revision. A shape that comes back is a new one: a member that slept through the change has a stale key.
+    pub fn shape(&self, side: Side) -> u64 {
+        self.boundary(side).wrapping_add(self.shaped_at[side])
+    }
+
+    /// A controller can take `other` in place of this slice, and keep its keys.
+    pub fn has_shapes_of(&self, other: &Slice) -> bool {
+        Side::BOTH.into_iter().all(|side| self.shape(side) == other.shape(side))
+    }
+
+    fn boundary(&self, side: Side) -> u64 {
+        let (own, edges) = (self.edge(), &self.domain.edges);
+        let cell = &self.domain.cells[usize::from(own.ends[side])];
+        let others = self.neighbours.iter().filter(|other| other.shares[side]);
+        let mut members = Vec::from_iter(others.map(|other| other.key).chain([own.key]));
+        members.sort_unstable();
+        let (has_key, normal) = match cell.kind {
+            // Its other breakers may lie outside the domain.
+            CellKind::Source { capacity_kw, .. } => (capacity_kw.is_some(), Vec::new()),
+            _ => (true, cell.members.iter().map(|&member| edges[usize::from(member)].normal).collect()),
+        };
+        let bytes = postcard::to_extend(&(cell.key, members, has_key, normal), Vec::new());
+        let hash = blake3::hash(&bytes.expect("a vector has room for any tuple"));
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// Numbers a fleet's new slices as `revision`. `earlier` are those that its controllers had until now. A slice that
+/// has not changed keeps its number, and so does a shape.
+pub fn number_slices<'a>(slices: &mut [Slice], earlier: impl IntoIterator<Item = &'a Slice>, revision: u64) {
+    let (mut shaped_at, mut by_key) = (FxHashMap::default(), FxHashMap::default());
+    for old in earlier {
+        by_key.insert(old.edge().key, old);
+        for side in Side::BOTH {
+            // They differ only after a provisioning that was cut short.
+            let since = shaped_at.entry(old.boundary(side)).or_insert(0);
+            *since = old.shaped_at[side].max(*since);
+        }
+    }
+    for slice in slices {
+        slice.shaped_at = Side::BOTH.map(|side| *shaped_at.get(&slice.boundary(side)).unwrap_or(&revision));
+        let old = by_key.get(&slice.edge().key).copied();
+        slice.revision = old.map_or(revision, |old| old.revision);
+        if old != Some(slice) {
+            slice.revision = revision;
+        }
+    }
+}
