@@ -61,7 +61,7 @@ fn a_changed_load_rewrites_only_the_domains_that_hold_it_and_keeps_every_secret(
     let inode = || fs::metadata(folder_of(fleet.path(), "S2").join(LINKS_FILE)).unwrap().ino();
     let before = (links(fleet.path(), "S0"), inode());
     file.sections[1].load_kw = 60.0;
-    assert_eq!(ids(&steps(&file, fleet.path())), ["S0", "T0", "B0", "B1", "S1", "T1"]);
+    assert_eq!(ids(&steps(&file, fleet.path())), ["B0", "S0", "B1", "S1", "T0", "T1"]);
     assert_eq!((links(fleet.path(), "S0"), inode()), before);
 }
 
