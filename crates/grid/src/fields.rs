@@ -1,7 +1,7 @@
 //! Checks each object's own fields, before anything looks at how the objects are joined.
 
 use crate::model::FORMAT;
-use crate::{GridFile, InputError, Kind, Phases, Section, Source, Switch};
+use crate::{GridFile, InputError, Kind, Phases, Position, Section, Source, Switch};
 use std::ops::RangeInclusive;
 
 const MAX_ID_BYTES: usize = 1000;
@@ -84,7 +84,21 @@ fn check_switch(switch: &Switch) -> Result<(), String> {
         return Err("rating_assumed is true, but there is no rating_kw".into());
     }
     check_recloses(switch)?;
+    check_manual(switch)?;
     check_phases(switch.phases)
+}
+
+fn check_manual(switch: &Switch) -> Result<(), String> {
+    if switch.manual && switch.kind == Kind::Breaker {
+        return Err("a breaker can't be manual".into());
+    }
+    if switch.manual && switch.normal == Position::Closed && (switch.one_way || switch.ratio != 1.0) {
+        return Err(
+            "a closed manual switch can't be one_way or have a ratio, since no controller would keep to that"
+                .into(),
+        );
+    }
+    Ok(())
 }
 
 fn check_recloses(switch: &Switch) -> Result<(), String> {

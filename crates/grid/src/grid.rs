@@ -3,13 +3,19 @@
 use crate::feeders::{Feeders, sorted_set};
 use crate::normal::NormalLayout;
 use crate::wiring::Wiring;
-use crate::{Comms, End, GridFile, InputError, Position, Section, Side, Source, Switch, fields, json};
+use crate::{
+    Built, Comms, End, GridFile, InputError, Position, Section, Side, Source, Switch, fields, json, manual,
+};
 use std::path::Path;
 
 /// A valid grid. Sources, sections and switches are named by their index in the file.
+///
+/// It is the grid that the controllers know. Where the file has manual switches, those are left out, and so are the sections
+/// that they join to another. [`Grid::built`] has them all.
 #[derive(Clone, Debug)]
 pub struct Grid {
-    file: GridFile,
+    pub(crate) file: GridFile,
+    pub(crate) built: Option<Box<Built>>,
     wiring: Wiring,
     pub(crate) longest_dead_ms: f64,
     pub(crate) has_generation: bool,
@@ -33,7 +39,12 @@ impl Grid {
         Grid::new(json::parse(text)?)
     }
 
-    pub fn new(mut file: GridFile) -> Result<Grid, InputError> {
+    pub fn new(file: GridFile) -> Result<Grid, InputError> {
+        let grid = Grid::unfolded(file)?;
+        if grid.switches().iter().any(|switch| switch.manual) { manual::fold(grid) } else { Ok(grid) }
+    }
+
+    pub(crate) fn unfolded(mut file: GridFile) -> Result<Grid, InputError> {
         fields::check(&file)?;
         fields::unsign_zeros(&mut file);
         let wiring = Wiring::new(&file)?;
@@ -42,6 +53,7 @@ impl Grid {
         let mut grid = Grid {
             has_generation: file.sections.iter().any(|section| section.der_kw > 0.0),
             file,
+            built: None,
             wiring,
             longest_dead_ms,
             normal: NormalLayout::default(),
@@ -53,12 +65,31 @@ impl Grid {
         Ok(grid)
     }
 
+    /// The file as it was given, with its manual switches.
     pub fn file(&self) -> &GridFile {
-        &self.file
+        self.built.as_ref().map_or(&self.file, |built| &built.grid.file)
     }
 
     pub fn into_file(self) -> GridFile {
-        self.file
+        self.built.map_or(self.file, |built| built.grid.file)
+    }
+
+    /// None if the file has no manual switch.
+    pub fn built(&self) -> Option<&Built> {
+        self.built.as_deref()
+    }
+
+    pub fn manual_switch(&self, id: &str) -> Option<&Switch> {
+        let built = &self.built()?.grid;
+        Some(&built.switches()[built.switch_index(id)?]).filter(|switch| switch.manual)
+    }
+
+    /// The section with this id, or the one that manual switches have made it part of.
+    pub fn section_holding(&self, id: &str) -> Option<usize> {
+        match self.built() {
+            Some(built) => Some(built.sections[built.grid.section_index(id)?]),
+            None => self.section_index(id),
+        }
     }
 
     pub fn sources(&self) -> &[Source] {

@@ -40,7 +40,7 @@ impl Grid {
         };
         let mut placed = rustc_hash::FxHashSet::default();
         let mut queue = VecDeque::new();
-        for (end, point) in self.file().all_ends().filter_map(|end| Some((end, given(end)?))) {
+        for (end, point) in self.file.all_ends().filter_map(|end| Some((end, given(end)?))) {
             layout.place(end, point);
             placed.insert(end);
             queue.push_back(end);

@@ -110,6 +110,9 @@ pub struct Switch {
     /// How far taps raise the voltage from the first end to the second.
     #[serde(default = "default_ratio", skip_serializing_if = "is_default_ratio")]
     pub ratio: f64,
+    /// It has no controller, and stands as `normal` says.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub manual: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -201,6 +204,7 @@ impl Switch {
             one_way: false,
             rating_assumed: false,
             ratio: default_ratio(),
+            manual: false,
         }
     }
 }

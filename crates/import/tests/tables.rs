@@ -165,3 +165,16 @@ fn generation_and_fault_rates_reach_the_grid() {
         (40.0, Some(0.25), Some(4.0))
     );
 }
+
+#[test]
+fn a_manual_switch_that_is_named_stays_in_the_file_with_its_line() {
+    let switches = text("tables/switches.csv").replace("Road,switch", "Road,manual");
+    let sections = text("tables/sections.csv");
+    let files = [("a.csv", sections.as_bytes()), ("b.csv", switches.as_bytes())];
+    let keeping =
+        |name: &str| import_files(&files, &Options { manual: vec![name.into()], ..Options::default() });
+    let (kept, controlled) = (keeping("n1").unwrap().grid, import("tables"));
+    let expected = larkspur_grid::Switch { manual: true, ..controlled.switch("N1").clone() };
+    assert_eq!((kept.manual_switch("N1"), kept.switch_index("N1")), (Some(&expected), None));
+    assert!(keeping("T").err().unwrap().to_string().contains("which trips"));
+}

@@ -241,13 +241,22 @@ impl<'a> Item<'a> {
     pub fn switch(&self) -> Result<usize, InputError> {
         let (id, grid) = (self.text()?, self.grid());
         let ids = grid.switches().iter().map(|switch| switch.id.as_str());
+        if grid.manual_switch(&id).is_some() {
+            return Err(self.error(format!(
+                "{id:?} is manual in the grid file, so it stands as it is for the whole run"
+            )));
+        }
         grid.switch_index(&id).ok_or_else(|| self.error(unknown("switch", &id, ids)))
     }
 
     pub fn section(&self) -> Result<usize, InputError> {
         let (id, grid) = (self.text()?, self.grid());
         let ids = grid.sections().iter().map(|section| section.id.as_str());
-        grid.section_index(&id).ok_or_else(|| self.error(unknown("section", &id, ids)))
+        let cause = || match grid.section_holding(&id).map(|whole| &grid.sections()[whole].id) {
+            Some(whole) => format!("manual switches make {id:?} part of {whole:?}; name that"),
+            None => unknown("section", &id, ids),
+        };
+        grid.section_index(&id).ok_or_else(|| self.error(cause()))
     }
 
     pub fn source(&self) -> Result<usize, InputError> {

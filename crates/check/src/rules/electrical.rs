@@ -17,6 +17,7 @@ pub fn judge_layout(world: &World, docket: &mut Docket, change: &Change, cause: 
     let radial = mesh.is_none();
     let within_plan = |section| world.circuit.loads.within_plan_kw(section);
     let overload = breakers(change).find_map(|breaker| overload(world, breaker, within_plan, |_| true));
+    let overload = overload.or_else(|| breakers(change).find_map(|breaker| world.built_overload(breaker)));
     for (promise, wrong) in [(Promise::OneSource, mesh), (Promise::Capacity, overload)] {
         docket.record(
             promise,
@@ -78,6 +79,7 @@ pub fn judge_voltage_and_phases(world: &World, docket: &mut Docket, switch: usiz
                 .then(|| format!("takes {id:?} to {pu:.4} p.u., below {floor:.4}"))
         })
     };
+    let wrong = |breaker: usize| wrong(breaker).or_else(|| world.built_voltage_or_phases(breaker));
     let wrong = breakers(change).filter(|_| !change.lit.is_empty()).find_map(wrong);
     let sentence = wrong.map(|wrong| format!("The close of {:?} {wrong}.", world.switch_id(switch)));
     docket.record(Promise::VoltageAndPhases, world.now, Finding::broken_by(sentence));

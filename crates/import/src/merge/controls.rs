@@ -5,8 +5,9 @@ use super::link::{Link, slowest};
 use super::sections::Tree;
 use super::sources::Stations;
 use crate::network::{Duty, Network, Switch};
-use crate::options::select;
+use crate::options::{matcher, select};
 use crate::{Error, Options, Report};
+use larkspur_grid::Grid;
 use std::collections::HashMap;
 
 /// Some models open a tie to bus `X` by leaving it closed and ending it on a dummy bus, `X_OPEN`.
@@ -35,7 +36,7 @@ pub fn choose(network: &mut Network, options: &Options, report: &mut Report) -> 
     let ids: Vec<&str> = network.branches.iter().map(|branch| branch.id.as_str()).collect();
     let named = |option, patterns| select(option, patterns, &ids).map_err(|cause| network.place.error(cause));
     let (controlled, tied) = (named("--controllers", &options.controllers)?, named("--ties", &options.ties)?);
-    let reversed = named("--reverse", &options.reverse)?;
+    let (reversed, kept) = (named("--reverse", &options.reverse)?, named("--manual", &options.manual)?);
     for (index, branch) in network.branches.iter_mut().enumerate() {
         if let Some(regulation) = branch.transformer.as_mut().and_then(|it| it.regulation.as_mut()) {
             regulation.may_reverse = reversed[index];
@@ -47,6 +48,10 @@ pub fn choose(network: &mut Network, options: &Options, report: &mut Report) -> 
             report
                 .leave_out("Lines, switches and transformers that are out of service (see --ties):")
                 .about(&branch.place, &branch.id);
+        } else if kept[index] {
+            // It divides sections as any other does, until `mark_manual`.
+            branch.switch =
+                branch.switch.filter(|it| it.duty != Duty::Manual).or(Switch::of(Duty::LoadBreak));
         } else if branch.switch.is_some_and(|switch| switch.locked) {
             branch.switch = Switch::of(Duty::Manual);
             report
@@ -61,7 +66,7 @@ pub fn choose(network: &mut Network, options: &Options, report: &mut Report) -> 
             branch.switch = branch.switch.and(Switch::of(Duty::Manual));
         } else if branch.switch.is_some_and(|switch| switch.duty == Duty::Manual) {
             report
-                .assume("Fuses and disconnectors have no controllers (see --controllers):")
+                .assume("Fuses and disconnectors have no controllers (see --controllers, --manual):")
                 .about(&branch.place, &branch.id);
         } else if tied[index] {
             branch.switch.get_or_insert_default();
@@ -74,6 +79,21 @@ pub fn choose(network: &mut Network, options: &Options, report: &mut Report) -> 
         );
     }
     Ok(())
+}
+
+/// Gives no controller to the switches that `--manual` names.
+pub fn mark_manual(grid: Grid, options: &Options) -> Result<Grid, String> {
+    let patterns = Vec::from_iter(options.manual.iter().map(|name| matcher(name)));
+    let is_named = |switch: &&larkspur_grid::Switch| patterns.iter().any(|name| name.matches(&switch.id));
+    let named = Vec::from_iter(grid.switches().iter().filter(is_named));
+    if let Some(recloser) = named.iter().find(|switch| switch.kind.trips()) {
+        return Err(format!("--manual names {:?}, which trips, and so needs a controller", recloser.id));
+    }
+    let ids = Vec::from_iter(named.iter().map(|switch| switch.id.as_str()));
+    if ids.is_empty() {
+        return Ok(grid);
+    }
+    grid.with_manual(&ids, true).map_err(|objection| format!("with --manual {objection}"))
 }
 
 /// Takes controllers away from where they can't be, and gives every feeder a breaker.

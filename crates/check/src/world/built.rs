@@ -1,0 +1,45 @@
+//! Ratings, phases and voltages on the grid as it is built, whose manual switches the controllers know nothing of.
+
+use super::World;
+use super::limits::Limits;
+use larkspur_grid::{Built, Flow};
+
+impl World<'_> {
+    /// What a breaker really feeds, with each section within its plan. None if the grid has no manual switch.
+    fn built_flow(&self, breaker: usize) -> Option<(&Built, Flow)> {
+        let built = self.grid.built()?;
+        let is_closed = |switch: usize| match built.switches[switch] {
+            Some(controlled) => self.circuit.closed[controlled],
+            None => built.grid.is_normally_closed(switch),
+        };
+        let load_kw = |part: usize| {
+            let whole = built.sections[part];
+            let share = self.circuit.loads.within_plan_kw(whole) / self.load_kw(whole).max(f64::MIN_POSITIVE);
+            built.grid.sections()[part].load_kw * share
+        };
+        let breaker = built.grid.switch_index(self.switch_id(breaker))?;
+        Some((built, built.grid.flow_with_loads(breaker, is_closed, load_kw).ok()?))
+    }
+
+    pub fn built_overload(&self, breaker: usize) -> Option<String> {
+        let (Built { grid, .. }, flow) = self.built_flow(breaker)?;
+        let limits = Limits::new(grid);
+        let loads = flow.branches.iter().map(|it| (it.switch, it.kw - limits.rating_kw(it.switch)));
+        let (switch, kw) = loads.chain(limits.export_excess(&flow)).find(|&(_, kw)| kw > 0.0)?;
+        Some(format!("{:?} can carry {kw:.1} kW above its rating", grid.switches()[switch].id))
+    }
+
+    pub fn built_voltage_or_phases(&self, breaker: usize) -> Option<String> {
+        let (Built { grid, .. }, flow) = self.built_flow(breaker)?;
+        let limits = Limits::new(grid);
+        flow.branches.iter().enumerate().find_map(|(index, branch)| {
+            let id = &grid.sections()[branch.section].id;
+            let narrow = limits.lacks_phase(&flow, index).map(|narrow| &grid.switches()[narrow].id);
+            let low =
+                || limits.is_low(branch).then(|| format!("takes {id:?} to {:.4} p.u.", branch.voltage_pu));
+            narrow
+                .map(|it| format!("feeds {id:?} through {it:?}, which lacks one of its phases"))
+                .or_else(low)
+        })
+    }
+}

@@ -1,0 +1,249 @@
+//! Folds manual switches away, which gives the grid that the controllers know.
+//!
+//! An open one is dropped. Closed ones join their sections, the **parts**, into one section that has the id of the part
+//! nearest the source. Nobody senses or books the flow between parts, so the limits there move to the controlled switches
+//! round the merged section, and always on the safe side:
+//!
+//! - **Phases.** A switch keeps only the phases that reach it from the first part.
+//! - **Impedance.** Whichever switch feeds the section, all its flow may cross a manual switch that has another controlled
+//!   switch beyond it. So each takes that line's whole impedance, and a dead end's in proportion to its load.
+//! - **Rating.** The switches beyond a manual switch that lead to a tie share its spare capacity. That also bounds what any
+//!   of them can send back through it.
+
+use crate::{End, Grid, GridFile, InputError, Section, Switch};
+
+/// A line's losses at its rating are bounded with this power factor and this voltage.
+const WORST_POWER_FACTOR: f64 = 0.8;
+const WORST_VOLTAGE_PU: f64 = 0.85;
+const ROUNDING: f64 = 1e-9;
+
+/// The grid with its manual switches, and where its objects are in the controllers' grid.
+#[derive(Clone, Debug)]
+pub struct Built {
+    pub grid: Grid,
+    /// For each of its sections, the one that it is part of.
+    pub sections: Vec<usize>,
+    /// For each of its switches. None for a manual one.
+    pub switches: Vec<Option<usize>>,
+}
+
+pub(crate) fn fold(grid: Grid) -> Result<Grid, InputError> {
+    let merged = Merged::all(&grid);
+    let built = Built::new(grid, &merged);
+    let real = &built.grid;
+    let mut file = GridFile {
+        name: real.file().name.clone(),
+        sources: real.sources().to_vec(),
+        sections: merged.iter().map(|merged| merged.section(real)).collect(),
+        switches: real.switches().iter().filter(|switch| !switch.manual).cloned().collect(),
+        ..*real.file()
+    };
+    let joined = || merged.iter().filter(|merged| merged.parts.len() > 1);
+    joined().try_for_each(|merged| merged.move_lines(&built, &mut file.switches))?;
+    let unrated = Grid::unfolded(file.clone()).map_err(once_folded)?;
+    let leads_to_tie = leads_to_tie(&unrated);
+    for merged in joined() {
+        merged.move_ratings(&built, &unrated, &leads_to_tie, &mut file.switches)?;
+    }
+    let mut folded = Grid::unfolded(file).map_err(once_folded)?;
+    check_floors(&built, &folded)?;
+    // Every slice holds this, and one bypass is not to change them all.
+    folded.longest_dead_ms = real.longest_dead_ms;
+    folded.built = Some(Box::new(built));
+    Ok(folded)
+}
+
+/// The place's index is left out, since it is not the file's.
+fn once_folded(error: InputError) -> InputError {
+    let id = error.place.split_once(']').map_or("", |(_, id)| id.trim());
+    InputError::new(id, format!("with the sections that manual switches join taken as one: {}", error.cause))
+}
+
+/// The folded lines drop more voltage than the real ones. That must lower no floor.
+fn check_floors(built: &Built, folded: &Grid) -> Result<(), InputError> {
+    for (part, &section) in built.sections.iter().enumerate() {
+        let (real, assured) = (built.grid.floor_pu(part), folded.floor_pu(section));
+        if assured + ROUNDING < real {
+            let cause = format!(
+                "with the manual switches on its feeder, the controllers can be sure of only {assured:.4} p.u. here in the \
+                 normal layout, and its floor is {real:.4}; lower min_voltage_pu"
+            );
+            return Err(built.grid.file().end_error(End::Section(part), cause));
+        }
+    }
+    Ok(())
+}
+
+/// For each switch, whether it can ever carry more than in the normal layout.
+fn leads_to_tie(grid: &Grid) -> Vec<bool> {
+    let mut leads: Vec<bool> = (0..grid.switches().len()).map(|it| !grid.is_normally_closed(it)).collect();
+    for tie in (0..leads.len()).filter(|&switch| !grid.is_normally_closed(switch)) {
+        let ends = grid.ends(tie).into_iter().filter_map(End::section);
+        for section in ends.flat_map(|end| grid.ancestry(end)) {
+            leads[grid.normal_branch(section).switch] = true;
+        }
+    }
+    leads
+}
+
+impl Built {
+    fn new(grid: Grid, merged: &[Merged]) -> Built {
+        let mut sections = vec![0; grid.sections().len()];
+        for (index, merged) in merged.iter().enumerate() {
+            merged.parts.iter().for_each(|&part| sections[part] = index);
+        }
+        let mut indexes = 0..;
+        let switches =
+            grid.switches().iter().map(|it| if it.manual { None } else { indexes.next() }).collect();
+        Built { grid, sections, switches }
+    }
+
+    /// The controlled switches on these parts: the part, the switch, and its index in the controllers' grid.
+    fn boundary<'a>(&'a self, parts: &'a [usize]) -> impl Iterator<Item = (usize, usize, usize)> + 'a {
+        parts.iter().flat_map(move |&part| {
+            let members = self.grid.members(End::Section(part)).iter();
+            members.filter_map(move |&switch| Some((part, switch, self.switches[switch]?)))
+        })
+    }
+}
+
+/// One of the controllers' sections. Each part comes after the one that normally feeds it.
+struct Merged {
+    parts: Vec<usize>,
+}
+
+impl Merged {
+    fn all(grid: &Grid) -> Vec<Merged> {
+        let is_first = |&section: &usize| !grid.switches()[grid.normal_branch(section).switch].manual;
+        (0..grid.sections().len()).filter(is_first).map(|it| Merged { parts: parts_from(grid, it) }).collect()
+    }
+
+    fn section(&self, grid: &Grid) -> Section {
+        let mut whole = grid.sections()[self.parts[0]].clone();
+        let either = |a: Option<f64>, b: Option<f64>| a.into_iter().chain(b);
+        for part in self.parts[1..].iter().map(|&part| &grid.sections()[part]) {
+            whole.load_kw += part.load_kw;
+            whole.load_kvar += part.load_kvar;
+            whole.der_kw += part.der_kw;
+            whole.customers = whole.customers.saturating_add(part.customers);
+            whole.priority = whole.priority.max(part.priority);
+            whole.phases = whole.phases.union(part.phases);
+            whole.faults_per_year = either(whole.faults_per_year, part.faults_per_year).reduce(|a, b| a + b);
+            whole.repair_hours = either(whole.repair_hours, part.repair_hours).reduce(f64::max);
+        }
+        whole
+    }
+
+    fn move_lines(&self, built: &Built, switches: &mut [Switch]) -> Result<(), InputError> {
+        let grid = &built.grid;
+        let id = &grid.sections()[self.parts[0]].id;
+        for (part, real, folded) in built.boundary(&self.parts) {
+            let switch = &mut switches[folded];
+            switch.ends[grid.side_at(real, End::Section(part))].clone_from(id);
+            switch.phases = switch.phases.intersection(grid.phases_through(real));
+            if switch.ends[0] == switch.ends[1] {
+                let cause = "closed manual switches join its two ends, so it could only close a loop";
+                return Err(grid.file().switch_error(real, cause));
+            }
+        }
+        for &fed in &self.parts[1..] {
+            let manual = grid.normal_branch(fed).switch;
+            let below = parts_from(grid, fed);
+            let above: Vec<usize> = self.parts.iter().copied().filter(|part| !below.contains(part)).collect();
+            for (near, far) in [(&above, &below), (&below, &above)] {
+                let share =
+                    if built.boundary(far).next().is_some() { 1.0 } else { self.load_share(grid, far) };
+                for (_, _, folded) in built.boundary(near) {
+                    switches[folded].r_ohm += share * grid.switches()[manual].r_ohm;
+                    switches[folded].x_ohm += share * grid.switches()[manual].x_ohm;
+                }
+            }
+            for (_, _, folded) in built.boundary(&below) {
+                switches[folded].phases = switches[folded].phases.intersection(grid.phases_through(manual));
+            }
+        }
+        Ok(())
+    }
+
+    /// Some parts' share of the kW or of the kvar, whichever is more.
+    fn load_share(&self, grid: &Grid, some: &[usize]) -> f64 {
+        let share = |load: fn(&Section) -> f64| {
+            let sum = |parts: &[usize]| parts.iter().map(|&part| load(&grid.sections()[part])).sum::<f64>();
+            if sum(some) > 0.0 { sum(some) / sum(&self.parts).max(sum(some)) } else { 0.0 }
+        };
+        share(|part| part.load_kw).max(share(|part| part.load_kvar))
+    }
+
+    /// `unrated` is the controllers' grid, but for this step.
+    fn move_ratings(
+        &self,
+        built: &Built,
+        unrated: &Grid,
+        leads_to_tie: &[bool],
+        switches: &mut [Switch],
+    ) -> Result<(), InputError> {
+        let grid = &built.grid;
+        for &fed in &self.parts[1..] {
+            let manual = grid.normal_branch(fed).switch;
+            let Switch { rating_kw: Some(rating_kw), rating_assumed, .. } = grid.switches()[manual] else {
+                continue;
+            };
+            let below = parts_from(grid, fed);
+            let beyond = built.boundary(&below).map(|(_, _, folded)| folded);
+            // One rating bounds both load and export, so each switch needs the greater of the two.
+            let (mut needs, mut used_kw) = (Vec::new(), normal_kw(grid, manual));
+            for switch in beyond.filter(|&switch| leads_to_tie[switch]) {
+                let [load_kw, export_kw] = normal_kw(unrated, switch);
+                let need_kw = load_kw.max(export_kw);
+                used_kw = [used_kw[0] + need_kw - load_kw, used_kw[1] + need_kw - export_kw];
+                needs.push((switch, need_kw));
+            }
+            let spare_kw = rating_kw - used_kw[0].max(used_kw[1]);
+            if spare_kw < -ROUNDING * rating_kw {
+                let cause = "is manual, and its rating_kw can't cover both the load of some switches beyond it and the export of others";
+                return Err(grid.file().switch_error(manual, cause));
+            }
+            let share_kw = (spare_kw - most_losses_kw(grid, &below, rating_kw)).max(0.0) / needs.len() as f64;
+            for (switch, need_kw) in needs {
+                let switch = &mut switches[switch];
+                if switch.rating_kw.is_none_or(|own_kw| own_kw > need_kw + share_kw) {
+                    (switch.rating_kw, switch.rating_assumed) = (Some(need_kw + share_kw), rating_assumed);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The section, and all that it normally feeds through manual switches alone.
+fn parts_from(grid: &Grid, first: usize) -> Vec<usize> {
+    let (mut parts, mut next) = (vec![first], 0);
+    while let Some(&part) = parts.get(next) {
+        let leads_on = |&&switch: &&usize| {
+            grid.switches()[switch].manual
+                && grid.is_normally_closed(switch)
+                && switch != grid.normal_branch(part).switch
+        };
+        let onward = grid.members(End::Section(part)).iter().filter(leads_on);
+        parts.extend(onward.filter_map(|&switch| grid.across(switch, End::Section(part)).section()));
+        next += 1;
+    }
+    parts
+}
+
+/// A switch's load and its export in the normal layout.
+fn normal_kw(grid: &Grid, switch: usize) -> [f64; 2] {
+    let mut sections = grid.ends(switch).into_iter().filter_map(End::section);
+    let fed = sections.find(|&section| grid.normal_branch(section).switch == switch);
+    fed.map_or([0.0; 2], |fed| [grid.normal_branch(fed).kw, grid.normal_export_kw(fed)])
+}
+
+/// What the lines that feed these parts can lose, if each carries `kw`.
+fn most_losses_kw(grid: &Grid, parts: &[usize], kw: f64) -> f64 {
+    let lose = |&part: &usize| {
+        let line = grid.normal_branch(part).switch;
+        grid.switches()[line].r_ohm * (kw / WORST_POWER_FACTOR / WORST_VOLTAGE_PU / grid.kv(line)).powi(2)
+            / 1e3
+    };
+    parts.iter().map(lose).sum()
+}

@@ -1,0 +1,63 @@
+use larkspur_grid::bypassing::{Findings, Objection};
+use larkspur_grid::{Grid, Position};
+
+const GRID: &str = r#"{
+  "sources": [{"id": "North"}, {"id": "South"}],
+  "sections": [{"id": "a2", "load_kw": 200, "priority": 1}, {"id": "a1", "load_kw": 100}, {"id": "a3", "load_kw": 50},
+               {"id": "spur", "load_kw": 30}, {"id": "b", "load_kw": 10}],
+  "switches": [
+    {"id": "BA", "ends": ["North", "a1"], "kind": "breaker", "normal": "closed", "rating_kw": 900},
+    {"id": "M", "ends": ["a2", "a1"], "kind": "switch", "normal": "closed", "rating_kw": 500},
+    {"id": "R", "ends": ["a2", "a3"], "kind": "recloser", "normal": "closed"},
+    {"id": "S", "ends": ["a2", "spur"], "kind": "switch", "normal": "closed"},
+    {"id": "T", "ends": ["a3", "b"], "kind": "switch", "normal": "open"},
+    {"id": "U", "ends": ["a3", "spur"], "kind": "switch", "normal": "open", "manual": true},
+    {"id": "BB", "ends": ["South", "b"], "kind": "breaker", "normal": "closed", "rating_kw": 900}]}"#;
+
+fn grid() -> Grid {
+    Grid::from_json(GRID).unwrap()
+}
+
+#[test]
+fn a_closed_one_joins_its_sections_and_its_rating_moves_towards_the_ties() {
+    let folded = grid().with_manual(&["M"], true).unwrap();
+    let ids: Vec<&str> = folded.switches().iter().map(|switch| &*switch.id).collect();
+    assert_eq!(ids, ["BA", "R", "S", "T", "BB"]);
+    let merged = &folded.sections()[folded.section_holding("a2").unwrap()];
+    assert_eq!((&*merged.id, merged.load_kw, merged.priority), ("a1", 300.0, 1));
+    assert_eq!([1, 2].map(|switch| folded.switches()[switch].rating_kw), [Some(500.0 - 200.0 - 30.0), None]);
+}
+
+#[test]
+fn the_file_keeps_them_so_that_a_bypass_can_be_undone() {
+    let saved = grid().with_manual(&["M"], true).unwrap().file().to_json();
+    let back = Grid::from_json(&saved).unwrap().with_manual(&["M"], false).unwrap();
+    assert_eq!((back.file(), back.slices()), (grid().file(), grid().slices()));
+}
+
+#[test]
+fn a_breaker_is_never_manual_and_no_switch_may_lie_inside_one_section() {
+    let refusal = |grid: Grid, ids: &[&str]| grid.with_manual(ids, true).unwrap_err().to_string();
+    assert!(refusal(grid(), &["BA"]).ends_with(r#"("BA"): a breaker can't be manual"#));
+    let with_tie = grid().with_manual(&["U"], false).unwrap();
+    assert!(refusal(with_tie, &["R", "S"]).contains(r#"("U"): closed manual switches join its two ends"#));
+}
+
+#[test]
+fn a_bypass_needs_silence_and_either_evidence_or_a_crew() {
+    let grid = grid();
+    let judge = |id, found: &Findings| found.allow_bypass(&grid.switches()[grid.switch_index(id).unwrap()]);
+    let calm =
+        Findings { position: Some(Position::Closed), is_live_on_both_sides: true, ..Findings::default() };
+    let by_crew = Findings { is_made_safe: true, ..Findings::default() };
+    let open = Some(Position::Open);
+    assert_eq!(judge("M", &calm), Ok(()));
+    assert_eq!(judge("M", &Findings { is_heard: true, ..by_crew }), Err(Objection::IsHeard));
+    assert_eq!(judge("M", &Findings { position: None, ..calm }), Err(Objection::PositionUnknown));
+    assert_eq!(judge("M", &Findings { position: open, ..by_crew }), Err(Objection::IsOffNormal));
+    assert_eq!(judge("M", &Findings { is_live_on_both_sides: false, ..calm }), Err(Objection::IsNotLive));
+    assert_eq!(judge("R", &calm), Err(Objection::StillTrips));
+    assert_eq!(judge("T", &Findings { position: open, ..calm }), Err(Objection::MayClose));
+    assert_eq!(judge("BA", &by_crew), Err(Objection::IsBreaker));
+    assert_eq!(["M", "R", "T"].map(|id| judge(id, &by_crew)), [Ok(()), Ok(()), Ok(())]);
+}
