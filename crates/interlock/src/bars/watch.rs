@@ -81,15 +81,21 @@ impl Watch {
         let has_stayed_dark = self.is_on && is_dark && has_carried_nothing && last.counts == now.counts;
         // A line that this switch's own contacts have just darkened begins no watch.
         let may_watch = stance != Stance::Open && (has_stayed_dark || !has_parted_early(reading, stance));
-        self.is_on = is_dark && may_watch;
+        let was_on = std::mem::replace(&mut self.is_on, is_dark && may_watch);
 
         // Voltage on the other side does not reach this one before a close lands. If the contacts may have been closed, this
         // side's own sensor can't show that it stayed dark: it may have failed, on a line with no load.
         let has_opened = stance == Stance::Open && last.stance != Stance::Open;
         // Whoever had opened it again would have set a hold.
         let has_come_to_nothing = has_opened && last.stance == Stance::Closing && last.hold == now.hold;
-        let was_apart = stance == Stance::Closing || has_come_to_nothing;
         let is_unlit = Side::BOTH.map(|side| {
+            // With no fall of the supply, only the opening can have ended a live spell, and the driver latches that.
+            let has_no_fall = sees_voltage(reading, side.other())
+                && now.counts[side.other()].wrapping_sub(last.counts[side.other()]) <= 1;
+            let has_parted_first = has_opened
+                && (was_on || last.stance == Stance::Closing)
+                && (has_no_fall && self.feeds_load && measures_load(reading));
+            let was_apart = stance == Stance::Closing || has_come_to_nothing || has_parted_first;
             let is_seen_dark = !reading.sides[side].live && !reading.sides[side].voltage_failed;
             let is_unchanged = (last.counts[side], last.interruption) == (now.counts[side], now.interruption);
             was_apart && is_seen_dark && is_unchanged && has_carried_nothing

@@ -63,8 +63,9 @@ impl Interlock {
             let members = &section.members;
             let is_said = members.others().any(|(_, it)| members.is_current(it) && it.status.is_part_fed);
             // A start with no marks lacks leave for a side that has been live all along.
-            let has_come_live =
-                !self.sections[below].since_change.is_first && self.is_shown_spared(below, reading);
+            let has_come_live = self.stance() == Stance::Open
+                && !self.sections[below].since_change.is_first
+                && self.is_shown_spared(below, reading);
             let is_passed_up = self.lacks_leave(below)
                 && !self.has_leave_in_hand(below)
                 && !self.bars.marks[side].is_warned()

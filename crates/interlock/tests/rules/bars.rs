@@ -402,24 +402,30 @@ fn voltage_that_generation_holds_up_ends_no_bar() {
 
 #[test]
 fn nothing_closes_onto_generation_until_it_has_been_cut_off_for_2_s_whatever_the_sensors_say() {
-    for opener in [A2, A1] {
-        let mut bench = line_with_generation();
-        bench.ask(opener, Request::Open);
-        [(A1, &[B][..]), (A2, &[B]), (T, &[A])]
-            .iter()
-            .for_each(|&(by, sides)| fail_sensors(&mut bench, by, sides));
-        if opener == A1 {
-            fail_sensors(&mut bench, A2, &[A]);
-            bench.settle();
-            bench.pass_key(A1, B, A2);
-            bench.ask(A2, Request::Turn);
-        }
-        bench.idle(250);
-        assert!(!tie_closes(&mut bench));
-        bench.plant(|circuit, grid, reach| circuit.set_can_hold_up(grid, 2, false, reach));
-        bench.idle(2000);
-        assert!(bench.books_and_closes(T, A, Automatic));
+    let mut bench = line_with_generation();
+    bench.frozen.push(T);
+    bench.ask(A2, Request::Open);
+    fail_sensors(&mut bench, A2, &[B]);
+    for (wait_ms, closes) in [(1800, false), (200, true)] {
+        bench.idle(wait_ms);
+        assert_eq!(bench.books_and_closes(A2, B, Automatic), closes);
     }
+}
+
+#[test]
+fn a_census_in_an_island_ends_no_bar() {
+    let mut bench = line_with_generation();
+    open_at_its_panel(&mut bench, A1);
+    // Only a2 can have its census, so A2 takes that key.
+    bench.frozen.push(T);
+    [A1, A2].into_iter().for_each(|by| bench.restart(by));
+    bench.settle();
+    bench.frozen = vec![A1];
+    bench.plant(|circuit, grid, reach| circuit.set_can_hold_up(grid, 2, false, reach));
+    bench.idle(2500);
+    assert!(!tie_closes(&mut bench));
+    bench.idle(2500);
+    assert!(!bench.books_and_closes(T, A, Automatic));
 }
 
 #[test]
@@ -427,6 +433,7 @@ fn a_released_switch_leaves_the_rest_to_the_operator_who_has_fed_a_part() {
     for is_part_fed in [false, true] {
         let mut bench = Bench::new(line());
         open_at_its_panel(&mut bench, BA);
+        bench.settle();
         bench.ask(A2, Request::Open);
         bench.pass_key(A2, B, T);
         if is_part_fed {
@@ -437,6 +444,11 @@ fn a_released_switch_leaves_the_rest_to_the_operator_who_has_fed_a_part() {
         [BA, A1, A2].into_iter().for_each(|by| bench.restart(by));
         bench.settle();
         assert_eq!(bench.locks[BA].awaits_operator(B), is_part_fed);
+        bench.idle(2500);
+        bench.pass_key(A2, A, A1);
+        if bench.locks[A1].feeds() == Some(A) {
+            bench.ask(A1, Request::Turn);
+        }
         bench.pass_key(A1, A, BA);
         assert_eq!(bench.books_and_closes(BA, B, Automatic), !is_part_fed);
         assert!(bench.closes(BA, B, Operator));
