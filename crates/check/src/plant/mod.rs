@@ -86,6 +86,7 @@ impl<'a> Plant<'a> {
     }
 
     pub fn repair(&mut self, section: usize) {
+        self.world.history.set(State::Untried(section), false, self.world.now);
         self.remove_fault(section, false);
         self.fault_changed(section, false);
     }
@@ -346,6 +347,8 @@ impl<'a> Plant<'a> {
         self.faults.circuit_changed(world, docket, change, through.is_none());
         Harness::currents_began(world, docket, change);
         for &section in change.lit.iter().chain(&change.darkened) {
+            let is_untried = !world.is_live(section) && world.is_untried(section);
+            world.history.set(State::Untried(section), is_untried, world.now);
             world.history.set(State::Dark(section), !world.is_live(section), world.now);
             self.restore.update(world, docket, section);
             self.refuse.update(world, docket, section);

@@ -31,6 +31,13 @@ impl Ban {
     fn is_newer_than(&self, lift: &Asked) -> bool {
         self.set_at.is_some_and(|at| lift.is_older_than(at))
     }
+
+    fn follow_lift(&self, world: &mut World, ban: State) {
+        if let State::AutomationOff(feeder) = ban {
+            let is_under_way = self.claims > 0 && self.lift_asked > self.set_asked;
+            world.history.set(State::TurningOn(feeder), is_under_way, world.now);
+        }
+    }
 }
 
 /// One `approve`, from when it was asked to when it was answered.
@@ -86,6 +93,7 @@ impl Bans {
             } else if !state.is_newer_than(asked) {
                 (state.lift_asked, state.binding) = (asked.number, false);
             }
+            state.follow_lift(world, ban);
         }
     }
 
@@ -106,6 +114,7 @@ impl Bans {
                 }
                 (false, _) => {}
             }
+            state.follow_lift(world, ban);
             world.history.set(ban, states.values().any(|state| state.binding || state.claims > 0), world.now);
         }
     }

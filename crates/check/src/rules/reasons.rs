@@ -1,6 +1,7 @@
 //! What keeps a healthy section dark.
 
 use super::faults::Faults;
+use super::flags::wrong_flags;
 use super::grounds::Grounds;
 use super::routes::{self, Route};
 use super::stores::{doubters, is_doubted};
@@ -142,8 +143,11 @@ fn of_route(world: &World, faults: &Faults, route: &Route, since: f64) -> Ground
     }
     let off_since = world.history.spans(State::SourceOff(route.source)).last().filter(|off| off[1] == STILL);
     // Until lockout or the end of the ride-through, a supply counts as live.
-    let shown_at =
-        |section| Some(circuit.faults.get(&section)?.first_current?.max(world.causes.stands_from(section)));
+    let shown_at = |section| {
+        let first_current = circuit.faults.get(&section)?.first_current?;
+        let is_hidden = !faults.is_located(section) && wrong_flags(world, section, first_current) > 0;
+        (!is_hidden).then(|| first_current.max(world.causes.stands_from(section)))
+    };
     if off_since.is_some_and(|off| off[0] + world.grid.file().ride_through_ms <= since)
         || route.sections().filter_map(shown_at).any(|at| at <= since)
     {
@@ -157,6 +161,8 @@ fn of_route(world: &World, faults: &Faults, route: &Route, since: f64) -> Ground
     let is_on_path = |switch: usize| route.steps.iter().any(|step| step.1 == switch);
     for &(section, feed) in to_feed() {
         grounds.add_bars(world, world.bars_to_feeding(section), since);
+        let mut sides = world.sections_at(feed);
+        grounds.add_if(sides.any(|side| is_setting_kept_away(world, side, since)), Reason::Unreachable);
         for switch in world.boundary(section) {
             let must_move = circuit.closed[switch] != is_on_path(switch) || circuit.moved_at[switch] > since;
             if must_move {
@@ -176,6 +182,18 @@ fn of_route(world: &World, faults: &Faults, route: &Route, since: f64) -> Ground
     }
     add_shortfalls(&mut grounds, world, route, since);
     grounds
+}
+
+/// Automation is being turned on, and that word has had to pass a silence on its way down the normal layout.
+fn is_setting_kept_away(world: &World, section: usize, since: f64) -> bool {
+    let feeder = world.grid.feeder_of(section);
+    if world.history.until(State::TurningOn(feeder)) <= since {
+        return false;
+    }
+    let flow = world.grid.normal_flow(feeder);
+    let place = flow.branches.iter().position(|branch| branch.section == section);
+    let mut way = place.into_iter().flat_map(|place| flow.path_up(place));
+    way.any(|branch| world.silenced(End::Section(branch.section)).until > since)
 }
 
 fn add_shortfalls(grounds: &mut Grounds, world: &World, route: &Route, since: f64) {

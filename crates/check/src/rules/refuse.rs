@@ -2,7 +2,7 @@
 
 use super::HEARING_MS;
 use super::faults::Faults;
-use super::grounds::Grounds;
+use super::grounds::{Grounds, has_word};
 use super::reasons::grounds;
 use super::routes;
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
@@ -313,13 +313,31 @@ fn judge_reason(world: &World, faults: &Faults, section: usize, refusal: &Refusa
 fn judge_fall_back(world: &World, faults: &Faults, section: usize, given: &Given) -> Option<FellBack> {
     let Given { by, at, reason, ref detail } = *given;
     let remembers = world.history.until(State::Starting(by)) < at;
-    (remembers && flaw(world, faults, section, reason, detail, world.now).is_none()).then(|| {
+    (remembers && !has_been_lifted(world, given) && flaw(world, faults, section, reason, detail, world.now).is_none()).then(|| {
         let finding = Finding::miss(misled(world, section), || {
             let (id, by) = (world.section_id(section), world.switch_id(by));
             format!("{by:?} fell back to busy for {id:?}, though its reason of {reason} ({detail:?}) was still true.")
         });
         FellBack { by, at: world.now, is_certain: reason == Reason::HeldOpen, finding }
     })
+}
+
+/// What the reason named has rightly been seen to end. Either automation is being turned on, or the fault was repaired
+/// and word of the next one there may still be on its way.
+fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given) -> bool {
+    match reason {
+        Reason::HeldOpen => world.grid.feeders().iter().enumerate().any(|(ix, feeder)| {
+            world.history.holds(State::TurningOn(ix))
+                && has_word(&detail.to_lowercase(), "automation")
+                && has_word(detail, world.switch_id(feeder.breaker))
+        }),
+        Reason::NoPath => world.circuit.faults.iter().any(|(&section, fault)| {
+            has_word(detail, world.section_id(section))
+                && world.history.spans(State::Faulted(section)).last().is_some_and(|span| span[0] > at)
+                && fault.first_current.is_none_or(|shown_at| shown_at > world.now - HEARING_MS)
+        }),
+        _ => false,
+    }
 }
 
 /// With a wrong flag, the controllers can't know which paths there are.

@@ -48,6 +48,8 @@ pub enum State {
     Tagged(usize),
     AutomationOff(usize),
     AdviseOnly(usize),
+    /// The feeder's latest order turns automation on, and has not been served. Any of its switches may have heard.
+    TurningOn(usize),
     /// An operator's close has fed part of what a hold darkened, and this section is of the rest.
     LeftToOperator(usize),
     /// The relay's own hot-line tag is on, and the section is one that such a device has fed meanwhile.
@@ -68,6 +70,9 @@ pub enum State {
     DeadSensorTowards(usize, usize),
     /// The section is located, only because a flag was wrong.
     Misjudged(usize),
+    /// The section above it has faulted twice running, the second time just as this one came live. It lasts until this
+    /// one is live or reported repaired.
+    Untried(usize),
     /// From a kill that loses the disk to the restart.
     DiskLost(usize),
     /// From the replacement of the driver's store to its controller's next `ready`.
@@ -88,6 +93,7 @@ impl State {
             }
             State::BadDisk(_) | State::FullDisk(_) => Excuse::DiskTrouble,
             State::Blind(_) | State::Misjudged(_) => Excuse::WrongFlag,
+            State::Untried(_) => Excuse::LikeAWrongFlag,
             State::KnownBlind(_)
             | State::DeadSensor(_)
             | State::KnownDeadSensor(_)
@@ -106,6 +112,7 @@ impl State {
             | State::Tagged(_)
             | State::RecloseBlock(_)
             | State::AutomationOff(_)
+            | State::TurningOn(_)
             | State::AdviseOnly(_) => Excuse::Held,
         }
     }

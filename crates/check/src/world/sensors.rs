@@ -1,7 +1,7 @@
 //! What failed sensors leave unknown about an outage.
 
 use super::World;
-use super::causes::{Origin, SENSING_MS};
+use super::causes::{Origin, POLL_MS, SENSING_MS, TIMING_MS};
 use super::history::{Obstacle, STILL, State};
 use crate::report::Excuse;
 use larkspur_grid::End;
@@ -12,7 +12,7 @@ impl World<'_> {
         let Some(outage) = self.causes.of(section) else { return Obstacle::NONE };
         Obstacle::lasting(!outage.wrong_flags.is_empty(), Excuse::WrongFlag)
             .or(Obstacle::lasting(self.is_suspect(section), Excuse::SensorFailed))
-            .or(self.history.obstacle([State::Misjudged(section)]))
+            .or(self.history.obstacle([State::Misjudged(section), State::Untried(section)]))
     }
 
     /// The same for voltage sensors too. One that has failed is a true reason, though it is no excuse.
@@ -43,6 +43,25 @@ impl World<'_> {
                 && kvar.sum::<f64>() == 0.0
         };
         darkened.iter().copied().filter(showed_nothing).flat_map(beyond).collect()
+    }
+
+    /// For a section that has just gone dark, before the history says so: the section above it faulted again just as it
+    /// came live. Every reading is then the same as if the first fault had been here, behind a switch that is blind and
+    /// doesn't say so. There the one close that a wrong flag excuses has been made, so no safe protocol makes another.
+    pub fn is_untried(&self, section: usize) -> bool {
+        let feed = self.circuit.supply[section].feed;
+        let Some(above) = self.grid.across(feed, End::Section(section)).section() else { return false };
+        let &[.., first, second] = self.history.spans(State::Faulted(above)) else { return false };
+        let Some(&[went_dark, lit_at]) = self.history.spans(State::Dark(section)).last() else {
+            return false;
+        };
+        let was_cut_off_for_the_first =
+            (first[0]..=first[1]).contains(&went_dark) && self.circuit.moved_at[feed] > went_dark;
+        let fell_for_the_second =
+            self.causes.of(section).is_some_and(|outage| outage.faults.contains(&above));
+        // The voltage and the current can each be polled late.
+        let was_never_healthy = second[0] <= lit_at + 2.0 * POLL_MS + TIMING_MS;
+        was_cut_off_for_the_first && fell_for_the_second && was_never_healthy
     }
 
     /// Whether a switch round the section that could have carried its outage's current is known to be blind.

@@ -260,3 +260,65 @@ fn a_section_may_be_busy_between_one_cause_and_another_of_its_kind_but_not_while
     let other = "9500 refused N1 held_open n2 detail=The~handle~of~N1~is~down.";
     bench().breaks(Refuse, &format!("{held}; {busy}; {other}"), "fell back to busy");
 }
+
+#[test]
+fn a_repair_may_be_told_as_busy_until_word_of_the_next_fault_there_can_have_come() {
+    let line = Bench::of("X", "n1 n2", "BN X n1; N1 n1 n2");
+    let refused = "refused N1 no_path n2 detail=The~fault~on~n1";
+    let script = |events: &str, busy_at: u32| {
+        format!("{ISOLATED}; 2000 {refused}; {events}; {busy_at} refused N1 busy n2; 12000 {refused}")
+    };
+    let again = "8000 repair n1; 8010 cleared BN n1; 8200 closes BN; 8900 fault n1; 8980 trips BN; 9000 located BN n1";
+    line.keeps(Refuse, &script(again, 9010));
+    line.breaks(Refuse, &script(again, 11_000), "fell back to busy");
+    line.breaks(Refuse, &script("", 9010), "fell back to busy");
+}
+
+#[test]
+fn automation_that_is_being_turned_on_is_not_surely_still_off() {
+    let off = "0 automation_off BN; 10 served BN automation_off";
+    let told = "refused N1 held_open n2 n3 detail=Automation~is~off~at~BN.";
+    let flapped = format!("{off}; {ISOLATED}; 2000 {told}; 9000 refused N1 busy n2 n3; 10000 {told}");
+    bench().breaks(Refuse, &flapped, "fell back to busy");
+    bench().keeps(Refuse, &format!("{flapped}; 8000 automation_on BN"));
+}
+
+#[test]
+fn a_silence_that_keeps_automation_from_coming_on_is_a_reason() {
+    let ring = Bench::of("X", "n1 n2 n3 n4 n5", "BN X n1; N1 n1 n2; N2 n2 n3; N3 n3 n4; N4 n4 n5; T n1 n5");
+    let script = "0 automation_off BN; 10 served BN automation_off; 1000 fault n4; 1080 trips N3; 1110 located N3 n4; \
+                  1520 opens N4; 1600 kill N2; 2000 refused N4 held_open n5 detail=Automation~is~off~at~BN.; \
+                  9000 refused N4 unreachable n5";
+    let ring = ring.set("N3", "kind", "recloser");
+    ring.breaks(Refuse, script, "as unreachable");
+    ring.keeps(Refuse, &format!("{script}; 8000 automation_on BN"));
+}
+
+#[test]
+fn a_fault_that_a_wrong_flag_hid_does_not_make_the_rest_of_its_path_irrelevant() {
+    let script = |blind: &str| {
+        let south = format!("{blind}; 100 fault s2; 180 trips BS; 300 hand_open BS");
+        format!("{south}; {ISOLATED}; 5000 refused N1 held_open n2 detail=BS~is~held.")
+    };
+    let bench = bench().until(5500.0);
+    bench.keeps(Refuse, &script("0 blind S1 known=false"));
+    bench.breaks(Refuse, &script(""), "as held_open");
+}
+
+#[test]
+fn a_section_whose_supply_faults_again_as_it_comes_live_is_in_doubt_until_it_is_reported_repaired() {
+    let line = Bench::of("X", "n1 n2", "BN X n1; N1 n1 n2");
+    let script = |struck_at: u32| {
+        let (trip_at, located_at) = (struck_at + 80, struck_at + 100);
+        format!(
+            "{ISOLATED}; 2000 repair n1; 2010 cleared BN n1; 2200 closes BN; 3000 closes N1; {struck_at} fault n1; \
+             {trip_at} trips BN; {located_at} located BN n1; 3700 opens N1; 4000 repair n1; 4010 cleared BN n1; \
+             4200 closes BN; 7000 refused N1 unsafe n2"
+        )
+    };
+    line.keeps(Refuse, &script(3050));
+    line.excuses(Restore, &script(3050), Excuse::LikeAWrongFlag);
+    line.breaks(Restore, &format!("{}; 8000 repair n2", script(3050)), "still dark");
+    line.breaks(Refuse, &script(3060), "as unsafe");
+    line.breaks(Restore, &script(3060), "still dark");
+}
