@@ -2,6 +2,7 @@
 
 pub mod automation;
 pub mod load;
+pub mod origin;
 pub mod record;
 pub mod signal;
 pub mod stall;

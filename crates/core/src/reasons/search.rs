@@ -13,8 +13,6 @@ use larkspur_mesh::Time;
 pub struct Search {
     /// With the ties that word of it has crossed.
     pub found: Option<(Why, u8)>,
-    /// What was found stops another route than the best.
-    pub is_next_best: bool,
     /// As a tie: what this side has to offer the other.
     pub beyond: Option<Beyond>,
     at: Time,
@@ -67,8 +65,7 @@ impl Search {
             .filter(|&(why, _)| why == Why::Working && clear == Clear::Offered)
             .map(|_| layout.diagnose(side, Clear::Offered))
             .filter(|(why, _)| why.is_of_one_route());
-        let (found, is_next_best) = (next_best.or(best), next_best.is_some());
-        Some(Search { found, is_next_best, beyond, at: at.clock.now, basis })
+        Some(Search { found: next_best.or(best), beyond, at: at.clock.now, basis })
     }
 
     pub fn is_out_of_date(&self, at: &Situation) -> bool {

@@ -38,7 +38,8 @@ struct Sighting {
 
 #[derive(Clone, Copy, Debug, Hash)]
 enum Presence {
-    Showing,
+    /// Without a break since then.
+    Showing(Time),
     /// Only silences have shown in its place since then, which says nothing against it.
     Hidden(Time),
     /// It last showed then, and news has come that may have ended it.
@@ -48,7 +49,7 @@ enum Presence {
 impl Sighting {
     fn last_seen(&self, now: Time) -> Time {
         match self.presence {
-            Presence::Showing => now,
+            Presence::Showing(_) => now,
             Presence::Hidden(at) | Presence::Displaced(at) => at,
         }
     }
@@ -59,7 +60,7 @@ impl Sighting {
 
     fn has_passed(&self, clock: &Clock) -> bool {
         match self.presence {
-            Presence::Showing => false,
+            Presence::Showing(_) => false,
             Presence::Hidden(at) => clock.waited(at, STEADY_FOR),
             Presence::Displaced(at) => clock.waited(at, RETRY_TAKES),
         }
@@ -75,19 +76,19 @@ impl Sightings {
         for sighting in &mut self.0 {
             let last_seen = sighting.last_seen(now);
             sighting.presence = match sighting.presence {
-                _ if is_same(sighting.answer, answer) || is_same(sighting.answer, plain) => {
+                was if is_same(sighting.answer, answer) || is_same(sighting.answer, plain) => {
                     sighting.since = sighting.since + (now - last_seen);
                     sighting.answer.id = sighting.answer.id.or(answer.id);
-                    Presence::Showing
+                    if let Presence::Showing(_) = was { was } else { Presence::Showing(now) }
                 }
-                Presence::Showing | Presence::Hidden(_) if is_silence => Presence::Hidden(last_seen),
+                Presence::Showing(_) | Presence::Hidden(_) if is_silence => Presence::Hidden(last_seen),
                 _ => Presence::Displaced(last_seen),
             };
         }
         self.0.retain(|sighting| !sighting.has_passed(clock));
         for answer in [answer, plain] {
             if answer.why != Why::Working && self.find(answer).is_none() {
-                self.0.push(Sighting { answer, since: now, presence: Presence::Showing });
+                self.0.push(Sighting { answer, since: now, presence: Presence::Showing(now) });
             }
         }
     }
@@ -104,16 +105,15 @@ impl Sightings {
     /// Whether it has shown for so long in all.
     pub fn has_shown(&self, answer: Answer, wait: Duration, clock: &Clock) -> bool {
         self.find(answer).is_some_and(|sighting| match sighting.presence {
-            Presence::Showing => clock.waited(sighting.since, wait),
+            Presence::Showing(_) => clock.waited(sighting.since, wait),
             _ => sighting.shown_for(clock.now) >= wait,
         })
     }
 
-    /// The causes that have shown within this time, the longest shown first.
-    pub fn recent(&self, within: Duration, now: Time) -> impl Iterator<Item = Answer> {
-        let mut recent: Vec<_> = self.0.iter().filter(|it| now - it.last_seen(now) <= within).collect();
-        recent.sort_by_key(|it| (Reverse(it.shown_for(now)), it.answer == it.answer.without_figure()));
-        recent.into_iter().map(|it| it.answer)
+    /// Whether it has been showing for so long without a break. What a silence hid may be out of date when it shows again.
+    pub fn has_lasted(&self, answer: Answer, wait: Duration, clock: &Clock) -> bool {
+        let presence = self.find(answer).map(|sighting| sighting.presence);
+        matches!(presence, Some(Presence::Showing(since)) if clock.waited(since, wait))
     }
 
     /// The cause that has shown longest, of those that no news has displaced.

@@ -1,11 +1,15 @@
 //! Decides when a dark section's reason goes on record. Each one is an alarm in a control room.
 //!
 //! A cause is told once it is steady, and stays for as long as it keeps showing. Where the section is owed a word and no
-//! cause is steady, the best that can be believed is told, or else `busy`.
+//! cause is steady, one that has outlasted a late datagram is told, or else `busy`.
+//!
+//! A route that looks clear takes no reason back, since the view may have yet to show what stops it. Only word from the
+//! place that the reason named does.
 
 use crate::messages::why::Why;
+use crate::plan::Fate;
 use crate::reasons::sightings::{Answer, Sightings};
-use crate::reasons::waits::{BUSY_AFTER, FIRM_AFTER, FRESH_FOR, MEMBERS_WAIT, OUTLASTS_A_DELAY, STEADY_FOR};
+use crate::reasons::waits::{BUSY_AFTER, FIRM_AFTER, LAST_CALL, MEMBERS_WAIT, OUTLASTS_A_DELAY, STEADY_FOR};
 use larkspur_grid::Reason;
 use larkspur_interlock::Clock;
 use larkspur_mesh::Time;
@@ -35,8 +39,8 @@ enum Standing {
 
 pub struct Evidence<'a> {
     pub answer: Answer,
-    /// That answer is about another route than the best.
-    pub is_next_best: bool,
+    /// While no cause shows: what has become of the one that this switch told.
+    pub fate_of_told: Fate,
     pub sightings: &'a Sightings,
     /// The last word of each member that is in touch.
     pub told_by_others: &'a [Why],
@@ -94,26 +98,35 @@ impl Teller {
         let owed_since = *self.owed_since.get_or_insert(clock.now);
         self.follow_cause(evidence, clock.now);
         let turn = if evidence.speaks_first { Duration::ZERO } else { MEMBERS_WAIT };
-        let is_steady = || sightings.has_shown(answer, STEADY_FOR + turn, clock);
-        let believed = |is_pressed: bool| {
-            let mut showing = [answer, answer.without_figure()].into_iter();
-            showing.find(|&cause| evidence.is_believed(cause, is_pressed, turn, clock))
+        let lasting = |wait: Duration| {
+            // A figure may be from a view that is still moving.
+            let is_steady = sightings.has_shown(answer, STEADY_FOR, clock);
+            let cause = if is_steady { answer } else { answer.without_figure() };
+            let lacks_place = cause.why.reason() == Reason::HeldOpen && cause.id.is_none();
+            (sightings.has_lasted(cause.without_figure(), wait, clock) && (is_steady || !lacks_place))
+                .then_some(cause)
         };
+        let steady =
+            || sightings.has_shown(answer, STEADY_FOR + turn, clock).then(|| lasting(OUTLASTS_A_DELAY))?;
         let busy = Answer { why: Why::Working, id: None, ties: 0 };
         match self.standing {
-            Standing::Cause => (self.is_news(evidence) && is_steady()).then_some(answer),
-            _ if is_steady() => Some(answer),
-            Standing::Nothing => clock.waited(owed_since, self.ride_through + BUSY_AFTER + turn).then(|| {
-                let mut recent = sightings.recent(FRESH_FOR, clock.now);
-                recent
-                    .find(|&cause| evidence.is_believed(cause, false, Duration::ZERO, clock))
-                    .unwrap_or(busy)
+            Standing::Cause => self.is_news(evidence).then(steady)?,
+            Standing::Nothing => steady().or_else(|| {
+                let is_owed = clock.waited(owed_since, self.ride_through + BUSY_AFTER + turn);
+                is_owed.then(|| lasting(OUTLASTS_A_DELAY).unwrap_or(busy))
             }),
-            Standing::Lapsed(since) => believed(false).or_else(|| {
-                let wait = if self.told.is_some_and(may_return) { STEADY_FOR } else { FIRM_AFTER };
-                (answer.why == Why::Working && clock.waited(since, wait + turn)).then_some(busy)
+            Standing::Lapsed(since) => lasting(OUTLASTS_A_DELAY + turn).or_else(|| {
+                let wait = match evidence.fate_of_told {
+                    Fate::Stands => return None,
+                    Fate::Lifted => FIRM_AFTER,
+                    Fate::Unknown => LAST_CALL,
+                };
+                let is_clear = answer.why == Why::Working;
+                clock.waited(since, wait + turn).then(|| lasting(FIRM_AFTER).or(is_clear.then_some(busy)))?
             }),
-            Standing::Busy(since) => believed(clock.waited(since, OUTLASTS_A_DELAY)),
+            Standing::Busy(since) => {
+                lasting(if clock.waited(since, LAST_CALL) { FIRM_AFTER } else { OUTLASTS_A_DELAY + turn })
+            }
         }
     }
 
@@ -140,30 +153,6 @@ impl Teller {
 /// The controllers keep trying against such a cause, so a route that looks clear for a while doesn't show that it has gone.
 pub fn is_tried_again(why: Why) -> bool {
     why.is_lack_of_room() || matches!(why, Why::Jammed(_))
-}
-
-/// A route may also look clear until word comes that the same silence stops it too, or that an approval has failed.
-fn may_return(why: Why) -> bool {
-    is_tried_again(why) || why.reason() == Reason::Unreachable || matches!(why, Why::AdviseOnly(_))
-}
-
-impl Evidence<'_> {
-    /// For a word that is owed. It `is_pressed` once the section has been busy for a while.
-    fn is_believed(&self, cause: Answer, is_pressed: bool, turn: Duration, clock: &Clock) -> bool {
-        let wait = match cause.why.reason() {
-            // It must say where to lift it.
-            Reason::HeldOpen if cause.id.is_none() => return false,
-            // It may be from a view that is still moving.
-            _ if cause != cause.without_figure() => STEADY_FOR,
-            _ if self.is_next_best => OUTLASTS_A_DELAY,
-            _ if is_pressed && cause.why.is_of_one_route() => Duration::ZERO,
-            // These rest on many records, of which one may be behind, or count room that is only booked.
-            Reason::NoCapacity | Reason::LowVoltage | Reason::NoPath => OUTLASTS_A_DELAY,
-            Reason::Unreachable if !is_pressed => OUTLASTS_A_DELAY,
-            _ => FIRM_AFTER,
-        };
-        self.sightings.has_shown(cause, wait + turn, clock)
-    }
 }
 
 #[cfg(test)]

@@ -18,20 +18,15 @@ fn short(watts: u32) -> Why {
 }
 
 /// Shows each answer for its milliseconds, and returns what was told and when.
-fn told_beside(told_by_others: &[Why], answers: &[(Why, u64)]) -> Vec<(u64, Why)> {
+fn told_beside(told_by_others: &[Why], fate_of_told: Fate, answers: &[(Why, u64)]) -> Vec<(u64, Why)> {
     let (mut teller, mut sightings, mut told) = (Teller::default(), Sightings::default(), Vec::new());
     told_by_others.iter().for_each(|&why| teller.hear(why, Time(0)));
     let steps = answers.iter().flat_map(|&(why, for_ms)| std::iter::repeat_n(why, for_ms as usize / 50));
     for (at_ms, why) in (0..).step_by(50).zip(steps) {
         let (clock, answer) = (Clock::new(Time(0) + ms(at_ms)), Answer { why, id: None, ties: 0 });
         sightings.see(answer, &clock);
-        let evidence = Evidence {
-            answer,
-            is_next_best: false,
-            sightings: &sightings,
-            told_by_others,
-            speaks_first: true,
-        };
+        let evidence =
+            Evidence { answer, fate_of_told, sightings: &sightings, told_by_others, speaks_first: true };
         if let Some(Answer { why, .. }) = teller.due(&evidence, &clock) {
             teller.tell(why, clock.now);
             told.push((at_ms, why));
@@ -41,13 +36,13 @@ fn told_beside(told_by_others: &[Why], answers: &[(Why, u64)]) -> Vec<(u64, Why)
 }
 
 fn told(answers: &[(Why, u64)]) -> Vec<(u64, Why)> {
-    told_beside(&[], answers)
+    told_beside(&[], Fate::Unknown, answers)
 }
 
 #[test]
 fn a_cause_that_silences_keep_hiding_is_steady_by_its_time_in_all() {
     let flicker = [(no_path(), 1000), (silent("A"), 200), (silent("B"), 200)];
-    assert_eq!(told(&flicker.repeat(10)), [(3600, no_path())]);
+    assert_eq!(told(&flicker.repeat(10)), [(3700, no_path())]);
 }
 
 #[test]
@@ -68,29 +63,45 @@ fn a_silence_is_not_taken_back_while_another_route_only_looks_clear() {
 
 #[test]
 fn a_cause_that_news_has_ended_is_taken_back_within_a_second() {
-    assert_eq!(told(&[(no_path(), 3000), (BUSY, 9000)]), [(2800, no_path()), (4000, BUSY)]);
+    assert_eq!(
+        told_beside(&[], Fate::Lifted, &[(no_path(), 3000), (BUSY, 9000)]),
+        [(2800, no_path()), (4000, BUSY)]
+    );
+}
+
+#[test]
+fn a_route_that_looks_clear_never_takes_back_a_cause_that_is_seen_to_stand() {
+    let answers = [(no_path(), 3000), (BUSY, 9000), (no_path(), 9000)];
+    assert_eq!(told_beside(&[], Fate::Stands, &answers), [(2800, no_path())]);
 }
 
 #[test]
 fn a_shortfall_outlasts_the_tries_against_it_and_is_taken_back_once_it_has_gone() {
     let tries = [(short(9), 3000), (BUSY, 2000)].repeat(3);
-    assert_eq!(told(&[&tries[..], &[(BUSY, 9000)]].concat()), [(2800, short(9)), (16_500, BUSY)]);
+    assert_eq!(told(&[&tries[..], &[(BUSY, 9000)]].concat()), [(2800, short(9)), (17_200, BUSY)]);
 }
 
 #[test]
 fn a_figure_that_moves_is_left_out_until_it_rests() {
     let moving = Vec::from_iter((1..=7).map(|watts| (short(watts), 1000)));
     let answers = [&moving[..], &[(short(9), 4000)]].concat();
-    assert_eq!(told(&answers), [(5600, short(1).without_figure()), (9800, short(9))]);
+    assert_eq!(told(&answers), [(5500, short(1).without_figure()), (9800, short(9))]);
 }
 
 #[test]
-fn busy_comes_as_late_as_it_may_and_a_cause_then_replaces_it_at_once() {
-    assert_eq!(told(&[(BUSY, 7000), (short(9), 500)]), [(5600, BUSY), (7000, short(9).without_figure())]);
+fn busy_comes_as_late_as_it_may_and_only_a_cause_that_outlasts_a_late_datagram_replaces_it() {
+    assert_eq!(told(&[(BUSY, 7000), (short(9), 800), (BUSY, 2000)]), [(5500, BUSY)]);
+    assert_eq!(told(&[(BUSY, 7000), (short(9), 1000)]), [(5500, BUSY), (7900, short(9).without_figure())]);
+}
+
+#[test]
+fn a_cause_that_a_silence_hid_is_not_told_as_soon_as_it_shows_again() {
+    let answers = [(no_path(), 2700), (silent("A"), 2000), (no_path(), 500), (BUSY, 1000)];
+    assert_eq!(told(&answers), [(5500, BUSY)]);
 }
 
 #[test]
 fn a_member_with_no_cause_of_its_own_leaves_anothers_standing() {
-    assert_eq!(told_beside(&[no_path()], &[(BUSY, 9000)]), []);
-    assert_eq!(told_beside(&[no_path()], &[(silent("A"), 9000)]), [(2800, silent("A"))]);
+    assert_eq!(told_beside(&[no_path()], Fate::Unknown, &[(BUSY, 9000)]), []);
+    assert_eq!(told_beside(&[no_path()], Fate::Unknown, &[(silent("A"), 9000)]), [(2800, silent("A"))]);
 }

@@ -1,0 +1,57 @@
+//! What has become of the thing that a reason named.
+
+use super::layout::Layout;
+use crate::messages::record::State;
+use crate::messages::why::Why;
+use larkspur_grid::Key;
+use larkspur_grid::walk::side_at;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Stands,
+    Lifted,
+    /// It lies beyond the view, or is of a kind that comes and goes.
+    Unknown,
+}
+
+impl Layout<'_> {
+    /// By the records of the switches at that place, whatever the routes show.
+    pub fn fate_of(&self, why: Why) -> Fate {
+        match self.shows(why) {
+            Some(true) => Fate::Stands,
+            Some(false) => Fate::Lifted,
+            None => Fate::Unknown,
+        }
+    }
+
+    fn shows(&self, why: Why) -> Option<bool> {
+        let switch = |key: Key| self.domain.edges.iter().position(|edge| edge.key == key);
+        let has = |key: Key, state| Some(self.has(switch(key).filter(|&edge| !self.unheard[edge])?, state));
+        let cell = |key: Key| {
+            let cell = self.domain.cells.iter().position(|cell| cell.key == key)?;
+            self.members(cell).all(|edge| !self.unheard[edge]).then_some(cell)
+        };
+        match why {
+            Why::Held(at) => has(at, State::HELD),
+            Why::AwaitsClose(at) => Some(!self.closed[switch(at)?]),
+            Why::RelayTag(at) => has(at, State::PANEL_TAG),
+            Why::AutomationOff(at) => has(at, State::AUTOMATION_OFF),
+            // An approval leaves the setting as it is, and may yet fail.
+            Why::AdviseOnly(at) => has(at, State::ADVISES).filter(|advises| !advises),
+            Why::NoPath { fault: Some(at) } => cell(at).map(|cell| self.is_faulted(cell)),
+            Why::SourceOff(at) => {
+                cell(at).map(|cell| self.members(cell).any(|edge| self.reads_dark(edge, cell)))
+            }
+            Why::Tagged(at) => cell(at).map(|cell| {
+                self.members(cell)
+                    .any(|edge| self.has(edge, State::tags(side_at(&self.domain.edges[edge], cell))))
+            }),
+            Why::Silent(at) => {
+                let edge = switch(at)?;
+                let mut ends = self.domain.edges[edge].ends.into_iter();
+                ends.any(|end| self.is_given_up(end.into(), edge)).then_some(true)
+            }
+            _ => None,
+        }
+    }
+}
