@@ -289,7 +289,7 @@ fn a_silence_that_keeps_automation_from_coming_on_is_a_reason() {
     let script = "0 automation_off BN; 10 served BN automation_off; 1000 fault n4; 1080 trips N3; 1110 located N3 n4; \
                   1520 opens N4; 1600 kill N2; 2000 refused N4 held_open n5 detail=Automation~is~off~at~BN.; \
                   9000 refused N4 unreachable n5";
-    let ring = ring.set("N3", "kind", "recloser");
+    let ring = ring.set("N3", "kind", "recloser").set("BN", "rating_kw", 9000);
     ring.breaks(Refuse, script, "as unreachable");
     ring.keeps(Refuse, &format!("{script}; 8000 automation_on BN"));
 }
