@@ -2,10 +2,11 @@
 //!
 //! `world` works out what was true from the plant's records and the scenario's events, `rules` tests what
 //! the controllers did and said against that, and `outage` tells each fault's story and measures it.
-//! Records are taken one at a time and none is kept. No logic is shared with the controller.
+//! Records are taken one at a time and none is kept, unless a controller is bypassed. No logic is shared with the controller.
 
 mod checker;
 mod docket;
+mod merged;
 mod outage;
 mod plant;
 mod report;
@@ -19,7 +20,7 @@ pub use report::{
 };
 
 use larkspur_grid::{Grid, InputError};
-use larkspur_scenario::{Record, Scenario, TraceReader};
+use larkspur_scenario::{Ev, Record, Scenario, TraceReader};
 use std::path::Path;
 
 /// Judges a trace that is in memory.
@@ -31,10 +32,23 @@ pub fn check<'r>(grid: &Grid, scenario: &Scenario, records: impl IntoIterator<It
 
 /// Judges a trace file, reading it as a stream.
 pub fn check_file(grid: &Grid, scenario: &Scenario, trace: &Path) -> Result<Report, InputError> {
-    let mut checker = Checker::new(grid, scenario);
+    read_into(Checker::new(grid, scenario), grid, scenario, trace)
+}
+
+fn read_into(
+    mut checker: Checker,
+    grid: &Grid,
+    scenario: &Scenario,
+    trace: &Path,
+) -> Result<Report, InputError> {
     let mut reader = TraceReader::open(trace, grid)?;
     for record in &mut reader {
-        checker.push(&record?);
+        let record = record?;
+        // An operator of a running cluster makes bypasses that are in no scenario.
+        if matches!(record.ev, Ev::Manual { .. }) && !checker.keeps_records() {
+            return read_into(Checker::new(grid, scenario).keeping_records(), grid, scenario, trace);
+        }
+        checker.push(&record);
     }
     Ok(Report { ignored_records: reader.ignored(), ..checker.finish() })
 }

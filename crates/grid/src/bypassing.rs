@@ -1,6 +1,6 @@
 //! When an operator may bypass a dead controller, or put it back. `ask` and the scenario's events both decide here.
 
-use crate::{Grid, InputError, Kind, Position, Switch};
+use crate::{End, Grid, InputError, Kind, Position, Side, Switch};
 
 /// What the operator has found out about a switch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -90,5 +90,71 @@ impl Grid {
             switch.manual = is_manual;
         }
         Grid::new(file).map_err(Objection::BadGrid)
+    }
+}
+
+/// A switch of the file, manual or not, with the controllers that can tell of it.
+pub struct Site<'g> {
+    grid: &'g Grid,
+    pub switch: &'g Switch,
+    /// For each of its sides, the other controllers round the section there, each with its own side that faces it.
+    pub members: [Vec<(usize, Side)>; 2],
+}
+
+impl Grid {
+    pub fn site(&self, id: &str) -> Option<Site<'_>> {
+        let real = self.built().map_or(self, |built| &built.grid);
+        let index = real.switch_index(id)?;
+        let members = real.ends(index).map(|end| {
+            let is_manual = |switch: usize| switch != index && real.switches()[switch].manual;
+            let parts = end.section().map(|section| real.joined(section, is_manual)).unwrap_or_default();
+            let mut members = Vec::new();
+            for part in parts.into_iter().map(End::Section) {
+                for &member in real.members(part).iter().filter(|&&member| member != index) {
+                    let controller = self.switch_index(&real.switches()[member].id);
+                    members.extend(controller.map(|controller| (controller, real.side_at(member, part))));
+                }
+            }
+            members
+        });
+        Some(Site { grid: self, switch: &real.switches()[index], members })
+    }
+
+    /// The section, and those that are one with it if these switches are manual.
+    pub fn joined(&self, section: usize, is_manual: impl Fn(usize) -> bool) -> Vec<usize> {
+        let (mut parts, mut next) = (vec![section], 0);
+        while let Some(part) = parts.get(next).copied().map(End::Section) {
+            for &switch in
+                self.members(part).iter().filter(|&&it| is_manual(it) && self.is_normally_closed(it))
+            {
+                parts.extend(self.across(switch, part).section().filter(|other| !parts.contains(other)));
+            }
+            next += 1;
+        }
+        parts
+    }
+}
+
+impl Site<'_> {
+    /// Whether a member on each side shows voltage. A dead end has no member, and nothing else can feed it.
+    pub fn is_live(&self, shows_voltage: impl Fn(usize, Side) -> bool) -> bool {
+        let is_shown = |&(member, side): &(usize, Side)| shows_voltage(member, side);
+        self.members.iter().all(|members| members.is_empty() || members.iter().any(is_shown))
+    }
+
+    /// The links across the switch, each from its sender to its receiver.
+    pub fn links_across(&self) -> Vec<[usize; 2]> {
+        let [near, far] = &self.members;
+        let pairs = near.iter().flat_map(|near| far.iter().map(move |far| [near.0, far.0]));
+        let needed = pairs.filter(|[a, b]| a != b && self.switch.normal == Position::Closed);
+        needed.flat_map(|[a, b]| [[a, b], [b, a]]).collect()
+    }
+
+    pub fn check_radios(&self, carries: impl Fn(usize, usize) -> bool) -> Result<(), Objection> {
+        let Some(link) = self.links_across().into_iter().find(|&[from, to]| !carries(from, to)) else {
+            return Ok(());
+        };
+        let [from, to] = link.map(|member| self.grid.switches()[member].id.clone());
+        Err(Objection::OutOfRange(from, to))
     }
 }

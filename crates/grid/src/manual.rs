@@ -217,18 +217,7 @@ impl Merged {
 
 /// The section, and all that it normally feeds through manual switches alone.
 fn parts_from(grid: &Grid, first: usize) -> Vec<usize> {
-    let (mut parts, mut next) = (vec![first], 0);
-    while let Some(&part) = parts.get(next) {
-        let leads_on = |&&switch: &&usize| {
-            grid.switches()[switch].manual
-                && grid.is_normally_closed(switch)
-                && switch != grid.normal_branch(part).switch
-        };
-        let onward = grid.members(End::Section(part)).iter().filter(leads_on);
-        parts.extend(onward.filter_map(|&switch| grid.across(switch, End::Section(part)).section()));
-        next += 1;
-    }
-    parts
+    grid.joined(first, |switch| grid.switches()[switch].manual && switch != grid.normal_branch(first).switch)
 }
 
 /// A switch's load and its export in the normal layout.

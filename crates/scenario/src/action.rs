@@ -66,6 +66,16 @@ pub enum Action {
     RelayTag {
         switch: usize,
     },
+    /// An operator makes the switch manual. With `made_safe`, a crew has locked it and blocked its protection.
+    Bypass {
+        switch: usize,
+        made_safe: bool,
+    },
+    /// With `made_safe`, a crew has found it in its normal position.
+    Unbypass {
+        switch: usize,
+        made_safe: bool,
+    },
     /// For a breaker: its feeder's switches make no move until it is approved.
     AdviseOnly {
         switch: usize,
@@ -227,6 +237,8 @@ impl Action {
             Action::DeadVoltageSensor { .. } => "dead_voltage_sensor",
             Action::Local { .. } => "local",
             Action::RelayTag { .. } => "relay_tag",
+            Action::Bypass { .. } => "bypass",
+            Action::Unbypass { .. } => "unbypass",
             Action::Jam { .. } => "jam",
             Action::Sluggish { .. } => "sluggish",
             Action::Kill { .. } => "kill",
@@ -269,6 +281,8 @@ impl Action {
             | Sluggish { switch, .. }
             | Kill { switch, .. }
             | Store { switch, .. }
+            | Bypass { switch, .. }
+            | Unbypass { switch, .. }
             | Disk { switch, .. } => switch,
         }
     }
@@ -339,6 +353,10 @@ impl RecordFields for Action {
                 visit(Field::Section(section));
                 visit(Field::Kw(kw));
                 visit(Field::IslandMs(island_ms));
+            }
+            Action::Bypass { switch, made_safe } | Action::Unbypass { switch, made_safe } => {
+                visit(Field::Switch(switch));
+                visit(Field::MadeSafe(made_safe));
             }
             Action::Blind { switch, known } => {
                 visit(Field::Switch(switch));

@@ -42,6 +42,8 @@ pub(crate) const ACTIONS: &[(&str, ReadAction)] = &[
     }),
     ("local", |o| Ok(Action::Local { switch: switch(o)? })),
     ("relay_tag", |o| Ok(Action::RelayTag { switch: switch(o)? })),
+    ("bypass", |o| Ok(Action::Bypass { switch: switch(o)?, made_safe: made_safe(o)? })),
+    ("unbypass", |o| Ok(Action::Unbypass { switch: switch(o)?, made_safe: made_safe(o)? })),
     ("jam", |o| Ok(Action::Jam { switch: switch(o)? })),
     ("sluggish", |o| Ok(Action::Sluggish { switch: switch(o)?, delay_ms: o.need("delay_ms")?.ms()? })),
     ("kill", kill),
@@ -98,6 +100,10 @@ fn known(object: &mut Object<'_>) -> Result<bool, InputError> {
     Ok(object.optional("known", Item::flag)? == Some(true))
 }
 
+pub(crate) fn made_safe(object: &mut Object<'_>) -> Result<bool, InputError> {
+    Ok(object.optional("made_safe", Item::flag)? == Some(true))
+}
+
 fn trips(item: &Item<'_>) -> Result<u32, InputError> {
     let trips = item.count().ok().and_then(|count| u32::try_from(count).ok());
     trips
@@ -108,7 +114,13 @@ fn trips(item: &Item<'_>) -> Result<u32, InputError> {
 fn link(object: &mut Object<'_>) -> Result<[usize; 2], InputError> {
     let item = object.need("between")?;
     let between = item.pair(Item::switch)?;
-    if !item.grid().are_neighbours(between[0], between[1]) {
+    let (grid, [a, b]) = (item.grid(), between);
+    // A bypass links the switches on either side of it.
+    let may_be_bypassed =
+        |it: usize| grid.is_normally_closed(it) && grid.switches()[it].kind != Kind::Breaker;
+    let is_across =
+        a != b && grid.neighbours(a).into_iter().any(|it| may_be_bypassed(it) && grid.are_neighbours(it, b));
+    if !grid.are_neighbours(a, b) && !is_across {
         return Err(item.expected("two switches that share a section or a source"));
     }
     Ok(between)

@@ -1,6 +1,6 @@
 //! One line of a trace.
 
-use crate::action_json::ACTIONS;
+use crate::action_json::{ACTIONS, made_safe};
 use crate::field::Word;
 use crate::object::{Document, Item, MAX_MS, Object};
 use crate::record_field::{Field, RecordFields, VisitField};
@@ -111,6 +111,18 @@ pub enum Ev {
     Provisioned {
         section: usize,
         differs: bool,
+    },
+    /// From the harness: a `bypass` or an `unbypass` has been accepted, and the new slices set off.
+    Manual {
+        switch: usize,
+        set: bool,
+        /// It is locked, and its protection is blocked.
+        made_safe: bool,
+    },
+    /// From the harness: one has been refused.
+    ManualRefused {
+        switch: usize,
+        detail: Box<str>,
     },
     Sensor(Box<SensorReport>),
     Stats(Box<Stats>),
@@ -279,6 +291,10 @@ pub(crate) const RECORDS: &[(&str, ReadEv)] = &[
     ("provisioned", |o, _| {
         Ok(Some(Ev::Provisioned { section: section(o)?, differs: o.need("differs")?.flag()? }))
     }),
+    ("manual", |o, _| {
+        Ok(Some(Ev::Manual { switch: switch(o)?, set: o.need("set")?.flag()?, made_safe: made_safe(o)? }))
+    }),
+    ("manual_refused", |o, _| Ok(Some(Ev::ManualRefused { switch: switch(o)?, detail: detail(o)?.into() }))),
     ("sensor", |o, _| {
         Ok(Some(Ev::Sensor(Box::new(SensorReport { by: by(o)?, switch: switch(o)?, detail: detail(o)? }))))
     }),
@@ -366,6 +382,8 @@ impl Ev {
             Ev::Lost { .. } => "lost",
             Ev::Starved { .. } => "starved",
             Ev::Provisioned { .. } => "provisioned",
+            Ev::Manual { .. } => "manual",
+            Ev::ManualRefused { .. } => "manual_refused",
             Ev::Sensor(_) => "sensor",
             Ev::Stats(_) => "stats",
             Ev::Done => "done",
@@ -463,6 +481,15 @@ impl RecordFields for Record {
             Ev::Provisioned { section, differs } => {
                 visit(Field::Section(section));
                 visit(Field::Differs(differs));
+            }
+            Ev::Manual { switch, set, made_safe } => {
+                visit(Field::Switch(switch));
+                visit(Field::Set(set));
+                visit(Field::MadeSafe(made_safe));
+            }
+            Ev::ManualRefused { switch, ref detail } => {
+                visit(Field::Switch(switch));
+                visit(Field::Detail(Cow::Borrowed(detail)));
             }
             Ev::Sensor(ref report) => {
                 visit(Field::Switch(report.switch));

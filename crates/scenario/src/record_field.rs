@@ -71,6 +71,7 @@ fields! {
     "detail" Detail(Cow<'a, str>), text, Value::Text;
     "one_way" OneWay(bool), Item::flag, Value::Flag;
     "known" Known(bool), Item::flag, Value::Flag;
+    "made_safe" MadeSafe(bool), Item::flag, Value::Flag;
     "trips" Trips(u64), Item::count, Value::Count;
     "kw" Kw(f64), Item::number, Value::Number;
     "t" T(f64), Item::number, Value::Number;

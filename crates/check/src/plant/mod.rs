@@ -1,5 +1,6 @@
 //! Follows what the plant does (faults, loads, sources, commands and moves), and tells each rule that it concerns.
 
+mod bypasses;
 mod protection;
 
 use crate::docket::{Docket, Due, Finding};
@@ -260,6 +261,7 @@ impl<'a> Plant<'a> {
         } else if is_ordered && world.history.holds(State::Held(switch)) {
             operator.holds.bind(world, switch);
         }
+        self.hold_nothing(switch);
         change
     }
 
@@ -294,9 +296,12 @@ impl<'a> Plant<'a> {
         Overloads::judge_close(world, docket, switch, &change);
         self.faults.judge_close(world, docket, switch, commanded_at, &change);
         let age = operator.judge_age(world, switch, commanded_at).filter(|_| asked);
+        // A tag on a merged section covers all of it, even if a crew has opened its manual switch.
+        let reached = world.sections_at(switch).chain(change.lit.iter().copied());
+        let reached = Vec::from_iter(reached.flat_map(|section| world.settled_parts(section)));
         let findings = [
             operator.holds.judge_close(world, switch, asked, commanded_at, &change.lit),
-            operator.bans.judge_close(world, switch, asked, &change.lit),
+            operator.bans.judge_close(world, switch, asked, &reached),
         ];
         let tagged = (!asked).then(|| self.relay_tags.judge_close(world, switch, commanded_at, &change.lit));
         docket.record(

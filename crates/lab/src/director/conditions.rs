@@ -50,6 +50,15 @@ impl Conditions {
         matches!(self.down.get(&switch), Some(Down::Dead { .. }))
     }
 
+    /// Whether it can be given a slice.
+    pub fn can_store(&self, switch: usize) -> bool {
+        self.is_running(switch) && !self.holds(Condition::DiskFull(switch))
+    }
+
+    pub fn is_cut(&self, from: usize, to: usize) -> bool {
+        self.holds(Condition::Cut(from, to))
+    }
+
     /// Begins or ends an action's condition.
     pub fn set(&mut self, grid: &Grid, action: Action, begins: bool, cues: &mut Vec<Cue>) {
         match action {

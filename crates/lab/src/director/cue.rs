@@ -1,7 +1,9 @@
 use crate::{LinkChange, Strike};
+use larkspur_grid::Slice;
 use larkspur_mesh::{Order, OrderId};
 use larkspur_scenario::{Disk, Ev};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// What the director wants done. The driver carries these out in order.
@@ -13,10 +15,25 @@ pub enum Cue {
     Record(Ev),
     Plant(Strike),
     Deliver(Delivery),
-    Kill { switch: usize },
-    Restart { switch: usize, disk: Disk, clock_back: Duration },
-    Pause { switch: usize },
-    Resume { switch: usize },
+    Kill {
+        switch: usize,
+    },
+    Restart {
+        switch: usize,
+        disk: Disk,
+        clock_back: Duration,
+    },
+    Pause {
+        switch: usize,
+    },
+    Resume {
+        switch: usize,
+    },
+    /// The whole of a new slice has reached a running controller.
+    Push {
+        switch: usize,
+        slice: Arc<Slice>,
+    },
 }
 
 /// A cue that is carried out where the controller is, and neither starts nor stops it.

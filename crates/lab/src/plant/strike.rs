@@ -67,6 +67,11 @@ pub enum Strike {
         kw: f64,
         island: Duration,
     },
+    /// A crew locks the mechanism and blocks the protection, or undoes that.
+    Lock {
+        switch: usize,
+        locked: bool,
+    },
     Local {
         switch: usize,
         on: bool,

@@ -140,7 +140,7 @@ impl<'a> Fleet<'a> {
                 return self.set(switch, State::Running, self.start(switch, disk, plant));
             }
             Cue::Deliver(delivery) => self.deliver(delivery),
-            Cue::Record(_) | Cue::Plant(_) => {}
+            Cue::Record(_) | Cue::Plant(_) | Cue::Push { .. } => {}
         }
         None
     }

@@ -1,0 +1,179 @@
+//! Judges a run in which controllers were bypassed, where deadlines and answers are owed on the merged sections.
+//!
+//! Each set of manual switches makes an **era**. The trace is told again in the terms of that era's grid, and a checker on
+//! that grid counts the cases that end in the era. The other promises stay as they were judged on the real switches.
+
+mod retell;
+
+use crate::checker::Checker;
+use crate::docket::Docket;
+use crate::report::{Excuse, Promise, Report, Verdict};
+use crate::world::bypasses::SETTLING_MS;
+use crate::world::history::STILL;
+use larkspur_grid::{End, Grid};
+use larkspur_scenario::{Action, Ev, Record, Scenario};
+use retell::Reteller;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// The whole trace, which only a run with bypasses keeps.
+#[derive(Default)]
+pub struct Kept {
+    pub records: Vec<Record>,
+    /// The places of the `hot_line` records of tags that a change of boundary accounts for.
+    pub inherited_tags: BTreeSet<usize>,
+}
+
+struct Era {
+    records: Range<usize>,
+    manual: BTreeSet<usize>,
+}
+
+/// A time in which a switch's domain has yet to learn of a change, or in which the switch is not where they take it to be.
+struct Unsettled {
+    switch: usize,
+    window: [f64; 2],
+}
+
+fn is_owed_on_merged_sections(promise: Promise) -> bool {
+    matches!(promise, Promise::RideThrough | Promise::TrueAnswers)
+        || (promise.is_deadline() && promise != Promise::Restart)
+}
+
+pub fn judge(grid: &Grid, scenario: &Scenario, kept: &Kept, mut report: Report) -> Report {
+    let eras = eras(&kept.records);
+    if eras.len() == 1 {
+        return report;
+    }
+    report.violations.retain(|violation| !is_owed_on_merged_sections(violation.promise));
+    forget(&mut report, is_owed_on_merged_sections);
+    let unsettled = unsettled(grid, &kept.records);
+    let scenario = Scenario { events: Vec::new(), ..*scenario };
+    let is_fault =
+        |record: &Record| matches!(&record.ev, Ev::Event(it) if matches!(it.action, Action::Fault { .. }));
+    let faults = Vec::from_iter((0..kept.records.len()).filter(|&place| is_fault(&kept.records[place])));
+    for era in eras {
+        let ids = Vec::from_iter(era.manual.iter().map(|&switch| grid.switches()[switch].id.as_str()));
+        let mut docket = Docket::default();
+        match grid.with_manual(&ids, true) {
+            Ok(merged) => docket.report = era.judge(grid, &merged, &scenario, kept),
+            Err(objection) => {
+                let at = kept.records[era.records.start].t;
+                docket.broken(Promise::Harness, at, format!("A bypass was made, though {objection}."))
+            }
+        }
+        for violation in docket.report.violations.clone() {
+            if unsettled.iter().any(|spell| spell.covers(grid, violation.t_ms, &violation.sentence)) {
+                docket.pardon(&violation, Excuse::DataDiffers);
+            }
+        }
+        let figures = std::mem::take(&mut docket.report.figures);
+        if era.records.end == kept.records.len() && faults.iter().all(|fault| era.records.contains(fault)) {
+            (report.figures, report.faults) = (figures, std::mem::take(&mut docket.report.faults));
+        }
+        report.pool(&Report { runs: 0, ..docket.report });
+    }
+    report.violations.sort_by(|a, b| a.t_ms.total_cmp(&b.t_ms));
+    report
+}
+
+fn forget(report: &mut Report, is_forgotten: impl Fn(Promise) -> bool) {
+    let blanks = Report::default().verdicts.into_iter().filter(|blank| is_forgotten(blank.promise));
+    blanks.for_each(|blank| report.verdicts[blank.promise as usize].clone_from(&blank));
+}
+
+/// The changes of one instant begin one era.
+fn eras(records: &[Record]) -> Vec<Era> {
+    let mut eras = vec![Era { records: 0..records.len(), manual: BTreeSet::new() }];
+    for (place, record) in records.iter().enumerate() {
+        let Ev::Manual { switch, set, .. } = record.ev else { continue };
+        let mut era = eras.pop().expect("there is always one");
+        if eras.is_empty() || records[era.records.start].t < record.t {
+            eras.push(Era { records: era.records.start..place, manual: era.manual.clone() });
+            era.records.start = place;
+        }
+        _ = if set { era.manual.insert(switch) } else { era.manual.remove(&switch) };
+        eras.push(era);
+    }
+    eras
+}
+
+impl Era {
+    fn judge(&self, real: &Grid, merged: &Grid, scenario: &Scenario, kept: &Kept) -> Report {
+        let (mut checker, mut reteller) = (Checker::new(merged, scenario), Reteller::new(real, merged));
+        let mut before = Report::default().verdicts;
+        for (place, record) in kept.records[..self.records.end].iter().enumerate() {
+            if place == self.records.start {
+                let so_far = checker.report_at(record.t);
+                so_far.violations.clear();
+                before.clone_from(&so_far.verdicts);
+            }
+            let Some(record) = reteller.retell(record) else { continue };
+            checker.push(&record);
+            if let Ev::HotLine { switch, section, .. } = record.ev
+                && kept.inherited_tags.contains(&place)
+            {
+                checker.inherit_tag(switch, section);
+            }
+        }
+        let mut report = match kept.records.get(self.records.end) {
+            Some(next) => std::mem::take(checker.report_at(next.t)),
+            None => checker.finish(),
+        };
+        report.verdicts.iter_mut().zip(&before).for_each(|(verdict, before)| subtract(verdict, before));
+        report.violations.retain(|violation| is_owed_on_merged_sections(violation.promise));
+        forget(&mut report, |promise| !is_owed_on_merged_sections(promise));
+        report
+    }
+}
+
+fn subtract(verdict: &mut Verdict, before: &Verdict) {
+    verdict.held -= before.held;
+    for (excuse, count) in &mut verdict.excused {
+        *count -= before.excused.get(excuse).unwrap_or(&0);
+    }
+    verdict.excused.retain(|_, count| *count > 0);
+    // An earlier case may have been pardoned since.
+    verdict.broken = verdict.broken.saturating_sub(before.broken);
+    verdict.late = verdict.late.saturating_sub(before.late);
+}
+
+fn unsettled(grid: &Grid, records: &[Record]) -> Vec<Unsettled> {
+    let (mut spells, mut manual, mut changed_at) = (Vec::<Unsettled>::new(), BTreeSet::new(), 0.0);
+    for &Record { t, ref ev } in records {
+        match *ev {
+            Ev::Manual { switch, set, .. } => {
+                _ = if set { manual.insert(switch) } else { manual.remove(&switch) };
+                let own = spells.iter_mut().filter(|spell| spell.switch == switch);
+                own.for_each(|spell| spell.window[1] = spell.window[1].min(t));
+                spells.push(Unsettled { switch, window: [t, t + SETTLING_MS] });
+                changed_at = t;
+            }
+            // A controller was down or out of touch, and has its slice only now.
+            Ev::Provisioned { section, differs: false } if t > changed_at + SETTLING_MS / 2.0 => {
+                let window = [changed_at, t + SETTLING_MS];
+                spells.extend(
+                    grid.members(End::Section(section)).iter().map(|&switch| Unsettled { switch, window }),
+                );
+            }
+            Ev::Position { switch, .. } if manual.contains(&switch) => {
+                spells.push(Unsettled { switch, window: [t, STILL] })
+            }
+            _ => {}
+        }
+    }
+    spells
+}
+
+impl Unsettled {
+    /// A sentence quotes the ids of the switches and sections that it is about.
+    fn covers(&self, grid: &Grid, t: f64, sentence: &str) -> bool {
+        let is_named = |id: &str| sentence.contains(&format!("{id:?}"));
+        let is_about = |switch: usize| {
+            is_named(&grid.switches()[switch].id)
+                || grid.ends(switch).iter().any(|&end| is_named(grid.end_id(end)))
+        };
+        (self.window[0]..=self.window[1]).contains(&t)
+            && grid.domain_switches(self.switch).into_iter().any(is_about)
+    }
+}

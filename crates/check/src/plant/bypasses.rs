@@ -1,0 +1,82 @@
+//! What a bypass changes in the promises that are judged on the real switches.
+
+use super::Plant;
+use crate::rules::flags::has_wrong_flag;
+use crate::rules::request::Asked;
+use crate::world::history::{NEVER, STILL, State};
+use larkspur_scenario::Request;
+
+impl Plant<'_> {
+    pub fn make_manual(&mut self, switch: usize, is_manual: bool, is_locked: bool) {
+        let world = &mut self.world;
+        world.bypasses.manual_until.insert(switch, if is_manual { STILL } else { world.now });
+        let parts =
+            world.sections_at(switch).flat_map(|end| world.grid.joined(end, |it| world.is_manual(it)));
+        let members =
+            Vec::from_iter(parts.flat_map(|part| world.boundary(part)).filter(|&it| !world.is_manual(it)));
+        world.bypasses.renewing.remove(&switch);
+        world.bypasses.renewing.extend(members);
+        if is_locked && world.circuit.locked.insert(switch) {
+            world.history.begin(State::Jammed(switch), world.now);
+        } else if !is_manual && world.circuit.locked.remove(&switch) {
+            world.history.end(State::Jammed(switch), world.now);
+        }
+    }
+
+    /// A hold that begins at a manual switch binds nobody.
+    pub fn hold_nothing(&mut self, switch: usize) {
+        if self.world.is_manual(switch) {
+            self.operator.holds.raise_handle(switch);
+            self.operator.holds.doubt(switch);
+        }
+    }
+
+    /// The holds and tags that stood at a manual switch bind until its merged section is untagged.
+    pub fn untag_inherited(&mut self, section: usize) {
+        for part in self.world.parts(section) {
+            let is_lifted = |&switch: &usize| self.world.is_manual(switch);
+            for controller in Vec::from_iter(self.world.boundary(part).filter(is_lifted)) {
+                self.hold_nothing(controller);
+                let (kind, section, at) = (Request::Untag, Some(part), self.world.now);
+                let untag = Asked { kind, controller, section, at, first_at: at, number: 0, id: None };
+                self.operator.bans.asked(&mut self.world, &untag);
+            }
+        }
+    }
+
+    /// Whether a controller may hang this tag unasked, for a tag, hold or fault from before its boundary changed.
+    pub fn may_inherit_tag(&self, switch: usize, section: usize) -> bool {
+        let world = &self.world;
+        let guards = |part: usize| {
+            let holds = world.boundary(part).map(State::Held);
+            let tags = world.boundary(part).flat_map(|member| world.sections_at(member)).map(State::Tagged);
+            holds.chain(tags).chain([State::Faulted(part), State::Dark(part)])
+        };
+        world.bypasses.renewing.contains(&switch)
+            && world.history.obstacle(world.parts(section).into_iter().flat_map(guards)).until > NEVER
+    }
+
+    /// The real section that a verdict is about. Any part of a merged section answers for it.
+    pub fn part_named(&self, section: usize) -> usize {
+        let world = &self.world;
+        let claim = |part: usize| {
+            let faulted_until = world.history.until(State::Faulted(part));
+            let has_shown = world.is_faulted(part) && world.has_shown_fault(part);
+            (has_shown, world.is_faulted(part), has_wrong_flag(world, part), faulted_until)
+        };
+        let parts = world.parts(section).into_iter();
+        parts.reduce(|best, part| if claim(part) > claim(best) { part } else { best }).unwrap_or(section)
+    }
+
+    /// The real sections whose verdicts a `cleared` takes back.
+    pub fn parts_cleared(&self, section: usize) -> Vec<usize> {
+        let (world, parts) = (&self.world, self.world.parts(section));
+        let located = Vec::from_iter(parts.iter().copied().filter(|&part| self.faults.is_located(part)));
+        let is_repaired =
+            |&part: &usize| !world.is_faulted(part) && world.history.until(State::Faulted(part)) > NEVER;
+        if located.is_empty() {
+            return vec![parts.into_iter().find(is_repaired).unwrap_or_else(|| self.part_named(section))];
+        }
+        located
+    }
+}

@@ -1,0 +1,173 @@
+//! The operator who bypasses dead controllers and puts them back. It decides as `ask` does, from what it could be told.
+
+use super::conditions::Conditions;
+use super::{Cue, Director, Due};
+use crate::{Circuit, Strike};
+use larkspur_grid::bypassing::{Findings, Objection};
+use larkspur_grid::{Grid, Position, Side, Slice, number_slices};
+use larkspur_mesh::Time;
+use larkspur_scenario::Ev;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::borrow::Cow;
+use std::sync::Arc;
+
+#[derive(Clone, Copy)]
+pub struct Order {
+    pub switch: usize,
+    /// Otherwise it ends one.
+    pub is_bypass: bool,
+    pub is_made_safe: bool,
+}
+
+pub struct Bypasses<'g> {
+    /// The run's grid, whose indexes are used here.
+    real: &'g Grid,
+    /// The grid that the controllers are given.
+    current: Cow<'g, Grid>,
+    /// Those of one instant make one revision.
+    pub orders: Vec<Order>,
+    revision: u64,
+    /// Of the current grid, once it has changed.
+    slices: Vec<Arc<Slice>>,
+    /// What each controller last told of its switch, where that has moved. None while it is moving.
+    last_heard: FxHashMap<usize, Option<Position>>,
+    /// The switches that are manual, or that some controller may still take as manual.
+    manual: FxHashSet<usize>,
+}
+
+impl<'g> Bypasses<'g> {
+    pub fn new(grid: &'g Grid) -> Self {
+        let (orders, slices, last_heard, manual) = Default::default();
+        Bypasses { real: grid, current: Cow::Borrowed(grid), orders, revision: 0, slices, last_heard, manual }
+    }
+
+    pub fn observe(&mut self, ev: &Ev) {
+        match *ev {
+            Ev::Ack { by, position, .. } => _ = self.last_heard.insert(by, Some(position)),
+            Ev::Command { switch, to } if self.last_heard(switch) != Some(to) => {
+                self.last_heard.insert(switch, None);
+            }
+            _ => {}
+        }
+    }
+
+    fn last_heard(&self, switch: usize) -> Option<Position> {
+        *self.last_heard.get(&switch).unwrap_or(&Some(self.real.switches()[switch].normal))
+    }
+
+    /// The section, and those that some controller may take as one with it.
+    pub fn parts(&self, section: usize) -> Vec<usize> {
+        self.real.joined(section, |switch| self.manual.contains(&switch))
+    }
+
+    /// Call it when no slice is on its way.
+    fn settle(&mut self) {
+        self.manual.retain(|&switch| self.current.manual_switch(&self.real.switches()[switch].id).is_some());
+    }
+
+    fn id(&self, switch: usize) -> &'g str {
+        &self.real.switches()[switch].id
+    }
+
+    pub fn is_bypassed(&self, switch: usize) -> bool {
+        self.current.manual_switch(self.id(switch)).is_some()
+    }
+
+    /// `switch` is of the current grid.
+    fn in_the_run(&self, switch: usize) -> usize {
+        self.real.switch_index(&self.current.switches()[switch].id).expect("a bypass adds no switch")
+    }
+
+    fn judge(&self, order: Order, circuit: &Circuit, conditions: &Conditions) -> Result<(), Objection> {
+        let Order { switch, is_made_safe, .. } = order;
+        let site = self.current.site(self.id(switch)).expect("the file keeps every switch");
+        let shows_voltage = |member: usize, side: Side| {
+            let member = self.in_the_run(member);
+            conditions.is_running(member) && circuit.reading(member).sides[side].live
+        };
+        let findings = Findings {
+            is_heard: conditions.is_running(switch),
+            position: if is_made_safe { Some(circuit.position(switch)) } else { self.last_heard(switch) },
+            is_live_on_both_sides: site.is_live(shows_voltage),
+            is_made_safe,
+        };
+        if !order.is_bypass {
+            return findings.allow_unbypass(site.switch);
+        }
+        findings.allow_bypass(site.switch)?;
+        site.check_radios(|from, to| !conditions.is_cut(self.in_the_run(from), self.in_the_run(to)))
+    }
+
+    /// Changes the grid by as many of these orders, all of one kind, as leave it valid.
+    fn apply(&mut self, orders: &[Order], cues: &mut Vec<Cue>) {
+        let ids = Vec::from_iter(orders.iter().map(|order| self.id(order.switch)));
+        match (self.current.with_manual(&ids, orders[0].is_bypass), orders) {
+            (Ok(grid), _) => {
+                self.current = Cow::Owned(grid);
+                for &Order { switch, is_bypass, is_made_safe } in orders {
+                    self.manual.insert(switch);
+                    let locked = is_bypass && is_made_safe;
+                    cues.push(Cue::Record(Ev::Manual { switch, set: is_bypass, made_safe: locked }));
+                    cues.push(Cue::Plant(Strike::Lock { switch, locked }));
+                }
+            }
+            (Err(objection), &[order]) => cues.push(refusal(order, objection)),
+            (Err(_), _) => orders.chunks(orders.len().div_ceil(2)).for_each(|half| self.apply(half, cues)),
+        }
+    }
+
+    /// Numbers the current grid's slices, and returns those that are new.
+    fn revise(&mut self) -> Vec<(usize, Arc<Slice>)> {
+        if self.slices.is_empty() {
+            self.slices = self.real.slices().into_iter().map(Arc::new).collect();
+        }
+        self.revision += 1;
+        let mut slices = self.current.slices();
+        number_slices(&mut slices, self.slices.iter().map(Arc::as_ref), self.revision);
+        self.slices = slices.into_iter().map(Arc::new).collect();
+        let new = self.slices.iter().enumerate().filter(|(_, slice)| slice.revision == self.revision);
+        new.map(|(switch, slice)| (self.in_the_run(switch), slice.clone())).collect()
+    }
+}
+
+fn refusal(order: Order, objection: Objection) -> Cue {
+    Cue::Record(Ev::ManualRefused { switch: order.switch, detail: objection.to_string().into() })
+}
+
+impl Director<'_> {
+    /// The grid as the controllers are to know it, with its bypasses.
+    pub fn current_grid(&self) -> &Grid {
+        &self.bypasses.current
+    }
+
+    pub(super) fn decide_bypasses(&mut self, now: Time, circuit: &Circuit, cues: &mut Vec<Cue>) {
+        let orders = std::mem::take(&mut self.bypasses.orders);
+        let mut has_changed = false;
+        for alike in orders.chunk_by(|one, other| one.is_bypass == other.is_bypass) {
+            let mut allowed = Vec::new();
+            for &order in alike {
+                match self.bypasses.judge(order, circuit, &self.conditions) {
+                    Ok(()) => allowed.push(order),
+                    Err(objection) => cues.push(refusal(order, objection)),
+                }
+            }
+            if !allowed.is_empty() {
+                self.bypasses.apply(&allowed, cues);
+                has_changed = true;
+            }
+        }
+        for (switch, slice) in if has_changed { self.bypasses.revise() } else { Vec::new() } {
+            if self.courier.send(switch, slice, cues) {
+                self.agenda.push(now, Due::Slice(switch));
+            }
+        }
+    }
+
+    pub(super) fn carry_slice(&mut self, now: Time, switch: usize, cues: &mut Vec<Cue>) {
+        match self.courier.carry(now, switch, self.conditions.can_store(switch), cues) {
+            Some(next) => self.agenda.push(next, Due::Slice(switch)),
+            None if self.courier.is_idle() => self.bypasses.settle(),
+            None => {}
+        }
+    }
+}
