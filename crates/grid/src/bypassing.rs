@@ -68,7 +68,7 @@ impl Findings {
         first_of([
             (!switch.manual, Objection::IsNotManual),
             (self.is_off_normal(switch), Objection::IsOffNormal),
-            (!self.is_made_safe && !self.is_live_on_both_sides, Objection::IsNotLive),
+            (!self.is_live_on_both_sides, Objection::IsNotLive),
         ])
     }
 
@@ -140,6 +140,17 @@ impl Site<'_> {
     pub fn is_live(&self, shows_voltage: impl Fn(usize, Side) -> bool) -> bool {
         let is_shown = |&(member, side): &(usize, Side)| shows_voltage(member, side);
         self.members.iter().all(|members| members.is_empty() || members.iter().any(is_shown))
+    }
+
+    /// The sides whose sections get a tag with the bypass: those that `is_guarded` by a tag or hold at the switch, and those
+    /// where nobody can rule that out. A member `can_vouch` if it has run since it last heard the controller, since its disk
+    /// may be an old one.
+    pub fn sides_to_tag(&self, is_guarded: [bool; 2], can_vouch: impl Fn(usize) -> bool) -> Vec<Side> {
+        let is_vouched = |side: Side| {
+            let witnesses = &self.members[if self.members[side].is_empty() { side.other() } else { side }];
+            witnesses.iter().any(|&(member, _)| can_vouch(member))
+        };
+        Side::BOTH.into_iter().filter(|&side| is_guarded[side] || !is_vouched(side)).collect()
     }
 
     /// The links across the switch, each from its sender to its receiver.

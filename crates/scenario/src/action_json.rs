@@ -121,7 +121,7 @@ fn link(object: &mut Object<'_>) -> Result<[usize; 2], InputError> {
     let is_across =
         a != b && grid.neighbours(a).into_iter().any(|it| may_be_bypassed(it) && grid.are_neighbours(it, b));
     if !grid.are_neighbours(a, b) && !is_across {
-        return Err(item.expected("two switches that share a section or a source"));
+        return Err(item.expected("two switches that share a section or a source, or would after a bypass"));
     }
     Ok(between)
 }

@@ -2,7 +2,7 @@
 
 use larkspur_grid::Grid;
 use larkspur_scenario::{Action, Ev, Record};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub struct Reteller<'a> {
     real: &'a Grid,
@@ -14,6 +14,7 @@ pub struct Reteller<'a> {
     /// What events have set for each part.
     load_kw: FxHashMap<usize, f64>,
     solar: FxHashMap<usize, [f64; 2]>,
+    faulted: FxHashSet<usize>,
 }
 
 impl<'a> Reteller<'a> {
@@ -27,6 +28,7 @@ impl<'a> Reteller<'a> {
             firsts: firsts.collect(),
             load_kw: FxHashMap::default(),
             solar: FxHashMap::default(),
+            faulted: FxHashSet::default(),
         }
     }
 
@@ -41,7 +43,7 @@ impl<'a> Reteller<'a> {
             }
             Ev::Event(event) | Ev::End(event) => {
                 (event.on, event.after_ms) = (None, 0.0);
-                self.merge(&mut event.action);
+                self.merge(&mut event.action)?;
             }
             Ev::HotLine { section, .. }
             | Ev::Located { section, .. }
@@ -55,9 +57,17 @@ impl<'a> Reteller<'a> {
         Record::parse(&record.to_json(self.real), self.merged).ok()?
     }
 
-    fn merge(&mut self, action: &mut Action) {
+    /// None for a repair that leaves another part faulted.
+    fn merge(&mut self, action: &mut Action) -> Option<()> {
         let parts = |section: usize| self.real.joined(section, |switch| self.switches[switch].is_none());
         match action {
+            Action::Fault { section, trips: None } => _ = self.faulted.insert(*section),
+            Action::Repair { section } => {
+                self.faulted.remove(section);
+                if parts(*section).iter().any(|part| self.faulted.contains(part)) {
+                    return None;
+                }
+            }
             Action::Load { section, kw } => {
                 self.load_kw.insert(*section, *kw);
                 let drawn_kw = |part| *self.load_kw.get(&part).unwrap_or(&self.real.sections()[part].load_kw);
@@ -80,5 +90,6 @@ impl<'a> Reteller<'a> {
         {
             *section = self.firsts[*section];
         }
+        Some(())
     }
 }

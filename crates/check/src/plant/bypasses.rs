@@ -4,7 +4,7 @@ use super::Plant;
 use crate::rules::flags::has_wrong_flag;
 use crate::rules::request::Asked;
 use crate::world::history::{NEVER, STILL, State};
-use larkspur_scenario::Request;
+use larkspur_scenario::{Ev, Request};
 
 impl Plant<'_> {
     pub fn make_manual(&mut self, switch: usize, is_manual: bool, is_locked: bool) {
@@ -44,8 +44,25 @@ impl Plant<'_> {
         }
     }
 
+    /// The tags that this record shows a controller to have inherited, each as its switch and its section.
+    pub fn tags_inherited(&self, ev: &Ev) -> Vec<(usize, usize)> {
+        let world = &self.world;
+        let is_tagged =
+            |&end: &usize| world.parts(end).into_iter().any(|it| world.history.holds(State::Tagged(it)));
+        let mut tags = match *ev {
+            Ev::HotLine { switch, section, set: true } => vec![(switch, section)],
+            // Its copy of another's tag becomes its own, and no latch shows that.
+            Ev::Recovered { by, .. } => {
+                world.sections_at(by).filter(is_tagged).map(|end| (by, end)).collect()
+            }
+            _ => Vec::new(),
+        };
+        tags.retain(|&(switch, section)| self.may_inherit_tag(switch, section));
+        tags
+    }
+
     /// Whether a controller may hang this tag unasked, for a tag, hold or fault from before its boundary changed.
-    pub fn may_inherit_tag(&self, switch: usize, section: usize) -> bool {
+    fn may_inherit_tag(&self, switch: usize, section: usize) -> bool {
         let world = &self.world;
         let guards = |part: usize| {
             let holds = world.boundary(part).map(State::Held);

@@ -6,7 +6,7 @@ use crate::{Circuit, Strike};
 use larkspur_grid::bypassing::{Findings, Objection};
 use larkspur_grid::{Grid, Position, Side, Slice, number_slices};
 use larkspur_mesh::Time;
-use larkspur_scenario::Ev;
+use larkspur_scenario::{Action, Ev, Latch, Record};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -33,16 +33,47 @@ pub struct Bypasses<'g> {
     last_heard: FxHashMap<usize, Option<Position>>,
     /// The switches that are manual, or that some controller may still take as manual.
     manual: FxHashSet<usize>,
+    /// The switches whose controllers last told of a hold.
+    held: FxHashSet<usize>,
+    /// When each controller that has restarted was ready again, and when each that is down stopped.
+    ready_at: FxHashMap<usize, f64>,
+    stopped_at: FxHashMap<usize, f64>,
+    /// The ids of the sections that a bypass has tagged.
+    first_tags: Vec<&'g str>,
 }
 
 impl<'g> Bypasses<'g> {
     pub fn new(grid: &'g Grid) -> Self {
-        let (orders, slices, last_heard, manual) = Default::default();
-        Bypasses { real: grid, current: Cow::Borrowed(grid), orders, revision: 0, slices, last_heard, manual }
+        let (orders, slices, last_heard, manual, held, ready_at, stopped_at, first_tags) = Default::default();
+        let current = Cow::Borrowed(grid);
+        Bypasses {
+            real: grid,
+            current,
+            orders,
+            revision: 0,
+            slices,
+            last_heard,
+            manual,
+            held,
+            ready_at,
+            stopped_at,
+            first_tags,
+        }
     }
 
-    pub fn observe(&mut self, ev: &Ev) {
-        match *ev {
+    pub fn observe(&mut self, record: &Record, conditions: &Conditions) {
+        match record.ev {
+            Ev::Latch { switch, latch: Latch::Hold, set } if conditions.is_running(switch) => {
+                _ = if set { self.held.insert(switch) } else { self.held.remove(&switch) }
+            }
+            Ev::Recovered { by, .. } => _ = self.ready_at.insert(by, f64::INFINITY),
+            Ev::Ready { by } => _ = self.ready_at.insert(by, record.t),
+            Ev::Event(ref event) if matches!(event.action, Action::Kill { .. } | Action::Pause { .. }) => {
+                self.stopped_at.entry(event.action.subject()).or_insert(record.t);
+            }
+            Ev::End(ref event) if conditions.is_running(event.action.subject()) => {
+                _ = self.stopped_at.remove(&event.action.subject())
+            }
             Ev::Ack { by, position, .. } => _ = self.last_heard.insert(by, Some(position)),
             Ev::Command { switch, to } if self.last_heard(switch) != Some(to) => {
                 self.last_heard.insert(switch, None);
@@ -96,6 +127,27 @@ impl<'g> Bypasses<'g> {
         }
         findings.allow_bypass(site.switch)?;
         site.check_radios(|from, to| !conditions.is_cut(self.in_the_run(from), self.in_the_run(to)))
+    }
+
+    /// The ids of the real sections that its bypass is to tag.
+    fn to_tag(&self, switch: usize, circuit: &Circuit, conditions: &Conditions) -> Vec<&'g str> {
+        let site = self.current.site(self.id(switch)).expect("the file keeps every switch");
+        let is_guarded =
+            circuit.reading(switch).sides.map(|side| side.hot_line || self.held.contains(&switch));
+        let can_vouch = |member: usize| {
+            let member = self.in_the_run(member);
+            conditions.is_running(member) && self.ready_at.get(&member) < self.stopped_at.get(&switch)
+        };
+        let sides = site.sides_to_tag(is_guarded, can_vouch).into_iter();
+        sides.map(|side| self.real.switches()[switch].ends[side].as_str()).collect()
+    }
+
+    fn first_tags(&self, slice: &Slice) -> Vec<String> {
+        let tagged = self.first_tags.iter().filter_map(|part| self.current.section_holding(part));
+        let is_tagged =
+            |id: &String| tagged.clone().any(|section| self.current.sections()[section].id == *id);
+        let own = slice.edge().ends.map(|cell| slice.domain.cells[usize::from(cell)].id.clone());
+        own.into_iter().filter(is_tagged).collect()
     }
 
     /// Changes the grid by as many of these orders, all of one kind, as leave it valid.
@@ -152,12 +204,19 @@ impl Director<'_> {
                 }
             }
             if !allowed.is_empty() {
+                let to_tag = |order: &Order| {
+                    (order.switch, self.bypasses.to_tag(order.switch, circuit, &self.conditions))
+                };
+                let mut tags = Vec::from_iter(allowed.iter().filter(|order| order.is_bypass).map(to_tag));
                 self.bypasses.apply(&allowed, cues);
+                tags.retain(|&(switch, _)| self.bypasses.is_bypassed(switch));
+                self.bypasses.first_tags.extend(tags.into_iter().flat_map(|(_, parts)| parts));
                 has_changed = true;
             }
         }
         for (switch, slice) in if has_changed { self.bypasses.revise() } else { Vec::new() } {
-            if self.courier.send(switch, slice, cues) {
+            let first_tags = self.bypasses.first_tags(&slice);
+            if self.courier.send(switch, slice, first_tags, cues) {
                 self.agenda.push(now, Due::Slice(switch));
             }
         }

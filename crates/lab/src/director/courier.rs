@@ -19,6 +19,7 @@ const CALL_EVERY: Duration = Duration::from_secs(1);
 
 struct Parcel {
     slice: Arc<Slice>,
+    first_tags: Vec<String>,
     pieces_left: usize,
 }
 
@@ -42,10 +43,16 @@ impl<'g> Courier<'g> {
     }
 
     /// Returns false if it takes the place of one that is on its way.
-    pub fn send(&mut self, switch: usize, slice: Arc<Slice>, cues: &mut Vec<Cue>) -> bool {
+    pub fn send(
+        &mut self,
+        switch: usize,
+        slice: Arc<Slice>,
+        first_tags: Vec<String>,
+        cues: &mut Vec<Cue>,
+    ) -> bool {
         self.tell_where_none_is_owed(switch, true, cues);
         let pieces_left = (slice.domain.edges.len() * BYTES_PER_SWITCH).div_ceil(PIECE_BYTES);
-        self.parcels.insert(switch, Parcel { slice, pieces_left }).is_none()
+        self.parcels.insert(switch, Parcel { slice, first_tags, pieces_left }).is_none()
     }
 
     /// Makes one attempt, and says when to make the next.
@@ -55,7 +62,8 @@ impl<'g> Courier<'g> {
             return Some(now + CALL_EVERY);
         }
         if parcel.pieces_left == 0 {
-            cues.push(Cue::Push { switch, slice: self.parcels.remove(&switch)?.slice });
+            let Parcel { slice, first_tags, .. } = self.parcels.remove(&switch)?;
+            cues.push(Cue::Push { switch, slice, first_tags });
             self.tell_where_none_is_owed(switch, false, cues);
             return None;
         }

@@ -33,6 +33,7 @@ pub enum Cue {
     Push {
         switch: usize,
         slice: Arc<Slice>,
+        first_tags: Vec<String>,
     },
 }
 

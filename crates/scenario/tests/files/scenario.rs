@@ -90,7 +90,7 @@ fn a_bad_event_s_error_names_the_place_and_the_cause() {
         (r#""do": "dead_voltage_sensor", "section": "n1", "switch": "T""#, "on the section's boundary"),
         (r#""do": "approve", "switch": "T""#, "expected a breaker"),
         (r#""do": "normalize", "switch": "T""#, "expected a breaker"),
-        (r#""do": "cut", "between": ["BN", "T"]"#, "share a section or a source"),
+        (r#""do": "cut", "between": ["BN", "BS"]"#, "share a section or a source"),
         (r#""do": "tag", "section": "n1", "switch": "T""#, "on the section's boundary"),
         (
             r#""do": "jam", "switch": "T", "on": {"ev": "comand"}"#,
