@@ -13,6 +13,8 @@ const CLOSE_WAITS_FOR: Duration = Duration::from_millis(1250);
 
 #[derive(Clone, Copy, Default)]
 pub struct Controls {
+    /// Every move is refused.
+    read_only: bool,
     pub unsent: Option<Unsent>,
     /// What the relay showed when its indicator was last reset, and when that was.
     last_reset: Option<(Sample, Time)>,
@@ -28,6 +30,10 @@ pub struct Unsent {
 }
 
 impl Controls {
+    pub fn new(read_only: bool) -> Controls {
+ Controls { read_only, ..Controls::default() }
+}
+
     pub fn may_take_a_command(&self, watch: &Watch) -> bool {
         watch.is_at_rest() && self.unsent.is_none()
     }
@@ -36,7 +42,7 @@ impl Controls {
     pub fn obey(&mut self, sensed_at: Time, watch: &mut Watch, latches: &mut Latches, command: Command) {
         let Command::Move(to) = command else { return watch.obey(latches, command) };
         let sample = latches.last;
-        latches.move_refused = sample.local || (sample.handle_down && to == Position::Closed);
+        latches.move_refused = self.read_only || sample.local || (sample.handle_down && to == Position::Closed);
         let sets_off = match latches.travel {
             None => !sample.has_reached(to),
             Some(travel) => travel.overdue && travel.to == Position::Open && to == Position::Open,
@@ -64,7 +70,7 @@ impl Controls {
     pub fn consider_own_moves(&mut self, now: Time, watch: &mut Watch, latches: &mut Latches) {
         let sample = latches.last;
         // A log shows a reclose with no supply for what it is, and the controller deals with that.
-        if !self.may_take_a_command(watch) || sample.local || watch.is_logged() {
+        if !self.may_take_a_command(watch) || self.read_only || sample.local || watch.is_logged() {
             return;
         }
         let is_in_dead_time = sample.reclosing && sample.position == Some(Position::Open);

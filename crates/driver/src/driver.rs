@@ -9,10 +9,9 @@ use crate::relay::{Connect, Model};
 use crate::saver::Saver;
 use crate::session::{Memory, Session};
 use crate::setup::Setup;
-use crate::site::{Settings, Site, find_terminals};
+use crate::site::{Settings, Site};
 use crate::store::Store;
 use larkspur_files::notice;
-use larkspur_grid::InputError;
 use larkspur_port::clock::boottime;
 use larkspur_port::{Gear, Progress};
 use std::convert::Infallible;
@@ -93,6 +92,9 @@ impl<C: Connect> Driver<C> {
             }
             if cabinet.is_open() && !was_open {
                 notice!("Connected to the {:?} at {link}", post.model.name);
+                if let Some(why) = session.why_log_is_aside() {
+                    notice!("The relay is only polled, and is not fit for closing, {why}");
+                }
                 *trouble = None;
             }
         };
@@ -104,17 +106,7 @@ impl<C: Connect> Driver<C> {
 
 fn set_up(settings: &Settings, site: Site, model: Model, latches: &mut Latches) -> Result<Post, Error> {
     let (given, [a, b]) = (&settings.source_side, &site.ends);
-    let Some(terminals) = find_terminals(site.places, given, latches.terminals) else {
-        let id = &site.switch.id;
-        let cause = match site.ends.contains(given) {
-            false => format!("{id:?} joins {a:?} and {b:?}, not {given:?}"),
-            true => format!(
-                "both sections of {id:?} have changed, and {given:?} is now at its other end. Correct \
-                 --source-side, or if it is right, swap the switch's `ends` in the grid"
-            ),
-        };
-        return Err(InputError::new("the source side", cause).into());
-    };
+    let terminals = site.terminals(given, latches.terminals)?;
     let source = if terminals.crossed { b } else { a };
     if source != given {
         notice!("The section at the source terminal is now called {source:?}. Correct --source-side");
@@ -122,13 +114,17 @@ fn set_up(settings: &Settings, site: Site, model: Model, latches: &mut Latches) 
     if latches.connect(terminals) {
         notice!("The source side has changed. Each tag stays on its section");
     }
-    let switch = &site.switch;
-    let mut setup = Setup::new(&model, switch.operate_ms, switch.flag_ms, switch.reclose_ms.len());
-    setup.crossed = terminals.crossed;
-    setup.feeds = site.normal_feed.filter(|_| !settings.power_flows_back).map(|side| setup.cross(side));
+    let mut setup = Setup::at(&site, &model, terminals);
+    setup.feeds.take_if(|_| settings.power_flows_back);
+    setup.read_only = settings.read_only;
     let is_precaution = latches.follow_dead_times(setup.may_reclose());
     let dead_time = site.shortest_dead_time().filter(|_| is_precaution);
-    if !setup.may_reclose() && model.can_block_reclosing {
+    if let Some(why) = model.unread_log {
+        notice!("The relay is only polled. {why}");
+    }
+    if settings.read_only {
+        notice!("The driver is read-only: it moves nothing, blocks no reclosing and resets no indicator");
+    } else if !setup.may_reclose() && model.can_block_reclosing {
         notice!("The grid gives this switch no reclose_ms, so its relay is kept from reclosing");
     }
     for lack in model.unaccepted() {

@@ -1,7 +1,8 @@
 //! How one switch's relay is wired and timed, and what it is fit for.
 
 use crate::error::Error;
-use crate::latches::Latches;
+use crate::latches::{Latches, Terminals};
+use crate::site::Site;
 use crate::relay::{Model, Polled};
 use crate::watch::Timing;
 use larkspur_grid::{InputError, Position, Side};
@@ -14,6 +15,10 @@ const TICK: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy, Debug)]
 pub struct Setup {
     pub(crate) timing: Timing,
+    /// The same, for when it has no log or that is set aside.
+    pub(crate) polled_timing: Timing,
+    /// No control is sent.
+    pub(crate) read_only: bool,
     pub(crate) counters_outlast_restart: bool,
     pub(crate) can_block_reclosing: bool,
     is_fit_to_close: bool,
@@ -27,20 +32,32 @@ impl Setup {
     /// The times are the grid's. The source terminal is at the first of the switch's `ends`.
     pub fn new(model: &Model, operate_ms: f64, flag_ms: f64, dead_times: usize) -> Setup {
         let time = |ms: f64| Duration::from_secs_f64(ms / 1e3);
+        let polled_timing = Timing {
+            skew: model.skew,
+            behind: Duration::ZERO,
+            flag_time: time(flag_ms),
+            move_due_in: move_due_in(time(operate_ms)),
+            recloses: dead_times,
+        };
+        let logged_timing = |skew| Timing { skew, behind: model.skew + TICK, ..polled_timing };
         Setup {
-            timing: Timing {
-                skew: model.stamp_error.unwrap_or(model.skew),
-                behind: model.stamp_error.map_or(Duration::ZERO, |_| model.skew + TICK),
-                flag_time: time(flag_ms),
-                move_due_in: move_due_in(time(operate_ms)),
-                recloses: dead_times,
-            },
+            timing: model.stamp_error.filter(|_| model.unread_log.is_none()).map_or(polled_timing, logged_timing),
+            polled_timing,
+            read_only: false,
             counters_outlast_restart: model.counters_outlast_restart,
             can_block_reclosing: model.can_block_reclosing,
             is_fit_to_close: model.unaccepted().next().is_none(),
             crossed: false,
             feeds: None,
         }
+    }
+
+    pub(crate) fn at(site: &Site, model: &Model, terminals: Terminals) -> Setup {
+        let switch = &site.switch;
+        let mut setup = Setup::new(model, switch.operate_ms, switch.flag_ms, switch.reclose_ms.len());
+        setup.crossed = terminals.crossed;
+        setup.feeds = site.normal_feed.map(|side| setup.cross(side));
+        setup
     }
 
     /// The controllers wait out only the dead times that the grid gives them.
@@ -69,7 +86,8 @@ impl Setup {
     }
 
     pub(crate) fn to_port(self, mut reading: Reading) -> Reading {
-        reading.unfit_to_close |= !self.is_fit_to_close;
+        reading.unfit_to_close |= !self.is_fit_to_close || self.read_only;
+        reading.read_only = self.read_only;
         reading.flows_into = reading.flows_into.map(|side| self.cross(side));
         reading.sides = Side::BOTH.map(|side| reading.sides[self.cross(side)]);
         if let Some(interruption) = &mut reading.interruption {

@@ -1,11 +1,11 @@
 //! What the driver is told, and what follows from that and from the controller's folder.
 
 use crate::error::Error;
-use crate::latches::{Place, Terminals};
+use crate::latches::{Latches, Place, Terminals};
 use crate::store::Store;
 use larkspur_files::folder::Folder;
 use larkspur_grid::walk::normal_feeders;
-use larkspur_grid::{Edge, Key, Side};
+use larkspur_grid::{Edge, InputError, Key, Side};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -19,6 +19,8 @@ pub struct Settings {
     pub source_side: String,
     /// Its power may flow towards its normal supply as it is first started.
     pub power_flows_back: bool,
+    /// It sends the relay no control.
+    pub read_only: bool,
     pub page: PathBuf,
 }
 
@@ -29,11 +31,20 @@ pub fn commission(folder: &Path, state: &Path) -> Result<(), Error> {
 
 /// Forgets a move that was never finished, and holds the switch. Returns false if there was none.
 pub fn end_move(folder: &Path, state: &Path) -> Result<bool, Error> {
+    amend(folder, state, Latches::end_move)
+}
+
+/// Forgets that the relay's points have contradicted its log. Returns false if they had not.
+pub fn trust_log(folder: &Path, state: &Path) -> Result<bool, Error> {
+    amend(folder, state, |latches| std::mem::take(&mut latches.has_false_log))
+}
+
+fn amend(folder: &Path, state: &Path, change: impl FnOnce(&mut Latches) -> bool) -> Result<bool, Error> {
     let mut store = Store::open(state, &Folder::read(folder)?.links.id)?;
     let mut latches = store.latches();
-    let was_travelling = latches.end_move();
+    let has_changed = change(&mut latches);
     store.save(latches, store.bookmark())?;
-    Ok(was_travelling)
+    Ok(has_changed)
 }
 
 /// All that the driver uses of the folder.
@@ -70,13 +81,28 @@ impl Site {
         })
     }
 
+    /// `given` is the source side, and `before` is how it was wired when the driver last ran.
+    pub fn terminals(&self, given: &str, before: Option<Terminals>) -> Result<Terminals, InputError> {
+        find_terminals(self.places, given, before).ok_or_else(|| {
+            let (id, [a, b]) = (&self.switch.id, &self.ends);
+            let cause = match given == a || given == b {
+                false => format!("{id:?} joins {a:?} and {b:?}, not {given:?}"),
+                true => format!(
+                    "both sections of {id:?} have changed, and {given:?} is now at its other end. Correct \
+                     --source-side, or if it is right, swap the switch's `ends` in the grid"
+                ),
+            };
+            InputError::new("the source side", cause)
+        })
+    }
+
     pub fn shortest_dead_time(&self) -> Option<Duration> {
         self.switch.reclose_ms.iter().map(|ms| Duration::from_secs_f64(ms / 1e3)).min()
     }
 }
 
 /// Which end is at the source terminal. `before` is how it was wired when the driver last ran.
-pub fn find_terminals(ends: [Place; 2], source_side: &str, before: Option<Terminals>) -> Option<Terminals> {
+fn find_terminals(ends: [Place; 2], source_side: &str, before: Option<Terminals>) -> Option<Terminals> {
     let given = Key::of(source_side);
     let straight = Terminals { sections: ends, crossed: false, given };
     let crossed = straight.reversed();
@@ -90,7 +116,6 @@ pub fn find_terminals(ends: [Place; 2], source_side: &str, before: Option<Termin
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::latches::Latches;
     use larkspur_switchgear::Command;
 
     /// Each end is its name, a space, and the switches round it.

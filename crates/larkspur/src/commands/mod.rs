@@ -5,6 +5,7 @@ pub mod bench;
 pub mod check;
 pub mod cluster;
 pub mod demo;
+pub mod driver;
 pub mod gateway;
 pub mod generate;
 pub mod host;

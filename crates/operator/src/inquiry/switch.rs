@@ -18,7 +18,12 @@ pub struct SwitchReport {
     pub travelling: bool,
     /// Protection has opened it, and will close it again.
     pub reclosing: bool,
+    pub reclosing_blocked: bool,
     pub local: bool,
+    /// Its driver writes nothing to the relay.
+    pub read_only: bool,
+    pub unfit_to_close: bool,
+    pub battery_low: bool,
     pub held: bool,
     pub held_by: Option<&'static str>,
     pub handle_down: bool,
@@ -84,7 +89,11 @@ impl SwitchReport {
             version: status.own.map(|entry| entry.version),
             travelling: reading.contacts == Contacts::Travelling,
             reclosing: reading.reclosing,
+            reclosing_blocked: reading.reclosing_blocked,
             local: reading.local,
+            read_only: reading.read_only,
+            unfit_to_close: reading.unfit_to_close,
+            battery_low: reading.battery_low,
             held: reading.hold.is_some(),
             held_by: reading.hold.map(|hold| match hold.cause {
                 HoldCause::Order => "order",
@@ -155,7 +164,11 @@ impl fmt::Display for SwitchReport {
         let state = remarks([
             (self.travelling, "travelling"),
             (self.reclosing, "WILL RECLOSE"),
+            (self.reclosing_blocked, "reclosing blocked"),
             (self.local, "in local mode"),
+            (self.read_only, "read-only"),
+            (self.unfit_to_close && !self.read_only, "its relay is not fit for closing"),
+            (self.battery_low, "BATTERY LOW"),
             (self.held, &format!("held ({})", self.held_by.unwrap_or_default())),
             (self.handle_down, "lockout handle down"),
             (self.automation_off, if self.advise_only { "advise only" } else { "automation off" }),
