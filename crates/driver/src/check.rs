@@ -32,7 +32,12 @@ struct Seen {
 }
 
 /// `source_side` is the id of the section or source at the relay's source terminal.
-pub fn check(folder: &Path, source_side: &str, watch_for: Duration, mut link: impl Connect) -> Result<Report, Error> {
+pub fn check(
+    folder: &Path,
+    source_side: &str,
+    watch_for: Duration,
+    mut link: impl Connect,
+) -> Result<Report, Error> {
     let site = Site::read(folder)?;
     let model = link.read_model(&site.switch)?;
     let setup = Setup::at(&site, &model, site.terminals(source_side, None)?);
@@ -58,7 +63,8 @@ fn watch(relay: impl Relay, setup: Setup, watch_for: Duration) -> Result<Seen, F
             outcome => outcome?,
         }
         // An event at the very end is given time to show up a log that lacks it.
-        let overtime = if sight.watch().is_some_and(Watch::is_at_rest) { Duration::ZERO } else { 2 * MAX_HEARTBEAT_GAP };
+        let overtime =
+            if sight.watch().is_some_and(Watch::is_at_rest) { Duration::ZERO } else { 2 * MAX_HEARTBEAT_GAP };
         if sight.look.began >= until + overtime {
             break None;
         }

@@ -31,8 +31,8 @@ pub struct Unsent {
 
 impl Controls {
     pub fn new(read_only: bool) -> Controls {
- Controls { read_only, ..Controls::default() }
-}
+        Controls { read_only, ..Controls::default() }
+    }
 
     pub fn may_take_a_command(&self, watch: &Watch) -> bool {
         watch.is_at_rest() && self.unsent.is_none()
@@ -42,7 +42,8 @@ impl Controls {
     pub fn obey(&mut self, sensed_at: Time, watch: &mut Watch, latches: &mut Latches, command: Command) {
         let Command::Move(to) = command else { return watch.obey(latches, command) };
         let sample = latches.last;
-        latches.move_refused = self.read_only || sample.local || (sample.handle_down && to == Position::Closed);
+        latches.move_refused =
+            self.read_only || sample.local || (sample.handle_down && to == Position::Closed);
         let sets_off = match latches.travel {
             None => !sample.has_reached(to),
             Some(travel) => travel.overdue && travel.to == Position::Open && to == Position::Open,

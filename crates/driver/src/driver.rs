@@ -44,7 +44,12 @@ impl<C: Connect> Driver<C> {
         let model = link.read_model(&site.switch)?;
         let store = Store::open(&settings.state, &site.switch.id)?;
         let watched_until = Gear::last_lease(&settings.page).map(|lease| lease.before(LEASE));
-        let mut memory = Memory { latches: store.latches(), bookmark: store.bookmark(), watched_until };
+        let mut memory = Memory {
+            latches: store.latches(),
+            bookmark: store.bookmark(),
+            watched_until,
+            ..Memory::default()
+        };
         let post = set_up(&settings, site, model, &mut memory.latches)?;
         Ok(Driver { link, settings, post, memory, saver: Saver::start(store), trouble: None })
     }

@@ -2,8 +2,11 @@
 //!
 //! Everywhere but at the port itself, side A is the relay's source terminal and side B its load terminal.
 
+mod audit;
 mod block;
 mod cabinet;
+mod check;
+mod clock;
 mod controls;
 mod driver;
 mod error;
@@ -25,6 +28,7 @@ mod site;
 mod store;
 mod watch;
 
+pub use check::{Report, check};
 pub use driver::Driver;
 pub use error::{Error, Failure};
 pub use fitness::Lack;
@@ -34,7 +38,7 @@ pub use map::{MapLog, Meanings, PointMap};
 pub use point::{MapPoint, Role, Way, check_fields, never_null};
 pub use relay::{Answer, Connect, Control, Look, MOST_SKEW, Model, Polled, Power, Relay};
 pub use sample::{Counters, Sample};
-pub use site::{Settings, commission, end_move};
+pub use site::{Settings, commission, end_move, trust_log};
 
 /// The driver's loop, which has no I/O and no clock of its own, for the simulator to run against its plant.
 pub mod logic {

@@ -218,6 +218,8 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
             name: self.model.clone(),
             skew: self.skew(),
             stamp_error: self.log.as_ref().map(|log| Duration::from_millis(log.stamp_ms().into())),
+            unread_log: None,
+            inputs: self.inputs().map(|(name, _)| name).collect(),
             has_serial: self.points.contains_key("serial"),
             has_panel_opens: self.points.contains_key("panel_opens"),
             accepted: self.accept.clone(),

@@ -42,13 +42,17 @@ pub trait Relay {
 }
 
 /// What a point map says of its model of relay.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Model {
     pub name: String,
     /// The most that one of its points lags another, or an entry of its log lags its stamp.
     pub skew: Duration,
     /// The most that a stamp in its log errs. None if it has no log.
     pub stamp_error: Option<Duration>,
+    /// Why its log is not to be read, though it has one. It is a whole sentence.
+    pub unread_log: Option<&'static str>,
+    /// The names of all its points but the controls.
+    pub inputs: Vec<&'static str>,
     pub has_serial: bool,
     /// It counts the opens that neither the driver nor overcurrent protection asked for.
     pub has_panel_opens: bool,

@@ -1,6 +1,6 @@
 //! What the relay showed at one poll, and what two polls prove about the time between them.
 
-use crate::log::Status;
+use crate::log::{Change, Status};
 use larkspur_grid::{Position, Side};
 use larkspur_switchgear::Cause;
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,16 @@ impl Sample {
             Status::HandleDown => self.handle_down,
             Status::HotLine => self.hot_line,
         }
+    }
+
+    /// What a log has at least, between the two samples.
+    pub fn changes_since(self, earlier: Sample) -> impl Iterator<Item = Change> {
+        let turned =
+            Status::ALL.into_iter().filter(move |&(_, status)| earlier.shows(status) != self.shows(status));
+        turned
+            .map(move |(_, status)| Change::Status(status, self.shows(status)))
+            .chain((self.counters.trips != earlier.counters.trips).then_some(Change::Trip))
+            .chain((self.panel_opens != earlier.panel_opens).then_some(Change::PanelOpen))
     }
 
     /// How far each counter has risen. None if the counters contradict the two samples.

@@ -2,8 +2,8 @@
 
 use crate::error::Error;
 use crate::latches::{Latches, Terminals};
-use crate::site::Site;
 use crate::relay::{Model, Polled};
+use crate::site::Site;
 use crate::watch::Timing;
 use larkspur_grid::{InputError, Position, Side};
 use larkspur_switchgear::{Command, Reading, move_due_in};
@@ -41,7 +41,10 @@ impl Setup {
         };
         let logged_timing = |skew| Timing { skew, behind: model.skew + TICK, ..polled_timing };
         Setup {
-            timing: model.stamp_error.filter(|_| model.unread_log.is_none()).map_or(polled_timing, logged_timing),
+            timing: model
+                .stamp_error
+                .filter(|_| model.unread_log.is_none())
+                .map_or(polled_timing, logged_timing),
             polled_timing,
             read_only: false,
             counters_outlast_restart: model.counters_outlast_restart,

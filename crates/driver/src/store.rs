@@ -46,7 +46,7 @@ impl Store {
         let path = folder.join(FILE);
         if !path.exists() {
             let cause = "is missing. If it was lost, so were this switch's hold and tags: set them again after \
-                         `larkspur modbus commission`";
+                         the driver's `commission`";
             return Err(error(&path, cause));
         }
         let (folder, mut saved) = (lock(folder)?, json::read::<Saved>(&path, MAX_MIB)?);

@@ -32,12 +32,20 @@ pub struct Link {
     /// What this switch's relay has at the map's `serial` point.
     serial: Option<u32>,
     map_path: PathBuf,
+    /// Reading the log takes a write to its selection register.
+    may_read_log: bool,
     map: Option<Rc<Map>>,
 }
 
 impl Link {
-    pub fn new(address: SocketAddr, unit: u8, serial: Option<u32>, map_path: PathBuf) -> Link {
-        Link { address, unit, serial, map_path, map: None }
+    pub fn new(
+        address: SocketAddr,
+        unit: u8,
+        serial: Option<u32>,
+        map_path: PathBuf,
+        may_read_log: bool,
+    ) -> Link {
+        Link { address, unit, serial, map_path, may_read_log, map: None }
     }
 }
 
@@ -51,7 +59,9 @@ impl Connect for Link {
     type Relay = Connection;
 
     fn read_model(&mut self, switch: &Edge) -> Result<Model, InputError> {
-        Ok(self.map.insert(Rc::new(Map::read(&self.map_path, switch, self.serial)?)).model())
+        let model = self.map.insert(Rc::new(Map::read(&self.map_path, switch, self.serial)?)).model();
+        let why = "Reading its log takes a write to the selection register, which --read-log allows.";
+        Ok(Model { unread_log: (model.stamp_error.is_some() && !self.may_read_log).then_some(why), ..model })
     }
 
     fn connect(&self) -> Result<(Connection, Lease), Failure> {

@@ -43,8 +43,16 @@ impl Subject<'_> {
         Report {
             switch: self.site.switch.id.clone(),
             model: self.model.name.clone(),
-            points: self.model.inputs.iter().map(|&point| Decoded { point, value: self.decode(point) }).collect(),
-            tests: tests.into_iter().map(|(test, (verdict, detail))| Finding { test, verdict, detail }).collect(),
+            points: self
+                .model
+                .inputs
+                .iter()
+                .map(|&point| Decoded { point, value: self.decode(point) })
+                .collect(),
+            tests: tests
+                .into_iter()
+                .map(|(test, (verdict, detail))| Finding { test, verdict, detail })
+                .collect(),
         }
     }
 
@@ -75,7 +83,10 @@ impl Subject<'_> {
             }),
             _ => match DEAD_TIMES.iter().position(|&name| name == point) {
                 Some(shot) => polled.dead_times_ms[shot].map(|ms| format!("{ms} ms")),
-                None => Status::ALL.iter().find(|(name, _)| *name == point).map(|&(_, it)| status(sample.shows(it))),
+                None => Status::ALL
+                    .iter()
+                    .find(|(name, _)| *name == point)
+                    .map(|&(_, it)| status(sample.shows(it))),
             },
         };
         value.unwrap_or_else(|| "not available".into())
@@ -98,13 +109,16 @@ impl Subject<'_> {
 
     fn contacts(&self) -> Outcome {
         let sample = self.seen.last.sample;
-        let sides_differ = sample.live[Side::A] != sample.live[Side::B] && sample.voltage_failed == [false; 2];
+        let sides_differ =
+            sample.live[Side::A] != sample.live[Side::B] && sample.voltage_failed == [false; 2];
         let is_dead = sample.live == [false; 2] && sample.voltage_failed != [true; 2];
         let is_loaded = self.seen.last.is_loaded();
         match sample.position {
             None => (Failed, "`closed` and `open` are both on or both off.".into()),
             Some(Position::Open) if is_loaded => (Failed, "It shows open, and carries load.".into()),
-            Some(Position::Closed) if sides_differ => (Failed, "It shows closed, with only one side live.".into()),
+            Some(Position::Closed) if sides_differ => {
+                (Failed, "It shows closed, with only one side live.".into())
+            }
             Some(_) if is_loaded && is_dead => (Failed, "It carries load, and shows no voltage.".into()),
             Some(_) => (Passed, "Its position agrees with its voltages and its load.".into()),
         }
@@ -113,14 +127,17 @@ impl Subject<'_> {
     fn source_side(&self) -> Outcome {
         let sample = self.seen.last.sample;
         let is_telling = sample.position == Some(Position::Open) && sample.voltage_failed == [false; 2];
-        let only_live = Side::BOTH.into_iter().find(|&side| is_telling && sample.live[side] && !sample.live[side.other()]);
+        let only_live = Side::BOTH
+            .into_iter()
+            .find(|&side| is_telling && sample.live[side] && !sample.live[side.other()]);
         let Some(live) = only_live else {
             return match self.sign() {
                 (Untested, _) => (Untested, "That needs a signed `kw` under load, or an open switch with one side dark. Check it at the pole.".into()),
                 by_power => by_power,
             };
         };
-        let shown = format!("It is open, and shows {:?} live and {:?} dark", self.end(live), self.end(live.other()));
+        let shown =
+            format!("It is open, and shows {:?} live and {:?} dark", self.end(live), self.end(live.other()));
         match self.setup.feeds {
             None => (Untested, format!("{shown}. If that is not so, --source-side is wrong.")),
             Some(fed) if fed != live => (Passed, format!("{shown}, as in the normal layout.")),
@@ -138,18 +155,33 @@ impl Subject<'_> {
         };
         let shown = format!("Power flows into {:?}", self.end(into));
         match into == fed {
-            true => (Passed, format!("{shown}, as in the normal layout. It would too if --source-side and `positive` were both wrong.")),
-            false => (Failed, format!("{shown}, its normal supply. Unless the line is exporting or fed from a tie, --source-side or `positive` is wrong.")),
+            true => (
+                Passed,
+                format!(
+                    "{shown}, as in the normal layout. It would too if --source-side and `positive` were both wrong."
+                ),
+            ),
+            false => (
+                Failed,
+                format!(
+                    "{shown}, its normal supply. Unless the line is exporting or fed from a tie, --source-side or `positive` is wrong."
+                ),
+            ),
         }
     }
 
     fn scale(&self) -> Outcome {
-        let Some((amps, power)) = self.seen.last.amps.zip(self.seen.last.power).filter(|_| self.seen.last.is_loaded()) else {
+        let Some((amps, power)) =
+            self.seen.last.amps.zip(self.seen.last.power).filter(|_| self.seen.last.is_loaded())
+        else {
             return (Untested, "That needs both `amps` and `kw`, under load.".into());
         };
         let (kw, kv) = (power.size_kw(), self.site.switch.kv);
         match f64::from(kw) <= POWER_MARGIN * 3_f64.sqrt() * kv * (f64::from(amps) + 1.0) {
-            true => (Passed, format!("{amps} A at {kv} kV can carry {kw} kW. A figure that is too low would not show.")),
+            true => (
+                Passed,
+                format!("{amps} A at {kv} kV can carry {kw} kW. A figure that is too low would not show."),
+            ),
             false => (Failed, format!("{amps} A at {kv} kV can't carry {kw} kW. Check each `scale`.")),
         }
     }
@@ -157,19 +189,33 @@ impl Subject<'_> {
     /// A setting of 0 is a shot that the relay doesn't make.
     fn dead_times(&self) -> Outcome {
         let (planned, set) = (&self.site.switch.reclose_ms, self.seen.last.dead_times_ms);
-        let blocks = "The grid gives it no reclose_ms, so a driver that is not read-only blocks its reclosing.";
+        let blocks =
+            "The grid gives it no reclose_ms, so a driver that is not read-only blocks its reclosing.";
         let differs = |shot: &usize| {
-            set[*shot].is_some_and(|ms| (f64::from(ms) - planned.get(*shot).unwrap_or(&0.0)).abs() > DEAD_TIME_STEP_MS)
+            set[*shot].is_some_and(|ms| {
+                (f64::from(ms) - planned.get(*shot).unwrap_or(&0.0)).abs() > DEAD_TIME_STEP_MS
+            })
         };
         let unread = (0..=planned.len()).take(set.len()).find(|&shot| set[shot].is_none());
         let found = Vec::from_iter(set.into_iter().flatten().filter(|&ms| ms > 0));
         match ((0..set.len()).find(differs), unread) {
             (Some(_), _) if planned.is_empty() => (Failed, format!("The relay has {found:?} ms. {blocks}")),
-            (Some(_), _) => (Failed, format!("The relay has {found:?} ms, and the grid's reclose_ms is {planned:?}.")),
+            (Some(_), _) => {
+                (Failed, format!("The relay has {found:?} ms, and the grid's reclose_ms is {planned:?}."))
+            }
             (None, None) => (Passed, "The relay's settings are the grid's reclose_ms.".into()),
-            _ if !self.model.can_block_reclosing => (Untested, "Neither the grid nor the map says that it recloses. Make sure that it doesn't.".into()),
+            _ if !self.model.can_block_reclosing => (
+                Untested,
+                "Neither the grid nor the map says that it recloses. Make sure that it doesn't.".into(),
+            ),
             _ if planned.is_empty() => (Untested, blocks.into()),
-            (None, Some(shot)) => (Untested, format!("The map has no `{}`. Compare the relay's settings with {planned:?} ms.", DEAD_TIMES[shot])),
+            (None, Some(shot)) => (
+                Untested,
+                format!(
+                    "The map has no `{}`. Compare the relay's settings with {planned:?} ms.",
+                    DEAD_TIMES[shot]
+                ),
+            ),
         }
     }
 
@@ -186,19 +232,25 @@ impl Subject<'_> {
     fn stamps(&self) -> Outcome {
         self.unfollowed_log().unwrap_or_else(|| match self.seen.logged.is_empty() {
             true => (Untested, "Its clock runs true, and no event came. Cause one during --watch-s.".into()),
-            false => (Passed, "Its clock runs true, and each entry came in time. Only a bench can prove `stamp_ms`.".into()),
+            false => (
+                Passed,
+                "Its clock runs true, and each entry came in time. Only a bench can prove `stamp_ms`.".into(),
+            ),
         })
     }
 
     fn events(&self) -> Outcome {
         let has_come = |change: Change| self.seen.logged.contains(&change);
         let statuses = Status::ALL.into_iter().filter(|(name, _)| self.model.inputs.contains(name));
-        let statuses = statuses.map(|(name, it)| (name, has_come(Change::Status(it, true)) || has_come(Change::Status(it, false))));
+        let statuses = statuses.map(|(name, it)| {
+            (name, has_come(Change::Status(it, true)) || has_come(Change::Status(it, false)))
+        });
         let pulses = [
             ("trip", has_come(Change::Trip) || self.site.switch.kind == Kind::Switch),
             ("panel_open", has_come(Change::PanelOpen) || !self.model.has_panel_opens),
         ];
-        let unproved = Vec::from_iter(statuses.chain(pulses).filter(|(_, is_proved)| !is_proved).map(|(name, _)| name));
+        let unproved =
+            Vec::from_iter(statuses.chain(pulses).filter(|(_, is_proved)| !is_proved).map(|(name, _)| name));
         self.unfollowed_log().unwrap_or_else(|| match unproved.is_empty() {
             true => (Passed, "Each has come, and the points bore it out.".into()),
             false => (Untested, format!("These did not come during --watch-s: {}.", unproved.join(", "))),
@@ -209,7 +261,13 @@ impl Subject<'_> {
         let lacks = Vec::from_iter(self.model.unaccepted().map(|lack: Lack| lack.to_string()));
         match lacks.is_empty() {
             true => (Passed, "The map has all that closing needs, or accepts its lack.".into()),
-            false => (Failed, format!("It closes only on an order or an approval, unless its map accepts {}.", lacks.join("; and "))),
+            false => (
+                Failed,
+                format!(
+                    "It closes only on an order or an approval, unless its map accepts {}.",
+                    lacks.join("; and ")
+                ),
+            ),
         }
     }
 }

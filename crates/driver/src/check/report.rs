@@ -55,7 +55,8 @@ impl fmt::Display for Report {
             };
             writeln!(f, "{verdict:10}  {test:11}  {detail}")?;
         }
-        let [passed, failed, untested] = [Verdict::Passed, Verdict::Failed, Verdict::Untested].map(|it| self.count(it));
+        let [passed, failed, untested] =
+            [Verdict::Passed, Verdict::Failed, Verdict::Untested].map(|it| self.count(it));
         write!(f, "\n{passed} passed, {failed} failed, and {untested} could not be tested.")
     }
 }

@@ -96,3 +96,29 @@ fn an_entry_is_a_gap_if_it_is_ahead_of_a_clock_that_was_read_after_it() {
         assert_eq!(playback.take_in(closed(0), excerpt(next_clock_ms, &[])).is_err(), is_gap);
     }
 }
+
+fn picked_up(heartbeat: u16) -> Polled {
+    let polled = closed(heartbeat);
+    Polled { sample: Sample { fault_current: true, ..polled.sample }, ..polled }
+}
+
+#[test]
+fn a_pickup_that_the_log_lacks_is_found_out_though_it_is_soon_over() {
+    for (entries, is_gap) in [(&[][..], true), (&[(1010, PICKUP), (1030, DROPOUT)], false)] {
+        let mut playback = begin();
+        playback.take_in(picked_up(0), excerpt(1020, &[])).unwrap();
+        play(&mut playback, 1100, entries);
+        assert!(playback.check_against_points().is_ok() && playback.has_news());
+        playback.take_in(closed(1), excerpt(1800, &[])).unwrap();
+        assert_eq!(playback.check_against_points().is_err(), is_gap);
+    }
+}
+
+#[test]
+fn nothing_is_played_of_a_log_that_tells_another_story_than_the_points() {
+    let mut playback = begin();
+    let lit = Polled { sample: Sample { fault_towards: [false, true], ..closed(0).sample }, ..closed(0) };
+    let swapped = Change::Status(Status::FaultTowards(Side::A), true);
+    playback.take_in(lit, excerpt(1300, &[(1001, PICKUP), (1001, swapped), (1080, DROPOUT)])).unwrap();
+    assert!(playback.next_look().is_none());
+}

@@ -10,6 +10,7 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import test_commissioning  # noqa: F401
 import test_defaults  # noqa: F401
 import test_driver  # noqa: F401
 import test_islands  # noqa: F401

@@ -24,6 +24,8 @@ WRITE_COIL, READ_INPUTS, READ_REGISTERS, WRITE_REGISTER = 5, 2, 4, 6
 WRITE_COILS, WRITE_REGISTERS, READ_HOLDING = 15, 16, 3
 # Where the two undervoltage elements are, which the example leaves out.
 SAG_BIT = 9
+# The same for its battery's alarm and its four dead times.
+BATTERY_LOW, DEAD_TIMES = 6, 12
 MOVES = ["open", "close"]
 
 
@@ -34,7 +36,11 @@ class ModbusLog(Log):
         # The numbers wrap in most tests.
         self.number = 65_530
         self.selected = [0] * 11
+        self.stopped_at: float | None = None
         self.add("start")
+
+    def clock_s(self) -> float:
+        return self.stopped_at or super().clock_s()
 
     def clock(self) -> list[int]:
         return calendar(self.clock_s())
@@ -67,6 +73,9 @@ class ModbusRelay(Relay):
         # Changes an answer on the wire.
         self.garble: Callable[[bytes], bytes] = lambda answer: answer
         self.busy_every = self.reads = 0
+        self.battery_low = False
+        # The address of each write that has been on the wire.
+        self.written: set[int] = set()
 
     async def access(
         self, function: int, _start: int, address: int, _count: int, words: list[int], written: Any
@@ -95,7 +104,7 @@ class ModbusRelay(Relay):
             words[SELECTION + 1 : SELECTION + 12], words[CLOCK : CLOCK + 7] = self.log.selected, self.log.clock()
         elif function == READ_INPUTS and not self.frozen:
             contacts = self.shows_closed, not self.shows_closed
-            words[0] = bits(*contacts, self.local, False, bool(self.reclosing), self.tagged)
+            words[0] = bits(*contacts, self.local, False, bool(self.reclosing), self.tagged, self.battery_low)
         elif function == READ_REGISTERS and not self.frozen:
             status = bits(*self.live, self.current_towards is not None, *self.indicator) | self.fault_at_loss << 8
             status |= bits(*self.sagged) << SAG_BIT
@@ -103,11 +112,12 @@ class ModbusRelay(Relay):
             kw = self.measure_kw()
             numbers = [abs(kw) // 2, kw >> 16, kw, self.serial >> 16, self.serial, self.panel_opens]
             words[:12] = [word & 0xFFFF for word in [status, *counters, *numbers]]
+            words[DEAD_TIMES : DEAD_TIMES + 4] = [int(ms) for ms in [*self.reclose_ms, 0, 0, 0, 0][:4]]
         return None
 
     async def serve(self, port: int = 0) -> None:
         flags = [[SimData(0, values=[False] * 16, datatype=DataType.BITS)] for _ in range(2)]
-        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (CLOCK + 7, 12))
+        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (CLOCK + 7, 16))
         device = SimDevice(self.unit, (flags[0], flags[1], holding, inputs), action=self.access)
         self.server = ModbusTcpServer(device, address=("127.0.0.1", 0))
         await self.server.serve_forever(background=True)
@@ -121,6 +131,8 @@ class ModbusRelay(Relay):
         with contextlib.suppress(ConnectionError, asyncio.IncompleteReadError, asyncio.CancelledError):
             while request := await frame(requests):
                 move = MOVES[request[9]] if request[7] == WRITE_COIL and request[9] < 2 else None
+                if request[7] >= WRITE_COIL:
+                    self.written.add(int.from_bytes(request[8:10], "big"))
                 if move:
                     self.on_move(move, False)
                 if self.cut:

@@ -60,6 +60,8 @@ class Site:
         self.map = json.loads((EXAMPLES / f"recloser.{self.protocol}.json").read_text())
         # Motors that are slower than the grid says.
         self.motor_ms: dict[str, float] = {}
+        # More options for every driver.
+        self.options: list[str] = []
         self.wrappers: dict[str, Wrapper] = {}
         self.drivers: dict[str, Service] = {}
         self.nodes: dict[str, Service] = {}
@@ -102,7 +104,7 @@ class Site:
     def driver_words(self, switch: str) -> list[str | Path]:
         relay = self.relays[switch]
         serial = ["--serial", str(relay.serial)] if "serial" in self.map["points"] else []
-        wiring = [*relay.line_words(), *serial, "--source-side", relay.ends[0]]
+        wiring = [*relay.line_words(), *self.options, *serial, "--source-side", relay.ends[0]]
         return [self.protocol, "run", *self.place(switch), *self.page(switch), "--map", self.folder / "map.json", *wiring]
 
     async def up(self) -> None:

@@ -2,8 +2,9 @@
 
 import asyncio
 
-from cases import QUIET_S, healed, logged_case, polled_case
+from cases import QUIET_S, healed, logged_case, only_for, polled_case
 from circuit import later
+from modbus_relay import ModbusRelay
 from site_under_test import Site
 
 
@@ -164,3 +165,46 @@ async def a_log_that_its_points_contradict_puts_the_feeder_on_advise_only(site: 
     assert not any("close" in moves for moves in site.moves().values()), site.moves()
     await site.answers("switch BN", "advise_only", True)
     assert await site.order("automation on BN") == "refused"
+    await site.change_map("BN")
+    assert (await site.ask("switch BN"))["unfit_to_close"]
+    for breaker in ["BS", "BN"]:
+        await site.order(f"approve {breaker}")
+    await asyncio.sleep(QUIET_S)
+    assert "n2" not in site.circuit.paths and site.relays["BS"].trips == 0, site.moves()
+
+
+@logged_case
+async def a_log_that_was_contradicted_is_trusted_again_only_on_a_person_s_word(site: Site) -> None:
+    await site.up()
+    site.relays["N1"].log.omits = {"local"}
+    site.relays["N1"].local = True
+    await site.answers("switch N1", "unfit_to_close", True)
+    site.relays["N1"].local, site.relays["N1"].log.omits = False, set()
+    await site.change_map("N1")
+    assert await site.order("automation on BN") == "refused"
+    await stop_drivers(site, "N1")
+    assert (await site.run(site.protocol, "trust-log", *site.place("N1")))[0] == 0
+    await site.change_map("N1")
+    await heals_by_itself_again(site)
+
+
+async def heals_by_itself_again(site: Site) -> None:
+    await site.answers("switch N1", "unfit_to_close", False)
+    await site.all_ready()
+    assert await site.order("automation on BN") == "done"
+    site.circuit.fault("n1")
+    await healed(site)
+
+
+@logged_case
+@only_for("modbus")
+async def a_relay_whose_clock_has_stopped_is_polled_until_that_runs(site: Site) -> None:
+    await site.up()
+    log = site.relay("N1", ModbusRelay).log
+    log.stopped_at = log.clock_s()
+    await site.answers("switch N1", "unfit_to_close", True)
+    await site.answers("switch BN", "advise_only", True)
+    for order in ["tag n2", "untag n2"]:
+        assert await site.order(order) == "done"
+    log.stopped_at = None
+    await heals_by_itself_again(site)

@@ -5,7 +5,7 @@ use larkspur_driver::{Connect, Driver, Settings, check, commission, end_move, tr
 use larkspur_node::Launch;
 use miette::IntoDiagnostic;
 use std::marker::PhantomData;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ pub trait LinkArgs: clap::Args {
     const STATE: &'static str;
 
     /// The driver sends no control over a `read_only` link, and the link must write nothing of its own.
-    fn link(self, map: PathBuf, read_only: bool) -> miette::Result<impl Connect>;
+    fn link(self, map: PathBuf, state: &Path, read_only: bool) -> miette::Result<impl Connect>;
 }
 
 #[derive(clap::Args)]
@@ -28,8 +28,8 @@ pub struct Args<L: LinkArgs> {
 enum Action<L: LinkArgs> {
     /// Decode every point, and test the relay and its wiring against the grid. It writes nothing to the relay
     Check {
-        /// The controller's folder, written by `larkspur provision`
-        folder: PathBuf,
+        #[command(flatten)]
+        place: Place<L>,
         #[command(flatten)]
         wiring: Wiring<L>,
         /// How long to watch the relay. Each event that comes meanwhile is tested against its points
@@ -88,10 +88,20 @@ struct Wiring<L: LinkArgs> {
 
 pub fn run<L: LinkArgs>(args: Args<L>) -> miette::Result<ExitCode> {
     match args.action {
-        Action::Check { folder, wiring: Wiring { map, link, source_side }, watch_s, json } => {
-            let link = link.link(map, true)?;
-            let report = check(&folder, &source_side, Duration::from_secs(watch_s), link).into_diagnostic()?;
-            let text = if json { serde_json::to_string_pretty(&report).into_diagnostic()? } else { report.to_string() };
+        Action::Check {
+            place: Place { folder, state, .. },
+            wiring: Wiring { map, link, source_side },
+            watch_s,
+            json,
+        } => {
+            let link = link.link(map, &state, true)?;
+            let report =
+                check(&folder, &source_side, Duration::from_secs(watch_s), link).into_diagnostic()?;
+            let text = if json {
+                serde_json::to_string_pretty(&report).into_diagnostic()?
+            } else {
+                report.to_string()
+            };
             print_line(format_args!("{text}"))?;
             return Ok(ExitCode::from(u8::from(report.has_failure())));
         }
@@ -103,10 +113,12 @@ pub fn run<L: LinkArgs>(args: Args<L>) -> miette::Result<ExitCode> {
             true => print_line(format_args!("The move is forgotten, and the switch is held"))?,
             false => print_line(format_args!("No move was under way"))?,
         },
-        Action::TrustLog(Place { folder, state, .. }) => match trust_log(&folder, &state).into_diagnostic()? {
-            true => print_line(format_args!("The driver will follow the log again"))?,
-            false => print_line(format_args!("The log had not been set aside"))?,
-        },
+        Action::TrustLog(Place { folder, state, .. }) => {
+            match trust_log(&folder, &state).into_diagnostic()? {
+                true => print_line(format_args!("The driver will follow the log again"))?,
+                false => print_line(format_args!("The log had not been set aside"))?,
+            }
+        }
         Action::Run {
             place: Place { folder, state, .. },
             wiring: Wiring { map, link, source_side },
@@ -114,8 +126,9 @@ pub fn run<L: LinkArgs>(args: Args<L>) -> miette::Result<ExitCode> {
             power_flows_back,
             switchgear: page,
         } => {
+            let link = link.link(map, &state, read_only)?;
             let settings = Settings { folder, state, source_side, power_flows_back, read_only, page };
-            let Err(error) = Driver::new(settings, link.link(map, read_only)?).and_then(Driver::run);
+            let Err(error) = Driver::new(settings, link).and_then(Driver::run);
             return Err(error).into_diagnostic();
         }
     }

@@ -2,7 +2,7 @@ use super::driver::{self, LinkArgs};
 use larkspur_driver::Connect;
 use larkspur_modbus::Link;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 pub use driver::run;
 
@@ -33,7 +33,7 @@ fn unit(text: &str) -> Result<u8, String> {
 impl LinkArgs for Modbus {
     const STATE: &'static str = "/var/lib/larkspur-modbus";
 
-    fn link(self, map: PathBuf, read_only: bool) -> miette::Result<impl Connect> {
+    fn link(self, map: PathBuf, _state: &Path, read_only: bool) -> miette::Result<impl Connect> {
         Ok(Link::new(self.relay, self.unit, self.serial, map, self.read_log || !read_only))
     }
 }

@@ -75,7 +75,7 @@ fn a_point_that_is_given_twice_is_named() {
 #[test]
 fn latches_that_are_missing_damaged_or_another_switch_s_are_never_replaced_unasked() {
     let rack = Rack::provisioned();
-    assert!(refusal(&rack, example(), "T", "s1").contains("larkspur modbus commission"));
+    assert!(refusal(&rack, example(), "T", "s1").contains("the driver's `commission`"));
     assert_eq!([0, 1].map(|_| rack.larkspur(COMMISSION).0), [0, 2]);
     assert!(refusal(&rack, example(), "BS", "s1").contains(r#"the latches of "T", not of "BS""#));
     assert!(refusal(&rack, example(), "T", "n1").contains(r#"joins "n2" and "s1", not "n1""#));
