@@ -9,7 +9,7 @@ use larkspur_switchgear::Watts;
 /// What one test makes of a poll of N1, which normally feeds n2 from n1 and has two dead times.
 fn verdict(test: &str, source_side: &str, last: Polled) -> Verdict {
     let grid = Grid::from_json(include_str!("../../../../examples/two-feeders.grid.json")).unwrap();
-    let mut switch = grid.slice(1).edge().clone();
+    let mut switch = grid.slices()[1].edge().clone();
     switch.reclose_ms = vec![500.0, 2000.0];
     let site = Site {
         switch,

@@ -127,7 +127,8 @@ pub fn run<L: LinkArgs>(args: Args<L>) -> miette::Result<ExitCode> {
             switchgear: page,
         } => {
             let link = link.link(map, &state, read_only)?;
-            let settings = Settings { folder, state, source_side, power_flows_back, read_only, page };
+            let settings =
+                Settings { folder, state: state.clone(), source_side, power_flows_back, read_only, page };
             let Err(error) = Driver::new(settings, link).and_then(Driver::run);
             return Err(error).into_diagnostic();
         }
