@@ -74,6 +74,11 @@ impl Sample {
         }
     }
 
+    pub fn has_the_points_of(&self, other: &Sample) -> bool {
+        let optional = |it: &Sample| (it.panel_opens.is_some(), it.sagged.is_some());
+        optional(self) == optional(other)
+    }
+
     /// What a log has at least, between the two samples.
     pub fn changes_since(self, earlier: Sample) -> impl Iterator<Item = Change> {
         let turned =

@@ -122,3 +122,13 @@ fn nothing_is_played_of_a_log_that_tells_another_story_than_the_points() {
     playback.take_in(lit, excerpt(1300, &[(1001, PICKUP), (1001, swapped), (1080, DROPOUT)])).unwrap();
     assert!(playback.next_look().is_none());
 }
+
+#[test]
+fn the_log_must_account_for_what_changed_while_the_driver_was_away() {
+    for (entries, is_played) in [(&[(5000, PICKUP)], true), (&[(5000, DARK)], false)] {
+        let mut playback = begin();
+        playback.resume();
+        playback.take_in(picked_up(1), excerpt(60_000, entries)).unwrap();
+        assert_eq!(playback.next_look().is_some(), is_played);
+    }
+}
