@@ -34,6 +34,7 @@ class Verdicts:
     def __init__(self) -> None:
         self.held: Counter[str] = Counter()
         self.broken: dict[str, list[tuple[float, str]]] = defaultdict(list)
+        self._only_late: set[str] = set()
         # The broken cases that a slower clock alone could explain.
         self.late: Counter[str] = Counter()
         self.excused: dict[str, Counter[str]] = defaultdict(Counter)
@@ -41,6 +42,7 @@ class Verdicts:
     def add(self, other: "Verdicts") -> None:
         self.held += other.held
         self.late += other.late
+        self._only_late |= other._only_late
         for promise in PROMISES:
             self.broken[promise] += other.broken[promise]
             self.excused[promise] += other.excused[promise]
@@ -51,6 +53,8 @@ class Verdicts:
     def fail(self, promise: str, t: float, sentence: str, late: bool = False) -> None:
         self.broken[promise].append((t, sentence))
         self.late[promise] += late
+        if late:
+            self._only_late.add(sentence)
 
     def case(
         self, promise: str, kept: bool, t: float, sentence: str, excuse: str | None = None, late: bool = False
@@ -79,5 +83,6 @@ class Verdicts:
             excuses = "; ".join(f"{count} {reason}" for reason, count in self.excused[promise].most_common())
             lines.append(f"{promise:24}{held or 'untested':>10}{broken:>8}{late:>11}  {excuses}".rstrip())
         for promise in PROMISES:
-            lines += [f"{promise}, at {t:.0f} ms: {sentence}" for t, sentence in sorted(self.broken[promise])[:most]]
+            gravest = sorted(self.broken[promise], key=lambda case: (case[1] in self._only_late, case))
+            lines += [f"{promise}, at {t:.0f} ms: {sentence}" for t, sentence in gravest[:most]]
         return "\n".join(lines)

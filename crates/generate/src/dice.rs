@@ -19,6 +19,7 @@ pub(crate) enum Purpose {
     Temporary,
     Blind,
     Mixed,
+    Days,
 }
 
 pub(crate) fn dice(seed: u64, purpose: Purpose) -> Dice {

@@ -124,13 +124,13 @@ pub(super) fn choose_area(grid: &Grid, size: usize, contested: &[usize], dice: &
 }
 
 /// For each feeder, the sections that may still be struck.
-struct Healthy<'g> {
+pub(super) struct Healthy<'g> {
     grid: &'g Grid,
     sections: Vec<Vec<usize>>,
 }
 
 impl<'g> Healthy<'g> {
-    fn new(grid: &'g Grid, open: &[usize]) -> Healthy<'g> {
+    pub fn new(grid: &'g Grid, open: &[usize]) -> Healthy<'g> {
         let mut sections = vec![Vec::new(); grid.feeders().len()];
         open.iter().for_each(|&feeder| sections[feeder].clone_from(&grid.feeders()[feeder].sections));
         Healthy { grid, sections }
@@ -159,7 +159,7 @@ impl<'g> Healthy<'g> {
         cluster
     }
 
-    fn take_from(&mut self, cluster: &[usize], dice: &mut Dice) -> Option<usize> {
+    pub fn take_from(&mut self, cluster: &[usize], dice: &mut Dice) -> Option<usize> {
         // A longer line is struck more often.
         let feeder = *cluster.choose_weighted(dice, |&feeder| self.sections[feeder].len()).ok()?;
         let sections = &mut self.sections[feeder];

@@ -14,7 +14,8 @@ use std::ops::Range;
 
 /// From the trip until about when a tie would close.
 const REBOOT_AFTER_FAULT_MS: Range<u32> = 80..1000;
-const REBOOT_TAKES_MS: Range<u32> = 500..1500;
+/// In thousandths of the usual time.
+const REBOOT_TAKES: Range<u32> = 500..1500;
 const DISKS: [Disk; 3] = [Disk::Kept, Disk::Old, Disk::Empty];
 /// Until the restoration's deadline has passed.
 const SLOW_FOR_MS: f64 = 5500.0;
@@ -33,12 +34,12 @@ pub(super) fn add(grid: &Grid, spec: &StormSpec, faults: &[Fault]) -> Vec<Event>
     events
 }
 
-fn share_of(grid: &Grid, share: f64, seed: u64, purpose: Purpose) -> IndexVec {
+pub(super) fn share_of(grid: &Grid, share: f64, seed: u64, purpose: Purpose) -> IndexVec {
     let switches = grid.switches().len();
     rand::seq::index::sample(&mut dice(seed, purpose), switches, (switches as f64 * share).round() as usize)
 }
 
-fn kill(switch: usize, disk: Disk) -> Action {
+pub(super) fn kill(switch: usize, disk: Disk) -> Action {
     Action::Kill { switch, disk, clock_back_ms: 0.0 }
 }
 
@@ -53,7 +54,8 @@ fn reboots(grid: &Grid, spec: &StormSpec, routes: &[Route], mut killed: BTreeSet
             *if spared.is_empty() { path } else { &spared }.choose(&mut dice).expect("a path has a switch");
         killed.insert(switch);
         let at_ms = fault.restoration_ms(grid) + f64::from(dice.random_range(REBOOT_AFTER_FAULT_MS));
-        Event::at(at_ms, kill(switch, disk)).lasting(f64::from(dice.random_range(REBOOT_TAKES_MS)))
+        Event::at(at_ms, kill(switch, disk))
+            .lasting(f64::from(dice.random_range(REBOOT_TAKES)) * spec.reboot_ms / 1000.0)
     };
     turns.into_iter().cycle().zip(DISKS.into_iter().cycle()).take(spec.reboots).map(reboot).collect()
 }

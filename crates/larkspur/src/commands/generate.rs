@@ -77,6 +77,9 @@ struct StormArgs {
     /// Of controllers on restoration paths [default: 102 for 40 faults]
     #[arg(long)]
     reboots: Option<usize>,
+    /// How long a reboot takes, give or take a half [default: 1000]
+    #[arg(long)]
+    reboot_ms: Option<f64>,
     /// Switch moves by operators and crews [default: 6000 for 40 faults]
     #[arg(long)]
     switching: Option<usize>,
@@ -160,6 +163,7 @@ impl StormArgs {
             temporary_share: self.temporary,
             blind_share: self.blind,
             reboots: self.reboots.unwrap_or(spec.reboots),
+            reboot_ms: self.reboot_ms.unwrap_or(spec.reboot_ms),
             switching: self.switching.unwrap_or(spec.switching),
             dead_share: self.dead,
             slow_link_ms: self.slow_link_ms,

@@ -2,12 +2,14 @@
 
 use crate::{Contender, Error};
 use clap::ValueEnum;
-use larkspur_generate::{Gust, StormSpec, UtilitySpec, mixed_storm, storm, utility};
+use larkspur_generate::{Gust, Storm, StormSpec, UtilitySpec, long_storm, mixed_storm, storm, utility};
 use larkspur_grid::Grid;
 use larkspur_scenario::{Action, Network, Scenario};
 use std::path::Path;
 
 const CONTROLLERS_PER_MIXED_FAULT: usize = 600;
+const CONTROLLERS_PER_LONG_STRUCK_FEEDER: usize = 500;
+const SLOW_BOOT_MS: f64 = 30_000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Case {
@@ -34,6 +36,13 @@ pub enum Case {
     /// The same, with a reach of 2
     #[value(name = "dead-reach-2")]
     DeadReach2,
+    /// Faults, with reboots of 30 s on their restoration paths
+    SlowBoots,
+    /// The same, with a reach of 2
+    #[value(name = "slow-boots-reach-2")]
+    SlowBootsReach2,
+    /// Waves of faults and repairs for a quarter of an hour, with 2.5% of the controllers dead and more dying
+    Days,
     /// The whole storm on radios of 25 kbit/s
     SlowRadio,
     /// The whole storm with reclosing, 70% temporary faults and 1% of sensors blind
@@ -66,29 +75,43 @@ impl Case {
         let grid = utility(&self.utility(UtilitySpec::new(controllers, seed)))?;
         match self.storm(&grid, seed) {
             Some(spec) => Inputs::new(grid, &spec),
-            None => Ok(Inputs::mixed(grid, seed)),
+            None => Ok(self.own_recipe(grid, seed)),
         }
+    }
+
+    fn own_recipe(self, grid: Grid, seed: u64) -> Inputs {
+        let one_for_each = |controllers| grid.switches().len().div_ceil(controllers);
+        let Storm { scenario, area, .. } = match self {
+            Case::Mixed => mixed_storm(&grid, one_for_each(CONTROLLERS_PER_MIXED_FAULT), seed),
+            _ => long_storm(&grid, one_for_each(CONTROLLERS_PER_LONG_STRUCK_FEEDER), seed),
+        };
+        Inputs { window_ms: scenario.duration_ms, grid, scenario, area, ties_reached: 1 }
     }
 
     fn utility(self, usual: UtilitySpec) -> UtilitySpec {
         match self {
             Case::GustsLimited => UtilitySpec { limited_share: 1.0, ..usual },
             Case::Mixed => UtilitySpec { limited_share: 0.5, ..usual },
-            Case::DeadReach2 => UtilitySpec { reach: 2, ..usual },
-            Case::Reclosing | Case::Blind1 | Case::Blind5 => UtilitySpec { reclosing: true, ..usual },
+            Case::DeadReach2 | Case::SlowBootsReach2 => UtilitySpec { reach: 2, ..usual },
+            Case::Days | Case::Reclosing | Case::Blind1 | Case::Blind5 => {
+                UtilitySpec { reclosing: true, ..usual }
+            }
             _ => usual,
         }
     }
 
-    /// None for the row that has a recipe of its own.
+    /// None for the rows that have recipes of their own.
     fn storm(self, grid: &Grid, seed: u64) -> Option<StormSpec> {
         let whole = StormSpec::for_grid(grid, seed);
         let gusts = |gust| StormSpec::gusty(grid, gust, seed).faults_only();
         let blind = |blind_share| StormSpec { temporary_share: 0.7, blind_share, ..whole };
         Some(match self {
-            Case::Mixed => return None,
+            Case::Mixed | Case::Days => return None,
             Case::Faults => whole.faults_only(),
             Case::Reboots => StormSpec { switching: 0, ..whole },
+            Case::SlowBoots | Case::SlowBootsReach2 => {
+                StormSpec { switching: 0, reboot_ms: SLOW_BOOT_MS, ..whole }
+            }
             Case::Switching => StormSpec { reboots: 0, ..whole },
             Case::Whole => whole,
             Case::Gusts => gusts(Gust::SharedBackup),
@@ -127,12 +150,6 @@ impl Inputs {
             window_ms: spec.window_ms,
             ties_reached,
         })
-    }
-
-    fn mixed(grid: Grid, seed: u64) -> Inputs {
-        let storm = mixed_storm(&grid, grid.switches().len().div_ceil(CONTROLLERS_PER_MIXED_FAULT), seed);
-        let window_ms = storm.scenario.duration_ms;
-        Inputs { grid, scenario: storm.scenario, area: storm.area, window_ms, ties_reached: 1 }
     }
 
     /// Each fault's time and section.

@@ -33,7 +33,7 @@ pub(super) enum Room {
 
 /// Every move of a run, in order.
 #[derive(Default)]
-pub(super) struct Moves(Vec<Move>);
+pub(super) struct Moves(Vec<Record>);
 
 struct Move {
     t_ms: f64,
@@ -43,9 +43,22 @@ struct Move {
 
 impl Moves {
     pub fn watch(&mut self, record: &Record) {
-        if let Ev::Position { switch, to, .. } = record.ev {
-            self.0.push(Move { t_ms: record.t, switch, closed: to == Position::Closed });
+        if matches!(record.ev, Ev::Position { .. }) {
+            self.0.push(record.clone());
         }
+    }
+
+    pub fn records(&self) -> &[Record] {
+        &self.0
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Move> {
+        self.0.iter().filter_map(|record| match record.ev {
+            Ev::Position { switch, to, .. } => {
+                Some(Move { t_ms: record.t, switch, closed: to == Position::Closed })
+            }
+            _ => None,
+        })
     }
 }
 
@@ -75,7 +88,7 @@ struct Flows {
 impl Flows {
     /// Only on this source.
     fn before(grid: &Grid, moves: &Moves, source: usize, t_ms: f64) -> Flows {
-        let earlier = moves.0.iter().take_while(|it| it.t_ms < t_ms);
+        let earlier = moves.iter().take_while(|it| it.t_ms < t_ms);
         let moved: BTreeMap<usize, bool> = earlier.map(|it| (it.switch, it.closed)).collect();
         let is_closed = |switch: &&usize| *moved.get(switch).unwrap_or(&grid.is_normally_closed(**switch));
         let (mut feeds, mut live, mut next) = (BTreeMap::new(), vec![End::Source(source)], 0);
@@ -151,13 +164,13 @@ impl<'a> Path<'a> {
     fn room(&self) -> Room {
         let from_ms = self.due_ms - DEADLINE_MS;
         let within =
-            |until_ms: f64| self.moves.0.iter().filter(move |it| from_ms < it.t_ms && it.t_ms < until_ms);
+            |until_ms: f64| self.moves.iter().filter(move |it| from_ms < it.t_ms && it.t_ms < until_ms);
         let moments = within(self.due_ms).map(|it| it.t_ms).chain([self.due_ms]);
         let spares: Vec<(f64, (f64, usize))> = moments.map(|t_ms| (t_ms, self.spare_before(t_ms))).collect();
         let tightest = spares.iter().map(|&(_, spare)| spare).min_by(|a, b| a.0.total_cmp(&b.0));
         let under_way_ms = MOVE_MS + HOP_MS * tightest.map_or(0, |(_, hops)| hops) as f64;
 
-        let taken_by = |close: &Move| {
+        let taken_by = |close: Move| {
             let landed_ms = close.t_ms.next_up();
             let is_rival = !self.flows_before(landed_ms).kw.contains_key(&self.section);
             is_rival.then(|| (close.t_ms, self.spare_before(close.t_ms).0 - self.spare_before(landed_ms).0))

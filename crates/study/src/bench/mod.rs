@@ -1,6 +1,7 @@
 //! The published figures. Each part returns Markdown, and writes it into the output folder too.
 
 mod case;
+mod damage;
 mod goals;
 mod limits;
 mod misses;
@@ -9,6 +10,7 @@ mod pool;
 mod program;
 mod quick;
 mod real;
+mod roofline;
 mod scale;
 mod storms;
 mod summary;
@@ -34,6 +36,8 @@ pub struct Bench {
     pub cases: Vec<Case>,
     /// Also run the textbook protocol, and its one-pass form.
     pub rival: bool,
+    /// Also run the ideal controllers.
+    pub roofline: bool,
     pub out: PathBuf,
 }
 

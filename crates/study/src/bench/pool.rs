@@ -2,7 +2,9 @@
 
 use super::Bench;
 use super::case::Inputs;
+use super::damage::Damage;
 use super::misses::{Miss, Moves, misses};
+use super::roofline::Roofline;
 use crate::{Contender, Error, trial};
 use larkspur_check::{FaultStory, Figures, Promise, Report};
 use larkspur_lab::Fleet;
@@ -24,6 +26,8 @@ pub(super) struct Pool {
     /// Storms that broke a deadline.
     pub late_storms: usize,
     pub misses: Vec<Miss>,
+    pub damage: Damage,
+    pub roofline: Roofline,
     /// Each storm that could be made, for comparing two builds storm by storm.
     pub storms: Vec<Storm>,
     /// Runs that could not be made. They count in no figure.
@@ -37,6 +41,7 @@ pub(super) struct Storm {
     pub misses: usize,
     pub on_time_kw: f64,
     pub restorable_kw: f64,
+    pub damage: Damage,
 }
 
 impl Pool {
@@ -55,6 +60,8 @@ impl Pool {
         self.faults.extend(other.faults);
         self.late_storms += other.late_storms;
         self.misses.extend(other.misses);
+        self.damage.add(other.damage);
+        self.roofline.add(&other.roofline);
         self.storms.extend(other.storms);
         self.failed += other.failed;
         self.troubles.extend(other.troubles);
@@ -112,7 +119,19 @@ impl Bench {
             Ok((report, moves)) => {
                 let Figures { on_time_kw, restorable_kw, .. } = report.figures;
                 pool.misses = misses(&inputs.grid, &moves, &report.violations);
-                pool.storms.push(Storm { seed, misses: pool.misses.len(), on_time_kw, restorable_kw });
+                if contender == Contender::Keys {
+                    pool.damage = Damage::of(inputs, moves.records())?;
+                    if self.roofline {
+                        pool.roofline = Roofline::of(inputs, moves.records());
+                    }
+                }
+                pool.storms.push(Storm {
+                    seed,
+                    misses: pool.misses.len(),
+                    on_time_kw,
+                    restorable_kw,
+                    damage: pool.damage,
+                });
                 pool.report.pool(&report);
                 pool.positions.push(report.figures.storm_positions);
                 pool.late_storms = usize::from(report.broken().any(Promise::is_deadline));

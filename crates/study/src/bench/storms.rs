@@ -3,7 +3,7 @@
 use super::case::Case;
 use super::goals::goals;
 use super::pool::{Pool, troubles};
-use super::summary::{missed, summary};
+use super::summary::{comparisons, missed, summary};
 use super::{Bench, Findings};
 use crate::table::{percent, seconds, table};
 use crate::{Contender, Error, progress};
@@ -28,7 +28,7 @@ impl Results {
         self.0.iter().filter(|row| row.1 == Contender::Keys).map(|row| &row.2)
     }
 
-    fn named(&self) -> impl Iterator<Item = (String, &Pool)> {
+    fn named(&self) -> impl Iterator<Item = (String, &Pool)> + Clone {
         self.0.iter().map(|(case, contender, pool)| match contender {
             Contender::Keys => (case.name(), pool),
             rival => (format!("{}, {}", case.name(), rival.name()), pool),
@@ -68,6 +68,7 @@ pub fn storms(bench: &Bench, faults: usize) -> Result<Findings, Error> {
     let section = |(title, table): (&str, String)| format!("\n### {title}\n\n{table}\n");
     let mut markdown = format!("## Storms on {} controllers, from seed {}\n", bench.controllers, bench.seed);
     markdown.extend([("Goals", goals(bench, &results)?), ("Results", summary(results.named()))].map(section));
+    markdown += &comparisons(results.named(), bench.roofline);
     crate::write(&bench.out.join("results.md"), &markdown)?;
     let details = [
         ("Guards", guards(&results)),

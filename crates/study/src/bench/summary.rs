@@ -2,6 +2,7 @@
 
 use super::misses::Room;
 use super::pool::Pool;
+use super::roofline::beside_the_roofline;
 use crate::table::{percent, seconds, table};
 use larkspur_check::{Figures, Promise, Samples};
 
@@ -38,6 +39,37 @@ const MISSED: &[Column] = &[
     ("only for a grant", |pool, _| of_room(pool, Room::FreeForAGrant)),
     ("taken until too late", |pool, _| of_room(pool, Room::TakenTooLong)),
 ];
+
+const DAMAGED: &[Column] = &[
+    ("on time, of what was restorable with nobody dead", |pool, figures| {
+        percent(Some(figures.on_time_kw / pool.damage.unhurt_kw))
+    }),
+    ("on time with nobody dead", |pool, _| {
+        percent(Some(pool.damage.unhurt_on_time_kw / pool.damage.unhurt_kw))
+    }),
+    ("kW dark a storm once all is repaired: in all, with a path", |pool, _| {
+        let stranded_kw = pool.per_storm(pool.damage.stranded_kw).ceil();
+        pool.damage.dark_kw.map_or("-".into(), |kw| format!("{}, {stranded_kw}", pool.per_storm(kw).ceil()))
+    }),
+];
+
+/// The tables that only some rows have, under their headings.
+pub(super) fn comparisons<'a>(
+    rows: impl Iterator<Item = (String, &'a Pool)> + Clone,
+    has_roofline: bool,
+) -> String {
+    let mut markdown = String::new();
+    let damaged: Vec<_> = rows.clone().filter(|(_, pool)| pool.damage.unhurt_kw > 0.0).collect();
+    if !damaged.is_empty() {
+        markdown += &format!("\n### What dead controllers cost\n\n{}\n", table_of(DAMAGED, damaged));
+    }
+    if has_roofline {
+        let table =
+            beside_the_roofline(rows.map(|(name, pool)| (name, &pool.report.figures, &pool.roofline)));
+        markdown += &format!("\n### Beside the roofline\n\n{table}\n");
+    }
+    markdown
+}
 
 fn of_promise(pool: &Pool, promise: Promise) -> String {
     pool.misses.iter().filter(|miss| miss.promise == promise).count().to_string()

@@ -1,0 +1,124 @@
+//! What dead controllers cost. The checker's divisor shrinks as they die, so these figures have one that doesn't.
+
+use super::case::Inputs;
+use crate::{Contender, Error, trial};
+use larkspur_grid::{End, Grid, Position};
+use larkspur_lab::Fleet;
+use larkspur_scenario::{Action, Ev, Event, Record, Scenario};
+use std::collections::BTreeSet;
+
+/// A controller that is down for longer than a restoration may take is as good as dead.
+const DEAD_AFTER_MS: f64 = 5000.0;
+
+/// Of one storm, or added up over many.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Damage {
+    /// The kW restorable in the same storm with nobody dead.
+    pub unhurt_kw: f64,
+    /// Of that, what was then on time.
+    pub unhurt_on_time_kw: f64,
+    /// Load that is dark at the end, if all has been repaired by then.
+    pub dark_kw: Option<f64>,
+    /// Of that, the load with a path to a live section through switches whose controllers run, whether it fits or not.
+    pub stranded_kw: f64,
+}
+
+impl Damage {
+    /// Runs the storm again with nobody dead, unless nobody is.
+    pub fn of(inputs: &Inputs, positions: &[Record]) -> Result<Damage, Error> {
+        let Inputs { grid, scenario, .. } = inputs;
+        let mut unhurt = scenario.clone();
+        unhurt.events.retain(|event| !is_damage(event));
+        if unhurt.events.len() == scenario.events.len() {
+            return Ok(Damage::default());
+        }
+        let figures = trial::judge(Contender::Keys, &Fleet::new(grid), &unhurt, |_| {})
+            .map_err(|cause| Error::Sim { run: format!("seed {} with nobody dead", scenario.seed), cause })?
+            .figures;
+        let left = ends_repaired(scenario).then(|| left_dark(grid, scenario, positions));
+        Ok(Damage {
+            unhurt_kw: figures.restorable_kw,
+            unhurt_on_time_kw: figures.on_time_kw,
+            dark_kw: left.map(|[dark_kw, _]| dark_kw),
+            stranded_kw: left.map_or(0.0, |[_, stranded_kw]| stranded_kw),
+        })
+    }
+
+    pub fn add(&mut self, other: Damage) {
+        self.unhurt_kw += other.unhurt_kw;
+        self.unhurt_on_time_kw += other.unhurt_on_time_kw;
+        self.dark_kw = self.dark_kw.into_iter().chain(other.dark_kw).reduce(|a, b| a + b);
+        self.stranded_kw += other.stranded_kw;
+    }
+}
+
+fn is_damage(event: &Event) -> bool {
+    matches!(event.action, Action::Kill { .. }) && event.for_ms.is_none_or(|ms| ms > DEAD_AFTER_MS)
+}
+
+fn ends_repaired(scenario: &Scenario) -> bool {
+    let mut faulted = BTreeSet::new();
+    for event in &scenario.events {
+        match event.action {
+            Action::Fault { section, .. } => faulted.insert(section),
+            Action::Repair { section } => faulted.remove(&section),
+            _ => continue,
+        };
+    }
+    faulted.is_empty()
+}
+
+/// The kW that are dark at the end, and those of them that have a path.
+fn left_dark(grid: &Grid, scenario: &Scenario, positions: &[Record]) -> [f64; 2] {
+    let mut closed: Vec<bool> =
+        (0..grid.switches().len()).map(|switch| grid.is_normally_closed(switch)).collect();
+    for record in positions {
+        if let Ev::Position { switch, to, .. } = record.ev {
+            closed[switch] = to == Position::Closed;
+        }
+    }
+    let mut usable = vec![true; closed.len()];
+    for event in &scenario.events {
+        if let (Action::Kill { switch, .. }, None) = (&event.action, event.for_ms) {
+            usable[*switch] = false;
+        }
+    }
+    let live = reached(grid, (0..grid.sources().len()).map(End::Source).collect(), &closed);
+    let has_path = reached(grid, live.clone(), &usable);
+    let kw_outside = |ends: &BTreeSet<End>| -> f64 {
+        let outside = grid.sections().iter().enumerate().filter(|&(at, _)| !ends.contains(&End::Section(at)));
+        outside.fold(0.0, |kw, (_, section)| kw + section.load_kw)
+    };
+    [kw_outside(&live), kw_outside(&live) - kw_outside(&has_path)]
+}
+
+fn reached(grid: &Grid, mut ends: BTreeSet<End>, passes: &[bool]) -> BTreeSet<End> {
+    let mut rest = Vec::from_iter(ends.iter().copied());
+    while let Some(end) = rest.pop() {
+        let beyond = grid
+            .members(end)
+            .iter()
+            .filter(|&&switch| passes[switch])
+            .map(|&switch| grid.across(switch, end));
+        rest.extend(beyond.filter(|&other| ends.insert(other)));
+    }
+    ends
+}
+
+#[test]
+fn dark_load_is_stranded_only_if_its_path_has_no_dead_controller() {
+    let grid = Grid::from_json(
+        r#"{"format": 1, "sources": [{"id": "S"}],
+            "sections": [{"id": "a", "load_kw": 1}, {"id": "b", "load_kw": 20}, {"id": "c", "load_kw": 300}],
+            "switches": [{"id": "B", "ends": ["S", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 999},
+                         {"id": "X", "ends": ["a", "b"], "kind": "switch", "normal": "closed"},
+                         {"id": "Y", "ends": ["b", "c"], "kind": "switch", "normal": "closed"}]}"#,
+    )
+    .unwrap();
+    let events = r#"{"format": 1, "duration_ms": 9, "events": [{"at_ms": 0, "do": "kill", "switch": "Y"}]}"#;
+    let scenario = Scenario::parse(events, &grid).unwrap();
+    let (switch, cause) = (grid.switch_index("X").unwrap(), larkspur_scenario::Cause::Command);
+    let opened = Record { t: 1.0, ev: Ev::Position { switch, to: Position::Open, cause } };
+    assert_eq!(left_dark(&grid, &scenario, &[]), [0.0, 0.0]);
+    assert_eq!(left_dark(&grid, &scenario, &[opened]), [320.0, 20.0]);
+}

@@ -1,0 +1,67 @@
+# The roofline, and divisors that no controller can move
+
+## The problem
+
+Goals for the main job were round numbers. One of them, 98.5% in the whole storm, turned out to be all that an ideal controller gets. The on-time share also misled us in three ways.
+
+- Its divisor grows with speed. On the same 64 storms it was 5,771 MW for 0.3.0, 5,873 for 0.4.0, 6,042 for the ideal controller and 6,602 for an instant one. That hid a gain of 1.9 points between those releases.
+- Its divisor shrinks as controllers die, since it counts only what the running ones could restore. With 30 s reboots the share is ten points above the share of what was restorable with nobody dead.
+- It rewards taking the room of a spur that an operator has open.
+
+## The ladder
+
+We built a central controller on the lab's own plant, and made it pay for more and more. The checker scored it. Cells have the on-time share, then p50 and p99 in seconds, over 64 storms from seed 3,000,000, or 32 in `gusts`.
+
+| pays for | `whole` | `reboots` | `faults` | `gusts` |
+| --- | --- | --- | --- | --- |
+| Switch travel, and controllers that are down | 99.13; 0.88, 6.7 | 99.85; 0.88, 2.7 | 99.84; 0.88, 2.2 | 98.67; 0.88, 2.6 |
+| And news, at the mean delay of a hop | 98.71; 1.37, 8.6 | 99.85; 1.06, 3.6 | 99.83; 0.91, 2.7 | 98.73; 0.96, 3.4 |
+| **And one round trip to the binding limit, during the opens** | 98.62; 1.46, 8.6 | 99.86; 1.18, 3.8 | 99.83; 0.91, 2.9 | 98.70; 0.98, 3.2 |
+| 0.4.0 | 97.00; 2.45, 10.7 | 98.99; 1.93, 6.4 | 99.59; 0.96, 4.6 | 97.11; 1.10, 6.0 |
+
+The third row is the roofline, and `bench --roofline` runs it. We kept no switches for the other rungs, since each had answered its question.
+
+It is an estimate. Its search is a heuristic, so better is possible, and on a few storms we beat it. But it plans with a free, true view. In 64 whole storms it broke neither One source nor Capacity, and it broke 19 other cases, 13 of Operator and 4 of Holds.
+It models no reclosing, repairs, impedances or slow radios. Where controllers are dead, its news stays within the domain. With any route allowed it had 98.5% in `dead` in place of 96.5%, which no controller that knows only its domain could reach.
+
+The whole storm's median of 2.45 s was 0.88 s of trip, open and close, 0.49 s of news, 0.09 s of asking, and 0.99 s of protocol. Its p99 says little, because the last close of a slow fault usually follows an operator's order.
+
+## The curve
+
+Take each healthy section's longest outage, less the time in which orders want it off. From the load that the faults expose in the normal layout, subtract all load whose outage passes a limit, exposed or not.
+Divide by the figure at 5 s of an instant controller with nobody dead. That depends only on the scenario, and more time live never lowers the score. **Dark seconds** are the kW·s without supply beyond the instant controller's, over the same divisor.
+
+A first curve sampled only the exposed sections, and so rewarded crowding out others. A first divisor kept the dead controllers dead, and so would have shown no gain from a bypass.
+
+| comparison on the same seeds | error with 64 storms | storms to see 0.2 points at two errors |
+| --- | --- | --- |
+| On-time share, like builds | 0.20 | 260 |
+| Curve at 5 s, like builds | 0.15 | 150 |
+| Curve at 5 s, unlike designs | 0.29 | 540 |
+
+Dark seconds have an error of 0.011 to 0.03 s in a gap of 0.8 s, so they are the figure to tune on.
+
+## Rows with dead controllers
+
+The ideal controller can't play `days`, which has reclosing, tags and repairs. So for every row with a controller down for over 5 s, `bench` runs the storm again with nobody dead, and divides by what the checker finds restorable there.
+That costs a second run. It moves a little with the build, but not at all with the deaths, which is what matters here.
+
+Controllers in `dead` used to die 1 s before the first fault, so their neighbours were still waiting for a reboot. They now die 10 s before.
+
+## What taking a hardship away gave
+
+These are for 0.4.0 and the roofline in the whole storm. They are upper estimates, and don't add up.
+
+| change | curve at 5 s | at 2.5 s |
+| --- | --- | --- |
+| 0.4.0 | 96.49 | 77.2 |
+| No loss or lateness | 96.43 | 78.5 |
+| Pauses in place of reboots | 96.95 | 83.4 |
+| Instant datagrams in dark sections; in live ones; everywhere | 97.42; 97.76; 98.86 | 85.5; 82.8; 90.4 |
+| The roofline | 99.04 | 93.8 |
+| With hops twice as long | 98.14 | 90.0 |
+| With no move of interrupted load | 98.32 | 93.5 |
+| Never going round a reboot | 98.71 | 92.1 |
+
+So loss costs nothing, and trips cost most. Count a design's trips before building it. Asking the breaker in place of the binding limit cost the roofline 0.09 ±0.09, and priorities cost it nothing.
+An early rung waited for every spur that an operator was opening, and lost 0.4. Other such slack may remain.
