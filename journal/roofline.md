@@ -46,7 +46,7 @@ Dark seconds have an error of 0.011 to 0.03 s in a gap of 0.8 s, so they are the
 The ideal controller can't play `days`, which has reclosing, tags and repairs. So for every row with a controller down for over 5 s, `bench` runs the storm again with nobody dead, and divides by what the checker finds restorable there.
 That costs a second run. It moves a little with the build, but not at all with the deaths, which is what matters here.
 
-Controllers in `dead` used to die 1 s before the first fault, so their neighbours were still waiting for a reboot. They now die 10 s before.
+Controllers in `dead` used to die 1 s before the first fault, so their neighbours were still waiting for a reboot. They now die 16 s before.
 
 ## What taking a hardship away gave
 

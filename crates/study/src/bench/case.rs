@@ -9,6 +9,8 @@ use std::path::Path;
 
 const CONTROLLERS_PER_MIXED_FAULT: usize = 600;
 const CONTROLLERS_PER_LONG_STRUCK_FEEDER: usize = 500;
+/// Nobody still waits for a reboot by then, and a bypass has had its time.
+const DEAD_BEFORE_MS: f64 = 15_000.0;
 const SLOW_BOOT_MS: f64 = 30_000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -118,7 +120,9 @@ impl Case {
             Case::GustsLimited => gusts(Gust::LimitedSource),
             Case::GustsStruck => gusts(Gust::StruckBackup),
             Case::SlowLink => StormSpec { slow_link_ms: Some(800.0), ..whole.faults_only() },
-            Case::Dead | Case::DeadReach2 => StormSpec { dead_share: 0.02, ..whole.faults_only() },
+            Case::Dead | Case::DeadReach2 => {
+                StormSpec { dead_share: 0.02, calm_ms: DEAD_BEFORE_MS, ..whole.faults_only() }
+            }
             Case::SlowRadio => StormSpec { network: Network { radio_kbps: 25.0, ..whole.network }, ..whole },
             Case::Reclosing => blind(0.01),
             Case::Blind1 => blind(0.01).faults_only(),

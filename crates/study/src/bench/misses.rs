@@ -234,7 +234,11 @@ mod tests {
         let sorted = |later: &[(f64, &str, bool)]| {
             let moves =
                 [(500.0, "F1", false), (2500.0, "A1", false)].into_iter().chain(later.iter().copied());
-            let to_move = |(t_ms, id, closed)| Move { t_ms, switch: grid.switch_index(id).unwrap(), closed };
+            let to_move = |(t, id, closed)| {
+                let (switch, cause) = (grid.switch_index(id).unwrap(), larkspur_scenario::Cause::Command);
+                let to = if closed { Position::Closed } else { Position::Open };
+                Record { t, ev: Ev::Position { switch, to, cause } }
+            };
             misses(&grid, &Moves(moves.map(to_move).collect()), &violations)
         };
         let miss = |room| [Miss { promise: Promise::Restore, room: Some(room) }];
