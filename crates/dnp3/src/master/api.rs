@@ -66,6 +66,8 @@ pub struct Report {
     pub events: Vec<Measurement>,
     /// How many events were left out as repeats.
     pub repeats: usize,
+    /// The outstation keeps these events until they are confirmed.
+    pub awaits_confirm: bool,
     /// Present values, from an integrity poll.
     pub values: Vec<Measurement>,
     pub iin: Iin,
@@ -104,6 +106,8 @@ pub enum Gap {
 pub enum Request {
     SelectAndOperate(Control),
     DirectOperate(Control),
+    /// Class 0 alone, which takes no events. The values come in a report, and must fit one fragment.
+    ReadValues,
     /// Group 0 variation 248.
     ReadSerialNumber,
     /// Group 50 variation 1.
@@ -128,6 +132,7 @@ pub enum ClockProcedure {
 pub enum Outcome {
     /// The outstation took the control or the time. Only its points can show that anything has moved.
     Accepted,
+    ValuesReported,
     SerialNumber(String),
     Clock(Stamp),
     /// The request has had no effect, and will have none.

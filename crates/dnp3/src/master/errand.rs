@@ -11,6 +11,7 @@ pub enum Step {
     Select(Control),
     Operate(Control),
     DirectOperate(Control),
+    ReadValues,
     ReadSerialNumber,
     ReadClock,
     RecordTime(Clock),
@@ -43,6 +44,7 @@ impl Step {
             Request::SelectAndOperate(control) => Step::Select(control),
             Request::DirectOperate(control) => Step::DirectOperate(control),
             Request::ReadSerialNumber => Step::ReadSerialNumber,
+            Request::ReadValues => Step::ReadValues,
             Request::ReadClock => Step::ReadClock,
             Request::SetClock { reads, at, procedure } => match procedure {
                 ClockProcedure::Lan => Step::RecordTime(Clock { reads, at }),
@@ -56,7 +58,7 @@ impl Step {
             Step::Select(_) => function::SELECT,
             Step::Operate(_) => function::OPERATE,
             Step::DirectOperate(_) => function::DIRECT_OPERATE,
-            Step::ReadSerialNumber | Step::ReadClock => function::READ,
+            Step::ReadValues | Step::ReadSerialNumber | Step::ReadClock => function::READ,
             Step::RecordTime(_) => function::RECORD_TIME,
             Step::MeasureDelay(_) => function::MEASURE_DELAY,
             Step::WriteRecordedTime(_) | Step::WriteTime(..) => function::WRITE,
@@ -78,6 +80,7 @@ impl Step {
                 control.write(out)
             }
             Step::ReadSerialNumber => out.extend([group::ATTRIBUTE, group::SERIAL_NUMBER, 0x00, 0, 0]),
+            Step::ReadValues => out.extend([group::CLASS, 1, 0x06]),
             Step::ReadClock => out.extend([group::TIME, 1, 0x07, 1]),
             Step::RecordTime(_) | Step::MeasureDelay(_) => {}
             Step::WriteRecordedTime(stamp) => {
@@ -125,6 +128,7 @@ impl Step {
                 })
             }),
             Step::ReadSerialNumber => objects.serial_number.map(Outcome::SerialNumber).map(Progress::Ended),
+            Step::ReadValues => Some(Progress::Ended(Outcome::ValuesReported)),
             Step::ReadClock => objects.clock.map(Outcome::Clock).map(Progress::Ended),
             Step::RecordTime(clock) => Some(Progress::Next(Step::WriteRecordedTime(clock.reading(asked_at)))),
             Step::MeasureDelay(clock) => objects.delay.map(|in_outstation| {

@@ -115,6 +115,7 @@ impl History {
             repeats: sent.len() - events.len(),
             events,
             values: std::mem::take(&mut response.objects.values),
+            awaits_confirm: head.wants_confirm,
             iin,
             ends_integrity,
             whole_until: emptied_at.filter(|_| self.is_whole()),

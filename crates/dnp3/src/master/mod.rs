@@ -170,6 +170,15 @@ impl Master {
         }
     }
 
+    /// Goes on without confirming a report that ended its answer. The outstation keeps its events and sends them again,
+    /// as repeats. So call [`Master::saved`] for a later report only once these events are saved too.
+    pub fn leave_unconfirmed(&mut self, now: Time, receipt: Receipt) {
+        if let Some(unsaved) = self.unsaved.iter_mut().find(|unsaved| unsaved.receipt == receipt.0) {
+            unsaved.confirm = None;
+        }
+        self.saved(now, receipt);
+    }
+
     /// No request is sent until every output has been taken, so the user always acts on the latest news.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()

@@ -6,6 +6,7 @@ import queue
 import select
 import socket
 import subprocess
+import sys
 import threading
 import tty
 from collections.abc import Callable, Iterator
@@ -159,3 +160,7 @@ def decode(traffic: Traffic, folder: Path) -> tuple[int, set[int]]:
     for (length, _, *found), frame in zip(rows, dump):
         assert length and not any(found), f"tshark finds {found} in {frame}"
     return len(rows), {int(function) for _, function, *_ in rows if function}
+
+
+if __name__ == "__main__":
+    make_certificates(Path(sys.argv[1]))

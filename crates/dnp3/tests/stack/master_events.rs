@@ -258,3 +258,19 @@ fn saving_one_report_confirms_no_other() {
     master.station.saved(master.now, first);
     master.sends(&["d1 00", "d2 00"]);
 }
+
+#[test]
+fn events_that_are_left_unconfirmed_hold_up_no_poll_and_are_told_once() {
+    let mut master = Scripted::started();
+    master.next_request();
+    master.hears(&format!("e2 81 0000 {}", event(0, true, 5)));
+    let (report, receipt) = master.unsaved_report();
+    assert!(report.awaits_confirm && states(&report) == [true]);
+    master.station.leave_unconfirmed(master.now, receipt);
+    assert_eq!(master.next_request(), hex(&format!("c3 01 {CLASSES}")));
+    master.hears(&format!("e3 81 0000 {}{}", event(0, true, 5), event(0, false, 6)));
+    let (report, receipt) = master.unsaved_report();
+    assert_eq!((states(&report), report.repeats), (vec![false], 1));
+    master.station.saved(master.now, receipt);
+    master.sends(&["c3 00"]);
+}
