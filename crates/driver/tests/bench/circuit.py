@@ -141,7 +141,9 @@ class Relay(ABC):
             later(self.operate_ms / 1000, lambda: self.land(move == "close"))
 
     def land(self, closed: bool) -> None:
+        was_live = set(self.circuit.paths) - self.circuit.faults
         self.place(closed)
+        self.circuit.dropped += [f"{self.id} darkened {section}" for section in was_live - set(self.circuit.paths)]
         if self.current_towards is not None:
             self.circuit.hazards.append(f"{self.id} closed onto a fault")
 
@@ -175,6 +177,8 @@ class Circuit:
         self.faults: set[str] = set()
         self.temporary: set[str] = set()
         self.hazards: list[str] = []
+        # Each healthy, live section that a command has darkened.
+        self.dropped: list[str] = []
         # The sections that generation keeps live, at a sagging voltage, while they have no supply.
         self.held_up: set[str] = set()
         self.settle()

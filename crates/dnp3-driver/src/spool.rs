@@ -1,0 +1,238 @@
+//! The relay's last events and the gaps between them, numbered and kept on disk.
+
+use larkspur_dnp3::{Flags, Measurement, Stamp, Time, Value};
+use larkspur_driver::{Entry, Failure, Mark, Meanings};
+use larkspur_files::{Readers, notice, random, replace};
+use larkspur_grid::{InputError, json};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::fs::File;
+use std::path::Path;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::time::Duration;
+
+const FORMAT: u32 = 1;
+const MAX_MIB: u64 = 1;
+/// More than one fragment holds, so that every event that the relay may repeat is known.
+const KEPT: usize = 1024;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Contents {
+    format: u32,
+    /// The newest record's number.
+    newest: u32,
+    /// Oldest first.
+    records: VecDeque<Record>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum Record {
+    Event {
+        index: u16,
+        is_on: bool,
+        ms: u64,
+    },
+    /// Its `token` tells it from a gap that has the same number in another spool.
+    Gap {
+        cause: String,
+        token: u32,
+    },
+}
+
+impl Record {
+    fn stamp(&self) -> Time {
+        match *self {
+            Record::Event { ms, .. } => time(Stamp(ms)),
+            Record::Gap { token, .. } => Time(token.into()),
+        }
+    }
+}
+
+pub fn time(stamp: Stamp) -> Time {
+    Time(stamp.0.saturating_mul(1000))
+}
+
+pub struct Spool {
+    contents: Contents,
+    /// The newest record that is on disk.
+    saved: u32,
+    /// No mark has been given out since the last gap, so another would tell nothing, and only wear the disk.
+    is_in_gap: bool,
+    /// None in a check of a switch that has no state folder here.
+    writer: Option<Writer>,
+}
+
+/// A thread of its own, so that a slow disk holds up no poll.
+struct Writer {
+    _lock: File,
+    to_disk: Sender<Contents>,
+    from_disk: Receiver<Result<u32, InputError>>,
+    is_busy: bool,
+}
+
+impl Spool {
+    /// It saves nothing.
+    pub fn in_memory() -> Spool {
+        let contents = Contents { format: FORMAT, newest: 0, records: VecDeque::new() };
+        let mut spool = Spool { contents, saved: 0, is_in_gap: false, writer: None };
+        spool.add_gap("the driver has no record of its earlier events".into());
+        spool
+    }
+
+    /// A file that is lost or damaged costs a gap, and nothing else.
+    pub fn open(folder: &Path) -> Result<Spool, InputError> {
+        let error = |cause: String| InputError::new("", cause).in_file(folder);
+        let _lock = File::create(folder.join("events.lock")).map_err(|cause| error(cause.to_string()))?;
+        _lock.try_lock().map_err(|_| error("another driver is using it".into()))?;
+        let (path, mut spool) = (folder.join("events.json"), Spool::in_memory());
+        match path.exists().then(|| json::read::<Contents>(&path, MAX_MIB)) {
+            Some(Ok(contents)) if contents.format == FORMAT && !contents.records.is_empty() => {
+                spool = Spool { saved: contents.newest, contents, is_in_gap: false, writer: None };
+            }
+            Some(_) => notice!("{} can't be read, so the relay's events are taken up anew", path.display()),
+            None => {}
+        }
+        let ((to_disk, work), (done, from_disk)) = (channel::<Contents>(), channel());
+        std::thread::spawn(move || {
+            work.into_iter().try_for_each(|contents| {
+                let bytes = serde_json::to_vec(&contents).expect("plain data always encodes");
+                done.send(replace(&path, &bytes, Readers::Owner).map(|()| contents.newest))
+            })
+        });
+        Ok(Spool { writer: Some(Writer { _lock, to_disk, from_disk, is_busy: false }), ..spool })
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    pub fn add_event(&mut self, index: u16, is_on: bool, stamp: Stamp) {
+        self.add(Record::Event { index, is_on, ms: stamp.0 });
+    }
+
+    pub fn add_gap(&mut self, cause: String) {
+        if !std::mem::replace(&mut self.is_in_gap, true) {
+            self.add(Record::Gap { cause, token: random::number() as u32 });
+        }
+    }
+
+    fn add(&mut self, record: Record) {
+        let Contents { newest, records, .. } = &mut self.contents;
+        *newest = newest.wrapping_add(1);
+        records.push_back(record);
+        records.drain(..records.len().saturating_sub(KEPT));
+    }
+
+    /// Waits for each write for no longer than `patience`. Returns whether every record is on disk.
+    pub fn save(&mut self, patience: Duration) -> Result<bool, InputError> {
+        let Some(writer) = &mut self.writer else { return Ok(false) };
+        while self.saved != self.contents.newest {
+            if !std::mem::replace(&mut writer.is_busy, true) {
+                writer.to_disk.send(self.contents.clone()).expect("the thread outlasts its sender");
+            }
+            match writer.from_disk.recv_timeout(patience) {
+                Ok(written) => (self.saved, writer.is_busy) = (written?, false),
+                Err(RecvTimeoutError::Timeout) => return Ok(false),
+                Err(RecvTimeoutError::Disconnected) => panic!("the thread that saves has ended"),
+            }
+        }
+        Ok(true)
+    }
+
+    /// The relay sends again those whose confirm it never had.
+    pub fn events(&self) -> Vec<Measurement> {
+        let event = |record: &Record| match *record {
+            Record::Event { index, is_on, ms } => Some(Measurement {
+                index,
+                value: Value::Binary(is_on),
+                flags: Flags::ONLINE,
+                stamp: Some(Stamp(ms)),
+            }),
+            Record::Gap { .. } => None,
+        };
+        self.contents.records.iter().filter_map(event).collect()
+    }
+
+    pub fn mark(&mut self) -> Mark {
+        self.is_in_gap = false;
+        let newest = self.contents.records.back().expect("it begins with a gap");
+        Mark { number: self.contents.newest, stamp: newest.stamp() }
+    }
+
+    pub fn entries_after(&self, mark: Mark, meanings: &Meanings) -> Result<Vec<Entry>, Failure> {
+        let Contents { newest, records, .. } = &self.contents;
+        let place = (records.len() - 1).checked_sub(newest.wrapping_sub(mark.number) as usize);
+        let Some(place) = place.filter(|&place| records[place].stamp() == mark.stamp) else {
+            return Err(Failure::Gap("the driver no longer has the last event that it played".into()));
+        };
+        let mut entries = Vec::new();
+        for record in records.range(place + 1..) {
+            match record {
+                Record::Gap { cause, .. } => return Err(Failure::Gap(cause.clone())),
+                &Record::Event { index, is_on, .. } => {
+                    let change = meanings.change(index.into(), is_on);
+                    entries.extend(change.map(|change| Entry { stamp: record.stamp(), change }));
+                }
+            }
+        }
+        Ok(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_whole_after(spool: &Spool, mark: Mark) -> bool {
+        spool.entries_after(mark, &Meanings::default()).is_ok()
+    }
+
+    #[test]
+    fn events_and_gaps_outlast_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut spool = Spool::open(folder.path()).unwrap();
+        let before_gap = spool.mark();
+        spool.add_gap("overflow".into());
+        let after_gap = spool.mark();
+        spool.add_event(3, true, Stamp(7));
+        assert!(spool.save(Duration::MAX).unwrap() && Spool::open(folder.path()).is_err());
+        let events = spool.events();
+        drop(spool);
+        let spool = Spool::open(folder.path()).unwrap();
+        assert!(
+            spool.events() == events
+                && is_whole_after(&spool, after_gap)
+                && !is_whole_after(&spool, before_gap)
+        );
+    }
+
+    #[test]
+    fn a_damaged_file_is_a_gap_though_the_numbers_agree() {
+        let folder = tempfile::tempdir().unwrap();
+        let mark = Spool::open(folder.path()).unwrap().mark();
+        std::fs::write(folder.path().join("events.json"), "{").unwrap();
+        let mut spool = Spool::open(folder.path()).unwrap();
+        assert!(spool.mark().number == mark.number && !is_whole_after(&spool, mark));
+    }
+
+    #[test]
+    fn a_place_that_was_played_but_not_saved_is_found_once_the_relay_repeats_it() {
+        let (mut first, mut second) = (Spool::in_memory(), Spool::in_memory());
+        first.add_event(3, true, Stamp(7));
+        assert!(!is_whole_after(&second, first.mark()));
+        second.add_event(3, true, Stamp(7));
+        assert!(is_whole_after(&second, first.mark()));
+    }
+
+    #[test]
+    fn a_place_that_has_been_dropped_is_a_gap() {
+        let mut spool = Spool::in_memory();
+        let mark = spool.mark();
+        for count in 1..=KEPT {
+            spool.add_event(3, count % 2 == 0, Stamp(7));
+            assert_eq!(is_whole_after(&spool, mark), count < KEPT);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+"""Plays a relay on loopback for each switch of a grid, until its input ends. See docs/bench.md."""
+
+import argparse
+import asyncio
+import json
+import signal
+import sys
+from pathlib import Path
+
+from circuit import Circuit
+from makes import MAKES
+
+ORDERS = "fault|temporary|repair SECTION, panel-open|panel-close|local|remote|restart|overflow SWITCH, show"
+
+
+def obey(circuit: Circuit, sections: list[str], order: str) -> str:
+    verb, _, name = order.strip().partition(" ")
+    relay = circuit.relays.get(name)
+    match verb:
+        case "fault" | "temporary" if name in sections:
+            circuit.fault(name, temporary=verb == "temporary")
+        case "repair" if name in sections:
+            circuit.faults.discard(name)
+        case "panel-open" if relay:
+            relay.open_at_panel()
+        case "panel-close" if relay:
+            relay.place(True)
+        case "local" | "remote" if relay:
+            relay.local = verb == "local"
+        case "restart" if relay:
+            relay.log.add("start")
+        case "overflow" if relay:
+            for _ in range(600):
+                relay.log.add("other")
+        case "show":
+            pass
+        case _:
+            return f"That is no order for this grid. The orders are: {ORDERS}"
+    circuit.settle()
+    lists = {
+        "open": [name for name, relay in circuit.relays.items() if not relay.closed],
+        "dark": [name for name in sections if name not in circuit.paths],
+        "faults": sorted(circuit.faults),
+        "unsafe moves": circuit.hazards,
+    }
+    return "; ".join(f"{title}: {', '.join(names) or 'none'}" for title, names in lists.items())
+
+
+async def serve(circuit: Circuit, sections: list[str], out: Path) -> None:
+    out.mkdir(parents=True, exist_ok=True)
+    for name, relay in circuit.relays.items():
+        await relay.serve()
+        words = [*relay.line_words(), "--serial", str(relay.serial), "--source-side", relay.ends[0]]
+        (out / f"{name}.options").write_text(" ".join(words) + "\n")
+    rows = [f"{name},127.0.{1 + host // 250}.{1 + host % 250}:7400\n" for host, name in enumerate(circuit.relays)]
+    (out / "addresses.csv").write_text("switch,address\n" + "".join(rows))
+    print(f"{len(rows)} relays are up, and their drivers' options are in {out}. The orders are: {ORDERS}", flush=True)
+    while order := await asyncio.to_thread(sys.stdin.readline):
+        print(obey(circuit, sections, order), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("protocol", choices=MAKES)
+    parser.add_argument("grid", type=Path)
+    parser.add_argument("--out", type=Path, default=Path("bench"), help="a folder for the drivers' options")
+    given = parser.parse_args()
+    try:
+        grid = json.loads(given.grid.read_text())
+        circuit = Circuit(grid, set(), MAKES[given.protocol])
+    except (OSError, ValueError, KeyError) as error:
+        parser.error(f"{given.grid} is no grid: {error!r}")
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    asyncio.run(serve(circuit, [section["id"] for section in grid["sections"]], given.out))
+
+
+if __name__ == "__main__":
+    main()
