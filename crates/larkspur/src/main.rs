@@ -37,6 +37,8 @@ enum Command {
     Ask(commands::ask::Args),
     /// Serve a substation to SCADA over IEC 60870-5-104
     Gateway(commands::gateway::Args),
+    /// Drive a controller's switchgear through a relay, over DNP3
+    Dnp3(commands::dnp3::Args),
     /// Drive a controller's switchgear through a relay, over Modbus TCP
     Modbus(commands::modbus::Args),
     /// Write each controller's folder
@@ -62,6 +64,7 @@ fn main() -> ExitCode {
         Command::Cluster(args) => commands::cluster::run(args),
         Command::Ask(args) => commands::ask::run(args),
         Command::Gateway(args) => commands::gateway::run(args),
+        Command::Dnp3(args) => commands::dnp3::run(args),
         Command::Modbus(args) => commands::modbus::run(args),
         Command::Provision(args) => commands::provision::run(args),
         Command::Host(args) => commands::host::run(args),
