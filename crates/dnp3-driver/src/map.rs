@@ -38,7 +38,7 @@ impl Map {
         let map = PointMap::<Point, LogMap>::read(path, switch, is_serial_given)?;
         let mut polled = Vec::new();
         for (name, point) in map.inputs() {
-            let role = if point.kind == Kind::Analog { Role::Measurement } else if name == "panel_opens" { Role::Counter } else { Role::Status }; // TEMP
+            let role = map.role(name).expect("the names have been checked");
             match (name, point.kind) {
                 ("heartbeat", Kind::Binary) | ("serial", Kind::Attribute) => {}
                 (_, Kind::Binary | Kind::Attribute) if role == Role::Counter => {

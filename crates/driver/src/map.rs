@@ -235,7 +235,7 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
     fn check_points(&self) -> Result<(), InputError> {
         let mut earlier: Vec<(&str, P, Role)> = Vec::new();
         for (name, point) in &self.points {
-            let Some(&(_, role, _)) = POINTS.iter().find(|(known, ..)| known == name) else {
+            let Some(role) = self.role(name) else {
                 let nearest = json::nearest(name, POINTS.map(|(known, ..)| known)).unwrap_or_default();
                 return Err(self.error(name, format!("unknown point; the nearest known one is `{nearest}`")));
             };
@@ -284,6 +284,11 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
 
     pub fn error_at(&self, field: String, cause: String) -> InputError {
         InputError::new(field, cause).in_file(&self.path)
+    }
+
+    /// None for a name that no map may have.
+    pub fn role(&self, name: &str) -> Option<Role> {
+        POINTS.iter().find(|(known, ..)| *known == name).map(|&(_, role, _)| role)
     }
 
     /// All its points but the controls.

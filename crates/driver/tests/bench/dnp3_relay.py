@@ -55,6 +55,12 @@ class Dnp3Log(Log):
         for state in [value] if name in self.last or name == "heartbeat" else [True, False]:
             self.coming.append((due, BINARIES.get(name, OTHER_BINARY), state, int(clock_s * 1000)))
 
+    def follow(self, statuses: dict[str, bool]) -> None:
+        super().follow(statuses)
+        # A point that makes no events still shows.
+        for name in statuses.keys() if not self.coming else []:
+            self.shown[BINARIES[name]] = statuses[name]
+
     def queue_what_is_due(self) -> None:
         now = time.monotonic()
         for due, index, value, ms in self.coming:

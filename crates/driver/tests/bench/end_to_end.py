@@ -1,4 +1,7 @@
-"""Real controllers and drivers against bench relays. Usage: end_to_end.py LARKSPUR PROTOCOL [PART OF A NAME]"""
+"""Real controllers and drivers against bench relays.
+
+Usage: end_to_end.py LARKSPUR PROTOCOL [PART OF A CASE'S OR A MODULE'S NAME]...
+"""
 
 import asyncio
 import os
@@ -12,6 +15,7 @@ from pathlib import Path
 
 import test_commissioning  # noqa: F401
 import test_defaults  # noqa: F401
+import test_dnp3  # noqa: F401
 import test_driver  # noqa: F401
 import test_islands  # noqa: F401
 import test_log  # noqa: F401
@@ -28,10 +32,7 @@ async def play(name: str, site: Site) -> bool:
         print(f"ok      {name} ({time.monotonic() - started:.0f} s)", flush=True)
         return True
     except (AssertionError, KeyError):
-        lines = [f"FAILED  {name}\n{traceback.format_exc()}moves: {site.moves()}"]
-        for switch, service in [*site.drivers.items(), *site.nodes.items()]:
-            lines += [f"  {switch}: {line}" for line in dict.fromkeys(service.log.read_text().splitlines())]
-        print("\n".join(lines), flush=True)
+        print(f"FAILED  {name}\n{traceback.format_exc()}{site.account()}", flush=True)
         return False
     finally:
         await site.down()
@@ -42,11 +43,12 @@ def try_case(name: str, larkspur: Path, protocol: str, network: str) -> bool:
         return asyncio.run(play(name, Site(larkspur, Path(folder), network, MAKES[protocol])))
 
 
-def main(larkspur: Path, protocol: str, part: str) -> int:
+def main(larkspur: Path, protocol: str, parts: list[str]) -> int:
     # Each site has a loopback network and a process of its own, so that none can hold up another's relays.
     block = random.randrange(1, 128)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)) * 3 // 2) as pool:
-        names = [name for name, test in CASES.items() if part in name and ONLY_FOR.get(test, protocol) == protocol]
+        names = [name for name, test in CASES.items() if ONLY_FOR.get(test, protocol) == protocol]
+        names = [name for name in names if any(part in f"{CASES[name].__module__} {name}" for part in parts)]
         chosen = [(name, f"127.{block}.{number}") for number, name in enumerate(names)]
         tries = [pool.submit(try_case, name, larkspur, protocol, network) for name, network in chosen]
         passed = [each.result() for each in tries]
@@ -54,4 +56,4 @@ def main(larkspur: Path, protocol: str, part: str) -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main(Path(sys.argv[1]).resolve(), sys.argv[2], "".join(sys.argv[3:])))
+    sys.exit(main(Path(sys.argv[1]).resolve(), sys.argv[2], sys.argv[3:] or [""]))

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
-from circuit import EXAMPLES, Circuit, Relay
+from circuit import EXAMPLES, Circuit, Relay, later
 
 Make = TypeVar("Make", bound=Relay)
 Spawn = Callable[[], "subprocess.Popen[bytes]"]
@@ -79,7 +79,10 @@ class Site:
     async def run(self, *words: str | Path) -> tuple[int, str]:
         pipe = asyncio.subprocess.PIPE
         process = await asyncio.create_subprocess_exec(self.larkspur, *words, cwd=self.folder, stdout=pipe, stderr=pipe)
+        # A driver that should have refused to start would never end.
+        limit = later(60, process.kill)
         out, error = await process.communicate()
+        limit.cancel()
         return await process.wait(), (out or error).decode()
 
     async def install(self) -> None:
@@ -174,6 +177,13 @@ class Site:
             return bool(condition())
 
         await eventually(holds, f"never: {what}")
+
+    def account(self) -> str:
+        """Its moves, and each different line that its programs have printed."""
+        lines = [f"moves: {self.moves()}"]
+        for switch, service in [*self.drivers.items(), *self.nodes.items()]:
+            lines += [f"  {switch}: {line}" for line in dict.fromkeys(service.log.read_text().splitlines())]
+        return "\n".join(lines)
 
     def moves(self) -> dict[str, list[str]]:
         return {switch: relay.moves for switch, relay in self.relays.items() if relay.moves}

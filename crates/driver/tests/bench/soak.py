@@ -162,7 +162,7 @@ async def soak_site(site: Site, rng: random.Random, tally: Counter[str], faults:
                 return
     except (AssertionError, KeyError) as error:
         tally["FAILED"] += 1
-        print("\n".join([f"FAILED  {error!r}", *soak.story, f"moves: {site.moves()}", *site.logs()]), flush=True)
+        print("\n".join([f"FAILED  {error!r}", *soak.story, site.account()]), flush=True)
     finally:
         await site.down()
 

@@ -3,12 +3,20 @@
 import json
 
 from cases import healed, logged_case, only_for
+from dnp3_relay import CONFIRM, READ, Dnp3Relay
 from modbus_relay import BATTERY_LOW, DEAD_TIMES, SELECTION, ModbusRelay
 from site_under_test import Site, eventually
 
 
 def written(site: Site) -> set[int]:
-    return {address for relay in site.relays.values() if isinstance(relay, ModbusRelay) for address in relay.written}
+    """The Modbus addresses that were written, and the DNP3 functions that could have changed a relay."""
+    found: set[int] = set()
+    for relay in site.relays.values():
+        if isinstance(relay, ModbusRelay):
+            found.update(relay.written)
+        elif isinstance(relay, Dnp3Relay):
+            found |= relay.functions - {READ, CONFIRM}
+    return found
 
 
 def check_words(site: Site, switch: str) -> list[str]:
@@ -48,8 +56,12 @@ async def a_read_only_feeder_locates_and_advises_and_heals_once_it_may_write(sit
     site.options = []
     for switch in site.relays:
         await site.change_map(switch)
-    for order in ["open N1", "close T"]:
-        assert await site.order(order) == "done"
+    assert await site.order("open N1") == "done"
+    if site.protocol == "dnp3":
+        # Nothing has cleared the relays' restart bits, so they may have restarted while the drivers did.
+        assert await site.order("close T") == "refused"
+        assert await site.order("repaired n2") == "done"
+    assert await site.order("close T") == "done"
     await healed(site)
 
 

@@ -43,10 +43,12 @@ async def a_fault_is_healed_over_serial_lines(site: Site) -> None:
     await heals_on_other_lines(site, baud=9600)
 
 
-async def is_refused(site: Site, *causes: str) -> None:
+async def is_refused(site: Site, switch: str, *causes: str) -> None:
     (site.folder / "map.json").write_text(json.dumps(site.map))
-    status, text = await asyncio.wait_for(site.run(*site.driver_words("N1")), 60)
-    assert status == 2 and all(cause in text for cause in causes) and not (site.folder / "N1.page").exists(), text
+    status, text = await site.run(*site.driver_words(switch))
+    text = " ".join(text.replace("│", "").split())
+    assert status == 2 and all(cause in text for cause in causes), (causes, text)
+    assert not (site.folder / f"{switch}.page").exists()
 
 
 @dnp3_case
@@ -76,7 +78,7 @@ async def a_bad_map_and_a_point_that_the_relay_lacks_are_named(site: Site) -> No
         place[last] = value
         if value is None:
             del place[last]
-        await is_refused(site, ".".join(field.split(".")[:2]), cause)
+        await is_refused(site, "BN", ".".join(field.split(".")[:2]), cause)
     assert site.moves() == {}
 
 
@@ -84,7 +86,7 @@ async def a_bad_map_and_a_point_that_the_relay_lacks_are_named(site: Site) -> No
 async def a_relay_that_demands_secure_authentication_is_named(site: Site) -> None:
     await site.install()
     site.relay("N1", Dnp3Relay).demands_authentication = True
-    await is_refused(site, "demands DNP3 Secure Authentication")
+    await is_refused(site, "N1", "demands DNP3 Secure Authentication")
 
 
 @dnp3_case
@@ -92,7 +94,7 @@ async def a_relay_that_shows_its_time_in_no_way_is_refused(site: Site) -> None:
     await site.install()
     queue: Any = site.relay("N1", Dnp3Relay).log.queue
     queue.record_binary = lambda *_, **__: None
-    await is_refused(site, "its clock can't be read")
+    await is_refused(site, "N1", "its clock can't be read")
 
 
 @dnp3_case
@@ -100,9 +102,9 @@ async def another_switch_s_relay_is_only_read_and_keeps_its_events(site: Site) -
     await site.install()
     other = site.relay("BS", Dnp3Relay)
     site.relays["N1"].address = other.address
-    await is_refused(site, "points.serial", str(other.serial))
+    await is_refused(site, "N1", "points.serial", str(other.serial))
     site.map["points"]["serial"] = {"kind": "attribute", "index": 248}
-    await is_refused(site, "points.serial", str(other.serial))
+    await is_refused(site, "N1", "points.serial", str(other.serial))
     assert other.functions == {READ}, other.functions
 
 

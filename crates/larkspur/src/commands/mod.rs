@@ -5,6 +5,7 @@ pub mod bench;
 pub mod check;
 pub mod cluster;
 pub mod demo;
+pub mod dnp3;
 pub mod driver;
 pub mod gateway;
 pub mod generate;
