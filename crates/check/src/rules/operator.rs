@@ -183,8 +183,10 @@ impl Operator {
         let number = crowded_out.filter(|_| refusal.reason == Reason::Busy).map(|order| order.asked.number);
         let is_it =
             |order: &Order| number.map_or_else(|| is_it(order), |number| order.asked.number == number);
-        let Some(order) = self.take(world, docket, by, refusal.order, is_it) else { return };
+        let Some(mut order) = self.take(world, docket, by, refusal.order, is_it) else { return };
         let asked = order.asked;
+        // It may have been set aside as lost.
+        order.way.look(world, &self.holds, faults, &asked);
         let full_disk = world.log_full(by, asked.at);
         if is_unknown {
             self.bans.close_approval(world, &asked);

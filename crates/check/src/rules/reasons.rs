@@ -112,6 +112,13 @@ fn of_section(world: &World, faults: &Faults, section: usize, since: f64) -> Gro
     grounds.evidence_lost = evidence.after(since) == Some(Excuse::EvidenceLost);
     let is_cut_off =
         world.causes.crossed(section).any(|crossed| world.silenced(End::Section(crossed)).until > since);
+    // A driver can't tell a trip from a fault that went just before a person opened the line, so it needs that device's word.
+    let mut darkened_above = world.causes.feeds(section).flat_map(|feed| world.sections_at(feed));
+    let is_unheard = |above: usize| {
+        world.causes.index(above) == world.causes.index(section)
+            && world.silenced(End::Section(above)).until > since
+    };
+    grounds.add_if(world.has_drivers && darkened_above.any(is_unheard), Reason::Unreachable);
     grounds.add_if(is_cut_off || world.harsh_network().is_some(), Reason::Unreachable);
     let misread = world.misread(section).after(since);
     let has_slow_move = world.history.until(State::SlowMove(section)) > since;

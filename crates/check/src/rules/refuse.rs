@@ -8,8 +8,9 @@ use super::routes;
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
 use crate::report::{Excuse, Promise};
 use crate::world::World;
+use crate::world::circuit::Fault;
 use crate::world::history::{NEVER, Obstacle, State};
-use larkspur_grid::{End, Reason};
+use larkspur_grid::{End, Feeder, Reason};
 use larkspur_scenario::Refusal;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::cell::LazyCell;
@@ -121,7 +122,9 @@ impl Refuse {
 
     pub fn refused(&mut self, world: &World, faults: &Faults, docket: &mut Docket, refusal: &Refusal) {
         let Refusal { by, reason, ref detail, .. } = *refusal;
-        for &section in refusal.sections.iter().filter(|&&section| !world.is_live(section)) {
+        let counts =
+            |&&section: &&usize| !world.is_live(section) || is_without_sight(world, section, refusal);
+        for &section in refusal.sections.iter().filter(counts) {
             let given = self.given.entry(section).or_default();
             if reason != Reason::Busy {
                 given.retain(|one| one.by != by);
@@ -322,22 +325,47 @@ fn judge_fall_back(world: &World, faults: &Faults, section: usize, given: &Given
     })
 }
 
-/// What the reason named has rightly been seen to end. Either automation is being turned on, or the fault was repaired
-/// and word of the next one there may still be on its way.
+/// What the reason named has rightly been seen to end. A hold has been released, or automation is being turned on. Or a
+/// fault or a source's outage has ended, and word of the next one there may still be on its way.
 fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given) -> bool {
+    let (history, names) = (&world.history, |id: &str| has_word(detail, id));
+    let began_again = |state| history.spans(state).last().map(|span| span[0]).filter(|&began| began > at);
+    let is_news = |t: f64| t > world.now - HEARING_MS;
+    let is_released = |switch: usize| {
+        (at..=world.now).contains(&history.until(State::Held(switch)))
+            && names(&format!("{} is held", world.switch_id(switch)))
+    };
+    let is_turning_on = |(ix, feeder): (usize, &Feeder)| {
+        history.holds(State::TurningOn(ix))
+            && has_word(&detail.to_lowercase(), "automation")
+            && names(world.switch_id(feeder.breaker))
+    };
+    let is_a_new_fault = |(&section, fault): (&usize, &Fault)| {
+        began_again(State::Faulted(section)).is_some()
+            && fault.first_current.is_none_or(is_news)
+            && names(world.section_id(section))
+    };
+    let is_off_anew = |source: usize| {
+        began_again(State::SourceOff(source)).is_some_and(is_news) && names(&world.grid.sources()[source].id)
+    };
     match reason {
-        Reason::HeldOpen => world.grid.feeders().iter().enumerate().any(|(ix, feeder)| {
-            world.history.holds(State::TurningOn(ix))
-                && has_word(&detail.to_lowercase(), "automation")
-                && has_word(detail, world.switch_id(feeder.breaker))
-        }),
-        Reason::NoPath => world.circuit.faults.iter().any(|(&section, fault)| {
-            has_word(detail, world.section_id(section))
-                && world.history.spans(State::Faulted(section)).last().is_some_and(|span| span[0] > at)
-                && fault.first_current.is_none_or(|shown_at| shown_at > world.now - HEARING_MS)
-        }),
+        Reason::HeldOpen => {
+            (0..world.grid.switches().len()).any(is_released)
+                || world.grid.feeders().iter().enumerate().any(is_turning_on)
+        }
+        Reason::NoPath => {
+            world.circuit.faults.iter().any(is_a_new_fault)
+                || (0..world.grid.sources().len()).any(is_off_anew)
+        }
         _ => false,
     }
+}
+
+/// The controller says that it can't tell whether the section is live, and its sensor there has indeed failed. It would
+/// not see an outage begin, so that word stands for one.
+fn is_without_sight(world: &World, section: usize, refusal: &Refusal) -> bool {
+    refusal.detail.contains("can't tell whether")
+        && world.history.holds(State::DeadSensorTowards(refusal.by, section))
 }
 
 /// With a wrong flag, the controllers can't know which paths there are.

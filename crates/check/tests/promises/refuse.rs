@@ -322,3 +322,43 @@ fn a_section_whose_supply_faults_again_as_it_comes_live_is_in_doubt_until_it_is_
     line.breaks(Refuse, &script(3060), "as unsafe");
     line.breaks(Restore, &script(3060), "still dark");
 }
+
+#[test]
+fn a_source_that_came_back_may_be_told_as_busy_until_word_of_its_next_loss_can_have_come() {
+    let line = Bench::of("X", "n1 n2", "BN X n1; N1 n1 n2");
+    let refused = "refused N1 no_path n2 detail=X~is~off";
+    let script = |busy_at: u32| {
+        format!(
+            "1000 source_off X for_ms=7000; 2500 opens N1; 4000 refused BN no_path n1; 4000 {refused}; 9000 source_off X; \
+             {busy_at} refused N1 busy n2; 12000 {refused}; 12000 refused BN no_path n1"
+        )
+    };
+    line.keeps(Refuse, &script(10_900));
+    line.breaks(Refuse, &script(11_100), "fell back to busy");
+}
+
+#[test]
+fn a_switch_that_says_it_cannot_see_the_section_has_named_its_next_outage() {
+    let ring = Bench::of("X", "n1 n2", "BN X n1; N1 n1 n2; T n1 n2");
+    let script = |sensor: &str, detail: &str| {
+        format!(
+            "{sensor}; 1000 kill N1; 4000 refused T unreachable n2 detail={detail}; 9000 hand_open N1; 9000 drops N1"
+        )
+    };
+    let (failed, unseen) =
+        ("0 dead_voltage_sensor T section=n2 known=true", "T~can't~tell~whether~it~is~live.");
+    ring.keeps(Refuse, &script(failed, unseen));
+    ring.breaks(Refuse, &script("", unseen), "no refusal names it");
+    ring.breaks(Refuse, &script(failed, "N1~does~not~answer."), "no refusal names it");
+}
+
+#[test]
+fn only_behind_drivers_is_the_silence_of_the_device_that_tripped_a_reason_beyond_the_fault_current() {
+    let spur = Bench::of("X Y", "n1 n2 n3 s1", "BN X n1; N1 n1 n2; N2 n2 n3; T n2 s1; BS Y s1");
+    let script = "0 kill BN; 1000 fault n3; 1080 trips BN; 1110 located N2 n3; 1520 opens N2; \
+                  5000 refused N1 unreachable n1 n2";
+    spur.breaks(Refuse, script, "as unreachable");
+    let spur = spur.with_dated_logs();
+    spur.keeps(Refuse, script);
+    spur.breaks(Restore, script, "still dark");
+}

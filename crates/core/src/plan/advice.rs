@@ -8,7 +8,7 @@ use crate::messages::record::State;
 use crate::messages::signal::{Role, Tasks};
 use crate::messages::why::Why;
 use larkspur_grid::walk::{Visit, is_section, side_at, walk};
-use larkspur_grid::{CellKind, Key, Reason, Side};
+use larkspur_grid::{CellKind, Key, Side};
 
 #[derive(Default)]
 pub struct Advice {
@@ -50,21 +50,32 @@ impl Layout<'_> {
         advice
     }
 
-    /// Where the controllers have no move to advise, an approval is not what is lacking: this gives the shortfall instead.
+    /// Of an approval and more room, the one that is really lacking. A route that is short must not hide one that only
+    /// awaits an approval. And where the controllers have no move to advise, an approval would do nothing.
     pub fn past_approval(&self, side: Side, clear: Clear, found: (Why, u8)) -> (Why, u8) {
-        if !matches!(found.0, Why::AdviseOnly(_)) {
-            return found;
+        let if_approved = |clear| {
+            let mut approved = self.once_approved(&|_| false, &mut Vec::new());
+            for detail in approved.details.iter_mut().filter(|it| !it.state.contains(State::AUTOMATION_OFF)) {
+                detail.state -= State::ADVISES;
+            }
+            approved.diagnose(side, clear)
+        };
+        match found.0 {
+            Why::AdviseOnly(_) => {
+                let Advice { opens, closes, .. } = self.advise(side);
+                let instead = (opens.is_empty() && closes.is_empty()).then(|| if_approved(clear));
+                instead.filter(|(why, _)| why.is_lack_of_room()).unwrap_or(found)
+            }
+            short
+                if short.is_lack_of_room()
+                    && self.details.iter().any(|it| it.state.contains(State::ADVISES)) =>
+            {
+                let would_come_back = if_approved(Clear::Offered).0 == Why::Working;
+                let breaker = would_come_back.then(|| self.advise(side).also_advising.first().copied());
+                breaker.flatten().map_or(found, |breaker| (Why::AdviseOnly(breaker), 0))
+            }
+            _ => found,
         }
-        let Advice { opens, closes, .. } = self.advise(side);
-        if !opens.is_empty() || !closes.is_empty() {
-            return found;
-        }
-        let mut approved = self.once_approved(&|_| false, &mut Vec::new());
-        for detail in approved.details.iter_mut().filter(|it| !it.state.contains(State::AUTOMATION_OFF)) {
-            detail.state -= State::ADVISES;
-        }
-        let lack = approved.diagnose(side, clear);
-        if matches!(lack.0.reason(), Reason::NoCapacity | Reason::LowVoltage) { lack } else { found }
     }
 
     fn bans_at(&self, edge: usize) -> impl Iterator<Item = Why> {

@@ -86,8 +86,12 @@ impl Layout<'_> {
             || self.members(cell).filter(|&edge| edge != self.own && is_section(&self.domain.cells[cell]));
         let silent = others()
             .find(|&edge| self.is_given_up(cell, edge))
-            .or_else(|| others().find(|&edge| is_silent(edge)))?;
-        Some(Why::Silent(self.domain.edges[silent].key))
+            .or_else(|| others().find(|&edge| is_silent(edge)));
+        let missing = || {
+            let mut missing = self.members(cell).filter_map(|edge| self.account(edge, cell).missing);
+            missing.find(|&key| key != self.domain.edges[self.own].key)
+        };
+        silent.map(|edge| self.domain.edges[edge].key).or_else(missing).map(Why::Silent)
     }
 
     /// A tag that an order hung is lifted at its section, and a relay's own at that relay.

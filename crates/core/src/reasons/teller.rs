@@ -53,6 +53,12 @@ impl Teller {
         self.told
     }
 
+    /// For what may be the same outage, or a new one: a word that was owed is owed no later.
+    pub fn still_owed(&self) -> Teller {
+        let owed_since = self.owed_since.filter(|_| self.standing == Standing::Nothing);
+        Teller { owed_since, ride_through: self.ride_through, ..Teller::default() }
+    }
+
     /// The cause that this switch has told, while it stands.
     pub fn cause(&self) -> Option<Why> {
         self.told.filter(|_| self.standing == Standing::Cause)
@@ -124,8 +130,9 @@ impl Teller {
                 let is_clear = answer.why == Why::Working;
                 clock.waited(since, wait + turn).then(|| lasting(FIRM_AFTER).or(is_clear.then_some(busy)))?
             }),
-            Standing::Busy(since) => {
-                lasting(if clock.waited(since, LAST_CALL) { FIRM_AFTER } else { OUTLASTS_A_DELAY + turn })
+            Standing::Busy(since) if !clock.waited(since, LAST_CALL) => lasting(OUTLASTS_A_DELAY + turn),
+            Standing::Busy(_) => {
+                lasting(if answer.why.is_of_one_route() { Duration::ZERO } else { FIRM_AFTER })
             }
         }
     }

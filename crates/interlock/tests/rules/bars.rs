@@ -138,6 +138,28 @@ fn a_trip_gives_leave_with_no_answer_unless_load_has_flowed_since() {
 }
 
 #[test]
+fn a_lockout_gives_leave_for_as_long_as_the_watch_lasts() {
+    for is_relit in [false, true] {
+        let mut bench = Bench::new(line());
+        bench.frozen = vec![BA, A1];
+        bench.fault("a3");
+        bench.settle();
+        (0..10).for_each(|_| bench.idle(1000));
+        if is_relit {
+            fail_sensors(&mut bench, A2, &[A, B]);
+            bench.plant(|circuit, grid, reach| {
+                circuit.set_faulted(grid, 2, false, reach);
+                circuit.reclose(grid, BA, reach)
+            });
+            open_at_its_panel(&mut bench, A1);
+        }
+        bench.idle(2500);
+        bench.ask(A2, Request::Open);
+        assert_eq!((bench.locks[A2].stance(), bench.locks[A2].lacks_leave(B)), (Stance::Open, is_relit));
+    }
+}
+
+#[test]
 fn a_watch_outlasts_a_restart_unless_the_line_carried_load_meanwhile() {
     for is_relit in [false, true] {
         let mut bench = Bench::new(line());
