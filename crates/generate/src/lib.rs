@@ -7,7 +7,7 @@ mod storm;
 mod utility;
 
 pub use small::small_grid;
-pub use storm::{Contest, Gust, Storm, StormSpec, long_storm, mixed_storm, storm};
+pub use storm::{Contest, Gust, Storm, StormSpec, add_bypasses, long_storm, mixed_storm, storm};
 pub use utility::{UtilitySpec, utility};
 
 /// The contest that a utility is built with, and that a storm looks for: three such islands, and one such backup.

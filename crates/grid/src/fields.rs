@@ -46,6 +46,7 @@ fn each<T>(
 
 fn check_settings(file: &GridFile) -> Result<(), String> {
     within("min_voltage_pu", file.min_voltage_pu, 0.0..=1.5)?;
+    within("reboot_ms", file.reboot_ms, MS)?;
     within("ride_through_ms", file.ride_through_ms, MS)?;
     within("reach", f64::from(file.reach), 1.0..=2.0)
 }
@@ -145,6 +146,6 @@ pub(crate) fn unsign_zeros(file: &mut GridFile) {
     sources
         .chain(sections)
         .chain(switches)
-        .chain([&mut file.min_voltage_pu, &mut file.ride_through_ms])
+        .chain([&mut file.min_voltage_pu, &mut file.ride_through_ms, &mut file.reboot_ms])
         .for_each(|value| *value += 0.0);
 }

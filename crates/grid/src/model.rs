@@ -8,6 +8,7 @@ pub const DEFAULT_RIDE_THROUGH_MS: f64 = 1000.0;
 /// A reach of 2 restores a point more on time with 2% of controllers dead, for a tenth more datagrams. It is off because
 /// radios may reach no further than the next switch. Turn it on where they do. See journal/detours.md.
 pub const DEFAULT_REACH: u8 = 1;
+pub const DEFAULT_REBOOT_MS: f64 = 1000.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a grid: an object with sources, sections and switches")]
@@ -24,6 +25,9 @@ pub struct GridFile {
     /// 2 lets a controller also talk to its neighbours' neighbours.
     #[serde(default = "default_reach", deserialize_with = "whole")]
     pub reach: u8,
+    /// How long a controller usually takes to come back.
+    #[serde(default = "default_reboot_ms")]
+    pub reboot_ms: f64,
     pub sources: Vec<Source>,
     pub sections: Vec<Section>,
     pub switches: Vec<Switch>,
@@ -137,6 +141,7 @@ impl GridFile {
             format: FORMAT,
             name: name.into(),
             min_voltage_pu: default_min_voltage_pu(),
+            reboot_ms: DEFAULT_REBOOT_MS,
             ride_through_ms: DEFAULT_RIDE_THROUGH_MS,
             reach: DEFAULT_REACH,
             sources: Vec::new(),
@@ -154,6 +159,9 @@ impl GridFile {
             list.iter().map(compact).collect::<Vec<_>>().join(",\n    ")
         }
         let mut settings = String::new();
+        if self.reboot_ms != DEFAULT_REBOOT_MS {
+            settings += &format!("\n  \"reboot_ms\": {},", compact(&self.reboot_ms));
+        }
         if self.ride_through_ms != DEFAULT_RIDE_THROUGH_MS {
             settings += &format!("\n  \"ride_through_ms\": {},", compact(&self.ride_through_ms));
         }
@@ -257,6 +265,10 @@ fn default_format() -> u32 {
 
 fn default_min_voltage_pu() -> f64 {
     0.9
+}
+
+fn default_reboot_ms() -> f64 {
+    DEFAULT_REBOOT_MS
 }
 
 fn default_ride_through_ms() -> f64 {

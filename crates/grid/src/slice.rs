@@ -44,6 +44,8 @@ pub struct Domain {
     pub longest_dead_ms: f64,
     /// 2 lets a controller also talk to its neighbours' neighbours.
     pub reach: u8,
+    /// How long a controller usually takes to come back.
+    pub reboot_ms: f64,
     #[serde(skip)]
     pub derived: Derived,
 }

@@ -160,6 +160,7 @@ impl Slicer<'_> {
             edges: switches.iter().map(edge).collect(),
             feeders: feeders.iter().map(|&(breaker, _)| breaker).collect(),
             ride_through_ms: grid.file().ride_through_ms,
+            reboot_ms: grid.file().reboot_ms,
             longest_dead_ms: grid.longest_dead_ms,
             reach: grid.file().reach,
             derived: Default::default(),

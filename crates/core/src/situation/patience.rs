@@ -1,9 +1,9 @@
 //! How long into an outage a controller waits for a neighbour that has fallen silent, or for a distant backup.
 //!
 //! Such a neighbour is most likely rebooting, and a lesser plan that goes round it could block the better one for good.
-//! It is waited for as long as the slowest way round could still be taken in time.
+//! It is waited for as long as the slowest way round could still be taken in time, unless reboots take longer than any wait.
 
-use crate::situation::waits::{HOP, LONGEST_REBOOT_WAIT};
+use crate::situation::waits::{HOP, LONGEST_REBOOT_WAIT, SLOW_BOOT_WAIT};
 use crate::waits::{RESTORE_BY, ms};
 use larkspur_grid::walk::{Visit, across, normal_feeders, walk};
 use larkspur_grid::{Domain, EdgeIx, Position, Side, Slice};
@@ -14,6 +14,7 @@ pub struct Patience {
     /// The most that a restoration from here takes in the normal layout: hops, and one open and one close.
     hops: u32,
     moves: Duration,
+    longest: Duration,
     pub round_trip: Duration,
 }
 
@@ -26,7 +27,12 @@ impl Patience {
         let is_closed = |edge: usize| domain.edges[edge].normal == Position::Closed;
 
         let (mut seen, mut hops) = (vec![false; domain.cells.len()], vec![0; domain.cells.len()]);
-        let mut patience = Patience { hops: 0, moves: Duration::ZERO, round_trip: Duration::ZERO };
+        let mut patience = Patience {
+            hops: 0,
+            moves: Duration::ZERO,
+            longest: longest_wait(slice),
+            round_trip: Duration::ZERO,
+        };
         for end in slice.edge().ends.map(usize::from).into_iter().filter(|&end| feeders[end].is_some()) {
             let start = Visit { cell: end, edge: slice.own.into(), from: None };
             for Visit { cell, edge, from } in walk(domain, start, &mut seen, |_, next| is_closed(next.edge)) {
@@ -46,8 +52,13 @@ impl Patience {
     pub fn wait(&self) -> Duration {
         // A fifth is added for repeats.
         let hop = HOP.max(self.round_trip / 2) * 6 / 5;
-        RESTORE_BY.saturating_sub(self.moves + hop * self.hops).min(LONGEST_REBOOT_WAIT)
+        RESTORE_BY.saturating_sub(self.moves + hop * self.hops).min(self.longest)
     }
+}
+
+/// The most that anybody is waited for, however short the way round.
+pub fn longest_wait(slice: &Slice) -> Duration {
+    if ms(slice.domain.reboot_ms as u64) < LONGEST_REBOOT_WAIT { LONGEST_REBOOT_WAIT } else { SLOW_BOOT_WAIT }
 }
 
 /// An ask's way to the breaker and back in the normal layout, and half as much again for repeats.

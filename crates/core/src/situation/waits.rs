@@ -17,6 +17,8 @@ pub const GONE_AFTER: Duration = ms(2000);
 pub const HOP: Duration = ms(25);
 /// Waiting any longer for a reboot would leave no time for a second failure.
 pub const LONGEST_REBOOT_WAIT: Duration = ms(2600);
+/// Where no reboot could be over by then, a silence need only outlast the latest datagram that the promises allow for.
+pub const SLOW_BOOT_WAIT: Duration = ms(900);
 
 /// A report that has not come by now is not coming, even if its sender is not silent.
 pub const REPORT_PATIENCE: Duration = ms(2000);

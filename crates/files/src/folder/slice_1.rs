@@ -2,8 +2,8 @@
 
 use super::slice_2::Cell2;
 use larkspur_grid::{
-    Cell, CellIx, Comms, DEFAULT_REACH, DEFAULT_RIDE_THROUGH_MS, Domain, Edge, EdgeIx, FeederIx, Key, Kind,
-    Neighbour, Phases, Position, Slice,
+    Cell, CellIx, Comms, DEFAULT_REACH, DEFAULT_REBOOT_MS, DEFAULT_RIDE_THROUGH_MS, Domain, Edge, EdgeIx,
+    FeederIx, Key, Kind, Neighbour, Phases, Position, Slice,
 };
 use serde::Deserialize;
 use std::sync::Arc;
@@ -46,6 +46,7 @@ pub(super) fn decode(content: &[u8]) -> Option<Slice> {
         feeders: old.feeders,
         ride_through_ms: DEFAULT_RIDE_THROUGH_MS,
         longest_dead_ms: 0.0,
+        reboot_ms: DEFAULT_REBOOT_MS,
         reach: DEFAULT_REACH,
         derived: Default::default(),
     };

@@ -1,6 +1,8 @@
 //! The slice file of versions 0.4.0 and 0.5.0, which knew of no generation.
 
-use larkspur_grid::{Bypass, Cell, CellKind, Domain, Edge, EdgeIx, FeederIx, Key, Neighbour, Phases, Slice};
+use larkspur_grid::{
+    Bypass, Cell, CellKind, DEFAULT_REBOOT_MS, Domain, Edge, EdgeIx, FeederIx, Key, Neighbour, Phases, Slice,
+};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -41,7 +43,16 @@ pub(super) fn decode(content: &[u8]) -> Option<Slice> {
     let Slice2 { edges, feeders, ride_through_ms, longest_dead_ms, reach, .. } = old;
     let Slice2 { own, neighbours, bypasses, .. } = old;
     let (cells, derived) = (old.cells.into_iter().map(Cell::from).collect(), Default::default());
-    let domain = Domain { cells, edges, feeders, ride_through_ms, longest_dead_ms, reach, derived };
+    let domain = Domain {
+        cells,
+        edges,
+        feeders,
+        ride_through_ms,
+        longest_dead_ms,
+        reach,
+        reboot_ms: DEFAULT_REBOOT_MS,
+        derived,
+    };
     Some(Slice {
         domain: Arc::new(domain),
         own,

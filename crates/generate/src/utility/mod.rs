@@ -5,7 +5,7 @@ mod ties;
 mod valley;
 
 use crate::dice::{Purpose, dice};
-use larkspur_grid::{DEFAULT_REACH, Grid, GridFile, InputError, MAX_MEMBERS};
+use larkspur_grid::{DEFAULT_REACH, DEFAULT_REBOOT_MS, Grid, GridFile, InputError, MAX_MEMBERS};
 use std::ops::RangeInclusive;
 
 const CONTROLLERS: RangeInclusive<usize> = 20..=2_400_000;
@@ -25,6 +25,7 @@ pub struct UtilitySpec {
     /// Have every breaker and recloser reclose twice before it locks out.
     pub reclosing: bool,
     pub reach: u8,
+    pub reboot_ms: f64,
 }
 
 impl UtilitySpec {
@@ -39,6 +40,7 @@ impl UtilitySpec {
             limited_share: 0.25,
             reclosing: false,
             reach: DEFAULT_REACH,
+            reboot_ms: DEFAULT_REBOOT_MS,
         };
         spec.with_feeders((controllers / 20).max(2))
     }
@@ -92,7 +94,7 @@ pub fn utility(spec: &UtilitySpec) -> Result<Grid, InputError> {
     if spec.impedances {
         file = crate::lines::add_physics(Grid::new(file)?, spec.seed)?;
     }
-    file.reach = spec.reach;
+    (file.reach, file.reboot_ms) = (spec.reach, spec.reboot_ms);
     if spec.reclosing {
         let protective = file.switches.iter_mut().filter(|switch| switch.kind.trips());
         protective.for_each(|switch| switch.reclose_ms = RECLOSE_MS.into());

@@ -77,7 +77,7 @@ struct StormArgs {
     /// Of controllers on restoration paths [default: 102 for 40 faults]
     #[arg(long)]
     reboots: Option<usize>,
-    /// How long a reboot takes, give or take a half [default: 1000]
+    /// How long a reboot takes, give or take a half [default: the grid's reboot_ms]
     #[arg(long)]
     reboot_ms: Option<f64>,
     /// Switch moves by operators and crews [default: 6000 for 40 faults]

@@ -2,7 +2,9 @@
 
 use crate::{Contender, Error};
 use clap::ValueEnum;
-use larkspur_generate::{Gust, Storm, StormSpec, UtilitySpec, long_storm, mixed_storm, storm, utility};
+use larkspur_generate::{
+    Gust, Storm, StormSpec, UtilitySpec, add_bypasses, long_storm, mixed_storm, storm, utility,
+};
 use larkspur_grid::Grid;
 use larkspur_scenario::{Action, Network, Scenario};
 use std::path::Path;
@@ -38,6 +40,8 @@ pub enum Case {
     /// The same, with a reach of 2
     #[value(name = "dead-reach-2")]
     DeadReach2,
+    /// The dead, bypassed by an operator before the storm
+    DeadBypassed,
     /// Faults, with reboots of 30 s on their restoration paths
     SlowBoots,
     /// The same, with a reach of 2
@@ -45,6 +49,8 @@ pub enum Case {
     SlowBootsReach2,
     /// Waves of faults and repairs for a quarter of an hour, with 2.5% of the controllers dead and more dying
     Days,
+    /// The same, with an operator who bypasses the dead
+    DaysBypassed,
     /// The whole storm on radios of 25 kbit/s
     SlowRadio,
     /// The whole storm with reclosing, 70% temporary faults and 1% of sensors blind
@@ -75,10 +81,14 @@ impl Case {
 
     pub(super) fn inputs(self, controllers: usize, seed: u64) -> Result<Inputs, Error> {
         let grid = utility(&self.utility(UtilitySpec::new(controllers, seed)))?;
-        match self.storm(&grid, seed) {
-            Some(spec) => Inputs::new(grid, &spec),
-            None => Ok(self.own_recipe(grid, seed)),
+        let mut inputs = match self.storm(&grid, seed) {
+            Some(spec) => Inputs::new(grid, &spec)?,
+            None => self.own_recipe(grid, seed),
+        };
+        if matches!(self, Case::DeadBypassed | Case::DaysBypassed) {
+            add_bypasses(&inputs.grid, &mut inputs.scenario);
         }
+        Ok(inputs)
     }
 
     fn own_recipe(self, grid: Grid, seed: u64) -> Inputs {
@@ -94,8 +104,10 @@ impl Case {
         match self {
             Case::GustsLimited => UtilitySpec { limited_share: 1.0, ..usual },
             Case::Mixed => UtilitySpec { limited_share: 0.5, ..usual },
-            Case::DeadReach2 | Case::SlowBootsReach2 => UtilitySpec { reach: 2, ..usual },
-            Case::Days | Case::Reclosing | Case::Blind1 | Case::Blind5 => {
+            Case::DeadReach2 => UtilitySpec { reach: 2, ..usual },
+            Case::SlowBoots => UtilitySpec { reboot_ms: SLOW_BOOT_MS, ..usual },
+            Case::SlowBootsReach2 => UtilitySpec { reboot_ms: SLOW_BOOT_MS, reach: 2, ..usual },
+            Case::Days | Case::DaysBypassed | Case::Reclosing | Case::Blind1 | Case::Blind5 => {
                 UtilitySpec { reclosing: true, ..usual }
             }
             _ => usual,
@@ -108,19 +120,16 @@ impl Case {
         let gusts = |gust| StormSpec::gusty(grid, gust, seed).faults_only();
         let blind = |blind_share| StormSpec { temporary_share: 0.7, blind_share, ..whole };
         Some(match self {
-            Case::Mixed | Case::Days => return None,
+            Case::Mixed | Case::Days | Case::DaysBypassed => return None,
             Case::Faults => whole.faults_only(),
-            Case::Reboots => StormSpec { switching: 0, ..whole },
-            Case::SlowBoots | Case::SlowBootsReach2 => {
-                StormSpec { switching: 0, reboot_ms: SLOW_BOOT_MS, ..whole }
-            }
+            Case::Reboots | Case::SlowBoots | Case::SlowBootsReach2 => StormSpec { switching: 0, ..whole },
             Case::Switching => StormSpec { reboots: 0, ..whole },
             Case::Whole => whole,
             Case::Gusts => gusts(Gust::SharedBackup),
             Case::GustsLimited => gusts(Gust::LimitedSource),
             Case::GustsStruck => gusts(Gust::StruckBackup),
             Case::SlowLink => StormSpec { slow_link_ms: Some(800.0), ..whole.faults_only() },
-            Case::Dead | Case::DeadReach2 => {
+            Case::Dead | Case::DeadReach2 | Case::DeadBypassed => {
                 StormSpec { dead_share: 0.02, calm_ms: DEAD_BEFORE_MS, ..whole.faults_only() }
             }
             Case::SlowRadio => StormSpec { network: Network { radio_kbps: 25.0, ..whole.network }, ..whole },

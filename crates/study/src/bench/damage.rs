@@ -19,7 +19,7 @@ pub(super) struct Damage {
     pub unhurt_on_time_kw: f64,
     /// Load that is dark at the end, if all has been repaired by then.
     pub dark_kw: Option<f64>,
-    /// Of that, the load with a path to a live section through switches whose controllers run, whether it fits or not.
+    /// Of that, the load with a path to a live section through switches that are bypassed or whose controllers run, whether it fits or not.
     pub stranded_kw: f64,
 }
 
@@ -53,7 +53,11 @@ impl Damage {
 }
 
 fn is_damage(event: &Event) -> bool {
-    matches!(event.action, Action::Kill { .. }) && event.for_ms.is_none_or(|ms| ms > DEAD_AFTER_MS)
+    match event.action {
+        Action::Kill { .. } => event.for_ms.is_none_or(|ms| ms > DEAD_AFTER_MS),
+        Action::Bypass { .. } => true,
+        _ => false,
+    }
 }
 
 fn ends_repaired(scenario: &Scenario) -> bool {
@@ -72,15 +76,17 @@ fn ends_repaired(scenario: &Scenario) -> bool {
 fn left_dark(grid: &Grid, scenario: &Scenario, positions: &[Record]) -> [f64; 2] {
     let mut closed: Vec<bool> =
         (0..grid.switches().len()).map(|switch| grid.is_normally_closed(switch)).collect();
-    for record in positions {
-        if let Ev::Position { switch, to, .. } = record.ev {
-            closed[switch] = to == Position::Closed;
-        }
-    }
     let mut usable = vec![true; closed.len()];
     for event in &scenario.events {
         if let (Action::Kill { switch, .. }, None) = (&event.action, event.for_ms) {
             usable[*switch] = false;
+        }
+    }
+    for record in positions {
+        match record.ev {
+            Ev::Position { switch, to, .. } => closed[switch] = to == Position::Closed,
+            Ev::Manual { switch, set, .. } => usable[switch] = set && closed[switch],
+            _ => {}
         }
     }
     let live = reached(grid, (0..grid.sources().len()).map(End::Source).collect(), &closed);

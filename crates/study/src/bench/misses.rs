@@ -31,7 +31,7 @@ pub(super) enum Room {
     TakenTooLong,
 }
 
-/// Every move of a run, in order.
+/// Every move and bypass of a run, in order.
 #[derive(Default)]
 pub(super) struct Moves(Vec<Record>);
 
@@ -43,7 +43,7 @@ struct Move {
 
 impl Moves {
     pub fn watch(&mut self, record: &Record) {
-        if matches!(record.ev, Ev::Position { .. }) {
+        if matches!(record.ev, Ev::Position { .. } | Ev::Manual { .. }) {
             self.0.push(record.clone());
         }
     }

@@ -1,0 +1,29 @@
+//! An operator who bypasses the controllers that stay dead.
+
+use larkspur_grid::{Grid, Kind};
+use larkspur_scenario::{Action, Event, Scenario};
+
+/// For those that were dead before the storm. Crews have made the reclosers and the ties safe by then.
+const BEFOREHAND_MS: f64 = 4000.0;
+/// After a death in the storm: when the operator tries, and whether a crew has been there. A dark line is refused.
+const TRIES: [(f64, bool); 5] =
+    [(60_000.0, false), (120_000.0, true), (180_000.0, true), (300_000.0, true), (480_000.0, true)];
+
+/// Adds that operator's orders to a storm.
+pub fn add_bypasses(grid: &Grid, scenario: &mut Scenario) {
+    let mut orders = Vec::new();
+    for event in &scenario.events {
+        let (&Action::Kill { switch, .. }, None) = (&event.action, event.for_ms) else { continue };
+        let needs_a_crew = match grid.switches()[switch].kind {
+            Kind::Breaker => continue,
+            kind => kind.trips() || !grid.is_normally_closed(switch),
+        };
+        let tries: &[(f64, bool)] =
+            if event.at_ms == 0.0 { &[(BEFOREHAND_MS, needs_a_crew)] } else { &TRIES };
+        let order =
+            |&(after_ms, made_safe)| Event::at(event.at_ms + after_ms, Action::Bypass { switch, made_safe });
+        orders.extend(tries.iter().map(order).filter(|order| order.at_ms < scenario.duration_ms));
+    }
+    scenario.events.extend(orders);
+    scenario.events.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
+}
