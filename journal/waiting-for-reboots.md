@@ -56,3 +56,18 @@ its own reboots, and came back at 5 to 6.5 s. We found no common cause among the
 With operators' switching another 1.5 points go to holds. In the seven costliest that we read, a load transfer had switched off
 or held the best tie for most of the 5 s. The checker's planner counts a tie that was free for any one second, so part of
 that could not have been restored by anyone. We left the checker as it is: a gain made there would show nothing.
+
+## Slow boots
+
+A field computer takes 20 to 60 s to boot, and then the wait buys nothing. Haste costs 2.4 points where reboots are short, so it has to be a setting: the grid's `reboot_ms`.
+If that is 2.6 s or more, nobody is waited for beyond the latest datagram that the promises allow, and a switch below breaks away as soon. These are 32 `slow-boots` storms from seed 5100000.
+
+| wait | on time | of what was restorable with nobody dead | curve at 2.5 s | dark seconds |
+| --- | --- | --- | --- | --- |
+| 2.6 s | 70.5% | 59.8% | 47.8% | 5.80 |
+| **0.9 s** | 71.6% | 60.9% | 61.5% | 5.46 |
+| 0.4 s | 71.9% | 61.3% | 62.1% | 5.41 |
+| The roofline | 94.4% | | 85.5% | 2.41 |
+
+The shortest wait gains too little to show, and would give up a running controller behind one late datagram. The rest of the gap is load that only the silent controller could vouch for.
+The roofline is too kind there, since it sees a dead switch's position and needs no key from it.
