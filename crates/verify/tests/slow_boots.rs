@@ -3,20 +3,24 @@ use larkspur_grid::Grid;
 use larkspur_lab::Fleet;
 use larkspur_scenario::Scenario;
 
-/// N1's controller dies as n2 faults, so that is never located, and n3 must break away.
+/// The controller of the better backup's breaker dies as n1 faults. T can carry only n3.
 fn restored_after_ms(reboot_ms: u32) -> f64 {
     let grid = Grid::from_json(&format!(
         r#"{{"format": 1, "reboot_ms": {reboot_ms}, "sources": [{{"id": "N"}}, {{"id": "S"}}],
-        "sections": [{{"id": "n1", "load_kw": 1}}, {{"id": "n2", "load_kw": 1}}, {{"id": "n3", "load_kw": 600}}, {{"id": "s1", "load_kw": 1}}],
+        "sections": [{{"id": "n1", "load_kw": 1}}, {{"id": "n2", "load_kw": 500}}, {{"id": "n3", "load_kw": 600}},
+                     {{"id": "n4", "load_kw": 1}}, {{"id": "s1", "load_kw": 1}}, {{"id": "s2", "load_kw": 1}}],
         "switches": [{{"id": "BN", "ends": ["N", "n1"], "kind": "breaker", "normal": "closed", "rating_kw": 4000}},
                      {{"id": "N1", "ends": ["n1", "n2"], "kind": "switch", "normal": "closed"}},
                      {{"id": "N2", "ends": ["n2", "n3"], "kind": "switch", "normal": "closed"}},
-                     {{"id": "T", "ends": ["n3", "s1"], "kind": "switch", "normal": "open"}},
+                     {{"id": "T", "ends": ["n3", "s1"], "kind": "switch", "normal": "open", "rating_kw": 700}},
+                     {{"id": "U", "ends": ["n4", "s2"], "kind": "switch", "normal": "open"}},
+                     {{"id": "N3", "ends": ["n2", "n4"], "kind": "switch", "normal": "closed"}},
+                     {{"id": "BU", "ends": ["S", "s2"], "kind": "breaker", "normal": "closed", "rating_kw": 4000}},
                      {{"id": "BS", "ends": ["S", "s1"], "kind": "breaker", "normal": "closed", "rating_kw": 4000}}]}}"#
     ))
     .unwrap();
     let text = r#"{"format": 1, "duration_ms": 9000, "events": [
-        {"at_ms": 1000, "do": "kill", "switch": "N1"}, {"at_ms": 1000, "do": "fault", "section": "n2"}]}"#;
+        {"at_ms": 1000, "do": "kill", "switch": "BU"}, {"at_ms": 1000, "do": "fault", "section": "n1"}]}"#;
     let scenario = Scenario::parse(text, &grid).unwrap();
     let mut trace = Vec::new();
     Fleet::new(&grid).run::<Healer>(&scenario, &mut trace).unwrap();
