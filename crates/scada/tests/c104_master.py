@@ -29,11 +29,12 @@ OPEN, CLOSED = c104.Double.OFF, c104.Double.ON
 # The standard's types for each kind of point: in an interrogation, and in an event.
 SINGLE = (c104.Type.M_SP_NA_1, c104.Type.M_SP_TB_1)
 LATCHES = ("held", "automation_off", "advise_only", "handle_down", "opened_elsewhere", "reclosing", "local")
+ALARMS = ("sensor_failed", "reclose_blocked", "battery_low")
 TYPES = {
     "position": (c104.Type.M_DP_NA_1, c104.Type.M_DP_TB_1),
     "refusal": (c104.Type.M_ME_NB_1, c104.Type.M_ME_TE_1),
     "current": (c104.Type.M_ME_NC_1, c104.Type.M_ME_TF_1),
-    **{kind: SINGLE for kind in (*LATCHES, "sensor_failed", "live", "faulted", "tagged", "events_lost")},
+    **{kind: SINGLE for kind in (*LATCHES, *ALARMS, "live", "faulted", "tagged", "events_lost")},
 }
 
 Name = tuple[str, str]
@@ -43,7 +44,7 @@ NORMAL: dict[Name, Value] = {
     **{(switch, "position"): position for switch, position in (("BN", CLOSED), ("N1", CLOSED), ("T", OPEN))},
     # 1,500 kW and 600 kW at 12.47 kV.
     **{(switch, "current"): amperes for switch, amperes in (("BN", 69), ("N1", 28), ("T", 0))},
-    **{(switch, kind): False for switch in ("BN", "N1", "T") for kind in (*LATCHES, "sensor_failed")},
+    **{(switch, kind): False for switch in ("BN", "N1", "T") for kind in (*LATCHES, *ALARMS)},
     **{(at, kind): kind == "live" for at in ("n1", "n2") for kind in ("live", "faulted", "refusal", "tagged")},
     ("North", "events_lost"): False,
 }

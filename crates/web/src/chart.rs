@@ -33,6 +33,12 @@ impl Item {
         }
     }
 
+    /// Those, and the feeders that are tied to them.
+    pub fn feeders_near(self, grid: &Grid) -> BTreeSet<usize> {
+        let own = self.feeders(grid);
+        own.iter().flat_map(|&feeder| &grid.feeders()[feeder].tied).chain(&own).copied().collect()
+    }
+
     pub fn id(self, grid: &Grid) -> &str {
         match self {
             Item::Node(node) => grid.end_id(end_of(grid, node)),
@@ -55,6 +61,9 @@ pub fn end_of(grid: &Grid, node: usize) -> End {
 #[derive(Serialize)]
 pub struct Chart<'g> {
     name: &'g str,
+    /// For the console, the cursor that this revision of the grid began with.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub edition: Option<u64>,
     nodes: Vec<Node<'g>>,
     switches: Vec<Switch<'g>>,
     /// From the grid's numbering to the chart's.
@@ -110,6 +119,7 @@ impl<'g> Chart<'g> {
         let layout = grid.layout();
         let mut chart = Chart {
             name: &grid.file().name,
+            edition: None,
             nodes: Vec::new(),
             switches: Vec::new(),
             places: HashMap::new(),

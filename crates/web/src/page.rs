@@ -13,6 +13,7 @@ const MODULES: &[(&str, &str)] = modules![
     "advice",
     "api",
     "camera",
+    "dispatch",
     "dom",
     "effects",
     "events",
@@ -21,6 +22,7 @@ const MODULES: &[(&str, &str)] = modules![
     "inspector",
     "legend",
     "live",
+    "login",
     "map",
     "network",
     "offers",
@@ -38,7 +40,8 @@ const MODULES: &[(&str, &str)] = modules![
 const STYLE: &str = include_str!("../pages/style.css");
 
 /// A page loads nothing from anywhere else, and talks only to the server that it came from.
-const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; connect-src 'self'";
+const POLICY: &str =
+    "default-src 'none'; style-src 'unsafe-inline'; img-src data:; connect-src 'self'; form-action 'none'";
 
 pub fn live() -> String {
     let nonce = format!("{:032x}", rand::random::<u128>());

@@ -38,6 +38,8 @@ impl Survey<'_> {
             (reading.automation == Automation::Off, "Automation is off"),
             (reading.automation == Automation::AdviseOnly, "Automation only advises"),
             (reading.automation == Automation::Unset, "Automation has not been set"),
+            (reading.battery_low, "The battery is low"),
+            (reading.read_only, "The driver only reads its relay"),
             (reading.local, "The switchgear is in local mode"),
             (reading.unfit_to_close, "The relay is not fit for unattended closing"),
             (reading.move_refused || reading.overdue.is_some(), "The last move failed"),

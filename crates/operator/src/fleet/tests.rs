@@ -19,7 +19,7 @@ impl Scene {
         let text = r#"{"format": 1, "name": "two", "sources": [{"id": "North"}, {"id": "South"}],
           "sections": [{"id": "n1", "load_kw": 900, "customers": 90}, {"id": "n2", "load_kw": 600}, {"id": "s1", "load_kw": 700}],
           "switches": [
-            {"id": "BN", "ends": ["North", "n1"], "kind": "breaker", "normal": "closed", "rating_kw": 4000},
+            {"id": "BN", "ends": ["North", "n1"], "kind": "breaker", "normal": "closed", "rating_kw": 4000, "reclose_ms": [500]},
             {"id": "N1", "ends": ["n1", "n2"], "kind": "switch", "normal": "closed"},
             {"id": "T", "ends": ["n2", "s1"], "kind": "recloser", "normal": "open"},
             {"id": "BS", "ends": ["South", "s1"], "kind": "breaker", "normal": "closed", "rating_kw": 1500}]}"#;
@@ -135,4 +135,14 @@ fn a_feeder_that_is_not_ready_gives_each_cause_with_its_switches() {
         causes,
         ["A sensor has failed at N1. Automation is off at every switch.", "Automation is off at T."]
     );
+}
+
+#[test]
+fn a_low_battery_is_an_alarm_and_so_is_a_block_on_reclosing_that_no_tag_calls_for() {
+    let mut scene = Scene::normal();
+    [BN, N1].into_iter().for_each(|switch| scene.status(switch).reading.reclosing_blocked = true);
+    scene.status(N1).reading.battery_low = true;
+    assert_eq!(scene.turns(), ["raised RecloseBlocked BN", "raised BatteryLow N1", "raised NotReady BN"]);
+    scene.status(BN).reading.reclose_block = true;
+    assert_eq!(scene.turns(), ["ended RecloseBlocked BN"]);
 }

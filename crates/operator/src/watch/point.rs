@@ -23,10 +23,12 @@ pub enum Kind {
     Tagged,
     /// Of the source: events have been lost.
     EventsLost,
+    RecloseBlocked,
+    BatteryLow,
 }
 
 impl Kind {
-    pub const OF_SWITCH: [Kind; 11] = [
+    pub const OF_SWITCH: [Kind; 13] = [
         Kind::Position,
         Kind::Held,
         Kind::Command,
@@ -38,6 +40,8 @@ impl Kind {
         Kind::Reclosing,
         Kind::Local,
         Kind::SensorFailed,
+        Kind::RecloseBlocked,
+        Kind::BatteryLow,
     ];
     pub const OF_SECTION: [Kind; 4] = [Kind::Live, Kind::Faulted, Kind::Refusal, Kind::Tagged];
 }

@@ -17,6 +17,8 @@ pub fn of_switch(kind: Kind, status: &Status, has_wrong_sensor: bool) -> Option<
         Kind::Position if reading.contacts == Contacts::Travelling => Some(0),
         Kind::Position => status.own.map(|own| position_code(own.position)),
         Kind::Current => (!reading.amps_unknown).then_some(reading.load_amps),
+        Kind::RecloseBlocked => Some(reading.reclosing_blocked.into()),
+        Kind::BatteryLow => Some(reading.battery_low.into()),
         Kind::SensorFailed => {
             let is_reported =
                 |side: Side| reading.sides[side].voltage_failed && !status.sides[side].is_contradicted;

@@ -1,5 +1,22 @@
 // The live page's calls to its server. The token rides in the address's fragment, which no request or log carries.
 
+export const LOG_IN = "Log in first.";
+
+/** A login's token takes the place of the address's. It lasts as long as the tab. */
+export const session = {
+  name: () => sessionStorage.getItem("name"),
+  token: () => location.hash.slice(1) || sessionStorage.getItem("token"),
+  /** @param {string} name @param {string} token */
+  begin(name, token) {
+    sessionStorage.setItem("name", name);
+    sessionStorage.setItem("token", token);
+  },
+  end() {
+    sessionStorage.clear();
+    location.reload();
+  },
+};
+
 /** A reply that says no, as against a server that is gone. */
 export class Refused extends Error {}
 
@@ -13,7 +30,7 @@ export async function call(path, { body, press, patienceMs = 10_000, signal } = 
   const response = await fetch(`api/${path}`, {
     method: body ? "POST" : "GET",
     headers: {
-      authorization: `Bearer ${location.hash.slice(1)}`,
+      authorization: `Bearer ${session.token()}`,
       "content-type": "application/json",
       ...(press && { "larkspur-press": JSON.stringify(press) }),
     },
@@ -27,7 +44,10 @@ export async function call(path, { body, press, patienceMs = 10_000, signal } = 
 }
 
 /** @param {unknown} error */
-export const describe = (error) => (error instanceof Refused ? error.message : "The cluster does not answer.");
+export function describe(error) {
+  if (error instanceof Refused) return error.message;
+  return `The ${document.body.classList.contains("console") ? "console" : "cluster"} does not answer.`;
+}
 
 /** @param {number} ms */
 export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));

@@ -77,6 +77,8 @@ export function close(network, at) {
   const { ends } = network.switches[at];
   const [a, b] = ends.map((end) => network.isDark(end));
   if (!a && !b) return "Both sides are live, so the controllers will refuse it.";
+  if (ends.some((end) => network.is("unknown", end)))
+    return `It is not known which side is live. ${release(network, at)}`;
   if (a && b) return `Both sides are dark. ${release(network, at)}`;
   const sections = network.energizedBy(at);
   const blocked = sections.filter((node) => network.is("located", node) || network.is("tagged", node));
@@ -157,7 +159,21 @@ export const untag = (network, at) =>
 
 /** @param {Network} network @param {number} at */
 export const tag = (network, at) =>
-  `No switch will close into it. A tag opens nothing, and this section is ${network.isDark(at) ? "dark" : "LIVE"}.`;
+  `No switch will close into it. A tag opens nothing, and this section ${voltage(network, at)}.`;
+
+/** @param {Network} network @param {number} at */
+function voltage(network, at) {
+  if (network.is("unknown", at)) return "MAY BE LIVE";
+  return network.isDark(at) ? "is dark" : "is LIVE";
+}
+
+/** What the console doesn't know of the item's feeders, which any preview there rests on. @param {Network} network @param {Item} item */
+export function doubts(network, { kind, at }) {
+  const nodes = kind === "node" ? [at] : network.switches[at].ends;
+  const near = new Set(nodes.flatMap((node) => network.switchesOf(network.normal.breaker[node])));
+  const ids = [...near].filter((other) => network.is("unsure", other)).map((other) => network.switches[other].id);
+  return ids.length ? ` The position of ${someOf(ids, Infinity)} is unknown, so the effect may differ.` : "";
+}
 
 /** @param {Network} network @param {number} at */
 export function fault(network, at) {

@@ -1,6 +1,7 @@
 // What is true of the selected item.
 
 import { wayBack } from "larkspur/advice.js";
+import { told } from "larkspur/dispatch.js";
 import { button, el, fill, load, percent, power, someOf } from "larkspur/dom.js";
 import { NONE } from "larkspur/network.js";
 import { conditions, pendingChip, row, tagChip } from "larkspur/panels.js";
@@ -8,16 +9,38 @@ import { conditions, pendingChip, row, tagChip } from "larkspur/panels.js";
 /** @typedef {import("larkspur/network.js").Network} Network */
 /** A name, and its value if it has one. @typedef {[string, string | false]} Fact */
 
+/** The switch on a section's way to its source that is only taken to be closed. @param {Network} network @param {number} node */
+function guess(network, node) {
+  for (let at = network.supply.via[node]; at !== NONE; at = network.supply.via[node]) {
+    if (network.is("unsure", at)) return `, if ${network.switches[at].id} is closed`;
+    node = network.across(at, node);
+  }
+  return "";
+}
+
+/** @param {Network} network @param {number} breaker */
+function automation(network, breaker) {
+  const all = network.switchesOf(breaker);
+  const silent = all.filter((at) => network.isField && !network.isUp(at)).map((at) => network.switches[at].id);
+  if (silent.length === all.length) return "unknown";
+  return network.automation(breaker) + (silent.length ? `; unknown at ${someOf(silent)}` : "");
+}
+
 /** @param {Network} network @param {number} at @returns {Fact[]} */
 function nodeFacts(network, at) {
   const { source, customers } = network.nodes[at];
+  if (network.is("unknown", at))
+    return [
+      ["Load", !source && load(network.kw(at), customers ?? 0)],
+      ["Supply", "unknown"],
+    ];
   if (source) return [["Supply", network.isDark(at) ? "lost" : `live, carrying ${power(network.supply.belowKw[at])}`]];
   const { breaker, source: bus } = network.supply;
   const backup = network.isBackfed(at) ? "backup feeder" : "feeder";
   const feed = () => `${backup} ${network.switches[breaker[at]].id} from ${network.nodes[bus[at]].id}`;
   return [
     ["Load", load(network.kw(at), customers ?? 0)],
-    ["Fed by", network.isDark(at) ? "nothing" : feed()],
+    ["Fed by", network.isDark(at) ? "nothing" : breaker[at] === NONE ? "unknown" : feed() + guess(network, at)],
     ["Way back", wayBack(network, at)],
     ["Tagged at", someOf(network.tagHolders(at), Infinity)],
   ];
@@ -29,16 +52,20 @@ function switchFacts(network, at) {
   const rating = ratingKw ? ` of ${power(ratingKw)}, ${percent(network.loading(at))}` : "";
   return [
     ["Joins", ends.map((end) => network.nodes[end].id).join(" and ")],
-    ["Carries", power(network.flowKw(at)) + rating],
-    ["Automation", kind === "breaker" && network.automation(at)],
+    [
+      network.isField ? "Planned load" : "Carries",
+      network.is("unsure", at) ? "unknown" : power(network.flowKw(at)) + rating,
+    ],
+    ["Automation", kind === "breaker" && automation(network, at)],
   ];
 }
 
 /** @param {Network} network @param {Item} item */
 function chips(network, { kind, at }) {
   if (kind === "switch") return conditions(network, at);
+  const voltage = network.isDark(at) ? el("span.chip", "dark") : el("span.chip.good", "live");
   return [
-    network.isDark(at) ? el("span.chip", "dark") : el("span.chip.good", "live"),
+    network.is("unknown", at) ? el("span.chip.dead", "unknown: treat as live") : voltage,
     network.is("faulted", at) && el("span.chip.bad", "▲ fault"),
     network.is("located", at) && el("span.chip.bad", "located"),
     pendingChip(network, at),
@@ -61,6 +88,7 @@ export function showFacts(parent, map) {
     el("h3", network.idOf(item)),
     el("p.chips", ...chips(network, item)),
     el("dl", ...facts.flatMap(([name, value]) => (value ? [el("dt", name), el("dd", value)] : []))),
+    ...told(network.notesOf(item)),
     feeder !== NONE && row(map, item, el("span.link", `One-line diagram of feeder ${network.switches[feeder].id}`)),
   );
 }

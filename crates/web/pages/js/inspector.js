@@ -35,6 +35,8 @@ export class Inspector {
   /** What there is to ask about the selected item. */
   #topic() {
     const { kind, at } = this.map.selection ?? { kind: null, at: 0 };
+    // The console has its answers already, and spares the radios.
+    if (this.network.isField) return null;
     if (kind === "switch") return "view";
     return kind && this.network.isDark(at) && !this.network.nodes[at].source ? "why" : null;
   }

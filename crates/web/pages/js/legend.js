@@ -46,8 +46,14 @@ export class Legend {
   /** Rare symbols are listed only while the map has one. @type {[Change["state"], HTMLElement][]} */
   #occasional = [
     ...symbols.BADGES.map(
-      ({ state, glyph, name }) => /** @type {[SwitchState, HTMLElement]} */ ([state, entry(glyph, name)]),
+      ({ state, glyph, name }) =>
+        /** @type {[SwitchState, HTMLElement]} */ ([
+          state,
+          entry(glyph, symbols.worded(name, document.body.classList.contains("console"))),
+        ]),
     ),
+    ["unknown", entry(conductor("unknown", INK.dead), "Unknown: treat as live")],
+    ["unsure", entry(symbols.unsure, "Position unknown")],
     ["tagged", entry(symbols.tagged, "Hot-line tag")],
   ];
 

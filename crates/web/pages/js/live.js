@@ -1,10 +1,12 @@
 // The live page: follows a running cluster.
 
-import { call, describe, sleep } from "larkspur/api.js";
+import { call, describe, LOG_IN, sleep } from "larkspur/api.js";
+import { showDispatch } from "larkspur/dispatch.js";
 import { byId, timeOfDay } from "larkspur/dom.js";
 import { EventList } from "larkspur/events.js";
 import { Feed } from "larkspur/feed.js";
 import { Inspector } from "larkspur/inspector.js";
+import { showLogin, showUser } from "larkspur/login.js";
 import { GridMap } from "larkspur/map.js";
 import { Network } from "larkspur/network.js";
 import { showLists } from "larkspur/panels.js";
@@ -14,6 +16,7 @@ const STALE_AFTER_MS = 1300;
 const QUESTION_MS = 500;
 const RETRY_MS = 1000;
 const BEHIND = "The picture has fallen behind the plant. One of the cluster's hosts may be down or overloaded.";
+const UNHEARD = "The console is asking the controllers.";
 
 /** A picture that has stopped must never pass for a quiet grid, or be operated from. @param {string} trouble */
 function showLink(trouble) {
@@ -32,10 +35,17 @@ async function insist(path) {
       return await call(path);
     } catch (error) {
       showLink(describe(error));
+      if (describe(error) === LOG_IN) showLogin();
     } finally {
       clearTimeout(watchdog);
     }
   }
+}
+
+/** The grid has changed, and with it the numbers of the selection. */
+function startAgain() {
+  history.replaceState(null, "");
+  location.reload();
 }
 
 /** @param {GridMap} map @param {Inspector} inspector */
@@ -44,11 +54,14 @@ async function follow(map, inspector) {
   for (; ; await sleep(FOLLOW_MS)) {
     /** @type {Update} */
     const update = await insist(`changes/${feed.cursor}`);
-    if (!update.isLive) showLink(BEHIND);
+    const { isField } = map.network;
+    if (isField && update.firstCursor !== chart.edition) return startAgain();
+    if (!update.isLive) showLink(isField ? UNHEARD : BEHIND);
     else if (document.body.classList.contains("stale")) showLink("");
-    if (!feed.take(update)) continue;
+    // Until the controllers have been heard, a list would say that all is well.
+    if (update.cursor === chart.edition || !feed.take(update)) continue;
     map.network.apply(update.changes);
-    showLists(map);
+    (isField ? showDispatch : showLists)(map);
     events.show(feed.lines);
     inspector.refresh();
     map.redraw();
@@ -67,9 +80,12 @@ addEventListener("hashchange", () => location.reload());
 const chart = await insist("chart");
 document.title = `${chart.name}: Larkspur live`;
 byId("name").textContent = chart.name;
+document.body.classList.toggle("console", "edition" in chart);
+showUser();
 export const map = new GridMap(byId("map"), new Network(chart));
 export const feed = new Feed();
 const inspector = new Inspector(map, feed);
+byId("stop").addEventListener("click", () => inspector.orders.selectStop());
 map.keepPlace();
 follow(map, inspector);
 keepAsking(inspector);

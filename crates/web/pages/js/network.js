@@ -13,6 +13,8 @@ export const NONE = -1;
  * @property {Float64Array} belowKw its load and all the load beyond it, without losses
  */
 
+/** @typedef {{has: (at: number) => boolean}} Places */
+
 export class Network {
   /** @type {Map<Change["state"], Map<number, Change>>} */
   #states = new Map();
@@ -20,11 +22,15 @@ export class Network {
   #protected = new Map();
   /** When each section's repair was last reported or confirmed. @type {Map<number, number>} */
   #reported = new Map();
+  /** The console's conditions, by their item. @type {Map<string, Note[]>} */
+  #notes = new Map();
   /** Each breaker's switches. @type {Map<number, number[]>} */
   #feeders = new Map();
 
   /** @param {Chart} chart */
   constructor(chart) {
+    /** Its states are what the controllers say, so voltage is measured and some things are unknown. */
+    this.isField = "edition" in chart;
     this.nodes = chart.nodes;
     this.switches = chart.switches;
     this.sources = [...this.nodes.keys()].filter((node) => this.nodes[node].source);
@@ -56,11 +62,34 @@ export class Network {
     for (const change of changes) {
       if (change.state === "reported") this.#reported.set(change.at, change.t);
       if (change.state === "protected") this.#protected.set(`${change.kind} ${change.at}`, change.t);
+      else if (change.state === "noted") this.#note(change);
       else if (change.on) this.#marks(change.state).set(change.at, change);
       else this.#marks(change.state).delete(change.at);
     }
-    this.supply = this.#walk(this.#marks("open"), this.#marks("off"));
+    this.supply = this.#walk(this.#marks("open"), this.#marks("off"), this.#marks("dark"), this.#marks("unsure"));
     this.normal = this.#walkNormal();
+  }
+
+  /** @param {Change} change */
+  #note({ t, kind, at, notes }) {
+    const item = { kind, at };
+    /** @param {string} kind */
+    const since = (kind) => this.notesOf(item).find((note) => note.kind === kind)?.t ?? t;
+    if (!notes) this.#notes.delete(`${kind} ${at}`);
+    else
+      this.#notes.set(
+        `${kind} ${at}`,
+        notes.map(([title, note]) => ({ ...note, title, item, t: since(note.kind) })),
+      );
+  }
+
+  notes() {
+    return [...this.#notes.values()].flat();
+  }
+
+  /** @param {Item} item */
+  notesOf({ kind, at }) {
+    return this.#notes.get(`${kind} ${at}`) ?? [];
   }
 
   /** @param {Change["state"]} state @param {number} at */
@@ -196,7 +225,9 @@ export class Network {
     const reached = new Set(starts);
     for (const node of reached) {
       for (const at of this.boundary[node]) {
-        if (at !== without && !this.is("open", at)) reached.add(this.across(at, node));
+        const next = this.across(at, node);
+        const seemsClosed = this.supply.via[next] === at || (this.isDark(node) && this.isDark(next));
+        if (at !== without && (this.is("unsure", at) ? seemsClosed : !this.is("open", at))) reached.add(next);
       }
     }
     return [...reached].filter((node) => !this.nodes[node].source);
@@ -208,19 +239,21 @@ export class Network {
     return a === end ? b : a;
   }
 
-  /** @param {number} node */
+  /** Not known to be live. Whatever shows this must first ask whether it is "unknown". @param {number} node */
   isDark(node) {
+    if (this.isField) return this.is("dark", node) || this.is("unknown", node);
     return this.supply.source[node] === NONE;
   }
 
   /** Live, but from another feeder than its own. @param {number} node */
   isBackfed(node) {
-    return !this.isDark(node) && this.supply.breaker[node] !== this.normal.breaker[node];
+    const breaker = this.supply.breaker[node];
+    return breaker !== this.normal.breaker[node] && breaker !== NONE && !this.isDark(node);
   }
 
   /** @param {number} at */
   isOffNormal(at) {
-    return this.is("open", at) !== Boolean(this.switches[at].tie);
+    return this.is("open", at) !== Boolean(this.switches[at].tie) && !this.is("unsure", at);
   }
 
   /** @param {number} at @param {Supply} supply */
@@ -295,20 +328,35 @@ export class Network {
     return this.#walk({ has: (at) => Boolean(this.switches[at].tie) }, new Set());
   }
 
-  /** @param {{has: (at: number) => boolean}} open switches @param {{has: (node: number) => boolean}} off sources @returns {Supply} */
-  #walk(open, off) {
+  /**
+   * It enters no section that is measured as dark. A switch whose position is unsure is passed last, to what nothing else feeds.
+   * @param {Places} open switches @param {Places} off sources @param {Places} dark @param {Places} unsure @returns {Supply}
+   */
+  #walk(open, off, dark = new Set(), unsure = new Set()) {
     const [source, breaker, via] = [0, 1, 2].map(() => new Int32Array(this.nodes.length).fill(NONE));
     const belowKw = Float64Array.from(this.nodes, (_, node) => this.kw(node));
     const reached = this.sources.filter((node) => !off.has(node));
     for (const node of reached) source[node] = node;
-    for (const node of reached) {
+    /** @type {[number, number][]} */
+    const guesses = [];
+    /** @param {number} node @param {number} at */
+    const pass = (node, at) => {
+      const next = this.across(at, node);
+      if (source[next] !== NONE || this.nodes[next].source || dark.has(next)) return;
+      source[next] = source[node];
+      breaker[next] = breaker[node] === NONE ? at : breaker[node];
+      via[next] = at;
+      reached.push(next);
+    };
+    for (let [done, guessed] = [0, 0]; done < reached.length || guessed < guesses.length; ) {
+      if (done === reached.length) {
+        pass(...guesses[guessed++]);
+        continue;
+      }
+      const node = reached[done++];
       for (const at of this.boundary[node]) {
-        const next = this.across(at, node);
-        if (open.has(at) || source[next] !== NONE || this.nodes[next].source) continue;
-        source[next] = source[node];
-        breaker[next] = breaker[node] === NONE ? at : breaker[node];
-        via[next] = at;
-        reached.push(next);
+        if (unsure.has(at)) guesses.push([node, at]);
+        else if (!open.has(at)) pass(node, at);
       }
     }
     for (const node of reached.reverse()) {

@@ -8,6 +8,16 @@ import * as effects from "larkspur/effects.js";
 
 const SPELL = { for_ms: 10_000 };
 const EVENT_PATIENCE_MS = 6000;
+const ORDER_PATIENCE_MS = 45_000;
+
+/** @type {Offer} */
+export const STOP = {
+  label: "Automation off",
+  effect: () =>
+    "No feeder will restore load by itself. Faults are still isolated, protection still recloses, and a feeder that only advises stays so.",
+  operate: (press) =>
+    call("orders", { body: { do: "automation_off_everywhere" }, press, patienceMs: ORDER_PATIENCE_MS }),
+};
 
 /**
  * Sends nothing unless all the controllers that it needs are up.
@@ -16,8 +26,8 @@ const EVENT_PATIENCE_MS = 6000;
  */
 async function order(network, press, request, needed) {
   const down = needed.find((at) => !network.isUp(at));
-  if (down === undefined) return call("orders", { body: request, press, patienceMs: 40_000 });
-  const state = network.is("dead", down) ? "dead" : "frozen";
+  if (down === undefined) return call("orders", { body: request, press, patienceMs: ORDER_PATIENCE_MS });
+  const state = network.isField ? "silent" : network.is("dead", down) ? "dead" : "frozen";
   return { outcome: "unsent", detail: `The controller of ${network.switches[down].id} is ${state}.` };
 }
 
@@ -97,6 +107,7 @@ function forSection(network, at) {
       effect: () => effects.repair(network, at),
       ends: protections(network, "node", [at]),
       operate(press) {
+        if (network.isField) return order(network, press, { do: "repaired", section }, [asked]);
         const before = network.reportedAt(at);
         const isOver = () => network.reportedAt(at) !== before || !network.isDark(at);
         return happen(
@@ -139,14 +150,15 @@ function forSwitch(network, at) {
     !held && offer("Open and hold", "open", effects.open),
     network.is("open", at) && !handle && offer("Close", "close", effects.close, [at]),
     held && !handle && offer("Release", "release", effects.release, [at]),
-    handle && {
-      label: "Raise the handle and release",
-      effect: () => `This reports that the crew is clear. ${effects.release(network, at)}`,
-      ends: protections(network, "switch", [at]),
-      operate: (press) =>
-        happen(press, { do: "release", switch: id }, () => !network.is("held", at), "It is still held."),
-      aftermath: () => (network.is("handle", at) ? "The handle is still down." : "The handle was raised."),
-    },
+    handle &&
+      !network.isField && {
+        label: "Raise the handle and release",
+        effect: () => `This reports that the crew is clear. ${effects.release(network, at)}`,
+        ends: protections(network, "switch", [at]),
+        operate: (press) =>
+          happen(press, { do: "release", switch: id }, () => !network.is("held", at), "It is still held."),
+        aftermath: () => (network.is("handle", at) ? "The handle is still down." : "The handle was raised."),
+      },
     feeder.length > 0 && offer("Return to normal", "normalize", effects.normalize, feeder),
     manual + advising > 0 && offer("Automation on", "automation_on", effects.resume, feeder),
     !network.isWholly(at, "manual") && offer("Automation off", "automation_off", effects.automationOff),
@@ -165,5 +177,9 @@ function forSwitch(network, at) {
 /** @param {Network} network @param {Item} item @returns {Offer[]} */
 export function offersFor(network, { kind, at }) {
   const offers = kind === "switch" ? forSwitch : network.nodes[at].source ? forSource : forSection;
-  return offers(network, at).filter((offer) => offer !== false);
+  const all = offers(network, at).filter((offer) => offer !== false);
+  if (!network.isField) return all;
+  /** @type {(offer: Offer) => Offer} */
+  const hedged = (offer) => ({ ...offer, effect: () => offer.effect() + effects.doubts(network, { kind, at }) });
+  return all.filter(({ lab }) => !lab).map(hedged);
 }

@@ -2,7 +2,7 @@
 
 import { describe, Refused } from "larkspur/api.js";
 import { button, byId, el, fill } from "larkspur/dom.js";
-import { offersFor } from "larkspur/offers.js";
+import { offersFor, STOP } from "larkspur/offers.js";
 import { Receipts } from "larkspur/receipts.js";
 
 /** A browser opens only six connections to a server, and the picture needs its own. */
@@ -26,6 +26,13 @@ export class Orders {
     this.refresh();
   }
 
+  /** The one order that is about no item. */
+  selectStop() {
+    this.map.select(null);
+    this.#selected = { label: STOP.label, effect: STOP.effect(), pictureMs: this.feed.pictureMs, hasLapsed: false };
+    this.refresh();
+  }
+
   refresh() {
     const offers = this.#offers();
     if (this.#selected && !this.#standing(offers)) this.#selected.hasLapsed = true;
@@ -40,7 +47,8 @@ export class Orders {
   }
 
   #offers() {
-    return this.map.selection ? offersFor(this.map.network, this.map.selection) : [];
+    if (this.map.selection) return offersFor(this.map.network, this.map.selection);
+    return this.#selected ? [STOP] : [];
   }
 
   /** @param {string} label */
@@ -75,7 +83,7 @@ export class Orders {
 
   #title() {
     const { selection, network } = this.map;
-    return `${selection && network.idOf(selection)}: ${this.#selected?.label}`;
+    return `${selection ? network.idOf(selection) : "Every feeder"}: ${this.#selected?.label}`;
   }
 
   async #operate() {

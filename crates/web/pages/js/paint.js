@@ -81,7 +81,16 @@ export class Frame {
 
   /** @param {number} node */
   #colour(node) {
-    return this.colours.get(this.network.supply.source[node]) ?? INK.dark;
+    const { network } = this;
+    if (network.is("unknown", node)) return INK.dead;
+    return this.colours.get(network.supply.source[node]) ?? (network.isDark(node) ? INK.dark : INK.faint);
+  }
+
+  /** @param {number} node */
+  #stroke(node) {
+    const { network } = this;
+    if (network.is("unknown", node)) return "unknown";
+    return network.isDark(node) ? "dark" : network.isBackfed(node) ? "backfed" : "live";
   }
 
   /** @param {symbols.Glyph} glyph @param {Point} point @param {number} radius @param {number} dx @param {number} dy */
@@ -94,12 +103,12 @@ export class Frame {
   #conductors() {
     const { pen, camera, network } = this;
     /** @type {Record<keyof symbols.STROKES, Map<string, Path2D>>} */
-    const paths = { tie: new Map(), live: new Map(), backfed: new Map(), dark: new Map() };
+    const paths = { tie: new Map(), unknown: new Map(), live: new Map(), backfed: new Map(), dark: new Map() };
     for (const gear of this.scene.gear) {
       const idle = !this.oneLine && network.switches[gear.at].tie && network.is("open", gear.at);
       for (const { node, through } of gear.leads) {
         if (!camera.crosses(gear, through[through.length - 1])) continue;
-        const kind = idle ? "tie" : network.isDark(node) ? "dark" : network.isBackfed(node) ? "backfed" : "live";
+        const kind = idle ? "tie" : this.#stroke(node);
         const colour = idle ? INK.tie : this.#colour(node);
         const path = paths[kind].get(colour) ?? new Path2D();
         paths[kind].set(colour, path);
@@ -146,7 +155,7 @@ export class Frame {
       const open = network.is("open", gear.at);
       const colour = !open ? this.#colour(ends[0]) : moved ? INK.moved : INK.text;
       if (this.oneLine) this.#arrow(gear);
-      this.#mark(symbols.contacts(kind, open, colour), gear, size);
+      this.#mark(network.is("unsure", gear.at) ? symbols.unsure : symbols.contacts(kind, open, colour), gear, size);
       if (moved && this.detailed) symbols.moved(pen, ...this.camera.toScreen(gear), size * 2.1);
     }
   }
@@ -156,7 +165,7 @@ export class Frame {
     for (const spot of this.spots) {
       const { at } = spot;
       if (network.nodes[at].source) {
-        this.#mark(symbols.substation(this.#colour(at), network.isDark(at)), spot, size + 6);
+        this.#mark(symbols.substation(this.#colour(at), this.#stroke(at) === "dark"), spot, size + 6);
       } else if (this.detailed) {
         const [x, y] = this.camera.toScreen(spot);
         const [across, along] = [size * 0.3, size * (this.oneLine ? 0.9 : 0.3)];
@@ -209,7 +218,7 @@ export class Frame {
     const sections = this.spots.filter(({ at, stub }) => !stub && !network.nodes[at].source);
     for (const spot of sections.toSorted((a, b) => +network.isDark(b.at) - +network.isDark(a.at))) {
       const { id } = network.nodes[spot.at];
-      const dark = network.isDark(spot.at);
+      const dark = this.#stroke(spot.at) === "dark";
       const gap = size + (network.is("faulted", spot.at) ? 11 : 4);
       this.#label(spot, gap, dark ? INK.dark : INK.faint, dark ? 600 : 400, id, power(network.kw(spot.at)));
     }

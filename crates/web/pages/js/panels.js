@@ -1,7 +1,7 @@
 // The lists beside the map, which both pages share.
 
 import { button, byId, count, el, fill, noun, percent, power } from "larkspur/dom.js";
-import { BADGES } from "larkspur/symbols.js";
+import { BADGES, worded } from "larkspur/symbols.js";
 
 /** @typedef {import("larkspur/map.js").GridMap} GridMap */
 /** @typedef {import("larkspur/network.js").Network} Network */
@@ -18,9 +18,10 @@ export function tile(value, name, tone = "plain") {
   return el(`div.tile.${tone}`, el("strong", value), el("span", name));
 }
 
-/** The state of the whole grid in five numbers. @param {Network} network */
-function tiles(network) {
-  const dark = network.darkSections();
+/** The state of the whole grid in a few numbers. @param {Network} network */
+export function tiles(network) {
+  const dark = network.darkSections().filter((node) => !network.is("unknown", node));
+  const unknown = network.all("unknown").filter((node) => !network.nodes[node].source);
   const backfed = [...network.nodes.keys()].filter((node) => network.isBackfed(node));
   const [out, thing] = network.nodes.some((node) => node.customers)
     ? [network.total(dark, "customers"), "customer"]
@@ -31,6 +32,7 @@ function tiles(network) {
     tile(count(faults), noun(faults, "fault"), faults ? "bad" : "plain"),
     tile(power(network.total(dark, "kw")), "dark", dark.length ? "warn" : "plain"),
     tile(count(out), `${noun(out, thing)} out`, dark.length ? "warn" : "plain"),
+    ...(unknown.length ? [tile(power(network.total(unknown, "kw")), "unknown", "dead")] : []),
     tile(power(network.total(backfed, "kw")), "on backups", backfed.length ? "good" : "plain"),
     tile(
       `${count(network.switches.length - down)} / ${count(network.switches.length)}`,
@@ -51,7 +53,8 @@ export function row(map, item, ...children) {
  * @template T
  * @param {HTMLElement} parent @param {T[]} things @param {(thing: T) => HTMLElement} toRow @param {string} ifNone
  */
-function list(parent, things, toRow, ifNone) {
+export function list(parent, things, toRow, ifNone) {
+  parent.previousElementSibling?.setAttribute("data-count", things.length ? count(things.length) : "");
   if (things.length <= FIRST_ROWS) inFull.delete(parent);
   const shown = inFull.has(parent) ? things : things.slice(0, FIRST_ROWS);
   redraws.set(parent, () => list(parent, things, toRow, ifNone));
@@ -90,7 +93,7 @@ function gauge(network, at) {
 }
 
 /** @param {HTMLElement} parent @param {GridMap} map */
-function showBackups(parent, map) {
+export function showBackups(parent, map) {
   const { network } = map;
   /** @param {number} at */
   const toRow = (at) => {
@@ -103,11 +106,17 @@ function showBackups(parent, map) {
 /** A switch's position and all that is unusual about it. @param {Network} network @param {number} at */
 export function conditions(network, at, badges = BADGES) {
   const position = network.is("open", at) ? "open" : "closed";
+  const contacts = network.isOffNormal(at)
+    ? el("span.chip.warn", `${position}, off normal`)
+    : el("span.chip", position);
+  const isSilent = network.isField && network.is("dead", at);
   return [
-    network.isOffNormal(at) ? el("span.chip.warn", `${position}, off normal`) : el("span.chip", position),
+    network.is("unsure", at) ? el("span.chip.dead", "position unknown") : contacts,
     ...badges
       .filter(({ state }) => network.is(state, at))
-      .map(({ name, tone }) => el(`span.chip.${tone}`, name.toLowerCase())),
+      .map(({ state, name, tone }) =>
+        el(`span.chip.${tone}`, isSilent && state !== "dead" && "was: ", worded(name, network.isField).toLowerCase()),
+      ),
     ...(network.is("releasing", at) ? [el("span.chip.warn", "order pending")] : []),
   ];
 }
@@ -117,7 +126,7 @@ export const tagChip = (network, at) =>
   network.is("unconfirmed", at) ? el("span.chip.bad", "tag not confirmed") : el("span.chip.warn", "hot-line tag");
 
 /** All that someone has to put back: tags, automation, then switches. @param {HTMLElement} parent @param {GridMap} map */
-function showOffNormal(parent, map) {
+export function showOffNormal(parent, map) {
   const { network } = map;
   /** @type {(kind: Item["kind"], at: number, ...marks: HTMLElement[]) => HTMLElement} */
   const entry = (kind, at, ...marks) =>

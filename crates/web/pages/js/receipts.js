@@ -7,6 +7,7 @@ const OUTCOMES = {
   pending: ["plain", "Waiting for the outcome…"],
   done: ["good", "Done."],
   refused: ["bad", "Refused."],
+  partly: ["bad", "Only partly done."],
   unsent: ["bad", "Not sent."],
   unknown: ["warn", "Outcome unknown."],
 };

@@ -23,6 +23,7 @@ export const STROKES = {
   tie: { width: 0.6, dash: [] },
   live: { width: 1, dash: [] },
   backfed: { width: 2.1, dash: [] },
+  unknown: { width: 1.5, dash: [6, 1.5] },
   dark: { width: 1.5, dash: [2, 1.8] },
 };
 
@@ -126,5 +127,8 @@ export const BADGES = [
   condition("fault_sensor", "F", "dead", "Fault sensor failed"),
   condition("voltage_sensor", "V", "dead", "Voltage sensor failed"),
 ];
+export const unsure = badge("?", INK.dead);
 export const tagged = badge("T", INK.moved);
+/** The console can't tell a dead controller from one that is out of reach. @param {string} name @param {boolean} isField */
+export const worded = (name, isField) => (isField ? name.replace("dead", "silent") : name);
 export const disputed = badge("≠", INK.fault);

@@ -19,6 +19,8 @@ interface ChartSwitch {
 }
 
 interface Chart {
+  /** Only the console has it: the cursor that this revision of the grid began with. */
+  edition?: number;
   name: string;
   nodes: ChartNode[];
   switches: ChartSwitch[];
@@ -40,9 +42,21 @@ type SwitchState =
   | "manual"
   | "advising"
   | "releasing"
+  | "unsure"
+  | "noted"
   | "protected";
 type NodeState =
-  "faulted" | "located" | "off" | "tagged" | "unconfirmed" | "load" | "refused" | "untagging" | "reported";
+  | "faulted"
+  | "located"
+  | "off"
+  | "tagged"
+  | "unconfirmed"
+  | "load"
+  | "refused"
+  | "untagging"
+  | "reported"
+  | "dark"
+  | "unknown";
 
 interface Change {
   t: number;
@@ -53,6 +67,26 @@ interface Change {
   /** For a refusal its sentence and its reason, and for a tag the ids of the switches where it hangs. */
   texts?: string[];
   kw?: number;
+  /** Each with its title. */
+  notes?: [string, Condition][];
+}
+
+/** As `ask status --json` prints it. */
+interface Condition {
+  kind: string;
+  alarm: boolean;
+  id: string;
+  known: boolean;
+  detail: string;
+  kw?: number;
+  customers?: number;
+}
+
+interface Note extends Condition {
+  title: string;
+  item: Item;
+  /** Since when this page has had it. */
+  t: number;
 }
 
 interface Item {
@@ -72,6 +106,7 @@ interface Line {
 
 interface Update {
   cursor: number;
+  firstCursor: number;
   /** The trace's time 0, since 1970. */
   zeroMs: number;
   /** The server's clock, and the time on it up to which the picture is complete. */
@@ -99,6 +134,7 @@ interface OrderRequest {
     | "normalize"
     | "tag"
     | "untag"
+    | "repaired"
     | "automation_off"
     | "automation_on"
     | "advise_only"
@@ -118,7 +154,7 @@ interface Press {
 }
 
 interface Ending {
-  outcome: "done" | "refused" | "unsent" | "unknown";
+  outcome: "done" | "partly" | "refused" | "unsent" | "unknown";
   detail?: string;
 }
 

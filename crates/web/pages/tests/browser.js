@@ -22,6 +22,8 @@ export function scratch() {
 const name = process.env.BROWSER ?? "chromium";
 const browser = await puppeteer.launch({
   executablePath: execFileSync("which", [name], { encoding: "utf8" }).trim(),
+  // The console's test makes its own certificate.
+  acceptInsecureCerts: true,
   // Chromium has no sandbox for root, as in a container. It is shown only the project's own pages.
   ...(name.includes("firefox")
     ? { browser: "firefox" }

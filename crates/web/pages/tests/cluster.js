@@ -10,19 +10,8 @@ export const SETTLES_IN_MS = 12_000;
 /** How long a passing trouble lasts: long enough for a slow machine to see it. */
 export const SPELL_MS = 15_000;
 
-export async function cluster(write = writeGrid) {
-  const path = scratch();
-  const folder = path("cluster");
-  const [url] = larkspur("cluster", "up", write(path("grid.json")), folder).match(/http:\S+/);
-  let stopped = false;
-  function stop() {
-    if (!stopped) larkspur("cluster", "down", folder);
-    stopped = true;
-  }
-  after(stop);
-  const page = await open(url);
-  await shows(page, "#tiles", "controllers up");
-
+/** How a person gives orders on a page. */
+export function desk(page) {
   /** Waits until the page has shown no news for a while, as a person would before giving an order. */
   const quiet = (ms = 400) =>
     page.evaluate(async (ms) => {
@@ -50,15 +39,29 @@ export async function cluster(write = writeGrid) {
     await shows(page, ".receipt:first-child", `${id}: ${label}.`);
     await shows(page, ".receipt:first-child", outcome);
   }
+  return { quiet, select, operate };
+}
+
+export async function cluster(write = writeGrid) {
+  const path = scratch();
+  const folder = path("cluster");
+  const [url] = larkspur("cluster", "up", write(path("grid.json")), folder).match(/http:\S+/);
+  let stopped = false;
+  function stop() {
+    if (!stopped) larkspur("cluster", "down", folder);
+    stopped = true;
+  }
+  after(stop);
+  const page = await open(url);
+  await shows(page, "#tiles", "controllers up");
+
   const strike = (event) => larkspur("cluster", "event", folder, JSON.stringify(event));
   return {
     url,
     folder,
     page,
     stop,
-    quiet,
-    select,
-    operate,
+    ...desk(page),
     strike,
     ask: (...args) => larkspur("ask", folder, ...args),
   };

@@ -18,6 +18,8 @@ pub struct Board {
     sequence: Sequence,
     /// Counts the changes and lines so far. It starts above 0, so that a new page's first update is news.
     cursor: u64,
+    /// The cursor that it began with. An earlier one is of another revision of the grid.
+    first_cursor: u64,
     /// Only the newest change of each state of each item, by its cursor.
     changes: BTreeMap<u64, Change>,
     newest: HashMap<(State, Item), u64>,
@@ -27,12 +29,15 @@ pub struct Board {
     began: Instant,
     /// Up to when, by [`Board::clock_ms`], it has every record. None if they come as they happen.
     complete_ms: Option<u64>,
+    /// The controllers have yet to be heard.
+    is_blank: bool,
 }
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Update {
     cursor: u64,
+    first_cursor: u64,
     zero_ms: f64,
     clock_ms: u64,
     picture_ms: u64,
@@ -47,6 +52,8 @@ impl Board {
         Board {
             sequence: Sequence::default(),
             cursor: 1,
+            first_cursor: 1,
+            is_blank: false,
             changes,
             newest,
             lines,
@@ -54,6 +61,20 @@ impl Board {
             began: Instant::now(),
             complete_ms: None,
         }
+    }
+
+    /// An empty one for a new revision of the grid, whose cursor and clock go on from this one's.
+    pub fn successor(&self) -> Board {
+        Board { cursor: self.cursor + 1, first_cursor: self.cursor + 1, began: self.began, ..Board::new() }
+    }
+
+    /// Its times count from 1970, and it is not live until it has caught up once.
+    pub fn for_field(self) -> Board {
+        Board { zero_ms: 0.0, is_blank: true, ..self }
+    }
+
+    pub fn first_cursor(&self) -> u64 {
+        self.first_cursor
     }
 
     pub fn cursor(&self) -> u64 {
@@ -65,6 +86,7 @@ impl Board {
     }
 
     pub fn catch_up(&mut self, age: Duration) {
+        self.cursor += u64::from(std::mem::take(&mut self.is_blank));
         self.complete_ms = Some(self.began.elapsed().saturating_sub(age).as_millis() as u64);
     }
 
@@ -73,33 +95,37 @@ impl Board {
     }
 
     pub fn is_live(&self) -> bool {
-        self.clock_ms().saturating_sub(self.picture_ms()) <= LIVE_WITHIN_MS
+        !self.is_blank && self.clock_ms().saturating_sub(self.picture_ms()) <= LIVE_WITHIN_MS
     }
 
     /// Whether a preview made at `cursor` may be out of date, on the item's feeders or those tied to them.
     pub fn has_changed_near(&self, grid: &Grid, item: Item, cursor: u64) -> bool {
-        let own = item.feeders(grid);
-        let is_near = |feeder: &usize| {
-            own.iter().any(|own| own == feeder || grid.feeders()[*own].tied.contains(feeder))
-        };
+        let near = item.feeders_near(grid);
+        let is_near = |feeder: &usize| near.contains(feeder);
         let mut changes = self.changes.range(cursor.saturating_add(1)..).map(|(_, change)| change);
-        changes.any(|change| change.state.bears_on_supply() && change.item.feeders(grid).iter().any(is_near))
+        cursor < self.first_cursor
+            || changes
+                .any(|change| change.state.bears_on_supply() && change.item.feeders(grid).iter().any(is_near))
     }
 
     pub fn observe(&mut self, grid: &Grid, record: &Record) {
         let Some(entry) = self.sequence.tell(grid, record) else { return };
         let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() * 1000.0;
         self.zero_ms = self.zero_ms.min(now_ms - record.t);
-        for change in entry.changes {
+        self.post(entry.changes, Some(entry.line).filter(|line| !line.routine));
+    }
+
+    pub fn post(&mut self, changes: Vec<Change>, lines: impl IntoIterator<Item = Line>) {
+        for change in changes {
             self.cursor += 1;
             if let Some(replaced) = self.newest.insert((change.state, change.item), self.cursor) {
                 self.changes.remove(&replaced);
             }
             self.changes.insert(self.cursor, change);
         }
-        if !entry.line.routine {
+        for line in lines {
             self.cursor += 1;
-            self.lines.push_back((self.cursor, entry.line));
+            self.lines.push_back((self.cursor, line));
             if self.lines.len() > KEPT_LINES {
                 self.lines.pop_front();
             }
@@ -111,6 +137,7 @@ impl Board {
         let lines = self.lines.range(self.lines.partition_point(|(at, _)| *at <= cursor)..);
         Update {
             cursor: self.cursor,
+            first_cursor: self.first_cursor,
             zero_ms: self.zero_ms,
             clock_ms: self.clock_ms(),
             picture_ms: self.picture_ms(),

@@ -8,8 +8,8 @@ use larkspur_grid::{Position, Side};
 use larkspur_mesh::{Order, OrderId};
 use larkspur_operator::Contact;
 use larkspur_operator::Error;
+use larkspur_operator::OperatorName;
 use larkspur_operator::inquiry::{Console, OrderReport, OrdersReport, Owner};
-use larkspur_scenario::Request;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +43,23 @@ pub struct OrderRequest {
     at: Vec<String>,
 }
 
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Request {
+    Open,
+    Close,
+    Release,
+    Normalize,
+    Tag,
+    Untag,
+    Repaired,
+    AutomationOff,
+    AutomationOffEverywhere,
+    AutomationOn,
+    AdviseOnly,
+    Approve,
+}
+
 #[derive(Serialize)]
 #[serde(tag = "outcome", content = "detail", rename_all = "snake_case")]
 pub enum Ending {
@@ -50,6 +67,8 @@ pub enum Ending {
     Refused(String),
     Unsent(String),
     Unknown(String),
+    /// Not every controller has confirmed an order for them all.
+    Partly(String),
 }
 
 pub fn view(cluster: &Cluster, switch: usize) -> Reply<Vec<Belief>> {
@@ -71,7 +90,7 @@ pub fn why_dark(cluster: &Cluster, node: usize) -> Reply<String> {
     Ok(why.map_err(|_| silence(format!("No controller on the boundary of {id} answers.")))?.to_string())
 }
 
-pub fn order(cluster: &Cluster, press: Press, request: &OrderRequest) -> Reply<Ending> {
+pub fn order(cluster: &Cluster, press: Press, user: OperatorName, request: &OrderRequest) -> Reply<Ending> {
     let (grid, id) = (&cluster.grid, OrderId(press.id));
     let order = |side| match request.r#do {
         Request::Open => Order::Open,
@@ -80,15 +99,23 @@ pub fn order(cluster: &Cluster, press: Press, request: &OrderRequest) -> Reply<E
         Request::Normalize => Order::Normalize,
         Request::Tag => Order::HotLine(side, true),
         Request::Untag => Order::HotLine(side, false),
-        Request::AutomationOff => Order::Automation(false),
+        Request::Repaired => Order::Repaired(side),
+        Request::AutomationOff | Request::AutomationOffEverywhere => Order::Automation(false),
         Request::AutomationOn => Order::Automation(true),
         Request::AdviseOnly => Order::AdviseOnly,
         Request::Approve => Order::Approve,
     };
-    let reports = if matches!(request.r#do, Request::Tag | Request::Untag) {
+    if matches!(request.r#do, Request::AutomationOffEverywhere) {
+        let console = Console::new(Arc::clone(&cluster.roster), ORDER_PATIENCE).map_err(failure)?;
+        let report = console.signed(user).set_automation_everywhere(id, order(Side::A));
+        let said = report.to_string().replace('\n', " ");
+        return Ok(if report.done { Ending::Done(said) } else { Ending::Partly(said) });
+    }
+    let reports = if matches!(request.r#do, Request::Tag | Request::Untag | Request::Repaired) {
         let name = request.section.as_deref().unwrap_or_default();
         let section = grid.section_index(name).ok_or_else(|| unknown("section"))?;
-        let mut console = console_for(cluster, press, request.r#do, Item::section(grid, section))?;
+        let mut console =
+            console_for(cluster, press, request.r#do, Item::section(grid, section))?.signed(user);
         if request.at.is_empty() {
             vec![console.order_for_section(name, None, id, order)]
         } else {
@@ -97,7 +124,7 @@ pub fn order(cluster: &Cluster, press: Press, request: &OrderRequest) -> Reply<E
     } else {
         let name = request.switch.as_deref().unwrap_or_default();
         let switch = grid.switch_index(name).ok_or_else(|| unknown("controller"))?;
-        let mut console = console_for(cluster, press, request.r#do, Item::Switch(switch))?;
+        let mut console = console_for(cluster, press, request.r#do, Item::Switch(switch))?.signed(user);
         vec![console.order(contact(cluster, name)?, id, order(Side::A))]
     };
     Ok(ending_of_all(reports))
@@ -125,7 +152,6 @@ fn console_for(cluster: &Cluster, press: Press, request: Request, item: Item) ->
     let is_for_feeder = matches!(request, Request::Normalize | Request::Approve);
     let patience = if is_for_feeder { FEEDER_PATIENCE } else { ORDER_PATIENCE };
     let console = Console::new(Arc::clone(&cluster.roster), patience).map_err(failure)?;
-    let console = console.signed("live page".parse().expect("it is a short name"));
     match request {
         // A protection counts from now. Dated at its select, it would yield to a lift that was selected before it stood.
         Request::Open | Request::Tag | Request::AutomationOff | Request::AdviseOnly => Ok(console),

@@ -1,24 +1,62 @@
 //! Keeps other sites' pages, and other users of the machine, away from the cluster.
 
+use super::logins::Logins;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use larkspur_operator::OperatorName;
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Instant;
 
 #[derive(Clone)]
 pub struct Guard {
-    pub token: String,
+    pub access: Access,
     pub on_loopback: bool,
 }
 
-impl Guard {
-    pub fn new(listening: IpAddr) -> Guard {
-        Guard { token: format!("{:032x}", rand::random::<u128>()), on_loopback: listening.is_loopback() }
+#[derive(Clone)]
+pub enum Access {
+    /// One secret, which is part of the page's address.
+    Token(String),
+    Logins(Arc<Logins>),
+}
+
+impl Access {
+    pub fn token() -> Access {
+        Access::Token(format!("{:032x}", rand::random::<u128>()))
     }
 
-    fn admit(&self, headers: &HeaderMap, path: &str) -> Result<(), (StatusCode, &'static str)> {
+    /// The name that this token's orders are logged under.
+    fn user(&self, token: &str) -> Result<OperatorName, &'static str> {
+        match self {
+            // Comparing a `Hash` takes constant time.
+            Access::Token(own) if blake3::hash(token.as_bytes()) == blake3::hash(own.as_bytes()) => {
+                Ok("live page".parse().expect("it is a short name"))
+            }
+            Access::Token(_) => {
+                Err("Open the whole address that the command printed, with the part after the #.")
+            }
+            // `LOG_IN` in pages/js/api.js.
+            Access::Logins(logins) => logins.user(Instant::now(), token).ok_or("Log in first."),
+        }
+    }
+}
+
+pub fn token_of(headers: &HeaderMap) -> &str {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    value.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default()
+}
+
+impl Guard {
+    /// None for a path that needs no user.
+    fn admit(
+        &self,
+        headers: &HeaderMap,
+        path: &str,
+    ) -> Result<Option<OperatorName>, (StatusCode, &'static str)> {
         let text = |name| headers.get(name).map(|value: &HeaderValue| value.to_str().unwrap_or_default());
         let host = text(header::HOST).unwrap_or_default();
         // A site can point its own name at 127.0.0.1, and would then be the same origin as this page.
@@ -33,15 +71,11 @@ impl Guard {
         {
             return Err((StatusCode::FORBIDDEN, "Another site's page may not use this one."));
         }
-        let token =
-            text(header::AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default();
-        // Comparing a `Hash` takes constant time. The page itself holds nothing of the grid.
-        if path != "/" && blake3::hash(token.as_bytes()) != blake3::hash(self.token.as_bytes()) {
-            let advice =
-                "Open the whole address that `larkspur cluster up` printed, with the part after the #.";
-            return Err((StatusCode::UNAUTHORIZED, advice));
+        // The page itself holds nothing of the grid.
+        if ["/", "/api/login"].contains(&path) {
+            return Ok(None);
         }
-        Ok(())
+        self.access.user(token_of(headers)).map(Some).map_err(|advice| (StatusCode::UNAUTHORIZED, advice))
     }
 }
 
@@ -53,9 +87,14 @@ fn names_loopback(host: &str) -> bool {
     })
 }
 
-pub async fn screen(State(guard): State<Guard>, request: Request, next: Next) -> Response {
+pub async fn screen(State(guard): State<Guard>, mut request: Request, next: Next) -> Response {
     let response = match guard.admit(request.headers(), request.uri().path()) {
-        Ok(()) => next.run(request).await,
+        Ok(user) => {
+            if let Some(user) = user {
+                request.extensions_mut().insert(user);
+            }
+            next.run(request).await
+        }
         Err(refusal) => refusal.into_response(),
     };
     let headers = [

@@ -1,10 +1,12 @@
 //! One press of Operate. It acts once, however often it is sent, and only on the grid that its user saw.
 
-use super::Cluster;
+use super::console::Refresh;
 use super::controllers::Reply;
+use super::{Cluster, Origin};
 use crate::chart::Item;
 use axum::http::{HeaderMap, StatusCode};
 use larkspur_operator::{Client, FirstAsked};
+use larkspur_port::clock::steady;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::VecDeque;
@@ -13,6 +15,8 @@ use std::time::Duration;
 
 const HEADER: &str = "larkspur-press";
 const REMEMBERED: usize = 4096;
+/// It outlasts a poll that is under way and the next, even if neither is answered.
+const REFRESH_PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// `Press` in pages/js/types.d.ts.
@@ -41,11 +45,7 @@ impl Press {
     /// For an order that may energize something at `item`. Gives its date, unless the grid there has moved on.
     pub fn date_lift(self, cluster: &Cluster, item: Item) -> Reply<FirstAsked> {
         // What has just happened is not yet in the picture.
-        let arrived_ms = cluster.board().clock_ms();
-        while cluster.board().picture_ms() <= arrived_ms {
-            require_live(cluster)?;
-            std::thread::sleep(LOOK_EVERY);
-        }
+        await_present(cluster, item)?;
         let board = cluster.board();
         if board.has_changed_near(&cluster.grid, item, self.cursor) {
             let sentence = "The grid changed while the order was on its way. Select again.";
@@ -55,8 +55,28 @@ impl Press {
     }
 }
 
+/// Waits until the picture has all that has happened near `item` by now.
+fn await_present(cluster: &Cluster, item: Item) -> Reply<()> {
+    if let Origin::Field(refreshes) = &cluster.origin {
+        let (grid, (done, is_done)) = (&cluster.grid, std::sync::mpsc::channel());
+        let switches =
+            item.feeders_near(grid).into_iter().flat_map(|feeder| &grid.feeders()[feeder].switches);
+        let _ = refreshes.send(Refresh { switches: switches.copied().collect(), since: steady(), done });
+        return is_done.recv_timeout(REFRESH_PATIENCE).map_err(|_| not_live());
+    }
+    let arrived_ms = cluster.board().clock_ms();
+    while cluster.board().picture_ms() <= arrived_ms {
+        require_live(cluster)?;
+        std::thread::sleep(LOOK_EVERY);
+    }
+    Ok(())
+}
+
+fn not_live() -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, "The picture is not live.".to_owned())
+}
+
 pub fn require_live(cluster: &Cluster) -> Reply<()> {
-    let not_live = || (StatusCode::SERVICE_UNAVAILABLE, "The picture is not live.".to_owned());
     cluster.board().is_live().then_some(()).ok_or_else(not_live)
 }
 

@@ -1,29 +1,43 @@
 //! What the page may ask of the server.
 
-use super::Cluster;
 use super::board::Update;
 use super::controllers::{self, OrderRequest, Reply};
-use super::guard::{self, Guard};
+use super::guard::{self, Access, Guard};
+use super::logins::{Denial, Logins};
 use super::press::{Press, require_live};
+use super::{Cluster, Current, Origin};
 use crate::chart::Chart;
 use crate::page;
 use crate::sequence::subject;
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{DefaultBodyLimit, FromRef, Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router, middleware};
+use axum::{Extension, Json, Router, middleware};
+use larkspur_operator::OperatorName;
 use larkspur_port::clock::monotonic;
 use larkspur_scenario::{Action, Event};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Instant;
+use tokio::sync::Semaphore;
 
 const MOST_BODY_BYTES: usize = 64 << 10;
 
 type Shared = State<Arc<Cluster>>;
 
-pub fn router(cluster: Arc<Cluster>, guard: Guard) -> Router {
-    Router::new()
+impl FromRef<Current> for Arc<Cluster> {
+    fn from_ref(current: &Current) -> Self {
+        current.get()
+    }
+}
+
+pub fn router(current: Current, guard: Guard) -> Router {
+    let doors = match &guard.access {
+        Access::Logins(logins) => doors(logins.clone()),
+        Access::Token(_) => Router::new(),
+    };
+    doors
         .route("/", get(async || Html(page::live())))
         .route("/api/chart", get(chart))
         .route("/api/changes/{cursor}", get(changes))
@@ -33,11 +47,37 @@ pub fn router(cluster: Arc<Cluster>, guard: Guard) -> Router {
         .route("/api/orders", post(order))
         .layer(DefaultBodyLimit::max(MOST_BODY_BYTES))
         .layer(middleware::from_fn_with_state(guard, guard::screen))
-        .with_state(cluster)
+        .with_state(current)
+}
+
+#[derive(Deserialize)]
+struct Credentials {
+    name: String,
+    password: String,
+}
+
+fn doors(logins: Arc<Logins>) -> Router<Current> {
+    // Each check of a password takes 19 MiB and a core, so they take turns.
+    let turns = Arc::new(Semaphore::new(1));
+    let log_in = move |State(logins): State<Arc<Logins>>, Json(given): Json<Credentials>| {
+        in_turn(turns.clone(), move || {
+            logins.log_in(Instant::now(), &given.name, &given.password).map_err(|denial| match denial {
+                Denial::Wrong => (StatusCode::UNAUTHORIZED, "The name or the password is wrong.".into()),
+                Denial::TooSoon => (StatusCode::TOO_MANY_REQUESTS, "Too many tries. Wait 10 seconds.".into()),
+            })
+        })
+    };
+    let log_out = async |State(logins): State<Arc<Logins>>, headers: HeaderMap| {
+        logins.log_out(guard::token_of(&headers));
+        Json(())
+    };
+    Router::new().route("/api/login", post(log_in)).route("/api/logout", post(log_out)).with_state(logins)
 }
 
 async fn chart(State(cluster): Shared) -> Response {
-    Json(Chart::whole(&cluster.grid)).into_response()
+    let mut chart = Chart::whole(&cluster.grid);
+    chart.edition = matches!(cluster.origin, Origin::Field(_)).then(|| cluster.board().first_cursor());
+    Json(chart).into_response()
 }
 
 async fn changes(State(cluster): Shared, Path(cursor): Path<u64>) -> Json<Update> {
@@ -52,20 +92,28 @@ async fn why(State(cluster): Shared, Path(node): Path<usize>) -> Response {
     question(cluster, move |cluster| controllers::why_dark(cluster, node)).await
 }
 
-async fn order(State(cluster): Shared, headers: HeaderMap, Json(request): Json<OrderRequest>) -> Response {
-    operate(cluster, headers, move |cluster, press| controllers::order(cluster, press, &request)).await
+async fn order(
+    State(cluster): Shared,
+    Extension(user): Extension<OperatorName>,
+    headers: HeaderMap,
+    Json(request): Json<OrderRequest>,
+) -> Response {
+    operate(cluster, headers, move |cluster, press| controllers::order(cluster, press, user, &request)).await
 }
 
 async fn strike(State(cluster): Shared, headers: HeaderMap, body: String) -> Response {
     // The picture answers for what came before this, and the lab for what comes after.
     let arrived = monotonic();
     operate(cluster, headers, move |cluster, press| {
+        let Origin::Lab(strike) = &cluster.origin else {
+            return Err((StatusCode::NOT_FOUND, "Only a lab has events.".into()));
+        };
         let event = Event::parse(&body, &cluster.grid)
             .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
         if matches!(event.action, Action::Repair { .. } | Action::Release { .. }) {
             press.date_lift(cluster, subject(&cluster.grid, event.action))?;
         }
-        (cluster.strike)(event, arrived).map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))
+        strike(event, arrived).map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))
     })
     .await
 }
@@ -75,10 +123,17 @@ async fn question<T: Serialize + Send + 'static>(
     cluster: Arc<Cluster>,
     ask: impl FnOnce(&Cluster) -> Reply<T> + Send + 'static,
 ) -> Response {
-    let turn = Arc::clone(&cluster.questions).acquire_owned().await;
+    in_turn(Arc::clone(&cluster.questions), move || ask(&cluster)).await
+}
+
+async fn in_turn<T: Serialize + Send + 'static>(
+    turns: Arc<Semaphore>,
+    work: impl FnOnce() -> Reply<T> + Send + 'static,
+) -> Response {
+    let turn = turns.acquire_owned().await;
     blocking(move || {
         let _turn = turn;
-        ask(&cluster)
+        work()
     })
     .await
 }

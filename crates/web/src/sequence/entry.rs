@@ -3,6 +3,7 @@
 use crate::chart::Item;
 use crate::words::unnamed;
 use larkspur_grid::Grid;
+use larkspur_operator::fleet::Condition;
 use serde::Serialize;
 
 /// Something that the map shows of a switch, a section or a source.
@@ -40,6 +41,14 @@ pub enum State {
     Reported,
     /// Set anew by each hold, tag, mode or fault, even where one stands already and nothing else shows it.
     Protected,
+    /// The console's own: sensors show that it has no voltage.
+    Dark,
+    /// The console's own: nothing shows whether it has voltage.
+    Unknown,
+    /// The console's own: its position is not known.
+    Unsure,
+    /// The console's own: it has these `notes`.
+    Noted,
 }
 
 impl State {
@@ -57,6 +66,9 @@ impl State {
                 | Off
                 | Tagged
                 | Protected
+                | Dark
+                | Unknown
+                | Unsure
                 | Releasing
                 | Untagging
                 | Reported
@@ -76,6 +88,15 @@ pub struct Change {
     pub texts: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kw: Option<f64>,
+    /// Each with its title.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<(&'static str, Condition)>,
+}
+
+impl Change {
+    pub fn new(t: f64, state: State, item: Item, on: bool) -> Change {
+        Change { t, state, item, on, texts: Vec::new(), kw: None, notes: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -108,7 +129,7 @@ impl Entry {
     }
 
     pub(super) fn change(&mut self, state: State, item: Item, on: bool, texts: Vec<String>) {
-        self.changes.push(Change { t: self.line.t, state, item, on, texts, kw: None });
+        self.changes.push(Change { texts, ..Change::new(self.line.t, state, item, on) });
     }
 
     pub(super) fn setting(mut self, state: State, on: bool) -> Entry {
@@ -118,7 +139,7 @@ impl Entry {
 
     pub(super) fn drawing(mut self, kw: f64) -> Entry {
         let Line { t, item, .. } = self.line;
-        self.changes.push(Change { t, state: State::Load, item, on: true, texts: Vec::new(), kw: Some(kw) });
+        self.changes.push(Change { kw: Some(kw), ..Change::new(t, State::Load, item, true) });
         self
     }
 

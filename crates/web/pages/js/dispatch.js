@@ -1,0 +1,74 @@
+// The console's lists, which show what the controllers say: alarms first, then what waits for a dispatcher.
+
+import { byId, count, el, fill, load, noun } from "larkspur/dom.js";
+import { list, row, showBackups, showOffNormal, tile, tiles } from "larkspur/panels.js";
+
+/** @typedef {import("larkspur/map.js").GridMap} GridMap */
+
+/** @type {Record<string, string>} */
+const TONES = {
+  faulted: "bad",
+  suspect: "bad",
+  tag_unconfirmed: "bad",
+  unknown: "dead",
+  silent: "dead",
+  dark: "plain",
+};
+/** A section has one row, for the first of these that it has. */
+const OUTAGES = ["faulted", "suspect", "unknown", "dark"];
+
+/** @param {Note} note */
+const tone = (note) => (note.alarm ? "bad" : (TONES[note.kind] ?? "warn"));
+
+/** @param {Note} note */
+const sentence = ({ known, detail }) => (known ? detail : `NOT KNOWN NOW. The last word: ${detail}`);
+
+/** All that is said of one item, each sentence once. @param {Note[]} notes */
+export const told = (notes) =>
+  [...Map.groupBy(notes, sentence)].map(([said, same]) =>
+    el(
+      `p.finding.${tone(same[same.length - 1])}`,
+      el("strong", same.map(({ title }) => `${title}. `).join("")),
+      el("span.said", said),
+    ),
+  );
+
+/** @param {GridMap} map @param {string} id @param {Note[]} notes @param {string} ifNone */
+function showNotes(map, id, notes, ifNone) {
+  /** @param {Note} note */
+  const toRow = (note) =>
+    row(
+      map,
+      note.item,
+      el("strong.grow", note.id),
+      note.kw !== undefined && !note.alarm && el("span.number", load(note.kw, note.customers ?? 0)),
+      !["not_ready", "advice", "dark"].includes(note.kind) && el(`span.chip.${tone(note)}`, note.title.toLowerCase()),
+      (note.kind !== "faulted" || !note.known) && el("small", sentence(note)),
+    );
+  list(byId(id), notes, toRow, ifNone);
+}
+
+/** @param {GridMap} map */
+export function showDispatch(map) {
+  const notes = map.network.notes();
+  /** @param {string} kind */
+  const all = (kind) =>
+    notes
+      .filter((note) => note.kind === kind)
+      .sort((a, b) => (b.customers ?? 0) - (a.customers ?? 0) || (b.kw ?? 0) - (a.kw ?? 0) || a.item.at - b.item.at);
+  const alarms = notes.filter(({ alarm }) => alarm).sort((a, b) => b.t - a.t);
+  const outages = [...Map.groupBy(OUTAGES.flatMap(all), ({ item }) => item.at).values()].map(([first]) => first);
+  const [unready, feeders] = [all("not_ready"), map.network.breakers().length];
+  fill(
+    byId("tiles"),
+    tile(count(alarms.length), noun(alarms.length, "alarm"), alarms.length ? "alarm" : "plain"),
+    ...tiles(map.network),
+    tile(`${count(feeders - unready.length)} / ${count(feeders)}`, "ready to heal", unready.length ? "warn" : "plain"),
+  );
+  showNotes(map, "alarms", alarms, "No alarm stands.");
+  showNotes(map, "advice", all("advice"), "Nothing waits for approval.");
+  showNotes(map, "outages", outages, "Every section is live.");
+  showNotes(map, "unready", unready, "Every feeder is ready.");
+  showOffNormal(byId("off-normal"), map);
+  showBackups(byId("backups"), map);
+}

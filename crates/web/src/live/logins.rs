@@ -1,0 +1,176 @@
+//! The console's users. Their file has a line for each: the name, a colon, and an Argon2id hash of the password.
+
+use crate::Error;
+use argon2::password_hash::SaltString;
+use argon2::{Argon2, PasswordHash, PasswordHasher, PasswordVerifier};
+use larkspur_files::{Readers, replace};
+use larkspur_operator::OperatorName;
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+const LEAST_PASSWORD_LETTERS: usize = 12;
+/// It outlasts a long shift.
+const SESSION_LASTS: Duration = Duration::from_secs(16 * 3600);
+/// After this many wrong passwords in a row, a name gets one try in each `PAUSE`.
+const FREE_TRIES: u32 = 5;
+const PAUSE: Duration = Duration::from_secs(10);
+
+pub struct Logins {
+    file: PathBuf,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By the hash of the token, so that the time of a look-up tells nothing of any token.
+    sessions: HashMap<blake3::Hash, Session>,
+    /// For each user: the tries since the last login, and when the last one was.
+    tries: HashMap<String, (u32, Instant)>,
+}
+
+struct Session {
+    name: String,
+    password_hash: String,
+    until: Instant,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Denial {
+    Wrong,
+    TooSoon,
+}
+
+/// A terminal is asked twice, and shows nothing. Any other input gives its first line.
+pub fn ask_for_password() -> io::Result<String> {
+    if !io::stdin().is_terminal() {
+        return io::stdin().lines().next().unwrap_or(Ok(String::new()));
+    }
+    let terminal = console::Term::stderr();
+    let ask = |prompt| terminal.write_str(prompt).and_then(|()| terminal.read_secure_line());
+    let password = ask("New password: ")?;
+    if password == ask("Again: ")? { Ok(password) } else { Err(io::Error::other("the two passwords differ")) }
+}
+
+/// Adds a user to the file, or gives one a new password.
+pub fn set_password(file: &Path, name: OperatorName, password: &str) -> Result<(), Error> {
+    if name.as_str().is_empty() || name.as_str().contains(char::is_control) {
+        return Err(Error::unusable(file, "a name must be one line of text"));
+    }
+    if password.chars().count() < LEAST_PASSWORD_LETTERS {
+        return Err(Error::unusable(
+            file,
+            format!("a password needs at least {LEAST_PASSWORD_LETTERS} characters"),
+        ));
+    }
+    let mut users = if file.exists() { read_users(file)? } else { BTreeMap::new() };
+    users.insert(name.as_str().to_owned(), hash(password));
+    let text: String = users.iter().map(|(name, hash)| format!("{name}:{hash}\n")).collect();
+    Ok(replace(file, text.as_bytes(), Readers::Owner).map_err(larkspur_operator::Error::from)?)
+}
+
+fn hash(password: &str) -> String {
+    let salt = SaltString::encode_b64(&rand::random::<[u8; 16]>()).expect("16 bytes is the usual salt");
+    Argon2::default()
+        .hash_password(password.as_bytes(), &salt)
+        .expect("the parameters are the defaults")
+        .to_string()
+}
+
+fn read_users(file: &Path) -> Result<BTreeMap<String, String>, Error> {
+    let text = std::fs::read_to_string(file).map_err(|cause| Error::unusable(file, cause))?;
+    let user = |(number, line): (u32, &str)| match line.rsplit_once(':') {
+        Some((name, hash)) if PasswordHash::new(hash).is_ok() && name.parse::<OperatorName>().is_ok() => {
+            Ok((name.to_owned(), hash.to_owned()))
+        }
+        _ => {
+            Err(Error::unusable(file, format!("line {number} is not a name, a colon and a password's hash")))
+        }
+    };
+    (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()).map(user).collect()
+}
+
+impl Logins {
+    pub fn open(file: PathBuf) -> Result<Logins, Error> {
+        if read_users(&file)?.is_empty() {
+            return Err(Error::unusable(&file, "it has no users; add one with --add-user"));
+        }
+        Ok(Logins { file, state: Mutex::default() })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The file is read each time, so that taking out a line shuts that user out at once.
+    fn password_hash(&self, name: &str) -> Option<String> {
+        read_users(&self.file).ok()?.remove(name)
+    }
+
+    /// Gives a session's token.
+    pub fn log_in(&self, now: Instant, name: &str, password: &str) -> Result<String, Denial> {
+        let Some(password_hash) = self.password_hash(name) else {
+            // It takes as long as a wrong password does.
+            std::hint::black_box(hash(password));
+            return Err(Denial::Wrong);
+        };
+        match self.state().tries.entry(name.to_owned()).or_insert((0, now)) {
+            (FREE_TRIES.., last) if now < *last + PAUSE => return Err(Denial::TooSoon),
+            tries => *tries = (tries.0.saturating_add(1), now),
+        }
+        let stored = PasswordHash::new(&password_hash).map_err(|_| Denial::Wrong)?;
+        Argon2::default().verify_password(password.as_bytes(), &stored).map_err(|_| Denial::Wrong)?;
+        let (token, mut state) = (format!("{:032x}", rand::random::<u128>()), self.state());
+        state.tries.remove(name);
+        state.sessions.retain(|_, session| now < session.until);
+        let session = Session { name: name.to_owned(), password_hash, until: now + SESSION_LASTS };
+        state.sessions.insert(blake3::hash(token.as_bytes()), session);
+        Ok(token)
+    }
+
+    pub fn log_out(&self, token: &str) {
+        self.state().sessions.remove(&blake3::hash(token.as_bytes()));
+    }
+
+    pub fn user(&self, now: Instant, token: &str) -> Option<OperatorName> {
+        let state = self.state();
+        let session = state.sessions.get(&blake3::hash(token.as_bytes()))?;
+        let stands = now < session.until && self.password_hash(&session.name)? == session.password_hash;
+        session.name.parse().ok().filter(|_| stands)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PASSWORD: &str = "a long password";
+
+    fn with_ada() -> (Logins, tempfile::TempDir) {
+        let folder = tempfile::tempdir().unwrap();
+        set_password(&folder.path().join("users"), "Ada".parse().unwrap(), PASSWORD).unwrap();
+        (Logins::open(folder.path().join("users")).unwrap(), folder)
+    }
+
+    #[test]
+    fn a_session_ends_with_its_time_its_logout_or_a_new_password() {
+        let ((logins, _folder), now) = (with_ada(), Instant::now());
+        let [first, second] = [(); 2].map(|()| logins.log_in(now, "Ada", PASSWORD).unwrap());
+        logins.log_out(&first);
+        assert_eq!([&first, &second].map(|token| logins.user(now, token)), [None, "Ada".parse().ok()]);
+        assert_eq!(logins.user(now + SESSION_LASTS, &second), None);
+        set_password(&logins.file, "Ada".parse().unwrap(), "another long password").unwrap();
+        assert_eq!(logins.user(now, &second), None);
+    }
+
+    #[test]
+    fn guessing_is_slowed_and_the_right_password_works_again_after_the_pause() {
+        let ((logins, _folder), now) = (with_ada(), Instant::now());
+        assert_eq!(logins.log_in(now, "Bob", PASSWORD), Err(Denial::Wrong));
+        (0..FREE_TRIES).for_each(|_| assert_eq!(logins.log_in(now, "Ada", "guess"), Err(Denial::Wrong)));
+        assert_eq!(logins.log_in(now, "Ada", PASSWORD), Err(Denial::TooSoon));
+        assert!(logins.log_in(now + PAUSE, "Ada", PASSWORD).is_ok());
+    }
+}
