@@ -40,12 +40,32 @@ function showNotes(map, id, notes, ifNone) {
     row(
       map,
       note.item,
-      el("strong.grow", note.id),
+      el("strong.subject", note.id),
       note.kw !== undefined && !note.alarm && el("span.number", load(note.kw, note.customers ?? 0)),
       !["not_ready", "advice", "dark"].includes(note.kind) && el(`span.chip.${tone(note)}`, note.title.toLowerCase()),
       (note.kind !== "faulted" || !note.known) && el("small", sentence(note)),
     );
   list(byId(id), notes, toRow, ifNone);
+}
+
+/** The sections of one feeder that have the same said of them share a row. @param {Note[]} notes @returns {Note[]} */
+function pooled(notes) {
+  const groups = Map.groupBy(notes, (note) => `${note.feeder} ${sentence(note)}`).values();
+  const rows = [...groups].map((same) => ({
+    ...same[0],
+    id: same.length > 1 ? `${same[0].id} and ${count(same.length - 1)} more` : same[0].id,
+    kw: same.reduce((sum, { kw }) => sum + (kw ?? 0), 0),
+    customers: same.reduce((sum, { customers }) => sum + (customers ?? 0), 0),
+  }));
+  return rows.sort((a, b) => b.customers - a.customers || b.kw - a.kw);
+}
+
+/** Its row leads to the breaker where it is approved, and begins with the moves. @param {GridMap} map @param {Note} note @returns {Note} */
+function atBreaker({ network }, note) {
+  const at = network.breakers().find((at) => note.detail.includes(`Approve at ${network.switches[at].id},`));
+  if (at === undefined) return note;
+  const detail = note.detail.replace(/The feeder of .* turn automation on there\. /s, "");
+  return { ...note, id: network.switches[at].id, item: { kind: "switch", at }, detail };
 }
 
 /** @param {GridMap} map */
@@ -58,6 +78,7 @@ export function showDispatch(map) {
       .sort((a, b) => (b.customers ?? 0) - (a.customers ?? 0) || (b.kw ?? 0) - (a.kw ?? 0) || a.item.at - b.item.at);
   const alarms = notes.filter(({ alarm }) => alarm).sort((a, b) => b.t - a.t);
   const outages = [...Map.groupBy(OUTAGES.flatMap(all), ({ item }) => item.at).values()].map(([first]) => first);
+  const isPlain = (/** @type {Note} */ { kind }) => kind === "dark" || kind === "unknown";
   const [unready, feeders] = [all("not_ready"), map.network.breakers().length];
   fill(
     byId("tiles"),
@@ -66,8 +87,18 @@ export function showDispatch(map) {
     tile(`${count(feeders - unready.length)} / ${count(feeders)}`, "ready to heal", unready.length ? "warn" : "plain"),
   );
   showNotes(map, "alarms", alarms, "No alarm stands.");
-  showNotes(map, "advice", all("advice"), "Nothing waits for approval.");
-  showNotes(map, "outages", outages, "Every section is live.");
+  showNotes(
+    map,
+    "advice",
+    pooled(all("advice")).map((note) => atBreaker(map, note)),
+    "Nothing waits for approval.",
+  );
+  showNotes(
+    map,
+    "outages",
+    [...outages.filter((note) => !isPlain(note)), ...pooled(outages.filter(isPlain))],
+    "Every section is live.",
+  );
   showNotes(map, "unready", unready, "Every feeder is ready.");
   showOffNormal(byId("off-normal"), map);
   showBackups(byId("backups"), map);

@@ -119,7 +119,7 @@ export const BADGES = [
   condition("reclosing", "R", "warn", "Reclosing"),
   condition("local", "L", "warn", "Local mode"),
   condition("manual", "A", "warn", "Automation off"),
-  condition("advising", "?", "warn", "Advise only"),
+  condition("advising", "P", "warn", "Advise only"),
   condition("dead", "", "dead", "Controller dead"),
   condition("frozen", "Z", "dead", "Controller frozen"),
   condition("cut", "/", "dead", "Link cut"),

@@ -77,6 +77,7 @@ interface Condition {
   alarm: boolean;
   id: string;
   known: boolean;
+  feeder?: string;
   detail: string;
   kw?: number;
   customers?: number;
