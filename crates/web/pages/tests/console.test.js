@@ -27,6 +27,8 @@ const lab = await cluster((path) => {
 });
 await lab.page.close();
 
+const nextLoad = (page) => new Promise((loaded) => page.once("load", loaded));
+
 async function serve(...options) {
   const server = spawn(process.env.LARKSPUR, ["console", lab.folder, "--listen", "127.0.0.1:0", ...options]);
   after(() => server.kill());
@@ -34,7 +36,7 @@ async function serve(...options) {
 }
 
 const page = await open(await serve());
-const { operate } = desk(page);
+const { operate, quiet } = desk(page);
 
 test("advice is approved, the fault tagged and repaired, and the feeder returned to normal", async () => {
   await shows(page, "#tiles", "2 / 2ready to heal");
@@ -50,6 +52,10 @@ test("advice is approved, the fault tagged and repaired, and the feeder returned
   await shows(page, "#off-normal", "hot-line tag");
   await operate("n1", "Lift the tag");
   await operate("n1", "Report the repair", "every crew is clear of n1");
+  // No crew has mended the lab's fault, so the report leads to a second trip.
+  await shows(page, "#lines", /Faulted: n1.*BN closes/);
+  await quiet();
+  lab.strike({ do: "repair", section: "n1" });
   await shows(page, "#outages", "Every section is live.");
   await shows(page, "#lines", "n1 has supply again");
   await operate("BN", "Return to normal");
@@ -90,7 +96,7 @@ test("off loopback it needs TLS and a login, and then an order is logged under t
   await shows(page, "#denial", "is wrong");
   assert.deepEqual(await texts(page, "#tiles"), [""]);
   await type(page, "Password", "a long password");
-  await Promise.all([page.waitForNavigation(), press(page, "Log in")]);
+  await Promise.all([nextLoad(page), press(page, "Log in")]);
   await shows(page, "#tiles", "controllers up");
   await desk(page).operate("B", "Open and hold");
   assert.match(lab.ask("log", "B", "--last", "1"), /Ada/);
@@ -101,7 +107,7 @@ test("off loopback it needs TLS and a login, and then an order is logged under t
 });
 
 test("the page begins again when the fleet is provisioned again", async () => {
-  const reloaded = page.waitForNavigation();
+  const reloaded = nextLoad(page);
   utimesSync(`${lab.folder}/fleet.grid.json`, new Date(), new Date());
   await reloaded;
   await shows(page, "#outages", "Every section is live.");
