@@ -33,8 +33,10 @@ enum Command {
     Study(commands::study::Args),
     /// Start a grid that stays up, strike it and stop it
     Cluster(commands::cluster::Args),
-    /// Question one controller, or give it an order
+    /// Question the fleet or one controller, or give an order
     Ask(commands::ask::Args),
+    /// Serve the dispatcher's page for a fleet
+    Console(commands::console::Args),
     /// Serve a substation to SCADA over IEC 60870-5-104
     Gateway(commands::gateway::Args),
     /// Drive a controller's switchgear through a relay, over DNP3
@@ -63,6 +65,7 @@ fn main() -> ExitCode {
         Command::Study(args) => commands::study::run(args),
         Command::Cluster(args) => commands::cluster::run(args),
         Command::Ask(args) => commands::ask::run(args),
+        Command::Console(args) => commands::console::run(args),
         Command::Gateway(args) => commands::gateway::run(args),
         Command::Dnp3(args) => commands::dnp3::run(args),
         Command::Modbus(args) => commands::modbus::run(args),

@@ -4,6 +4,7 @@ pub mod ask;
 pub mod bench;
 pub mod check;
 pub mod cluster;
+pub mod console;
 pub mod demo;
 pub mod dnp3;
 pub mod driver;
