@@ -11,32 +11,25 @@ macro_rules! modules {
 
 const MODULES: &[(&str, &str)] = modules![
     "advice",
-    "api",
     "camera",
     "dispatch",
     "dom",
-    "effects",
     "events",
     "facts",
-    "feed",
-    "inspector",
     "legend",
-    "live",
-    "login",
     "map",
     "network",
-    "offers",
-    "orders",
     "paint",
     "panels",
     "plot",
-    "reach",
-    "receipts",
     "report",
     "scene",
     "symbols",
     "timelines"
 ];
+/// Those that only a page with a server needs, which a report does without.
+const LIVE_MODULES: &[(&str, &str)] =
+    modules!["api", "effects", "feed", "inspector", "live", "login", "offers", "orders", "reach", "receipts"];
 const STYLE: &str = include_str!("../pages/style.css");
 
 /// A page loads nothing from anywhere else, and talks only to the server that it came from.
@@ -45,7 +38,7 @@ const POLICY: &str =
 
 pub fn live() -> String {
     let nonce = format!("{:032x}", rand::random::<u128>());
-    assemble("live", include_str!("../pages/live.html"), "", &nonce)
+    assemble("live", LIVE_MODULES, include_str!("../pages/live.html"), "", &nonce)
 }
 
 pub fn report(run_json: &str) -> String {
@@ -53,17 +46,23 @@ pub fn report(run_json: &str) -> String {
     let data =
         format!(r#"<script id="run" type="application/json">{}</script>"#, run_json.replace('<', "\\u003c"));
     // The same run makes the same file, and no id in it can hold the hash of them all.
-    assemble("report", include_str!("../pages/report.html"), &data, &blake3::hash(data.as_bytes()).to_hex())
+    assemble(
+        "report",
+        &[],
+        include_str!("../pages/report.html"),
+        &data,
+        &blake3::hash(data.as_bytes()).to_hex(),
+    )
 }
 
 /// An import map of `data:` addresses lets real modules load from a single file, with no bundler.
 /// They inherit the nonce of the script that imports them, and no other script runs.
-fn assemble(main: &str, body: &str, data: &str, nonce: &str) -> String {
+fn assemble(main: &str, more: &[(&str, &str)], body: &str, data: &str, nonce: &str) -> String {
     let import = |(name, source): &(&str, &str)| {
         let address = format!("data:text/javascript;base64,{}", BASE64_STANDARD.encode(source));
         (format!("larkspur/{name}.js"), address.into())
     };
-    let imports = json!({ "imports": MODULES.iter().map(import).collect::<Map<_, _>>() });
+    let imports = json!({ "imports": MODULES.iter().chain(more).map(import).collect::<Map<_, _>>() });
     format!(
         r#"<!doctype html>
 <html lang="en">

@@ -30,7 +30,9 @@ pub struct Args {
 
 pub fn run(Args { dir, listen, certificate, key, users, add_user }: Args) -> miette::Result<ExitCode> {
     if let (Some(name), Some(file)) = (add_user, &users) {
-        return set_password(file, name, &ask_for_password().into_diagnostic()?).map(|()| ExitCode::SUCCESS).into_diagnostic();
+        return set_password(file, name, &ask_for_password().into_diagnostic()?)
+            .map(|()| ExitCode::SUCCESS)
+            .into_diagnostic();
     }
     let settings = ConsoleSettings { listen, tls: certificate.zip(key), users };
     let console = FleetConsole::open(&dir, settings).into_diagnostic()?;

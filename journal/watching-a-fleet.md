@@ -1,0 +1,52 @@
+# Watching a fleet
+
+## The problem
+
+A trial of 0.5.0 as a utility would use it found no view of a fleet. The live page read the lab's trace. Finding one storm's outages took 128 `why` calls,
+a dead controller was only invalid points in SCADA, and stopping automation took an order for each feeder. The goals, for 12,000 controllers, were `ask status`
+in 5 s, a change shown within 2 s at p99, and under 0.5 kbit/s of radio for each controller at rest.
+
+## How changes reach the watcher
+
+Only the last row was built. The others' figures are worked out from the sizes of the datagrams: about 270 bytes for a call and a short answer, and roughly 450 with a whole status.
+
+| design | radio at rest | why not |
+| --- | --- | --- |
+| Poll each second, as the gateway did | about 3.5 kbit/s | Seven times the budget |
+| Poll each second, with a short answer if nothing is new | about 2.1 kbit/s | Seals and headers are most of a datagram |
+| Poll each 6 s | 0.36 kbit/s | A change is up to 6 s late |
+| Ask one controller of each feeder for its view | little on average | A view has no reasons or sensors, and that controller's death blinds the feeder |
+| The controller sends its new status unasked | 0.36 kbit/s | It saves a round trip, but needs its own acknowledgements, and the gateway dates events by timing its own calls |
+| **The controller sends a notice, and the watcher polls** | 0.356 kbit/s, measured | Chosen |
+
+A notice carries no news, so a lost or replayed one costs only time. The controller compares a digest of its status, less the meters, with the one that it last gave each watcher.
+A field that is added to the status later is therefore noticed by default. A dead controller gives no notice, but its neighbours' links change, and the watcher then polls it.
+
+One race shaped the list of subscribers. On a slow link a call is repeated, the watcher takes the first answer, and the repeat's answer, which is newer, is thrown away.
+Had the controller remembered its last answer, that change would have had no notice. So it remembers the first answer to each call.
+
+## Figures
+
+`scripts/measure_console.py` ran once at each size, on 6 cores of a busy machine. Its relay adds 10 to 50 ms and loses 5% each way. Bytes include IP and UDP headers, both ways.
+
+| controllers | `ask status`, 3 runs | page, p50 / p99 (moves) | SCADA, p50 / p99 (moves) | radio at rest | the console at rest |
+| --- | --- | --- | --- | --- | --- |
+| 400 | 0.75 to 1.18 s | 0.35 / 0.99 s (71) | 0.26 / 0.67 s (45) | 0.355 kbit/s | 0.019 cores |
+| 1,600 | 0.87 to 1.01 s | 0.54 / 1.20 s (157) | 0.52 / 1.16 s (38) | 0.356 kbit/s | 0.044 cores |
+
+With so few moves, p99 is about the worst one. The radio's load doesn't grow with the fleet. First polls go out at 12,800 a second at most, so 12,000 controllers should add about a second
+to `status`, and any silent one adds up to 2 s. The console's processor time grows in proportion, to about a quarter of a core. Neither has been measured at 12,000, nor has what a watcher costs a storm's restoration.
+
+## What the picture says
+
+- **A condition ends only on evidence.** The plain way is to compare two lists. An outage whose controllers lose power would then be told to the outage system as over, and a tag would vanish with its controller. Such a condition stays, with `known` false.
+- **A parallel is asked for twice.** Every transfer opens one switch and closes another, and statuses are not taken at one instant. A timer would only make a false alarm rarer. A ring is raised once each of its switches has answered a poll that began after it was first seen.
+- **The page colours by measured voltage.** The lab's page walks from the sources through true positions. In the field that would draw a line behind a silent switch as dark.
+- **A stop leaves advising feeders alone.** `automation off` still isolates, so giving it to a feeder on advise only would let that feeder move for the first time.
+
+## What went wrong
+
+- The first page gave each dark section a row, and one fault behind a dead controller made thirty with one sentence. A feeder's sections with one reason now share a row.
+- The console's scripts pushed the report's file past its size test, since every page carried every module. The report now leaves out those that need a server.
+- Advice and suspicion are recognized by their wording, because a status has only a reason and a sentence. A typed cause would be sounder.
+- A breaker alone can set its feeder's mode, so a stop can't reach a feeder whose breaker's controller is dead. It names those switches.
