@@ -140,7 +140,9 @@ fn a_trip_gives_leave_with_no_answer_unless_load_has_flowed_since() {
 #[test]
 fn a_lockout_gives_leave_for_as_long_as_the_watch_lasts() {
     for is_relit in [false, true] {
-        let mut bench = Bench::new(line());
+        let mut file = line();
+        file.switches[BA].reclose_ms = vec![300.0];
+        let mut bench = Bench::new(file);
         bench.frozen = vec![BA, A1];
         bench.fault("a3");
         bench.settle();
