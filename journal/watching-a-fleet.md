@@ -37,6 +37,9 @@ Had the controller remembered its last answer, that change would have had no not
 With so few moves, p99 is about the worst one. The radio's load doesn't grow with the fleet. First polls go out at 12,800 a second at most, so 12,000 controllers should add about a second
 to `status`, and any silent one adds up to 2 s. The console's processor time grows in proportion, to about a quarter of a core. Neither has been measured at 12,000, nor has what a watcher costs a storm's restoration.
 
+A provisioned fleet of 12,000 with no controller running gives the longest lists. `ask status` took 3.5 s, and the console 133 MiB. Chromium, with no GPU, opened the page in 1.5 s and took 80 ms
+to apply an update and redo the lists. Painting took 250 ms with a badge on every switch, so the whole utility's map now leaves out a badge that over 1,500 switches have.
+
 ## What the picture says
 
 - **A condition ends only on evidence.** The plain way is to compare two lists. An outage whose controllers lose power would then be told to the outage system as over, and a tag would vanish with its controller. Such a condition stays, with `known` false.
@@ -47,6 +50,7 @@ to `status`, and any silent one adds up to 2 s. The console's processor time gro
 ## What went wrong
 
 - The first page gave each dark section a row, and one fault behind a dead controller made thirty with one sentence. A feeder's sections with one reason now share a row.
+- With every controller silent, the first page said "Live" and "No alarm stands". It now says that none answers.
 - The console's scripts pushed the report's file past its size test, since every page carried every module. The report now leaves out those that need a server.
 - Advice and suspicion are recognized by their wording, because a status has only a reason and a sentence. A typed cause would be sounder.
 - A breaker alone can set its feeder's mode, so a stop can't reach a feeder whose breaker's controller is dead. It names those switches.

@@ -45,7 +45,8 @@ function showNotes(map, id, notes, ifNone) {
       !["not_ready", "advice", "dark"].includes(note.kind) && el(`span.chip.${tone(note)}`, note.title.toLowerCase()),
       (note.kind !== "faulted" || !note.known) && el("small", sentence(note)),
     );
-  list(byId(id), notes, toRow, ifNone);
+  const isAnySilent = map.network.all("dead").length > 0;
+  list(byId(id), notes, toRow, isAnySilent ? "None at the controllers that answer." : ifNone);
 }
 
 /** The sections of one feeder that have the same said of them share a row. @param {Note[]} notes @returns {Note[]} */

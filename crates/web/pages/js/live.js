@@ -16,6 +16,7 @@ const STALE_AFTER_MS = 1300;
 const QUESTION_MS = 500;
 const RETRY_MS = 1000;
 const BEHIND = "The picture has fallen behind the plant. One of the cluster's hosts may be down or overloaded.";
+const CUT_OFF = "No controller answers. Check the console's link to the field.";
 const UNHEARD = "The console is asking the controllers.";
 
 /** A picture that has stopped must never pass for a quiet grid, or be operated from. @param {string} trouble */
@@ -56,7 +57,9 @@ async function follow(map, inspector) {
     const update = await insist(`changes/${feed.cursor}`);
     const { isField } = map.network;
     if (isField && update.firstCursor !== chart.edition) return startAgain();
+    const isCutOff = isField && map.network.all("dead").length === chart.switches.length;
     if (!update.isLive) showLink(isField ? UNHEARD : BEHIND);
+    else if (isCutOff) showLink(CUT_OFF);
     else if (document.body.classList.contains("stale")) showLink("");
     // Until the controllers have been heard, a list would say that all is well.
     if (update.cursor === chart.edition || !feed.take(update)) continue;

@@ -16,6 +16,8 @@ const ROOM_FOR_SWITCHES = 16;
 const ROOM_FOR_NAMES = 80;
 /** Zoomed out, more badges of one latch than this would bury the faults. */
 const MOST_BADGES = 50;
+/** The same for what is broken, which is worth more of the map. */
+const MOST_BROKEN = 1500;
 
 /** Whether every switch is drawn. @param {Camera} camera @param {Scene} scene */
 export const isDetailed = (camera, scene) => scene.feeder !== NONE || camera.scale * scene.pitch >= ROOM_FOR_SWITCHES;
@@ -187,9 +189,9 @@ export class Frame {
   #badges(disputed) {
     const radius = this.detailed ? 8 : 4.5;
     const lift = this.detailed ? this.size + radius + 4 : 0;
-    const isCrowded = (/** @type {SwitchState} */ state) =>
-      !this.detailed && this.network.all(state).length > MOST_BADGES;
-    const badges = symbols.BADGES.filter(({ state, tone }) => !(tone === "warn" && isCrowded(state)));
+    const isCrowded = (/** @type {SwitchState} */ state, /** @type {string} */ tone) =>
+      !this.detailed && this.network.all(state).length > (tone === "warn" ? MOST_BADGES : MOST_BROKEN);
+    const badges = symbols.BADGES.filter(({ state, tone }) => !isCrowded(state, tone));
     const flagged = new Set([...disputed, ...badges.flatMap(({ state }) => this.network.all(state))]);
     for (const gear of this.gear.filter(({ at }) => flagged.has(at))) {
       const glyphs = badges.filter(({ state }) => this.network.is(state, gear.at)).map(({ glyph }) => glyph);
