@@ -54,3 +54,4 @@ to apply an update and redo the lists. Painting took 250 ms with a badge on ever
 - The console's scripts pushed the report's file past its size test, since every page carried every module. The report now leaves out those that need a server.
 - Advice and suspicion are recognized by their wording, because a status has only a reason and a sentence. A typed cause would be sounder.
 - A breaker alone can set its feeder's mode, so a stop can't reach a feeder whose breaker's controller is dead. It names those switches.
+- The browser's test waited for a fault to end and be raised again after a false repair report, and failed one run in five: both can fall between two polls. It now waits for the breaker's two moves, which come from its log.

@@ -53,7 +53,7 @@ test("advice is approved, the fault tagged and repaired, and the feeder returned
   await operate("n1", "Lift the tag");
   await operate("n1", "Report the repair", "every crew is clear of n1");
   // No crew has mended the lab's fault, so the report leads to a second trip.
-  await shows(page, "#lines", /Faulted: n1.*BN closes/);
+  await shows(page, "#lines", /BN opens.*BN closes/);
   await quiet();
   lab.strike({ do: "repair", section: "n1" });
   await shows(page, "#outages", "Every section is live.");
