@@ -55,3 +55,7 @@ to apply an update and redo the lists. Painting took 250 ms with a badge on ever
 - Advice and suspicion are recognized by their wording, because a status has only a reason and a sentence. A typed cause would be sounder.
 - A breaker alone can set its feeder's mode, so a stop can't reach a feeder whose breaker's controller is dead. It names those switches.
 - The browser's test waited for a fault to end and be raised again after a false repair report, and failed one run in five: both can fall between two polls. It now waits for the breaker's two moves, which come from its log.
+
+## Still to do
+
+The picture doesn't show which bypasses are due, nor each controller's revision. Each would be one more kind in `fleet/survey.rs`. The page's sequence of events has a line for each section, and should pool them as the outages are.
