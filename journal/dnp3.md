@@ -2,7 +2,7 @@
 
 US recloser controls and SCADA masters speak DNP3, so no US utility could pilot a product that has only Modbus and
 IEC 104. DNP3 also has what Modbus lacks: a queue of dated events. `crates/dnp3` is the protocol in both roles. The
-relay's driver and the gateway's outstation are still to be built on it.
+[relay's driver](dnp3-driver.md) is built on it.
 
 **No real relay or SCADA master has been tried, and the text of IEEE 1815 was not at hand.** The rules were recalled, and
 then checked against two other stacks and tshark.

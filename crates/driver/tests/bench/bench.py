@@ -2,7 +2,9 @@
 
 import argparse
 import asyncio
+import csv
 import json
+import re
 import signal
 import sys
 from pathlib import Path
@@ -48,12 +50,17 @@ def obey(circuit: Circuit, sections: list[str], order: str) -> str:
 
 async def serve(circuit: Circuit, sections: list[str], out: Path) -> None:
     out.mkdir(parents=True, exist_ok=True)
-    for name, relay in circuit.relays.items():
+    # As `provision` names a controller's folder, up to any plus sign.
+    files = {re.sub(r"^[-.]|[^-.A-Za-z0-9]", "_", name[:64]): relay for name, relay in circuit.relays.items()}
+    if len(files) < len(circuit.relays):
+        sys.exit("Two switches' ids differ only in their punctuation. Rename one.")
+    for file, relay in files.items():
         await relay.serve()
-        words = [*relay.line_words(), "--serial", str(relay.serial), "--source-side", relay.ends[0]]
-        (out / f"{name}.options").write_text(" ".join(words) + "\n")
-    rows = [f"{name},127.0.{1 + host // 250}.{1 + host % 250}:7400\n" for host, name in enumerate(circuit.relays)]
-    (out / "addresses.csv").write_text("switch,address\n" + "".join(rows))
+        words = [*relay.line_words(), "--serial", str(relay.serial), f"--source-side={relay.ends[0]}"]
+        (out / f"{file}.options").write_text("\n".join(words) + "\n")
+    rows = [(name, f"127.0.{1 + host // 250}.{1 + host % 250}:7400") for host, name in enumerate(circuit.relays)]
+    with (out / "addresses.csv").open("w", newline="") as table:
+        csv.writer(table).writerows([("switch", "address"), *rows])
     print(f"{len(rows)} relays are up, and their drivers' options are in {out}. The orders are: {ORDERS}", flush=True)
     while order := await asyncio.to_thread(sys.stdin.readline):
         print(obey(circuit, sections, order), flush=True)

@@ -124,7 +124,7 @@ class Soak:
         assert is_healed or mishap != "none", "not healed"
         self.tally[f"{mishap}: {'healed' if is_healed else 'left for an operator'}"] += 1
         if not is_healed:
-            print(f"left    {self.story[-1]}\n    moves: {site.moves()}", flush=True)
+            print(f"left    {self.story[-1]}\n{site.account()}", flush=True)
         self.faulted = section
 
     async def put_back(self) -> bool:
