@@ -21,6 +21,12 @@ pub struct Contact {
 }
 
 impl Contact {
+    /// Neither end has kept its name from `earlier`, so the switch's driver can't tell which is which.
+    pub fn has_lost_its_bearings(&self, earlier: &Contact) -> bool {
+        let has_name_in_place = Side::BOTH.into_iter().any(|side| earlier.sections[side] == self.sections[side]);
+        !has_name_in_place && !earlier.sections.iter().all(|end| self.sections.contains(end))
+    }
+
     pub fn side_at(&self, section: &str) -> Option<Side> {
         Side::BOTH.into_iter().find(|&side| self.sections[side] == section)
     }

@@ -59,6 +59,6 @@ fn write_synced(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
 }
 
 /// A name is on the disk only once the folder that holds it has been synced.
-fn sync_entry(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_entry(path: &Path) -> io::Result<()> {
     path::absolute(path)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }

@@ -1,11 +1,16 @@
 //! A controller's folder: all that it is given, and the place of what it writes.
 
+mod parcel;
+mod pushed;
 mod slice_1;
 mod slice_2;
 
+pub use parcel::MAX_PARCEL_BYTES;
+pub use pushed::{PUSHED_FILE, finish_install};
+
 use crate::codec::{checked, encode_onto, with_checksum};
 use crate::contact::Contact;
-use crate::private_file::{FORMAT, MAX_FOLDER_FILE_MIB, hex_secret, read_json, read_limited, to_json};
+use crate::private_file::{FORMAT, MAX_FOLDER_FILE_MIB, hex_secret, parse_versioned, read_json, read_limited, to_json};
 use crate::{InFile, Readers, file_error, make_private_folder, random, replace};
 use larkspur_grid::{CellIx, CellKind, InputError, Key, Neighbour, Slice};
 use larkspur_mesh::Secret;
@@ -111,10 +116,20 @@ impl Folder {
         Self { slice, links }
     }
 
+    /// A push that a crash cut short counts as finished, unless a later revision has been copied in since.
     pub fn read(path: &Path) -> Result<Self, InputError> {
-        let links = Links::read(path)?;
-        let slice_path = path.join(SLICE_FILE);
-        let slice = decode_slice(&read_limited(&slice_path)?).in_file(&slice_path)?;
+        let pushed = pushed::read(path).and_then(|files| Self::decode(&files, path).ok());
+        match (pushed, Files::read(path).and_then(|files| Self::decode(&files, path))) {
+            (Some(pushed), Ok(copied)) if copied.slice.revision > pushed.slice.revision => Ok(copied),
+            (Some(pushed), _) => Ok(pushed),
+            (None, copied) => copied,
+        }
+    }
+
+    /// `path` is the folder that errors are to name.
+    pub fn decode(files: &Files, path: &Path) -> Result<Self, InputError> {
+        let links: Links = parse_versioned(&files.links, &path.join(LINKS_FILE))?;
+        let slice = decode_slice(&files.slice).in_file(&path.join(SLICE_FILE))?;
         let listed = links.neighbours.iter().map(|link| &link.id);
         if links.id != slice.edge().id || !listed.eq(slice.peers().map(|neighbour| &neighbour.id)) {
             let cause =
@@ -161,6 +176,10 @@ impl Links {
 }
 
 impl Files {
+    fn read(folder: &Path) -> Result<Self, InputError> {
+        Ok(Self { links: read_limited(&folder.join(LINKS_FILE))?, slice: read_limited(&folder.join(SLICE_FILE))? })
+    }
+
     /// Makes the folder if need be, for its owner alone. It leaves [`DISK`] as it is.
     pub fn write(&self, folder: &Path) -> Result<(), InputError> {
         make_private_folder(folder)?;
@@ -177,6 +196,12 @@ impl Files {
             file.and_then(|mut file| file.write_all(bytes)).in_file(&path)
         })
     }
+}
+
+/// A folder's slice, whatever has become of its links.
+pub fn read_slice(folder: &Path) -> Result<Slice, InputError> {
+    let path = folder.join(SLICE_FILE);
+    decode_slice(&read_limited(&path)?).in_file(&path)
 }
 
 fn decode_slice(bytes: &[u8]) -> Result<Slice, &'static str> {

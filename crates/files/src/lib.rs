@@ -8,8 +8,10 @@ pub mod folder;
 mod notice;
 pub mod private_file;
 pub mod random;
+mod revisions;
 pub mod table;
 
 pub use contact::Contact;
 pub use durable::{Readers, make_private_folder, replace};
 pub use error::{InFile, file_error};
+pub use revisions::Revisions;

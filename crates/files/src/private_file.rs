@@ -16,19 +16,23 @@ pub fn read_limited(path: &Path) -> Result<Vec<u8>, InputError> {
 
 /// Reads a JSON object that has a `format`, which is checked before any other field.
 pub fn read_json<T: DeserializeOwned>(path: &Path, most_mib: u64) -> Result<T, InputError> {
+    parse_versioned(&json::read_bytes(path, most_mib)?, path)
+}
+
+pub(crate) fn parse_versioned<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result<T, InputError> {
     #[derive(Deserialize)]
     struct Versioned {
         format: u32,
     }
-    let text = String::from_utf8(json::read_bytes(path, most_mib)?).in_file(path)?;
-    let Versioned { format } = parse_json(&text).in_file(path)?;
+    let text = str::from_utf8(bytes).in_file(path)?;
+    let Versioned { format } = parse_json(text).in_file(path)?;
     if format != FORMAT {
         return Err(file_error(
             path,
             format!("it is in format {format}, and this program reads format {FORMAT}"),
         ));
     }
-    parse_json(&text).in_file(path)
+    parse_json(text).in_file(path)
 }
 
 /// The parser's own messages quote what they stumble on, which here may be a secret.

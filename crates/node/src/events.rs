@@ -45,6 +45,8 @@ pub enum Report {
     Watermark(u64),
     /// Since its last step it has waited this long for a core.
     Starved(Duration),
+    /// It has started on this revision of the grid, or has taken it.
+    Provisioned(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,8 @@
-use crate::output::{print_if_read, text_or_json};
+use crate::output::{print, print_if_read, text_or_json};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use larkspur_grid::Grid;
-use larkspur_node::provision::{Guess, provision, read_addresses, refuse_guesses};
+use larkspur_node::provision::{Guess, Rollout, provision_as, read_addresses, refuse_guesses};
+use larkspur_node::push::push;
 use miette::IntoDiagnostic;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -18,6 +19,12 @@ pub struct Args {
     /// Provision the grid though it has guesses of this kind
     #[arg(long, value_name = "GUESS", value_delimiter = ',', value_parser = guess())]
     accept: Vec<Guess>,
+    /// Also give each running controller its folder, which it takes with no restart. Exits with 1 if any is left behind
+    #[arg(long)]
+    push: bool,
+    /// Number every folder so. It is needed only when the controllers are ahead of DIR, as after DIR was restored
+    #[arg(long, value_name = "N")]
+    revision: Option<u32>,
     /// Print the steps as JSON
     #[arg(long)]
     json: bool,
@@ -33,11 +40,21 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let addresses = read_addresses(&args.addresses, &grid).into_diagnostic()?;
     refuse_guesses(&grid, &args.grid, &args.accept).into_diagnostic()?;
     let mut printed = Ok(false);
-    let list = |rollout: &_| {
-        printed = print_if_read(text_or_json(rollout, args.json));
+    let list = |rollout: &Rollout| {
+        let left = if args.push { rollout.clone().beside_a_push() } else { rollout.clone() };
+        printed = print_if_read(text_or_json(&left, args.json));
         matches!(printed, Ok(true))
     };
-    provision(&grid, &addresses, &args.out, list).into_diagnostic()?;
+    let rollout = provision_as(args.revision.map(u64::from), &grid, &addresses, &args.out, list).into_diagnostic()?;
     printed?;
-    Ok(ExitCode::SUCCESS)
+    if !args.push {
+        return Ok(ExitCode::SUCCESS);
+    }
+    miette::ensure!(
+        rollout.steps.iter().all(|step| step.tags.is_empty()),
+        "nothing was pushed, because some sections lose their tags, holds and settings; ask for those, and push again"
+    );
+    let pushed = push(&grid, &args.out, 0).into_diagnostic()?;
+    print(text_or_json(&pushed, args.json))?;
+    Ok(if pushed.behind.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

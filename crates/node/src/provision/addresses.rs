@@ -1,6 +1,8 @@
 //! The address list: a table with the columns `switch` and `address`.
 
+use super::folder_of;
 use crate::Error;
+use larkspur_files::folder::Links;
 use larkspur_files::table::Table;
 use larkspur_grid::{Grid, InputError, json};
 use std::collections::HashMap;
@@ -12,6 +14,11 @@ pub fn read_addresses(path: &Path, grid: &Grid) -> Result<Vec<SocketAddr>, Error
     Ok(parse_addresses(&json::read_text(path)?, grid).map_err(|error| error.in_file(path))?)
 }
 
+/// The same, as a fleet's folders have them. A switch that has left the grid keeps its folder.
+pub fn known_addresses(grid: &Grid, fleet: &Path) -> Result<Vec<SocketAddr>, Error> {
+    grid.switches().iter().map(|switch| Ok(Links::read(&folder_of(fleet, &switch.id))?.listen)).collect()
+}
+
 pub fn parse_addresses(text: &str, grid: &Grid) -> Result<Vec<SocketAddr>, InputError> {
     let mut addresses: Vec<Option<(SocketAddr, u64)>> = vec![None; grid.switches().len()];
     let mut lines = HashMap::new();
@@ -19,7 +26,12 @@ pub fn parse_addresses(text: &str, grid: &Grid) -> Result<Vec<SocketAddr>, Input
         Table::parse(text, ["switch", "address"])?;
     for (line, row) in rows {
         let fail = |cause: String| InputError::new(format!("line {line}"), cause);
-        let switch = find_switch(grid, row.get(switch_column).unwrap_or_default()).map_err(fail)?;
+        let id = row.get(switch_column).unwrap_or_default();
+        let switch = match find_switch(grid, id) {
+            // It is in the grid's file, and has no controller for now.
+            Err(_) if grid.file().switches.iter().any(|switch| [id, id.trim()].contains(&&*switch.id)) => continue,
+            found => found.map_err(fail)?,
+        };
         let address = parse_address(row.get(address_column).unwrap_or_default().trim()).map_err(fail)?;
         if let Some((_, earlier)) = addresses[switch].replace((address, line)) {
             return Err(fail(format!("switch {:?} is on line {earlier} too", grid.switches()[switch].id)));

@@ -2,17 +2,18 @@
 
 mod addresses;
 mod guesses;
+mod numbering;
 mod orphans;
 mod steps;
 
-pub use addresses::{parse_addresses, read_addresses};
+pub use addresses::{known_addresses, parse_addresses, read_addresses};
 pub use guesses::{Guess, refuse_guesses};
 pub use steps::{Action, Rollout, Step};
 
 use crate::Error;
 use crate::error::InFile;
 use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Links, SLICE_FILE};
-use larkspur_files::make_private_folder;
+use larkspur_files::{Readers, Revisions, make_private_folder, replace};
 use larkspur_files::private_file::read_limited;
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_mesh::Secret;
@@ -26,6 +27,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use steps::{Change, Pending, Urgency};
 
+/// The fleet's copy of the grid that it was last provisioned from.
+pub const GRID_FILE: &str = "grid.json";
+pub(crate) const CONTROLLERS: &str = "controllers";
+
 /// Where a controller's folder lies in a fleet's directory. An id that is no plain file name is made into one.
 pub fn folder_of(fleet: &Path, id: &str) -> PathBuf {
     let plain = |(place, letter): (usize, char)| match letter {
@@ -35,7 +40,7 @@ pub fn folder_of(fleet: &Path, id: &str) -> PathBuf {
     };
     let name: String = id.chars().take(64).enumerate().map(plain).collect();
     let is_own = name == id && !id.is_empty();
-    fleet.join("controllers").join(if is_own {
+    fleet.join(CONTROLLERS).join(if is_own {
         name
     } else {
         format!("{name}+{}", hex::encode(Key::of(id).0))
@@ -51,9 +56,19 @@ pub fn provision(
     fleet: &Path,
     list: impl FnOnce(&Rollout) -> bool,
 ) -> Result<Rollout, Error> {
+    provision_as(None, grid, addresses, fleet, list)
+}
+
+/// With a `revision`, every folder gets that number, changed or not.
+pub fn provision_as(
+    revision: Option<u64>,
+    grid: &Grid,
+    addresses: &[SocketAddr],
+    fleet: &Path,
+    list: impl FnOnce(&Rollout) -> bool,
+) -> Result<Rollout, Error> {
     make_private_folder(fleet)?;
-    let directory = File::open(fleet).in_file(fleet)?;
-    directory.try_lock().map_err(|_| Error::file(fleet, "it is being provisioned, or is in use by a run"))?;
+    let _lock = lock(fleet)?;
     let (mut pending, roster_path) = (Pending::read(fleet)?, fleet.join(ROSTER_FILE));
     let earlier = grid.switches().par_iter().map(|switch| earlier_links(fleet, &switch.id));
     let roster = roster_path.exists().then(|| Roster::read(&roster_path)).transpose()?;
@@ -69,17 +84,20 @@ pub fn provision(
         earlier: earlier.collect::<Result<_, _>>()?,
         keyring: Keyring::random(),
     };
-    let slices = grid.slices().into_par_iter().enumerate();
-    let folders: Vec<Folder> = slices.map(|(switch, slice)| writer.folder(switch, slice)).collect();
+    let revisions = Revisions::read(fleet)?;
+    let folders = writer.numbered_folders(revisions.newest, revision)?;
+    let revisions = revisions.followed_by(folders.iter().map(|it| (it.links.id.clone(), it.slice.revision)).collect());
     let changes: Vec<Option<Change>> = folders.par_iter().map(|folder| writer.change(folder)).collect();
 
     // Once a folder is written, nothing else shows that its controller is behind.
     writer.add_to(&mut pending, &changes);
     pending.save(fleet)?;
+    revisions.write(fleet)?;
     // A provisioning that was cut short may have left a folder that reads right, and is not yet on the disk.
     let changed = folders.par_iter().filter(|folder| pending.changes.contains_key(&folder.links.id));
     changed.try_for_each(|folder| folder.files().write(&folder_of(fleet, &folder.links.id)))?;
     Roster::new(folders.iter().map(Folder::contact).collect()).write(fleet)?;
+    replace(&fleet.join(GRID_FILE), grid.file().to_json().as_bytes(), Readers::Anyone)?;
 
     let mut steps = pending.steps(fleet, |id| grid.switch_index(id));
     for step in steps.iter_mut().filter(|step| step.action != Action::Stop) {
@@ -87,11 +105,18 @@ pub fn provision(
         step.tags.retain(|section| step.action == Action::Start || writer.heirs.contains(section));
     }
     let unchanged = folders.len() - steps.iter().filter(|step| step.action != Action::Stop).count();
-    let rollout = Rollout { unchanged, steps };
+    let rollout = Rollout { revision: revisions.newest, written: folders.len() - unchanged, unchanged, steps };
     if list(&rollout) {
         Pending::forget(fleet)?;
     }
     Ok(rollout)
+}
+
+/// Keeps every other provisioning, push or run out until it is dropped.
+pub(crate) fn lock(fleet: &Path) -> Result<File, Error> {
+    let directory = File::open(fleet).in_file(fleet)?;
+    directory.try_lock().map_err(|_| Error::file(fleet, "it is being provisioned, or is in use by a run"))?;
+    Ok(directory)
 }
 
 /// None for a folder that was copied from another switch's, whose secrets are not this one's to keep.
@@ -116,7 +141,7 @@ struct Writer<'a> {
 
 impl Writer<'_> {
     fn change(&self, folder: &Folder) -> Option<Change> {
-        let (id, new_ends) = (&folder.links.id, folder.contact().sections);
+        let (id, contact) = (&folder.links.id, folder.contact());
         let path = folder_of(self.fleet, id);
         let is_running =
             self.roster.as_ref().map_or_else(|| path.exists(), |roster| roster.find(id).is_some());
@@ -126,7 +151,7 @@ impl Writer<'_> {
             } else {
                 Urgency::Membership
             };
-            return Some(Change { urgency, action: Action::Start, driver: false });
+            return Some(Change { urgency, action: Action::Start, driver: false, is_out_of_reach: false });
         }
         if is_current(&folder.files(), &path) {
             return None;
@@ -138,11 +163,9 @@ impl Writer<'_> {
             Err(_) => Urgency::Membership,
         };
         let old = self.roster.as_ref().and_then(|roster| roster.find(id));
-        let driver = old.is_some_and(|old| {
-            let has_name_in_place = Side::BOTH.into_iter().any(|side| old.sections[side] == new_ends[side]);
-            !has_name_in_place && !old.sections.iter().all(|end| new_ends.contains(end))
-        });
-        Some(Change { urgency, action: Action::Restart, driver })
+        let driver = old.is_some_and(|old| contact.has_lost_its_bearings(old));
+        let is_out_of_reach = old.is_some_and(|old| (old.address, old.secret) != (contact.address, contact.secret));
+        Some(Change { urgency, action: Action::Restart, driver, is_out_of_reach })
     }
 
     /// `changes` are in the order of the grid's switches.

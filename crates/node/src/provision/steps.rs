@@ -17,6 +17,9 @@ const MAX_PENDING_MIB: u64 = 1024;
 /// What provisioning did, and what is left to do in the field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Rollout {
+    /// The newest that any folder has had.
+    pub revision: u64,
+    pub written: usize,
     pub unchanged: usize,
     /// In the order to take them, one at a time.
     pub steps: Vec<Step>,
@@ -33,6 +36,17 @@ pub struct Step {
     /// The sections that it tags as it starts, since no controller is left that knows what stood there.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tags: Vec<String>,
+    /// It has a new address or operator secret, so a push can't reach it.
+    #[serde(skip)]
+    pub is_out_of_reach: bool,
+}
+
+impl Rollout {
+    /// Leaves out the restarts that a push does away with.
+    pub fn beside_a_push(mut self) -> Rollout {
+        self.steps.retain(|step| step.action != Action::Restart || step.driver || step.is_out_of_reach || !step.tags.is_empty());
+        self
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,10 +74,12 @@ pub struct Change {
     pub urgency: Urgency,
     pub action: Action,
     pub driver: bool,
+    #[serde(default)]
+    pub is_out_of_reach: bool,
 }
 
 impl Change {
-    pub const STOP: Change = Change { urgency: Urgency::Membership, action: Action::Stop, driver: false };
+    pub const STOP: Change = Change { urgency: Urgency::Membership, action: Action::Stop, driver: false, is_out_of_reach: false };
 
     /// One step for both changes to a switch that is in the grid.
     pub fn and(self, other: Change) -> Change {
@@ -71,6 +87,7 @@ impl Change {
             urgency: self.urgency.min(other.urgency),
             action: self.action.min(other.action),
             driver: self.driver || other.driver,
+is_out_of_reach: self.is_out_of_reach || other.is_out_of_reach,
         }
     }
 }
@@ -109,12 +126,12 @@ impl Pending {
     pub fn steps(self, fleet: &Path, place: impl Fn(&str) -> Option<usize>) -> Vec<Step> {
         let mut changes = Vec::from_iter(self.changes);
         changes.sort_by_cached_key(|(id, change)| (change.urgency, change.action, place(id)));
-        let step = |(switch, Change { action, driver, .. }): (String, Change)| Step {
+        let step = |(switch, Change { action, driver, is_out_of_reach, .. }): (String, Change)| Step {
             action,
             folder: folder_of(fleet, &switch),
             switch,
             driver,
-            tags: Vec::new(),
+tags: Vec::new(), is_out_of_reach,
         };
         changes.into_iter().map(step).collect()
     }
@@ -122,16 +139,16 @@ impl Pending {
 
 impl std::fmt::Display for Rollout {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let written = self.steps.iter().filter(|step| step.action != Action::Stop).count();
-        writeln!(f, "Wrote {written} folders; {} were up to date.", self.unchanged)?;
-        if self.unchanged == 0 && self.steps.iter().all(|step| step.action == Action::Start) {
+        let Rollout { revision, written, unchanged, .. } = *self;
+        writeln!(f, "Wrote {written} folders; {unchanged} were up to date. The grid is at revision {revision}.")?;
+        if self.steps.len() == written + unchanged && self.steps.iter().all(|step| step.action == Action::Start) {
             return writeln!(f, "Copy each to its controller, and start them in any order.");
         }
         if self.steps.is_empty() {
             return Ok(());
         }
         writeln!(f, "Take these steps one at a time, and wait for each controller to be ready:")?;
-        for (number, Step { action, switch, folder, driver, tags }) in (1..).zip(&self.steps) {
+        for (number, Step { action, switch, folder, driver, tags, .. }) in (1..).zip(&self.steps) {
             let action = format!("{action:?}").to_lowercase();
             writeln!(f, "{number:>5}. {action:<7} {}  {}", switch.escape_debug(), folder.display())?;
             if *driver {

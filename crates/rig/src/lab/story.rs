@@ -175,6 +175,7 @@ impl<'a> Story<'a> {
                 since_ms: trace_ms(Time(at.0.saturating_sub(wait.as_micros() as u64)), self.zero),
             },
             Report::Started { .. }
+            | Report::Provisioned(_)
             | Report::Starved(_)
             | Report::Mark(_)
             | Report::Watermark(_)

@@ -1,0 +1,164 @@
+//! The operator's end of a push, with no socket or clock of its own.
+//!
+//! Each controller has one call on its way at most, so a signal on its radio waits behind one datagram at most.
+
+use super::throttle::Throttle;
+use larkspur_files::{Contact, random};
+use larkspur_grid::Key;
+use larkspur_mesh::Time;
+use larkspur_operator::wire::push::{Consignment, PIECE_BYTES, Piece, Receipt};
+use larkspur_operator::wire::{self, Body, CALL, Call, REPLY, Reply, Ticket};
+use larkspur_operator::{Answer, OperatorName, Request};
+use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// From an answer to the next piece. A controller then gets 45 kbit/s at most, and less by a slow radio.
+const PIECE_GAP: Duration = Duration::from_millis(200);
+/// The wait for an answer, which grows by as much with each call that gets none.
+const ANSWER_PATIENCE: Duration = Duration::from_millis(500);
+/// A controller is left behind after this many unanswered calls, which take 10.5 s, or twice as many once it has answered.
+const MOST_MISSES: u32 = 6;
+/// The same for one that answers, and gets no further for this long and this many calls.
+const STALLED_AFTER: (Duration, u64) = (Duration::from_secs(20), 30);
+/// The reply to a call, and the headers of both.
+const OVERHEAD_BYTES: usize = 120;
+
+pub struct Parcel {
+    pub contact: Contact,
+    pub consignment: Consignment,
+    pub bytes: Vec<u8>,
+}
+
+struct Delivery {
+    parcel: Parcel,
+    ticket: Option<Ticket>,
+    /// Calls are numbered from 1. These are the latest that was sent, and the latest that was answered.
+    sent: u64,
+    answered: u64,
+    sent_at: Time,
+    receipt: Option<Receipt>,
+    /// The most of the parcel that the controller has had, with the time and the call of that news.
+    furthest: Option<(usize, Time, u64)>,
+    /// None before it has begun, and once it is over.
+    due: Option<Time>,
+}
+
+pub struct Courier {
+    deliveries: Vec<Delivery>,
+    places: HashMap<Key, usize>,
+    /// How many have begun. Those go first, so that each is soon over however slow the way is.
+    begun: usize,
+    due: BTreeSet<(Time, usize)>,
+    throttle: Throttle,
+}
+
+impl Courier {
+    pub fn new(parcels: Vec<Parcel>, now: Time) -> Self {
+        let places = parcels.iter().map(|parcel| parcel.contact.key).zip(0..).collect();
+        let delivery = |parcel| {
+            let (ticket, receipt, furthest, due) = Default::default();
+            Delivery { parcel, ticket, sent: 0, answered: 0, sent_at: now, receipt, furthest, due }
+        };
+        let deliveries = parcels.into_iter().map(delivery).collect();
+        Self { deliveries, places, begun: 0, due: BTreeSet::new(), throttle: Throttle::new(now) }
+    }
+
+    /// Sends what is due, and returns when more will be. None once every delivery is over.
+    pub fn transmit(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &[u8])) -> Option<Time> {
+        loop {
+            let fresh = (self.begun < self.deliveries.len()).then_some((now, self.begun));
+            let (due, place) = self.due.first().copied().into_iter().chain(fresh).min()?;
+            let at = due.max(self.throttle.free_at());
+            if at > now {
+                return Some(at);
+            }
+            self.begun = self.begun.max(place + 1);
+            let delivery = &mut self.deliveries[place];
+            let (misses, is_running) = ((delivery.sent - delivery.answered) as u32, delivery.answered > 0);
+            if is_running && misses == 1 {
+                self.throttle.note_loss();
+            }
+            if misses >= MOST_MISSES << u32::from(is_running) {
+                self.schedule(place, None);
+                continue;
+            }
+            let datagram = delivery.call(now);
+            send(delivery.parcel.contact.address, &datagram);
+            self.throttle.charge(now, datagram.len() + OVERHEAD_BYTES);
+            self.schedule(place, Some(now + ANSWER_PATIENCE * (misses + 1).min(MOST_MISSES)));
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, datagram: &[u8]) {
+        let Some(&place) = wire::controller_of(datagram).and_then(|key| self.places.get(&key)) else { return };
+        let delivery = &mut self.deliveries[place];
+        let Parcel { contact, consignment, .. } = &delivery.parcel;
+        let Some(reply) = wire::open::<Reply>(REPLY, contact.key, &contact.secret, datagram) else { return };
+        let number = reply.id.wrapping_sub(consignment.packing);
+        if delivery.due.is_none() || !(delivery.answered + 1..=delivery.sent).contains(&number) {
+            return;
+        }
+        self.throttle.note_answer(now - delivery.sent_at + ANSWER_PATIENCE * (delivery.sent - number) as u32);
+        (delivery.answered, delivery.ticket) = (number, Some(reply.ticket));
+        if let Body::Part(part) = reply.body
+            && let Ok(Answer::Push(receipt)) = postcard::from_bytes(&part.bytes)
+        {
+            delivery.receipt = Some(receipt);
+        }
+        let due = delivery.goes_on(now).then_some(now + PIECE_GAP);
+        self.schedule(place, due);
+    }
+
+    fn schedule(&mut self, place: usize, due: Option<Time>) {
+        if let Some(earlier) = std::mem::replace(&mut self.deliveries[place].due, due) {
+            self.due.remove(&(earlier, place));
+        }
+        self.due.extend(due.map(|due| (due, place)));
+    }
+
+    /// Each controller's last word.
+    pub fn into_receipts(self) -> impl Iterator<Item = (Contact, Option<Receipt>)> {
+        self.deliveries.into_iter().map(|delivery| (delivery.parcel.contact, delivery.receipt))
+    }
+}
+
+impl Delivery {
+    fn call(&mut self, now: Time) -> Vec<u8> {
+        let Parcel { contact, consignment, bytes } = &self.parcel;
+        let piece = match self.receipt {
+            // After a silence it first asks, in case only the answer was lost or the piece is still in a queue.
+            Some(Receipt::Wants(offset)) if self.sent == self.answered => {
+                let piece = bytes.iter().skip(offset).take(PIECE_BYTES).copied().collect();
+                Some(Piece { offset, total: bytes.len(), bytes: piece })
+            }
+            _ => None,
+        };
+        (self.sent, self.sent_at) = (self.sent + 1, now);
+        let call = Call {
+            id: consignment.packing.wrapping_add(self.sent),
+            nonce: random::number(),
+            ticket: self.ticket,
+            first_part: 0,
+            request: Request::Push(*consignment),
+            name: OperatorName::default(),
+            dates: None,
+            section: None,
+        };
+        wire::seal(CALL, contact.key, &contact.secret, &(call, piece))
+    }
+
+    fn goes_on(&mut self, now: Time) -> bool {
+        let held = match self.receipt {
+            None => 0,
+            Some(Receipt::Wants(offset)) => offset,
+            Some(Receipt::Storing | Receipt::Stored) => self.parcel.bytes.len(),
+            Some(Receipt::InForce | Receipt::Has(_) | Receipt::Refused(_)) => return false,
+        };
+        self.furthest.take_if(|&mut (most, ..)| held > most);
+        let (_, since, call) = *self.furthest.get_or_insert((held, now, self.sent));
+        // A controller that restarts needs every piece again.
+        let (patience, calls) = STALLED_AFTER;
+        now - since < patience || self.sent - call < calls + (self.parcel.bytes.len() / PIECE_BYTES) as u64
+    }
+}

@@ -1,0 +1,86 @@
+//! Gives a provisioned fleet's folders to its running controllers.
+
+mod assembly;
+mod courier;
+mod outcome;
+#[cfg(test)]
+mod tests;
+mod throttle;
+
+pub(crate) use assembly::Assembly;
+pub use outcome::{Behind, Cause, Pushed};
+
+use crate::error::{Doing, InFile};
+use crate::provision::{CONTROLLERS, folder_of, lock};
+use crate::{Error, clock, random};
+use courier::{Courier, Parcel};
+use larkspur_files::Revisions;
+use larkspur_files::folder::Folder;
+use larkspur_grid::Grid;
+use larkspur_mesh::MAX_DATAGRAM;
+use larkspur_operator::wire::push::Consignment;
+use larkspur_operator::{Client, Contact, Outlets, Roster, caller_address};
+use rayon::prelude::*;
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+/// How long a switch that has left the grid gets to show that its controller still runs.
+const ROLL_CALL: Duration = Duration::from_secs(2);
+
+/// Pushes each folder whose revision is `since` or later, and waits until it is in force or its controller is given up.
+/// `grid` is the one that the fleet was last provisioned from.
+pub fn push(grid: &Grid, fleet: &Path, since: u64) -> Result<Pushed, Error> {
+    let _lock = lock(fleet)?;
+    refuse_running_leavers(grid, fleet)?;
+    let (roster, revisions) = (Roster::read(fleet)?, Revisions::read(fleet)?);
+    let due = roster.contacts().par_iter().filter(|contact| revisions.of(&contact.id) >= since);
+    let mut parcels: Vec<_> = due.map(|contact| pack(fleet, contact)).collect::<Result<_, _>>()?;
+    // The members of a section that has a new shape count each other as silent until all of them have it.
+    parcels.sort_by_key(|(shaped_at, parcel)| std::cmp::Reverse((*shaped_at, parcel.consignment.revision)));
+
+    let mut outlets = Outlets::open(caller_address(roster.contacts())).doing("open a socket")?;
+    let mut courier = Courier::new(parcels.into_iter().map(|(_, parcel)| parcel).collect(), clock::steady());
+    let mut datagram = [0; MAX_DATAGRAM];
+    while let Some(next) = courier.transmit(clock::steady(), |to, bytes| outlets.send(to, bytes)) {
+        let mut wait = next - clock::steady();
+        while let Some(length) = outlets.receive(&mut datagram, std::mem::take(&mut wait)) {
+            courier.receive(clock::steady(), &datagram[..length]);
+        }
+    }
+    Ok(Pushed::of(courier.into_receipts()))
+}
+
+/// With the revision that last gave one of its sections a new shape.
+fn pack(fleet: &Path, contact: &Contact) -> Result<(u64, Parcel), Error> {
+    let folder = Folder::read(&folder_of(fleet, &contact.id))?;
+    let (files, [a, b]) = (folder.files(), folder.slice.shaped_at);
+    let consignment = Consignment { revision: folder.slice.revision, digest: files.digest(), packing: random::number() };
+    Ok((a.max(b), Parcel { contact: contact.clone(), consignment, bytes: files.pack(&contact.secret) }))
+}
+
+/// Once its neighbours have forgotten it, such a controller could close with a key that nobody counts.
+fn refuse_running_leavers(grid: &Grid, fleet: &Path) -> Result<(), Error> {
+    let in_grid = BTreeSet::from_iter(grid.file().switches.iter().map(|switch| folder_of(fleet, &switch.id)));
+    let (controllers, mut leavers) = (fleet.join(CONTROLLERS), Vec::new());
+    for entry in controllers.read_dir().in_file(&controllers)? {
+        let path = entry.in_file(&controllers)?.path();
+        if !in_grid.contains(&path)
+            && let Ok(folder) = Folder::read(&path)
+            && path == folder_of(fleet, &folder.links.id)
+        {
+            leavers.push(folder.contact());
+        }
+    }
+    let mut client = Client::new(&leavers, ROLL_CALL).map_err(|cause| Error::Invalid(cause.to_string()))?;
+    let answers = client.roll_call(&Vec::from_iter(&leavers), ROLL_CALL);
+    let running = leavers.iter().zip(answers).filter(|&(_, answers)| answers);
+    let running = Vec::from_iter(running.map(|(leaver, _)| format!("{:?}", leaver.id)));
+    if running.is_empty() {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "nothing was pushed, because a switch that has left the grid still has a running controller; stop {}, and push again",
+        running.join(", ")
+    )))
+}

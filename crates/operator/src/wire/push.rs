@@ -1,0 +1,40 @@
+//! How a folder reaches a running controller. Each call names the folder and may bring a piece of it, and each answer
+//! says how far the controller has come. So any call can be lost or repeated, and either end can restart.
+
+use larkspur_files::codec::CHECKSUM_BYTES;
+use serde::{Deserialize, Serialize};
+
+/// How much of a parcel one call carries.
+pub const PIECE_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Consignment {
+    pub revision: u64,
+    /// Of the folder's files.
+    pub digest: [u8; CHECKSUM_BYTES],
+    /// Random. No two packings of a folder have the same bytes.
+    pub packing: u64,
+}
+
+/// In the datagram of a [`crate::Request::Push`], an `Option<Piece>` follows the call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub offset: usize,
+    /// The whole parcel's length.
+    pub total: usize,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Receipt {
+    /// The piece at this offset.
+    Wants(usize),
+    /// It is writing to its disk.
+    Storing,
+    /// The folder is synced. The controller takes it once it is at rest, or at its next start.
+    Stored,
+    InForce,
+    /// It has this revision, which is a later one, or another with the same number.
+    Has(u64),
+    Refused(String),
+}
