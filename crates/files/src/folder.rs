@@ -10,7 +10,9 @@ pub use pushed::{PUSHED_FILE, finish_install};
 
 use crate::codec::{checked, encode_onto, with_checksum};
 use crate::contact::Contact;
-use crate::private_file::{FORMAT, MAX_FOLDER_FILE_MIB, hex_secret, parse_versioned, read_json, read_limited, to_json};
+use crate::private_file::{
+    FORMAT, MAX_FOLDER_FILE_MIB, hex_secret, parse_versioned, read_json, read_limited, to_json,
+};
 use crate::{InFile, Readers, file_error, make_private_folder, random, replace};
 use larkspur_grid::{CellIx, CellKind, InputError, Key, Neighbour, Slice};
 use larkspur_mesh::Secret;
@@ -177,7 +179,10 @@ impl Links {
 
 impl Files {
     fn read(folder: &Path) -> Result<Self, InputError> {
-        Ok(Self { links: read_limited(&folder.join(LINKS_FILE))?, slice: read_limited(&folder.join(SLICE_FILE))? })
+        Ok(Self {
+            links: read_limited(&folder.join(LINKS_FILE))?,
+            slice: read_limited(&folder.join(SLICE_FILE))?,
+        })
     }
 
     /// Makes the folder if need be, for its owner alone. It leaves [`DISK`] as it is.

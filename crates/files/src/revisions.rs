@@ -31,7 +31,11 @@ impl Revisions {
     }
 
     pub fn followed_by(&self, controllers: BTreeMap<String, u64>) -> Self {
-        Self { format: FORMAT, newest: controllers.values().copied().fold(self.newest, u64::max), controllers }
+        Self {
+            format: FORMAT,
+            newest: controllers.values().copied().fold(self.newest, u64::max),
+            controllers,
+        }
     }
 
     pub fn write(&self, fleet: &Path) -> Result<(), InputError> {

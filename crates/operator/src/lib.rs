@@ -6,6 +6,7 @@
 mod client;
 mod dating;
 mod error;
+pub mod fleet;
 mod forwarder;
 mod history;
 pub mod inquiry;
@@ -30,7 +31,8 @@ pub use larkspur_files::Contact;
 pub use messages::{Answer, KnownOrder, NeighbourStatus, Outcome, Request, SideStatus, Status, ViewAnswer};
 pub use name::OperatorName;
 pub use operation::{Operation, Why};
+pub use outlets::Outlets;
 pub use repeat::GivenId;
-pub use roster::{ROSTER_FILE, Roster};
+pub use roster::{GRID_FILE, ROSTER_FILE, Roster};
 pub use subscription::{Gist, Meters, Seen, Subscribers, Watcher};
 pub use switchboard::{CallId, Switchboard};

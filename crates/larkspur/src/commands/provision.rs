@@ -45,7 +45,8 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         printed = print_if_read(text_or_json(&left, args.json));
         matches!(printed, Ok(true))
     };
-    let rollout = provision_as(args.revision.map(u64::from), &grid, &addresses, &args.out, list).into_diagnostic()?;
+    let rollout =
+        provision_as(args.revision.map(u64::from), &grid, &addresses, &args.out, list).into_diagnostic()?;
     printed?;
     if !args.push {
         return Ok(ExitCode::SUCCESS);

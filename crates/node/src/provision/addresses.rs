@@ -29,7 +29,9 @@ pub fn parse_addresses(text: &str, grid: &Grid) -> Result<Vec<SocketAddr>, Input
         let id = row.get(switch_column).unwrap_or_default();
         let switch = match find_switch(grid, id) {
             // It is in the grid's file, and has no controller for now.
-            Err(_) if grid.file().switches.iter().any(|switch| [id, id.trim()].contains(&&*switch.id)) => continue,
+            Err(_) if grid.file().switches.iter().any(|switch| [id, id.trim()].contains(&&*switch.id)) => {
+                continue;
+            }
             found => found.map_err(fail)?,
         };
         let address = parse_address(row.get(address_column).unwrap_or_default().trim()).map_err(fail)?;

@@ -13,8 +13,8 @@ pub use steps::{Action, Rollout, Step};
 use crate::Error;
 use crate::error::InFile;
 use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Links, SLICE_FILE};
-use larkspur_files::{Readers, Revisions, make_private_folder, replace};
 use larkspur_files::private_file::read_limited;
+use larkspur_files::{Revisions, make_private_folder};
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_mesh::Secret;
 use larkspur_operator::{ROSTER_FILE, Roster};
@@ -27,8 +27,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use steps::{Change, Pending, Urgency};
 
-/// The fleet's copy of the grid that it was last provisioned from.
-pub const GRID_FILE: &str = "grid.json";
 pub(crate) const CONTROLLERS: &str = "controllers";
 
 /// Where a controller's folder lies in a fleet's directory. An id that is no plain file name is made into one.
@@ -40,11 +38,7 @@ pub fn folder_of(fleet: &Path, id: &str) -> PathBuf {
     };
     let name: String = id.chars().take(64).enumerate().map(plain).collect();
     let is_own = name == id && !id.is_empty();
-    fleet.join(CONTROLLERS).join(if is_own {
-        name
-    } else {
-        format!("{name}+{}", hex::encode(Key::of(id).0))
-    })
+    fleet.join(CONTROLLERS).join(if is_own { name } else { format!("{name}+{}", hex::encode(Key::of(id).0)) })
 }
 
 /// `addresses` are in the order of the grid's switches. Nothing is written unless all that exists can be read.
@@ -86,7 +80,8 @@ pub fn provision_as(
     };
     let revisions = Revisions::read(fleet)?;
     let folders = writer.numbered_folders(revisions.newest, revision)?;
-    let revisions = revisions.followed_by(folders.iter().map(|it| (it.links.id.clone(), it.slice.revision)).collect());
+    let revisions =
+        revisions.followed_by(folders.iter().map(|it| (it.links.id.clone(), it.slice.revision)).collect());
     let changes: Vec<Option<Change>> = folders.par_iter().map(|folder| writer.change(folder)).collect();
 
     // Once a folder is written, nothing else shows that its controller is behind.
@@ -97,7 +92,7 @@ pub fn provision_as(
     let changed = folders.par_iter().filter(|folder| pending.changes.contains_key(&folder.links.id));
     changed.try_for_each(|folder| folder.files().write(&folder_of(fleet, &folder.links.id)))?;
     Roster::new(folders.iter().map(Folder::contact).collect()).write(fleet)?;
-    replace(&fleet.join(GRID_FILE), grid.file().to_json().as_bytes(), Readers::Anyone)?;
+    Roster::write_grid(grid, fleet)?;
 
     let mut steps = pending.steps(fleet, |id| grid.switch_index(id));
     for step in steps.iter_mut().filter(|step| step.action != Action::Stop) {
@@ -105,7 +100,8 @@ pub fn provision_as(
         step.tags.retain(|section| step.action == Action::Start || writer.heirs.contains(section));
     }
     let unchanged = folders.len() - steps.iter().filter(|step| step.action != Action::Stop).count();
-    let rollout = Rollout { revision: revisions.newest, written: folders.len() - unchanged, unchanged, steps };
+    let rollout =
+        Rollout { revision: revisions.newest, written: folders.len() - unchanged, unchanged, steps };
     if list(&rollout) {
         Pending::forget(fleet)?;
     }
@@ -164,7 +160,8 @@ impl Writer<'_> {
         };
         let old = self.roster.as_ref().and_then(|roster| roster.find(id));
         let driver = old.is_some_and(|old| contact.has_lost_its_bearings(old));
-        let is_out_of_reach = old.is_some_and(|old| (old.address, old.secret) != (contact.address, contact.secret));
+        let is_out_of_reach =
+            old.is_some_and(|old| (old.address, old.secret) != (contact.address, contact.secret));
         Some(Change { urgency, action: Action::Restart, driver, is_out_of_reach })
     }
 

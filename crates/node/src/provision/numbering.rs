@@ -16,7 +16,9 @@ impl Writer<'_> {
         let newest = earlier.iter().map(|slice| slice.revision).fold(newest, u64::max);
         let revision = chosen.unwrap_or(newest.saturating_add(1));
         if revision <= newest {
-            return Err(Error::Invalid(format!("the revision must be above {newest}, which this fleet has reached")));
+            return Err(Error::Invalid(format!(
+                "the revision must be above {newest}, which this fleet has reached"
+            )));
         }
         let mut slices = self.grid.slices();
         number_slices(&mut slices, &earlier, revision);
@@ -38,7 +40,8 @@ impl Writer<'_> {
         };
         let domains = Mutex::new(HashMap::new());
         let read = |id: &String| {
-            let mut slice = read_slice(&folder_of(self.fleet, id)).ok().filter(|slice| slice.edge().id == *id)?;
+            let mut slice =
+                read_slice(&folder_of(self.fleet, id)).ok().filter(|slice| slice.edge().id == *id)?;
             let name = digest(&encode_onto(Vec::new(), &slice.domain));
             slice.domain = domains.lock().ok()?.entry(name).or_insert(slice.domain).clone();
             Some(slice)

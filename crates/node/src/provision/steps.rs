@@ -44,7 +44,9 @@ pub struct Step {
 impl Rollout {
     /// Leaves out the restarts that a push does away with.
     pub fn beside_a_push(mut self) -> Rollout {
-        self.steps.retain(|step| step.action != Action::Restart || step.driver || step.is_out_of_reach || !step.tags.is_empty());
+        self.steps.retain(|step| {
+            step.action != Action::Restart || step.driver || step.is_out_of_reach || !step.tags.is_empty()
+        });
         self
     }
 }
@@ -79,7 +81,8 @@ pub struct Change {
 }
 
 impl Change {
-    pub const STOP: Change = Change { urgency: Urgency::Membership, action: Action::Stop, driver: false, is_out_of_reach: false };
+    pub const STOP: Change =
+        Change { urgency: Urgency::Membership, action: Action::Stop, driver: false, is_out_of_reach: false };
 
     /// One step for both changes to a switch that is in the grid.
     pub fn and(self, other: Change) -> Change {
@@ -87,7 +90,7 @@ impl Change {
             urgency: self.urgency.min(other.urgency),
             action: self.action.min(other.action),
             driver: self.driver || other.driver,
-is_out_of_reach: self.is_out_of_reach || other.is_out_of_reach,
+            is_out_of_reach: self.is_out_of_reach || other.is_out_of_reach,
         }
     }
 }
@@ -131,7 +134,8 @@ impl Pending {
             folder: folder_of(fleet, &switch),
             switch,
             driver,
-tags: Vec::new(), is_out_of_reach,
+            tags: Vec::new(),
+            is_out_of_reach,
         };
         changes.into_iter().map(step).collect()
     }
@@ -140,8 +144,13 @@ tags: Vec::new(), is_out_of_reach,
 impl std::fmt::Display for Rollout {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Rollout { revision, written, unchanged, .. } = *self;
-        writeln!(f, "Wrote {written} folders; {unchanged} were up to date. The grid is at revision {revision}.")?;
-        if self.steps.len() == written + unchanged && self.steps.iter().all(|step| step.action == Action::Start) {
+        writeln!(
+            f,
+            "Wrote {written} folders; {unchanged} were up to date. The grid is at revision {revision}."
+        )?;
+        if self.steps.len() == written + unchanged
+            && self.steps.iter().all(|step| step.action == Action::Start)
+        {
             return writeln!(f, "Copy each to its controller, and start them in any order.");
         }
         if self.steps.is_empty() {

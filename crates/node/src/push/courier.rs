@@ -91,7 +91,9 @@ impl Courier {
     }
 
     pub fn receive(&mut self, now: Time, datagram: &[u8]) {
-        let Some(&place) = wire::controller_of(datagram).and_then(|key| self.places.get(&key)) else { return };
+        let Some(&place) = wire::controller_of(datagram).and_then(|key| self.places.get(&key)) else {
+            return;
+        };
         let delivery = &mut self.deliveries[place];
         let Parcel { contact, consignment, .. } = &delivery.parcel;
         let Some(reply) = wire::open::<Reply>(REPLY, contact.key, &contact.secret, datagram) else { return };

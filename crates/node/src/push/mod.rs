@@ -55,7 +55,8 @@ pub fn push(grid: &Grid, fleet: &Path, since: u64) -> Result<Pushed, Error> {
 fn pack(fleet: &Path, contact: &Contact) -> Result<(u64, Parcel), Error> {
     let folder = Folder::read(&folder_of(fleet, &contact.id))?;
     let (files, [a, b]) = (folder.files(), folder.slice.shaped_at);
-    let consignment = Consignment { revision: folder.slice.revision, digest: files.digest(), packing: random::number() };
+    let consignment =
+        Consignment { revision: folder.slice.revision, digest: files.digest(), packing: random::number() };
     Ok((a.max(b), Parcel { contact: contact.clone(), consignment, bytes: files.pack(&contact.secret) }))
 }
 

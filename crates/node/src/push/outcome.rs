@@ -41,11 +41,17 @@ impl Pushed {
                     continue;
                 }
                 None => (Cause::Silent, format!("It does not answer at {address}.")),
-                Some(Receipt::Wants(_)) => (Cause::Unfinished, "It answered, but did not get all of its folder.".into()),
-                Some(Receipt::Storing) => (Cause::Unfinished, "It has not said that its folder is on its disk.".into()),
-                Some(Receipt::Stored) => {
-                    (Cause::Waiting, "It has its folder, and takes it once its switch is at rest and its logs are written.".into())
+                Some(Receipt::Wants(_)) => {
+                    (Cause::Unfinished, "It answered, but did not get all of its folder.".into())
                 }
+                Some(Receipt::Storing) => {
+                    (Cause::Unfinished, "It has not said that its folder is on its disk.".into())
+                }
+                Some(Receipt::Stored) => (
+                    Cause::Waiting,
+                    "It has its folder, and takes it once its switch is at rest and its logs are written."
+                        .into(),
+                ),
                 Some(Receipt::Has(revision)) => (
                     Cause::OtherRevision,
                     format!(
@@ -72,6 +78,9 @@ impl fmt::Display for Pushed {
         for Behind { switch, detail, .. } in &self.behind {
             writeln!(f, "  {}: {}", switch.escape_debug(), detail.replace(char::is_control, " "))?;
         }
-        writeln!(f, "Each goes by its old figures until it has the new ones. Push again once they can take them.")
+        writeln!(
+            f,
+            "Each goes by its old figures until it has the new ones. Push again once they can take them."
+        )
     }
 }

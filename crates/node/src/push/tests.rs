@@ -44,7 +44,8 @@ impl Pole {
                 assert_eq!(whole, parcel(place).bytes);
                 self.has_parcel = true;
             }
-            let receipt = if self.has_parcel { Receipt::InForce } else { Receipt::Wants(self.assembly.wanted()) };
+            let receipt =
+                if self.has_parcel { Receipt::InForce } else { Receipt::Wants(self.assembly.wanted()) };
             self.desk.answer(now, caller, &Answer::Push(receipt));
         }
         self.desk.replies.pop().map(|(_, reply)| reply)
@@ -87,13 +88,18 @@ fn push(controllers: usize, kbps: u32, loss: f64) -> (f64, Duration) {
     assert!(pushed.behind.iter().all(|behind| behind.cause == Cause::Silent));
     queues.sort_unstable();
     let (seconds, queue) = ((now - Time(0)).as_secs_f64(), queues[queues.len() * 95 / 100]);
-    println!("{controllers} controllers, {kbps} kbit/s, loss {loss}: {seconds:.0} s, queue {queue:?}, at most {:?}", queues.last());
+    println!(
+        "{controllers} controllers, {kbps} kbit/s, loss {loss}: {seconds:.0} s, queue {queue:?}, at most {:?}",
+        queues.last()
+    );
     (seconds, queue)
 }
 
 #[test]
 fn a_push_uses_much_of_any_way_and_leaves_no_long_queue_on_it() {
-    for (controllers, kbps, loss) in [(100, 32, 0.05), (300, 250, 0.05), (2_000, 5_000, 0.05), (300, 250, 0.1)] {
+    for (controllers, kbps, loss) in
+        [(100, 32, 0.05), (300, 250, 0.05), (2_000, 5_000, 0.05), (300, 250, 0.1)]
+    {
         let (seconds, queue) = push(controllers, kbps, loss);
         let least = (controllers * PARCEL_BYTES * 8) as f64 / 1e3 / f64::from(kbps);
         assert!(seconds < 15.0 + 3.0 * least && queue < Duration::from_secs(2));

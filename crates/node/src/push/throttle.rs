@@ -39,7 +39,13 @@ impl Round {
 
 impl Throttle {
     pub fn new(now: Time) -> Self {
-        Self { rate: FIRST_RATE, growth: 2.0, free_at: now, best_median: Duration::MAX, round: Round::new(now) }
+        Self {
+            rate: FIRST_RATE,
+            growth: 2.0,
+            free_at: now,
+            best_median: Duration::MAX,
+            round: Round::new(now),
+        }
     }
 
     pub fn free_at(&self) -> Time {
@@ -47,7 +53,8 @@ impl Throttle {
     }
 
     pub fn charge(&mut self, now: Time, bytes: usize) {
-        self.free_at = self.free_at.max(now.before(BURST)) + Duration::from_secs_f64(bytes as f64 / self.rate);
+        self.free_at =
+            self.free_at.max(now.before(BURST)) + Duration::from_secs_f64(bytes as f64 / self.rate);
         self.round.bytes += bytes;
         if now - self.round.began >= ROUND && self.round.trips.len() + self.round.losses >= ENOUGH_CALLS {
             self.end_round(now);

@@ -1,0 +1,183 @@
+//! `provision --push`, with each controller on a copy of its folder as in the field.
+
+use crate::rack::{NODE, Rack, eventually, two_feeders};
+use larkspur_grid::Position::{Closed, Open};
+use larkspur_grid::{Grid, GridFile, Kind, Section, Switch};
+use larkspur_node::Launch;
+use larkspur_node::events::Report;
+use larkspur_node::folder::{Folder, LINKS_FILE, PUSHED_FILE, SLICE_FILE};
+use larkspur_node::port::DiskFault;
+use larkspur_operator::{Client, Roster};
+use serde_json::Value;
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+const ALL: [&str; 4] = ["BN", "N1", "T", "BS"];
+const PUSH: &str = "provision grid.json addresses.csv --out fleet --accept unstated-flag-ms --push";
+const NOBODY: [&str; 0] = [];
+
+fn pole(rack: &Rack, id: &str) -> PathBuf {
+    rack.directory.path().join("poles").join(id)
+}
+
+fn start(rack: &mut Rack, id: &str) {
+    let launch = Launch { folder: pole(rack, id), ..rack.launch(id) };
+    rack.start_as(id, Command::new(NODE).args(launch.to_arguments()));
+}
+
+fn install(rack: &mut Rack, id: &str) {
+    Folder::read(&rack.folder(id)).unwrap().files().write(&pole(rack, id)).unwrap();
+    start(rack, id);
+}
+
+/// Two feeders are running, on the switchgear of `installed`.
+fn up(installed: GridFile) -> Rack {
+    let mut rack = Rack::install(installed);
+    rack.provision(&two_feeders());
+    ALL.iter().for_each(|id| install(&mut rack, id));
+    ALL.iter().for_each(|id| rack.await_ready(id));
+    eventually(|| rack.ask("agree T")["agrees"] == true);
+    rack
+}
+
+/// Each controller that is left behind, with its cause.
+fn push(rack: &Rack, options: &str) -> Vec<String> {
+    let (status, text) = rack.larkspur(&format!("{PUSH} --json{options}"));
+    let outcome: Value = serde_json::Deserializer::from_str(&text).into_iter().last().unwrap().expect(&text);
+    let behind = outcome["behind"].as_array().unwrap();
+    assert_eq!(status, i32::from(!behind.is_empty()), "{text}");
+    behind.iter().map(|it| format!("{} {}", it["switch"], it["cause"]).replace('"', "")).collect()
+}
+
+fn with_load_on_s1(load_kw: f64) -> GridFile {
+    let mut file = two_feeders();
+    file.sections[2].load_kw = load_kw;
+    file
+}
+
+fn lives(rack: &mut Rack) -> [usize; 4] {
+    ALL.map(|id| rack.reports(id).iter().filter(|report| matches!(report, Report::Started { .. })).count())
+}
+
+fn revision(rack: &Rack, id: &str) -> u64 {
+    let roster = Roster::read(&rack.fleet()).unwrap();
+    let mut client = Client::new(roster.contacts(), Duration::from_secs(60)).unwrap();
+    client.status(roster.find(id).unwrap()).unwrap().revision
+}
+
+#[test]
+fn new_loads_are_in_force_with_no_new_incarnation_and_so_are_the_old_ones_again() {
+    let mut rack = up(two_feeders());
+    rack.provision(&with_load_on_s1(1000.0));
+    assert_eq!([push(&rack, ""), push(&rack, "")], [NOBODY; 2]);
+    assert_eq!(revision(&rack, "T"), 2);
+    rack.fault("n1", true);
+    eventually(|| rack.ask("why n2")["reason"] == "no_capacity");
+    assert_eq!(rack.commands(), [("N1", Open)]);
+
+    rack.provision(&two_feeders());
+    assert_eq!(push(&rack, ""), NOBODY);
+    eventually(|| rack.position("T") == "closed");
+    assert_eq!(rack.ask("why n1")["state"], "faulted");
+    assert_eq!(lives(&mut rack), [1; 4]);
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn whoever_is_down_has_a_full_disk_or_has_an_old_image_is_named_and_catches_up() {
+    let mut rack = up(two_feeders());
+    let old_image = Folder::read(&pole(&rack, "T")).unwrap().files();
+    rack.kill("BN");
+    rack.set_disk("BS", DiskFault { full: true, ..DiskFault::default() });
+    rack.provision(&with_load_on_s1(701.0));
+    assert_eq!(push(&rack, ""), ["BN silent", "BS refused"]);
+    assert_eq!([revision(&rack, "BS"), revision(&rack, "T")], [1, 2]);
+
+    rack.set_disk("BS", DiskFault::default());
+    start(&mut rack, "BN");
+    // Its answer shows that N1 has heard T since the push.
+    assert_eq!([rack.order("tag n2"), rack.order("untag n2")], ["done"; 2]);
+    rack.kill("T");
+    old_image.write(&pole(&rack, "T")).unwrap();
+    start(&mut rack, "T");
+    let shuns = |rack: &Rack| rack.ask("switch N1")["neighbours"].to_string().contains("other_revision");
+    eventually(|| shuns(&rack));
+    assert_eq!(push(&rack, ""), NOBODY);
+    eventually(|| !shuns(&rack));
+    assert_eq!(ALL.map(|id| revision(&rack, id)), [2; 4]);
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_split_that_a_crash_interrupts_and_its_undoing_keep_the_tag_the_hold_and_the_mode() {
+    let mut split = two_feeders();
+    split.sections.push(Section::new("n1b", 100.0));
+    split.switches[1].ends[0] = "n1b".into();
+    split.switches.push(Switch::new("NEW", ["n1", "n1b"], Kind::Switch, Closed));
+    let mut rack = up(split.clone());
+    for order in ["tag n1", "open N1", "automation off BN"] {
+        assert_eq!(rack.order(order), "done", "{order}");
+    }
+    let all_stands = |rack: &Rack| {
+        let (breaker, switch) = (rack.ask("switch BN"), rack.ask("switch N1"));
+        let tags = [&breaker["sides"][1]["hot_line_tag"], &switch["sides"][0]["hot_line_tag"]];
+        tags == [true; 2] && switch["held"] == true && breaker["automation_off"] == true
+    };
+
+    // N1 gets as far as its new links, beside its old slice.
+    let obstacle = pole(&rack, "N1").join(format!("{SLICE_FILE}.new"));
+    fs::create_dir(&obstacle).unwrap();
+    rack.provision(&split);
+    assert_eq!(push(&rack, ""), ["N1 refused", "NEW silent"]);
+    assert!(fs::read_to_string(pole(&rack, "N1").join(LINKS_FILE)).unwrap().contains("NEW"));
+    rack.kill("N1");
+    fs::remove_dir(&obstacle).unwrap();
+    start(&mut rack, "N1");
+    install(&mut rack, "NEW");
+    eventually(|| all_stands(&rack) && !pole(&rack, "N1").join(PUSHED_FILE).exists());
+    assert_eq!(revision(&rack, "N1"), 2);
+    assert_eq!(push(&rack, ""), NOBODY);
+    eventually(|| rack.ask("agree NEW")["agrees"] == true);
+
+    rack.provision(&two_feeders());
+    let (status, text) = rack.larkspur(PUSH);
+    assert!(status == 2 && text.contains("stop \"NEW\""), "{text}");
+    rack.kill("NEW");
+    assert_eq!(push(&rack, ""), NOBODY);
+    eventually(|| all_stands(&rack) && rack.ask("agree T")["agrees"] == true);
+    assert_eq!(lives(&mut rack), [3, 3, 1, 1]);
+    assert_eq!(rack.commands(), [("N1", Open)]);
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_fleet_from_a_backup_overrules_nothing_until_it_is_given_a_higher_revision() {
+    let rack = up(two_feeders());
+    let shell = |line| {
+        assert!(
+            Command::new("sh").args(["-c", line]).current_dir(&rack.directory).status().unwrap().success()
+        )
+    };
+    shell("cp -a fleet backup");
+    rack.provision(&with_load_on_s1(800.0));
+    assert_eq!(push(&rack, ""), NOBODY);
+    shell("rm -r fleet && mv backup fleet");
+    for load_kw in [700.0, 750.0] {
+        rack.provision(&with_load_on_s1(load_kw));
+        assert_eq!(push(&rack, ""), ["BN", "BS", "N1", "T"].map(|id| format!("{id} other_revision")));
+    }
+    assert_eq!(push(&rack, " --revision 3"), NOBODY);
+    assert_eq!(revision(&rack, "T"), 3);
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_folder_that_would_stop_the_driver_is_refused() {
+    let rack = up(two_feeders());
+    let renamed = two_feeders().to_json().replace("n1", "m1").replace("n2", "m2");
+    rack.provision(Grid::from_json(&renamed).unwrap().file());
+    assert_eq!(push(&rack, ""), ["N1 refused"]);
+    assert_eq!(Folder::read(&pole(&rack, "N1")).unwrap().slice.revision, 1);
+}
