@@ -218,6 +218,8 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
             name: self.model.clone(),
             skew: self.skew(),
             stamp_error: self.log.as_ref().map(|log| Duration::from_millis(log.stamp_ms().into())),
+            unread_log: None,
+            inputs: self.inputs().map(|(name, _)| name).collect(),
             has_serial: self.points.contains_key("serial"),
             has_panel_opens: self.points.contains_key("panel_opens"),
             accepted: self.accept.clone(),
@@ -233,7 +235,7 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
     fn check_points(&self) -> Result<(), InputError> {
         let mut earlier: Vec<(&str, P, Role)> = Vec::new();
         for (name, point) in &self.points {
-            let Some(&(_, role, _)) = POINTS.iter().find(|(known, ..)| known == name) else {
+            let Some(role) = self.role(name) else {
                 let nearest = json::nearest(name, POINTS.map(|(known, ..)| known)).unwrap_or_default();
                 return Err(self.error(name, format!("unknown point; the nearest known one is `{nearest}`")));
             };
@@ -282,6 +284,11 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
 
     pub fn error_at(&self, field: String, cause: String) -> InputError {
         InputError::new(field, cause).in_file(&self.path)
+    }
+
+    /// None for a name that no map may have.
+    pub fn role(&self, name: &str) -> Option<Role> {
+        POINTS.iter().find(|(known, ..)| *known == name).map(|&(_, role, _)| role)
     }
 
     /// All its points but the controls.
