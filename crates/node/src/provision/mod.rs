@@ -91,8 +91,8 @@ pub fn provision_as(
     // A provisioning that was cut short may have left a folder that reads right, and is not yet on the disk.
     let changed = folders.par_iter().filter(|folder| pending.changes.contains_key(&folder.links.id));
     changed.try_for_each(|folder| folder.files().write(&folder_of(fleet, &folder.links.id)))?;
-    Roster::new(folders.iter().map(Folder::contact).collect()).write(fleet)?;
     Roster::write_grid(grid, fleet)?;
+    Roster::new(folders.iter().map(Folder::contact).collect()).write(fleet)?;
 
     let mut steps = pending.steps(fleet, |id| grid.switch_index(id));
     for step in steps.iter_mut().filter(|step| step.action != Action::Stop) {

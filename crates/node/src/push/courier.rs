@@ -85,7 +85,10 @@ impl Courier {
             }
             let datagram = delivery.call(now);
             send(delivery.parcel.contact.address, &datagram);
-            self.throttle.charge(now, datagram.len() + OVERHEAD_BYTES);
+            // Short calls come first. Charged by their length, they would begin more deliveries than the way can serve
+            // before their tickets lapse.
+            let bytes = if misses == 0 { PIECE_BYTES } else { datagram.len() };
+            self.throttle.charge(now, bytes + OVERHEAD_BYTES);
             self.schedule(place, Some(now + ANSWER_PATIENCE * (misses + 1).min(MOST_MISSES)));
         }
     }

@@ -1,0 +1,92 @@
+//! Slices reach running controllers at any time and in any order, while the swarm's trouble goes on.
+
+use larkspur_check::{Promise, check};
+use larkspur_core::Healer;
+use larkspur_grid::{CellKind, Grid, Position, Slice};
+use larkspur_lab::{Fleet, Push, engine};
+use larkspur_scenario::{Ev, Scenario};
+use larkspur_verify::swarm::{Profile, Swarm};
+use larkspur_verify::{Outcome, Trial};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use std::sync::Arc;
+
+/// With each section's load as `load_kw` gives it, from its id and its load in the grid.
+fn revised(mut slice: Slice, revision: u64, at_ms: f64, load_kw: impl Fn(&str, f64) -> f64) -> Push {
+    slice.revision = revision;
+    for cell in &mut Arc::make_mut(&mut slice.domain).cells {
+        if let CellKind::Section { load_kw: kw, .. } = &mut cell.kind {
+            *kw = load_kw(&cell.id, *kw);
+        }
+    }
+    Push { at_ms, slice: Arc::new(slice), first_tags: Vec::new() }
+}
+
+fn run(Trial { grid, scenario }: &Trial, pushes: Vec<Push>) -> Outcome {
+    let mut outcome = Outcome::default();
+    Fleet::new(grid).with_pushes(pushes).run::<Healer>(scenario, &mut outcome).unwrap();
+    outcome.report = check(grid, scenario, &outcome.records);
+    outcome
+}
+
+/// A heavier season goes out and is rolled back, twice. Each reaches the controllers over three seconds, and misses some.
+fn seasons(trial: &Trial, seed: u64) -> Vec<Push> {
+    let (mut rng, mut pushes) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
+    let mut began = 0.0;
+    for (revision, factor) in (1..).zip([1.2, 1.0, 1.05, 1.0]) {
+        began += rng.random_range(0.0..trial.scenario.duration_ms / 5.0);
+        for slice in trial.grid.slices() {
+            let push = revised(slice, revision, began + rng.random_range(0.0..3e3), |_, kw| kw * factor);
+            pushes.extend(rng.random_bool(0.9).then_some(push));
+        }
+    }
+    pushes
+}
+
+#[test]
+fn new_loads_in_a_storm_break_no_always_promise() {
+    let seeds = std::env::var("LARKSPUR_PUSH_SEEDS").map_or(150, |seeds| seeds.parse().unwrap());
+    let try_seed = |seed: u64| {
+        let profile = [Profile::All, Profile::Holds, Profile::Switchgear][seed as usize % 3];
+        let trial = Swarm { profile, ..Swarm::new(engine::<Healer>()) }.draw(seed);
+        let outcome = run(&trial, seasons(&trial, seed));
+        assert!(!outcome.marks.contains_key("a slice began a new incarnation"), "seed {seed}");
+        let broken = outcome.report.violations.iter().find(|violation| !violation.promise.is_deadline());
+        let taken = outcome.marks.get("a slice was taken in place").copied().unwrap_or(0);
+        (taken, broken.map(|violation| format!("seed {seed}: {}", violation.sentence)))
+    };
+    let (taken, broken): (Vec<u64>, Vec<_>) = (0..seeds).into_par_iter().map(try_seed).unzip();
+    let taken: u64 = taken.iter().sum();
+    println!("{taken} slices were taken in {seeds} storms");
+    assert_eq!(Vec::from_iter(broken.into_iter().flatten()), [""; 0]);
+    assert!(taken > 10 * seeds);
+}
+
+#[test]
+fn an_escrow_is_given_back_when_the_load_above_it_is_raised() {
+    let grid = r#"{"sources": [{"id": "North"}, {"id": "South"}],
+      "sections": [{"id": "n1", "load_kw": 100}, {"id": "n2", "load_kw": 600},
+                   {"id": "s1", "load_kw": 900}, {"id": "s2", "load_kw": 100}],
+      "switches": [
+        {"id": "BN", "ends": ["North", "n1"], "kind": "breaker", "normal": "closed", "rating_kw": 4000},
+        {"id": "N1", "ends": ["n1", "n2"], "kind": "switch", "normal": "closed"},
+        {"id": "T", "ends": ["n2", "s2"], "kind": "switch", "normal": "open"},
+        {"id": "S1", "ends": ["s1", "s2"], "kind": "switch", "normal": "closed"},
+        {"id": "BS", "ends": ["South", "s1"], "kind": "breaker", "normal": "closed", "rating_kw": 1500}]}"#;
+    let grid = Arc::new(Grid::from_json(grid).unwrap());
+    let fault =
+        r#"{"seed": 1, "duration_ms": 30000, "events": [{"at_ms": 20000, "do": "fault", "section": "n1"}]}"#;
+    let trial = Trial { scenario: Scenario::parse(fault, &grid).unwrap(), grid: grid.clone() };
+    let season = |revision, at_ms, s1_kw: f64| {
+        let push = move |slice| revised(slice, revision, at_ms, |id, kw| if id == "s1" { s1_kw } else { kw });
+        grid.slices().into_iter().map(push)
+    };
+    let closes_tie = |outcome: &Outcome| {
+        outcome.records.iter().any(|record| record.ev == Ev::Command { switch: 2, to: Position::Closed })
+    };
+    assert!(closes_tie(&run(&trial, season(1, 0.0, 100.0).collect())));
+    let raised = run(&trial, season(1, 0.0, 100.0).chain(season(2, 15e3, 900.0)).collect());
+    assert!(!closes_tie(&raised));
+    assert!(raised.report.violations.is_empty(), "{:?}", raised.report.violations);
+}
