@@ -1,6 +1,6 @@
 //! Slices reach running controllers at any time and in any order, while the swarm's trouble goes on.
 
-use larkspur_check::{Promise, check};
+use larkspur_check::check;
 use larkspur_core::Healer;
 use larkspur_grid::{CellKind, Grid, Position, Slice};
 use larkspur_lab::{Fleet, Push, engine};
@@ -85,7 +85,14 @@ fn an_escrow_is_given_back_when_the_load_above_it_is_raised() {
     let closes_tie = |outcome: &Outcome| {
         outcome.records.iter().any(|record| record.ev == Ev::Command { switch: 2, to: Position::Closed })
     };
-    assert!(closes_tie(&run(&trial, season(1, 0.0, 100.0).collect())));
+    let lowered = run(&trial, season(1, 0.0, 100.0).collect());
+    assert!(
+        closes_tie(&lowered),
+        "{:?}",
+        Vec::from_iter(
+            lowered.records.iter().filter(|it| matches!(it.ev, Ev::Refused(_) | Ev::Command { .. }))
+        )
+    );
     let raised = run(&trial, season(1, 0.0, 100.0).chain(season(2, 15e3, 900.0)).collect());
     assert!(!closes_tie(&raised));
     assert!(raised.report.violations.is_empty(), "{:?}", raised.report.violations);

@@ -7,12 +7,10 @@ use larkspur_node::Launch;
 use larkspur_node::events::Report;
 use larkspur_node::folder::{Folder, LINKS_FILE, PUSHED_FILE, SLICE_FILE};
 use larkspur_node::port::DiskFault;
-use larkspur_operator::{Client, Roster};
 use serde_json::Value;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
 
 const ALL: [&str; 4] = ["BN", "N1", "T", "BS"];
 const PUSH: &str = "provision grid.json addresses.csv --out fleet --accept unstated-flag-ms --push";
@@ -62,9 +60,7 @@ fn lives(rack: &mut Rack) -> [usize; 4] {
 }
 
 fn revision(rack: &Rack, id: &str) -> u64 {
-    let roster = Roster::read(&rack.fleet()).unwrap();
-    let mut client = Client::new(roster.contacts(), Duration::from_secs(60)).unwrap();
-    client.status(roster.find(id).unwrap()).unwrap().revision
+    rack.ask(&format!("switch {id}"))["revision"].as_u64().unwrap()
 }
 
 #[test]

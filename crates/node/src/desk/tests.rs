@@ -141,6 +141,18 @@ fn is_told_unknown(pair: &Pair) -> bool {
 }
 
 #[test]
+fn an_order_that_was_too_old_to_act_does_not_act_when_it_is_repeated_with_a_newer_date() {
+    let (mut pair, close) = (Pair::new(), Request::Order(OrderId(1), Order::Close));
+    pair.call(close);
+    pair.restart(Vec::new());
+    pair.settle();
+    assert!(is_told_unknown(&pair));
+    pair.call(close);
+    assert!(is_told_unknown(&pair));
+    assert_eq!((pair.acted_on(), pair.answers.len()), (vec![1], 2));
+}
+
+#[test]
 fn after_a_lost_disk_only_a_protection_acts_again() {
     for (order, acted_on) in [(Order::Normalize, vec![1]), (Order::Close, vec![1]), (Order::Open, vec![1, 1])]
     {

@@ -47,33 +47,37 @@ struct Delivery {
 pub struct Courier {
     deliveries: Vec<Delivery>,
     places: HashMap<Key, usize>,
-    /// How many have begun. Those go first, so that each is soon over however slow the way is.
-    begun: usize,
+    /// Those whose time has come. The first always goes first: if they took turns on a slow way, every ticket would lapse.
+    ready: BTreeSet<usize>,
     due: BTreeSet<(Time, usize)>,
     throttle: Throttle,
 }
 
 impl Courier {
     pub fn new(parcels: Vec<Parcel>, now: Time) -> Self {
+        let ready = (0..parcels.len()).collect();
         let places = parcels.iter().map(|parcel| parcel.contact.key).zip(0..).collect();
         let delivery = |parcel| {
             let (ticket, receipt, furthest, due) = Default::default();
             Delivery { parcel, ticket, sent: 0, answered: 0, sent_at: now, receipt, furthest, due }
         };
         let deliveries = parcels.into_iter().map(delivery).collect();
-        Self { deliveries, places, begun: 0, due: BTreeSet::new(), throttle: Throttle::new(now) }
+        Self { deliveries, places, ready, due: BTreeSet::new(), throttle: Throttle::new(now) }
     }
 
     /// Sends what is due, and returns when more will be. None once every delivery is over.
     pub fn transmit(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &[u8])) -> Option<Time> {
         loop {
-            let fresh = (self.begun < self.deliveries.len()).then_some((now, self.begun));
-            let (due, place) = self.due.first().copied().into_iter().chain(fresh).min()?;
+            while let Some(&(_, place)) = self.due.first().filter(|&&(due, _)| due <= now) {
+                self.due.pop_first();
+                self.ready.insert(place);
+            }
+            let due = if self.ready.is_empty() { self.due.first()?.0 } else { now };
             let at = due.max(self.throttle.free_at());
             if at > now {
                 return Some(at);
             }
-            self.begun = self.begun.max(place + 1);
+            let place = self.ready.pop_first().expect("one is due");
             let delivery = &mut self.deliveries[place];
             let (misses, is_running) = ((delivery.sent - delivery.answered) as u32, delivery.answered > 0);
             if is_running && misses == 1 {
@@ -85,8 +89,7 @@ impl Courier {
             }
             let datagram = delivery.call(now);
             send(delivery.parcel.contact.address, &datagram);
-            // Short calls come first. Charged by their length, they would begin more deliveries than the way can serve
-            // before their tickets lapse.
+            // Short calls come first, and charged by their length they would begin far too many deliveries.
             let bytes = if misses == 0 { PIECE_BYTES } else { datagram.len() };
             self.throttle.charge(now, bytes + OVERHEAD_BYTES);
             self.schedule(place, Some(now + ANSWER_PATIENCE * (misses + 1).min(MOST_MISSES)));
@@ -119,6 +122,7 @@ impl Courier {
         if let Some(earlier) = std::mem::replace(&mut self.deliveries[place].due, due) {
             self.due.remove(&(earlier, place));
         }
+        self.ready.remove(&place);
         self.due.extend(due.map(|due| (due, place)));
     }
 

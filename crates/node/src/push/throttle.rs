@@ -2,6 +2,7 @@
 //! come late or not at all, so that orders and SCADA, which share that way, meet no long queue.
 
 use larkspur_mesh::Time;
+use larkspur_operator::wire::push::PIECE_BYTES;
 use std::time::Duration;
 
 /// In bytes a second.
@@ -75,8 +76,12 @@ impl Throttle {
         let median = trips.get(trips.len() / 2).copied().unwrap_or(Duration::MAX);
         self.best_median = self.best_median.min(median);
         let used = bytes as f64 / (now - began).as_secs_f64();
+        // On a slow way a piece takes longer than a short call, with no queue at all.
+        let allowed = QUEUE
+            .max(self.best_median)
+            .saturating_add(Duration::from_secs_f64(PIECE_BYTES as f64 / self.rate));
         // A radio loses some at any rate.
-        if losses > trips.len() || median - self.best_median > QUEUE.max(self.best_median) {
+        if losses > trips.len() || median - self.best_median > allowed {
             (self.rate, self.growth) = (self.rate.min(used) * 0.6, 1.15);
         } else if used > self.rate / 2.0 {
             self.rate *= self.growth;

@@ -11,6 +11,9 @@ use std::fmt;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct SwitchReport {
     pub switch: String,
+    pub release: String,
+    /// Of the grid that it runs on.
+    pub revision: u64,
     pub ready: bool,
     /// None until the position is in the log.
     pub position: Option<Position>,
@@ -84,6 +87,8 @@ impl SwitchReport {
         let reading = status.reading;
         Self {
             switch: id.to_owned(),
+            release: status.release.clone(),
+            revision: status.revision,
             ready: status.ready,
             position: status.own.map(|entry| entry.position),
             version: status.own.map(|entry| entry.version),
@@ -215,6 +220,8 @@ impl fmt::Display for SwitchReport {
                 format!("{}, {heard}", neighbour.link.replace('_', " ")),
             ]
         });
-        text::table(f, sides.chain(interruption).chain(neighbours))
+        let release =
+            ["  release".into(), self.release.clone(), format!("on revision {} of the grid", self.revision)];
+        text::table(f, sides.chain(interruption).chain(neighbours).chain([release]))
     }
 }
