@@ -67,7 +67,7 @@ fn new_loads_in_a_storm_break_no_always_promise() {
 fn an_escrow_is_given_back_when_the_load_above_it_is_raised() {
     let grid = r#"{"sources": [{"id": "North"}, {"id": "South"}],
       "sections": [{"id": "n1", "load_kw": 100}, {"id": "n2", "load_kw": 600},
-                   {"id": "s1", "load_kw": 900}, {"id": "s2", "load_kw": 100}],
+                   {"id": "s1", "load_kw": 100}, {"id": "s2", "load_kw": 100}],
       "switches": [
         {"id": "BN", "ends": ["North", "n1"], "kind": "breaker", "normal": "closed", "rating_kw": 4000},
         {"id": "N1", "ends": ["n1", "n2"], "kind": "switch", "normal": "closed"},
@@ -85,15 +85,7 @@ fn an_escrow_is_given_back_when_the_load_above_it_is_raised() {
     let closes_tie = |outcome: &Outcome| {
         outcome.records.iter().any(|record| record.ev == Ev::Command { switch: 2, to: Position::Closed })
     };
-    let lowered = run(&trial, season(1, 0.0, 100.0).collect());
-    assert!(
-        closes_tie(&lowered),
-        "{:?}",
-        Vec::from_iter(
-            lowered.records.iter().filter(|it| matches!(it.ev, Ev::Refused(_) | Ev::Command { .. }))
-        )
-    );
-    let raised = run(&trial, season(1, 0.0, 100.0).chain(season(2, 15e3, 900.0)).collect());
-    assert!(!closes_tie(&raised));
-    assert!(raised.report.violations.is_empty(), "{:?}", raised.report.violations);
+    assert!(!closes_tie(&run(&trial, season(1, 15e3, 900.0).collect())));
+    let undone = run(&trial, season(1, 5e3, 900.0).chain(season(2, 15e3, 100.0)).collect());
+    assert!(closes_tie(&undone) && undone.report.violations.is_empty(), "{:?}", undone.report.violations);
 }

@@ -18,10 +18,11 @@ const BURST: Duration = Duration::from_millis(10);
 
 pub struct Throttle {
     rate: f64,
-    /// It doubles until it first has to slow down.
+    /// It is high until it first has to slow down.
     growth: f64,
     free_at: Time,
     best_median: Duration,
+    last_median: Duration,
     round: Round,
 }
 
@@ -42,9 +43,10 @@ impl Throttle {
     pub fn new(now: Time) -> Self {
         Self {
             rate: FIRST_RATE,
-            growth: 2.0,
+            growth: 1.5,
             free_at: now,
             best_median: Duration::MAX,
+            last_median: Duration::MAX,
             round: Round::new(now),
         }
     }
@@ -80,9 +82,12 @@ impl Throttle {
         let allowed = QUEUE
             .max(self.best_median)
             .saturating_add(Duration::from_secs_f64(PIECE_BYTES as f64 / self.rate));
+        let is_draining = median < std::mem::replace(&mut self.last_median, median);
         // A radio loses some at any rate.
         if losses > trips.len() || median - self.best_median > allowed {
-            (self.rate, self.growth) = (self.rate.min(used) * 0.6, 1.15);
+            if !is_draining {
+                (self.rate, self.growth) = (self.rate.min(used) * 0.6, 1.1);
+            }
         } else if used > self.rate / 2.0 {
             self.rate *= self.growth;
         }
