@@ -1,0 +1,53 @@
+# Changing the grid while it runs
+
+A change of 1 kW asked for 72 restarts by hand, and a new season for 12,000. Restarts also do harm: in the study of the bypass, needless ones
+during a storm cost 8 to 17 points in five storms of 16. That study also found that giving a new slice to a section's members alone is safe,
+but missed Restore 63 times, so the whole domain must get it.
+
+## What members must agree on
+
+A section's digest covered every figure, so members that differed by 1 kW counted each other as silent. But a load is used only by the key's
+holder, and a rating only by its own switch. Whatever the mix of revisions, each figure in a judgement is the old one or the new one. So the digest
+is now the **shape** alone: the section, its members and their normal positions. Figures are swapped in place. Only a new shape ends an incarnation,
+and it does so by the ordinary start, which already passes tags and holds to the new sections.
+
+Three things did not follow from that rule.
+
+- **An escrow is a booking made under the old loads.** It is given back when the new figures change its size.
+- **A shape that comes back must be a new shape.** A controller that is frozen through a merger and its undoing would thaw with a key that has since been
+  replaced. So a shape includes the revision that made it.
+- **An old image has old loads**, and the digest no longer shuts it out. Signals now carry the revision, and a neighbour that has seen a higher one counts it
+  as silent. That memory is not on disk, so it is lost if the neighbours restart too.
+
+A link whose common switches change shakes hands again under an alias of its incarnation. That reuses the handshake. The other way, announcing
+a digest inside a session, was not built: a record in flight names its switch by a place in the old list. A change of loads touches no link.
+
+## Where the folder goes
+
+It replaces the provisioned files, and is not kept in `disk`, where a lost disk would take the grid back and the driver would not see it.
+Two files can't be renamed at once, so a third holds both meanwhile. The driver reads the folder when a new incarnation claims its page, so a change
+to anything that it uses begins one. A folder holds secrets, so it is the one thing that is encrypted.
+
+## Pacing
+
+The test sends parcels of 6 KB through one shared way in virtual time, with 5% loss, 10% of datagrams late, 2% of controllers dead and some restarting.
+
+| design, each on top of the last | 100 controllers at 32 kbit/s | 300 at 250 kbit/s |
+| --- | --- | --- |
+| A rate in bytes that doubles until a queue shows; deliveries take turns | 50 never finish | |
+| Each first try is charged as a whole piece | 761 s | |
+| A piece's own time on the air is not taken for a queue | 336 s | 287 never finish |
+| The earliest delivery always goes first | 293 s | 220 s, queue 2.3 s |
+| Slower growth, and no further cut while the queue drains | 246 s | 111 s, queue 0.35 s |
+| The parcels' bytes alone | 150 s | 58 s |
+
+Queues are 95th percentiles. The first failure was blamed on the charge, which only hid it. The cause was taking turns: once a turn took over 10 s,
+every ticket had lapsed before it was used. The losing designs are the history of `crates/node/src/push`.
+
+12,000 controllers take 38 s at 50 Mbit/s, of which the last 10 s are the wait for the dead. On a narrow way the time is about twice the bytes over its speed.
+Sending only the difference from the last slice would shorten that, and has not been tried.
+
+## Left open
+
+A bar stays in its own switch's latches. If that switch leaves the grid, or a split puts part of its section out of its reach, a bar with no hold, tag or fault on the
+section does not become a tag.
