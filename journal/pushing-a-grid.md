@@ -47,6 +47,14 @@ every ticket had lapsed before it was used. The losing designs are the history o
 12,000 controllers take 38 s at 50 Mbit/s, of which the last 10 s are the wait for the dead. On a narrow way the time is about twice the bytes over its speed.
 Sending only the difference from the last slice would shorten that, and has not been tried.
 
+## Measured
+
+On real processes, on loopback and six cores of a busy machine, `provision --push` with every load changed took 10.7 s for 300 controllers and 12.6 s for 1,200.
+Each was run once, with the tests' build. 12,000 has not been run.
+
+In 3,000 of the swarm's storms, with four revisions that each missed a tenth of the controllers, 119,527 slices were taken in place. None began an incarnation,
+and no "always" promise broke. Those loads were never below the true ones, and no shape changed.
+
 ## Left open
 
 A bar stays in its own switch's latches. If that switch leaves the grid, or a split puts part of its section out of its reach, a bar with no hold, tag or fault on the
