@@ -33,3 +33,5 @@ pub const BRANCH_PATIENCE: Duration = ms(3000);
 pub const ON_TRUST_AFTER: Duration = ms(6000);
 /// A layout that is half way back to normal may lack room that it will have once every tie has opened.
 pub const ROOM_PATIENCE: Duration = ms(15_000);
+/// A mechanism is quicker than its `operate_ms` by no more than this.
+pub const LANDS_EARLY_BY: Duration = ms(15);

@@ -1,6 +1,7 @@
 //! The switchgear's hot-line latches: its own tags, copies of the other members', and the block for those further on.
 
 use super::Interlock;
+use crate::bars::marks::Saved;
 use crate::evidence::fault::Verdict;
 use crate::need::Blocks;
 use crate::request::Output;
@@ -36,7 +37,9 @@ impl Interlock {
         // The count runs out, so that no ring of switches keeps a lifted tag alive.
         let heard = above().filter_map(|member| member.status.cover?.checked_add(1)).min();
         let is_one_unheard = above().any(|member| member.incarnation.is_none());
-        heard.or((is_one_unheard && self.sections[side].memo.is_covered).then_some(1))
+        // Version 0.5.0, which saved no bars, had another use for the memo's bit.
+        let was_covered = self.sections[side].memo.is_covered && Saved::decode(reading.bars).is_some();
+        heard.or((is_one_unheard && was_covered).then_some(1))
     }
 
     /// A restart must not end a cover while the switch above is down.
