@@ -1,5 +1,6 @@
 //! Follows what the plant does (faults, loads, sources, commands and moves), and tells each rule that it concerns.
 
+mod bypasses;
 mod protection;
 
 use crate::docket::{Docket, Due, Finding};
@@ -86,6 +87,7 @@ impl<'a> Plant<'a> {
     }
 
     pub fn repair(&mut self, section: usize) {
+        self.world.history.set(State::Untried(section), false, self.world.now);
         self.remove_fault(section, false);
         self.fault_changed(section, false);
     }
@@ -260,6 +262,7 @@ impl<'a> Plant<'a> {
         } else if is_ordered && world.history.holds(State::Held(switch)) {
             operator.holds.bind(world, switch);
         }
+        self.hold_nothing(switch);
         change
     }
 
@@ -294,9 +297,12 @@ impl<'a> Plant<'a> {
         Overloads::judge_close(world, docket, switch, &change);
         self.faults.judge_close(world, docket, switch, commanded_at, &change);
         let age = operator.judge_age(world, switch, commanded_at).filter(|_| asked);
+        // A tag on a merged section covers all of it, even if a crew has opened its manual switch.
+        let reached = world.sections_at(switch).chain(change.lit.iter().copied());
+        let reached = Vec::from_iter(reached.flat_map(|section| world.settled_parts(section)));
         let findings = [
             operator.holds.judge_close(world, switch, asked, commanded_at, &change.lit),
-            operator.bans.judge_close(world, switch, asked, &change.lit),
+            operator.bans.judge_close(world, switch, asked, &reached),
         ];
         let tagged = (!asked).then(|| self.relay_tags.judge_close(world, switch, commanded_at, &change.lit));
         docket.record(
@@ -346,6 +352,8 @@ impl<'a> Plant<'a> {
         self.faults.circuit_changed(world, docket, change, through.is_none());
         Harness::currents_began(world, docket, change);
         for &section in change.lit.iter().chain(&change.darkened) {
+            let is_untried = !world.is_live(section) && world.is_untried(section);
+            world.history.set(State::Untried(section), is_untried, world.now);
             world.history.set(State::Dark(section), !world.is_live(section), world.now);
             self.restore.update(world, docket, section);
             self.refuse.update(world, docket, section);
