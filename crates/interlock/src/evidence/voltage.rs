@@ -191,6 +191,8 @@ impl Voltages {
             let is_watched =
                 self.closed && !failed[side.other()] && !is_darkened_by_opening(raw, side.other());
             reading.sides[side] = self.sides[side].show(raw.sides[side], is_watched, self.closed);
+            // A tag on a source would stop every other feeder from reclosing or closing.
+            reading.sides[side].panel_tag &= sections[side].bus.is_none();
         }
 
         let raw_counts = raw.interruption.map(|it| it.counts);

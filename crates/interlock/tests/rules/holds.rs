@@ -311,3 +311,32 @@ fn a_tag_is_not_in_force_until_a_recloser_that_its_section_feeds_has_a_copy() {
     bench.settle();
     assert!(bench.locks[BA].is_tag_in_force(B));
 }
+
+#[test]
+fn a_recloser_s_own_tag_is_in_force_and_leaves_no_latch_behind() {
+    let mut file = line();
+    file.switches[BA].reclose_ms = vec![300.0];
+    let mut bench = Bench::new(file);
+    bench.plant(|circuit, _, reach| circuit.set_relay_tag(BA, true, reach));
+    bench.settle();
+    assert!(bench.locks[BA].is_tag_in_force(B));
+    bench.plant(|circuit, _, reach| circuit.set_relay_tag(BA, false, reach));
+    bench.settle();
+    bench.fault("a1");
+    assert!(bench.reading(BA).reclosing);
+}
+
+#[test]
+fn old_permits_from_version_0_5_0_are_not_taken_for_a_relay_s_tag() {
+    let mut bench = Bench::new(line());
+    let memo = u64::from(bench.reading(A1).sides[B].changes) | 0xFE << 32 | 3 << 48;
+    for command in [Command::RememberBars(0), Command::Remember(B, memo)] {
+        bench.plant(|circuit, _, reach| circuit.command(A1, command, reach));
+    }
+    bench.frozen.push(BA);
+    for _ in 0..2 {
+        bench.restart(A1);
+        bench.settle();
+        assert_eq!(bench.locks[A1].sections()[B].members.own().cover, None);
+    }
+}
