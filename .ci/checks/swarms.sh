@@ -23,6 +23,7 @@ for profile in holds switchgear sensors; do swarm "$profile" 5000 --profile "$pr
 for profile in faults reboots failures operators; do swarm "$profile" 2000 --profile "$profile" || status=1; done
 swarm stores 500 --profile stores || status=1
 swarm dense 500 --profile dense || status=1
+swarm tags 300 --profile tags || status=1
 swarm worn 500 --profile worn || status=1
 swarm solar 1000 --profile solar || status=1
 for profile in all switchgear sensors; do
