@@ -15,8 +15,14 @@ Ten known issues stood behind the driver. 13,000 fresh runs behind fit relays, f
 
 The 21 are sensors that die within 12 ms of the trip, which stays a known issue. We first took the handle for impossible, since its shrunk case is down for no time at all. The test of the safer action, with 50 ms, failed.
 
-The new `tags` profile failed 179 of its first 1,500 runs. A breaker's own tag hung on its source too, which blocked reclosing and closing on every other feeder there. The rest were mostly the checker's, which didn't know that the tag
-covers both sections of its device. With both mended, 12 fail, and none breaks an "always" promise. The two were not measured apart.
+The new `tags` profile failed 179 of its first 1,500 runs. A breaker's own tag hung on its source too, which blocked reclosing and closing on every other feeder there. That is mended, and 28 of the first 300 still fail,
+since the controllers apply such a tag more widely than it is promised. We first took that for the checker's error, and taught it the wider reach (3b2005a7), which left 12 of 1,500. One of its own tests then showed that this
+gave up Restore above the tag. So the checker is as it was, and the reach is a known issue.
+
+## Where it stands
+
+19,000 fresh runs behind fit relays, from seed 33000000, broke an "always" promise 3 times, against a goal of none. All three are wrong verdicts, and each kind is a known issue. None closed onto a fault. They ran on 3b2005a7, which
+still had both options of the next section, and lacked the rule for handles. With polls alone, 19 of 2,000 broke one, and 17 of those closed onto a fault.
 
 ## Tried and dropped
 

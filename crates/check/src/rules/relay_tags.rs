@@ -19,11 +19,6 @@ fn is_below(world: &World, device: usize, section: usize) -> bool {
     world.circuit.upstream(section).any(|above| world.circuit.supply[above].feed == device)
 }
 
-fn cover(world: &mut World, device: usize, section: usize) {
-    world.history.begin(State::BelowRelayTag(section), world.now);
-    world.relay_tags_above.entry(section).or_default().push(device);
-}
-
 /// When the device's controller first ran with the tag showing.
 fn read_at(world: &World, device: usize) -> f64 {
     let set_at = world.history.spans(State::RelayTag(device)).last().map_or(world.now, |span| span[0]);
@@ -38,19 +33,11 @@ fn read_at(world: &World, device: usize) -> f64 {
 impl RelayTags {
     /// Call it when a tag has been set or lifted.
     pub fn changed(&mut self, world: &mut World, device: usize) {
-        // It covers the whole device, so it also hangs on both its sections.
-        let beside = Vec::from_iter(world.sections_at(device));
         if !world.history.holds(State::RelayTag(device)) {
-            let Some(below) = self.0.remove(&device) else { return };
-            return below
-                .into_iter()
-                .chain(beside)
-                .for_each(|section| world.history.end(State::BelowRelayTag(section), world.now));
+            let below = self.0.remove(&device).into_iter().flatten();
+            return below.for_each(|section| world.history.end(State::BelowRelayTag(section), world.now));
         }
-        self.0.entry(device).or_insert_with(|| {
-            beside.into_iter().for_each(|section| cover(world, device, section));
-            Vec::new()
-        });
+        self.0.entry(device).or_default();
         let sections: Vec<usize> = (0..world.grid.sections().len()).collect();
         self.follow(world, &sections);
     }
@@ -65,7 +52,8 @@ impl RelayTags {
                 match (is_below(world, device, section), below.iter().position(|&other| other == section)) {
                     (true, None) => {
                         below.push(section);
-                        cover(world, device, section);
+                        world.history.begin(State::BelowRelayTag(section), world.now);
+                        world.relay_tags_above.entry(section).or_default().push(device);
                     }
                     (false, Some(index)) => {
                         below.swap_remove(index);

@@ -34,11 +34,7 @@ impl Way {
         }
         // No order lifts a relay's own tag, or closes its switch.
         if matches!(asked.kind, Request::Close | Request::Untag) {
-            self.grounds.add_bars(
-                world,
-                asked.section.map(State::BelowRelayTag).into_iter().chain([State::RelayTag(switch)]),
-                since,
-            );
+            self.grounds.add_bars(world, [State::RelayTag(switch)], since);
         }
         match (asked.kind, asked.section) {
             (Request::Open, _) => {
@@ -115,7 +111,7 @@ impl Way {
             End::Source(source) => Island { breakers: vec![(switch, source)], ..Island::default() },
             End::Section(section) => world.circuit.island_in(section, switch, is_closed),
         });
-        self.grounds.add_bars(world, world.sections_at(switch).flat_map(State::tags), since);
+        self.grounds.add_bars(world, world.sections_at(switch).map(State::Tagged), since);
         world.sections_at(switch).for_each(|section| self.note_faults(world, faults, section));
         let was_held_up =
             |&(section, _): &(usize, usize)| world.history.until(State::HeldUp(section)) > since;

@@ -141,7 +141,7 @@ pub fn judge_block(world: &World, docket: &mut Docket, device: usize, tripped_at
     let fed = outage.into_iter().flat_map(|outage| &outage.feeds).flat_map(|&feed| world.sections_at(feed));
     let domain = grid.domain_feeders(device);
     let domain = domain.iter().flat_map(|&feeder| grid.feeders()[feeder].sections.iter().copied());
-    let tagged_until = history.obstacle(fed.clone().chain(domain).flat_map(State::tags)).until;
+    let tagged_until = history.obstacle(fed.clone().chain(domain).map(State::Tagged)).until;
     let from = tripped_at - HEARING_MS;
     if tagged_until > from {
         return;

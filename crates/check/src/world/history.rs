@@ -82,11 +82,6 @@ pub enum State {
 }
 
 impl State {
-    /// A hot-line tag of either kind on the section.
-    pub fn tags(section: usize) -> [State; 2] {
-        [State::Tagged(section), State::BelowRelayTag(section)]
-    }
-
     fn excuse(self) -> Excuse {
         match self {
             State::SourceOff(_) | State::Faulted(_) | State::Dark(_) => Excuse::NoPath,

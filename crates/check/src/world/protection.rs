@@ -86,7 +86,7 @@ pub fn may_be_tagged(grid: &Grid, history: &History, device: usize, since: f64) 
 
 /// The same, leaving out a block for a tag further on.
 pub fn may_be_tagged_itself(grid: &Grid, history: &History, device: usize, since: f64) -> bool {
-    let tags = grid.ends(device).into_iter().filter_map(|end| end.section()).flat_map(State::tags);
+    let tags = grid.ends(device).into_iter().filter_map(|end| end.section().map(State::Tagged));
     let ended_at = history.obstacle(tags.chain([State::Held(device), State::RelayTag(device)])).until;
     // A controller that stopped as the hold ended resets the latch when it runs again.
     let stops = [State::Starting(device), State::Paused(device)].into_iter();
