@@ -21,7 +21,7 @@ gave up Restore above the tag. So the checker is as it was, and the reach is a k
 
 ## Where it stands
 
-19,000 fresh runs behind fit relays, from seed 33000000, broke an "always" promise 3 times, against a goal of none. All three are wrong verdicts, and each kind is a known issue. None closed onto a fault. They ran on 3b2005a7, which
+19,000 fresh runs behind fit relays, from seed 33000000, broke an "always" promise 3 times, against a goal of none. Two are wrong verdicts that stand as known issues. The third announced a section cleared 2 ms after it faulted again, which the checker has since come to allow. None closed onto a fault. They ran on 3b2005a7, which
 still had both options of the next section, and lacked the rule for handles. With polls alone, 19 of 2,000 broke one, and 17 of those closed onto a fault.
 
 ## Tried and dropped
