@@ -59,3 +59,6 @@ to apply an update and redo the lists. Painting took 250 ms with a badge on ever
 ## Still to do
 
 The picture doesn't show which bypasses are due, nor each controller's revision. Each would be one more kind in `fleet/survey.rs`. The page's sequence of events has a line for each section, and should pool them as the outages are.
+
+In one of 40 runs of its test on a loaded machine, `automation on --all` was not confirmed just after `automation off --all`. Its report was not kept, so the cause is unknown.
+The order may have been refused because the setting could be newer than it, or the tie may have changed after the roll call.

@@ -67,7 +67,8 @@ fn one_order_stops_automation_everywhere_and_names_whoever_did_not_confirm() {
     assert_eq!((&report["done"], &report["left_advising"]), (&json!(true), &json!(["BS"])), "{report}");
     assert_eq!([&rack.ask("switch N1")["automation_off"], &rack.ask("switch BS")["advise_only"]], [true; 2]);
 
-    assert_eq!(rack.ask("automation on --all")["done"], true);
+    let report = rack.ask("automation on --all");
+    assert_eq!(report["done"], true, "{report}");
     rack.kill("BN");
     let (status, text) = rack.larkspur("ask fleet automation off --all --wait-ms 4000");
     assert_eq!(status, 1);
