@@ -31,6 +31,7 @@ pub use larkspur_files::Contact;
 pub use messages::{Answer, KnownOrder, NeighbourStatus, Outcome, Request, SideStatus, Status, ViewAnswer};
 pub use name::OperatorName;
 pub use operation::{Operation, Why};
+pub use outlets::Outlets;
 pub use repeat::GivenId;
 pub use roster::{GRID_FILE, ROSTER_FILE, Roster};
 pub use subscription::{Gist, Meters, Seen, Subscribers, Watcher};

@@ -1,6 +1,6 @@
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_grid::Position::{Closed, Open};
-use larkspur_grid::{Kind, Section, Switch};
+use larkspur_grid::{Grid, Kind, Section, Switch};
 use serde_json::Value;
 
 fn take(rack: &mut Rack, step: &Value) {
@@ -37,11 +37,11 @@ fn a_switch_is_added_one_controller_at_a_time_and_then_takes_part_in_healing() {
 
 #[test]
 #[ignore = "slow: .ci/checks/field.sh"]
-fn neighbours_of_different_revisions_say_so_and_do_not_close_on_each_others_word() {
+fn neighbours_that_differ_on_a_sections_shape_say_so_and_do_not_close_on_each_others_word() {
     let mut rack = Rack::up();
-    let mut lighter = two_feeders();
-    lighter.sections[1].load_kw = 500.0;
-    let steps = rack.provision(&lighter);
+    // A shape that comes back is a new one.
+    rack.provision(Grid::from_json(&two_feeders().to_json().replace("n2", "m2")).unwrap().file());
+    let steps = rack.provision(&two_feeders());
     assert_eq!([&steps[0]["switch"], &steps[1]["switch"]], ["N1", "T"]);
     take(&mut rack, &steps[0]);
     eventually(|| rack.stderr("T").contains("neighbour \"N1\" was provisioned from another revision"));
