@@ -8,6 +8,7 @@ use super::stores::{doubters, is_doubted};
 use crate::docket::ROUNDING_MS;
 use crate::report::Excuse;
 use crate::world::World;
+use crate::world::causes::POLL_MS;
 use crate::world::history::{STILL, State};
 use larkspur_grid::{End, Reason};
 use rustc_hash::FxHashSet;
@@ -107,6 +108,9 @@ fn of_section(world: &World, faults: &Faults, section: usize, since: f64) -> Gro
         since,
     );
     grounds.add_bars(world, doubters(world, section, since).map(State::Held), since);
+    let may_have_fed_it =
+        world.boundary(section).filter(|&switch| closed_as_supply_fell(world, switch, section));
+    grounds.add_bars(world, may_have_fed_it.map(State::Held), since);
     grounds.add_if(is_doubted(world, section, since), Reason::Unsafe);
     let evidence = world.evidence_kept_away(section);
     grounds.evidence_lost = evidence.after(since) == Some(Excuse::EvidenceLost);
@@ -128,6 +132,19 @@ fn of_section(world: &World, faults: &Faults, section: usize, since: f64) -> Gro
     let is_in_doubt = world.has_shown_fault(section) || faults.was_located_after(section, since);
     grounds.add_if(misread.is_some() || is_waiting || is_in_doubt, Reason::Unsafe);
     grounds
+}
+
+/// The switch closed onto the dark section within a poll after its supply had gone. With a dead voltage sensor it would
+/// read the same if it had been in time, and its hold would then bind the section as the one that it last fed.
+fn closed_as_supply_fell(world: &World, switch: usize, section: usize) -> bool {
+    let closed_at = world.circuit.closed_at[switch];
+    let supply_off = match world.grid.across(switch, End::Section(section)) {
+        End::Section(above) => State::Dark(above),
+        End::Source(source) => State::SourceOff(source),
+    };
+    let mut outages = world.history.within(supply_off, [closed_at; 2]);
+    closed_at > world.circuit.supply[section].since
+        && outages.any(|[fell_at, _]| closed_at <= fell_at + POLL_MS)
 }
 
 fn of_route(world: &World, faults: &Faults, route: &Route, since: f64) -> Grounds {

@@ -44,6 +44,10 @@ impl Way {
                 let may_meet_current = world.circuit.current_since.contains_key(&switch)
                     || world.sections_at(switch).any(is_waiting);
                 self.grounds.add_if(is_load_break && may_meet_current, Reason::Unsafe);
+                // In a dead time it is open already, and the order still has to lock it out.
+                let is_local = world.history.holds(State::Local(switch));
+                self.grounds
+                    .add_if(is_local && world.circuit.reclosing.contains(&switch), Reason::SwitchFailed);
             }
             (Request::Close | Request::Release, _) if holds.is_handle_down(switch) => {
                 self.grounds.add_bar(State::Held(switch));

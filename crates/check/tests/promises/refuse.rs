@@ -362,3 +362,16 @@ fn only_behind_drivers_is_the_silence_of_the_device_that_tripped_a_reason_beyond
     spur.keeps(Refuse, script);
     spur.breaks(Restore, script, "still dark");
 }
+
+#[test]
+fn a_hold_is_a_reason_for_a_section_that_its_switch_closed_onto_within_a_poll_of_losing_its_supply() {
+    let bench = bench().with("TB n3 s1").set("TB", "rating_kw", 100).until(6000.0);
+    let script = |closed_at: u32| {
+        format!(
+            "{ISOLATED}; 2000 fault s2; 2080 trips BS; {closed_at} closes T; 2110 located S1 s2; 2520 opens S1; \
+             3000 hand_open T; 3000 drops T; 3100 closes BS; 5500 refused N2 held_open n3 detail=T~is~held."
+        )
+    };
+    bench.keeps(Refuse, &script(2100));
+    bench.breaks(Refuse, &script(2101), "as held_open");
+}
