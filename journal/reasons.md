@@ -77,20 +77,71 @@ again, and any other order is told as "Outcome unknown".
 | Trust a log of orders that is not empty | An old disk looks the same |
 | Refuse every order that is older than the start | An order given during a reboot would fail, though it was never sent to an earlier life. The caller now says so |
 
+## False reasons, sorted by cause
+
+The teller above mended the flapping, and not the false reasons: 52 in 23,000 runs, against 48 before it. Those had been filed by their wording, and mended one at a time.
+So we shrank the 128 runs that CI was known to fail for a reason, read nearly all, and printed each controller's answers beside the trace. Then we did the same twice on fresh seeds.
+The wording had said little. `fell back to busy` had four causes, one of them in the interlock and two in the checker.
+
+| cause | rule |
+| --- | --- |
+| A bar outranked every route, even one that the interlock heeds only in doubt. So a later hold, a new store's hold or one joined in the dark was named, past a located fault too. | An origin is **traced** only if each switch on its way says that the outage came through it. Any other is **presumed**, and gives way to what the routes show, except a shortfall. Presumed word counts its hops, since a ring kept it alive. |
+| A route that looked clear took a true reason back. | Only word from the place that was named does that at once (`plan/fate.rs`). A reason whose obstacle is seen to stand is never replaced by `busy`. |
+| The teller had five different waits before it believed a cause, down to none. Most false shortfalls were told under the shortest. | A cause must have shown unbroken for 0.9 s. Only 3.5 s after `busy` will less do. |
+| A view shows a silence only once the member is given up, which takes up to 2.9 s. Until then the records behind it passed for fresh. | A dark section's members publish who is missing. And a view that feeds a section which reads dark supports no shortfall. |
+| Room was missing beside a dead controller, which may or may not have closed. | "Too little room beside what it has booked" is true either way. `unreachable` was true only if it had not. |
+| A failed sensor's count moved with no voltage, or a controller restarted in a ride-through, and the 6 s began again. | Neither puts off a word that is owed. |
+| The only member that could see the section was dead. | The switch says beforehand that it can't tell whether the section is live, and who is unheard. |
+| A shortfall on one route hid another that only awaited an approval. | The search is made again as if approved. |
+
+Only the first three rules and the fifth were measured apart from the rest, with the first half of the checker's changes below: 9 runs of `all` in 10,000 failed Refuse or Operator.
+
+### True reports of a needless obstacle
+
+About a third of the runs had a sentence that said just what the interlock had met. The fault was that it had met it. These three were mended where they arose.
+
+| cause | rule |
+| --- | --- |
+| A switch that saw the trip asked for no leave, and the trip gave none after 5 s. If the controller above had died, it was barred for good as soon as it opened. | The leave stays in hand for as long as the watch lasts, if there is load beyond. The switches below had always kept its answer that long. |
+| An open switch had supply and leave, but gave no hint, because a bar lay further on in its island. So no plan cut that bar off. | It gives the hint once it has stood open for 2.5 s. |
+| A tie stayed on automation off, because the switch on its other side had restarted below a dead breaker and said nothing. | That switch's last word stands, as it does while it is down. |
+
+### What the checker had wrong
+
+Each change has a test on both sides of its edge, except the last two, which have a saved run.
+
+| the checker said | why that was wrong | now |
+| --- | --- | --- |
+| A reason was "still true", though its fault had been repaired and had come again 67 ms earlier. The same for a source. | Until word of the second can have come, that world looks like the one with no second fault, where the reason must be taken back. | The new one counts from 2 s after it shows. |
+| A released hold was still true, because the same switch could be named as one that an operator must close. Automation was still off while `automation on` was on its way. | It took "the controllers may rightly think so" for "it is so". | Those reasons have ended. |
+| A silent controller that kept `automation on` from a switch was no reason. | The promises count one that keeps evidence away. | It counts while that order is unserved, on the normal way down to that switch. |
+| A hold on a route was no reason, because of a fault on it that a wrong flag had hidden. | The controllers see the same with no fault there. | Such a fault counts once it is located. |
+| A section must come back after its supply section has faulted twice, the second time as it came live. | See below. | It is in doubt until it is live or reported repaired. **This excuses Restore.** |
+| A dark section must be refused after it goes dark, even by a switch whose sensor is dead and whose neighbours are. | That switch sees the same while the section stays live. It could only repeat an alarm every 6 s for ever. | Its word that it can't tell stands for the next outage. |
+| Behind a driver, the silence of the device that tripped was no reason beyond a switch that carried the current. | A fault that goes by itself just before a person opens the line gives the same log, within the error of its stamps. That line must stay dark. | It is a reason. Restore is still judged broken. |
+| A hold was no reason for a section that its switch closed onto just after losing its supply. | With a dead sensor it reads the same if the close came a poll sooner, and the hold then binds that section. | It is a reason, within 20 ms. Restore is still judged broken. |
+| Local mode was no reason to refuse an `open` in a dead time. | The switch is open, but the order must lock it out. | It is a reason. |
+| An order that came during a start was judged only on what stood in its way at first. | It had been set aside as lost, and was not looked at again. | It is looked at when it is refused. |
+
+**The two worlds of the second fault.** In one, n1 is faulted and repaired, N1 closes to feed n2, and n1 faults again. In the other the fault was in n2 all along, N1 is blind and
+doesn't say so, and n1 was wrongly located. Every reading is the same if the second current began within 55 ms of the close, which is what polls can part. If it began before the close, add a real fault in n1 to the
+second world. There N1 has made the one close that a wrong flag excuses, so n2 must stay dark. The checker doesn't count a close behind a nearer fault, so for that last case the
+argument rests on the letter of the promise.
+
+### Wrong guesses
+
+- That `busy` came back because a route beyond a tie looked clear. The route was clear. The switch had lost its leave by opening.
+- That one wait of 0.9 s, and 0.3 s at the last call, would do after `busy`. On `case136ma` the best route changes every 200 ms, and 7 storms of 48 stayed `busy` too long.
+- That the Modbus driver's case needed no change once relays had logs. It takes only its own trip for the end of a current, log or no log.
+- Asking the obstacle itself, by a probe along the route, was not built. Stale records were the cause of only a few runs, and publishing who is missing mended those.
+
+### Results
+
+RESULTS
+
 ## What is left
 
-The goal of one false reason in 10,000 runs was missed. With bars in place, 25,000 runs of nine profiles from seed 31000000 gave 55 before this work. Of the 23,000
-that were run again with the first form of the teller, 52 were false, against 48 before, which is within the noise. So the teller mends the flapping, and not the false reasons.
-On fresh seeds from 32000000, 8,000 runs of `all` gave 12 false reasons and 7 that fell back to `busy`. They were sorted by their wording, and a sample was shrunk.
-Behind drivers, 1,000 runs each of `all` and `sensors` from seed 33000000 gave 3 false reasons and 2 that fell back, against a goal of 1 in 1,000.
-
-| kind, in those 8,000 | runs | known issue |
-| --- | --- | --- |
-| A suspect, or a sensor that may have missed a current, is named where the checker finds no doubt | 4 | |
-| A hold or a tag is named that doesn't bind, or on a route with an unheard fault | 4 | `a-hold-is-named-that-does-not-bind`, `a-reason-is-older-than-a-silence` |
-| A dead controller that is off the way | 1 | `a-dead-controller-off-the-way-is-blamed` |
-| A voltage, a fault or a return to normal, with nothing in the way | 3 | |
-| A reason falls back to `busy` | 7 | `a-reason-falls-back-to-busy` |
+The goal of one false reason in 10,000 runs is missed. The commonest cause now is a `normalize` between two feeders that carry each other's load. Its sentence says what stopped it,
+but the order should have been done. Next come doubts that the interlock need not have. Each has a known issue that names its cause.
 
 A close that is still waiting after 8.5 s, with nothing known to stop it, is told as `unreachable` with nobody named. No reason that the promises allow is true of it.
-A section on `case136ma` still stays `busy` for over 5 s on about one network seed in 12.

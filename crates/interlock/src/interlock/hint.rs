@@ -4,6 +4,7 @@
 //! switch too soon, and the bars still keep every hold.
 
 use super::Interlock;
+use crate::bars::OpenFor;
 use crate::evidence::interruption::{fell_together, outlasts_supply};
 use crate::ledger::Entry;
 use crate::members::LEAP;
@@ -71,13 +72,17 @@ impl Interlock {
         // Its own opening may have landed in a dead time, in which nothing below the tripped device moves.
         let may_be_in_dead_time =
             fell_together(reading) && !section.outage_stands() && !supply.outage_stands();
+        let is_unbarred = section.ledger().is_some_and(|ledger| !ledger.iter().any(Entry::stops_questions));
+        // Any bar is then further on, and a plan can cut it off.
+        let can_feed_it_again =
+            !marks.spared && marks.has_leave && supply.live && self.bars.open_for == OpenFor::Long;
         section.has_free_key()
             && !may_be_in_dead_time
             && !self.is_unsure()
             && !self.switch.is_busy(reading)
             && (own.number > 0 && own.changes == section.changes())
             && is_own_bar_down
-            && section.ledger().is_some_and(|ledger| !ledger.iter().any(Entry::stops_questions))
+            && (is_unbarred || can_feed_it_again)
             && !self.awaits_ride_through(side, reading)
             && !self.doubts_outage(side)
     }
