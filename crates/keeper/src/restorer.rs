@@ -83,6 +83,17 @@ impl Restorer {
         }
     }
 
+    pub(crate) fn is_section(&self, side: Side) -> bool {
+        self.sections[side].is_some()
+    }
+
+    /// Nobody can tell whether a tag hung on this side.
+    pub(crate) fn tag_untold(&mut self, side: Side) {
+        if self.is_section(side) && !self.wanted.contains(&Loss::Tag(side)) {
+            self.wanted.push(Loss::Untold(side));
+        }
+    }
+
     fn side_at(&self, section: Key) -> Option<Side> {
         Side::BOTH.into_iter().find(|&side| self.sections[side] == Some(section))
     }

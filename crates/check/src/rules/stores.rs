@@ -15,7 +15,8 @@ use larkspur_scenario::{Ev, Latch};
 /// Call it for each `latch` and `hot_line` record.
 pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, ev: &Ev) {
     let (&Ev::Latch { switch, set: true, .. } | &Ev::HotLine { switch, set: true, .. }) = ev else { return };
-    let Some(&[lost_at, _]) = world.history.spans(State::StoreLost(switch)).last() else { return };
+    let Some(&[lost_at, ready_at]) = world.history.spans(State::StoreLost(switch)).last() else { return };
+    let (is_new, is_starting) = (!world.history.holds(State::OldStore(switch)), world.now <= ready_at);
     let is_back = |world: &World, bar: State| world.history.until(bar) <= lost_at;
     let mut judge = |world: &World, bar: State, what: String| {
         let lifted_at = world.history.until(bar);
@@ -39,15 +40,25 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
                 End::Section(section) => world.history.until(State::Dark(section)) > lost_at,
                 End::Source(source) => world.history.until(State::SourceOff(source)) > lost_at,
             };
-            let is_new = !world.history.holds(State::OldStore(switch));
             let is_unexplained = is_new && world.grid.ends(switch).into_iter().any(was_dark);
-            if !is_from_the_log && !is_unexplained && world.circuit.moved_at[switch] < lost_at {
+            let has_moved = world.circuit.moved_at[switch] >= lost_at;
+            if !(is_starting && (is_from_the_log || is_unexplained || has_moved)) {
                 judge(world, State::Held(switch), "its hold".into());
             }
             operator.holds.may_begin(world, switch);
         }
         Ev::HotLine { section, .. } if is_back(world, State::Tagged(section)) => {
-            judge(world, State::Tagged(section), format!("a tag on {:?}", world.section_id(section)));
+            // A new store's sections may wait for an operator, unless another member has been in touch throughout.
+            let is_witness = |other: usize| {
+                let between = link([switch, other]);
+                let away =
+                    [State::Starting(other), State::Paused(other), State::Cut(between), State::Slow(between)];
+                let lossy = [[switch, other], [other, switch]].map(State::Lossy);
+                other != switch && world.history.obstacle(away.into_iter().chain(lossy)).until <= 0.0
+            };
+            if !is_new || world.boundary(section).any(is_witness) {
+                judge(world, State::Tagged(section), format!("a tag on {:?}", world.section_id(section)));
+            }
             operator.bans.may_stand(world, State::Tagged(section), switch);
         }
         // A breaker whose setting nobody remembers takes the one that a new feeder starts with.
