@@ -8,11 +8,7 @@ sound=(--without "blind,flag_reset,dead_voltage_sensor")
 searches() {
   "$model" search "${sound[@]}" --choices 2
   "$model" search "${sound[@]}" --choices 3 --grid one-tie
-  local midway=("${sound[@]}" --after 150 --grid one-tie)
-  "$model" search "${midway[@]}" --choices 1 --deviations 1 --seed 0 --seeds 2
-  "$model" search "${midway[@]}" --choices 1 --deviations 1 --seed 3 --seeds 4
-  # This start has 700,000 states before any choice is made, and too many to finish with one.
-  "$model" search "${midway[@]}" --choices 0 --deviations 0 --seed 2
+  "$model" search "${sound[@]}" --after 150 --grid one-tie --choices 1 --deviations 1 --seeds 7
 }
 
 # walk NAME OPTION... The walks that break are counted by grid and promise.

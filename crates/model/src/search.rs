@@ -13,6 +13,10 @@ use dashmap::DashSet;
 use rayon::prelude::*;
 use std::ops::Range;
 
+/// Delays and conditions end in every order at no cost, so each one that a walk leaves multiplies the search. Any more than
+/// these are ended first.
+const MOST_INHERITED: usize = 3;
+
 /// A choice is an event, a request or an errand. It costs a deviation too, unless all is calm.
 /// The other deviation holds up the chore that is due. Ending a delay or a condition is free.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -46,7 +50,9 @@ pub fn search(grids: &Grids, menu: &Menu, seeds: Range<u64>, after: usize, bound
     let one = |seed| {
         let (arena, search) = (grids.arena(seed), Search { menu, seed, seen: DashSet::default() });
         let mut run = Run::new(&arena, seed);
-        let walked = Walker::new(menu, seed).walk(&mut run, after);
+        let walked = Walker::new(menu, seed).walk(&mut run, after).and_then(|()| {
+            run.reliefs().into_iter().skip(MOST_INHERITED).try_for_each(|relief| run.apply(relief))
+        });
         search.follow(run, bound, walked)
     };
     seeds.into_par_iter().map(one).reduce(Findings::default, Findings::merge)

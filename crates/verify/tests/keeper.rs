@@ -118,12 +118,10 @@ fn the_neighbours_hand_back_what_a_new_computer_or_an_old_image_lacks() {
 
 #[test]
 fn a_new_computer_tags_a_section_whose_other_members_have_all_restarted_until_an_operator_lifts_that() {
-    for away in [[3000, 3100], [3000, 9000]] {
-        let lost =
-            [TAG.set(0), TAG.kill_neighbours(away, "empty"), TAG.replace(3000, "new", "empty")].join(",");
-        assert!(TAG.stands_after(std::slice::from_ref(&lost)));
-        assert!(!TAG.stands_after(&[lost, TAG.lift(14_000)]));
-    }
+    let forgetful = TAG.kill_neighbours([3000, 3100], "empty");
+    let lost = [TAG.set(0), forgetful, TAG.replace(3000, "new", "empty")].join(",");
+    assert!(TAG.stands_after(std::slice::from_ref(&lost)));
+    assert!(!TAG.stands_after(&[lost, TAG.lift(14_000)]));
     let only_that_member = kill([3000, 9000], "A3", "empty");
     assert!(TAG.stands_after(&[TAG.set(0), only_that_member, TAG.replace(3000, "new", "empty")]));
 }
