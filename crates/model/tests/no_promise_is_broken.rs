@@ -35,3 +35,19 @@ fn with_dead_voltage_sensors_and_islands_that_generation_holds_up() {
     let findings = assert_holds_without(&without, Grids::RANDOM, |grids, menu| walk(grids, menu, 0..400));
     assert!(findings.reached(Feat::WarnedClose) >= 10, "{findings}");
 }
+
+#[test]
+fn in_walks_that_once_broke() {
+    for (name, seed) in [
+        ("ring", 3099),
+        ("parallel", 2165),
+        ("recloser", 10_239),
+        ("recloser", 18_242),
+        ("thin-backup", 7395),
+    ] {
+        assert_holds(name, |grids, menu| walk(grids, menu, seed..seed + 1));
+    }
+    for (name, seed) in [("chain", 998), ("recloser", 1866)] {
+        assert_holds_without(&[], name, |grids, menu| walk(grids, menu, seed..seed + 1));
+    }
+}

@@ -166,6 +166,8 @@ impl Voltages {
                         _ if tripped_unseen == Some(side) || (was_opened_by_hand && may_have_been_live) => 2,
                         // One shot's record can be just like the last one's.
                         _ if was_reclosing && other.live && has_run_out_of_shots(raw) => 2,
+                        // It was closed through any dips that it has missed on its other side.
+                        _ if was_closed && stand_in.live && missed < LEAP => missed & !1,
                         _ if is_closing || raw.reclosing => 0,
                         (lead, false) if !stand_in.live && stand_in.changes == section.changes() => lead & !1,
                         _ => 0,
