@@ -34,8 +34,8 @@ impl Layout<'_> {
         match why {
             Why::Held(at) => has(at, State::HELD),
             Why::AwaitsClose(at) => Some(!self.closed[switch(at)?]),
-            // A jam shows only while the switch is being tried, and only a move shows that it has ended.
-            Why::Jammed(at) => (!self.closed[switch(at)?]).then_some(true),
+            // No record shows that a jam has ended. The move that does is followed by voltage, or another cause.
+            Why::Jammed(_) => Some(true),
             Why::RelayTag(at) => has(at, State::PANEL_TAG),
             Why::AutomationOff(at) => has(at, State::AUTOMATION_OFF),
             // An approval leaves the setting as it is, and may yet fail.
