@@ -135,10 +135,6 @@ argument rests on the letter of the promise.
 - That the Modbus driver's case needed no change once relays had logs. It takes only its own trip for the end of a current, log or no log.
 - Asking the obstacle itself, by a probe along the route, was not built. Stale records were the cause of only a few runs, and publishing who is missing mended those.
 
-### Results
-
-RESULTS
-
 ## What is left
 
 The goal of one false reason in 10,000 runs is missed. The commonest cause now is a `normalize` between two feeders that carry each other's load. Its sentence says what stopped it,
