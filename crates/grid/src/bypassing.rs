@@ -169,3 +169,38 @@ impl Site<'_> {
         Err(Objection::OutOfRange(from, to))
     }
 }
+
+/// A silent controller that could be bypassed.
+#[derive(Clone, Debug, PartialEq, serde::Serialize)]
+pub struct Due {
+    pub switch: String,
+    /// A crew must first make it safe.
+    pub needs_crew: bool,
+    /// The most load that a bypass wins back after one fault nearer the source. It ignores the backups' room.
+    pub kw: f64,
+    /// In how many sections such a fault can be.
+    pub sections_above: usize,
+}
+
+impl Grid {
+    /// The most worthwhile first. No restoration passes a section with a silent member, so all that it feeds is at stake.
+    pub fn bypasses_due(&self, is_silent: impl Fn(usize) -> bool) -> Vec<Due> {
+        let leads_to_tie = crate::manual::leads_to_tie(self);
+        let at_stake = |section: usize| {
+            let above = self.ancestry(section).skip(1).zip(self.ancestry(section));
+            let restorable = above.filter(|&(_, below)| leads_to_tie[self.normal_branch(below).switch]).count();
+            (if restorable > 0 { self.normal_branch(section).kw } else { 0.0 }, restorable)
+        };
+        let due = |index: usize| {
+            let switch = &self.switches()[index];
+            let [a, b] = self.ends(index).map(|end| end.section().map(at_stake));
+            let (kw, sections_above) = if a?.0 >= b?.0 { a? } else { b? };
+            let needs_crew = switch.kind.trips() || switch.normal == Position::Open;
+            Some(Due { switch: switch.id.clone(), needs_crew, kw, sections_above })
+        };
+        let mut all = Vec::from_iter((0..self.switches().len()).filter(|&it| is_silent(it)).filter_map(due));
+        let worth = |due: &Due| due.kw * due.sections_above as f64;
+        all.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
+        all
+    }
+}

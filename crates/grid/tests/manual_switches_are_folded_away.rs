@@ -61,3 +61,11 @@ fn a_bypass_needs_silence_and_either_evidence_or_a_crew() {
     assert_eq!(judge("BA", &by_crew), Err(Objection::IsBreaker));
     assert_eq!(["M", "R", "T"].map(|id| judge(id, &by_crew)), [Ok(()), Ok(()), Ok(())]);
 }
+
+#[test]
+fn the_bypasses_that_are_due_come_in_order_of_what_they_win_back() {
+    let grid = grid();
+    let due = grid.bypasses_due(|switch| ["BA", "S", "T"].contains(&&*grid.switches()[switch].id));
+    let told = Vec::from_iter(due.iter().map(|it| (&*it.switch, it.needs_crew, it.kw, it.sections_above)));
+    assert_eq!(told, [("S", false, 280.0, 1), ("T", true, 50.0, 2)]);
+}

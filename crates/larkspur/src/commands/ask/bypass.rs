@@ -1,0 +1,110 @@
+//! Makes a dead controller's switch manual, or ends that, and pushes the change.
+
+use crate::output::{print, text_or_json};
+use larkspur_grid::Grid;
+use larkspur_node::provision::{folder_of, known_addresses, provision_tagging};
+use larkspur_node::push::{Pushed, push};
+use larkspur_operator::Roster;
+use larkspur_operator::inquiry::Console;
+use larkspur_rig::cluster;
+use miette::IntoDiagnostic;
+use serde::Serialize;
+use std::fmt;
+use std::path::Path;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    switch: String,
+    /// A crew has locked the switch in its normal position, and blocked its protection
+    #[arg(long)]
+    made_safe: bool,
+    /// Go on, though the holds and tags that are shown will become tags on the new sections
+    #[arg(long)]
+    yes: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    done: bool,
+    detail: String,
+    /// What becomes a tag.
+    guards: Vec<String>,
+    pushed: Option<Pushed>,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.guards.iter().try_for_each(|guard| writeln!(f, "{guard}"))?;
+        writeln!(f, "{}", self.detail)?;
+        self.pushed.iter().try_for_each(|pushed| pushed.fmt(f))
+    }
+}
+
+pub fn run(dir: &Path, console: Console, args: &Args, is_bypass: bool, json: bool) -> miette::Result<ExitCode> {
+    let grid = Roster::read_grid(dir).into_diagnostic()?;
+    miette::ensure!(grid.site(&args.switch).is_some(), "the grid has no switch {:?}", args.switch);
+    let report = match cluster::runs_in(dir) {
+        true => args.in_the_lab(dir, is_bypass)?,
+        false => args.in_the_field(dir, &grid, console, is_bypass)?,
+    };
+    print(text_or_json(&report, json))?;
+    let is_whole = report.done && report.pushed.is_none_or(|pushed| pushed.behind.is_empty());
+    Ok(if is_whole { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn refused(cause: impl fmt::Display) -> Report {
+    Report { detail: format!("Refused: {cause}."), ..Report::default() }
+}
+
+impl Args {
+    /// A lab's radios and folders are its own, so it plays the scenario's event.
+    fn in_the_lab(&self, dir: &Path, is_bypass: bool) -> miette::Result<Report> {
+        let verb = if is_bypass { "bypass" } else { "unbypass" };
+        let event = serde_json::json!({"do": verb, "switch": self.switch, "made_safe": self.made_safe});
+        cluster::ask(dir, &cluster::Request::Status).into_diagnostic()?;
+        Ok(match cluster::ask(dir, &cluster::Request::Strike(event.to_string())) {
+            Ok(_) => self.done(&Roster::read_grid(dir).into_diagnostic()?),
+            Err(objection) => refused(objection),
+        })
+    }
+
+    fn in_the_field(&self, dir: &Path, grid: &Grid, mut console: Console, is_bypass: bool) -> miette::Result<Report> {
+        let own = Roster::read(&folder_of(dir, &self.switch)).into_diagnostic()?.contacts()[0].clone();
+        let found = console.inspect(grid, &own, self.made_safe).into_diagnostic()?;
+        let allowed = match is_bypass {
+            true => found.findings.allow_bypass(found.site.switch).and_then(|()| console.try_radios(&found)),
+            false => found.findings.allow_unbypass(found.site.switch),
+        };
+        let new = match allowed.and_then(|()| grid.with_manual(&[&self.switch], is_bypass)) {
+            Ok(new) => new,
+            Err(objection) => return Ok(refused(objection)),
+        };
+        let ends = if is_bypass { console.ends_to_tag(&found) } else { Vec::new() };
+        let mut guards = found.guards();
+        guards.extend(ends.iter().map(|end| format!("A tag or a hold may stand on {end:?} at {:?}.", self.switch)));
+        if !guards.is_empty() && !self.yes {
+            let cause = "these would become tags on the new sections, to be lifted with untag. Give --yes to go on";
+            return Ok(Report { guards, ..refused(cause) });
+        }
+        let tagged = Vec::from_iter(ends.iter().filter_map(|end| Some(new.sections()[new.section_holding(end)?].id.clone())));
+        let addresses = known_addresses(&new, dir).into_diagnostic()?;
+        let rollout = provision_tagging(&tagged, None, &new, &addresses, dir, |_| true).into_diagnostic()?;
+        let pushed = push(&new, dir, rollout.revision).into_diagnostic()?;
+        Ok(Report { guards, pushed: Some(pushed), ..self.done(&new) })
+    }
+
+    fn done(&self, new: &Grid) -> Report {
+        let id = &self.switch;
+        let sections = new.manual_switch(id).map(|switch| switch.ends.each_ref().map(|end| new.section_holding(end)));
+        let detail = match sections {
+            None => format!("{id:?} has its controller again."),
+            Some([Some(a), b]) if b == Some(a) => format!(
+                "{id:?} is bypassed, and both its sides are now the section {:?}. Its handle holds nothing: crews must tag that section.",
+                new.sections()[a].id
+            ),
+            Some(_) => format!("{id:?} is bypassed, and is no longer a tie. It must stay locked open."),
+        };
+        Report { done: true, detail, ..Report::default() }
+    }
+}

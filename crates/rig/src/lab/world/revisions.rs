@@ -1,0 +1,35 @@
+//! What a bypass changes outside the plant: the controllers' folders, and the operators' files.
+
+use super::World;
+use crate::error::Result;
+use crate::messages::{Revised, Route};
+use larkspur_grid::{Neighbour, Slice};
+use larkspur_operator::{Contact, Roster};
+use std::sync::Arc;
+
+impl World<'_> {
+    pub(super) fn push(&mut self, switch: usize, slice: Arc<Slice>, first_tags: Vec<String>) {
+        let link = |peer: &Neighbour| {
+            let switch = self.lab.grid.switch_index(&peer.id).expect("a neighbour is in the grid");
+            let route = Route { key: peer.key, switch, host: self.placement.host_of(switch), comms: peer.comms };
+            (route, self.keyring.pair(slice.edge().key, peer.key))
+        };
+        let links = slice.contacts().map(link).collect();
+        self.fleet.revise(Revised { switch, slice, first_tags, links });
+    }
+
+    pub(super) fn republish_roster(&mut self) -> Result<()> {
+        let has_changed = std::mem::take(&mut self.story.has_new_grid);
+        let Some(director) = self.story.director.as_ref().filter(|_| has_changed) else { return Ok(()) };
+        if self.first_roster.is_none() {
+            self.first_roster = Some(Roster::read(self.lab.out)?);
+        }
+        let grid = director.current_grid();
+        let revised = |old: &Contact| {
+            Some(Contact { sections: grid.switches()[grid.switch_index(&old.id)?].ends.clone(), ..old.clone() })
+        };
+        Roster::write_grid(grid, self.lab.out)?;
+        let contacts = self.first_roster.iter().flat_map(Roster::contacts).filter_map(revised);
+        Ok(Roster::new(contacts.collect()).write(self.lab.out)?)
+    }
+}
