@@ -20,6 +20,8 @@ pub enum Objection {
     IsManual,
     #[error("it is not bypassed")]
     IsNotManual,
+    #[error("its controller does not answer; start it first")]
+    IsSilent,
     #[error("it is a breaker, and a feeder can't do without its breaker's controller")]
     IsBreaker,
     #[error("its controller is not silent")]
@@ -67,6 +69,7 @@ impl Findings {
     pub fn allow_unbypass(&self, switch: &Switch) -> Result<(), Objection> {
         first_of([
             (!switch.manual, Objection::IsNotManual),
+(!self.is_heard, Objection::IsSilent),
             (self.is_off_normal(switch), Objection::IsOffNormal),
             (!self.is_live_on_both_sides, Objection::IsNotLive),
         ])

@@ -75,7 +75,7 @@ fn check_floors(built: &Built, folded: &Grid) -> Result<(), InputError> {
 }
 
 /// For each switch, whether it can ever carry more than in the normal layout.
-fn leads_to_tie(grid: &Grid) -> Vec<bool> {
+pub(crate) fn leads_to_tie(grid: &Grid) -> Vec<bool> {
     let mut leads: Vec<bool> = (0..grid.switches().len()).map(|it| !grid.is_normally_closed(it)).collect();
     for tie in (0..leads.len()).filter(|&switch| !grid.is_normally_closed(switch)) {
         let ends = grid.ends(tie).into_iter().filter_map(End::section);

@@ -134,6 +134,8 @@ impl Boundaries {
                 noted.sides.iter().any(|old| old.section == self.sections[side] && !was_guarded(old));
             match self.noted(side, Some(noted)) {
                 None if has_left_guard && !was_free => losses.push(Loss::Boundary(side)),
+                // The fault or hold that keeps it dark may be known only to a switch that has left.
+                None if !now.sides[side].live => losses.push(Loss::Untold(side)),
                 Some(old) if old.has_tag && may_be_old => losses.push(Loss::Tag(side)),
                 _ => {}
             }

@@ -43,6 +43,10 @@ impl<'a> Reteller<'a> {
             }
             Ev::Event(event) | Ev::End(event) => {
                 (event.on, event.after_ms) = (None, 0.0);
+                let asked = event.action.request(self.real).map(|(_, controller)| controller);
+                if let Action::Tag { switch, .. } | Action::Untag { switch, .. } = &mut event.action {
+                    *switch = asked;
+                }
                 self.merge(&mut event.action)?;
             }
             Ev::HotLine { section, .. }

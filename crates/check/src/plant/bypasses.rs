@@ -14,6 +14,9 @@ impl Plant<'_> {
             world.sections_at(switch).flat_map(|end| world.grid.joined(end, |it| world.is_manual(it)));
         let members =
             Vec::from_iter(parts.flat_map(|part| world.boundary(part)).filter(|&it| !world.is_manual(it)));
+        if members.iter().any(|&member| world.down(member).until > NEVER) {
+            world.bypasses.unvouched.extend(world.sections_at(switch));
+        }
         world.bypasses.renewing.remove(&switch);
         world.bypasses.renewing.extend(members);
         if is_locked && world.circuit.locked.insert(switch) {
@@ -70,7 +73,8 @@ impl Plant<'_> {
             holds.chain(tags).chain([State::Faulted(part), State::Dark(part)])
         };
         world.bypasses.renewing.contains(&switch)
-            && world.history.obstacle(world.parts(section).into_iter().flat_map(guards)).until > NEVER
+            && (world.history.obstacle(world.parts(section).into_iter().flat_map(guards)).until > NEVER
+ || world.parts(section).iter().any(|part| world.bypasses.unvouched.contains(part)))
     }
 
     /// The real section that a verdict is about. Any part of a merged section answers for it.

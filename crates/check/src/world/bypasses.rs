@@ -14,6 +14,8 @@ pub struct Bypasses {
     pub manual_until: FxHashMap<usize, f64>,
     /// The controllers that are to begin a new incarnation, since one of their sections has a new boundary.
     pub renewing: FxHashSet<usize>,
+    /// The sections where the members may have been unable to vouch for a bypassed switch's tags and holds.
+    pub unvouched: FxHashSet<usize>,
 }
 
 impl World<'_> {
