@@ -1,6 +1,6 @@
 //! When an operator may bypass a dead controller, or put it back. `ask` and the scenario's events both decide here.
 
-use crate::{End, Grid, InputError, Kind, Position, Side, Switch};
+use crate::{End, Grid, InputError, Kind, Neighbour, Position, Side, Slice, Switch};
 
 /// What the operator has found out about a switch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -69,7 +69,7 @@ impl Findings {
     pub fn allow_unbypass(&self, switch: &Switch) -> Result<(), Objection> {
         first_of([
             (!switch.manual, Objection::IsNotManual),
-(!self.is_heard, Objection::IsSilent),
+            (!self.is_heard, Objection::IsSilent),
             (self.is_off_normal(switch), Objection::IsOffNormal),
             (!self.is_live_on_both_sides, Objection::IsNotLive),
         ])
@@ -85,6 +85,21 @@ fn first_of(objections: impl IntoIterator<Item = (bool, Objection)>) -> Result<(
 }
 
 impl Grid {
+    /// Has each of this grid's slices remember the contacts of its `earlier` self that are now manual.
+    pub fn retire<'a>(&self, slices: &mut [Slice], earlier: impl IntoIterator<Item = &'a Slice>) {
+        for old in earlier {
+            let Some(switch) = self.switch_index(&old.edge().id) else { continue };
+            let bypassed = old.contacts().filter(|contact| self.manual_switch(&contact.id).is_some());
+            let retired = |it: &Neighbour| Neighbour {
+                edge: None,
+                shares: [false; 2],
+                common: [].into(),
+                ..it.clone()
+            };
+            slices[switch].retired = bypassed.map(retired).collect();
+        }
+    }
+
     /// This grid with these switches made manual, or given back to their controllers.
     pub fn with_manual(&self, ids: &[&str], is_manual: bool) -> Result<Grid, Objection> {
         let ids = rustc_hash::FxHashSet::from_iter(ids.iter().copied());
@@ -191,7 +206,8 @@ impl Grid {
         let leads_to_tie = crate::manual::leads_to_tie(self);
         let at_stake = |section: usize| {
             let above = self.ancestry(section).skip(1).zip(self.ancestry(section));
-            let restorable = above.filter(|&(_, below)| leads_to_tie[self.normal_branch(below).switch]).count();
+            let restorable =
+                above.filter(|&(_, below)| leads_to_tie[self.normal_branch(below).switch]).count();
             (if restorable > 0 { self.normal_branch(section).kw } else { 0.0 }, restorable)
         };
         let due = |index: usize| {

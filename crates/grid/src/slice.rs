@@ -27,6 +27,8 @@ pub struct Slice {
     pub shaped_at: [u64; 2],
     /// In order of key. Empty unless [`Domain::reach`] is 2.
     pub bypasses: Vec<Bypass>,
+    /// The bypassed controllers that it once had links to. It tells any of them that wakes to move nothing.
+    pub retired: Vec<Neighbour>,
     /// Some section of the whole grid has generation, so voltage may outlast its supply.
     pub has_generation: bool,
 }
@@ -150,6 +152,11 @@ impl Slice {
     /// Everyone that it has a link to: the neighbours, and then the far ends of the bypasses.
     pub fn peers(&self) -> impl Iterator<Item = &Neighbour> {
         self.neighbours.iter().chain(self.bypasses.iter().map(|bypass| &bypass.to))
+    }
+
+    /// Everyone that it has an address and a secret for: the peers, and then the bypassed controllers.
+    pub fn contacts(&self) -> impl Iterator<Item = &Neighbour> {
+        self.peers().chain(&self.retired)
     }
 
     pub fn edge(&self) -> &Edge {

@@ -65,6 +65,7 @@ impl Slicer<'_> {
             revision: 0,
             shaped_at: [0; 2],
             bypasses,
+            retired: Vec::new(),
             has_generation: grid.has_generation,
         }
     }

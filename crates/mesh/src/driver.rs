@@ -95,6 +95,14 @@ pub enum Warning {
     SignalTooLarge { neighbour: String, bytes: usize },
     #[error("the operations log can't be written, so no operation is acknowledged")]
     LogFailed,
+    #[error(
+        "this controller has been bypassed, and moves nothing; stop it, or put it back with `ask unbypass`"
+    )]
+    Bypassed,
+    #[error(
+        "the bypassed controller {0:?} is running; check its switch, and stop it or put it back with `ask unbypass`"
+    )]
+    BypassedNeighbourRuns(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

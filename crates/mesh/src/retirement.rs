@@ -34,7 +34,13 @@ impl Retirement {
     }
 
     /// Takes a notice, or anything from a bypassed controller. Returns false for any other datagram.
-    pub fn hear(&mut self, now: Time, slice: &Slice, bytes: &[u8], warnings: &mut Vec<Warning>) -> Result<bool, Dropped> {
+    pub fn hear(
+        &mut self,
+        now: Time,
+        slice: &Slice,
+        bytes: &[u8],
+        warnings: &mut Vec<Warning>,
+    ) -> Result<bool, Dropped> {
         let [from, to] = wire::addresses(bytes)?;
         if bytes[0] != NOTICE && slice.retired.iter().all(|retired| retired.key != from) {
             return Ok(false);

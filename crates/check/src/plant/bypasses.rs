@@ -72,9 +72,9 @@ impl Plant<'_> {
             let tags = world.boundary(part).flat_map(|member| world.sections_at(member)).map(State::Tagged);
             holds.chain(tags).chain([State::Faulted(part), State::Dark(part)])
         };
-        world.bypasses.renewing.contains(&switch)
+        world.is_renewing(switch)
             && (world.history.obstacle(world.parts(section).into_iter().flat_map(guards)).until > NEVER
- || world.parts(section).iter().any(|part| world.bypasses.unvouched.contains(part)))
+                || world.parts(section).iter().any(|part| world.bypasses.unvouched.contains(part)))
     }
 
     /// The real section that a verdict is about. Any part of a merged section answers for it.

@@ -12,7 +12,7 @@ pub const SETTLING_MS: f64 = 10_000.0;
 pub struct Bypasses {
     /// For each switch that has been manual, until when.
     pub manual_until: FxHashMap<usize, f64>,
-    /// The controllers that are to begin a new incarnation, since one of their sections has a new boundary.
+    /// The controllers one of whose sections has been given a new boundary.
     pub renewing: FxHashSet<usize>,
     /// The sections where the members may have been unable to vouch for a bypassed switch's tags and holds.
     pub unvouched: FxHashSet<usize>,
@@ -21,6 +21,13 @@ pub struct Bypasses {
 impl World<'_> {
     pub fn is_manual(&self, switch: usize) -> bool {
         self.bypasses.manual_until.get(&switch).is_some_and(|&until| until > self.now)
+    }
+
+    /// Whether the controller may have yet to begin its incarnation on a new boundary.
+    pub fn is_renewing(&self, controller: usize) -> bool {
+        self.bypasses.renewing.contains(&controller)
+            && self.history.obstacle(self.sections_at(controller).map(State::DataDiffers)).until + SETTLING_MS
+                > self.now
     }
 
     /// The section, and all that a controller may mean by its id.
@@ -36,6 +43,6 @@ impl World<'_> {
     pub fn settled_parts(&self, section: usize) -> Vec<usize> {
         let parts = self.grid.joined(section, |switch| self.is_manual(switch));
         let mut members = parts.iter().flat_map(|&part| self.grid.members(End::Section(part)));
-        if members.any(|member| self.bypasses.renewing.contains(member)) { vec![section] } else { parts }
+        if members.any(|member| self.is_renewing(*member)) { vec![section] } else { parts }
     }
 }

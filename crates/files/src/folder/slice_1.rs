@@ -56,6 +56,7 @@ pub(super) fn decode(content: &[u8]) -> Option<Slice> {
         domain: Arc::new(domain),
         own: old.own,
         neighbours: old.neighbours,
+        retired: Vec::new(),
         revision: 0,
         shaped_at: [0; 2],
     })

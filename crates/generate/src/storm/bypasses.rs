@@ -3,7 +3,7 @@
 use larkspur_grid::{Grid, Kind};
 use larkspur_scenario::{Action, Event, Scenario};
 
-/// For those that were dead before the storm. Crews have made the reclosers and the ties safe by then.
+/// For those that were dead before the storm. Crews have made safe the reclosers, the ties and those with no witness.
 const BEFOREHAND_MS: f64 = 4000.0;
 /// After a death in the storm: when the operator tries, and whether a crew has been there. A dark line is refused.
 const TRIES: [(f64, bool); 5] =
@@ -12,11 +12,21 @@ const TRIES: [(f64, bool); 5] =
 /// Adds that operator's orders to a storm.
 pub fn add_bypasses(grid: &Grid, scenario: &mut Scenario) {
     let mut orders = Vec::new();
+    let is_dead_beforehand = |it: usize| {
+        let kills = |event: &Event| matches!(event.action, Action::Kill { switch, .. } if switch == it);
+        scenario.events.iter().any(|event| event.at_ms == 0.0 && kills(event))
+    };
+    let has_witnesses =
+        |id: &str| grid.site(id).is_some_and(|site| site.is_live(|it, _| !is_dead_beforehand(it)));
     for event in &scenario.events {
         let (&Action::Kill { switch, .. }, None) = (&event.action, event.for_ms) else { continue };
         let needs_a_crew = match grid.switches()[switch].kind {
             Kind::Breaker => continue,
-            kind => kind.trips() || !grid.is_normally_closed(switch),
+            kind => {
+                kind.trips()
+                    || !grid.is_normally_closed(switch)
+                    || !has_witnesses(&grid.switches()[switch].id)
+            }
         };
         let tries: &[(f64, bool)] =
             if event.at_ms == 0.0 { &[(BEFOREHAND_MS, needs_a_crew)] } else { &TRIES };

@@ -175,6 +175,7 @@ impl<'g> Bypasses<'g> {
         }
         self.revision += 1;
         let mut slices = self.current.slices();
+        self.current.retire(&mut slices, self.slices.iter().map(Arc::as_ref));
         number_slices(&mut slices, self.slices.iter().map(Arc::as_ref), self.revision);
         self.slices = slices.into_iter().map(Arc::new).collect();
         let new = self.slices.iter().enumerate().filter(|(_, slice)| slice.revision == self.revision);

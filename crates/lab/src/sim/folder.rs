@@ -35,7 +35,7 @@ pub fn domain_switches(grid: &Grid, domain: &Domain) -> Arc<[u32]> {
 
 impl Folder {
     pub fn new(grid: &Grid, slice: Arc<Slice>, domain_switches: Arc<[u32]>) -> Folder {
-        let peers = slice.peers().map(|other: &Neighbour| (index(grid, &other.id), other.comms)).collect();
+        let peers = slice.contacts().map(|other: &Neighbour| (index(grid, &other.id), other.comms)).collect();
         Folder {
             switch: index(grid, &slice.edge().id),
             slice,

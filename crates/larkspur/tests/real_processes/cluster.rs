@@ -128,3 +128,13 @@ fn a_controller_that_is_paused_as_up_returns_is_not_hung_up_on() {
     cluster.await_records(1, json!({"ev": "end", "do": "jam"}));
     assert!(has(&cluster.order("status", &[]), &json!({"paused": ["T"], "dead": []})));
 }
+
+#[test]
+fn a_cluster_heals_across_a_bypassed_controller() {
+    let cluster = Cluster::up(&["--no-web"]);
+    cluster.strike(json!({"do": "kill", "switch": "N1"}));
+    assert!(succeed(cluster.0.path(), &["ask", "c", "bypass", "N1"]).contains("is bypassed"));
+    cluster.await_records(2, json!({"ev": "recovered"}));
+    cluster.strike(json!({"do": "source_off", "source": "North"}));
+    cluster.await_records(1, json!({"ev": "position", "switch": "T", "to": "closed"}));
+}

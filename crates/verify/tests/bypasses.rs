@@ -1,0 +1,69 @@
+//! What docs/bypass.md says of a dead controller that is bypassed.
+
+use larkspur_core::Healer;
+use larkspur_grid::Position;
+use larkspur_lab::simulate;
+use larkspur_scenario::{Ev, Scenario};
+use larkspur_verify::cases;
+
+/// Plays events of the form `at_ms do subject [fields]`, and gives the commands, tags and refused bypasses.
+#[track_caller]
+fn play(events: &[&str]) -> Vec<String> {
+    let event = |text: &&str| {
+        let words = Vec::from_iter(text.splitn(4, ' '));
+        let subject = if words[2].starts_with(char::is_lowercase) { "section" } else { "switch" };
+        let more = words.get(3).map(|fields| format!(", {fields}")).unwrap_or_default();
+        let subject = match words[2].split_once('-') {
+            Some((a, b)) => format!(r#""between": ["{a}", "{b}"]"#),
+            None => format!(r#""{subject}": "{}""#, words[2]),
+        };
+        format!(r#"{{"at_ms": {}, "do": "{}", {subject}{more}}}"#, words[0], words[1])
+    };
+    let (grid, events) =
+        (cases::named("one-fault").unwrap().trial.grid, Vec::from_iter(events.iter().map(event)));
+    let text =
+        format!(r#"{{"duration_ms": 45000, "network": {{"loss": 0.05}}, "events": [{}]}}"#, events.join(","));
+    let scenario = Scenario::parse(&text, &grid).unwrap();
+    let records = simulate::<Healer>(&grid, &scenario).unwrap();
+    assert_eq!(larkspur_check::check(&grid, &scenario, &records).violations, []);
+    let id = |switch: usize| &grid.switches()[switch].id;
+    let told = records.iter().filter_map(|record| match &record.ev {
+        &Ev::Command { switch, to: Position::Open } => Some(format!("open {}", id(switch))),
+        &Ev::Command { switch, .. } => Some(format!("close {}", id(switch))),
+        &Ev::HotLine { switch, set: true, .. } => Some(format!("tag {}", id(switch))),
+        Ev::ManualRefused { detail, .. } => Some(detail.to_string()),
+        _ => None,
+    });
+    Vec::from_iter(std::collections::BTreeSet::from_iter(told))
+}
+
+#[test]
+fn a_bypass_lets_the_tie_restore_what_a_dead_controller_stranded() {
+    assert!(!play(&["0 kill A3", "15000 fault a2"]).contains(&"close T".into()));
+    let healed = play(&["0 kill A3", "3000 bypass A3", "15000 fault a2"]);
+    assert_eq!(healed, ["close BA", "close T", "open A1", "open A2"]);
+}
+
+#[test]
+fn a_controller_that_wakes_moves_nothing_until_it_is_put_back() {
+    for death in ["kill", "pause"].map(|verb| format!(r#"0 {verb} A2 "for_ms": 14000"#)) {
+        let woken = play(&[&death, "3000 bypass A2", "30000 fault a3"]);
+        assert_eq!(woken, ["close BA", "close T", "open A1", "open A3"]);
+        let back = play(&[&death, "3000 bypass A2", "18000 unbypass A2", "30000 fault a3"]);
+        assert_eq!(back, ["close BA", "close T", "open A2", "open A3"]);
+    }
+}
+
+#[test]
+fn a_bypass_is_refused_where_the_radios_do_not_carry_or_a_crew_has_opened_the_switch() {
+    assert!(play(&["0 kill A2", "0 cut A1-A3", "3000 bypass A2"])[0].contains("don't carry"));
+    assert!(play(&["0 kill A2", "1000 hand_open A2", "3000 bypass A2"])[0].contains("live on both sides"));
+}
+
+#[test]
+fn a_dead_controllers_tag_binds_even_if_its_neighbours_have_lost_their_disks() {
+    let [a, b] = ["A2", "T"].map(|id| format!(r#"3000 kill {id} "for_ms": 100, "disk": "empty""#));
+    let told =
+        play(&[r#"0 tag a4 "switch": "A3""#, "2000 kill A3", &a, &b, "9000 bypass A3", "25000 fault a2"]);
+    assert!(told.contains(&"tag A2".into()) && !told.contains(&"close T".into()), "{told:?}");
+}
