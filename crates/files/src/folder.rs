@@ -45,7 +45,7 @@ pub struct Links {
     pub listen: SocketAddr,
     #[serde(with = "hex_secret")]
     pub operator_secret: Secret,
-    /// In the order of the slice's peers.
+    /// In the order of the slice's contacts.
     pub neighbours: Vec<Link>,
     /// Those of its sections that may be part of the same old line as its other: it was put into that line, or all the
     /// switches round the section were new.
@@ -111,7 +111,7 @@ impl Folder {
             id: own.id.clone(),
             listen,
             operator_secret: keyring.operator(own.key),
-            neighbours: slice.peers().map(link).collect(),
+            neighbours: slice.contacts().map(link).collect(),
             new_parts: Vec::new(),
             first_tags: Vec::new(),
         };
@@ -133,7 +133,7 @@ impl Folder {
         let links: Links = parse_versioned(&files.links, &path.join(LINKS_FILE))?;
         let slice = decode_slice(&files.slice).in_file(&path.join(SLICE_FILE))?;
         let listed = links.neighbours.iter().map(|link| &link.id);
-        if links.id != slice.edge().id || !listed.eq(slice.peers().map(|neighbour| &neighbour.id)) {
+        if links.id != slice.edge().id || !listed.eq(slice.contacts().map(|neighbour| &neighbour.id)) {
             let cause =
                 format!("{LINKS_FILE} and {SLICE_FILE} name different controllers; provision it again");
             return Err(file_error(path, cause));

@@ -28,7 +28,9 @@ pub use error::Error;
 pub use forwarder::Forwarder;
 pub use history::{Change, History, Signs, Update};
 pub use larkspur_files::Contact;
-pub use messages::{Answer, KnownOrder, NeighbourStatus, Outcome, Request, SideStatus, Status, ViewAnswer};
+pub use messages::{
+    Answer, Hail, KnownOrder, NeighbourStatus, Outcome, Request, SideStatus, Status, Survey, ViewAnswer,
+};
 pub use name::OperatorName;
 pub use operation::{Operation, Why};
 pub use outlets::Outlets;

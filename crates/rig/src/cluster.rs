@@ -110,6 +110,11 @@ impl Drop for Desk {
     }
 }
 
+/// Whether the directory is a cluster's, as against a provisioned fleet's.
+pub fn runs_in(directory: &Path) -> bool {
+    directory.join(ADDRESS_FILE).exists()
+}
+
 /// Asks the cluster that runs in `directory`.
 pub fn ask(directory: &Path, request: &Request) -> Result<Answer> {
     let name = directory.display();

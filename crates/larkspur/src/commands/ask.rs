@@ -1,4 +1,5 @@
 mod batch;
+mod bypass;
 mod fleet;
 mod repair;
 
@@ -43,6 +44,10 @@ enum What {
     Question(Question),
     #[command(flatten)]
     Order(Instruction),
+    /// Make a dead controller's switch manual, so that its two sections heal as one
+    Bypass(bypass::Args),
+    /// Give a bypassed switch back to its controller, which must be running
+    Unbypass(bypass::Args),
     /// Make the timed calls on standard input to a running cluster, and print each with its answer
     Batch,
 }
@@ -178,6 +183,8 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         What::Batch => return batch::run(&args.dir, operator(args.name)),
         What::Status => return fleet::status(&args.dir, args.json),
         What::Watch => return fleet::watch(&args.dir, args.json),
+        What::Bypass(ref of) => return bypass::run(&args.dir, console(3000)?, of, true, args.json),
+        What::Unbypass(ref of) => return bypass::run(&args.dir, console(3000)?, of, false, args.json),
         What::Question(question) => ask(console(3000)?, question, args.json),
         What::Order(instruction) => {
             // A whole feeder's switching may take 30 s.

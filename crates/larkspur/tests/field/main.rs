@@ -2,6 +2,7 @@
 
 mod absent_hosts;
 mod bad_datagrams;
+mod bypasses;
 mod disks;
 mod gateway;
 mod lost_latches;

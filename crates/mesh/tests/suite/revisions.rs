@@ -93,6 +93,11 @@ fn a_switch_leaves_and_comes_back_and_only_the_members_of_its_sections_start_afr
             for (pole, slice) in slices.iter().enumerate() {
                 // It has slept through the change, and its keys may be stale.
                 assert!(pole < 5 || is_silent(&rig, 4, 5));
+                if pole >= 4 {
+                    // It first stores that its new neighbours can't vouch for its view.
+                    assert_eq!(rig.push(pole, slice, SECRET), Uptake::NotYet);
+                    rig.run(4_000);
+                }
                 let expected = if pole < 4 { Uptake::Taken } else { Uptake::NeedsNewLife };
                 assert_eq!(rig.push(pole, slice, SECRET), expected, "seed {seed}, pole {pole}");
                 rig.flip(if pole == 4 { 0 } else { 5 });

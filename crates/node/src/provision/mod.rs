@@ -12,7 +12,7 @@ pub use steps::{Action, Rollout, Step};
 
 use crate::Error;
 use crate::error::InFile;
-use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Links, SLICE_FILE};
+use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Link, Links, SLICE_FILE};
 use larkspur_files::private_file::read_limited;
 use larkspur_files::{Revisions, make_private_folder};
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
@@ -61,6 +61,18 @@ pub fn provision_as(
     fleet: &Path,
     list: impl FnOnce(&Rollout) -> bool,
 ) -> Result<Rollout, Error> {
+    provision_tagging(&[], revision, grid, addresses, fleet, list)
+}
+
+/// The members of the sections with these ids hang a tag when they take their folders.
+pub fn provision_tagging(
+    tagged: &[String],
+    revision: Option<u64>,
+    grid: &Grid,
+    addresses: &[SocketAddr],
+    fleet: &Path,
+    list: impl FnOnce(&Rollout) -> bool,
+) -> Result<Rollout, Error> {
     make_private_folder(fleet)?;
     let _lock = lock(fleet)?;
     let (mut pending, roster_path) = (Pending::read(fleet)?, fleet.join(ROSTER_FILE));
@@ -73,7 +85,12 @@ pub fn provision_as(
         grid,
         addresses,
         fleet,
-        heirs: pending.grids.iter().flat_map(|old| orphans::heirs(old, grid, addresses)).collect(),
+        heirs: pending
+            .grids
+            .iter()
+            .flat_map(|old| orphans::heirs(old, grid, addresses))
+            .chain(tagged.iter().cloned())
+            .collect(),
         roster,
         earlier: earlier.collect::<Result<_, _>>()?,
         keyring: Keyring::random(),
@@ -96,7 +113,9 @@ pub fn provision_as(
 
     let mut steps = pending.steps(fleet, |id| grid.switch_index(id));
     for step in steps.iter_mut().filter(|step| step.action != Action::Stop) {
-        step.tags.clone_from(&folders[writer.index(&step.switch)].links.first_tags);
+        step.tags.clone_from(
+            &folders[grid.switch_index(&step.switch).expect("only a leaver is stopped")].links.first_tags,
+        );
         step.tags.retain(|section| step.action == Action::Start || writer.heirs.contains(section));
     }
     let unchanged = folders.len() - steps.iter().filter(|step| step.action != Action::Stop).count();
@@ -181,7 +200,12 @@ impl Writer<'_> {
     }
 
     fn folder(&self, switch: usize, slice: Slice) -> Folder {
-        let address_of = |neighbour: &Neighbour| self.addresses[self.index(&neighbour.id)];
+        let address_of = |neighbour: &Neighbour| match self.grid.switch_index(&neighbour.id) {
+            Some(neighbour) => self.addresses[neighbour],
+            None => {
+                self.earlier_link(switch, &neighbour.id).expect("a bypassed controller had a link").address
+            }
+        };
         let mut folder = Folder::new(Arc::new(slice), self.addresses[switch], &self.keyring, address_of);
         folder.links.new_parts = self.new_parts(switch, &folder.slice);
         folder.links.first_tags = self.first_tags(switch, &folder.slice);
@@ -194,7 +218,10 @@ impl Writer<'_> {
         for link in &mut links.neighbours {
             // A pair keeps its secret only if both still have it, so deleting a folder replaces all of its secrets.
             if let Some(secret) = self.earlier_secret(switch, &link.id)
-                && self.earlier_secret(self.index(&link.id), &links.id) == Some(secret)
+                && self
+                    .grid
+                    .switch_index(&link.id)
+                    .is_none_or(|other| self.earlier_secret(other, &links.id) == Some(secret))
             {
                 link.secret = secret;
             }
@@ -244,11 +271,11 @@ impl Writer<'_> {
     }
 
     fn earlier_secret(&self, switch: usize, neighbour: &str) -> Option<Secret> {
-        Some(self.earlier[switch].as_ref()?.neighbours.iter().find(|link| link.id == neighbour)?.secret)
+        Some(self.earlier_link(switch, neighbour)?.secret)
     }
 
-    fn index(&self, id: &str) -> usize {
-        self.grid.switch_index(id).expect("a neighbour is a switch of the grid")
+    fn earlier_link(&self, switch: usize, neighbour: &str) -> Option<&Link> {
+        self.earlier[switch].as_ref()?.neighbours.iter().find(|link| link.id == neighbour)
     }
 }
 

@@ -21,6 +21,10 @@ impl Writer<'_> {
             )));
         }
         let mut slices = self.grid.slices();
+        self.grid.retire(&mut slices, &earlier);
+        for (switch, slice) in slices.iter_mut().enumerate() {
+            slice.retired.retain(|retired| self.earlier_link(switch, &retired.id).is_some());
+        }
         number_slices(&mut slices, &earlier, revision);
         let folder = |(switch, slice): (usize, Slice)| {
             let mut folder = self.folder(switch, slice);

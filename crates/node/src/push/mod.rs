@@ -35,11 +35,23 @@ pub fn push(grid: &Grid, fleet: &Path, since: u64) -> Result<Pushed, Error> {
     refuse_running_leavers(grid, fleet)?;
     let (roster, revisions) = (Roster::read(fleet)?, Revisions::read(fleet)?);
     let due = roster.contacts().par_iter().filter(|contact| revisions.of(&contact.id) >= since);
-    let mut parcels: Vec<_> = due.map(|contact| pack(fleet, contact)).collect::<Result<_, _>>()?;
+    let mut parcels: Vec<_> = due
+        .map(|contact| Ok(pack(&Folder::read(&folder_of(fleet, &contact.id))?, contact)))
+        .collect::<Result<_, Error>>()?;
     // The members of a section that has a new shape count each other as silent until all of them have it.
     parcels.sort_by_key(|(shaped_at, parcel)| std::cmp::Reverse((*shaped_at, parcel.consignment.revision)));
 
-    let mut outlets = Outlets::open(caller_address(roster.contacts())).doing("open a socket")?;
+    deliver(roster.contacts(), parcels)
+}
+
+/// Pushes one controller's folder, which need not be on any disk.
+pub fn push_folder(folder: &Folder) -> Result<Pushed, Error> {
+    let contact = folder.contact();
+    deliver(std::slice::from_ref(&contact), vec![pack(folder, &contact)])
+}
+
+fn deliver(contacts: &[Contact], parcels: Vec<(u64, Parcel)>) -> Result<Pushed, Error> {
+    let mut outlets = Outlets::open(caller_address(contacts)).doing("open a socket")?;
     let mut courier = Courier::new(parcels.into_iter().map(|(_, parcel)| parcel).collect(), clock::steady());
     let mut datagram = [0; MAX_DATAGRAM];
     while let Some(next) = courier.transmit(clock::steady(), |to, bytes| outlets.send(to, bytes)) {
@@ -52,12 +64,11 @@ pub fn push(grid: &Grid, fleet: &Path, since: u64) -> Result<Pushed, Error> {
 }
 
 /// With the revision that last gave one of its sections a new shape.
-fn pack(fleet: &Path, contact: &Contact) -> Result<(u64, Parcel), Error> {
-    let folder = Folder::read(&folder_of(fleet, &contact.id))?;
+fn pack(folder: &Folder, contact: &Contact) -> (u64, Parcel) {
     let (files, [a, b]) = (folder.files(), folder.slice.shaped_at);
     let consignment =
         Consignment { revision: folder.slice.revision, digest: files.digest(), packing: random::number() };
-    Ok((a.max(b), Parcel { contact: contact.clone(), consignment, bytes: files.pack(&contact.secret) }))
+    (a.max(b), Parcel { contact: contact.clone(), consignment, bytes: files.pack(&contact.secret) })
 }
 
 /// Once its neighbours have forgotten it, such a controller could close with a key that nobody counts.

@@ -16,7 +16,9 @@ pub struct Hails(VecDeque<u64>);
 impl Hails {
     /// Returns whether the datagram is a hail.
     pub fn hear(&mut self, datagram: &[u8]) -> bool {
-        let Some(number) = datagram.strip_prefix(&[HAIL]).and_then(|rest| rest.try_into().ok()) else { return false };
+        let Some(number) = datagram.strip_prefix(&[HAIL]).and_then(|rest| rest.try_into().ok()) else {
+            return false;
+        };
         self.0.truncate(MAX_MEMBERS);
         self.0.push_front(u64::from_le_bytes(number));
         true
@@ -29,7 +31,8 @@ impl<P: Protocol> Node<P> {
             self.socket.send(to, &[&[HAIL][..], &number.to_le_bytes()].concat());
         }
         let kept = self.controller.protocol().kept::<{ 2 * MAX_MEMBERS }>();
-        let latched = kept.into_iter().flatten().find(|kept| kept.owner == neighbour).map(|kept| kept.deposit.latched);
+        let latched =
+            kept.into_iter().flatten().find(|kept| kept.owner == neighbour).map(|kept| kept.deposit.latched);
         Survey {
             latched: latched.map(|latched| (latched.tags.map(|tag| Some(tag?.section)), latched.is_held)),
             hails: self.hails.0.iter().copied().collect(),

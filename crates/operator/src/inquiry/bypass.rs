@@ -23,7 +23,10 @@ pub struct Inspection<'g> {
 
 impl Inspection<'_> {
     fn witness(&self, member: usize) -> Option<(&Contact, &Status)> {
-        self.witnesses.iter().find(|witness| witness.0 == member).map(|(_, contact, status)| (contact, status))
+        self.witnesses
+            .iter()
+            .find(|witness| witness.0 == member)
+            .map(|(_, contact, status)| (contact, status))
     }
 
     /// A sentence for each tag, hold and fault that the members have on the switch's sections.
@@ -42,8 +45,15 @@ impl Inspection<'_> {
 
 impl Console {
     /// `own` reaches the switch's own controller.
-    pub fn inspect<'g>(&mut self, grid: &'g Grid, own: &Contact, is_made_safe: bool) -> Result<Inspection<'g>, Error> {
-        let site = grid.site(&own.id).ok_or_else(|| Error::Invalid(format!("the grid has no switch {:?}", own.id)))?;
+    pub fn inspect<'g>(
+        &mut self,
+        grid: &'g Grid,
+        own: &Contact,
+        is_made_safe: bool,
+    ) -> Result<Inspection<'g>, Error> {
+        let site = grid
+            .site(&own.id)
+            .ok_or_else(|| Error::Invalid(format!("the grid has no switch {:?}", own.id)))?;
         let members = BTreeSet::from_iter(site.members.iter().flatten().map(|member| member.0));
         let contacts = members.iter().map(|&member| self.contact(Some(&grid.switches()[member].id)));
         let contacts = contacts.collect::<Result<Vec<_>, _>>()?;
@@ -51,8 +61,11 @@ impl Console {
         let own_status = self.client.status(own).ok();
         let statuses = self.client.statuses(&Vec::from_iter(&contacts));
         let answers = members.into_iter().zip(contacts).zip(statuses);
-        let witnesses = Vec::from_iter(answers.filter_map(|((member, contact), status)| Some((member, contact, status?))));
-        let shown = witnesses.iter().filter_map(|(_, contact, _)| self.client.view(contact).ok()?.of(own.key)?);
+        let witnesses = Vec::from_iter(
+            answers.filter_map(|((member, contact), status)| Some((member, contact, status?))),
+        );
+        let shown =
+            witnesses.iter().filter_map(|(_, contact, _)| self.client.view(contact).ok()?.of(own.key)?);
         let last_heard = shown.max_by_key(|entry| entry.version);
         let mut links = witnesses.iter().flat_map(|(.., status)| &status.neighbours);
         let findings = Findings {
@@ -62,7 +75,8 @@ impl Console {
             is_made_safe,
         };
         let mut found = Inspection { grid, site, findings, witnesses };
-        let shows_voltage = |member, side: Side| found.witness(member).is_some_and(|(_, it)| it.reading.sides[side].live);
+        let shows_voltage =
+            |member, side: Side| found.witness(member).is_some_and(|(_, it)| it.reading.sides[side].live);
         found.findings.is_live_on_both_sides = found.site.is_live(shows_voltage);
         Ok(found)
     }
@@ -70,11 +84,16 @@ impl Console {
     /// Has the members hail each other across the switch. One that is silent itself has no link to lose.
     pub fn try_radios(&mut self, found: &Inspection) -> Result<(), Objection> {
         let of = Key::of(&found.site.switch.id);
-        let hail = |link: [usize; 2]| Some((link, found.witness(link[0])?.0, found.witness(link[1])?.0, random::number()));
+        let hail = |link: [usize; 2]| {
+            Some((link, found.witness(link[0])?.0, found.witness(link[1])?.0, random::number()))
+        };
         let mut unheard = Vec::from_iter(found.site.links_across().into_iter().filter_map(hail));
         for _ in 0..HAILS {
             let calls = unheard.iter().flat_map(|&(_, from, to, number)| {
-                [(from, Request::Survey(of, Some(Hail { to: to.address, number }))), (to, Request::Survey(of, None))]
+                [
+                    (from, Request::Survey(of, Some(Hail { to: to.address, number }))),
+                    (to, Request::Survey(of, None)),
+                ]
             });
             for answer in self.client.ask_each_within(&Vec::from_iter(calls), HAIL_PATIENCE) {
                 if let Some(Answer::Survey(survey)) = answer {
@@ -92,14 +111,19 @@ impl Console {
     pub fn ends_to_tag<'g>(&mut self, found: &Inspection<'g>) -> Vec<&'g str> {
         let switch = found.site.switch;
         let contacts = Vec::from_iter(found.witnesses.iter().map(|witness| &witness.1));
-        let section = |side: Side| Some(Key::of(&found.grid.sections()[found.grid.section_holding(&switch.ends[side])?].id));
+        let section = |side: Side| {
+            Some(Key::of(&found.grid.sections()[found.grid.section_holding(&switch.ends[side])?].id))
+        };
         let (mut is_guarded, mut vouching) = ([false; 2], Vec::new());
         let answers = self.client.ask_all(&contacts, Request::Survey(Key::of(&switch.id), None));
         for ((member, _, status), answer) in found.witnesses.iter().zip(answers) {
             let Some(Answer::Survey(survey)) = answer else { continue };
             let Some((tags, is_held)) = survey.latched else { continue };
-            Side::BOTH.into_iter().for_each(|side| is_guarded[side] |= is_held || tags.contains(&section(side)));
-            let has_met = status.neighbours.iter().any(|it| it.id == switch.id && it.health.incarnation.is_some());
+            Side::BOTH
+                .into_iter()
+                .for_each(|side| is_guarded[side] |= is_held || tags.contains(&section(side)));
+            let has_met =
+                status.neighbours.iter().any(|it| it.id == switch.id && it.health.incarnation.is_some());
             vouching.extend(has_met.then_some(*member));
         }
         let sides = found.site.sides_to_tag(is_guarded, |member| vouching.contains(&member));

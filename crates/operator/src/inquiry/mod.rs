@@ -1,6 +1,7 @@
 //! An operator's questions and orders, in the grid's own names. Every report prints as text and as JSON.
 
 mod agreement;
+mod bypass;
 mod everywhere;
 mod log;
 mod open_point;
@@ -14,6 +15,7 @@ mod topology;
 mod view;
 
 pub use agreement::{Agreement, Difference};
+pub use bypass::Inspection;
 pub use everywhere::EverywhereReport;
 pub use log::LogReport;
 pub use open_point::OpenPoint;

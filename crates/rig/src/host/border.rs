@@ -41,7 +41,7 @@ impl Border {
         if !site.plan.is_remote {
             return Ok(None);
         }
-        let hosts = site.posts.values().flat_map(|post| &post.routes).map(|route| route.host);
+        let hosts = site.posts.values().flat_map(|post| post.routes.read().clone()).map(|route| route.host);
         let heard_us: BTreeMap<_, _> =
             hosts.filter(|&host| host != site.plan.host).map(|host| (host, 0.into())).collect();
         let address = site.plan.borders[site.plan.host];

@@ -3,7 +3,7 @@
 use super::downlink::Downlink;
 use super::placement::Placement;
 use super::waves::Waves;
-use crate::messages::{Control, DiskCopy, HostIx, ToHost};
+use crate::messages::{Control, DiskCopy, HostIx, Revised, ToHost};
 use larkspur_lab::{Cue, Delivery, DiskHealth, LinkChange, Plant};
 use larkspur_mesh::Time;
 use larkspur_node::port::Progress;
@@ -29,6 +29,7 @@ struct Member {
     state: State,
     clock_offset_ms: i64,
     disk: DiskHealth,
+    revised: Option<Revised>,
 }
 
 pub struct Fleet<'a> {
@@ -89,6 +90,9 @@ impl<'a> Fleet<'a> {
             if let Some(copy) = self.old_disks.get(&switch) {
                 self.downlink.tell(switch, ToHost::OldDisk(switch, copy.clone()));
             }
+            if let Some(revised) = self.members[switch].revised.take() {
+                self.revise(revised);
+            }
             let member = &mut self.members[switch];
             if member.state == State::Paused {
                 member.state = State::PausedAndGone;
@@ -103,6 +107,11 @@ impl<'a> Fleet<'a> {
                 self.downlink.tell(switch, ToHost::Control { switch, control, receipt: None });
             }
         }
+    }
+
+    pub fn revise(&mut self, revised: Revised) {
+        self.members[revised.switch].revised = Some(revised.clone());
+        self.downlink.tell(revised.switch, ToHost::Revise(revised));
     }
 
     pub fn took(&mut self, switch: usize, progress: Progress) {

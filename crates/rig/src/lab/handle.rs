@@ -23,7 +23,7 @@ pub enum Input {
         line: u32,
     },
     /// With when it was asked, on CLOCK_MONOTONIC. The answer is whether it happens.
-    Strike(Event, Option<Time>, Sender<bool>),
+    Strike(Event, Option<Time>, Sender<Result<()>>),
     Status(Sender<Status>),
 }
 
@@ -45,8 +45,7 @@ impl Handle {
         self.status()?.t_ms.ok_or_else(|| Error("the controllers are still starting".into()))?;
         let (answer, answers) = bounded(1);
         self.0.send(Input::Strike(event, asked, answer)).map_err(|_| stopped())?;
-        let overtaken = || Error("a newer fault or hold came while this was on its way".into());
-        answers.recv().map_err(|_| stopped())?.then_some(()).ok_or_else(overtaken)
+        answers.recv().map_err(|_| stopped())?
     }
 
     pub fn status(&self) -> Result<Status> {

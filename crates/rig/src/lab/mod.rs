@@ -152,6 +152,7 @@ impl<'a> Lab<'a> {
                 &self.inputs,
                 &placement,
                 &clock,
+                &keyring,
                 Story::new(self.setup.grid, sheaves),
             );
             let ending = || {

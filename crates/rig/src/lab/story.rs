@@ -27,6 +27,10 @@ pub struct Story<'a> {
     pub director: Option<Director<'a>>,
     /// Views come by the million, so the director is shown them only if an event may be waiting for one.
     views_awaited: bool,
+    /// A bypass has been made or ended since the operators' files were written.
+    pub has_new_grid: bool,
+    /// Why the latest one was refused.
+    pub objection: Option<String>,
     pub zero: Time,
     /// Later records are left out.
     pub end: Time,
@@ -44,6 +48,8 @@ impl<'a> Story<'a> {
             protections: Protections::default(),
             director: None,
             views_awaited: false,
+            has_new_grid: false,
+            objection: None,
             zero: Time(0),
             end: NEVER,
             records: Vec::new(),
@@ -71,6 +77,11 @@ impl<'a> Story<'a> {
 
     pub fn record(&mut self, at: Time, ev: Ev) {
         self.protections.observe(at, &ev);
+        match &ev {
+            Ev::Manual { .. } => self.has_new_grid = true,
+            Ev::ManualRefused { detail, .. } => self.objection = Some(detail.to_string()),
+            _ => {}
+        }
         let record = Record { t: trace_ms(at, self.zero), ev };
         match &mut self.director {
             Some(director) if at >= self.zero => {

@@ -41,7 +41,13 @@ impl fmt::Display for Report {
     }
 }
 
-pub fn run(dir: &Path, console: Console, args: &Args, is_bypass: bool, json: bool) -> miette::Result<ExitCode> {
+pub fn run(
+    dir: &Path,
+    console: Console,
+    args: &Args,
+    is_bypass: bool,
+    json: bool,
+) -> miette::Result<ExitCode> {
     let grid = Roster::read_grid(dir).into_diagnostic()?;
     miette::ensure!(grid.site(&args.switch).is_some(), "the grid has no switch {:?}", args.switch);
     let report = match cluster::runs_in(dir) {
@@ -69,7 +75,13 @@ impl Args {
         })
     }
 
-    fn in_the_field(&self, dir: &Path, grid: &Grid, mut console: Console, is_bypass: bool) -> miette::Result<Report> {
+    fn in_the_field(
+        &self,
+        dir: &Path,
+        grid: &Grid,
+        mut console: Console,
+        is_bypass: bool,
+    ) -> miette::Result<Report> {
         let own = Roster::read(&folder_of(dir, &self.switch)).into_diagnostic()?.contacts()[0].clone();
         let found = console.inspect(grid, &own, self.made_safe).into_diagnostic()?;
         let allowed = match is_bypass {
@@ -82,12 +94,17 @@ impl Args {
         };
         let ends = if is_bypass { console.ends_to_tag(&found) } else { Vec::new() };
         let mut guards = found.guards();
-        guards.extend(ends.iter().map(|end| format!("A tag or a hold may stand on {end:?} at {:?}.", self.switch)));
+        guards.extend(
+            ends.iter().map(|end| format!("A tag or a hold may stand on {end:?} at {:?}.", self.switch)),
+        );
         if !guards.is_empty() && !self.yes {
-            let cause = "these would become tags on the new sections, to be lifted with untag. Give --yes to go on";
+            let cause =
+                "these would become tags on the new sections, to be lifted with untag. Give --yes to go on";
             return Ok(Report { guards, ..refused(cause) });
         }
-        let tagged = Vec::from_iter(ends.iter().filter_map(|end| Some(new.sections()[new.section_holding(end)?].id.clone())));
+        let tagged = Vec::from_iter(
+            ends.iter().filter_map(|end| Some(new.sections()[new.section_holding(end)?].id.clone())),
+        );
         let addresses = known_addresses(&new, dir).into_diagnostic()?;
         let rollout = provision_tagging(&tagged, None, &new, &addresses, dir, |_| true).into_diagnostic()?;
         let pushed = push(&new, dir, rollout.revision).into_diagnostic()?;
@@ -96,7 +113,8 @@ impl Args {
 
     fn done(&self, new: &Grid) -> Report {
         let id = &self.switch;
-        let sections = new.manual_switch(id).map(|switch| switch.ends.each_ref().map(|end| new.section_holding(end)));
+        let sections =
+            new.manual_switch(id).map(|switch| switch.ends.each_ref().map(|end| new.section_holding(end)));
         let detail = match sections {
             None => format!("{id:?} has its controller again."),
             Some([Some(a), b]) if b == Some(a) => format!(

@@ -2,6 +2,7 @@
 
 mod hosts;
 mod phases;
+mod revisions;
 mod scene;
 
 use super::account::Account;
@@ -20,8 +21,10 @@ use crate::error::{Error, Result};
 use crate::messages::ToHost;
 use crate::tally::Tally;
 use crossbeam_channel::Receiver;
+use larkspur_files::folder::Keyring;
 use larkspur_lab::{Director, News, Plant, trace_ms};
 use larkspur_mesh::Time;
+use larkspur_operator::Roster;
 use std::time::Duration;
 
 /// How often the trace is handed over and progress is shown.
@@ -35,6 +38,9 @@ pub struct World<'a> {
     inputs: &'a Receiver<Input>,
     placement: &'a Placement,
     clock: &'a Clock,
+    keyring: &'a Keyring,
+    /// The roster from before any bypass, once there has been one.
+    first_roster: Option<Roster>,
     plant: Plant<'a>,
     news: News,
     fleet: Fleet<'a>,
@@ -52,6 +58,7 @@ impl<'a> World<'a> {
         inputs: &'a Receiver<Input>,
         placement: &'a Placement,
         clock: &'a Clock,
+        keyring: &'a Keyring,
         story: Story<'a>,
     ) -> World<'a> {
         let (hosts, controllers) = (lab.host_count(), lab.grid.switches().len());
@@ -60,6 +67,8 @@ impl<'a> World<'a> {
             inputs,
             placement,
             clock,
+            keyring,
+            first_roster: None,
             plant: Plant::new(lab.grid, lab.scenario.seed),
             news: News::default(),
             fleet: Fleet::new(placement, hosts, controllers, lab.scenario.seed),
@@ -141,10 +150,14 @@ impl<'a> World<'a> {
                 let asked = asked.map(|asked| self.clock.at(asked.0));
                 let is_overtaken =
                     asked.is_some_and(|at| self.story.protections.would_end_newer(event.action, at));
+                self.story.objection =
+                    is_overtaken.then(|| "a newer fault or hold came while this was on its way".into());
                 if !is_overtaken {
                     self.story.strike(now, event);
+                    self.advance();
+                    self.republish_roster()?;
                 }
-                let _ = answer.send(!is_overtaken);
+                let _ = answer.send(self.story.objection.take().map(Error).map_or(Ok(()), Err));
             }
             Input::Status(answer) => {
                 let t_ms = self.story.has_begun().then(|| trace_ms(self.clock.now(), self.story.zero));
@@ -163,6 +176,7 @@ impl<'a> World<'a> {
 
     fn do_chores(&mut self, now: Time) -> Result<()> {
         self.fleet.downlink.step(&self.plant, now);
+        self.republish_roster()?;
         if self.story.has_begun() && self.lab.settings.hosts.is_some() {
             let patience = if now > self.story.end { LAST_PATIENCE } else { GIVE_UP_AFTER };
             self.attendance.give_up(now, patience).into_iter().for_each(|host| self.drop_line(host));

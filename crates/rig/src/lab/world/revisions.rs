@@ -11,7 +11,8 @@ impl World<'_> {
     pub(super) fn push(&mut self, switch: usize, slice: Arc<Slice>, first_tags: Vec<String>) {
         let link = |peer: &Neighbour| {
             let switch = self.lab.grid.switch_index(&peer.id).expect("a neighbour is in the grid");
-            let route = Route { key: peer.key, switch, host: self.placement.host_of(switch), comms: peer.comms };
+            let route =
+                Route { key: peer.key, switch, host: self.placement.host_of(switch), comms: peer.comms };
             (route, self.keyring.pair(slice.edge().key, peer.key))
         };
         let links = slice.contacts().map(link).collect();
@@ -26,7 +27,10 @@ impl World<'_> {
         }
         let grid = director.current_grid();
         let revised = |old: &Contact| {
-            Some(Contact { sections: grid.switches()[grid.switch_index(&old.id)?].ends.clone(), ..old.clone() })
+            Some(Contact {
+                sections: grid.switches()[grid.switch_index(&old.id)?].ends.clone(),
+                ..old.clone()
+            })
         };
         Roster::write_grid(grid, self.lab.out)?;
         let contacts = self.first_roster.iter().flat_map(Roster::contacts).filter_map(revised);
