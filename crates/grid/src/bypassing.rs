@@ -200,6 +200,17 @@ pub struct Due {
     pub sections_above: usize,
 }
 
+impl std::fmt::Display for Due {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "If it stays dead, a bypass would win back up to {:.0} kW after a fault nearer the source.",
+            self.kw
+        )?;
+        f.write_str(if self.needs_crew { " A crew must make it safe first." } else { "" })
+    }
+}
+
 impl Grid {
     /// The most worthwhile first. No restoration passes a section with a silent member, so all that it feeds is at stake.
     pub fn bypasses_due(&self, is_silent: impl Fn(usize) -> bool) -> Vec<Due> {

@@ -118,7 +118,7 @@ impl Console {
         let answers = self.client.ask_all(&contacts, Request::Survey(Key::of(&switch.id), None));
         for ((member, _, status), answer) in found.witnesses.iter().zip(answers) {
             let Some(Answer::Survey(survey)) = answer else { continue };
-            let Some((tags, is_held)) = survey.latched else { continue };
+            let (tags, is_held) = survey.latched.unwrap_or_default();
             Side::BOTH
                 .into_iter()
                 .for_each(|side| is_guarded[side] |= is_held || tags.contains(&section(side)));
