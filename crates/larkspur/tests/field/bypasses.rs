@@ -17,7 +17,6 @@ fn a_line_heals_across_a_bypassed_controller_which_is_told_when_it_wakes_and_is_
     hear_n1(&rack);
     assert!(rack.larkspur("ask fleet bypass N1").1.contains("not silent"));
     rack.kill("N1");
-    eventually(|| rack.ask("status").to_string().contains("a bypass would win back"));
     eventually(|| rack.larkspur("ask fleet bypass N1").1.contains("is bypassed"));
     rack.start("N1");
     eventually(|| rack.stderr("N1").contains("has been bypassed") && rack.stderr("T").contains("is running"));

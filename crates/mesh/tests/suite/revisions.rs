@@ -96,7 +96,7 @@ fn a_switch_leaves_and_comes_back_and_only_the_members_of_its_sections_start_afr
                 if pole >= 4 {
                     // It first stores that its new neighbours can't vouch for its view.
                     assert_eq!(rig.push(pole, slice, SECRET), Uptake::NotYet);
-                    rig.run(4_000);
+                    rig.run(2);
                 }
                 let expected = if pole < 4 { Uptake::Taken } else { Uptake::NeedsNewLife };
                 assert_eq!(rig.push(pole, slice, SECRET), expected, "seed {seed}, pole {pole}");

@@ -143,8 +143,10 @@ impl Rig {
         let offer = Offer { slice: Arc::new(slice.clone()), secrets, since: now, needs_new_life: false };
         let uptake = pole.controller.as_mut().expect("it is running").offer(now, &offer, true);
         if matches!(uptake, Uptake::Taken | Uptake::NeedsNewLife) {
-            (pole.slice, pole.stirred) = (offer.slice, true);
+            pole.slice = offer.slice;
         }
+        // A poll follows every offer.
+        pole.stirred = true;
         if uptake == Uptake::NeedsNewLife {
             self.start(index);
         }
