@@ -1,6 +1,6 @@
 //! A dead controller is bypassed and put back, on a provisioned fleet.
 
-use crate::rack::{Rack, eventually};
+use crate::rack::{Rack, eventually, two_feeders};
 
 fn await_silence_of_n1(rack: &Rack) {
     // A dry run: with no --yes, or for as long as N1 is heard, nothing changes.
@@ -13,7 +13,12 @@ fn hear_n1(rack: &Rack) {
 
 #[test]
 fn a_line_heals_across_a_bypassed_controller_which_is_told_when_it_wakes_and_is_then_put_back() {
-    let mut rack = Rack::up();
+    let mut file = two_feeders();
+    // The backup needs room for the whole merged section.
+    file.switches[3].rating_kw = Some(4000.0);
+    let mut rack = Rack::install(file.clone());
+    rack.provision(&file);
+    rack.start_all();
     hear_n1(&rack);
     assert!(rack.larkspur("ask fleet bypass N1").1.contains("not silent"));
     rack.kill("N1");
