@@ -12,6 +12,9 @@ model's walks in CI. With the known issues, they had these causes.
 | An island passed for supply | A census gave a faulted section's key to a closed switch, which dropped the suspicion and would have dropped a bar | A key that is made on live line believes no voltage while a member contests it. A holder heeds any member's flag |
 | Spells were miscounted | A sensor's flicker made a current in seem older than the current out | A current that left in a later spell than any went in is a doubt |
 | | A switch opened, and left the ledger before its slow flag had shown | It stays until then |
+| | A closed switch's sensor recovered under fault current, which counted as a live spell. A frozen controller's stand-in missed a dip | A recovery is no spell, and a stand-in counts its other side's |
+| | One relay's poll caught a blink's current, and the next relay's did not | An exit before a blink may have recurred. Applied to vague records too, that lost a verdict behind a polled driver |
+| A repair was undone | It ended a doubt that the same step raised again, for ever | A reset record raises none |
 | A dip passed for an outage | A section was given up for a silent or stuck member | Only a faulted one is isolated before the hint or the ride-through |
 | | An opening that landed in a dead time gave the hint | It waits for the lockout, or for its supply |
 | Word ran round a ring | "A bar binds" and its withdrawal chased each other | An open switch keeps that word until it has leave |
