@@ -34,8 +34,8 @@ impl Layout<'_> {
         match why {
             Why::Held(at) => has(at, State::HELD),
             Why::AwaitsClose(at) => Some(!self.closed[switch(at)?]),
-            // No record shows that a jam has ended. The move that does is followed by voltage, or another cause.
-            Why::Jammed(_) => Some(true),
+            // No record shows that a jam has ended, or that a poor link has mended. Voltage does, or another cause.
+            Why::Jammed(_) | Why::Silent(_) => Some(true),
             Why::RelayTag(at) => has(at, State::PANEL_TAG),
             Why::AutomationOff(at) => has(at, State::AUTOMATION_OFF),
             // An approval leaves the setting as it is, and may yet fail.
@@ -48,11 +48,6 @@ impl Layout<'_> {
                 self.members(cell)
                     .any(|edge| self.has(edge, State::tags(side_at(&self.domain.edges[edge], cell))))
             }),
-            Why::Silent(at) => {
-                let edge = switch(at)?;
-                let mut ends = self.domain.edges[edge].ends.into_iter();
-                ends.any(|end| self.is_given_up(end.into(), edge)).then_some(true)
-            }
             _ => None,
         }
     }
