@@ -135,6 +135,22 @@ argument rests on the letter of the promise.
 - That the Modbus driver's case needed no change once relays had logs. It takes only its own trip for the end of a current, log or no log.
 - Asking the obstacle itself, by a probe along the route, was not built. Stale records were the cause of only a few runs, and publishing who is missing mended those.
 
+### Results
+
+These are runs whose gravest failure was Refuse or Operator, from seed 52000000. Those seeds had prompted no change. "Before" is 795f1a34. "After" has the checker's changes
+too, and other work on the interlock that landed meanwhile, so not all of the gain is the controllers' reasons.
+
+| profile | runs | before | after |
+| --- | --- | --- | --- |
+| `all` | 20,000 | 38 | 18 |
+| `all`, behind a fit relay | 3,000 | 10 | 3 |
+| `dense` | 2,000 | 24 | 10 |
+| `holds` | 2,000 | 3 | 0 |
+| `sensors` | 2,000 | 7 | 8 |
+
+Those 18 prompted two more rules, which the table leaves out. In 6, a silence on a poor link fell back to `busy` and then returned, so a silence now stays on record as a jam does.
+In 3 the figure was too low. In the two that were read, a rival had closed and then died or frozen, so no figure is given beside a rival's ask.
+
 ## What is left
 
 The goal of one false reason in 10,000 runs is missed. The commonest cause now is a `normalize` between two feeders that carry each other's load. Its sentence says what stopped it,
