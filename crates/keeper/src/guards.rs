@@ -1,6 +1,7 @@
 //! The controller's own note of what protects its switch and sections, which is apart from the switchgear's latches.
 //! It holds its neighbours' deposits too.
 
+use crate::holders::Roll;
 use larkspur_grid::Key;
 use larkspur_mesh::{Automation, Incarnation, Order, OrderId, Outage};
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ pub struct Guards {
     pub kept_orders: [Option<KeptOrder>; 16],
     /// For each neighbour, the watermark that a life may claim to it if the one that it finds is provisional.
     pub claims: [Option<(Key, u64)>; 16],
+    /// For each of `sides`, the holders of its tag. It comes last, so a note of format 1 reads as having none.
+    pub rolls: [Roll; 2],
 }
 
 /// An order that this life of a neighbour acted on, and had not logged.

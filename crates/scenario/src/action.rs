@@ -2,7 +2,7 @@
 
 use crate::field::Word;
 use crate::record_field::{Field, RecordFields, VisitField};
-use larkspur_grid::{End, Grid};
+use larkspur_grid::{End, Grid, Holder};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
@@ -89,11 +89,11 @@ pub enum Action {
     /// `switch` is the boundary controller asked; see [`Action::request`] for the default.
     Tag {
         section: usize,
-        switch: Option<usize>,
+        switch: Option<usize>, holder: Holder,
     },
     Untag {
         section: usize,
-        switch: Option<usize>,
+        switch: Option<usize>, holder: Holder,
     },
     AutomationOff {
         switch: usize,
@@ -287,6 +287,11 @@ impl Action {
         }
     }
 
+    /// Whose tag it hangs or lifts.
+    pub fn holder(&self) -> Option<Holder> {
+        if let Action::Tag { holder, .. } | Action::Untag { holder, .. } = *self { Some(holder) } else { None }
+    }
+
     /// Whether it is a condition, which `for_ms` can end.
     pub fn lasts(&self) -> bool {
         use Action::{Blind, Cut, DeadVoltageSensor, Disk, Jam, Kill, Local, Pause, Slow, SourceOff};
@@ -324,8 +329,8 @@ impl Action {
             Action::Close { switch } => (Request::Close, switch),
             Action::Release { switch } => (Request::Release, switch),
             Action::Normalize { switch } => (Request::Normalize, switch),
-            Action::Tag { section, switch } => (Request::Tag, switch.or_else(|| lowest_id(section))?),
-            Action::Untag { section, switch } => (Request::Untag, switch.or_else(|| lowest_id(section))?),
+            Action::Tag { section, switch, .. } => (Request::Tag, switch.or_else(|| lowest_id(section))?),
+            Action::Untag { section, switch, .. } => (Request::Untag, switch.or_else(|| lowest_id(section))?),
             Action::AutomationOff { switch } => (Request::AutomationOff, switch),
             Action::AutomationOn { switch } => (Request::AutomationOn, switch),
             Action::AdviseOnly { switch } => (Request::AdviseOnly, switch),
@@ -385,8 +390,13 @@ impl RecordFields for Action {
             | Action::Jam { switch }
             | Action::Store { switch, .. }
             | Action::Pause { switch } => visit(Field::Switch(switch)),
-            Action::Tag { section, switch } | Action::Untag { section, switch } => {
+            Action::Tag { section, switch, holder } | Action::Untag { section, switch, holder } => {
                 visit(Field::Section(section));
+                match holder {
+                    Holder::Named(name) => visit(Field::Holder(name.as_str().into())),
+                    Holder::Unknown => visit(Field::UnknownHolders(true)),
+                    Holder::Unnamed => {}
+                }
                 if let Some(switch) = switch {
                     visit(Field::Switch(switch));
                 }

@@ -2,7 +2,7 @@
 
 use crate::action::{Action, DiskState};
 use crate::object::{Item, Object};
-use larkspur_grid::{End, InputError, Kind};
+use larkspur_grid::{End, Holder, InputError, Kind, Label};
 
 const MAX_KW: f64 = 1e9;
 const MAX_TRIPS: u32 = 100;
@@ -22,8 +22,8 @@ pub(crate) const ACTIONS: &[(&str, ReadAction)] = &[
     ("release", |o| Ok(Action::Release { switch: switch(o)? })),
     ("hand_open", |o| Ok(Action::HandOpen { switch: switch(o)? })),
     ("normalize", |o| Ok(Action::Normalize { switch: breaker(o)? })),
-    ("tag", |o| tagged(o).map(|(section, switch)| Action::Tag { section, switch })),
-    ("untag", |o| tagged(o).map(|(section, switch)| Action::Untag { section, switch })),
+    ("tag", tag),
+    ("untag", untag),
     ("automation_off", |o| Ok(Action::AutomationOff { switch: breaker(o)? })),
     ("automation_on", |o| Ok(Action::AutomationOn { switch: breaker(o)? })),
     ("advise_only", |o| Ok(Action::AdviseOnly { switch: breaker(o)? })),
@@ -72,6 +72,25 @@ fn breaker(object: &mut Object<'_>) -> Result<usize, InputError> {
         Kind::Breaker => Ok(switch),
         _ => Err(item.expected("a breaker")),
     }
+}
+
+fn tag(object: &mut Object<'_>) -> Result<Action, InputError> {
+    let (section, switch) = tagged(object)?;
+    let holder = object.optional("holder", label)?.map_or(Holder::Unnamed, Holder::Named);
+    Ok(Action::Tag { section, switch, holder })
+}
+
+fn untag(object: &mut Object<'_>) -> Result<Action, InputError> {
+    let (section, switch) = tagged(object)?;
+    let name = object.optional("holder", label)?;
+    let chosen = object.optional("unknown_holders", |item| {
+        Holder::chosen(name, item.flag()?).ok_or_else(|| item.expected("false, since a holder is named"))
+    })?;
+    Ok(Action::Untag { section, switch, holder: chosen.or(name.map(Holder::Named)).unwrap_or(Holder::Unnamed) })
+}
+
+fn label(item: &Item<'_>) -> Result<Label, InputError> {
+    item.text()?.parse().map_err(|_| item.expected("a name of 1 to 40 bytes, with no space at either end"))
 }
 
 fn tagged(object: &mut Object<'_>) -> Result<(usize, Option<usize>), InputError> {

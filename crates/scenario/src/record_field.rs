@@ -69,6 +69,8 @@ fields! {
     "version" Version(u64), Item::count, Value::Count;
     "order" Order(u64), Item::count, Value::Count;
     "detail" Detail(Cow<'a, str>), text, Value::Text;
+    "holder" Holder(Cow<'a, str>), text, Value::Text;
+    "unknown_holders" UnknownHolders(bool), Item::flag, Value::Flag;
     "one_way" OneWay(bool), Item::flag, Value::Flag;
     "known" Known(bool), Item::flag, Value::Flag;
     "made_safe" MadeSafe(bool), Item::flag, Value::Flag;

@@ -3,6 +3,7 @@
 //! A ban binds from when it is served until its end is asked for. Before and after, the controllers may rightly
 //! keep to it or not, so it excuses deadlines without binding anyone.
 
+use super::HEARING_MS;
 use super::holds::Holds;
 use super::overload::would_relieve;
 use super::request::Asked;
@@ -10,10 +11,11 @@ use crate::docket::Finding;
 use crate::world::World;
 use crate::world::causes::Origin;
 use crate::world::history::{STILL, State};
+use larkspur_grid::{Holder, Key};
 use larkspur_scenario::Request;
 use rustc_hash::FxHashMap;
 
-/// One controller's ban. Each crew lifts its own.
+/// One holder's ban at one controller. Each crew lifts its own.
 #[derive(Default)]
 struct Ban {
     binding: bool,
@@ -24,9 +26,15 @@ struct Ban {
     set_at: Option<f64>,
     /// How many requests to set it may have taken effect.
     claims: u32,
+    /// The controller may have it with no request.
+    is_unasked: bool,
 }
 
 impl Ban {
+    fn may_stand(&self) -> bool {
+        self.binding || self.claims > 0 || self.is_unasked
+    }
+
     /// A lift ends only what was asked for before it, whichever came first.
     fn is_newer_than(&self, lift: &Asked) -> bool {
         self.set_at.is_some_and(|at| lift.is_older_than(at))
@@ -34,7 +42,7 @@ impl Ban {
 
     fn follow_lift(&self, world: &mut World, ban: State) {
         if let State::AutomationOff(feeder) = ban {
-            let is_under_way = self.claims > 0 && self.lift_asked > self.set_asked;
+            let is_under_way = (self.claims > 0 || self.is_unasked) && self.lift_asked > self.set_asked;
             world.history.set(State::TurningOn(feeder), is_under_way, world.now);
         }
     }
@@ -51,7 +59,9 @@ struct Approval {
 
 #[derive(Default)]
 pub struct Bans {
-    bans: FxHashMap<State, FxHashMap<usize, Ban>>,
+    bans: FxHashMap<State, FxHashMap<(usize, Holder<Key>), Ban>>,
+    /// When each controller last took or answered an order.
+    ordered_at: FxHashMap<usize, f64>,
     /// By feeder.
     approvals: FxHashMap<usize, Vec<Approval>>,
 }
@@ -75,6 +85,7 @@ fn effects(world: &World, asked: &Asked) -> Vec<(State, bool)> {
 
 impl Bans {
     pub fn asked(&mut self, world: &mut World, asked: &Asked) {
+        self.ordered_at.insert(asked.controller, world.now);
         if asked.kind == Request::Approve {
             let switches = asked.feeder(world).into_iter().flat_map(|feeder| feeder.switches.iter().copied());
             let relief = switches.filter(|&switch| would_relieve(world, switch)).collect();
@@ -84,8 +95,15 @@ impl Bans {
                 relief,
             });
         }
+        if let (Holder::Unknown, Some(section)) = (asked.holder, asked.section) {
+            // Any holder whose name may have been lost is among the unknown ones.
+            let is_inherited = world.is_manual(asked.controller);
+            for tag in self.tags_at(section, asked.controller).filter(|tag| tag.is_unasked || is_inherited) {
+                (tag.lift_asked, tag.binding) = (asked.number, false);
+            }
+        }
         for (ban, set) in effects(world, asked) {
-            let state = self.bans.entry(ban).or_default().entry(asked.controller).or_default();
+            let state = self.bans.entry(ban).or_default().entry((asked.controller, asked.holder)).or_default();
             if set {
                 (state.set_asked, state.claims) = (asked.number, state.claims + 1);
                 state.set_at = Some(state.set_at.map_or(asked.first_at, |at| at.max(asked.first_at)));
@@ -99,10 +117,11 @@ impl Bans {
 
     /// The request was done, or refused.
     pub fn answered(&mut self, world: &mut World, asked: &Asked, done: bool) {
+        self.ordered_at.insert(asked.controller, world.now);
         self.close_approval(world, asked);
         for (ban, set) in effects(world, asked) {
             let states = self.bans.entry(ban).or_default();
-            let (state, number) = (states.entry(asked.controller).or_default(), asked.number);
+            let (state, number) = (states.entry((asked.controller, asked.holder)).or_default(), asked.number);
             match (set, done) {
                 (true, true) => {
                     state.binding |= number > state.lift_asked;
@@ -110,20 +129,57 @@ impl Bans {
                 }
                 (true, false) => state.claims = state.claims.saturating_sub(1),
                 (false, true) if number > state.set_asked && !state.is_newer_than(asked) => {
-                    (state.claims, state.binding) = (0, false)
+                    (state.claims, state.binding, state.is_unasked) = (0, false, false)
                 }
                 (false, _) => {}
             }
             state.follow_lift(world, ban);
-            world.history.set(ban, states.values().any(|state| state.binding || state.claims > 0), world.now);
+            world.history.set(ban, states.values().any(Ban::may_stand), world.now);
         }
     }
 
     /// The controller has set it with no request, and has it until one lifts it.
     pub fn may_stand(&mut self, world: &mut World, ban: State, controller: usize) {
-        let state = self.bans.entry(ban).or_default().entry(controller).or_default();
-        state.claims = state.claims.max(1);
+        let holder = if matches!(ban, State::Tagged(_)) { Holder::Unknown } else { Holder::Unnamed };
+        self.bans.entry(ban).or_default().entry((controller, holder)).or_default().is_unasked = true;
         world.history.set(ban, true, world.now);
+    }
+
+    /// The controller stops. Unless it finds a current note, its tags may have any holder that they ever had, and
+    /// unknown ones. `is_intact` if it loses neither its disk nor its driver's store.
+    pub fn stopped(&mut self, world: &World, controller: usize, is_intact: bool) {
+        let since = world.now - HEARING_MS;
+        let hindrances = [State::BadDisk, State::Paused, State::Starting].map(|state| state(controller));
+        let has_had_time = world.history.obstacle(hindrances).until <= since
+            && self.ordered_at.get(&controller).is_none_or(|&at| at <= since)
+            && world.circuit.moved_at[controller] <= since;
+        if is_intact && has_had_time {
+            return;
+        }
+        for section in world.sections_at(controller) {
+            if self.tags_at(section, controller).any(|tag| tag.may_stand()) {
+                self.bans.entry(State::Tagged(section)).or_default().entry((controller, Holder::Unknown)).or_default();
+                self.tags_at(section, controller).for_each(|tag| tag.is_unasked = true);
+            }
+        }
+    }
+
+    /// A running controller has no tag on the section, so it has none unasked.
+    pub fn unlatched(&mut self, world: &mut World, section: usize, controller: usize) {
+        self.tags_at(section, controller).for_each(|tag| tag.is_unasked = false);
+        if let Some(tags) = self.bans.get(&State::Tagged(section)) {
+            world.history.set(State::Tagged(section), tags.values().any(Ban::may_stand), world.now);
+        }
+    }
+
+    fn tags_at(&mut self, section: usize, controller: usize) -> impl Iterator<Item = &mut Ban> {
+        let tags = self.bans.get_mut(&State::Tagged(section)).into_iter().flatten();
+        tags.filter(move |((at, _), _)| *at == controller).map(|(_, tag)| tag)
+    }
+
+    /// Whether a tag that the controller has served still binds, since its own holder has not asked to lift it.
+    pub fn owes_tag(&mut self, section: usize, controller: usize) -> bool {
+        self.tags_at(section, controller).any(|tag| tag.binding)
     }
 
     /// An `approve` covers no outage that begins after it was answered or lost.

@@ -2,6 +2,7 @@
 
 use crate::world::World;
 use larkspur_grid::Feeder;
+use larkspur_grid::{Holder, Key};
 use larkspur_scenario::{OrderNumber, Request};
 
 #[derive(Clone, Copy)]
@@ -9,6 +10,8 @@ pub struct Asked {
     pub kind: Request,
     pub controller: usize,
     pub section: Option<usize>,
+    /// Of a tag. Every other ban is the unnamed holder's.
+    pub holder: Holder<Key>,
     pub at: f64,
     /// When it was first asked, or a round trip earlier for a client's order.
     pub first_at: f64,

@@ -1,8 +1,9 @@
-//! Format 1 of both logs. Release 0.3.0 wrote its operations so, and 0.3.0 and 0.4.0 their orders.
+//! Format 1 of the logs. Release 0.3.0 wrote its operations so, 0.3.0 and 0.4.0 their orders, and 0.5.0 its guards.
 
 use super::OrderRecord;
 use super::ring::{self, Contents, Record};
 use larkspur_grid::{Key, Reason};
+use larkspur_keeper::Guards;
 use larkspur_mesh::{Entry, Order, OrderId};
 use larkspur_operator::{Operation, Why};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,21 @@ impl Record for FormerOrder {
     const FORMAT: u8 = 1;
     const SLOTS: u64 = 512;
     const SLOT_BYTES: usize = 64;
+}
+
+/// The zeros that fill its slot read as empty rolls.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct FormerGuards(Guards);
+
+impl Record for FormerGuards {
+    const FILE: &str = Guards::FILE;
+    const FORMAT: u8 = 1;
+    const SLOTS: u64 = 64;
+    const SLOT_BYTES: usize = 2048;
+}
+
+pub fn guards(file: &File, owner: Key) -> Option<Contents<Guards>> {
+    Some(scan(file, owner)?.map(|FormerGuards(guards)| guards))
 }
 
 pub fn operations(file: &File, owner: Key) -> Option<Contents<Operation>> {

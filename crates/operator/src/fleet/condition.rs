@@ -1,5 +1,6 @@
 //! Something that a dispatcher should know of, and its coming and going.
 
+use crate::inquiry::TagRow;
 use crate::inquiry::text::plain;
 use jiff::Timestamp;
 use larkspur_grid::{Grid, Position, Reason};
@@ -89,6 +90,9 @@ pub struct Condition {
     /// The switches where a tag hangs, that make a parallel, or that keep a feeder from healing.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub switches: Vec<String>,
+    /// Each holder's tag.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tags: Vec<TagRow>,
     #[serde(flatten)]
     pub load: Option<Load>,
 }
@@ -119,7 +123,7 @@ impl Condition {
             }
         };
         let (alarm, id, detail) = (kind.is_alarm(), id.clone(), detail.into());
-        Self { kind, alarm, subject, of, id, known: true, detail, reason: None, switches: Vec::new(), load }
+        Self { kind, alarm, subject, of, id, known: true, detail, reason: None, switches: Vec::new(), tags: Vec::new(), load }
     }
 
     /// The detail, marked if it is only the last word.

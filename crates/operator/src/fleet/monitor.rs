@@ -94,6 +94,12 @@ impl Monitor {
             }
         }
     }
+
+    /// Every tag, once each controller has answered or had its time.
+    pub fn tags(&mut self) -> crate::inquiry::TagsReport {
+        self.report();
+        self.fleet.survey().tags()
+    }
 }
 
 fn provisioned(directory: &Path) -> [Option<SystemTime>; 2] {

@@ -1,6 +1,6 @@
 //! Orders to a switch, and the report of any order.
 
-use super::{Console, text};
+use super::{Console, TagsReport, text};
 use crate::Error;
 use crate::{Contact, FirstAsked, GivenId, Outcome};
 use larkspur_grid::Reason;
@@ -13,6 +13,9 @@ pub struct OrdersReport {
     /// Every one of them was carried out.
     pub done: bool,
     pub orders: Vec<OrderReport>,
+    /// After an `untag`: what still hangs on the section.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub remaining: Option<TagsReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -41,7 +44,7 @@ pub(super) fn unanswered(silence: Error, id: OrderId, asked: FirstAsked) -> Erro
 
 impl OrdersReport {
     pub(super) fn of(orders: Vec<OrderReport>) -> Self {
-        Self { done: orders.iter().all(OrderReport::is_done), orders }
+        Self { done: orders.iter().all(OrderReport::is_done), orders, remaining: None }
     }
 }
 
@@ -70,6 +73,7 @@ impl fmt::Display for OrdersReport {
             let reason = reason.map(|reason| format!(" ({reason})")).unwrap_or_default();
             let detail = detail.as_deref().unwrap_or_default();
             writeln!(f, "{}", text::plain(format!("{by}: {outcome}{reason}. {detail}").trim_end()))
-        })
+        })?;
+        self.remaining.iter().try_for_each(|remaining| remaining.fmt(f))
     }
 }

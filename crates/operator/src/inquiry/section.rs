@@ -1,6 +1,7 @@
 //! "Why is this section dark?", put to every controller on its boundary.
 
 use super::{Console, OpenPoint, Testimony, Witness, text};
+use super::TagRow;
 use crate::Error;
 use crate::{Contact, Status};
 use larkspur_grid::Reason;
@@ -24,6 +25,8 @@ pub struct SectionReport {
     pub tagged_at: Vec<String>,
     /// Those that hold one which is not known to be in force.
     pub unconfirmed_at: Vec<String>,
+    /// Each holder's tag.
+    pub tags: Vec<TagRow>,
     /// Where the line seems to be open, in this section or on its way from the source.
     pub open_point: Option<OpenPoint>,
     /// What the controllers on its boundary have found wrong with their sensors.
@@ -175,7 +178,7 @@ impl SectionReport {
             detail: detail.to_owned(),
             by: best.id.to_owned(),
             tagged_at: ids(tagged),
-            unconfirmed_at: ids(unconfirmed),
+            unconfirmed_at: ids(unconfirmed), tags: testimony.tags(),
             open_point,
             wrong_sensors: witnesses.iter().flat_map(|witness| wrong_sensors(witness, hear)).collect(),
             silent: silent.iter().map(|&id| id.to_owned()).collect(),
@@ -220,6 +223,9 @@ impl fmt::Display for SectionReport {
         if !self.unconfirmed_at.is_empty() {
             let at = text::list(&self.unconfirmed_at);
             writeln!(f, "A hot-line tag at {at} is NOT CONFIRMED. Don't rely on it until a `tag` is done.")?;
+        }
+        if !self.tags.is_empty() {
+            writeln!(f, "It is tagged by {}.", TagRow::list(&self.tags))?;
         }
         self.wrong_sensors.iter().try_for_each(|sentence| writeln!(f, "{}", text::plain(sentence)))?;
         if !self.silent.is_empty() {

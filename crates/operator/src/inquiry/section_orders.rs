@@ -3,10 +3,10 @@
 
 use super::orders::unanswered;
 use super::section::Round;
-use super::{Console, OrderReport, OrdersReport, Testimony, Witness};
+use super::{Console, OrderReport, OrdersReport, TagsReport, Testimony, Witness};
 use crate::Error;
 use crate::{Answer, Contact, FirstAsked, KnownOrder, Outcome, Request};
-use larkspur_grid::{Reason, Side};
+use larkspur_grid::{Holder, Key, Label, Reason, Side, Writing};
 use larkspur_mesh::{Order, OrderId, Refusal, Tag};
 use std::time::{Duration, Instant};
 
@@ -64,6 +64,29 @@ impl Canvass<'_> {
 }
 
 impl Console {
+    /// Hangs one holder's tag.
+    pub fn tag(
+        &mut self,
+        section: &str,
+        at: Option<&str>,
+        id: OrderId,
+        holder: Holder,
+        reference: Option<Label>,
+    ) -> Result<OrdersReport, Error> {
+        self.client.write_on_tags(Writing { name: holder.name(), reference });
+        self.order_for_section(section, at, id, |side| Order::for_tag(side, true, holder.key()))
+    }
+
+    /// Lifts one holder's tag, and says whose remain.
+    pub fn untag(&mut self, section: &str, at: Option<&str>, id: OrderId, holder: Holder) -> Result<OrdersReport, Error> {
+        let order = |side| Order::for_tag(side, false, holder.key());
+        let mut report = self.order_for_section(section, at, id, order)?;
+        if report.remaining.is_none() {
+            report.remaining = self.fresh_round(section).ok().map(|it| remaining(section, &it.testimony(section)));
+        }
+        Ok(report)
+    }
+
     /// Gives an order about a section to the controller `at`, or else to its boundary.
     pub fn order_for_section(
         &mut self,
@@ -78,8 +101,8 @@ impl Console {
                 || Error::Invalid(format!("switch {:?} is not on the boundary of {section:?}", contact.id));
             return self.order(&contact, id, order(contact.side_at(section).ok_or_else(outside)?));
         }
-        match order(Side::A) {
-            Order::HotLine(_, false) => self.untag(section, id),
+        match order(Side::A).tag() {
+            Some((_, false, holder)) => self.untag_everywhere(section, id, holder),
             _ => self.order_any_member(section, id, &order),
         }
     }
@@ -136,9 +159,9 @@ impl Console {
         Ok(OrdersReport::of(answers.into_iter().map(report).collect::<Result<_, Error>>()?))
     }
 
-    /// Lifts a section's hot-line tags. All its controllers must answer, since any of them may hold one.
-    pub fn untag(&mut self, section: &str, id: OrderId) -> Result<OrdersReport, Error> {
-        let canvass = self.canvass(section, id, &|side| Order::HotLine(side, false), true)?;
+    /// All the section's controllers must answer, since any of them may have this holder's tag.
+    fn untag_everywhere(&mut self, section: &str, id: OrderId, holder: Holder<Key>) -> Result<OrdersReport, Error> {
+        let canvass = self.canvass(section, id, &|side| Order::for_tag(side, false, holder), true)?;
         let before = canvass.round.testimony(section);
         if let Some(unheard) = before.silent.iter().chain(&before.unasked).next() {
             let error = self.unheard(&canvass.round, section, unheard);
@@ -147,41 +170,51 @@ impl Console {
             )));
         }
         let recipients = canvass.recipients(&before, |_| true);
+        let has_holders = |witness: &Witness| !witness.says().holders.is_empty();
+        let has_holder = |witness: &Witness| witness.says().holders.iter().any(|card| card.holder == holder);
+        // A relay's own tag has no holders, and its controller says why it stays.
+        let is_concerned = |it: &Witness| has_holder(it) || (is_own(it.says().tag) && !has_holders(it));
         // A member with no tag only has to remember the id.
         let mut outcomes = self.give(&canvass, &recipients, |answers| {
             recipients
                 .iter()
                 .zip(answers)
-                .all(|(witness, answer)| answer.is_some() || !is_own(witness.says().tag))
+                .all(|(witness, answer)| answer.is_some() || !is_concerned(witness))
         });
         let round = self.await_copies(section)?;
         let after = round.testimony(section);
         // One that has been given a tag since was not waited for, and its answer matters after all.
         for (witness, outcome) in recipients.iter().zip(&mut outcomes) {
-            let has_tag = after.witnesses.iter().any(|now| now.id == witness.id && is_own(now.says().tag));
-            if outcome.is_none() && has_tag && !is_own(witness.says().tag) {
+            let has_tag = after.witnesses.iter().any(|now| now.id == witness.id && is_concerned(now));
+            if outcome.is_none() && has_tag && !is_concerned(witness) {
                 *outcome = self.give(&canvass, &[*witness], |_| false).remove(0);
             }
         }
+        // A misspelt or forgotten name must not pass for a lift.
+        let is_in_vain = !before.witnesses.iter().any(|it| has_holder(it) || canvass.is_repeat_at(it) == Some(true));
         let mut reports = Vec::new();
         for witness in &before.witnesses {
             let now = after.witnesses.iter().find(|now| now.id == witness.id);
-            let tag = now.ok_or_else(|| self.lost_at(&canvass, witness))?.says().tag;
+            let now = now.ok_or_else(|| self.lost_at(&canvass, witness))?;
             let answer =
                 recipients.iter().position(|it| it.id == witness.id).map(|place| outcomes[place].clone());
-            let has_had_own = is_own(witness.says().tag) || is_own(tag);
+            let has_had_own = is_concerned(witness) || is_concerned(now);
             reports.push(match answer {
                 Some(None) if has_had_own => return Err(self.lost_at(&canvass, witness)),
-                Some(Some(Outcome::Done)) if is_own(tag) => {
+                Some(Some(Outcome::Done)) if is_concerned(now) => {
                     let detail = "The section is still tagged here, by a later order or at a relay's own panel.";
                     OrderReport { detail: Some(detail.to_owned()), ..canvass.report(witness, Outcome::Done) }
                 }
                 Some(Some(outcome)) if has_had_own && outcome != Outcome::Done => canvass.report(witness, outcome),
-                None if is_own(tag) => {
+                None if is_concerned(now) => {
                     let detail = "This order was first given without this controller, so its tag still hangs.";
                     canvass.report(witness, refused(Reason::HeldOpen, detail))
                 }
-                _ if tag.is_some() && has_only_copies(&after) => {
+                _ if is_in_vain && has_holders(now) => {
+                    let detail = "Nothing was lifted, since that holder is not among those of the section's tags.";
+                    canvass.report(witness, refused(Reason::HeldOpen, detail))
+                }
+                _ if now.says().tag.is_some() && has_only_copies(&after) => {
                     let detail = "Outcome unknown: no tag is left at the other switches, but this one has not heard that. \
                                   It keeps its copy, and won't reclose, until it does.";
                     canvass.report(witness, refused(Reason::Unreachable, detail))
@@ -191,7 +224,7 @@ impl Console {
             });
         }
         reports.sort_by_key(OrderReport::is_done);
-        Ok(OrdersReport::of(reports))
+        Ok(OrdersReport { remaining: Some(remaining(section, &after)), ..OrdersReport::of(reports) })
     }
 
     fn canvass<'a>(
@@ -264,11 +297,17 @@ impl Console {
     fn lost_at(&self, canvass: &Canvass, witness: &Witness) -> Error {
         let error = unanswered(self.client.silence(canvass.contact(witness)), canvass.id, canvass.asked);
         match (canvass.order)(witness.side) {
-            Order::HotLine(_, false) => error,
+            Order::HotLine(_, false) | Order::TagOf(_, false, _) => error,
             // The others may never have heard of it.
             _ => Error::Unanswered(format!("{error} --at {}", witness.id.escape_debug())),
         }
     }
+}
+
+fn remaining(section: &str, testimony: &Testimony) -> TagsReport {
+    let mut report = TagsReport::default();
+    report.add(section, testimony);
+    report
 }
 
 fn is_own(tag: Option<Tag>) -> bool {

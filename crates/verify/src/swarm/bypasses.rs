@@ -36,7 +36,7 @@ fn life_of(grid: &Grid, switch: usize, rng: &mut ChaCha8Rng) -> Vec<Event> {
     let gap_ms = |rng: &mut ChaCha8Rng| (pick(rng, &GAPS_MS) * rng.random_range(0.5..1.0)).ceil();
     let section = pick(rng, &grid.ends(switch)).section().expect("it is no breaker");
     let member = pick(rng, grid.members(End::Section(section)));
-    let tag = Action::Tag { section, switch: Some(member) };
+    let tag = Action::Tag { section, switch: Some(member), holder: super::script::crew(section) };
     let mut events = Vec::new();
     if rng.random_bool(0.25) {
         events.push(Event::at(0.0, pick(rng, &[tag, tag, Action::Open { switch: member }])));

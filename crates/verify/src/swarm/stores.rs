@@ -5,6 +5,7 @@ use super::network;
 use super::pick::pick;
 use super::profile::Profile;
 use larkspur_grid::{End, Grid};
+use larkspur_grid::Holder;
 use larkspur_scenario::{Action, Disk, DiskState, Event, Scenario};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -49,7 +50,11 @@ impl Story<'_> {
             let (section, asked) = (self.section_at(switch), Some(switch));
             let breaker = self.grid.feeders()[self.grid.feeder_of(section)].breaker;
             let (release, on) = (Action::Release { switch }, Action::AutomationOn { switch: breaker });
-            let tag = (Action::Tag { section, switch: asked }, Action::Untag { section, switch: asked });
+            let tag_of = |number| {
+let holder = super::script::crew(number);
+(Action::Tag { section, switch: asked, holder }, Action::Untag { section, switch: asked, holder })
+};
+let (tag, second) = (tag_of(self.events.len()), tag_of(self.events.len() + 1));
             let (set, lift) = self.pick(&[
                 tag,
                 tag,
@@ -65,6 +70,13 @@ impl Story<'_> {
             self.add(set);
             self.lifts.push(lift);
             self.wait(&[300.0, 1500.0, 3000.0]);
+            if set == tag.0 && self.rng.random_bool(0.5) {
+                self.hinder(0.3);
+                self.add(second.0);
+                self.lifts.push(second.1);
+                self.lifts.push(Action::Untag { section, switch: asked, holder: Holder::Unknown });
+                self.wait(&[300.0, 1500.0, 3000.0]);
+            }
         }
     }
 

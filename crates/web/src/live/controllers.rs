@@ -5,6 +5,8 @@ use super::press::Press;
 use crate::chart::{Item, end_of};
 use axum::http::StatusCode;
 use larkspur_grid::{Position, Side};
+use larkspur_grid::{Holder, Label};
+use larkspur_operator::inquiry::TagRow;
 use larkspur_mesh::{Order, OrderId};
 use larkspur_operator::Contact;
 use larkspur_operator::Error;
@@ -41,6 +43,11 @@ pub struct OrderRequest {
     /// The switches that are to take an order about a section. With none, it goes to the whole boundary.
     #[serde(default)]
     at: Vec<String>,
+    /// Of a tag. They are text here, so that a bad one is answered with a sentence.
+    holder: Option<String>,
+    reference: Option<String>,
+    #[serde(default)]
+    unknown_holders: bool,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -116,10 +123,21 @@ pub fn order(cluster: &Cluster, press: Press, user: OperatorName, request: &Orde
         let section = grid.section_index(name).ok_or_else(|| unknown("section"))?;
         let mut console =
             console_for(cluster, press, request.r#do, Item::section(grid, section))?.signed(user);
+        let label = |text: &Option<String>| text.as_deref().map(str::parse::<Label>).transpose();
+        let (holder, reference) = match (label(&request.holder), label(&request.reference)) {
+            (Ok(holder), Ok(reference)) => (Holder::chosen(holder, request.unknown_holders), reference),
+            (Err(error), _) | (_, Err(error)) => return Ok(Ending::Unsent(capitalized(&format!("{error}.")))),
+        };
+        let Some(holder) = holder else { return Ok(Ending::Unsent("Unknown holders have no name.".to_owned())) };
+        let mut give = |at| match request.r#do {
+            Request::Tag => console.tag(name, at, id, holder, reference),
+            Request::Untag => console.untag(name, at, id, holder),
+            _ => console.order_for_section(name, at, id, order),
+        };
         if request.at.is_empty() {
-            vec![console.order_for_section(name, None, id, order)]
+            vec![give(None)]
         } else {
-            request.at.iter().map(|at| console.order_for_section(name, Some(at), id, order)).collect()
+            request.at.iter().map(|at| give(Some(at))).collect()
         }
     } else {
         let name = request.switch.as_deref().unwrap_or_default();
@@ -127,7 +145,13 @@ pub fn order(cluster: &Cluster, press: Press, user: OperatorName, request: &Orde
         let mut console = console_for(cluster, press, request.r#do, Item::Switch(switch))?.signed(user);
         vec![console.order(contact(cluster, name)?, id, order(Side::A))]
     };
-    Ok(ending_of_all(reports))
+    let remaining = reports.iter().flatten().filter_map(|report| report.remaining.as_ref()).next_back();
+    let remaining = remaining.filter(|it| !it.tags.is_empty()).map(|it| TagRow::list(&it.tags));
+    let mut ending = ending_of_all(reports);
+    if let (Ending::Done(said) | Ending::Refused(said), Some(remaining)) = (&mut ending, remaining) {
+        *said = format!("{said} It is STILL TAGGED by {remaining}.").trim_start().to_owned();
+    }
+    Ok(ending)
 }
 
 fn ending_of_all(results: Vec<Result<OrdersReport, Error>>) -> Ending {

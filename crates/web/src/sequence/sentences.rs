@@ -3,7 +3,7 @@
 use super::entry::{Entry, State};
 use crate::chart::{Item, node_of};
 use crate::words::{counted, load, power, some_of};
-use larkspur_grid::{End, Grid};
+use larkspur_grid::{Holder, End, Grid};
 use larkspur_scenario::{Action, Disk, DiskState, Latch, Request};
 use std::collections::HashMap;
 
@@ -30,6 +30,11 @@ pub fn begun(grid: &Grid, t: f64, action: Action) -> Entry {
             _ => None,
         };
         let (asked, order) = (&grid.switches()[asked].id, order(grid, request, section));
+        let order = match action.holder() {
+            Some(Holder::Named(name)) => format!("{order}, for {:?}", name.as_str()),
+            Some(Holder::Unknown) => format!("{order}, for its unknown holders"),
+            _ => order,
+        };
         return entry(format!("An operator asks {asked} to {order}"));
     }
     match action {

@@ -10,6 +10,10 @@ pub fn status(dir: &Path, json: bool) -> miette::Result<ExitCode> {
     print(text_or_json(&Monitor::open(dir).into_diagnostic()?.report(), json)).map(|()| ExitCode::SUCCESS)
 }
 
+pub fn tags(dir: &Path, json: bool) -> miette::Result<ExitCode> {
+    print(text_or_json(&Monitor::open(dir).into_diagnostic()?.tags(), json)).map(|()| ExitCode::SUCCESS)
+}
+
 /// It ends when its reader has gone.
 pub fn watch(dir: &Path, json: bool) -> miette::Result<ExitCode> {
     let mut monitor = Monitor::open(dir).into_diagnostic()?;

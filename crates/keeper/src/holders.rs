@@ -1,0 +1,223 @@
+//! Whose tags share one latch. The protocol knows only the latch, which is lifted with the last holder's tag.
+//!
+//! A roll that lacks a holder must never pass for whole. So a tag that joins others makes the watermark leap, and is done
+//! only once the section's members keep a deposit from after that. An older note then shows its age, against the
+//! switchgear or a neighbour, and its roll gains [`Holder::Unknown`].
+
+use larkspur_grid::{Card, Holder, Key, Reason, Side};
+use larkspur_mesh::{Asked, Order, OrderId, Refusal, Time};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const MAX_NAMED: usize = 8;
+/// How long a tag that joins others waits for the members' word.
+const WITNESS_PATIENCE: Duration = Duration::from_secs(4);
+
+type Outcome = Result<(), Refusal>;
+
+/// As it is noted on the disk. The unnamed and the unknown holder always have room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roll([Option<Card>; MAX_NAMED + 2]);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Errand {
+    /// `is_first` if no other order has put its holder on the roll.
+    Hang { is_first: bool },
+    /// The latch is in force.
+    AwaitMembers,
+    /// The protocol only gives it its turn, and checks its date.
+    Leave,
+    Unlatch,
+}
+
+#[derive(Clone, Copy)]
+struct UnderWay {
+    id: OrderId,
+    holder: Holder<Key>,
+    asked: Asked,
+    given_at: Time,
+    errand: Errand,
+}
+
+impl UnderWay {
+    fn hangs(&self, holder: Holder<Key>) -> bool {
+        self.holder == holder && matches!(self.errand, Errand::Hang { .. } | Errand::AwaitMembers)
+    }
+}
+
+/// What follows the protocol's answer to an order.
+pub(crate) enum Sequel {
+    Tell,
+    Wait,
+    /// Its holder has turned out to be the last.
+    Give(Order, Asked),
+}
+
+/// Of one side.
+#[derive(Clone, Default)]
+pub struct Holders {
+    cards: Vec<Card>,
+    /// Oldest first.
+    under_way: Vec<UnderWay>,
+    /// For the order that comes next.
+    offered: Option<Card>,
+    turned_away: Vec<OrderId>,
+    /// How many tags have joined others in this life.
+    pub(crate) joins: u32,
+}
+
+impl Holders {
+    pub fn cards(&self) -> &[Card] {
+        &self.cards
+    }
+
+    pub fn has(&self, holder: Holder<Key>) -> bool {
+        self.cards.iter().any(|card| card.holder == holder)
+    }
+
+    /// Call it just before the order to hang this tag is given.
+    pub fn offer(&mut self, card: Card) {
+        self.offered = Some(card);
+    }
+
+    pub(crate) fn roll(&self) -> Roll {
+        assert!(self.cards.len() <= MAX_NAMED + 2, "no holder is left out of the note");
+        Roll(std::array::from_fn(|place| self.cards.get(place).copied()))
+    }
+
+    /// Takes up a noted tag. One from before tags had holders has an empty roll.
+    pub(crate) fn resume(&mut self, Roll(noted): Roll) {
+        self.cards = noted.into_iter().flatten().collect();
+        if self.cards.is_empty() {
+            self.cards.push(Card::blank(Holder::Unnamed));
+        }
+    }
+
+    /// The tag may have holders that the roll lacks.
+    pub(crate) fn doubt(&mut self) {
+        if !self.has(Holder::Unknown) {
+            self.add(Card::blank(Holder::Unknown));
+        }
+    }
+
+    fn add(&mut self, card: Card) {
+        self.joins += u32::from(!self.cards.is_empty());
+        self.cards.push(card);
+    }
+
+    /// Returns the order that the protocol is to be given, if any.
+    pub(crate) fn take(
+        &mut self,
+        given_at: Time,
+        id: OrderId,
+        (side, hang, holder): (Side, bool, Holder<Key>),
+        asked: Asked,
+    ) -> Option<Order> {
+        let offered = self.offered.take().filter(|card| card.holder == holder);
+        let is_named = |holder| matches!(holder, Holder::Named(_));
+        let is_full = self.cards.iter().filter(|card| is_named(card.holder)).count() >= MAX_NAMED;
+        let (errand, order) = match hang {
+            true if self.has(holder) => {
+                self.renew(offered.unwrap_or(Card::blank(holder)));
+                (Errand::Hang { is_first: false }, Order::HotLine(side, true))
+            }
+            true if is_full && is_named(holder) => {
+                self.turned_away.push(id);
+                return None;
+            }
+            true => {
+                self.add(offered.unwrap_or(Card::blank(holder)));
+                (Errand::Hang { is_first: true }, Order::HotLine(side, true))
+            }
+            false if self.has_none_but(holder) => (Errand::Unlatch, Order::HotLine(side, false)),
+            false => (Errand::Leave, Order::TagOf(side, false, holder)),
+        };
+        self.under_way.push(UnderWay { id, holder, asked, given_at, errand });
+        Some(order)
+    }
+
+    /// A holder has one tag. A second order keeps its time, and may give it a new reference.
+    fn renew(&mut self, new: Card) {
+        for card in self.cards.iter_mut().filter(|card| card.holder == new.holder) {
+            card.writing.name = new.writing.name.or(card.writing.name);
+            card.writing.reference = new.writing.reference.or(card.writing.reference);
+        }
+        for earlier in self.under_way.iter_mut().filter(|it| it.holder == new.holder) {
+            if let Errand::Hang { is_first } = &mut earlier.errand {
+                *is_first = false;
+            }
+        }
+    }
+
+    fn has_none_but(&self, holder: Holder<Key>) -> bool {
+        self.cards.iter().all(|card| card.holder == holder)
+    }
+
+    /// The protocol has answered an order, which may be about anything.
+    pub(crate) fn end(&mut self, side: Side, id: OrderId, outcome: &Outcome) -> Sequel {
+        let Some(place) = self.under_way.iter().position(|it| it.id == id) else { return Sequel::Tell };
+        let UnderWay { holder, asked, errand, .. } = self.under_way[place];
+        let is_hung_again = self.under_way[place + 1..].iter().any(|later| later.hangs(holder));
+        let is_struck_off = match (errand, outcome) {
+            (Errand::Hang { .. }, Ok(())) => {
+                self.under_way[place].errand = Errand::AwaitMembers;
+                return Sequel::Wait;
+            }
+            (Errand::Leave, Ok(())) if !is_hung_again && self.has(holder) && self.has_none_but(holder) => {
+                self.under_way[place].errand = Errand::Unlatch;
+                return Sequel::Give(Order::HotLine(side, false), asked);
+            }
+            (Errand::Hang { is_first }, Err(refusal)) => is_first && !refusal.is_outcome_unknown(),
+            (_, outcome) => outcome.is_ok() && !is_hung_again,
+        };
+        self.cards.retain(|card| !is_struck_off || card.holder != holder);
+        self.under_way.remove(place);
+        Sequel::Tell
+    }
+
+    /// The answers that are its own to give. `is_witnessed` if the members keep a deposit from after the last join.
+    pub(crate) fn answers(&mut self, now: Time, is_witnessed: bool) -> Vec<(OrderId, Outcome)> {
+        let is_over = |it: &mut UnderWay| {
+            it.errand == Errand::AwaitMembers && (is_witnessed || it.given_at + WITNESS_PATIENCE <= now)
+        };
+        let outcome = || if is_witnessed { Ok(()) } else { Err(unwitnessed()) };
+        let awaited = self.under_way.extract_if(.., is_over).map(|it| (it.id, outcome()));
+        awaited.chain(self.turned_away.drain(..).map(|id| (id, Err(no_room())))).collect()
+    }
+
+    pub(crate) fn wake(&self) -> Option<Time> {
+        let awaiting = self.under_way.iter().find(|it| it.errand == Errand::AwaitMembers);
+        awaiting.map(|it| it.given_at + WITNESS_PATIENCE)
+    }
+
+    /// A latch has a holder, and only a latch has. Call it while the latch is not being restored.
+    pub(crate) fn follow_latch(&mut self, is_latched: bool) {
+        if self.under_way.iter().any(|it| it.errand != Errand::AwaitMembers) {
+            return;
+        }
+        if !is_latched {
+            self.cards.clear();
+        } else if self.cards.is_empty() {
+            self.doubt();
+        }
+    }
+
+    /// An order to lift the latch is under way.
+    pub(crate) fn is_unlatching(&self) -> bool {
+        self.under_way.iter().any(|it| it.errand == Errand::Unlatch)
+    }
+}
+
+fn unwitnessed() -> Refusal {
+    let detail = "Outcome unknown: the tag hangs here until it is lifted, but a neighbouring controller has not heard \
+                  of its holder. Don't rely on it until a new order to tag is done.";
+    Refusal { reason: Reason::Unreachable, detail: detail.to_owned() }
+}
+
+fn no_room() -> Refusal {
+    let detail = format!(
+        "{MAX_NAMED} named holders have tags on the section at this switch already, so this one was not hung. Hang it \
+         at another switch of the section."
+    );
+    Refusal { reason: Reason::Busy, detail }
+}
