@@ -89,11 +89,13 @@ pub enum Action {
     /// `switch` is the boundary controller asked; see [`Action::request`] for the default.
     Tag {
         section: usize,
-        switch: Option<usize>, holder: Holder,
+        switch: Option<usize>,
+        holder: Holder,
     },
     Untag {
         section: usize,
-        switch: Option<usize>, holder: Holder,
+        switch: Option<usize>,
+        holder: Holder,
     },
     AutomationOff {
         switch: usize,
@@ -289,7 +291,11 @@ impl Action {
 
     /// Whose tag it hangs or lifts.
     pub fn holder(&self) -> Option<Holder> {
-        if let Action::Tag { holder, .. } | Action::Untag { holder, .. } = *self { Some(holder) } else { None }
+        if let Action::Tag { holder, .. } | Action::Untag { holder, .. } = *self {
+            Some(holder)
+        } else {
+            None
+        }
     }
 
     /// Whether it is a condition, which `for_ms` can end.

@@ -86,7 +86,11 @@ fn untag(object: &mut Object<'_>) -> Result<Action, InputError> {
     let chosen = object.optional("unknown_holders", |item| {
         Holder::chosen(name, item.flag()?).ok_or_else(|| item.expected("false, since a holder is named"))
     })?;
-    Ok(Action::Untag { section, switch, holder: chosen.or(name.map(Holder::Named)).unwrap_or(Holder::Unnamed) })
+    Ok(Action::Untag {
+        section,
+        switch,
+        holder: chosen.or(name.map(Holder::Named)).unwrap_or(Holder::Unnamed),
+    })
 }
 
 fn label(item: &Item<'_>) -> Result<Label, InputError> {

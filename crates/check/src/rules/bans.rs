@@ -103,7 +103,8 @@ impl Bans {
             }
         }
         for (ban, set) in effects(world, asked) {
-            let state = self.bans.entry(ban).or_default().entry((asked.controller, asked.holder)).or_default();
+            let state =
+                self.bans.entry(ban).or_default().entry((asked.controller, asked.holder)).or_default();
             if set {
                 (state.set_asked, state.claims) = (asked.number, state.claims + 1);
                 state.set_at = Some(state.set_at.map_or(asked.first_at, |at| at.max(asked.first_at)));
@@ -158,7 +159,11 @@ impl Bans {
         }
         for section in world.sections_at(controller) {
             if self.tags_at(section, controller).any(|tag| tag.may_stand()) {
-                self.bans.entry(State::Tagged(section)).or_default().entry((controller, Holder::Unknown)).or_default();
+                self.bans
+                    .entry(State::Tagged(section))
+                    .or_default()
+                    .entry((controller, Holder::Unknown))
+                    .or_default();
                 self.tags_at(section, controller).for_each(|tag| tag.is_unasked = true);
             }
         }

@@ -314,3 +314,13 @@ fn a_close_that_a_dying_controller_handed_to_its_driver_is_the_operator_s() {
     bench().breaks(Holds, &closes(3600), "behind the hold");
     bench().with_drivers().breaks(Holds, &format!("{held}; 3100 kill T; 3600 closes T"), "behind the hold");
 }
+
+#[test]
+fn a_tag_is_lifted_only_by_its_own_holder() {
+    let ana = "500 opens N1; 1000 tag n3 holder=Ana; 1100 served N2 tag";
+    let both = format!("{ana}; 1200 tag n3 holder=Bo; 1300 served N2 tag; 3000 closes N1");
+    let one_left = format!("{both}; 2000 untag n3 holder=Ana; 2100 served N2 untag");
+    bench().breaks(Holds, &one_left, "hot-line tag");
+    bench().breaks(Holds, &format!("{one_left}; 2500 untag n3"), "hot-line tag");
+    bench().keeps(Holds, &format!("{one_left}; 2500 untag n3 holder=Bo"));
+}

@@ -98,8 +98,10 @@ impl Maker<'_> {
         if trips.is_some() {
             return;
         }
-        self.events.push(Event::at(tagged_ms, Action::Tag { section, switch: None, holder: Holder::Unnamed }));
-        self.events.push(Event::at(clear_ms, Action::Untag { section, switch: None, holder: Holder::Unnamed }));
+        self.events
+            .push(Event::at(tagged_ms, Action::Tag { section, switch: None, holder: Holder::Unnamed }));
+        self.events
+            .push(Event::at(clear_ms, Action::Untag { section, switch: None, holder: Holder::Unnamed }));
         self.normalize(self.grid.feeder_of(section), clear_ms + 2.0 * STEP_MS);
         if self.dice.random_bool(PATCH_SHARE) {
             let (first, size) = (self.dice.random_range(0..path.len()), self.dice.random_range(PATCH_SIZE));

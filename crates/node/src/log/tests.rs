@@ -5,6 +5,7 @@ use super::ring::{self, Damage, Record};
 use super::{Directory, Log, Operation, OrderRecord};
 use crate::port::DiskFault;
 use larkspur_grid::{Key, Position, Reason, Side};
+use larkspur_keeper::Guards;
 use larkspur_mesh::{Entry, Motive, Order, OrderId, Time};
 use larkspur_operator::Why;
 use proptest::prelude::*;
@@ -274,6 +275,19 @@ fn the_logs_of_0_3_0_open_whole() {
     for _before_and_after_the_upgrade in 0..2 {
         assert_eq!(read_n1::<OrderRecord>(disk.path()), (orders.concat(), vec![]));
     }
+}
+
+#[test]
+fn the_guards_of_0_5_0_open_whole() {
+    let disk = tempdir().unwrap();
+    fs::write(disk.path().join(Guards::FILE), include_bytes!("fixtures/guards-0.5.0.bin")).unwrap();
+    for _before_and_after_the_upgrade in 0..2 {
+        let (notes, warnings) = read_n1::<Guards>(disk.path());
+        let newest = notes.last().unwrap();
+        assert_eq!((newest.latched(), warnings), ([false, true, false, false], vec![]));
+        assert_eq!((newest.sides[1].section, newest.rolls), (Key::of("n2"), Default::default()));
+    }
+    assert_eq!(fs::read(disk.path().join(Guards::FILE)).unwrap()[0], Guards::FORMAT);
 }
 
 #[test]

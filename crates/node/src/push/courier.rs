@@ -144,7 +144,8 @@ impl Delivery {
             _ => None,
         };
         (self.sent, self.sent_at) = (self.sent + 1, now);
-        let call = Call { writing: None,
+        let call = Call {
+            writing: None,
             id: consignment.packing.wrapping_add(self.sent),
             nonce: random::number(),
             ticket: self.ticket,

@@ -123,7 +123,19 @@ impl Condition {
             }
         };
         let (alarm, id, detail) = (kind.is_alarm(), id.clone(), detail.into());
-        Self { kind, alarm, subject, of, id, known: true, detail, reason: None, switches: Vec::new(), tags: Vec::new(), load }
+        Self {
+            kind,
+            alarm,
+            subject,
+            of,
+            id,
+            known: true,
+            detail,
+            reason: None,
+            switches: Vec::new(),
+            tags: Vec::new(),
+            load,
+        }
     }
 
     /// The detail, marked if it is only the last word.

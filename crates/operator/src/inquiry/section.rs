@@ -1,7 +1,7 @@
 //! "Why is this section dark?", put to every controller on its boundary.
 
-use super::{Console, OpenPoint, Testimony, Witness, text};
 use super::TagRow;
+use super::{Console, OpenPoint, Testimony, Witness, text};
 use crate::Error;
 use crate::{Contact, Status};
 use larkspur_grid::Reason;
@@ -178,7 +178,8 @@ impl SectionReport {
             detail: detail.to_owned(),
             by: best.id.to_owned(),
             tagged_at: ids(tagged),
-            unconfirmed_at: ids(unconfirmed), tags: testimony.tags(),
+            unconfirmed_at: ids(unconfirmed),
+            tags: testimony.tags(),
             open_point,
             wrong_sensors: witnesses.iter().flat_map(|witness| wrong_sensors(witness, hear)).collect(),
             silent: silent.iter().map(|&id| id.to_owned()).collect(),

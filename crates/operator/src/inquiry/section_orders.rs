@@ -78,11 +78,18 @@ impl Console {
     }
 
     /// Lifts one holder's tag, and says whose remain.
-    pub fn untag(&mut self, section: &str, at: Option<&str>, id: OrderId, holder: Holder) -> Result<OrdersReport, Error> {
+    pub fn untag(
+        &mut self,
+        section: &str,
+        at: Option<&str>,
+        id: OrderId,
+        holder: Holder,
+    ) -> Result<OrdersReport, Error> {
         let order = |side| Order::for_tag(side, false, holder.key());
         let mut report = self.order_for_section(section, at, id, order)?;
         if report.remaining.is_none() {
-            report.remaining = self.fresh_round(section).ok().map(|it| remaining(section, &it.testimony(section)));
+            report.remaining =
+                self.fresh_round(section).ok().map(|it| remaining(section, &it.testimony(section)));
         }
         Ok(report)
     }
@@ -160,8 +167,14 @@ impl Console {
     }
 
     /// All the section's controllers must answer, since any of them may have this holder's tag.
-    fn untag_everywhere(&mut self, section: &str, id: OrderId, holder: Holder<Key>) -> Result<OrdersReport, Error> {
-        let canvass = self.canvass(section, id, &|side| Order::for_tag(side, false, holder), true)?;
+    fn untag_everywhere(
+        &mut self,
+        section: &str,
+        id: OrderId,
+        holder: Holder<Key>,
+    ) -> Result<OrdersReport, Error> {
+        let order = |side| Order::for_tag(side, false, holder);
+        let canvass = self.canvass(section, id, &order, true)?;
         let before = canvass.round.testimony(section);
         if let Some(unheard) = before.silent.iter().chain(&before.unasked).next() {
             let error = self.unheard(&canvass.round, section, unheard);
@@ -176,10 +189,7 @@ impl Console {
         let is_concerned = |it: &Witness| has_holder(it) || (is_own(it.says().tag) && !has_holders(it));
         // A member with no tag only has to remember the id.
         let mut outcomes = self.give(&canvass, &recipients, |answers| {
-            recipients
-                .iter()
-                .zip(answers)
-                .all(|(witness, answer)| answer.is_some() || !is_concerned(witness))
+            recipients.iter().zip(answers).all(|(witness, answer)| answer.is_some() || !is_concerned(witness))
         });
         let round = self.await_copies(section)?;
         let after = round.testimony(section);
@@ -191,7 +201,8 @@ impl Console {
             }
         }
         // A misspelt or forgotten name must not pass for a lift.
-        let is_in_vain = !before.witnesses.iter().any(|it| has_holder(it) || canvass.is_repeat_at(it) == Some(true));
+        let is_in_vain =
+            !before.witnesses.iter().any(|it| has_holder(it) || canvass.is_repeat_at(it) == Some(true));
         let mut reports = Vec::new();
         for witness in &before.witnesses {
             let now = after.witnesses.iter().find(|now| now.id == witness.id);

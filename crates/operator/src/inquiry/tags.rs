@@ -79,14 +79,14 @@ impl fmt::Display for TagRow {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct TagsReport {
     pub tags: Vec<TagRow>,
     /// Where more tags may hang.
     pub unknown: Vec<Unheard>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Unheard {
     pub section: String,
     /// Their controllers are silent, or have yet to catch up.

@@ -4,8 +4,8 @@
 use super::network;
 use super::pick::pick;
 use super::profile::Profile;
-use larkspur_grid::{End, Grid};
 use larkspur_grid::Holder;
+use larkspur_grid::{End, Grid};
 use larkspur_scenario::{Action, Disk, DiskState, Event, Scenario};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -51,10 +51,13 @@ impl Story<'_> {
             let breaker = self.grid.feeders()[self.grid.feeder_of(section)].breaker;
             let (release, on) = (Action::Release { switch }, Action::AutomationOn { switch: breaker });
             let tag_of = |number| {
-let holder = super::script::crew(number);
-(Action::Tag { section, switch: asked, holder }, Action::Untag { section, switch: asked, holder })
-};
-let (tag, second) = (tag_of(self.events.len()), tag_of(self.events.len() + 1));
+                let holder = super::script::crew(number);
+                (
+                    Action::Tag { section, switch: asked, holder },
+                    Action::Untag { section, switch: asked, holder },
+                )
+            };
+            let (tag, second) = (tag_of(self.events.len()), tag_of(self.events.len() + 1));
             let (set, lift) = self.pick(&[
                 tag,
                 tag,

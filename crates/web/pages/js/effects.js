@@ -153,7 +153,7 @@ export const repair = (network, at) =>
 /** @param {Network} network @param {number} at */
 export const untag = (network, at) =>
   say(
-    `It lifts the tag at ${someOf(network.tagHolders(at), Infinity)}, whoever hung it.`,
+    `It lifts the tag at ${someOf(network.tagHolders(at), Infinity)}, of the holder that you name and no other.`,
     mayEnergize(network, [at], network.is("located", at) && !network.is("reported", at) ? {} : { section: at }),
   );
 

@@ -55,12 +55,14 @@ function liftTags(network, at) {
     label: "Lift the tag",
     effect: () => effects.untag(network, at),
     ends: protections(network, "node", [at]),
-    async operate(press) {
+    card: "lift",
+    async operate(press, card) {
       // The picture shows where tags hang, so a silent controller that has none need not be heard.
       const only = boundary.every((member) => network.isUp(member)) ? [] : shown;
-      const ending = await order(network, press, { do: "untag", section: network.nodes[at].id, at: only }, holders);
+      const ending = await order(network, press, { do: "untag", section: network.nodes[at].id, at: only, ...card }, holders);
       if (ending.outcome !== "done") return ending;
-      return { ...ending, detail: `Lifted at ${someOf(shown, Infinity)}. ${ending.detail}` };
+      if (ending.detail) return ending;
+      return { ...ending, detail: `Lifted at ${someOf(shown, Infinity)}.` };
     },
     aftermath() {
       const left = network.tagHolders(at);
@@ -96,11 +98,11 @@ function forSection(network, at) {
   const asked = boundary.find((member) => network.isUp(member)) ?? boundary[0];
   return [
     network.is("tagged", at) && liftTags(network, at),
-    // Only a new order can confirm a tag.
-    (!network.is("tagged", at) || network.is("unconfirmed", at)) && {
+    {
       label: "Hang a hot-line tag",
       effect: () => effects.tag(network, at),
-      operate: (press) => order(network, press, { do: "tag", section }, [asked]),
+      card: "hang",
+      operate: (press, card) => order(network, press, { do: "tag", section, ...card }, [asked]),
     },
     (isFaulted() || awaitsReport) && {
       label: "Report the repair",

@@ -42,6 +42,10 @@ export class Orders {
       return element;
     });
     fill(byId("actions"), ...buttons);
+    const card = this.#standing(offers)?.card;
+    byId("card").hidden = !card;
+    byId("reference").hidden = card !== "hang";
+    byId("lost").hidden = card !== "lift";
     fill(byId("confirm"), ...this.#confirmation());
     fill(byId("receipts"), ...this.#receipts.elements());
   }
@@ -55,6 +59,9 @@ export class Orders {
   #select(label) {
     const offer = this.#offers().find((offer) => offer.label === label);
     const { pictureMs } = this.feed;
+    // A name that is left from the last order must never lift a tag.
+    for (const id of ["holder", "reference"]) input(id).value = "";
+    input("unknown-holders").checked = false;
     this.#selected = offer
       ? { label, effect: offer.effect(), ends: offer.ends?.(), pictureMs, hasLapsed: false }
       : null;
@@ -92,7 +99,7 @@ export class Orders {
     const press = { id: freshId(), selectedMs: this.#selected.pictureMs, cursor: this.feed.cursor };
     const [end, linesSince] = [this.#receipts.begin(this.#title()), this.feed.mark()];
     this.cancel();
-    const ending = await offer.operate(press).catch(failure);
+    const ending = await offer.operate(press, writtenCard()).catch(failure);
     // An order can fail halfway.
     if (offer.aftermath && ["refused", "unknown"].includes(ending.outcome)) {
       const shown = (await this.feed.catchUp()) ? offer.aftermath(linesSince()) : "What it changed is not known.";
@@ -102,6 +109,16 @@ export class Orders {
     this.refresh();
   }
 }
+
+/** @param {string} id */
+const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
+
+/** @returns {Card} */
+const writtenCard = () => ({
+  holder: input("holder").value.trim() || undefined,
+  reference: input("reference").value.trim() || undefined,
+  unknown_holders: input("unknown-holders").checked,
+});
 
 /** As many bits as a number holds exactly. */
 const freshId = () => Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);

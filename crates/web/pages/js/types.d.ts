@@ -127,7 +127,14 @@ interface Belief {
   silent: boolean;
 }
 
-interface OrderRequest {
+/** Whose tag an order hangs or lifts. With none of these it is the unnamed holder's. */
+interface Card {
+  holder?: string;
+  reference?: string;
+  unknown_holders?: boolean;
+}
+
+interface OrderRequest extends Card {
   do:
     | "open"
     | "close"
@@ -163,7 +170,9 @@ interface Ending {
 interface Offer {
   label: string;
   effect: () => string;
-  operate: (press: Press) => Promise<Ending>;
+  operate: (press: Press, card: Card) => Promise<Ending>;
+  /** It asks whose tag is meant. */
+  card?: "hang" | "lift";
   /** The holds, tags, modes or faults that it would end. It differs once anybody sets one anew. */
   ends?: () => string;
   /** What the picture shows of an order that was not simply done, given the events since. */

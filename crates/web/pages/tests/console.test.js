@@ -50,7 +50,17 @@ test("advice is approved, the fault tagged and repaired, and the feeder returned
   await operate("BN", "Automation on");
   await operate("n1", "Hang a hot-line tag", "this section is dark");
   await shows(page, "#off-normal", "hot-line tag");
-  await operate("n1", "Lift the tag");
+  await press(page, "Hang a hot-line tag");
+  await page.type("#holder", "<b>Ana</b>");
+  await page.type("#reference", "WO-7");
+  await press(page, "Operate");
+  await shows(page, "#facts", /an unnamed holder.*"<b>Ana<\/b>" at \w+, reference "WO-7"/);
+  await operate("n1", "Lift the tag", "", /Done\. It is STILL TAGGED by "<b>Ana<\/b>"/);
+  await shows(page, "#facts", 'tagged by "<b>Ana</b>"');
+  await press(page, "Lift the tag");
+  await page.type("#holder", "<b>Ana</b>");
+  await press(page, "Operate");
+  await shows(page, "#receipts", "Done. Lifted at");
   await operate("n1", "Report the repair", "every crew is clear of n1");
   // No crew has mended the lab's fault, so the report leads to a second trip.
   await shows(page, "#lines", /BN opens.*BN closes/);

@@ -4,13 +4,13 @@ use super::Cluster;
 use super::press::Press;
 use crate::chart::{Item, end_of};
 use axum::http::StatusCode;
-use larkspur_grid::{Position, Side};
 use larkspur_grid::{Holder, Label};
-use larkspur_operator::inquiry::TagRow;
+use larkspur_grid::{Position, Side};
 use larkspur_mesh::{Order, OrderId};
 use larkspur_operator::Contact;
 use larkspur_operator::Error;
 use larkspur_operator::OperatorName;
+use larkspur_operator::inquiry::TagRow;
 use larkspur_operator::inquiry::{Console, OrderReport, OrdersReport, Owner};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -126,9 +126,13 @@ pub fn order(cluster: &Cluster, press: Press, user: OperatorName, request: &Orde
         let label = |text: &Option<String>| text.as_deref().map(str::parse::<Label>).transpose();
         let (holder, reference) = match (label(&request.holder), label(&request.reference)) {
             (Ok(holder), Ok(reference)) => (Holder::chosen(holder, request.unknown_holders), reference),
-            (Err(error), _) | (_, Err(error)) => return Ok(Ending::Unsent(capitalized(&format!("{error}.")))),
+            (Err(error), _) | (_, Err(error)) => {
+                return Ok(Ending::Unsent(capitalized(&format!("{error}."))));
+            }
         };
-        let Some(holder) = holder else { return Ok(Ending::Unsent("Unknown holders have no name.".to_owned())) };
+        let Some(holder) = holder else {
+            return Ok(Ending::Unsent("Unknown holders have no name.".to_owned()));
+        };
         let mut give = |at| match request.r#do {
             Request::Tag => console.tag(name, at, id, holder, reference),
             Request::Untag => console.untag(name, at, id, holder),

@@ -3,7 +3,7 @@
 use super::entry::{Entry, State};
 use crate::chart::{Item, node_of};
 use crate::words::{counted, load, power, some_of};
-use larkspur_grid::{Holder, End, Grid};
+use larkspur_grid::{End, Grid, Holder};
 use larkspur_scenario::{Action, Disk, DiskState, Latch, Request};
 use std::collections::HashMap;
 

@@ -1,0 +1,78 @@
+//! Each holder's tag is lifted alone, whatever its controller has lost.
+
+use larkspur_core::Healer;
+use larkspur_lab::engine;
+use larkspur_scenario::{Ev, Scenario};
+use larkspur_verify::{Trial, cases};
+
+const ANA: &str = r#", "holder": "Ana""#;
+const BO: &str = r#", "holder": "Bo""#;
+const UNNAMED: &str = "";
+const UNKNOWN: &str = r#", "unknown_holders": true"#;
+
+fn order(at_ms: u32, verb: &str, holder: &str) -> String {
+    format!(r#"{{"at_ms": {at_ms}, "switch": "A2", "section": "a3", "do": "{verb}"{holder}}}"#)
+}
+
+fn restart(at_ms: u32, disk: &str, store: Option<&str>) -> String {
+    let at = format!(r#""at_ms": {at_ms}, "switch": "A2""#);
+    let store = store.map(|store| format!(r#", {{{at}, "do": "{store}_store"}}"#)).unwrap_or_default();
+    format!(r#"{{{at}, "do": "kill", "disk": "{disk}", "for_ms": 100}}{store}"#)
+}
+
+/// Ana and Bo tag the section first. No promise may break.
+fn is_tagged_after(events: &[String]) -> bool {
+    let grid = cases::named("one-fault").unwrap().trial.grid;
+    let events = [&[order(0, "tag", ANA), order(1000, "tag", BO)], events].concat().join(",");
+    let text = format!(r#"{{"duration_ms": 25000, "skew_ms": 0, "stamp_ms": 4, "events": [{events}]}}"#);
+    let at = grid.switch_index("A2").unwrap();
+    let outcome = Trial { scenario: Scenario::parse(&text, &grid).unwrap(), grid }.run(engine::<Healer>());
+    assert_eq!(outcome.failure, None, "{events}");
+    let last = outcome.records.iter().rev().find_map(|record| match record.ev {
+        Ev::HotLine { switch, set, .. } if switch == at => Some(set),
+        _ => None,
+    });
+    last.unwrap()
+}
+
+fn is_tagged_after_lifts(trouble: &str, holders: &[&str]) -> bool {
+    let lifts = holders.iter().zip(10..).map(|(holder, second)| order(second * 1000, "untag", holder));
+    is_tagged_after(&Vec::from_iter([trouble.to_owned()].into_iter().chain(lifts)))
+}
+
+#[test]
+fn the_holders_outlast_a_restart_and_a_lost_store() {
+    for store in [None, Some("old"), Some("new")] {
+        let trouble = restart(4000, "kept", store);
+        assert!(is_tagged_after_lifts(&trouble, &[ANA, ANA, UNNAMED, UNKNOWN]), "{store:?}");
+        assert!(!is_tagged_after_lifts(&trouble, &[BO, ANA]), "{store:?}");
+    }
+}
+
+#[test]
+fn a_tag_whose_holders_are_lost_yields_to_no_crew() {
+    for (disk, store) in [("empty", None), ("old", None), ("old", Some("old")), ("empty", Some("new"))] {
+        let trouble = restart(4000, disk, store);
+        assert!(is_tagged_after_lifts(&trouble, &[ANA, BO, UNNAMED]), "{disk} {store:?}");
+        assert!(!is_tagged_after_lifts(&trouble, &[ANA, BO, UNKNOWN]), "{disk} {store:?}");
+    }
+}
+
+#[test]
+fn a_note_that_missed_the_second_holder_does_not_pass_for_whole() {
+    let full = r#"{"at_ms": 900, "switch": "A2", "do": "disk", "state": "full", "for_ms": 3150}"#;
+    for store in [None, Some("old"), Some("new")] {
+        let trouble = format!("{full}, {}", restart(4000, "kept", store));
+        assert!(is_tagged_after_lifts(&trouble, &[ANA]), "{store:?}");
+    }
+}
+
+#[test]
+fn orders_of_one_instant_act_in_turn() {
+    let at_once = |orders: &[(&str, &str)]| {
+        is_tagged_after(&Vec::from_iter(orders.iter().map(|(verb, holder)| order(3000, verb, holder))))
+    };
+    assert!(!at_once(&[("untag", ANA), ("untag", BO)]));
+    assert!(at_once(&[("untag", ANA), ("untag", BO), ("tag", ANA)]));
+    assert!(at_once(&[("untag", ANA), ("tag", ANA), ("untag", BO)]));
+}
