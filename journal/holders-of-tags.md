@@ -1,0 +1,40 @@
+# Holders of tags
+
+## The problem
+
+In a trial of the product as a utility would run it, two crews tagged one section, and one `untag` lifted both. No answer named either crew.
+A clearance is given to a named person, so a tag has to be as well.
+
+## The options
+
+Only the last was built. The others were rejected on paper, so they have no figures and no commits.
+
+| where the holders are kept | why not |
+| --- | --- |
+| In the driver's store, beside the latch | It needs a new port and store format in both drivers and the lab, and an old store would still need the keeper |
+| In the interlock, as one set that the members share | A lift would have to win over a stale copy at a member that was down, inside the part that is model-checked |
+| In each neighbour's copy of the deposit | It would save the names through a lost disk. But 16 cards of about 100 bytes don't fit in a signal of 1,080. Keys alone would, and that is the next step if unknown holders prove a burden |
+| **In the keeper's note, at the member where the tag hangs** | A lost disk loses the names, though never the tag |
+
+## The design
+
+The interlock still knows one latch for each side. The keeper has a roll of that latch's holders. It hands the protocol a real lift only for the last holder.
+Any other lift goes through the protocol's queue as an order that changes nothing, so that it keeps its turn and its date is checked.
+Tags at different members were always apart, and an `untag` goes to all of them. An order carries only the 6-byte key of the name, so the logs of orders keep their format.
+
+The danger is a roll that is too short and passes for whole. A note that lists only Ana would let Ana lift Bo's tag.
+So a tag that joins others makes the watermark leap, and is done only once the section's members say that they keep a deposit from after that.
+A note that is a leap behind the store, or behind a neighbour's deposit, gains the holder "unknown". So does a latch that has no roll, and a tag that is inherited.
+Only `untag --unknown-holders` lifts that. No tag waits for the disk.
+
+## Wrong turns
+
+- Judging "the last holder" by the roll less the lifts that are under way is unsafe. If the first lift is then refused, the second takes both tags.
+  The keeper goes by the roll as it stands, and gives a lift again if its holder turns out to be the last.
+- A plain `untag` could have lifted unknown holders, and no old script would have noticed a change. But it is the unnamed crew's ordinary order.
+
+## What it costs
+
+- The store can't say that its tag never had a name. So an unnamed tag also becomes one of unknown holders with a lost disk, and so does a tag of 0.4.0, which kept no note.
+- A lift is refused if any holder's tag on that side may be newer than its first asking, and not only its own.
+- The checker lets a tag outlast its holders' lifts after a lost disk or store, or a kill that came just after an order or a move. That excuses darkness until the latch is seen to go. It frees nobody from Holds.
