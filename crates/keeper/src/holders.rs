@@ -22,7 +22,9 @@ pub struct Roll([Option<Card>; MAX_NAMED + 2]);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Errand {
     /// `is_first` if no other order has put its holder on the roll.
-    Hang { is_first: bool },
+    Hang {
+        is_first: bool,
+    },
     /// The latch is in force.
     AwaitMembers,
     /// The protocol only gives it its turn, and checks its date.

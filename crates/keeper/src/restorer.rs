@@ -53,6 +53,15 @@ impl Restorer {
         }
     }
 
+    /// Whether a tag that is wanted here may have holders that this switch doesn't know of.
+    pub(crate) fn wants_strange_tag(&self, side: Side, is_note_behind: bool) -> bool {
+        self.wanted.iter().any(|&loss| match loss {
+            Loss::Boundary(at) | Loss::Untold(at) => at == side,
+            Loss::Tag(at) => at == side && is_note_behind,
+            _ => false,
+        })
+    }
+
     pub fn has_caught_up(&self) -> bool {
         self.wanted.is_empty()
     }
@@ -98,10 +107,16 @@ impl Restorer {
         Side::BOTH.into_iter().find(|&side| self.sections[side] == Some(section))
     }
 
-    /// It must see every reading.
-    pub(crate) fn orders_due<P: Protocol>(&mut self, reading: &Reading) -> Vec<(OrderId, Order)> {
+    /// It must see every reading. A tag that is on its way off counts for nothing.
+    pub(crate) fn orders_due<P: Protocol>(
+        &mut self,
+        reading: &Reading,
+        is_unlatching: [bool; 2],
+    ) -> Vec<(OrderId, Order)> {
         self.wanted.retain(|&loss| match loss {
-            Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => !P::has_tag(reading.sides[side]),
+            Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => {
+                !P::has_tag(reading.sides[side]) || is_unlatching[side]
+            }
             Loss::Hold | Loss::Unexplained => {
                 reading.hold.is_none() && reading.contacts != Contacts::At(Position::Closed)
             }

@@ -121,7 +121,9 @@ fn a_new_computer_tags_a_section_whose_other_members_have_all_restarted_until_an
     let forgetful = TAG.kill_neighbours([3000, 3100], "empty");
     let lost = [TAG.set(0), forgetful, TAG.replace(3000, "new", "empty")].join(",");
     assert!(TAG.stands_after(std::slice::from_ref(&lost)));
-    assert!(!TAG.stands_after(&[lost, TAG.lift(14_000)]));
+    assert!(TAG.stands_after(&[lost.clone(), TAG.lift(14_000)]));
+    let lift = event(14_000, TAG.switch, &format!(r#"{}, "unknown_holders": true"#, TAG.lift));
+    assert!(!TAG.stands_after(&[lost, lift]));
     let only_that_member = kill([3000, 9000], "A3", "empty");
     assert!(TAG.stands_after(&[TAG.set(0), only_that_member, TAG.replace(3000, "new", "empty")]));
 }

@@ -4,6 +4,7 @@ use super::Plant;
 use crate::rules::flags::has_wrong_flag;
 use crate::rules::request::Asked;
 use crate::world::history::{NEVER, STILL, State};
+use larkspur_grid::{Holder, Key};
 use larkspur_scenario::{Ev, Request};
 
 impl Plant<'_> {
@@ -35,13 +36,14 @@ impl Plant<'_> {
     }
 
     /// The holds and tags that stood at a manual switch bind until its merged section is untagged.
-    pub fn untag_inherited(&mut self, section: usize) {
+    pub fn untag_inherited(&mut self, section: usize, holder: Holder<Key>) {
         for part in self.world.parts(section) {
             let is_lifted = |&switch: &usize| self.world.is_manual(switch);
             for controller in Vec::from_iter(self.world.boundary(part).filter(is_lifted)) {
                 self.hold_nothing(controller);
                 let (kind, section, at) = (Request::Untag, Some(part), self.world.now);
-                let untag = Asked { kind, controller, section, at, first_at: at, number: 0, id: None };
+                let untag =
+                    Asked { kind, controller, section, holder, at, first_at: at, number: 0, id: None };
                 self.operator.bans.asked(&mut self.world, &untag);
             }
         }

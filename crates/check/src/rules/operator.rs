@@ -12,6 +12,7 @@ use crate::report::{Excuse, Promise};
 use crate::world::World;
 use crate::world::causes::SENSING_MS;
 use crate::world::history::State;
+use larkspur_grid::Holder;
 use larkspur_grid::Reason;
 use larkspur_scenario::{Action, Event, OrderNumber, Refusal, Request};
 use rustc_hash::FxHashMap;
@@ -38,6 +39,7 @@ impl Operator {
                 kind,
                 controller,
                 section,
+                holder: Holder::Unnamed,
                 at: world.now,
                 first_at: world.now,
                 number: self.numbered,
@@ -62,6 +64,7 @@ impl Operator {
         };
         let mut order = self.order(world, kind, controller, section);
         (order.asked.first_at, order.asked.id) = (world.now - age_ms, id);
+        order.asked.holder = action.holder().map_or(Holder::Unnamed, Holder::key);
         let asked = order.asked;
         if matches!(kind, Request::Close | Request::Release) && age_ms == 0.0 {
             // The crew raises the handle whether or not the controller hears.

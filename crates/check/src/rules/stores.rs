@@ -14,6 +14,9 @@ use larkspur_scenario::{Ev, Latch};
 
 /// Call it for each `latch` and `hot_line` record.
 pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, ev: &Ev) {
+    if let Ev::HotLine { switch, section, set: false } = *ev {
+        return unlatched(world, docket, operator, switch, section);
+    }
     let (&Ev::Latch { switch, set: true, .. } | &Ev::HotLine { switch, set: true, .. }) = ev else { return };
     let Some(&[lost_at, ready_at]) = world.history.spans(State::StoreLost(switch)).last() else { return };
     let (is_new, is_starting) = (!world.history.holds(State::OldStore(switch)), world.now <= ready_at);
@@ -74,6 +77,21 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         }
         _ => {}
     }
+}
+
+/// A start may find its tag lost, and latch it again. Otherwise a tag goes only with its last holder.
+fn unlatched(world: &mut World, docket: &mut Docket, operator: &mut Operator, switch: usize, section: usize) {
+    if [State::Starting, State::Dead, State::StoreLost].iter().any(|state| world.history.holds(state(switch)))
+    {
+        return;
+    }
+    // One that is restored from an old image learns of its later holders only from its neighbours.
+    if operator.bans.owes_tag(section, switch) && world.history.spans(State::StoreLost(switch)).is_empty() {
+        let (id, section) = (world.switch_id(switch), world.section_id(section));
+        let sentence = format!("{id:?} has lifted a tag on {section:?} whose holder had not asked for that.");
+        docket.record(Promise::Holds, world.now, Finding::broken_by(Some(sentence)));
+    }
+    operator.bans.unlatched(world, section, switch);
 }
 
 /// The switches round the section whose stores were replaced in an outage of it that lasted past `since`. Their drivers

@@ -4,7 +4,7 @@ mod fleet;
 mod repair;
 
 use crate::output::{print, text_or_json};
-use larkspur_grid::Side;
+use larkspur_grid::{Holder, Label, Side};
 use larkspur_mesh::{Order, OrderId};
 use larkspur_operator::Error;
 use larkspur_operator::inquiry::{Console, OrdersReport};
@@ -40,6 +40,8 @@ enum What {
     Status,
     /// The same, and then each change as it comes, one to a line
     Watch,
+    /// Every hot-line tag in the fleet, with its holder, its reference and its time
+    Tags,
     #[command(flatten)]
     Question(Question),
     #[command(flatten)]
@@ -96,9 +98,27 @@ enum Instruction {
     /// Carry out the switching that a breaker's feeder advises
     Approve(SwitchOrder),
     /// Hang a hot-line tag on a section, which blocks every close into it
-    Tag(SectionOrder),
-    /// Lift a section's hot-line tag
-    Untag(SectionOrder),
+    Tag {
+        #[command(flatten)]
+        of: SectionOrder,
+        /// The crew or person whose tag it is [default: the unnamed holder]
+        #[arg(long, value_name = "NAME")]
+        holder: Option<Label>,
+        /// Its work order or permit
+        #[arg(long = "ref", value_name = "TEXT")]
+        reference: Option<Label>,
+    },
+    /// Lift one holder's hot-line tag. The section is blocked until the last is lifted
+    Untag {
+        #[command(flatten)]
+        of: SectionOrder,
+        /// Whose tag to lift [default: the unnamed holder]
+        #[arg(long, value_name = "NAME")]
+        holder: Option<Label>,
+        /// Lift the tag whose holders have been lost. Every crew that may have held it must be clear
+        #[arg(long, conflicts_with = "holder")]
+        unknown_holders: bool,
+    },
     /// Report that a faulted section is repaired. It is back in service within a second
     Repaired {
         #[command(flatten)]
@@ -182,6 +202,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let answer = match args.what {
         What::Batch => return batch::run(&args.dir, operator(args.name)),
         What::Status => return fleet::status(&args.dir, args.json),
+        What::Tags => return fleet::tags(&args.dir, args.json),
         What::Watch => return fleet::watch(&args.dir, args.json),
         What::Bypass(ref of) => return bypass::run(&args.dir, console(3000)?, of, true, args.json),
         What::Unbypass(ref of) => return bypass::run(&args.dir, console(3000)?, of, false, args.json),
@@ -244,8 +265,18 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(S
         }
         Instruction::Automation { mode, of, .. } => of.give(console, mode.order()),
         Instruction::Approve(of) => of.give(console, Order::Approve),
-        Instruction::Tag(of) => of.give(console, |side| Order::HotLine(side, true)),
-        Instruction::Untag(of) => of.give(console, |side| Order::HotLine(side, false)),
+        Instruction::Tag { of, holder, reference } => {
+            let (mut console, holder) = (
+                of.id.date(console, Order::HotLine(Side::A, true)),
+                holder.map_or(Holder::Unnamed, Holder::Named),
+            );
+            console.tag(&of.section, of.at.as_deref(), of.id.or_fresh(), holder, reference)
+        }
+        Instruction::Untag { of, holder, unknown_holders } => {
+            let holder = Holder::chosen(holder, unknown_holders).expect("the two options exclude each other");
+            let mut console = of.id.date(console, Order::HotLine(Side::A, false));
+            console.untag(&of.section, of.at.as_deref(), of.id.or_fresh(), holder)
+        }
         Instruction::Repaired { of, .. } => of.give(console, Order::Repaired),
     }?;
     Ok((text_or_json(&report, json), report.done))

@@ -5,6 +5,7 @@ mod bad_datagrams;
 mod bypasses;
 mod disks;
 mod gateway;
+mod holders;
 mod lost_latches;
 mod memory;
 mod modbus;

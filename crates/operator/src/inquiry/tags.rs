@@ -116,7 +116,10 @@ impl fmt::Display for TagsReport {
             writeln!(f, "It is unknown whether {section} has tags at {switches}.")?;
         }
         if self.tags.iter().any(|tag| tag.whose == Whose::Unknown) {
-            writeln!(f, "Once every crew is clear, `untag --unknown-holders` lifts a tag of unknown holders.")?;
+            writeln!(
+                f,
+                "Once every crew is clear, `untag --unknown-holders` lifts a tag of unknown holders."
+            )?;
         }
         if self.tags.is_empty() && self.unknown.is_empty() {
             writeln!(f, "No tag hangs.")?;

@@ -98,8 +98,7 @@ impl Args {
             ends.iter().map(|end| format!("A tag or a hold may stand on {end:?} at {:?}.", self.switch)),
         );
         if !guards.is_empty() && !self.yes {
-            let cause =
-                "these would become tags on the new sections, to be lifted with untag. Give --yes to go on";
+            let cause = "these would become tags on the new sections, to be lifted with untag --unknown-holders. Give --yes to go on";
             return Ok(Report { guards, ..refused(cause) });
         }
         let tagged = Vec::from_iter(
