@@ -59,7 +59,12 @@ function liftTags(network, at) {
     async operate(press, card) {
       // The picture shows where tags hang, so a silent controller that has none need not be heard.
       const only = boundary.every((member) => network.isUp(member)) ? [] : shown;
-      const ending = await order(network, press, { do: "untag", section: network.nodes[at].id, at: only, ...card }, holders);
+      const ending = await order(
+        network,
+        press,
+        { do: "untag", section: network.nodes[at].id, at: only, ...card },
+        holders,
+      );
       if (ending.outcome !== "done") return ending;
       if (ending.detail) return ending;
       return { ...ending, detail: `Lifted at ${someOf(shown, Infinity)}.` };
