@@ -4,6 +4,7 @@
 //! line it was for. So every switch that was on that boundary hangs a tag of its own, and the same for a hold or a fault.
 
 use crate::guards::{Guards, Kept, Latched, SideGuards};
+use crate::holders::Holders;
 use crate::keeper::Keeper;
 use larkspur_grid::{CellKind, Key, Position, Side, Slice};
 use larkspur_mesh::{Automation, Command, Contacts, Outage, Protocol, Reading};
@@ -64,6 +65,30 @@ impl Boundaries {
         Side::BOTH.map(|side| has_tag[side] && self.noted(side, noted).is_some_and(|old| old.is_confirmed))
     }
 
+    /// For each side, the noted holders of the tag that is latched, or is about to be. A tag that the note lacks gets
+    /// unknown holders at the first step.
+    pub fn holders(self, noted: Option<Guards>, watermark: u64) -> [Holders; 2] {
+        Side::BOTH.map(|side| {
+            let mut holders = Holders::default();
+            let Some(noted) = noted else { return holders };
+            // Both sides have one boundary where two switches join the same two sections.
+            let mut sides = Vec::from_iter(noted.sides.into_iter().zip(noted.rolls));
+            sides.sort_by_key(|(old, _)| old.section != self.sections[side]);
+            let is_same_line = |old: &SideGuards| Some(old.boundary) == self.digests[side];
+            let found = sides.iter().find(|(old, _)| is_same_line(old));
+            let found = found.or(sides.iter().find(|(old, _)| old.section == self.sections[side]));
+            if let Some((old, roll)) = found.filter(|(old, _)| old.has_tag) {
+                holders.resume(*roll);
+                let may_be_old =
+                    noted.watermark == 0 || watermark.saturating_sub(noted.watermark) >= DEPOSIT_LEAP;
+                if may_be_old || !is_same_line(old) {
+                    holders.doubt();
+                }
+            }
+            holders
+        })
+    }
+
     /// What to note now, with no watermark. A section keeps its `last` note while the protocol can't tell.
     pub fn guards<P: Protocol>(
         self,
@@ -97,6 +122,7 @@ impl Boundaries {
             },
             kept_orders: keeper.kept_orders(),
             claims: keeper.claims(),
+            rolls: keeper.holders.each_ref().map(Holders::roll),
         }
     }
 
@@ -235,6 +261,7 @@ mod tests {
             kept: Default::default(),
             kept_orders: Default::default(),
             claims: Default::default(),
+            rolls: Default::default(),
         }
     }
 

@@ -72,12 +72,18 @@ fn before_split() -> Rack {
     rack
 }
 
+/// A tag that is inherited, or whose disk is lost, outlasts an ordinary `untag`.
+fn lift_unknown(rack: &Rack, section: &str) {
+    assert_eq!(rack.ask(&format!("untag {section}"))["remaining"]["tags"][0]["whose"], "unknown");
+    assert_eq!(rack.ask(&format!("untag {section} --unknown-holders"))["done"], true);
+}
+
 /// A fault above n2 leaves it dark for its tag, and it comes back once that is lifted.
-fn assert_tag_binds_n2(rack: &Rack, fault: &str) {
+fn assert_tag_binds_n2(rack: &Rack, fault: &str, lift: fn(&Rack, &str)) {
     rack.fault(fault, true);
     eventually(|| rack.ask("why n2")["reason"] == "held_open" || rack.position("T") == "closed");
     assert_eq!(rack.position("T"), "open");
-    assert_eq!(rack.ask("untag n2")["done"], true);
+    lift(rack, "n2");
     eventually(|| rack.position("T") == "closed");
 }
 
@@ -96,7 +102,7 @@ fn a_tag_that_an_old_store_lacks_is_hung_again() {
     let mut rack = Rack::up();
     protect(&rack, "tag n2 --at T", &["T"]);
     restart_with(&mut rack, "T", [Command::SetHotLine(Side::A, false)]);
-    assert_tag_binds_n2(&rack, "n1");
+    assert_tag_binds_n2(&rack, "n1", |rack, _| assert_eq!(rack.order("untag n2"), "done"));
 }
 
 #[test]
@@ -105,7 +111,7 @@ fn the_tag_of_a_computer_that_is_replaced_is_hung_again_by_its_neighbours() {
     assert_eq!(rack.order("tag n2 --at N1"), "done");
     replace_computers(&mut rack, &["N1"]);
     await_word(&rack, "N1", "T");
-    assert_tag_binds_n2(&rack, "n1");
+    assert_tag_binds_n2(&rack, "n1", lift_unknown);
 }
 
 #[test]
@@ -118,7 +124,7 @@ fn a_tag_binds_both_parts_of_a_section_that_is_split() {
     }
     rack.start_all();
     assert!(rack.stderr("T").contains("the boundary of \"n2\" has changed"));
-    assert_tag_binds_n2(&rack, "n2a");
+    assert_tag_binds_n2(&rack, "n2a", lift_unknown);
 }
 
 #[test]
@@ -311,7 +317,7 @@ fn a_computer_that_is_restored_from_an_old_image_gets_its_hold_and_its_tag_back(
     rack.start_all();
     eventually(|| rack.ask("switch T")["held"] == true);
     eventually(|| rack.order("release T") == "done");
-    assert_tag_binds_n2(&rack, "n1");
+    assert_tag_binds_n2(&rack, "n1", lift_unknown);
 }
 
 #[test]
@@ -444,7 +450,7 @@ fn a_tag_binds_a_part_that_has_only_new_switches_round_it() {
     };
     eventually(|| rack.ask("why n2m")["tagged_at"] == json!(["X", "Y"]));
     assert!(!is_tagged(&rack, "s1") && !is_tagged(&rack, "n1"));
-    assert_eq!(rack.ask("untag n2m")["done"], true);
+    lift_unknown(&rack, "n2m");
     rack.restart("N1");
     assert!(!is_tagged(&rack, "n2m") && is_tagged(&rack, "n2a") && is_tagged(&rack, "n2"));
 }
@@ -503,12 +509,12 @@ fn switches_that_get_new_ids_together_with_all_their_neighbours_start_tagged_onc
     }
     assert!(steps.iter().any(|step| step["switch"] == "BN" && step["tags"] == json!(["n1"])));
     await_notes(&rack, &["BN"]);
-    assert_eq!(rack.order("untag n1"), "done");
+    lift_unknown(&rack, "n1");
     rack.restart("BN");
     assert_eq!(rack.ask("switch BN")["sides"][1]["hot_line_tag"], false);
 
     // A later computer's tags go no further than its own sections.
-    assert_eq!([rack.order("untag n2"), rack.order("untag s1")], ["done"; 2]);
+    ["n2", "s1"].into_iter().for_each(|section| lift_unknown(&rack, section));
     replace_computers(&mut rack, &["BN"]);
     eventually(|| rack.ask("why n1")["tagged_at"] != json!([]));
     await_word(&rack, "BN", "N1");
@@ -550,7 +556,7 @@ fn a_section_that_loses_every_switch_round_it_is_tagged_once_by_those_that_bound
     assert_eq!([tags(&rack, "N1"), tags(&rack, "T")], [[false, true], [true, false]]);
     assert!(steps.iter().any(|step| step["switch"] == "T" && step["tags"] == json!(["n2"])));
     await_notes(&rack, &["T"]);
-    assert_eq!(rack.order("untag n2"), "done");
+    lift_unknown(&rack, "n2");
     rack.restart("T");
     assert_eq!(tags(&rack, "T"), [false; 2]);
 }
