@@ -10,6 +10,7 @@ model's walks in CI. With the known issues, they had these causes.
 | Darkness was believed | A sensor failed in an island, and the switch closed onto it | Wait out the island |
 | | A close landed while its controller was frozen, and a hold above then darkened the line. The fed side's dead sensor said that nothing had been fed. This was found by reading | Only the driver's latch of an opening shows that |
 | An island passed for supply | A census gave a faulted section's key to a closed switch, which dropped the suspicion and would have dropped a bar | A key that is made on live line believes no voltage while a member contests it. A holder heeds any member's flag |
+| | A blind switch that opened in an island dropped its doubt | Voltage that outlasts the opening keeps it |
 | Spells were miscounted | A sensor's flicker made a current in seem older than the current out | A current that left in a later spell than any went in is a doubt |
 | | A switch opened, and left the ledger before its slow flag had shown | It stays until then |
 | | A closed switch's sensor recovered under fault current, which counted as a live spell. A frozen controller's stand-in missed a dip | A recovery is no spell, and a stand-in counts its other side's |
@@ -57,6 +58,7 @@ whenever a controller off that close's way is down. So the checker excuses a rel
 | A reclose joined an island to a dead bus | The plant let the island fall, and the checker held it up |
 | A secretly blind sensor reported its failure for 10 ms, at the trip | No poll need see that, so its flag was wrong |
 | A fault drew 5 µs of current, 13 ms after another's ended | That was already a wrong flag, but a trip on another feeder had taken the first one's place in the checker |
+| A section was cut off in a dead time, and moved twice | Its outage did not count as an earlier one, since its device had reclosed |
 | A verdict on a repaired fault was cleared just after a new fault | A verdict from before the new fault's current is about the old one |
 
 ## What can't be done

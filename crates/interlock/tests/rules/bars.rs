@@ -81,6 +81,8 @@ fn a_source_answers_only_a_question_that_was_asked_once_every_driver_had_told() 
     let mut bench = Bench::new(line());
     bench.late.push((BA, bench.reading(BA)));
     open_at_its_panel(&mut bench, BA);
+    // A1 keeps no watch, so it relays the question at once.
+    bench.late.push((A1, Reading { amps_unknown: true, kw_unknown: true, ..bench.reading(A1) }));
     bench.ask(A2, Request::Open);
     // BA still shows its supply and no hold, so A1 has its word that the line is fed.
     assert!(bench.locks[A2].lacks_leave(B));
