@@ -40,6 +40,9 @@ impedance, and load that passes through is charged twice. That is why import kee
 
 Teaching each deadline about merged sections would have touched a dozen rules. We tell the trace again on each era's folded grid instead, at the cost of one pass for each era.
 
+It first excused Ride-through and True answers during a change, and a whole domain for good once a bypassed switch had moved. A second reading found both too lax. They now excuse only deadlines, and the second ends
+when the switch is back. In 1,200 runs nothing more failed. That excuse is still wider than it need be, since it covers the domain and not only the paths through the switch.
+
 ## What the swarm found
 
 We had assumed that the keeper already passed every tag, hold and fault to the members. It did not.

@@ -25,6 +25,7 @@ swarm stores 500 --profile stores || status=1
 swarm dense 500 --profile dense || status=1
 swarm tags 300 --profile tags || status=1
 swarm worn 500 --profile worn || status=1
+swarm bypass 300 --profile bypass || status=1
 swarm solar 1000 --profile solar || status=1
 for profile in all switchgear sensors; do
   swarm "driver-$profile" 1000 --profile "$profile" --skew-ms 100 || status=1

@@ -63,7 +63,9 @@ pub fn judge(grid: &Grid, scenario: &Scenario, kept: &Kept, mut report: Report) 
             }
         }
         for violation in docket.report.violations.clone() {
-            if unsettled.iter().any(|spell| spell.covers(grid, violation.t_ms, &violation.sentence)) {
+            if violation.promise.is_deadline()
+                && unsettled.iter().any(|spell| spell.covers(grid, violation.t_ms, &violation.sentence))
+            {
                 docket.pardon(&violation, Excuse::DataDiffers);
             }
         }
@@ -155,6 +157,13 @@ fn unsettled(grid: &Grid, records: &[Record]) -> Vec<Unsettled> {
                 spells.extend(
                     grid.members(End::Section(section)).iter().map(|&switch| Unsettled { switch, window }),
                 );
+            }
+            Ev::Position { switch, to, .. }
+                if manual.contains(&switch) && to == grid.switches()[switch].normal =>
+            {
+                let own =
+                    spells.iter_mut().filter(|spell| spell.switch == switch && spell.window[1] == STILL);
+                own.for_each(|spell| spell.window[1] = t + SETTLING_MS);
             }
             Ev::Position { switch, .. } if manual.contains(&switch) => {
                 spells.push(Unsettled { switch, window: [t, STILL] })
