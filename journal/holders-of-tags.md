@@ -38,3 +38,8 @@ Only `untag --unknown-holders` lifts that. No tag waits for the disk.
 - The store can't say that its tag never had a name. So an unnamed tag also becomes one of unknown holders with a lost disk, and so does a tag of 0.4.0, which kept no note.
 - A lift is refused if any holder's tag on that side may be newer than its first asking, and not only its own.
 - The checker lets a tag outlast its holders' lifts after a lost disk or store, or a kill that came just after an order or a move. That excuses darkness until the latch is seen to go. It frees nobody from Holds.
+
+## What the searches found
+
+With three crews in the swarm, none of 1,000 `operators` seeds failed. Of 1,500 `stores` seeds one broke Holds. That was an old image of a switch with no neighbours, which loses its tag without holders too.
+Nine older tests lifted a tag with a plain `untag` after its disk or its boundary was lost. They now give the explicit lift.
