@@ -150,6 +150,7 @@ too, and other work on the interlock that landed meanwhile, so not all of the ga
 
 Those 18 prompted two more rules, which the table leaves out. In 6, a silence on a poor link fell back to `busy` and then returned, so a silence now stays on record as a jam does.
 In 3 the figure was too low. In the two that were read, a rival had closed and then died or frozen, so no figure is given beside a rival's ask.
+With both, 7 of 10,000 runs of `all` from seed 53000000 failed. The storms on `case136ma` were not run again after the last call was shortened.
 
 ## What is left
 
