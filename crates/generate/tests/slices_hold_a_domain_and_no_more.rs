@@ -1,5 +1,5 @@
 use larkspur_generate::{UtilitySpec, small_grid, utility};
-use larkspur_grid::{CellKind, End, Grid, Slice};
+use larkspur_grid::{CellKind, End, Grid, GridFile, Position, Side, Slice};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -91,7 +91,30 @@ fn reordering_the_file_changes_no_slice_and_a_new_load_changes_no_shape() {
     file.sections[5].load_kw += 1.0;
     for (switch, after) in Grid::new(file).unwrap().slices().iter().enumerate() {
         assert!(after.has_shapes_of(&before[switch]));
+        let differs = |cell| after.domain.cells[usize::from(cell)] != before[switch].domain.cells[usize::from(cell)];
+        assert_eq!(after.edge().ends.map(differs), grid.ends(switch).map(|end| end == End::Section(5)));
     }
+}
+
+#[test]
+fn a_new_member_or_a_new_open_point_changes_the_shapes_of_its_own_sections_and_no_others() {
+    let grid = utility(&UtilitySpec::new(600, 1)).unwrap();
+    let changes_only_those_of = |file: GridFile, changed: &[usize]| {
+        let ends = Vec::from_iter(changed.iter().flat_map(|&switch| grid.ends(switch)));
+        for (switch, (after, before)) in Grid::new(file).unwrap().slices().iter().zip(grid.slices()).enumerate() {
+            let differs = Side::BOTH.map(|side| after.shape(side) != before.shape(side));
+            assert_eq!(differs, grid.ends(switch).map(|end| ends.contains(&end)));
+        }
+    };
+    let tie = (0..).find(|&switch| !grid.is_normally_closed(switch)).unwrap();
+    let mut file = grid.file().clone();
+    file.switches[tie].id += " replaced";
+    changes_only_those_of(file, &[tie]);
+
+    let above = grid.normal_branch(grid.ends(tie)[0].section().unwrap()).switch;
+    let mut file = grid.file().clone();
+    (file.switches[tie].normal, file.switches[above].normal) = (Position::Closed, Position::Open);
+    changes_only_those_of(file, &[tie, above]);
 }
 
 #[test]

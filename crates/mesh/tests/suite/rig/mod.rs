@@ -136,8 +136,6 @@ impl Rig {
 
     /// Gives a running controller a slice, and starts it afresh if it asks for that.
     pub fn push(&mut self, index: usize, slice: &Slice, secret: Secret) -> Uptake {
-        let running = self.poles.iter_mut().filter_map(|pole| pole.controller.as_mut());
-        running.for_each(|controller| controller.protocol_mut().may_hear_again = true);
         let (now, pole) = (self.clock(index), &mut self.poles[index]);
         let secrets = vec![secret; slice.peers().count()];
         let offer = Offer { slice: Arc::new(slice.clone()), secrets, since: now, needs_new_life: false };
@@ -149,6 +147,16 @@ impl Rig {
             self.start(index);
         }
         uptake
+    }
+
+    /// Each of its links is about to shake hands afresh, and may then bring its last signal once more, each way.
+    pub fn expect_new_sessions(&mut self, index: usize) {
+        for (at, pole) in self.poles.iter_mut().enumerate() {
+            let Some(controller) = &mut pole.controller else { continue };
+            for (due, other) in controller.protocol_mut().repeats_due.iter_mut().zip(&pole.slice.neighbours) {
+                *due += u32::from(at == index || other.id == index.to_string());
+            }
+        }
     }
 
     pub fn kill(&mut self, pole: usize) {
