@@ -145,14 +145,16 @@ impl Rig {
         }
         // A poll follows every offer.
         pole.stirred = true;
-        if uptake == Uptake::NeedsNewLife {
-            self.start(index);
+        match uptake {
+            Uptake::NeedsNewLife => self.start(index),
+            Uptake::Taken => self.allow_one_repeat(index),
+            Uptake::Older | Uptake::NotYet => {}
         }
         uptake
     }
 
-    /// Each of its links is about to shake hands afresh, and may then bring its last signal once more, each way.
-    pub fn expect_new_sessions(&mut self, index: usize) {
+    /// Each of its links may bring the last signal once more each way, with the new revision or in a new session.
+    fn allow_one_repeat(&mut self, index: usize) {
         for (at, pole) in self.poles.iter_mut().enumerate() {
             let Some(controller) = &mut pole.controller else { continue };
             for (due, other) in controller.protocol_mut().repeats_due.iter_mut().zip(&pole.slice.neighbours) {
