@@ -54,6 +54,8 @@ impl Interlock {
     pub(super) fn copy_tags(&mut self, reading: &Reading, out: &mut Vec<Output>) {
         self.remember_covers(reading);
         for side in Side::BOTH {
+            let section = &mut self.sections[side];
+            section.memo.tag_is_heir &= tag::is_ordered(reading.sides[side]) && !section.live;
             if let Some(hung) = tag::copy_due(&self.sections[side], reading.sides[side])
                 .filter(|&hung| (self.recloses() || !hung) && !self.is_busy(reading))
             {
