@@ -91,7 +91,8 @@ fn reordering_the_file_changes_no_slice_and_a_new_load_changes_no_shape() {
     file.sections[5].load_kw += 1.0;
     for (switch, after) in Grid::new(file).unwrap().slices().iter().enumerate() {
         assert!(after.has_shapes_of(&before[switch]));
-        let differs = |cell| after.domain.cells[usize::from(cell)] != before[switch].domain.cells[usize::from(cell)];
+        let differs =
+            |cell| after.domain.cells[usize::from(cell)] != before[switch].domain.cells[usize::from(cell)];
         assert_eq!(after.edge().ends.map(differs), grid.ends(switch).map(|end| end == End::Section(5)));
     }
 }
@@ -101,7 +102,9 @@ fn a_new_member_or_a_new_open_point_changes_the_shapes_of_its_own_sections_and_n
     let grid = utility(&UtilitySpec::new(600, 1)).unwrap();
     let changes_only_those_of = |file: GridFile, changed: &[usize]| {
         let ends = Vec::from_iter(changed.iter().flat_map(|&switch| grid.ends(switch)));
-        for (switch, (after, before)) in Grid::new(file).unwrap().slices().iter().zip(grid.slices()).enumerate() {
+        for (switch, (after, before)) in
+            Grid::new(file).unwrap().slices().iter().zip(grid.slices()).enumerate()
+        {
             let differs = Side::BOTH.map(|side| after.shape(side) != before.shape(side));
             assert_eq!(differs, grid.ends(switch).map(|end| ends.contains(&end)));
         }

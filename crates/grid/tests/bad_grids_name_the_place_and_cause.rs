@@ -165,7 +165,10 @@ fn generation_is_saved_and_every_slice_tells_of_it() {
     for (switch, (with, without)) in grid.slices().iter().zip(without).enumerate() {
         assert!(with.has_generation && with.has_shapes_of(&without));
         let differs = |cell| with.domain.cells[usize::from(cell)] != without.domain.cells[usize::from(cell)];
-        assert_eq!(with.edge().ends.map(differs), grid.ends(switch).map(|end| end.section() == Some(generating)));
+        assert_eq!(
+            with.edge().ends.map(differs),
+            grid.ends(switch).map(|end| end.section() == Some(generating))
+        );
     }
     let error = Grid::from_json(&GOOD.replace("600", r#"600, "der_kw": -1"#)).unwrap_err();
     assert!(error.to_string().contains("der_kw is -1.0, and must be from 0"), "{error}");

@@ -63,8 +63,8 @@ fn new_loads_in_a_storm_break_no_always_promise() {
     assert!(taken > 10 * seeds);
 }
 
-#[test]
-fn an_escrow_is_given_back_when_the_load_above_it_is_raised() {
+/// South can take n2, with 700 kW to spare.
+fn two_feeders(events: &str) -> Trial {
     let grid = r#"{"sources": [{"id": "North"}, {"id": "South"}],
       "sections": [{"id": "n1", "load_kw": 100}, {"id": "n2", "load_kw": 600},
                    {"id": "s1", "load_kw": 100}, {"id": "s2", "load_kw": 100}],
@@ -75,12 +75,16 @@ fn an_escrow_is_given_back_when_the_load_above_it_is_raised() {
         {"id": "S1", "ends": ["s1", "s2"], "kind": "switch", "normal": "closed"},
         {"id": "BS", "ends": ["South", "s1"], "kind": "breaker", "normal": "closed", "rating_kw": 1500}]}"#;
     let grid = Arc::new(Grid::from_json(grid).unwrap());
-    let fault =
-        r#"{"seed": 1, "duration_ms": 30000, "events": [{"at_ms": 20000, "do": "fault", "section": "n1"}]}"#;
-    let trial = Trial { scenario: Scenario::parse(fault, &grid).unwrap(), grid: grid.clone() };
+    let scenario = format!(r#"{{"seed": 1, "duration_ms": 30000, "events": [{events}]}}"#);
+    Trial { scenario: Scenario::parse(&scenario, &grid).unwrap(), grid }
+}
+
+#[test]
+fn an_escrow_is_given_back_when_the_load_above_it_is_raised() {
+    let trial = two_feeders(r#"{"at_ms": 20000, "do": "fault", "section": "n1"}"#);
     let season = |revision, at_ms, s1_kw: f64| {
         let push = move |slice| revised(slice, revision, at_ms, |id, kw| if id == "s1" { s1_kw } else { kw });
-        grid.slices().into_iter().map(push)
+        trial.grid.slices().into_iter().map(push)
     };
     let closes_tie = |outcome: &Outcome| {
         outcome.records.iter().any(|record| record.ev == Ev::Command { switch: 2, to: Position::Closed })
@@ -88,4 +92,35 @@ fn an_escrow_is_given_back_when_the_load_above_it_is_raised() {
     assert!(!closes_tie(&run(&trial, season(1, 15e3, 900.0).collect())));
     let undone = run(&trial, season(1, 5e3, 900.0).chain(season(2, 15e3, 100.0)).collect());
     assert!(closes_tie(&undone) && undone.report.violations.is_empty(), "{:?}", undone.report.violations);
+}
+
+/// The tie's commands, when it has picked up n2 and South's breaker is then rated for less than it has booked.
+fn tie_after_derating(events: &str) -> Vec<Position> {
+    let trial = two_feeders(&format!(r#"{{"at_ms": 0, "do": "fault", "section": "n1"}}{events}"#));
+    let derated = |slice| {
+        let mut push = revised(slice, 1, 15e3, |_, kw| kw);
+        let edges = &mut Arc::make_mut(&mut Arc::make_mut(&mut push.slice).domain).edges;
+        edges.iter_mut().find(|edge| edge.id == "BS").unwrap().rating_kw = Some(500.0);
+        push
+    };
+    let outcome = run(&trial, trial.grid.slices().into_iter().map(derated).collect());
+    let commands = outcome.records.iter().filter_map(|record| match record.ev {
+        Ev::Command { switch: 2, to } => Some(to),
+        _ => None,
+    });
+    commands.collect()
+}
+
+#[test]
+fn load_that_was_picked_up_is_given_up_for_a_lower_rating() {
+    assert_eq!(tie_after_derating(""), [Position::Closed, Position::Open]);
+}
+
+#[test]
+fn a_switch_does_not_close_again_on_room_that_a_lower_rating_has_taken() {
+    let light = r#", {"at_ms": 0, "do": "load", "section": "n2", "kw": 100}"#;
+    assert_eq!(tie_after_derating(light), [Position::Closed]);
+    let blink =
+        r#"{"at_ms": 22000, "do": "open", "switch": "T"}, {"at_ms": 22100, "do": "close", "switch": "T"}"#;
+    assert_eq!(tie_after_derating(&format!("{light}, {blink}")), [Position::Closed, Position::Open]);
 }

@@ -1,7 +1,9 @@
 use crate::output::{print, print_if_read, text_or_json};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use larkspur_grid::Grid;
-use larkspur_node::provision::{Guess, Rollout, provision_as, read_addresses, refuse_guesses};
+use larkspur_node::provision::{
+    Guess, Rollout, provision_as, read_addresses, refuse_guesses, refuse_to_end_bypasses,
+};
 use larkspur_node::push::push;
 use miette::IntoDiagnostic;
 use std::path::PathBuf;
@@ -39,6 +41,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let grid = Grid::load(&args.grid).into_diagnostic()?;
     let addresses = read_addresses(&args.addresses, &grid).into_diagnostic()?;
     refuse_guesses(&grid, &args.grid, &args.accept).into_diagnostic()?;
+    refuse_to_end_bypasses(&grid, &args.out).into_diagnostic()?;
     let mut printed = Ok(false);
     let list = |rollout: &Rollout| {
         let left = if args.push { rollout.clone().beside_a_push() } else { rollout.clone() };

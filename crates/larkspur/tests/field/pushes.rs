@@ -177,3 +177,71 @@ fn a_folder_that_would_stop_the_driver_is_refused() {
     assert_eq!(push(&rack, ""), ["N1 refused"]);
     assert_eq!(Folder::read(&pole(&rack, "N1")).unwrap().slice.revision, 1);
 }
+
+/// North has the sections n1, a, b, c and n2 in a row, with the switches X, Y, Z and N1 between them.
+fn long_north() -> GridFile {
+    let mut file = two_feeders();
+    file.switches[1].ends[0] = "c".into();
+    for (id, ends) in [("X", ["n1", "a"]), ("Y", ["a", "b"]), ("Z", ["b", "c"])] {
+        file.sections.push(Section::new(ends[1], 1.0));
+        file.switches.push(Switch::new(id, ends, Kind::Switch, Closed));
+    }
+    file
+}
+
+fn all_up(installed: GridFile, provisioned: &GridFile) -> Rack {
+    let mut rack = Rack::install(installed);
+    rack.provision(provisioned);
+    provisioned.switches.iter().filter(|it| !it.manual).for_each(|it| install(&mut rack, &it.id));
+    eventually(|| rack.ask("status")["conditions"] == serde_json::json!([]));
+    rack
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_line_that_a_manual_switch_cuts_off_from_its_hold_stays_dark_until_it_is_untagged() {
+    let mut file = long_north();
+    file.switches[6].manual = true;
+    let rack = all_up(long_north(), &file);
+    assert_eq!(rack.order("open X"), "done");
+    rack.pull_handle("Z");
+    (file.switches[6].normal, file.switches[2].normal) = (Open, Closed);
+    rack.provision(&file);
+    assert_eq!(push(&rack, ""), NOBODY);
+    // Once N1 is open, the tag on c no longer stands in the way of a close into n2.
+    assert_eq!([rack.order("open N1"), rack.order("release N1")], ["done"; 2]);
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    assert_eq!(rack.commands().into_iter().find(|&(_, to)| to == Closed), None);
+    assert_eq!(rack.order("untag c"), "done");
+    eventually(|| rack.ask("why c")["state"] == "live");
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_bypass_hinders_no_later_change_and_none_ends_it_by_accident() {
+    let mut file = long_north();
+    let mut rack = all_up(long_north(), &file);
+    let bypass = |rack: &Rack, id: &str| {
+        let mut text = String::new();
+        eventually(|| {
+            text = rack.larkspur(&format!("ask fleet bypass {id}")).1;
+            !text.contains("not silent")
+        });
+        assert!(text.contains("is bypassed"), "{text}");
+    };
+    rack.kill("X");
+    rack.kill("N1");
+    bypass(&rack, "X");
+    start(&mut rack, "X");
+    eventually(|| rack.stderr("X").contains("has been bypassed"));
+    bypass(&rack, "N1");
+    assert_eq!(rack.larkspur("ask fleet bypass N1").0, 0);
+    let (status, text) = rack.larkspur("ask fleet tag n2");
+    assert!(status == 2 && text.contains(r#"part of the section "c""#), "{text}");
+
+    let (status, text) = rack.larkspur(PUSH);
+    assert!(status == 2 && text.contains("unbypass"), "{text}");
+    (file.switches[1].manual, file.switches[4].manual, file.sections[2].load_kw) = (true, true, 701.0);
+    rack.provision(&file);
+    assert_eq!(push(&rack, ""), NOBODY);
+}

@@ -127,6 +127,20 @@ pub fn provision_tagging(
     Ok(rollout)
 }
 
+/// A grid file that knows nothing of a bypass must not end it, with none of the checks that `unbypass` makes.
+pub fn refuse_to_end_bypasses(grid: &Grid, fleet: &Path) -> Result<(), Error> {
+    let Ok(last) = Roster::read_grid(fleet) else { return Ok(()) };
+    let is_bypassed = |id: &&String| last.manual_switch(id).is_some() && folder_of(fleet, id).exists();
+    let ended = Vec::from_iter(grid.switches().iter().map(|switch| &switch.id).filter(is_bypassed));
+    if ended.is_empty() {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "nothing was written, because the fleet has bypassed {ended:?}; mark each as manual in the grid file, or \
+         first put it back with `ask unbypass`"
+    )))
+}
+
 /// Keeps every other provisioning, push or run out until it is dropped.
 pub(crate) fn lock(fleet: &Path) -> Result<File, Error> {
     let directory = File::open(fleet).in_file(fleet)?;

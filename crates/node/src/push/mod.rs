@@ -16,17 +16,20 @@ use crate::{Error, clock, random};
 use courier::{Courier, Parcel};
 use larkspur_files::Revisions;
 use larkspur_files::folder::Folder;
-use larkspur_grid::Grid;
+use larkspur_grid::{Grid, Key};
 use larkspur_mesh::MAX_DATAGRAM;
 use larkspur_operator::wire::push::Consignment;
-use larkspur_operator::{Client, Contact, Outlets, Roster, caller_address};
+use larkspur_operator::{Answer, Client, Contact, Outlets, Request, Roster, caller_address};
 use rayon::prelude::*;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-/// How long a switch that has left the grid gets to show that its controller still runs.
+/// How long a controller gets to show that it runs.
 const ROLL_CALL: Duration = Duration::from_secs(2);
+/// A large fleet is out of reach if this many roll calls, each of this many controllers, get no answer.
+const SOUNDINGS: (usize, usize) = (12, 8);
 
 /// Pushes each folder whose revision is `since` or later, and waits until it is in force or its controller is given up.
 /// `grid` is the one that the fleet was last provisioned from.
@@ -39,8 +42,16 @@ pub fn push(grid: &Grid, fleet: &Path, since: u64) -> Result<Pushed, Error> {
         .map(|contact| Ok(pack(&Folder::read(&folder_of(fleet, &contact.id))?, contact)))
         .collect::<Result<_, Error>>()?;
     // The members of a section that has a new shape count each other as silent until all of them have it.
-    parcels.sort_by_key(|(shaped_at, parcel)| std::cmp::Reverse((*shaped_at, parcel.consignment.revision)));
-
+    // The others are shuffled. The rate grows only on answers, so a dead district must not come first.
+    parcels.sort_by_key(|&(shaped_at, Parcel { ref contact, consignment, .. })| {
+        (
+            Reverse((shaped_at, consignment.revision)),
+            (shaped_at < consignment.revision).then_some(contact.key),
+        )
+    });
+    let mut client = client(roster.contacts())?;
+    let contacts = parcels.iter().map(|(_, parcel)| &parcel.contact).collect();
+    refuse_silent_fleet(contacts, |some| client.roll_call(some, ROLL_CALL).contains(&true))?;
     deliver(roster.contacts(), parcels)
 }
 
@@ -71,6 +82,28 @@ fn pack(folder: &Folder, contact: &Contact) -> (u64, Parcel) {
     (a.max(b), Parcel { contact: contact.clone(), consignment, bytes: files.pack(&contact.secret) })
 }
 
+fn client(contacts: &[Contact]) -> Result<Client, Error> {
+    Client::new(contacts, ROLL_CALL).map_err(|cause| Error::Invalid(cause.to_string()))
+}
+
+/// With no answers a push stays at its first rate, and would take half an hour to give up on 12,000 controllers.
+fn refuse_silent_fleet(
+    mut all: Vec<&Contact>,
+    any_answers: impl FnMut(&[&Contact]) -> bool,
+) -> Result<(), Error> {
+    let (calls, each) = SOUNDINGS;
+    // A key is a hash, so the first are from all over the fleet.
+    all.sort_unstable_by_key(|contact| contact.key);
+    if all.len() <= calls * each || all.chunks(each).take(calls).any(any_answers) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "nothing was pushed, because none of {} controllers from all over the fleet answers; check the way to the \
+         fleet, and push again",
+        calls * each
+    )))
+}
+
 /// Once its neighbours have forgotten it, such a controller could close with a key that nobody counts.
 fn refuse_running_leavers(grid: &Grid, fleet: &Path) -> Result<(), Error> {
     let in_grid = BTreeSet::from_iter(grid.file().switches.iter().map(|switch| folder_of(fleet, &switch.id)));
@@ -84,9 +117,9 @@ fn refuse_running_leavers(grid: &Grid, fleet: &Path) -> Result<(), Error> {
             leavers.push(folder.contact());
         }
     }
-    let mut client = Client::new(&leavers, ROLL_CALL).map_err(|cause| Error::Invalid(cause.to_string()))?;
-    let answers = client.roll_call(&Vec::from_iter(&leavers), ROLL_CALL);
-    let running = leavers.iter().zip(answers).filter(|&(_, answers)| answers);
+    let answers = client(&leavers)?.ask_all(&Vec::from_iter(&leavers), Request::Survey(Key::of(""), None));
+    let may_act = |answer: &Answer| !matches!(answer, Answer::Survey(survey) if survey.is_bypassed);
+    let running = leavers.iter().zip(answers).filter(|(_, answer)| answer.as_ref().is_some_and(may_act));
     let running = Vec::from_iter(running.map(|(leaver, _)| format!("{:?}", leaver.id)));
     if running.is_empty() {
         return Ok(());

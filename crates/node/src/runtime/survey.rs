@@ -36,6 +36,7 @@ impl<P: Protocol> Node<P> {
         Survey {
             latched: latched.map(|latched| (latched.tags.map(|tag| Some(tag?.section)), latched.is_held)),
             hails: self.hails.0.iter().copied().collect(),
+            is_bypassed: self.controller.is_bypassed(),
         }
     }
 }

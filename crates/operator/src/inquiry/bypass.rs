@@ -123,7 +123,7 @@ impl Console {
                 .into_iter()
                 .for_each(|side| is_guarded[side] |= is_held || tags.contains(&section(side)));
             let has_met =
-                status.neighbours.iter().any(|it| it.id == switch.id && it.health.incarnation.is_some());
+                status.neighbours.iter().any(|it| it.id == switch.id && it.health.quiet_for.is_some());
             vouching.extend(has_met.then_some(*member));
         }
         let sides = found.site.sides_to_tag(is_guarded, |member| vouching.contains(&member));

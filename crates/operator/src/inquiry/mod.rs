@@ -29,8 +29,9 @@ pub use view::{Owner, ViewReport, ViewRow};
 
 use crate::Error;
 use crate::{Client, Contact, FirstAsked, OperatorName, Roster};
+use larkspur_grid::Grid;
 use larkspur_grid::json::nearest;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
@@ -39,16 +40,18 @@ use std::time::Duration;
 pub struct Console {
     roster: Arc<Roster>,
     client: Client,
+    /// Where a copy of the grid may be.
+    directory: Option<PathBuf>,
 }
 
 impl Console {
     /// `path` is what [`Roster::read`] takes.
     pub fn open(path: &Path, patience: Duration) -> Result<Self, Error> {
-        Self::new(Arc::new(Roster::read(path)?), patience)
+        Ok(Self { directory: Some(path.into()), ..Self::new(Arc::new(Roster::read(path)?), patience)? })
     }
 
     pub fn new(roster: Arc<Roster>, patience: Duration) -> Result<Self, Error> {
-        Ok(Self { client: Client::new(roster.contacts(), patience)?, roster })
+        Ok(Self { client: Client::new(roster.contacts(), patience)?, roster, directory: None })
     }
 
     /// Names whoever gives its orders, for the operations log.
@@ -82,14 +85,31 @@ impl Console {
             (None, all) => Err(Error::Invalid(format!("name one of the {} switches", all.len()))),
             (Some(id), all) => {
                 let found = self.roster.find(id).cloned();
-                found.ok_or_else(|| unknown("switch", id, all.iter().map(|contact| &contact.id)))
+                found.ok_or_else(|| match self.grid().is_some_and(|grid| grid.manual_switch(id).is_some()) {
+                    true => Error::Invalid(format!(
+                        "{id:?} is manual or bypassed, so only a crew can see or move it"
+                    )),
+                    false => unknown("switch", id, all.iter().map(|contact| &contact.id)),
+                })
             }
         }
+    }
+
+    fn grid(&self) -> Option<Grid> {
+        Roster::read_grid(self.directory.as_ref()?).ok()
     }
 
     fn boundary(&self, section: &str) -> Result<Vec<Contact>, Error> {
         let boundary: Vec<Contact> = self.roster.around(section).cloned().collect();
         if boundary.is_empty() {
+            // The nearest name may be another line's, which must not get this crew's tag.
+            if let Some(grid) = self.grid()
+                && let Some(merged) = grid.section_holding(section).map(|merged| &grid.sections()[merged].id)
+            {
+                return Err(Error::Invalid(format!(
+                    "{section:?} is part of the section {merged:?}, across a manual or bypassed switch; name {merged:?}"
+                )));
+            }
             return Err(unknown(
                 "section",
                 section,

@@ -82,6 +82,10 @@ impl Args {
         mut console: Console,
         is_bypass: bool,
     ) -> miette::Result<Report> {
+        // A repeat finishes one that was interrupted, or that left a controller behind.
+        if grid.manual_switch(&self.switch).is_some() == is_bypass {
+            return Ok(Report { pushed: Some(push(grid, dir, 0).into_diagnostic()?), ..self.done(grid) });
+        }
         let own = Roster::read(&folder_of(dir, &self.switch)).into_diagnostic()?.contacts()[0].clone();
         let found = console.inspect(grid, &own, self.made_safe).into_diagnostic()?;
         let allowed = match is_bypass {
