@@ -89,11 +89,12 @@ impl Interlock {
         !self.site.slice.edge().reclose_ms.is_empty()
     }
 
-    /// Whether a tag, a hold or a fault stands on the section, at any member. None until it can tell.
+    /// Whether a tag, a hold, a bar or a fault stands on the section, at any member. None until it can tell.
     pub fn is_guarded(&self, side: Side) -> Option<bool> {
         let section = &self.sections[side];
         let blocks = Blocks::HOT_LINE | Blocks::HELD | Blocks::LOCKED;
-        if section.members.iter().any(|member| member.status.stake.blocks.intersects(blocks)) {
+        let is_bound = !section.live && section.members.iter().any(|member| member.status.binds);
+        if is_bound || section.members.iter().any(|member| member.status.stake.blocks.intersects(blocks)) {
             return Some(true);
         }
         match section.verdict {
