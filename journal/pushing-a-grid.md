@@ -55,7 +55,34 @@ Each was run once, with the tests' build. 12,000 has not been run.
 In 3,000 of the swarm's storms, with four revisions that each missed a tenth of the controllers, 119,527 slices were taken in place. None began an incarnation,
 and no "always" promise broke. Those loads were never below the true ones, and no shape changed.
 
+## Behind the real drivers
+
+Pushes and bypasses were then run by the manual alone, on eight controllers behind the real Modbus and DNP3 drivers and their bench relays.
+Pushes of figures kept every hold, tag and mode, though they were killed, repeated and undone, and met dead, frozen and old controllers. The bench saw no parallel and no close
+onto a fault in a split, a merger, a jumper or a new tie beside a standing fault. Behind each driver a dead controller was bypassed, a fault was healed across it, and it was put back.
+
+**A line behind a standing hold was energized.** A crew opens a manual switch in the dark line, and the push makes the tie beyond it normally closed. No section on the far
+side then borders the hold or any of its bars. It took three changes, and each of the first two looked like the whole answer.
+
+| change | what was still energized |
+| --- | --- |
+| A section that is dark when its boundary changes gets a tag | Every section beyond it. The controllers opened a switch to leave the tag out, as they would for any tag. |
+| A tag that is hung at a start also stops questions for leave, while its section is dark | All of it, but only with simulated switchgear. A controller that has never had anything to note has no note, and so can't tell that its boundary has changed. Real drivers start on advise only, which is noted. |
+| A section that a bar binds is noted as guarded | Nothing |
+
+Writing every controller's first note would be the plainer rule. It was not tried, since each note is then written again at every move.
+
+| other finding | what was done |
+| --- | --- |
+| After a bypass, `tag n4` answered that "the nearest is n5", which is another line. | It names the merged section. |
+| A bypassed controller that woke counted as a running leaver, and would stop every push to the fleet. | It says that it has been told, and is then let be. |
+| A change anywhere in the domain renewed the links, so nobody could vouch for a dead neighbour, and each second bypass hung tags. | A link remembers that it has heard its peer. |
+| A new season's grid file ended a bypass whose controller was still dead, and a confirmed tag became unconfirmed. | It is refused. Keeping the bypass silently would be wrong if the file has another position for that switch. |
+| A bypass that left a controller behind could not be repeated. | A repeat pushes again. |
+| With no answers the rate never grows, so 12,000 controllers out of reach took half an hour, by arithmetic. | 96 from all over the fleet are called first, which takes 24 s at most. Equal parcels go in shuffled order, so that a dead district does not come first. |
+
 ## Left open
 
-A bar stays in its own switch's latches. If that switch leaves the grid, or a split puts part of its section out of its reach, a bar with no hold, tag or fault on the
-section does not become a tag.
+- A member that had its own tag on the section hangs no new one, so that tag stops no question. A member that has lost its `disk` can't tell that its boundary has changed.
+- A piece of line with no controller can pass from a tagged section to another through two manual switches. No boundary changes, so the tag stays behind.
+- When a faulted section is split, its verdict stays with the part nearer the source, even if the fault is in the other. Both parts stay dark until they are reported repaired.

@@ -62,6 +62,17 @@ On `North -B- n1 -N1- n2 -N2- n3 -T- s1`, give `trip B`, `open N2`, `close T` an
 | `a-normalize-is-done-as-a-recloser-trips` has a new seed, and `an-ordered-close-lands-after-its-controller-died` a new time | The old files pass too, on all ten seeds. |
 | `a-dead-sensor-counts-a-lockout-as-a-shot` | It passes on the five seeds that regressions use. The sixth, 42, breaks Locate. |
 
+## Tests that the push changed
+
+| test | as strict as before? |
+| --- | --- |
+| Mesh neighbours that differ on their cell are silent | Yes. They now differ by a member and not by a load, with the same assertions. That a load silences nobody is the design, and has its own test. |
+| The same on real processes | Yes, with the same assertions. They now differ by a shape that went and came back. |
+| A new load changes only its own digest | No. It asserted only that no shape changes, which a constant would pass. It now also asserts that exactly that section's figures change. A new test asserts that a new member or open point changes exactly its own sections' shapes. |
+| `der_kw` changes its own section's digest | No, it was removed. It is back for the section's figures, and asserts that no shape changes. |
+| The order of steps after a new load | Yes. It names the same six controllers in an exact order. The section's members need no longer go first, and that order is still tested for a new switch. |
+| The toy protocol hears no signal twice | No. After one push, every link could repeat for ever. Now each link of the pushed controller may repeat once. Even a new load needs that, since the signal goes again with its revision. |
+
 ## The other known issues that lost their folders
 
 | became | cases |
