@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 pub struct LoadNotice {
     /// To its supply: the part of its draw that is booked and not flowing, such as an escrow.
     pub idle_watts: u32,
-    pub unused_watts: u32,
-    pub free_watts: Option<u32>,
     /// To its supply. It goes down too, so that a member which has died is found to be silent.
     pub unplanned_watts: u32,
     /// To its supply: the furthest switch that carries most of that, and how much.

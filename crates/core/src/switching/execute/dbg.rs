@@ -29,7 +29,7 @@ impl Executor {
                 if let Some(a) = b.allowed() { s += &format!(" has({})", a.watts / 1000); }
             }
         } else if let Some(fed) = at.lock.feeds() && std::env::var("DBG").unwrap().split(',').any(|it| it == "all" || it == at.slice().edge().id.to_string()) {
-            s += &format!(" Q draw={:?} rating={} flow={} {:?} conn={:?}", at.draw(fed).map(|d| d.watts / 1000), at.lock.site().lines[fed].rating_watts / 1000, at.reading.power_into(fed).as_load() / 1000, at.escrow(fed), at.lock.forecast(fed).connected_watts);
+            s += &format!(" Q draw={:?} rating={} flow={} {:?} conn={:?}", at.draw(fed).map(|d| d.watts / 1000), at.lock.site().lines[fed].rating_watts / 1000, at.reading.power_into(fed).as_load() / 1000, at.escrow(fed), at.lock.forecast(fed).relief);
             for side in Side::BOTH { s += " |"; for m in at.section(side).members.iter() { for a in &m.status.asks { s += &format!(" #{}:{}+{}{:?}", a.id, a.need.watts / 1000, a.more_watts / 1000, a.terms); } } }
         }
         let id = at.slice().edge().id.to_string();
