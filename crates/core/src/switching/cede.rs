@@ -52,7 +52,7 @@ impl Ceder {
             return;
         }
         match at.stance() {
-            Stance::Open if !has_given_way && !is_settled && !larkspur_interlock::tries("nogive") => self.give_way(at, fed, executor, wishes),
+            Stance::Open if !has_given_way && !is_settled => self.give_way(at, fed, executor, wishes),
             Stance::Closed if interrupted_at.is_some() && at.is_live(fed) && executor.is_idle() => {
                 self.cede(at, fed, executor, wishes)
             }

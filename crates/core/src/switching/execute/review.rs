@@ -213,7 +213,7 @@ impl Review<'_, '_> {
                 // A section that is dark for no known cause is likely on its way back, and is worth a longer wait.
                 let is_hopeless = at.section(supply).bus.is_some()
                     || at.notices(supply).any(|notice| notice.why.is_some_and(|why| why != Why::Working));
-                let wait = ms(supply_wait_ms.into()) * if is_hopeless || larkspur_interlock::tries("wait1") { 1 } else { 2 };
+                let wait = ms(supply_wait_ms.into()) * if is_hopeless { 1 } else { 2 };
                 // Word that a bar is down may be behind the key. A new plan would give up the room that is booked for moved load.
                 let is_passing = |why: Why| {
                     why == Why::Working
@@ -233,7 +233,7 @@ impl Review<'_, '_> {
             Role::Turn if key == job.side => at.stance() != Stance::Closed,
             // It has opened, and the key that it frees is another job's business.
             Role::Close { .. } | Role::Cut if key != job.side => false,
-            _ => at.clock.waited(job.since, ms(if larkspur_interlock::tries("yield") { 40 } else { 100 }) * job.yield_tenths.into()),
+            _ => at.clock.waited(job.since, ms(100) * job.yield_tenths.into()),
         }
     }
 
