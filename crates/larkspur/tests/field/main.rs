@@ -9,6 +9,7 @@ mod memory;
 mod modbus;
 mod orders;
 mod provisioning;
+mod pushes;
 mod questions;
 mod rack;
 mod real_switchgear;
