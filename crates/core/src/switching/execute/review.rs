@@ -210,7 +210,10 @@ impl Review<'_, '_> {
         match job.role {
             Role::Close { supply_wait_ms, .. } if key == job.side => {
                 let supply = key.other();
-                let wait = ms(supply_wait_ms.into());
+                // A section that is dark for no known cause is likely on its way back, and is worth a longer wait.
+                let is_hopeless = at.section(supply).bus.is_some()
+                    || at.notices(supply).any(|notice| notice.why.is_some_and(|why| why != Why::Working));
+                let wait = ms(supply_wait_ms.into()) * if is_hopeless { 1 } else { 2 };
                 // Word that a bar is down may be behind the key. A new plan would give up the room that is booked for moved load.
                 let is_passing = |why: Why| {
                     why == Why::Working
