@@ -93,7 +93,7 @@ That needs no new rule in the interlock.
 It takes `cut-off-pieces-come-back-one-by-one` from 6 failures in 6 to 1, and gains nothing in storms, so it is not kept. In the runs that we read, the tie's own ask took the same trip as the piece's would have, and began only when the tie closed.
 It may also hold room that another tie of the same plan is waiting for.
 
-**A grant for each ask was not built.** What it would allow, an ask that stands at the limit and holds nobody up, was tried in two weaker forms below, and neither gained. We would not start the redesign for the misses of Restore alone.
+**A grant for each ask was not built then.** It [has been since](a-grant-for-each-ask.md), and lost. What it would allow, an ask that stands at the limit and holds nobody up, was tried in two weaker forms below, and neither gained. We would not start the redesign for the misses of Restore alone.
 If it is started, the figure to beat is the fiber row, and asks must be able to stand before their pieces are cut.
 
 ## Zero is out of reach
