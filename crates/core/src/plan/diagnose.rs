@@ -97,7 +97,7 @@ impl Layout<'_> {
     /// A tag that an order hung is lifted at its section, and a relay's own at that relay.
     pub fn why_tag_on(&self, cell: usize) -> Why {
         let tags = |edge: &usize| self.has(*edge, State::tags(side_at(&self.domain.edges[*edge], cell)));
-        let is_relays = |edge: usize| self.has(edge, State::PANEL_TAG) || self.has(edge, State::COVERS);
+        let is_relays = |edge: usize| self.has(edge, State::COVERS);
         if !self.members(cell).filter(tags).any(is_relays) {
             return Why::Tagged(self.domain.cells[cell].key);
         }
@@ -109,12 +109,10 @@ impl Layout<'_> {
                 let Edge { key, ends, .. } = &self.domain.edges[edge];
                 let side = side_at(&self.domain.edges[edge], cell);
                 let above = usize::from(ends[side.other()]);
-                if self.has(edge, State::PANEL_TAG) {
+                let covers = self.has(edge, State::COVERS) && self.has(edge, State::tags(side));
+                if covers && self.has(edge, State::PANEL_TAG) {
                     return Why::RelayTag(*key);
-                } else if self.has(edge, State::COVERS)
-                    && self.has(edge, State::tags(side))
-                    && !cells.contains(&above)
-                {
+                } else if covers && !cells.contains(&above) {
                     cells.push(above);
                 }
             }
@@ -159,6 +157,9 @@ impl Layout<'_> {
         let must_move = |edge: usize| self.closed[edge] != (edge == feed || Some(edge) == onward);
         let stuck = |state| self.members(cell).find(|&edge| must_move(edge) && self.has(edge, state));
         (self.has(feed, State::HELD).then(|| Why::Held(name(feed))))
+            .or_else(|| {
+                (!self.closed[feed] && self.has(feed, State::PANEL_TAG)).then(|| Why::RelayTag(name(feed)))
+            })
             .or_else(|| {
                 stuck(State::ADVISES)
                     .filter(|&edge| self.closed[edge] && self.has(edge, State::AUTOMATION_OFF))

@@ -3,6 +3,7 @@
 use super::Interlock;
 use crate::bars::marks::Saved;
 use crate::evidence::fault::Verdict;
+use crate::message::Cover;
 use crate::need::Blocks;
 use crate::request::Output;
 use crate::switch::{Latch, Stance};
@@ -24,9 +25,14 @@ impl Interlock {
         self.switch.latch(Latch::HotLine(side, hung), out);
     }
 
+    pub(super) fn cover(&self, side: Side, reading: &Reading) -> Option<Cover> {
+        let hops = self.hops_to_relay_tag(side, reading)?;
+        Some(Cover { hops, is_alone: !tag::is_ordered(reading.sides[side]) })
+    }
+
     /// A relay's own tag covers all that its switch may have fed. Each switch below hands that on, open or closed, until
     /// the word ends or its side has another supply. Returns how many switches above this one the tag hangs.
-    pub(super) fn cover(&self, side: Side, reading: &Reading) -> Option<u8> {
+    fn hops_to_relay_tag(&self, side: Side, reading: &Reading) -> Option<u8> {
         if self.bars.marks[side].spared || self.sections[side].bus.is_some() {
             return None;
         }
@@ -35,7 +41,7 @@ impl Interlock {
         }
         let above = || self.sections[side.other()].members.others().map(|(_, member)| member);
         // The count runs out, so that no ring of switches keeps a lifted tag alive.
-        let heard = above().filter_map(|member| member.status.cover?.checked_add(1)).min();
+        let heard = above().filter_map(|member| member.status.cover?.hops.checked_add(1)).min();
         let is_one_unheard = above().any(|member| member.incarnation.is_none());
         // Version 0.5.0, which saved no bars, had another use for the memo's bit.
         let was_covered = self.sections[side].memo.is_covered && Saved::decode(reading.bars).is_some();
@@ -105,7 +111,12 @@ impl Interlock {
 
     /// No close anywhere can get past this switch's hot-line tag on that side.
     pub fn is_tag_in_force(&self, side: Side) -> bool {
-        self.tags().is_in_force(side)
+        let mut tags = self.tags();
+        // A relay's own tag needs no latch to stop that relay's reclosing. An ordered one must outlast it.
+        if self.sections[side].members.own().cover == Some(Cover { hops: 0, is_alone: true }) {
+            (tags.may_reclose, tags.may_reclose_into) = (false, [false; 2]);
+        }
+        tags.is_in_force(side)
     }
 
     pub(super) fn tags(&self) -> Tags<'_> {
