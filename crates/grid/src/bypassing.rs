@@ -1,6 +1,6 @@
 //! When an operator may bypass a dead controller, or put it back. `ask` and the scenario's events both decide here.
 
-use crate::{End, Grid, InputError, Kind, Position, Side, Switch};
+use crate::{End, Grid, InputError, Kind, Neighbour, Position, Side, Slice, Switch};
 
 /// What the operator has found out about a switch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub enum Objection {
     IsManual,
     #[error("it is not bypassed")]
     IsNotManual,
+    #[error("its controller does not answer; start it first")]
+    IsSilent,
     #[error("it is a breaker, and a feeder can't do without its breaker's controller")]
     IsBreaker,
     #[error("its controller is not silent")]
@@ -67,6 +69,7 @@ impl Findings {
     pub fn allow_unbypass(&self, switch: &Switch) -> Result<(), Objection> {
         first_of([
             (!switch.manual, Objection::IsNotManual),
+            (!self.is_heard, Objection::IsSilent),
             (self.is_off_normal(switch), Objection::IsOffNormal),
             (!self.is_live_on_both_sides, Objection::IsNotLive),
         ])
@@ -82,6 +85,21 @@ fn first_of(objections: impl IntoIterator<Item = (bool, Objection)>) -> Result<(
 }
 
 impl Grid {
+    /// Has each of this grid's slices remember the contacts of its `earlier` self that are now manual.
+    pub fn retire<'a>(&self, slices: &mut [Slice], earlier: impl IntoIterator<Item = &'a Slice>) {
+        for old in earlier {
+            let Some(switch) = self.switch_index(&old.edge().id) else { continue };
+            let bypassed = old.contacts().filter(|contact| self.manual_switch(&contact.id).is_some());
+            let retired = |it: &Neighbour| Neighbour {
+                edge: None,
+                shares: [false; 2],
+                common: [].into(),
+                ..it.clone()
+            };
+            slices[switch].retired = bypassed.map(retired).collect();
+        }
+    }
+
     /// This grid with these switches made manual, or given back to their controllers.
     pub fn with_manual(&self, ids: &[&str], is_manual: bool) -> Result<Grid, Objection> {
         let ids = rustc_hash::FxHashSet::from_iter(ids.iter().copied());
@@ -167,5 +185,52 @@ impl Site<'_> {
         };
         let [from, to] = link.map(|member| self.grid.switches()[member].id.clone());
         Err(Objection::OutOfRange(from, to))
+    }
+}
+
+/// A silent controller that could be bypassed.
+#[derive(Clone, Debug, PartialEq, serde::Serialize)]
+pub struct Due {
+    pub switch: String,
+    /// A crew must first make it safe.
+    pub needs_crew: bool,
+    /// The most load that a bypass wins back after one fault nearer the source. It ignores the backups' room.
+    pub kw: f64,
+    /// In how many sections such a fault can be.
+    pub sections_above: usize,
+}
+
+impl std::fmt::Display for Due {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "If it stays dead, a bypass would win back up to {:.0} kW after a fault nearer the source.",
+            self.kw
+        )?;
+        f.write_str(if self.needs_crew { " A crew must make it safe first." } else { "" })
+    }
+}
+
+impl Grid {
+    /// The most worthwhile first. No restoration passes a section with a silent member, so all that it feeds is at stake.
+    pub fn bypasses_due(&self, is_silent: impl Fn(usize) -> bool) -> Vec<Due> {
+        let leads_to_tie = crate::manual::leads_to_tie(self);
+        let at_stake = |section: usize| {
+            let above = self.ancestry(section).skip(1).zip(self.ancestry(section));
+            let restorable =
+                above.filter(|&(_, below)| leads_to_tie[self.normal_branch(below).switch]).count();
+            (if restorable > 0 { self.normal_branch(section).kw } else { 0.0 }, restorable)
+        };
+        let due = |index: usize| {
+            let switch = &self.switches()[index];
+            let [a, b] = self.ends(index).map(|end| end.section().map(at_stake));
+            let (kw, sections_above) = if a?.0 >= b?.0 { a? } else { b? };
+            let needs_crew = switch.kind.trips() || switch.normal == Position::Open;
+            Some(Due { switch: switch.id.clone(), needs_crew, kw, sections_above })
+        };
+        let mut all = Vec::from_iter((0..self.switches().len()).filter(|&it| is_silent(it)).filter_map(due));
+        let worth = |due: &Due| due.kw * due.sections_above as f64;
+        all.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
+        all
     }
 }
