@@ -75,3 +75,25 @@ On `North -B- n1 -N1- n2 -N2- n3 -T- s1`, give `trip B`, `open N2`, `close T` an
 | Fixed by a log, and merely a limit without one | `one-restart-in-an-outage-loses-the-permit`. Polled, it breaks Refuse on one seed in ten. |
 | Kept from automation unless the map accepts the risk | `a-panel-trip-during-an-open`, `relays-swapped`. With swapped relays an order still opens the wrong switch. |
 | A limit that still breaks an "always" promise | `a-fault-in-the-last-poll-before-a-trip`. It has two worlds and a test. The safer action would be to restore nothing above any fault, and is not taken. |
+
+## The seven polled cases that became two-worlds tests
+
+A model that wrote none of them read these later, and ran them. Each test plays one history and asserts the action. None plays the twin, so that two histories give the same polls is argued and not shown.
+
+| case | impossible? | is the safer action taken? |
+| --- | --- | --- |
+| `a-fault-just-before-a-trip-is-not-located` | Only if a fault sensor may fail unreported, and the promises would excuse the wrong verdict then. So it is a cautious choice that breaks Locate. | Yes. Nothing closes. |
+| `a-polled-relay-locates-late` | Not shown. The two trips are 200 ms apart, which is twice the skew, and the argument needs them within it. | Yes. Nothing closes. |
+| `a-blind-reclosers-trip-in-a-dip-strands-its-trunk` | Plausibly. The supply goes 28 ms after the trip. | Nothing closes and nothing is located. The test doesn't assert that the trunk is opened. |
+| `a-dead-breakers-controller-strands-all-beyond` | Yes. An 80 ms shot is shorter than the skew. | Yes, and the load comes back with the controller. |
+| `a-polled-driver-holds-a-trip` | Yes, since a relay that is down counts nothing. | Yes. The test has no `release` to show that the hold is what stops the close. |
+| `a-sensor-that-dies-in-a-dead-time-ends-it` | For the driver alone. The breaker's sensor still shows that section live, so the controllers together could tell. | Yes. It locks out. |
+| `a-polled-switch-closes-while-held` | Yes. The handle is down for no time. | There is none. A handle that is down for 50 ms holds. |
+
+So three of the seven are limits of ours, or unproved, and belong among the known issues. `polls-miss-what-a-log-shows` said that no fix was possible, and now says this. docs/limits.md lacked the held trip, and now has all seven.
+
+The read-only DNP3 case rightly expects `close T` to be refused. A driver that writes nothing can't clear the restart bit, so its restart is a gap, and the manual says so. The case doesn't assert the reason,
+but the close is done after `repaired n2` and nothing else, which shows it. It was read and not run.
+
+The driver's new safeguards have no mutants, since their tests need bench relays. Three were taken out by hand, with Modbus: the refusal of every write when read-only, setting a contradicted log aside, and setting
+a failed clock aside. Each one's bench case failed without it, and passed with it.

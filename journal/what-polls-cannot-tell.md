@@ -1,6 +1,6 @@
 # Wrong moves behind a driver: what was mended, and what polls can't tell
 
-Ten known issues stood behind the driver. 13,000 fresh runs behind fit relays, from seed 31000000, added two closes onto faults. Each was traced.
+Ten known issues stood behind the driver. 13,000 fresh runs behind fit relays, from seed 31000000, added two closes onto faults. Each was traced. [A later entry](sensors-that-die-at-the-worst-time.md) mends what this one leaves.
 
 ## Mended
 
