@@ -42,3 +42,8 @@ It was treated as an ordered tag on both its sections and on all that it fed.
 
 A reclosing block that an ordered tag has set stays until the relay's tag has gone too. Lifting it sooner would let a second order be confirmed by the answers to the first. A section whose breaker can still reclose shows the
 relay's tag as not confirmed, since only a `tag` stops that.
+
+## Where it stands
+
+3,000 fresh runs behind fit relays, from seed 35000000, broke an "always" promise once: 1,500 of `all`, 1,000 of `sensors` and 500 of `tags`. That run is `a-close-after-a-pause-is-refused-though-it-landed`, and it fails
+without the first three rules too. Nine more missed a deadline or gave a false reason. The goal of none in 20,000 is not met.
