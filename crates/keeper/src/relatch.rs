@@ -154,7 +154,10 @@ impl Boundaries {
         let has_left_guard =
             noted.sides.iter().any(|old| was_guarded(old) && !self.digests.contains(&Some(old.boundary)));
         let mut losses = Vec::new();
-        for side in Side::BOTH.into_iter().filter(|&side| self.digests[side].is_some() && !has_tag[side]) {
+        // A tag that an order hung stands for no bar, so a dark section with a new boundary gets it afresh.
+        let is_enough =
+            |side: Side| has_tag[side] && (now.sides[side].live || self.noted(side, Some(noted)).is_some());
+        for side in Side::BOTH.into_iter().filter(|&side| self.digests[side].is_some() && !is_enough(side)) {
             // Both boundaries may have changed. Then only its name tells the free side from the guarded one.
             let was_free =
                 noted.sides.iter().any(|old| old.section == self.sections[side] && !was_guarded(old));

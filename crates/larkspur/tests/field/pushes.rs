@@ -93,6 +93,7 @@ fn whoever_is_down_has_a_full_disk_or_has_an_old_image_is_named_and_catches_up()
 
     rack.set_disk("BS", DiskFault::default());
     start(&mut rack, "BN");
+    eventually(|| rack.larkspur("ask fleet status").1.contains("Behind the grid (2)"));
     // Its answer shows that N1 has heard T since the push.
     assert_eq!([rack.order("tag n2"), rack.order("untag n2")], ["done"; 2]);
     rack.kill("T");
@@ -200,10 +201,20 @@ fn all_up(installed: GridFile, provisioned: &GridFile) -> Rack {
 #[test]
 #[ignore = "slow: .ci/checks/field.sh"]
 fn a_line_that_a_manual_switch_cuts_off_from_its_hold_stays_dark_until_it_is_untagged() {
+    cut_off_a_held_line(&["open X"]);
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn so_does_one_that_it_cuts_off_with_a_tag_on_the_section_that_is_split() {
+    cut_off_a_held_line(&["tag b --at N1", "open X"]);
+}
+
+fn cut_off_a_held_line(orders: &[&str]) {
     let mut file = long_north();
     file.switches[6].manual = true;
     let rack = all_up(long_north(), &file);
-    assert_eq!(rack.order("open X"), "done");
+    orders.iter().for_each(|order| assert_eq!(rack.order(order), "done"));
     rack.pull_handle("Z");
     (file.switches[6].normal, file.switches[2].normal) = (Open, Closed);
     rack.provision(&file);
@@ -212,6 +223,7 @@ fn a_line_that_a_manual_switch_cuts_off_from_its_hold_stays_dark_until_it_is_unt
     assert_eq!([rack.order("open N1"), rack.order("release N1")], ["done"; 2]);
     std::thread::sleep(std::time::Duration::from_secs(6));
     assert_eq!(rack.commands().into_iter().find(|&(_, to)| to == Closed), None);
+    eventually(|| rack.larkspur("ask fleet why n2").1.contains("tag hangs on c"));
     assert_eq!(rack.order("untag c"), "done");
     eventually(|| rack.ask("why c")["state"] == "live");
 }
@@ -231,6 +243,7 @@ fn a_bypass_hinders_no_later_change_and_none_ends_it_by_accident() {
     };
     rack.kill("X");
     rack.kill("N1");
+    eventually(|| rack.larkspur("ask fleet status").1.contains("a bypass would win back"));
     bypass(&rack, "X");
     start(&mut rack, "X");
     eventually(|| rack.stderr("X").contains("has been bypassed"));

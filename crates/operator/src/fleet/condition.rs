@@ -31,6 +31,7 @@ pub enum Kind {
     OffNormal,
     Silent,
     NotReady,
+    Behind,
 }
 
 impl Kind {
@@ -59,6 +60,7 @@ impl Kind {
             Kind::OffNormal => "Off normal",
             Kind::Silent => "Silent",
             Kind::NotReady => "Not ready to heal",
+            Kind::Behind => "Behind the grid",
         }
     }
 }

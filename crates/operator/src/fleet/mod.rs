@@ -9,6 +9,7 @@ mod rings;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod upkeep;
 
 pub use condition::{Condition, Event, Kind, Load, Subject, Turn};
 pub use monitor::Monitor;

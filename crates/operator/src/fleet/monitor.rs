@@ -3,6 +3,7 @@
 use super::{Fleet, FleetReport, Look};
 use crate::watch::{Sockets, TICK};
 use crate::{Error, GRID_FILE, ROSTER_FILE, Roster};
+use larkspur_files::Revisions;
 use larkspur_port::clock::steady;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ const ARRIVALS_AT_ONCE: usize = 1024;
 pub struct Monitor {
     pub fleet: Fleet,
     pub roster: Arc<Roster>,
+    revisions: Revisions,
     directory: PathBuf,
     provisioned: [Option<SystemTime>; 2],
     failed_openings: u32,
@@ -43,6 +45,7 @@ impl Monitor {
         Ok(Self {
             fleet,
             roster,
+            revisions: Revisions::read(directory)?,
             directory: directory.into(),
             provisioned,
             failed_openings: 0,
@@ -90,7 +93,9 @@ impl Monitor {
         loop {
             self.look();
             if let Some(picture) = self.fleet.picture() {
-                return FleetReport::new(&self.fleet.grid, picture);
+                let mut report = FleetReport::new(&self.fleet.grid, picture);
+                self.fleet.survey().add_upkeep(&self.revisions, &mut report.conditions);
+                return report;
             }
         }
     }
