@@ -70,6 +70,9 @@ side then borders the hold or any of its bars. It took three changes, and each o
 | A tag that is hung at a start also stops questions for leave, while its section is dark | All of it, but only with simulated switchgear. A controller that has never had anything to note has no note, and so can't tell that its boundary has changed. Real drivers start on advise only, which is noted. |
 | A section that a bar binds is noted as guarded | Nothing |
 
+The second change has a cost. Of 1,000 of the swarm's runs with bypasses, three failed that pass without it. Two called the line beyond `busy` for good, so its
+reason now names the tag. In the third a trip had darkened the line, and no hold stood.
+
 Writing every controller's first note would be the plainer rule. It was not tried, since each note is then written again at every move.
 
 | other finding | what was done |
@@ -83,6 +86,8 @@ Writing every controller's first note would be the plainer rule. It was not trie
 
 ## Left open
 
-- A member that had its own tag on the section hangs no new one, so that tag stops no question. A member that has lost its `disk` can't tell that its boundary has changed.
+- A switch keeps what it drew for a second after it is opened, and can close on that though a push has lowered a rating above it. Word that a line is overbooked goes out only
+  for load above its plan. Sending it for any overbooking has not been tried.
+- A member that has lost its `disk` can't tell that its boundary has changed.
 - A piece of line with no controller can pass from a tagged section to another through two manual switches. No boundary changes, so the tag stays behind.
 - When a faulted section is split, its verdict stays with the part nearer the source, even if the fault is in the other. Both parts stay dark until they are reported repaired.

@@ -224,7 +224,8 @@ fn cut_off_a_held_line(orders: &[&str]) {
     std::thread::sleep(std::time::Duration::from_secs(6));
     assert_eq!(rack.commands().into_iter().find(|&(_, to)| to == Closed), None);
     eventually(|| rack.larkspur("ask fleet why n2").1.contains("tag hangs on c"));
-    assert_eq!(rack.order("untag c"), "done");
+    rack.order("untag c");
+    assert_eq!(rack.order("untag c --unknown-holders"), "done");
     eventually(|| rack.ask("why c")["state"] == "live");
 }
 
