@@ -57,6 +57,9 @@ struct UtilityArgs {
     /// 2 lets a controller also talk to its neighbours' neighbours
     #[arg(long, default_value_t = UtilitySpec::default().reach)]
     reach: u8,
+    /// The share of sections that have solar
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    solar: f64,
 }
 
 #[derive(clap::Args)]
@@ -136,6 +139,7 @@ impl UtilityArgs {
             spec = spec.with_feeders(feeders);
         }
         UtilitySpec {
+            solar_share: self.solar,
             substations: self.substations.unwrap_or(spec.substations),
             impedances: self.impedances,
             limited_share: self.limited,

@@ -61,6 +61,8 @@ pub enum Case {
     /// Faults only, with reclosing, 70% temporary faults and 5% of sensors blind
     #[value(name = "blind-5")]
     Blind5,
+    /// The whole storm, with solar on a third of the sections
+    Solar,
 }
 
 impl Case {
@@ -102,6 +104,7 @@ impl Case {
 
     fn utility(self, usual: UtilitySpec) -> UtilitySpec {
         match self {
+            Case::Solar => UtilitySpec { solar_share: 1.0 / 3.0, ..usual },
             Case::GustsLimited => UtilitySpec { limited_share: 1.0, ..usual },
             Case::Mixed => UtilitySpec { limited_share: 0.5, ..usual },
             Case::DeadReach2 => UtilitySpec { reach: 2, ..usual },
@@ -124,7 +127,7 @@ impl Case {
             Case::Faults => whole.faults_only(),
             Case::Reboots | Case::SlowBoots | Case::SlowBootsReach2 => StormSpec { switching: 0, ..whole },
             Case::Switching => StormSpec { reboots: 0, ..whole },
-            Case::Whole => whole,
+            Case::Whole | Case::Solar => whole,
             Case::Gusts => gusts(Gust::SharedBackup),
             Case::GustsLimited => gusts(Gust::LimitedSource),
             Case::GustsStruck => gusts(Gust::StruckBackup),
