@@ -61,9 +61,22 @@ The cause of those bytes was not traced. It is enough to change a few swarm seed
 
 The plant and the checker share one solver. With 5,500 kW of generation on a feeder of four sections, it matches OpenDSS within 0.01 kW and 0.000001 p.u. That case is a test of the `grid` crate.
 
+On real processes, a backup rated 2,000 kW took one of two sections that each generate 1,500 kW. The other was refused as 1,000 kW short for its export, and every promise held.
+
+## Generation that hides load
+
+A switch measured only its net flow. With 50 kW above the plan in one section and 121 kW generated in the next, the breaker read less than its plan, and a tie filled it to its rating.
+The stored case had stopped failing, but only because a new wait had moved the close past the end of its run. Run for longer it still failed, and it is now a regression at that length.
+
+Each switch already tells its supply how much of its draw is idle. It now adds what its own section reads below its plan, up to that section's `der_kw`. The switch above then sees its own excess,
+and no message is new. Of the same 600 seeds of `solar`, 12 failed before and 10 after, and none broke an "always" promise. The two builds differed in other ways too.
+
+A section's own generation can still hide its own excess. Drawing 50 kW above the plan while generating 50 gives every sensor the same reading as drawing the plan at night, when Restore is owed.
+So each section counts at its plan, or at its net flow if that is more. If the sun then goes, Relieve gives up what no longer fits.
+
 ## What is left
 
-- Generation can hide load above its plan from the switches above it: `known-issues/restoration/generation-hides-load-above-its-plan`.
+- Each change in a section's net flow, while it is within `der_kw` below the plan, is told up the feeder. What that costs under passing cloud was not measured.
 - Nothing limits the voltage rise that export causes. The case above reaches 1.108 p.u.
 - A worst case whose export fills a rating denies even an ask with no generation.
 - `Grid::around`, which the studies use, has one capacity for a source whose other feeders it leaves out, and takes only their load off it. Where generation is near that capacity, a study's figures are inexact.
