@@ -82,6 +82,10 @@ impl Args {
         mut console: Console,
         is_bypass: bool,
     ) -> miette::Result<Report> {
+        // A repeat finishes one that was interrupted, or that left a controller behind.
+        if grid.manual_switch(&self.switch).is_some() == is_bypass {
+            return Ok(Report { pushed: Some(push(grid, dir, 0).into_diagnostic()?), ..self.done(grid) });
+        }
         let own = Roster::read(&folder_of(dir, &self.switch)).into_diagnostic()?.contacts()[0].clone();
         let found = console.inspect(grid, &own, self.made_safe).into_diagnostic()?;
         let allowed = match is_bypass {
@@ -98,8 +102,7 @@ impl Args {
             ends.iter().map(|end| format!("A tag or a hold may stand on {end:?} at {:?}.", self.switch)),
         );
         if !guards.is_empty() && !self.yes {
-            let cause =
-                "these would become tags on the new sections, to be lifted with untag. Give --yes to go on";
+            let cause = "these would become tags on the new sections, to be lifted with untag --unknown-holders. Give --yes to go on";
             return Ok(Report { guards, ..refused(cause) });
         }
         let tagged = Vec::from_iter(
