@@ -108,7 +108,7 @@ About a third of the runs had a sentence that said just what the interlock had m
 
 ### What the checker had wrong
 
-Each change has a test on both sides of its edge, except the last two, which have a saved run.
+Each change has a test on both sides of its edge, except the last two, which have a saved run. [A second reading](second-reading-of-the-reasons.md) has since narrowed three of them.
 
 | the checker said | why that was wrong | now |
 | --- | --- | --- |

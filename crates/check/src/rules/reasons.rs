@@ -134,8 +134,8 @@ fn of_section(world: &World, faults: &Faults, section: usize, since: f64) -> Gro
     grounds
 }
 
-/// The switch closed onto the dark section within a poll after its supply had gone. With a dead voltage sensor it would
-/// read the same if it had been in time, and its hold would then bind the section as the one that it last fed.
+/// The switch closed onto the dark section within a poll after its supply had gone. With a dead voltage sensor or a polled
+/// relay it would read the same if it had been in time, and its hold would then bind the section as the one that it last fed.
 fn closed_as_supply_fell(world: &World, switch: usize, section: usize) -> bool {
     let closed_at = world.circuit.closed_at[switch];
     let supply_off = match world.grid.across(switch, End::Section(section)) {
@@ -143,7 +143,10 @@ fn closed_as_supply_fell(world: &World, switch: usize, section: usize) -> bool {
         End::Source(source) => State::SourceOff(source),
     };
     let mut outages = world.history.within(supply_off, [closed_at; 2]);
-    closed_at > world.circuit.supply[section].since
+    let could_miss_voltage =
+        world.has_drivers || world.history.until(State::DeadSensorTowards(switch, section)) >= closed_at;
+    could_miss_voltage
+        && closed_at > world.circuit.supply[section].since
         && outages.any(|[fell_at, _]| closed_at <= fell_at + POLL_MS)
 }
 

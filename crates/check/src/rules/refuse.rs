@@ -233,6 +233,9 @@ impl Refuse {
             changed_at if changed_at > from => docket.schedule(changed_at + REFUSE_MS, due),
             _ => self.dormant.push(due),
         }
+        if let Some(given) = self.given.get_mut(&section).filter(|_| has_witness(world, section)) {
+            given.retain(|one| one.at >= world.circuit.supply[section].since);
+        }
         let given = self.given.get(&section).map_or(&[][..], Vec::as_slice);
         let is_named = |grounds: &Grounds| {
             given.iter().any(|Given { reason, detail, .. }| grounds.flaw(world, *reason, detail).is_none())
@@ -366,6 +369,15 @@ fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given)
 fn is_without_sight(world: &World, section: usize, refusal: &Refusal) -> bool {
     refusal.detail.contains("can't tell whether")
         && world.history.holds(State::DeadSensorTowards(refusal.by, section))
+}
+
+/// A member has been up, with a working sensor, since the section went dark. So no word from before the outage will do.
+fn has_witness(world: &World, section: usize) -> bool {
+    let went_dark = world.circuit.supply[section].since;
+    world.boundary(section).any(|member| {
+        world.down(member).until < went_dark
+            && world.history.until(State::DeadSensorTowards(member, section)) < went_dark
+    })
 }
 
 /// With a wrong flag, the controllers can't know which paths there are.

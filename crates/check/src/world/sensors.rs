@@ -4,7 +4,7 @@ use super::World;
 use super::causes::{Origin, POLL_MS, SENSING_MS, TIMING_MS};
 use super::history::{Obstacle, STILL, State};
 use crate::report::Excuse;
-use larkspur_grid::End;
+use larkspur_grid::{End, Kind};
 
 impl World<'_> {
     /// What fault sensors have left unknown, or got wrong, about a section's outage.
@@ -59,9 +59,11 @@ impl World<'_> {
             (first[0]..=first[1]).contains(&went_dark) && self.circuit.moved_at[feed] > went_dark;
         let fell_for_the_second =
             self.causes.of(section).is_some_and(|outage| outage.faults.contains(&above));
-        // The voltage and the current can each be polled late.
-        let was_never_healthy = second[0] <= lit_at + 2.0 * POLL_MS + TIMING_MS;
-        was_cut_off_for_the_first && fell_for_the_second && was_never_healthy
+        // The voltage and the current can each be polled late. An earlier fault could have been found with this switch open.
+        let struck_as_it_came_live = (second[0] - lit_at).abs() <= 2.0 * POLL_MS + TIMING_MS;
+        // A recloser would have tripped for a fault here, blind or not.
+        let never_trips = self.grid.switches()[feed].kind == Kind::Switch;
+        never_trips && was_cut_off_for_the_first && fell_for_the_second && struck_as_it_came_live
     }
 
     /// Whether a switch round the section that could have carried its outage's current is known to be blind.

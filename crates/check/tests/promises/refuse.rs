@@ -321,6 +321,21 @@ fn a_section_whose_supply_faults_again_as_it_comes_live_is_in_doubt_until_it_is_
     line.breaks(Restore, &format!("{}; 8000 repair n2", script(3050)), "still dark");
     line.breaks(Refuse, &script(3060), "as unsafe");
     line.breaks(Restore, &script(3060), "still dark");
+    line.set("N1", "kind", "recloser").breaks(Restore, &script(3050), "still dark");
+}
+
+#[test]
+fn a_second_fault_that_could_have_been_found_with_the_switch_open_excuses_nothing() {
+    let line = Bench::of("X", "n1 n2", "BN X n1; N1 n1 n2");
+    let script = |struck_at: u32| {
+        format!(
+            "{ISOLATED}; 2000 repair n1; 2010 cleared BN n1; 2600 closes N1; {struck_at} fault n1; 3000 closes BN; \
+             3080 trips BN; 3100 located BN n1; 3700 opens N1; 4000 repair n1; 4010 cleared BN n1; \
+             4200 closes BN; 7000 refused N1 unsafe n2"
+        )
+    };
+    line.excuses(Restore, &script(2950), Excuse::LikeAWrongFlag);
+    line.breaks(Restore, &script(2940), "still dark");
 }
 
 #[test]
@@ -348,6 +363,8 @@ fn a_switch_that_says_it_cannot_see_the_section_has_named_its_next_outage() {
     let (failed, unseen) =
         ("0 dead_voltage_sensor T section=n2 known=true", "T~can't~tell~whether~it~is~live.");
     ring.keeps(Refuse, &script(failed, unseen));
+    let witnessed = script(failed, unseen).replace("kill N1", "kill BN");
+    ring.breaks(Refuse, &witnessed, "no refusal names it");
     ring.breaks(Refuse, &script("", unseen), "no refusal names it");
     ring.breaks(Refuse, &script(failed, "N1~does~not~answer."), "no refusal names it");
 }
@@ -372,6 +389,8 @@ fn a_hold_is_a_reason_for_a_section_that_its_switch_closed_onto_within_a_poll_of
              3000 hand_open T; 3000 drops T; 3100 closes BS; 5500 refused N2 held_open n3 detail=T~is~held."
         )
     };
-    bench.keeps(Refuse, &script(2100));
-    bench.breaks(Refuse, &script(2101), "as held_open");
+    let unseen = |closed_at| format!("0 dead_voltage_sensor T section=n3 known=true; {}", script(closed_at));
+    bench.keeps(Refuse, &unseen(2100));
+    bench.breaks(Refuse, &unseen(2101), "as held_open");
+    bench.breaks(Refuse, &script(2100), "as held_open");
 }
