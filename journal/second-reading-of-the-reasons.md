@@ -22,7 +22,7 @@ The two worlds are sound for a `switch` whose own close comes within a few polls
 
 | saved run | verdict |
 | --- | --- |
-| The fault comes 1 ms before a `switch` closes. | It stays excused. |
+| The fault comes 1 ms before a `switch` closes. | That seed stays excused. With seed 449 the current begins over 55 ms before the close, which then lands behind a nearer fault, and the checker allows another. That is open, as `a-current-from-before-a-close-leaves-a-doubt`. |
 | The fault comes 12 ms after a **recloser** closes. | The second world doesn't exist. We ran it, with W3 blind and the fault in c3: W3 located c3 at once, because a blind recloser still trips. The case is open again, as `a-recloser-that-did-not-trip-is-doubted`. |
 | The fault comes 676 ms before a slow breaker closes, and the switch below has closed in the dark. | The readings are alike, but only because the controllers chose to close in the dark. One that waits for voltage has no doubt. The window had no lower edge, and is now 55 ms each way. The case is open again, as `a-second-fault-as-a-switch-closes-strands-its-load`. |
 
