@@ -3,6 +3,7 @@
 mod dice;
 mod lines;
 mod small;
+mod solar;
 mod storm;
 mod utility;
 

@@ -249,8 +249,6 @@ if self.follow_cold(&change.darkened) && change.lit.is_empty() && change.darkene
     }
 
     fn open(&mut self, switch: usize, cause: Cause, commanded_at: Option<f64>) -> Change {
-let is_sluggish = self.world.history.holds(State::MovingSlowly(switch));
-let judged_at = commanded_at.filter(|_| is_sluggish).unwrap_or(self.world.now);
         let Plant { world, operator, .. } = self;
         let is_forced = cause != Cause::Command || (world.is_overdue(switch) && !world.has_drivers);
         self.overdue.remove(&switch);
@@ -293,6 +291,8 @@ let judged_at = commanded_at.filter(|_| is_sluggish).unwrap_or(self.world.now);
     }
 
     fn close(&mut self, switch: usize, asked: bool, commanded_at: Option<f64>) -> Change {
+let is_sluggish = self.world.history.holds(State::MovingSlowly(switch));
+let judged_at = commanded_at.filter(|_| is_sluggish).unwrap_or(self.world.now);
         let change = self.make_contact(switch);
         let Plant { world, docket, operator, .. } = self;
         let commanded_at = commanded_at.unwrap_or(world.now);

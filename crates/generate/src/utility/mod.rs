@@ -5,7 +5,7 @@ mod ties;
 mod valley;
 
 use crate::dice::{Purpose, dice};
-use larkspur_grid::{DEFAULT_REACH, DEFAULT_REBOOT_MS, Grid, GridFile, InputError, MAX_MEMBERS};
+use larkspur_grid::{ColdLoad, DEFAULT_REACH, DEFAULT_REBOOT_MS, Grid, GridFile, InputError, MAX_MEMBERS};
 use std::ops::RangeInclusive;
 
 const CONTROLLERS: RangeInclusive<usize> = 20..=2_400_000;
@@ -26,6 +26,9 @@ pub struct UtilitySpec {
     pub reclosing: bool,
     pub reach: u8,
     pub reboot_ms: f64,
+/// The share of sections that have solar.
+pub solar_share: f64,
+pub cold_load: Option<ColdLoad>,
 }
 
 impl UtilitySpec {
@@ -40,7 +43,7 @@ impl UtilitySpec {
             limited_share: 0.25,
             reclosing: false,
             reach: DEFAULT_REACH,
-            reboot_ms: DEFAULT_REBOOT_MS,
+            reboot_ms: DEFAULT_REBOOT_MS, solar_share: 0.0, cold_load: None,
         };
         spec.with_feeders((controllers / 20).max(2))
     }
@@ -56,11 +59,7 @@ impl UtilitySpec {
             if range.contains(&value) { Ok(()) } else { Err(InputError::new(name, cause)) }
         };
         let UtilitySpec { controllers, feeders, substations, .. } = *self;
-        if !(0.0..=1.0).contains(&self.limited_share) {
-            return Err(InputError::new(
-                "limited",
-                format!("is {}, and must be from 0 to 1", self.limited_share),
-            ));
+for (name, share) in [("limited", self.limited_share), ("solar", self.solar_share)] { if !(0.0..=1.0).contains(&share) { return Err(InputError::new(name, format!("is {share}, and must be from 0 to 1"))); }
         }
         within("controllers", controllers, CONTROLLERS, String::new())?;
         let range = controllers.div_ceil(*CONTROLLERS_PER_FEEDER.end()).max(2)
@@ -95,6 +94,8 @@ pub fn utility(spec: &UtilitySpec) -> Result<Grid, InputError> {
         file = crate::lines::add_physics(Grid::new(file)?, spec.seed)?;
     }
     (file.reach, file.reboot_ms) = (spec.reach, spec.reboot_ms);
+file.cold_load = spec.cold_load;
+crate::solar::add(&mut file, spec.solar_share, &mut dice);
     if spec.reclosing {
         let protective = file.switches.iter_mut().filter(|switch| switch.kind.trips());
         protective.for_each(|switch| switch.reclose_ms = RECLOSE_MS.into());

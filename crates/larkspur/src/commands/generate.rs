@@ -57,6 +57,12 @@ struct UtilityArgs {
     /// 2 lets a controller also talk to its neighbours' neighbours
     #[arg(long, default_value_t = UtilitySpec::default().reach)]
     reach: u8,
+/// The share of sections that have solar
+#[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+solar: f64,
+/// Give every section this cold load
+#[arg(long, num_args = 3, value_names = ["AFTER_MS", "FACTOR", "FOR_MS"], action = clap::ArgAction::Set)]
+cold_load: Vec<f64>,
 }
 
 #[derive(clap::Args)]
@@ -136,6 +142,7 @@ impl UtilityArgs {
             spec = spec.with_feeders(feeders);
         }
         UtilitySpec {
+solar_share: self.solar, cold_load: self.cold_load.first_chunk().map(|&[after_ms, factor, for_ms]| larkspur_grid::ColdLoad { after_ms, factor, for_ms }),
             substations: self.substations.unwrap_or(spec.substations),
             impedances: self.impedances,
             limited_share: self.limited,
