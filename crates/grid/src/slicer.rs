@@ -192,7 +192,7 @@ fn cell_kind(grid: &Grid, end: End, feeder_of: &FxHashMap<usize, FeederIx>) -> C
                 phases: section.phases,
                 floor_pu: grid.floor_pu(index),
                 feeder,
-                der_kw: section.der_kw,
+                der_kw: section.der_kw, cold_load: grid.cold_load(index),
             })
         }
     }

@@ -83,6 +83,6 @@ pub fn drawn_kw(&self, section: usize) -> f64 { self.real_kw(section) * self.col
 
     pub fn booked_kw_before(&self, section: usize, t: f64) -> f64 {
         let measured_kw = self.last_measured_kw.get(&section).copied().unwrap_or(0.0);
-        self.real_kw_before(section, t).max(self.planned_kw(section)).max(measured_kw) * self.cold.booked_factor(section)
+        self.real_kw_before(section, t).max(self.planned_kw(section)).max(measured_kw) * self.cold.booked_factor_before(section, t)
     }
 }

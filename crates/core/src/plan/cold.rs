@@ -13,7 +13,7 @@ impl Layout<'_> {
     }
 
     /// The record of a member that has been given up may be from before the section warmed.
-    fn is_cold(&self, cell: usize) -> bool {
+    pub fn is_cold(&self, cell: usize) -> bool {
         let says_so = |member: usize| self.has(member, State::cold(side_at(&self.domain.edges[member], cell)));
         self.members(cell).any(says_so)
             && (self.members(cell).all(|member| self.is_given_up(cell, member))

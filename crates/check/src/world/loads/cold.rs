@@ -8,7 +8,9 @@ const FORESIGHT_MS: f64 = 5_000.0;
 
 /// The sections with a cold load that have lost their supply, until they are live and warm.
 #[derive(Default)]
-pub struct Cold(BTreeMap<usize, Spell>);
+pub struct Cold { spells: BTreeMap<usize, Spell>,
+/// For each section, the factors that it has been booked at, each with when that began.
+booked: BTreeMap<usize, Vec<(f64, f64)>> }
 
 struct Spell {
     cold: ColdLoad,
@@ -27,23 +29,23 @@ impl Cold {
     pub fn watch(&mut self, section: usize, cold: ColdLoad, now: f64) {
         let (owed_ms, presumed_ms) = (0.0, 0.0);
         let warm = Spell { cold, dark_since: None, followed_at: now, owed_ms, presumed_ms, is_booked: false, due: None };
-        self.0.entry(section).or_insert(warm);
+        self.spells.entry(section).or_insert(warm);
     }
 
     /// Each with when it went dark, if it is.
     pub fn watched(&self) -> Vec<(usize, Option<f64>)> {
-        self.0.iter().map(|(&section, spell)| (section, spell.dark_since)).collect()
+        self.spells.iter().map(|(&section, spell)| (section, spell.dark_since)).collect()
     }
 
     pub fn forget_if_warm(&mut self, section: usize) {
         if self.booked_factor(section) == 1.0 {
-            self.0.remove(&section);
+            self.spells.remove(&section);
         }
     }
 
     /// Returns when it must next be followed, if that is news.
     pub fn follow(&mut self, section: usize, now: f64, has_voltage: bool, is_forgotten: bool) -> Option<f64> {
-        let it = self.0.get_mut(&section)?;
+        let it = self.spells.get_mut(&section)?;
         let ColdLoad { after_ms, for_ms, .. } = it.cold;
         let left = |ms: f64| (it.followed_at + ms - now).max(0.0);
         (it.owed_ms, it.presumed_ms) = match it.dark_since {
@@ -53,14 +55,16 @@ impl Cold {
         };
         (it.followed_at, it.dark_since) = (now, (!has_voltage).then(|| it.dark_since.unwrap_or(now)));
         let booked_from = it.dark_since.map(|since| since + after_ms - FORESIGHT_MS);
+let was_booked = it.is_booked;
         it.is_booked = it.presumed_ms > 0.0 || booked_from.is_some_and(|from| from <= now);
+if it.is_booked != was_booked { self.booked.entry(section).or_default().push((now, if it.is_booked { it.cold.factor } else { 1.0 })); }
         let falls_at = [it.owed_ms, it.presumed_ms].into_iter().find(|&ms| ms > 0.0).map(|ms| now + ms);
         let due = booked_from.or(falls_at).filter(|&due| due > now)?;
         it.due.is_none_or(|known| known <= now || due < known).then(|| *it.due.insert(due))
     }
 
     fn factor_if(&self, section: usize, is_cold: impl Fn(&Spell) -> bool) -> f64 {
-        self.0.get(&section).filter(|it| is_cold(it)).map_or(1.0, |it| it.cold.factor)
+        self.spells.get(&section).filter(|it| is_cold(it)).map_or(1.0, |it| it.cold.factor)
     }
 
     pub fn real_factor(&self, section: usize) -> f64 {
@@ -71,6 +75,10 @@ impl Cold {
     pub fn factor_at(&self, section: usize, t: f64) -> f64 {
         self.factor_if(section, |it| it.owed_ms > 0.0 || it.dark_since.is_some_and(|since| t >= since + it.cold.after_ms))
     }
+
+pub fn booked_factor_before(&self, section: usize, t: f64) -> f64 {
+self.booked.get(&section).and_then(|all| all.iter().rfind(|(at, _)| *at < t)).map_or(1.0, |it| it.1)
+}
 
     pub fn booked_factor(&self, section: usize) -> f64 {
         self.factor_if(section, |it| it.is_booked)
