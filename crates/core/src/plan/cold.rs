@@ -2,6 +2,7 @@
 
 use super::layout::Layout;
 use crate::messages::record::State;
+use larkspur_grid::CellKind;
 use larkspur_grid::walk::side_at;
 use larkspur_interlock::Need;
 
@@ -19,6 +20,11 @@ impl Layout<'_> {
             && (self.members(cell).all(|member| self.is_given_up(cell, member))
                 || self.members(cell).any(|member| says_so(member) && !self.is_given_up(cell, member)))
     }
+
+pub fn is_own_feeder_cold(&self) -> bool {
+let is_own = |cell: usize| matches!(self.domain.cells[cell].kind, CellKind::Section { feeder, .. } if self.domain.edges[self.own].feeders.contains(&feeder));
+(0..self.domain.cells.len()).any(|cell| is_own(cell) && self.is_cold(cell))
+}
 
     /// What a refusal for want of room adds.
     pub fn cold_sentence(&self) -> &'static str {
