@@ -6,11 +6,14 @@ use larkspur_grid::Side;
 use larkspur_mesh::{Automation, Order, OrderId};
 use serde::Serialize;
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// No dead breaker may hold the order back for long.
 const FIRST_LOOK: Duration = Duration::from_secs(1);
 const ROLL_CALL: Duration = Duration::from_secs(2);
+/// The longest that one switch is given to latch `on` and hand it to the next.
+const SPREAD_PATIENCE: Duration = Duration::from_secs(3);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct EverywhereReport {
@@ -56,19 +59,34 @@ impl Console {
             _ => None,
         });
         let (orders, all) = (orders.collect(), Vec::from_iter(roster.contacts()));
-        let (mut unchanged, mut silent) = (Vec::new(), Vec::new());
-        for (contact, mode) in all.iter().zip(self.modes(&all, ROLL_CALL)) {
-            match (mode, resumes) {
-                (None, _) => silent.push(contact.id.clone()),
-                // Latches that are not set will take their feeder's setting, which may be either.
-                (Some(Automation::Unset), _)
-                | (Some(Automation::On), false)
-                | (Some(Automation::Off), true) => unchanged.push(contact.id.clone()),
-                _ => {}
-            }
-        }
+        let (unchanged, silent) = self.unconfirmed(&all, resumes);
         let confirmed = all.len() - unchanged.len() - silent.len();
         EverywhereReport { done: confirmed == all.len(), confirmed, unchanged, silent, left_advising, orders }
+    }
+
+    /// The ids of those that lack the setting, and of those that are silent.
+    ///
+    /// A breaker says "done" to `on` once its feeder has heard, and the switches then latch it one after another. So those
+    /// that lack it are asked again for as long as it is spreading.
+    fn unconfirmed(&mut self, all: &[&Contact], resumes: bool) -> (Vec<String>, Vec<String>) {
+        let old = if resumes { Automation::Off } else { Automation::On };
+        let (mut lacking, mut silent, mut spread_at) = (all.to_vec(), Vec::new(), Instant::now());
+        loop {
+            let asked = std::mem::take(&mut lacking);
+            let has_stopped = spread_at.elapsed() >= SPREAD_PATIENCE;
+            for (&contact, mode) in asked.iter().zip(self.modes(&asked, ROLL_CALL)) {
+                match mode {
+                    None => silent.push(contact.id.clone()),
+                    // Latches that are not set will take their feeder's setting, which may be either.
+                    Some(mode) if mode == old || mode == Automation::Unset => lacking.push(contact),
+                    Some(_) => spread_at = Instant::now(),
+                }
+            }
+            if !resumes || lacking.is_empty() || (has_stopped && lacking.len() == asked.len()) {
+                return (lacking.iter().map(|contact| contact.id.clone()).collect(), silent);
+            }
+            std::thread::sleep(ASK_AGAIN_AFTER);
+        }
     }
 
     fn modes(&mut self, contacts: &[&Contact], patience: Duration) -> Vec<Option<Automation>> {
