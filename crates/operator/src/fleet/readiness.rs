@@ -41,7 +41,8 @@ impl Survey<'_> {
             (reading.battery_low, "The battery is low"),
             (reading.read_only, "The driver only reads its relay"),
             (reading.local, "The switchgear is in local mode"),
-            (reading.unfit_to_close, "The relay is not fit for unattended closing"),
+            // A read-only driver reports every relay as unfit.
+            (reading.unfit_to_close && !reading.read_only, "The relay is not fit for unattended closing"),
             (reading.move_refused || reading.overdue.is_some(), "The last move failed"),
             (reading.hold.is_some(), "A hold stands"),
             (status.log_failed, "The log can't be written"),

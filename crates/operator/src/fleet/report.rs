@@ -55,12 +55,12 @@ impl fmt::Display for Total {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let plural = |count: u64| if count == 1 { "" } else { "s" };
         let Self { sections, kw, customers } = *self;
-        write!(
-            f,
-            "{sections} section{}, {kw:.0} kW, {customers} customer{}",
-            plural(sections as u64),
-            plural(customers)
-        )
+        write!(f, "{sections} section{}, {kw:.0} kW", plural(sections as u64))?;
+        // A grid that gives no counts has 0 for every section.
+        if customers > 0 {
+            write!(f, ", {customers} customer{}", plural(customers))?;
+        }
+        Ok(())
     }
 }
 

@@ -146,3 +146,29 @@ fn a_low_battery_is_an_alarm_and_so_is_a_block_on_reclosing_that_no_tag_calls_fo
     scene.status(BN).reading.reclose_block = true;
     assert_eq!(scene.turns(), ["ended RecloseBlocked BN"]);
 }
+
+#[test]
+fn a_relay_is_not_called_unfit_because_its_driver_only_reads_it() {
+    let mut scene = Scene::normal();
+    [BN, N1].into_iter().for_each(|switch| scene.status(switch).reading.unfit_to_close = true);
+    scene.status(N1).reading.read_only = true;
+    assert_eq!(scene.turns(), ["raised NotReady BN"]);
+    assert_eq!(
+        scene.picture.of(Subject::Feeder(BN))[0].detail,
+        "The driver only reads its relay at N1. The relay is not fit for unattended closing at BN."
+    );
+}
+
+#[test]
+fn an_outage_is_not_said_to_have_no_customers_where_the_grid_does_not_count_them() {
+    let mut scene = Scene::normal();
+    scene.set(N1, Position::Open, [true, false]);
+    scene.set(T, Position::Open, [false, true]);
+    scene.turns();
+    assert_eq!(FleetReport::new(&scene.grid, &scene.picture).dark.to_string(), "1 section, 600 kW");
+    scene.set(BN, Position::Open, [true, false]);
+    scene.set(N1, Position::Open, [false; 2]);
+    scene.turns();
+    let dark = FleetReport::new(&scene.grid, &scene.picture).dark;
+    assert_eq!(dark.to_string(), "2 sections, 1500 kW, 90 customers");
+}
