@@ -12,7 +12,10 @@ from pathlib import Path
 from circuit import Circuit
 from makes import MAKES
 
-ORDERS = "fault|temporary|repair SECTION, panel-open|panel-close|local|remote|restart|overflow SWITCH, show"
+ORDERS = (
+    "fault|temporary|repair SECTION, "
+    "panel-open|panel-close|local|remote|reset|block|battery-low|battery-good|restart|overflow SWITCH, show"
+)
 
 
 def obey(circuit: Circuit, sections: list[str], order: str) -> str:
@@ -29,6 +32,12 @@ def obey(circuit: Circuit, sections: list[str], order: str) -> str:
             relay.place(True)
         case "local" | "remote" if relay:
             relay.local = verb == "local"
+        case "reset" if relay:
+            relay.obey("reset_flags")
+        case "block" if relay:
+            relay.obey("block_reclosing")
+        case "battery-low" | "battery-good" if relay:
+            relay.battery_low = verb == "battery-low"
         case "restart" if relay:
             relay.log.add("start")
         case "overflow" if relay:
@@ -43,7 +52,7 @@ def obey(circuit: Circuit, sections: list[str], order: str) -> str:
         "open": [name for name, relay in circuit.relays.items() if not relay.closed],
         "dark": [name for name in sections if name not in circuit.paths],
         "faults": sorted(circuit.faults),
-        "unsafe moves": circuit.hazards,
+        "unsafe moves": list(dict.fromkeys(circuit.hazards)),
     }
     return "; ".join(f"{title}: {', '.join(names) or 'none'}" for title, names in lists.items())
 

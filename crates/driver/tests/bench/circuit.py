@@ -60,7 +60,7 @@ class Relay(ABC):
         self.live, self.changes, self.indicator = [True, True], [65_535, 7], [False, False]
         self.openings = self.trips = self.panel_opens = self.shots = 0
         self.local = self.refuses = self.frozen = self.cut = self.blocked = self.moving = False
-        self.ignores_controls = self.tagged = self.fault_at_loss = self.hangs_up = False
+        self.ignores_controls = self.tagged = self.fault_at_loss = self.hangs_up = self.battery_low = False
         self.current_towards: int | None = None
         self.tripping: asyncio.TimerHandle | None = None
         self.reclosing: asyncio.TimerHandle | None = None

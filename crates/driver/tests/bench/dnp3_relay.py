@@ -119,6 +119,7 @@ class Dnp3Relay(Relay):
         return self.values
 
     def class_0(self) -> bytes:
+        self.log.shown[BINARIES["battery_low"]] = self.battery_low
         binaries = [objects.BinaryPoint(on, int(index not in self.offline)) for index, on in enumerate(self.log.shown)]
         counters = [objects.CounterPoint(count) for count in [self.panel_opens, self.serial]]
         kw = self.measure_kw()

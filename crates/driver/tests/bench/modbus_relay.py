@@ -73,7 +73,6 @@ class ModbusRelay(Relay):
         # Changes an answer on the wire.
         self.garble: Callable[[bytes], bytes] = lambda answer: answer
         self.busy_every = self.reads = 0
-        self.battery_low = False
         # The address of each write that has been on the wire.
         self.written: set[int] = set()
 

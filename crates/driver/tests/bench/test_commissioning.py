@@ -2,6 +2,7 @@
 
 import json
 
+from bench import obey
 from cases import healed, logged_case, only_for
 from dnp3_relay import CONFIRM, READ, Dnp3Relay
 from modbus_relay import BATTERY_LOW, DEAD_TIMES, SELECTION, ModbusRelay
@@ -112,3 +113,42 @@ async def a_blocked_recloser_and_a_low_battery_are_shown(site: Site) -> None:
     assert await site.order("tag n2") == "done"
     site.relay("BN", ModbusRelay).battery_low = True
     await is_told(site, "switch BN", "reclosing blocked, BATTERY LOW")
+
+
+async def alarms_are(site: Site, *wanted: str) -> None:
+    async def holds() -> bool:
+        conditions = (await site.ask("status"))["conditions"]
+        return {f"{it['kind']} {it['id']}" for it in conditions if it["alarm"] or it["kind"] == "silent"} == set(wanted)
+
+    await eventually(holds, f"the alarms were never {wanted}")
+
+
+@logged_case
+async def trouble_at_a_relay_is_an_alarm_until_it_ends(site: Site) -> None:
+    site.grid["switches"][0]["reclose_ms"] = [500]
+    site.map["points"].setdefault("battery_low", {"table": "discrete_input", "address": BATTERY_LOW})
+    await site.up()
+    await site.answers("switch BN", "reclosing_blocked", False)
+    await alarms_are(site)
+    for order in ["battery-low N1", "local BN", "block BN", "panel-close T"]:
+        obey(site.circuit, [], order)
+    await alarms_are(site, "battery_low N1", "reclose_blocked BN", "parallel T")
+    for order in ["battery-good N1", "remote BN", "panel-open T"]:
+        obey(site.circuit, [], order)
+    await alarms_are(site)
+    # The parallel was made at the panel, and no controller moved anything.
+    assert site.moves() == {} and all("joins two feeds" in hazard for hazard in site.circuit.hazards)
+    site.circuit.hazards.clear()
+
+
+@logged_case
+async def automation_is_confirmed_everywhere_though_each_latch_takes_its_time(site: Site) -> None:
+    await site.up()
+    for setting in ["off", "on"]:
+        # Each round of questions also puts more than a round trip between the orders, as a lift needs.
+        for switch in site.relays:
+            await site.answers(f"switch {switch}", "advise_only", False)
+        report = await site.ask(f"automation {setting} --all")
+        assert report["done"] and report["left_advising"] == [], report
+        for switch in site.relays:
+            assert (await site.ask(f"switch {switch}"))["automation_off"] == (setting == "off")
