@@ -145,6 +145,7 @@ impl Delivery {
         };
         (self.sent, self.sent_at) = (self.sent + 1, now);
         let call = Call {
+            writing: None,
             id: consignment.packing.wrapping_add(self.sent),
             nonce: random::number(),
             ticket: self.ticket,
