@@ -54,7 +54,7 @@ function switchFacts(network, at) {
     ["Joins", ends.map((end) => network.nodes[end].id).join(" and ")],
     [
       network.isField ? "Planned load" : "Carries",
-      network.is("unsure", at) ? "unknown" : power(network.flowKw(at)) + rating,
+      network.is("unsure", at) || network.isInRing(at) ? "unknown" : power(network.flowKw(at)) + rating,
     ],
     ["Automation", kind === "breaker" && automation(network, at)],
   ];

@@ -139,7 +139,9 @@ export class GridMap {
     const { network, scene } = this;
     const feeder = network.switches[scene.feeder];
     const load = () =>
-      `${power(network.flowKw(scene.feeder))} of ${power(feeder.ratingKw ?? 0)}, ${percent(network.loading(scene.feeder))}`;
+      network.isInRing(scene.feeder)
+        ? "in parallel, so its load is unknown"
+        : `${power(network.flowKw(scene.feeder))} of ${power(feeder.ratingKw ?? 0)}, ${percent(network.loading(scene.feeder))}`;
     fill(
       this.#trail,
       button("button", () => this.#show(this.#utility), "Whole utility"),

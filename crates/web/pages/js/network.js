@@ -200,7 +200,16 @@ export class Network {
   /** The sections that would go dark if this switch opened. @param {number} at */
   fedThrough(at) {
     const fed = this.switches[at].ends.filter((end) => this.supply.via[end] === at);
-    return this.#island(fed, at);
+    const beyond = this.#island(fed, at);
+    // In a parallel or a loop they have another way to a source.
+    if (beyond.some((node) => this.nodes[node].source && !this.is("off", node))) return [];
+    return beyond.filter((node) => !this.nodes[node].source);
+  }
+
+  /** It is part of a parallel or a loop, so positions don't tell what it carries. @param {number} at */
+  isInRing(at) {
+    const { id } = this.switches[at];
+    return this.notes().some(({ kind, switches }) => ["parallel", "loop"].includes(kind) && switches?.includes(id));
   }
 
   /** The sections whose supply passes a tie, be it to another feeder or within their own. */
@@ -211,7 +220,7 @@ export class Network {
   /** The dark sections that this switch would join if it closed. @param {number} at */
   energizedBy(at) {
     const dark = this.switches[at].ends.filter((end) => this.isDark(end));
-    return this.#island(dark, at);
+    return this.#island(dark, at).filter((node) => !this.nodes[node].source);
   }
 
   /** The dark sections that these moves would feed. @param {Map<number, boolean>} moves whether each switch opens */
@@ -220,7 +229,7 @@ export class Network {
     return this.darkSections().filter((node) => source[node] !== NONE);
   }
 
-  /** The sections that closed switches, other than this one, join to these. @param {number[]} starts @param {number} without */
+  /** The nodes that closed switches, other than this one, join to these. @param {number[]} starts @param {number} without */
   #island(starts, without) {
     const reached = new Set(starts);
     for (const node of reached) {
@@ -230,7 +239,7 @@ export class Network {
         if (at !== without && (this.is("unsure", at) ? seemsClosed : !this.is("open", at))) reached.add(next);
       }
     }
-    return [...reached].filter((node) => !this.nodes[node].source);
+    return [...reached];
   }
 
   /** @param {number} at @param {number} end */

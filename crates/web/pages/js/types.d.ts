@@ -78,6 +78,7 @@ interface Condition {
   id: string;
   known: boolean;
   feeder?: string;
+  switches?: string[];
   detail: string;
   kw?: number;
   customers?: number;

@@ -16,6 +16,25 @@ describe("behind a hold and a tag", async () => {
     const { named } = await give(lab, "BN", "Release", goesLive(lab, "n2"));
     assert.deepEqual(named, ["n2", "n3"]);
   });
+
+  // The lab makes no parallel, so this draws its own.
+  test("an open cuts off nothing that a parallel or a loop still feeds", async () => {
+    const cutOff = await lab.page.evaluate(async () => {
+      const [{ Network }, { open }] = await Promise.all([import("larkspur/network.js"), import("larkspur/effects.js")]);
+      const nodes = ["North", "South", "n1", "n2", "spur", "s1"].map((id, at) => ({ id, source: at < 2, kw: 100 }));
+      const ends = { BN: [0, 2], N1: [2, 3], N2: [3, 4], BS: [1, 5], T: [3, 5], L: [2, 3] };
+      const switches = Object.entries(ends).map(([id, ends], at) => ({ id, ends, kind: "switch", tie: at > 3 }));
+      return [4, 5].map((tie) => {
+        const network = new Network({ edition: 0, name: "", nodes, switches });
+        network.apply([{ t: 0, state: "open", kind: "switch", at: tie, on: false }]);
+        return switches.map((_, at) => open(network, at).match(/cuts off (.*?)( \(|\.)/)[1]);
+      });
+    });
+    assert.deepEqual(cutOff, [
+      ["nothing", "nothing", "spur", "nothing", "nothing", "nothing"],
+      ["n1, n2 and spur", "nothing", "spur", "s1", "nothing", "nothing"],
+    ]);
+  });
 });
 
 describe("with a tag on the backup, and a hold beside the fault", async () => {
