@@ -126,7 +126,7 @@ async def alarms_are(site: Site, *wanted: str) -> None:
 @logged_case
 async def trouble_at_a_relay_is_an_alarm_until_it_ends(site: Site) -> None:
     site.grid["switches"][0]["reclose_ms"] = [500]
-    site.map["points"].setdefault("reclosing_blocked", {"table": "holding_register", "address": 0})
+    site.map["points"].setdefault("reclosing_blocked", {"table": "holding_register", "address": 0, "bit": 0})
     site.map["points"].setdefault("battery_low", {"table": "discrete_input", "address": BATTERY_LOW})
     await site.up()
     await site.answers("switch BN", "reclosing_blocked", False)
