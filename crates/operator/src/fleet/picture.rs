@@ -1,19 +1,23 @@
 //! The conditions that stand. One ends only when a controller shows that it has, and never because nobody answers.
 
 use super::rings::Ring;
-use super::{Condition, Subject, Survey, Turn};
+use super::{Condition, Kind, Subject, Survey, Turn};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
-pub struct Picture(BTreeMap<Subject, Vec<Condition>>);
+pub struct Picture {
+    conditions: BTreeMap<Subject, Vec<Condition>>,
+    /// For each tagged section, the switches whose last word was that they have a tag on it.
+    hung_at: BTreeMap<Subject, BTreeSet<String>>,
+}
 
 impl Picture {
     pub fn of(&self, subject: Subject) -> &[Condition] {
-        self.0.get(&subject).map_or(&[], Vec::as_slice)
+        self.conditions.get(&subject).map_or(&[], Vec::as_slice)
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Condition> {
-        self.0.values().flatten()
+        self.conditions.values().flatten()
     }
 
     pub(super) fn revise(
@@ -27,9 +31,10 @@ impl Picture {
         );
         let mut turns = Vec::new();
         for &subject in subjects {
-            let before = self.0.remove(&subject).unwrap_or_default();
+            let before = self.conditions.remove(&subject).unwrap_or_default();
             let mut now = survey.conditions(subject);
             now.extend(of_rings.remove(&subject));
+            let may_be_tagged = self.follow_tags(survey, subject, &now);
             for new in &now {
                 match before.iter().find(|old| old.kind == new.kind) {
                     None => turns.push(Turn::Raised(new.clone())),
@@ -42,7 +47,7 @@ impl Picture {
                     continue;
                 }
                 let was_known = std::mem::take(&mut old.known);
-                if survey.has_ended(&old) {
+                if survey.has_ended(&old) || (is_tag(&old) && !may_be_tagged) {
                     turns.push(Turn::Ended(Condition { known: true, ..old }));
                 } else {
                     turns.extend(was_known.then(|| Turn::Unknown(old.clone())));
@@ -50,9 +55,25 @@ impl Picture {
                 }
             }
             if !now.is_empty() {
-                self.0.insert(subject, now);
+                self.conditions.insert(subject, now);
             }
         }
         turns
     }
+
+    /// Returns whether any switch's last word is of a tag. One that fell silent with none keeps no other's tag standing.
+    fn follow_tags(&mut self, survey: &Survey, subject: Subject, now: &[Condition]) -> bool {
+        let mut hung_at = self.hung_at.remove(&subject).unwrap_or_default();
+        hung_at.retain(|id| !survey.is_ready(id));
+        hung_at.extend(now.iter().filter(|it| is_tag(it)).flat_map(|it| it.switches.clone()));
+        if hung_at.is_empty() {
+            return false;
+        }
+        self.hung_at.insert(subject, hung_at);
+        true
+    }
+}
+
+fn is_tag(condition: &Condition) -> bool {
+    matches!(condition.kind, Kind::Tagged | Kind::TagUnconfirmed)
 }

@@ -103,6 +103,21 @@ fn a_tag_does_not_end_when_the_controller_that_has_it_falls_silent() {
 }
 
 #[test]
+fn a_lifted_tag_ends_beside_a_silent_controller_unless_that_had_one_too() {
+    for (other, turn) in [(None, "ended Tagged n2"), (Some(Tag::InForce), "unknown Tagged n2")] {
+        let mut scene = Scene::normal();
+        scene.status(N1).sides[1].tag = Some(Tag::InForce);
+        scene.status(T).sides[0].tag = other;
+        assert_eq!(scene.turns(), ["raised Tagged n2"]);
+        scene.statuses[T] = None;
+        scene.turns();
+        scene.status(N1).sides[1].tag = None;
+        assert_eq!(scene.turns(), [turn]);
+        assert!(scene.turns().is_empty());
+    }
+}
+
+#[test]
 fn a_parallel_stands_until_one_of_its_switches_is_known_to_be_open() {
     let mut scene = Scene::normal();
     scene.set(T, Position::Closed, [true; 2]);
