@@ -2,6 +2,7 @@
 
 use super::rings::Ring;
 use super::{Condition, Kind, Subject, Survey, Turn};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -29,11 +30,17 @@ impl Picture {
         let mut of_rings = BTreeMap::from_iter(
             rings.iter().flat_map(|ring| survey.of_ring(ring)).map(|it| (it.subject, it)),
         );
+        let gains = LazyCell::new(|| survey.gains_of_bypasses());
         let mut turns = Vec::new();
         for &subject in subjects {
             let before = self.conditions.remove(&subject).unwrap_or_default();
             let mut now = survey.conditions(subject);
             now.extend(of_rings.remove(&subject));
+            if let Some(silent) = now.iter_mut().find(|it| it.kind == Kind::Silent)
+                && let Some(gain) = gains.get(&silent.id)
+            {
+                silent.detail += &format!(" {gain}");
+            }
             let may_be_tagged = self.follow_tags(survey, subject, &now);
             for new in &now {
                 match before.iter().find(|old| old.kind == new.kind) {

@@ -187,3 +187,16 @@ fn an_outage_is_not_said_to_have_no_customers_where_the_grid_does_not_count_them
     let dark = FleetReport::new(&scene.grid, &scene.picture).dark;
     assert_eq!(dark.to_string(), "2 sections, 1500 kW, 90 customers");
 }
+
+#[test]
+fn a_silent_controller_is_listed_with_what_its_bypass_would_win_back() {
+    let mut scene = Scene::normal();
+    (scene.statuses[N1], scene.statuses[BS]) = (None, None);
+    scene.turns();
+    let [switch, breaker] = [N1, BS].map(|it| &scene.picture.of(Subject::Switch(it))[0].detail);
+    assert!(
+        switch.contains("fault there. If it stays dead, a bypass would win back up to 600 kW"),
+        "{switch}"
+    );
+    assert!(!breaker.contains("bypass"), "{breaker}");
+}
