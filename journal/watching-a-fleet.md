@@ -56,9 +56,23 @@ to apply an update and redo the lists. Painting took 250 ms with a badge on ever
 - A breaker alone can set its feeder's mode, so a stop can't reach a feeder whose breaker's controller is dead. It names those switches.
 - The browser's test waited for a fault to end and be raised again after a false repair report, and failed one run in five: both can fall between two polls. It now waits for the breaker's two moves, which come from its log.
 
+## A trial by the manual
+
+MATPOWER's `case16ci` was imported and commissioned on 16 DNP3 bench relays, and taken from read-only through advise to closing. Faults were then worked from the console in Chromium,
+with one controller dead, and each answer was compared with the bench. No controller made a wrong move. These answers were wrong, and the tests had missed them because the lab is kinder than a relay:
+
+| wrong answer | why the tests missed it |
+| --- | --- |
+| `automation on --all` named switches as unchanged, in 30 of 30 tries. A breaker says "done" once its feeder has heard, and the latches follow one by one. | The lab latches at once: 0 of 198 tries failed there. |
+| In a parallel, the preview of the open that the alarm asks for said that it would cut off 15.1 MW. It cut off nothing. | The lab makes no parallel. |
+| A tag that was lifted beside a dead controller stayed on the page. | No test lifted one there while watching. |
+| Every read-only relay was called unfit, just after `check` had passed its fitness. 11 MW dark was "0 customers". | Their fleets had no read-only driver, and their grids had counts. |
+
+The first had shown before as one failure in 40 runs of a test, whose report was not kept. The first guess was the rule that refuses a lift within a round trip of its protection. None of those 228 tries was refused so.
+The breaker could wait for every latch, as it does for `off`, but a tie rightly stays off while its other feeder is. So the command asks the stragglers again until none has changed for 3 s. A stop still reports at once.
+
 ## Still to do
 
-The picture doesn't show which bypasses are due, nor each controller's revision. Each would be one more kind in `fleet/survey.rs`. The page's sequence of events has a line for each section, and should pool them as the outages are.
+The picture doesn't show each controller's revision. That would be one more kind in `fleet/survey.rs`. The page's sequence of events has a line for each section, and should pool them as the outages are.
 
-In one of 40 runs of its test on a loaded machine, `automation on --all` was not confirmed just after `automation off --all`. Its report was not kept, so the cause is unknown.
-The order may have been refused because the setting could be newer than it, or the tie may have changed after the roll call.
+A fault beside a dead controller is listed only as dark, though a live neighbour saw its current go in. During a parallel the page's "on backups", "Fed by" and list of backups still follow one of the two feeds.
