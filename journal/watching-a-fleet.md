@@ -73,6 +73,6 @@ The breaker could wait for every latch, as it does for `off`, but a tie rightly 
 
 ## Still to do
 
-The picture doesn't show each controller's revision. That would be one more kind in `fleet/survey.rs`. The page's sequence of events has a line for each section, and should pool them as the outages are.
+The page's sequence of events has a line for each section, and should pool them as the outages are.
 
 A fault beside a dead controller is listed only as dark, though a live neighbour saw its current go in. During a parallel the page's "on backups", "Fed by" and list of backups still follow one of the two feeds.
