@@ -1,8 +1,11 @@
 //! What the protocol inside a keeper is allowed to hear.
 
-use larkspur_grid::{Grid, NeighbourIx, Side, Slice};
+use larkspur_grid::{EdgeIx, Grid, NeighbourIx, Position, Side, Slice};
 use larkspur_keeper::{Deposit, Keeper, Latched};
-use larkspur_mesh::{Asked, Effect, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Refusal, Time};
+use larkspur_mesh::{
+    Asked, Contacts, Effect, Hold, HoldCause, Incarnation, Inputs, Known, Order, OrderId, Pace, Protocol,
+    Reading, Refusal, Time, View,
+};
 use std::sync::Arc;
 
 /// The lives that it has heard.
@@ -28,20 +31,61 @@ impl Protocol for Listener {
     }
 }
 
-#[test]
-fn a_life_whose_latches_are_older_than_its_deposit_is_not_heard() {
+struct NoRecords;
+
+impl View<()> for NoRecords {
+    fn get(&self, _: EdgeIx) -> Option<Known<'_, ()>> {
+        None
+    }
+    fn changes(&self) -> u64 {
+        0
+    }
+}
+
+fn start(life: u64, watermark: u64) -> Keeper<Listener> {
     let grid = Grid::from_json(include_str!("../../../examples/two-feeders.grid.json")).unwrap();
-    let slice = Arc::new(grid.slices().swap_remove(0));
-    let start = |life, watermark| {
-        let mut keeper = Keeper::<Listener>::start(slice.clone(), Incarnation(life), Time(0));
-        keeper.resume(watermark, None);
-        keeper
-    };
+    let mut keeper = Keeper::start(Arc::new(grid.slices().swap_remove(0)), Incarnation(life), Time(0));
+    keeper.resume(watermark, None);
+    keeper
+}
+
+/// Life 1 has deposited a hold with it, at a watermark of 100.
+fn neighbour() -> Keeper<Listener> {
     let (mut neighbour, mut first) = (start(9, 0), start(1, 40));
     first.deposit =
         Some(Deposit { watermark: 100, latched: Latched { is_held: true, ..Latched::default() } });
-    for (life, sender) in [(1, first), (2, start(2, 40)), (3, start(3, 100))] {
-        neighbour.hear(0, Incarnation(life), sender.signal(0));
+    neighbour.hear(0, Incarnation(1), first.signal(0));
+    neighbour
+}
+
+#[test]
+fn a_life_whose_latches_are_older_than_its_deposit_is_not_heard() {
+    let mut neighbour = neighbour();
+    for (life, watermark) in [(2, 40), (3, 100)] {
+        neighbour.hear(0, Incarnation(life), start(life, watermark).signal(0));
     }
     assert_eq!(neighbour.inner.0, [1, 3].map(Incarnation));
+}
+
+#[test]
+fn it_is_heard_only_once_it_has_latched_what_was_handed_back() {
+    let (mut neighbour, mut image) = (neighbour(), start(2, 40));
+    neighbour.hear(0, Incarnation(2), image.signal(0));
+    image.hear(0, Incarnation(9), neighbour.signal(0));
+    let mut is_heard_with = |hold| {
+        let inputs = Inputs {
+            now: Time(0),
+            reading: Reading { hold, ..Reading::resting(Contacts::At(Position::Open), true) },
+            view: &NoRecords,
+            silent: &[false],
+            log_failed: false,
+            answer_unlogged: false,
+            position_unlogged: false,
+        };
+        image.step(&inputs, &mut Vec::new());
+        neighbour.hear(0, Incarnation(2), image.signal(0));
+        neighbour.inner.0.contains(&Incarnation(2))
+    };
+    assert!(!is_heard_with(None));
+    assert!(is_heard_with(Some(Hold { cause: HoldCause::Order, number: 1 })));
 }
