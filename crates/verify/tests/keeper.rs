@@ -93,6 +93,14 @@ fn trial(events: &[String]) -> Trial {
 }
 
 #[test]
+fn a_latch_goes_only_with_its_last_holder() {
+    let anas = |at_ms, order| event(at_ms, TAG.switch, &format!(r#"{order}, "holder": "Ana""#));
+    let events = [TAG.set(0), anas(1000, TAG.set), TAG.lift(3000), anas(4000, TAG.lift)];
+    assert!(TAG.stands_after(&events[..3]));
+    assert!(!TAG.stands_after(&events));
+}
+
+#[test]
 fn the_controllers_own_note_is_enough_when_only_the_store_is_lost() {
     for (it, store) in [(TAG, "new"), (TAG, "old"), (HOLD, "new"), (HOLD, "old"), (MODE, "old")] {
         let events = [it.set(0), it.kill_neighbours([3000, 9000], "empty"), it.replace(3000, store, "kept")];
