@@ -103,6 +103,21 @@ fn a_tag_does_not_end_when_the_controller_that_has_it_falls_silent() {
 }
 
 #[test]
+fn a_lifted_tag_ends_beside_a_silent_controller_unless_that_had_one_too() {
+    for (other, turn) in [(None, "ended Tagged n2"), (Some(Tag::InForce), "unknown Tagged n2")] {
+        let mut scene = Scene::normal();
+        scene.status(N1).sides[1].tag = Some(Tag::InForce);
+        scene.status(T).sides[0].tag = other;
+        assert_eq!(scene.turns(), ["raised Tagged n2"]);
+        scene.statuses[T] = None;
+        scene.turns();
+        scene.status(N1).sides[1].tag = None;
+        assert_eq!(scene.turns(), [turn]);
+        assert!(scene.turns().is_empty());
+    }
+}
+
+#[test]
 fn a_parallel_stands_until_one_of_its_switches_is_known_to_be_open() {
     let mut scene = Scene::normal();
     scene.set(T, Position::Closed, [true; 2]);
@@ -145,4 +160,43 @@ fn a_low_battery_is_an_alarm_and_so_is_a_block_on_reclosing_that_no_tag_calls_fo
     assert_eq!(scene.turns(), ["raised RecloseBlocked BN", "raised BatteryLow N1", "raised NotReady BN"]);
     scene.status(BN).reading.reclose_block = true;
     assert_eq!(scene.turns(), ["ended RecloseBlocked BN"]);
+}
+
+#[test]
+fn a_relay_is_not_called_unfit_because_its_driver_only_reads_it() {
+    let mut scene = Scene::normal();
+    [BN, N1].into_iter().for_each(|switch| scene.status(switch).reading.unfit_to_close = true);
+    scene.status(N1).reading.read_only = true;
+    assert_eq!(scene.turns(), ["raised NotReady BN"]);
+    assert_eq!(
+        scene.picture.of(Subject::Feeder(BN))[0].detail,
+        "The driver only reads its relay at N1. The relay is not fit for unattended closing at BN."
+    );
+}
+
+#[test]
+fn an_outage_is_not_said_to_have_no_customers_where_the_grid_does_not_count_them() {
+    let mut scene = Scene::normal();
+    scene.set(N1, Position::Open, [true, false]);
+    scene.set(T, Position::Open, [false, true]);
+    scene.turns();
+    assert_eq!(FleetReport::new(&scene.grid, &scene.picture).dark.to_string(), "1 section, 600 kW");
+    scene.set(BN, Position::Open, [true, false]);
+    scene.set(N1, Position::Open, [false; 2]);
+    scene.turns();
+    let dark = FleetReport::new(&scene.grid, &scene.picture).dark;
+    assert_eq!(dark.to_string(), "2 sections, 1500 kW, 90 customers");
+}
+
+#[test]
+fn a_silent_controller_is_listed_with_what_its_bypass_would_win_back() {
+    let mut scene = Scene::normal();
+    (scene.statuses[N1], scene.statuses[BS]) = (None, None);
+    scene.turns();
+    let [switch, breaker] = [N1, BS].map(|it| &scene.picture.of(Subject::Switch(it))[0].detail);
+    assert!(
+        switch.contains("fault there. If it stays dead, a bypass would win back up to 600 kW"),
+        "{switch}"
+    );
+    assert!(!breaker.contains("bypass"), "{breaker}");
 }
