@@ -1,6 +1,6 @@
 # Cold load
 
-**It is built on the branch `cold-load`, and is not in the product.** A grid with `cold_load` is still refused.
+**It is built in commit 1f2526be, and is not in the product.** A grid with `cold_load` is still refused.
 
 ## The problem
 
@@ -18,7 +18,7 @@ After an outage of four hours, a tie closed onto 140% of its backup's rating. Le
 
 ## What failed
 
-The branch's `cold` swarm is `switchgear` with sections that go cold in 0.3 to 15 s. The first build failed 48 of 1,000 seeds (from 1000), and 4 broke Capacity.
+Its `cold` swarm is `switchgear` with sections that go cold in 0.3 to 15 s. The first build failed 48 of 1,000 seeds (from 1000), and 4 broke Capacity.
 
 | failure | cause | change |
 | --- | --- | --- |
@@ -35,4 +35,4 @@ On real processes, a backup with 1,500 kW to spare took one section of 500 kW at
 - The failures above, and no run on fresh seeds. A draw that grows in the dark is in the ledgers without having been judged, so every place that takes a stated draw for a grant needs reading.
 - The checker counts a section as cold from 5 s before it is, at every moment of Restore's 5 s. That is looser than the promise.
 - It has no tests of its own, no mutants and no pages in the manual. Folding it over manual switches has never been run.
-- A few of its edits are kept on the branch as `cold-load.patch`, and it builds only with that applied.
+- A few of its edits are kept in that commit as `cold-load.patch`, and it builds only with that applied.
