@@ -45,3 +45,14 @@ That is 11,900 core-seconds, a floor of 6.2 minutes on 32 cores. The checks for 
 
 Several checks play one seeded storm and demand every deadline of it. Storms miss a deadline often enough that any change to the controller's timing can fail one.
 They have found real regressions that way, so they stay. The cure is a controller that misses fewer.
+
+## The audit on real processes needs the machine
+
+We gave it four cores beside the other checks, and it passed here and then failed a whole run elsewhere, whose output was cut before the cause. On four cores of a busy machine it failed 19 of 20 runs. Its 600 controllers starved,
+and beside a build their syncs took over 500 ms, which voids a run. With sixteen cores and no disk to wait for, the same build passed 14 of 14. It now runs alone again, and `.ci/run` ends with the last lines of each failure.
+
+The starved runs did find real faults. An order that had been refused as too old acted when it was repeated, and that is mended. Three more are not:
+
+- A starved controller dates a handle's hold late, and refuses a `close` because the hold "may be newer".
+- Behind a slow disk, an `open` is answered before an earlier `release` is refused.
+- A close that times out can give a shortfall that has passed. That came once, in a run with cores to spare.
