@@ -5,6 +5,17 @@ import unittest
 from .story import Story
 
 
+def broken_after_untag(disk, shown):
+    """S1 restarts long after it has noted its tag's holder, and is then told to lift the tag."""
+    story = Story()
+    story.order(5000, "tag", "S1", section="s2")
+    story.restart(9000, "S1", disk)
+    story.order(12_000, "untag", "S1", section="s2")
+    sides = [{"section": "s2", "hot_line_tag": shown}]
+    story.call(13_000, "switch", "S1", story.row(13_000, "S1") | {"sides": sides})
+    return story.broken()
+
+
 class DoctoredRecordsFail(unittest.TestCase):
     def setUp(self):
         self.story = Story()
@@ -121,6 +132,15 @@ class DoctoredRecordsFail(unittest.TestCase):
             story.order(8000, "untag", "S1", section="s2")
             story.call(t, "switch", "S1", story.row(t, "S1") | {"sides": [{"section": "s2", "hot_line_tag": shown}]})
             self.assertEqual(story.broken(), set() if true else {"Tags and automation"})
+
+    def test_a_tag_that_a_plain_untag_lifts_after_a_lost_disk_is_caught(self):
+        for disk in ("empty", "old"):
+            self.assertEqual(broken_after_untag(disk, shown=True), set())
+            self.assertEqual(broken_after_untag(disk, shown=False), {"Tags and automation"})
+
+    def test_a_tag_that_outlasts_its_untag_with_the_disk_kept_is_caught(self):
+        self.assertEqual(broken_after_untag("kept", shown=False), set())
+        self.assertEqual(broken_after_untag("kept", shown=True), {"Tags and automation"})
 
     def test_a_tag_shown_by_a_switch_that_was_never_given_one_is_caught(self):
         for tagged_at in ([], ["S2"]):
