@@ -45,7 +45,7 @@ class Record:
         called = {attempts[0].switch for attempts in self.attempts}
         self.orders = [order for order in self.traced_orders if order.switch not in called or order.kind in UNORDERED]
         self.orders += [order for attempts in self.attempts for order in may_act(attempts, self.fleet)]
-        self.restrictions = Restrictions(self.plant, self.orders)
+        self.restrictions = Restrictions(self.plant, self.fleet, self.orders)
 
     def answers(self, question: str) -> list[Json]:
         return [one for one in self.calls if one["call"]["ask"] == question and one["reply"]]

@@ -4,9 +4,13 @@ from collections import defaultdict
 from dataclasses import dataclass
 from math import inf
 
+from .fleet import Fleet
 from .orders import REPLY_MS, UNORDERED, Order
 from .plant import Move, Plant
-from .timeline import Spells
+from .timeline import INSTANT, Spells
+
+# A controller notes its tags' holders within this time of an order or a move.
+NOTED_MS = 2000
 
 LIFTED_BY = {
     "tag": ("untag",),
@@ -27,8 +31,8 @@ class Hold:
 class Restrictions:
     """Holds, tags and automation off. Each binds while it is sure."""
 
-    def __init__(self, plant: Plant, orders: list[Order]) -> None:
-        self._plant = plant
+    def __init__(self, plant: Plant, fleet: Fleet, orders: list[Order]) -> None:
+        self._plant, self._fleet = plant, fleet
         self.orders_of: dict[str, list[Order]] = defaultdict(list)
         for order in sorted(orders, key=lambda order: order.asked):
             self.orders_of[order.switch].append(order)
@@ -109,8 +113,29 @@ class Restrictions:
         lifters = LIFTED_BY[order.kind]
         if order.outcome == "done":
             lifted = min((other.asked for other in self._later(order, *lifters, "approve")), default=inf)
+            if order.kind == "tag" and self._lost_disk(order.switch, order.ended, lifted):
+                lifted = inf
             self.binding[order.kind].add(order.section or order.switch, order.ended, lifted)
             if order.kind == "tag":
                 self.hangs.add((order.switch, order.section), order.ended, lifted)
         if order.kind == "tag":
-            self.may_hang.add((order.switch, order.section), order.asked, self._surely_over(order, *lifters))
+            over = self._surely_over(order, *lifters)
+            over = inf if self._may_forget_holders(order.switch, order.asked, over) else over
+            self.may_hang.add((order.switch, order.section), order.asked, over)
+
+    def _lost_disk(self, name: str, start: float, end: float) -> bool:
+        """A tag that hung then has unknown holders, and no ordinary `untag` may lift it."""
+        return any(start < lost < end for lost, _ in self._fleet.disk_lost.of(name))
+
+    def _may_forget_holders(self, name: str, start: float, end: float) -> bool:
+        def is_unnoted(killed: float) -> bool:
+            since = killed - NOTED_MS
+            return (
+                self._fleet.disk_bad.touches(name, since, killed)
+                or self._fleet.down.touches(name, since, killed - INSTANT)
+                or any(order.asked <= killed and since <= order.ended for order in self.orders_of[name])
+                or any(move.commanded <= killed and since <= move.t for move in self._plant.moves_of[name])
+            )
+
+        kills = (killed for killed, _ in self._fleet.dead.of(name) if start < killed < end)
+        return self._lost_disk(name, start, end) or any(map(is_unnoted, kills))

@@ -43,3 +43,8 @@ Only `untag --unknown-holders` lifts that. No tag waits for the disk.
 
 With three crews in the swarm, none of 1,000 `operators` seeds failed. Of 1,500 `stores` seeds one broke Holds. That was an old image of a switch with no neighbours, which loses its tag without holders too.
 Nine older tests lifted a tag with a plain `untag` after its disk or its boundary was lost. They now give the explicit lift.
+
+## The audit
+
+The audit still expected a plain `untag` to lift a tag whose disk had been lost, and so failed on real processes. It now demands that such a tag stays, and allows it after a kill within 2 s of an order, a move or a start.
+A second reading found one loss: the audit's own kills come 0.8 s after a tag, so it no longer shows that such a tag with a kept disk can be lifted.
