@@ -17,9 +17,12 @@ use std::time::Duration;
 const PIECE_GAP: Duration = Duration::from_millis(200);
 /// The wait for an answer, which grows by as much with each call that gets none.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(500);
-/// A controller is left behind after this many unanswered calls, which take 10.5 s, or twice as many once it has answered.
-const MOST_MISSES: u32 = 6;
-/// The same for one that answers, and gets no further for this long and this many calls.
+/// A controller that has never answered is left behind after this many calls, at most this far apart, which take 10.5 s.
+/// Where a tenth is lost each way, six calls would miss one running controller in 20,000.
+const UNHEARD_AFTER: (u32, Duration) = (11, Duration::from_secs(1));
+/// The same for one that has answered, and falls silent.
+const LOST_AFTER: (u32, Duration) = (12, Duration::from_secs(3));
+/// One that answers is left behind if it gets no further for this long and this many calls.
 const STALLED_AFTER: (Duration, u64) = (Duration::from_secs(20), 30);
 /// The reply to a call, and the headers of both.
 const OVERHEAD_BYTES: usize = 120;
@@ -83,7 +86,8 @@ impl Courier {
             if is_running && misses == 1 {
                 self.throttle.note_loss();
             }
-            if misses >= MOST_MISSES << u32::from(is_running) {
+            let (most_misses, longest_wait) = if is_running { LOST_AFTER } else { UNHEARD_AFTER };
+            if misses >= most_misses {
                 self.schedule(place, None);
                 continue;
             }
@@ -92,7 +96,7 @@ impl Courier {
             // Short calls come first, and charged by their length they would begin far too many deliveries.
             let bytes = if misses == 0 { PIECE_BYTES } else { datagram.len() };
             self.throttle.charge(now, bytes + OVERHEAD_BYTES);
-            self.schedule(place, Some(now + ANSWER_PATIENCE * (misses + 1).min(MOST_MISSES)));
+            self.schedule(place, Some(now + longest_wait.min(ANSWER_PATIENCE * (misses + 1))));
         }
     }
 
