@@ -95,6 +95,9 @@ struct StormArgs {
     /// The share of datagrams lost [default: 0.05]
     #[arg(long)]
     loss: Option<f64>,
+    /// Have the grid's generation run throughout
+    #[arg(long)]
+    sunny: bool,
     /// Leave out the three islands that compete for one backup
     #[arg(long)]
     no_contest: bool,
@@ -164,6 +167,7 @@ impl StormArgs {
             window_ms: self.window_ms.unwrap_or(spec.window_ms),
             contest: !self.no_contest,
             gusts: self.gusts,
+            is_sunny: self.sunny,
             temporary_share: self.temporary,
             blind_share: self.blind,
             reboots: self.reboots.unwrap_or(spec.reboots),
