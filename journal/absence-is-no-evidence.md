@@ -65,3 +65,8 @@ whenever a controller off that close's way is down. So the checker excuses a rel
 
 A slow indicator lights once for two currents that both fall between polls. If the first passed through a section and the second stopped in it, the records are those of one fault beyond.
 Restore demands the close in that world. The switch closes once, protection trips, and the section is then located. One walk in 300,000 does this, with currents of 0.1 ms.
+
+## Room during the wait for an island
+
+On mv_oberrhein the 2 s wait made four faults miss Restore with no loss. A tripped breaker kept its whole feeder's 7.9 MW booked until it closed, though it needed 1.2 MW, so a tie on the same source was denied and cut its island.
+A switch that waits for a fall now gives back the allowance that it won't use, and asks for what it needs. All four are then in time. Our first guess, that the tie gave way to a rival, was wrong.

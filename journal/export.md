@@ -66,10 +66,13 @@ On real processes, a backup rated 2,000 kW took one of two sections that each ge
 ## Generation that hides load
 
 A switch measured only its net flow. With 50 kW above the plan in one section and 121 kW generated in the next, the breaker read less than its plan, and a tie filled it to its rating.
-The stored case had stopped failing, but only because a new wait had moved the close past the end of its run. Run for longer it still failed, and it is now a regression at that length.
+The stored case had stopped failing, but only because a new wait had moved the close past the end of its run. Run for longer it still failed, and it is now kept at that length.
 
-Each switch already tells its supply how much of its draw is idle. It now adds what its own section reads below its plan, up to that section's `der_kw`. The switch above then sees its own excess,
+Each switch already tells its supply how much of its draw is idle. In 90244b30 it added what its own section reads below its plan, up to that section's `der_kw`. The switch above then sees its own excess,
 and no message is new. Of the same 600 seeds of `solar`, 12 failed before and 10 after, and none broke an "always" promise. The two builds differed in other ways too.
+
+**We took that out again.** On mv_oberrhein it raised the faults that miss Restore with no loss from 4 to 23. With loss, restorations took up to 17.6 s and two to four times the datagrams. Delaying the word did not help,
+and we did not trace why. So the overload is a known issue again.
 
 A section's own generation can still hide its own excess. Drawing 50 kW above the plan while generating 50 gives every sensor the same reading as drawing the plan at night, when Restore is owed.
 So each section counts at its plan, or at its net flow if that is more. If the sun then goes, Relieve gives up what no longer fits.
