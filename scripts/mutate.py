@@ -199,6 +199,8 @@ class Copy:
         cwd = self.folder / "crates" / check.crate
         ran = subprocess.run(command, cwd=cwd, env=env, capture_output=True, text=True, check=False)
         if ran.returncode == -signal.SIGKILL:
+            if not mutant:
+                raise SetupError(f"{check.title} stopped after {PATIENCE_S} s on the untouched code")
             print(f"warning: {mutant}: {check.title} stopped after {PATIENCE_S} s", file=sys.stderr)
             return set()
         found = {"".join(groups) for groups in FAILURE.findall(ran.stdout)}

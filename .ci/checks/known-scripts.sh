@@ -2,4 +2,4 @@
 # The open bugs that have a script. Each is expected to fail.
 . "$(dirname "$0")/../paths.sh"
 
-known-issues/run.py "$release" --only scripted --jobs "$(nproc)"
+PATH=$venv/bin:$PATH known-issues/run.py "$release" --only scripted --jobs "$(nproc)"
