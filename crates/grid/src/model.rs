@@ -31,6 +31,9 @@ pub struct GridFile {
     /// For each section that has none of its own.
     #[serde(default, skip_serializing_if = "is_default")]
     pub cold_load: Option<ColdLoad>,
+    /// A merged section that fault current has passed through is restored, though it may hide a second fault.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub accept_hidden_faults: bool,
     pub sources: Vec<Source>,
     pub sections: Vec<Section>,
     pub switches: Vec<Switch>,
@@ -150,6 +153,7 @@ impl GridFile {
             ride_through_ms: DEFAULT_RIDE_THROUGH_MS,
             reach: DEFAULT_REACH,
             cold_load: None,
+            accept_hidden_faults: false,
             sources: Vec::new(),
             sections: Vec::new(),
             switches: Vec::new(),
@@ -173,6 +177,9 @@ impl GridFile {
         }
         if let Some(cold) = &self.cold_load {
             settings += &format!("\n  \"cold_load\": {},", compact(cold));
+        }
+        if self.accept_hidden_faults {
+            settings += "\n  \"accept_hidden_faults\": true,";
         }
         if self.reach != DEFAULT_REACH {
             settings += &format!("\n  \"reach\": {},", self.reach);

@@ -1,6 +1,6 @@
 //! What one controller is told of the grid.
 
-use crate::{ColdLoad, Comms, Key, Kind, Phases, Position};
+use crate::{ColdLoad, Comms, Joints, Key, Kind, Phases, Position};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
 
@@ -33,6 +33,8 @@ pub struct Slice {
     pub has_generation: bool,
     /// Some section of the whole grid has a cold load, so every outage is timed.
     pub has_cold_load: bool,
+    /// For each side, the manual switches inside the section there.
+    pub joints: [Joints; 2],
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

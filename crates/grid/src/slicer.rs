@@ -68,6 +68,7 @@ impl Slicer<'_> {
             retired: Vec::new(),
             has_generation: grid.has_generation,
             has_cold_load: grid.has_cold_load,
+            joints: grid.ends(controller).map(|end| grid.joints(end)),
         }
     }
 

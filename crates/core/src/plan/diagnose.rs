@@ -145,7 +145,7 @@ impl Layout<'_> {
     pub(super) fn stop_in(&self, cell: usize) -> Option<Why> {
         let held = || self.marker(cell, Mark::Held).map(|edge| Why::Held(self.domain.edges[edge].key));
         let bars = || self.members(cell).filter_map(|edge| self.account(edge, cell).bar);
-        (self.silence_in(cell).or_else(|| bars().find(|why| matches!(why, Why::Blind(_)))))
+        (self.silence_in(cell).or_else(|| bars().find(|why| why.is_doubt())))
             .or_else(held)
             .or_else(|| self.ban_in(cell))
             .or_else(|| bars().next())

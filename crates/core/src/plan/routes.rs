@@ -45,7 +45,7 @@ fn gravity(why: Why) -> u8 {
     match why {
         Why::Working => 0,
         // It may be faulted, and then nothing else on the route matters.
-        Why::Blind(_) => 6,
+        _ if why.is_doubt() => 6,
         Why::FaultUnheard(_) => 8,
         Why::SourceOff(_) => 9,
         Why::NoPath { fault: Some(_) } => 10,

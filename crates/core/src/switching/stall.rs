@@ -53,7 +53,7 @@ fn in_section(at: &Situation, side: Side) -> Option<Stall> {
         Verdict::Awaiting(member) => silent(member),
         // Its holder grants a join that is not on its boundary.
         Verdict::Faulted { .. } if is_asked_for_a_join_beyond(at, side) => (0..peers.len()).find_map(silent),
-        Verdict::Faulted { .. } | Verdict::Doubtful(_) => {
+        Verdict::Faulted { .. } | Verdict::Doubtful(_) | Verdict::Unsensed => {
             (0..peers.len()).find_map(silent).or(Some(Why::NearFault(section.name)))
         }
         Verdict::Sound => None,

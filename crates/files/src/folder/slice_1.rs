@@ -54,6 +54,7 @@ pub(super) fn decode(content: &[u8]) -> Option<Slice> {
         bypasses: Vec::new(),
         has_generation: false,
         has_cold_load: false,
+        joints: Default::default(),
         domain: Arc::new(domain),
         own: old.own,
         neighbours: old.neighbours,

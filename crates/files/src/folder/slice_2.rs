@@ -63,6 +63,7 @@ pub(super) fn decode(content: &[u8]) -> Option<Slice> {
         bypasses,
         has_generation: false,
         has_cold_load: false,
+        joints: Default::default(),
     })
 }
 

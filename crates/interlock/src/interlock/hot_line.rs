@@ -104,7 +104,7 @@ impl Interlock {
             return Some(true);
         }
         match section.verdict {
-            Verdict::Faulted { .. } | Verdict::Doubtful(_) => Some(true),
+            Verdict::Faulted { .. } | Verdict::Doubtful(_) | Verdict::Unsensed => Some(true),
             Verdict::Sound if section.members.iter().all(|member| section.members.is_current(member)) => {
                 Some(false)
             }
