@@ -90,6 +90,7 @@ impl<'a> Plant<'a> {
 
     pub fn repair(&mut self, section: usize) {
         self.world.history.set(State::Untried(section), false, self.world.now);
+        self.world.history.set(State::Unpatrolled(section), false, self.world.now);
         self.remove_fault(section, false);
         self.fault_changed(section, false);
     }
@@ -352,6 +353,8 @@ impl<'a> Plant<'a> {
         for &section in change.lit.iter().chain(&change.darkened) {
             let is_untried = !world.is_live(section) && world.is_untried(section);
             world.history.set(State::Untried(section), is_untried, world.now);
+            let is_unpatrolled = !world.is_live(section) && world.may_hide_fault(section);
+            world.history.set(State::Unpatrolled(section), is_unpatrolled, world.now);
             world.history.set(State::Dark(section), !world.is_live(section), world.now);
             self.restore.update(world, docket, section);
             self.refuse.update(world, docket, section);

@@ -1,8 +1,8 @@
-//! Ratings, phases and voltages on the grid as it is built, whose manual switches the controllers know nothing of.
+//! Ratings, phases, voltages and fault currents on the grid as it is built, whose manual switches the controllers know nothing of.
 
 use super::World;
 use super::limits::Limits;
-use larkspur_grid::{Built, Flow};
+use larkspur_grid::{Built, End, Flow};
 
 impl World<'_> {
     /// What a breaker really feeds, with each section within its plan or cold. None if the grid has no manual switch.
@@ -20,6 +20,28 @@ impl World<'_> {
         };
         let breaker = built.grid.switch_index(self.switch_id(breaker))?;
         Some((built, built.grid.flow_with_loads(breaker, is_closed, load_kw).ok()?))
+    }
+
+    /// For a section that has just gone dark: the outage's current came in and left again, and some part lay off its way.
+    /// With a second fault in that part, every sensor would have read the same.
+    pub fn may_hide_fault(&self, section: usize) -> bool {
+        let watched = self.grid.built().filter(|_| !self.grid.file().accept_hidden_faults);
+        let Some((Built { grid, .. }, outage)) = watched.zip(self.causes.of(section)) else { return false };
+        let part_at = |switch: usize| {
+            let side = self.grid.side_at(switch, End::Section(section));
+            grid.ends(grid.switch_index(self.switch_id(switch))?)[side].section()
+        };
+        let carriers = self.boundary(section).filter(|switch| outage.carriers.contains(switch));
+        let sensed = Vec::from_iter(carriers.filter_map(part_at));
+        let is_joint = |switch: usize| grid.switches()[switch].manual && grid.is_normally_closed(switch);
+        // The parts make a tree, so the current missed one only if it missed a leaf.
+        let is_leaf =
+            |part: usize| grid.members(End::Section(part)).iter().filter(|&&it| is_joint(it)).count() == 1;
+        sensed.len() >= 2
+            && grid
+                .joined(sensed[0], is_joint)
+                .into_iter()
+                .any(|part| is_leaf(part) && !sensed.contains(&part))
     }
 
     pub fn built_overload(&self, breaker: usize) -> Option<String> {

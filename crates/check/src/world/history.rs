@@ -75,6 +75,9 @@ pub enum State {
     /// The section above it has faulted twice running, the second time just as this one came live. It lasts until this
     /// one is live or reported repaired.
     Untried(usize),
+    /// Fault current passed through the merged section, and missed a part of it. It lasts until the section is live or
+    /// reported repaired.
+    Unpatrolled(usize),
     /// From a kill that loses the disk to the restart.
     DiskLost(usize),
     /// From the replacement of the driver's store to its controller's next `ready`.
@@ -95,6 +98,7 @@ impl State {
             }
             State::BadDisk(_) | State::FullDisk(_) => Excuse::DiskTrouble,
             State::Blind(_) | State::BrieflyKnownBlind(_) | State::Misjudged(_) => Excuse::WrongFlag,
+            State::Unpatrolled(_) => Excuse::UnsensedPart,
             State::Untried(_) => Excuse::LikeAWrongFlag,
             State::KnownBlind(_)
             | State::DeadSensor(_)

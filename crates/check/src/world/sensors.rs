@@ -12,7 +12,9 @@ impl World<'_> {
         let Some(outage) = self.causes.of(section) else { return Obstacle::NONE };
         Obstacle::lasting(!outage.wrong_flags.is_empty(), Excuse::WrongFlag)
             .or(Obstacle::lasting(self.is_suspect(section), Excuse::SensorFailed))
-            .or(self.history.obstacle([State::Misjudged(section), State::Untried(section)]))
+            .or(self
+                .history
+                .obstacle([State::Misjudged, State::Untried, State::Unpatrolled].map(|it| it(section))))
     }
 
     /// The same for voltage sensors too. One that has failed is a true reason, though it is no excuse.
