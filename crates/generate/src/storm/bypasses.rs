@@ -1,4 +1,4 @@
-//! An operator who bypasses the controllers that stay dead.
+//! An operator who bypasses the controllers that stay dead, and has the merged sections patrolled.
 
 use larkspur_grid::{Grid, Kind};
 use larkspur_scenario::{Action, Event, Scenario};
@@ -32,8 +32,32 @@ pub fn add_bypasses(grid: &Grid, scenario: &mut Scenario) {
             if event.at_ms == 0.0 { &[(BEFOREHAND_MS, needs_a_crew)] } else { &TRIES };
         let order =
             |&(after_ms, made_safe)| Event::at(event.at_ms + after_ms, Action::Bypass { switch, made_safe });
+        if grid.is_normally_closed(switch) {
+            orders.extend(patrols(grid, scenario, switch, event.at_ms + tries[0].0));
+        }
         orders.extend(tries.iter().map(order).filter(|order| order.at_ms < scenario.duration_ms));
     }
     scenario.events.extend(orders);
     scenario.events.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
+}
+
+/// Any fault nearby may have drawn current through the merged section. So the crew that repairs it patrols that section too,
+/// and reports it if it has no fault of its own.
+fn patrols(grid: &Grid, scenario: &Scenario, bypassed: usize, from_ms: f64) -> Vec<Event> {
+    let section = grid.ends(bypassed)[0].section().expect("it is no breaker");
+    let nearby = grid.domain_feeders(bypassed);
+    let (mut patrols, mut is_faulted) = (Vec::new(), false);
+    for event in &scenario.events {
+        match event.action {
+            Action::Fault { section: struck, .. } => is_faulted |= struck == section,
+            Action::Repair { section: repaired } if repaired == section => is_faulted = false,
+            Action::Repair { section: repaired }
+                if !is_faulted && event.at_ms > from_ms && nearby.contains(&grid.feeder_of(repaired)) =>
+            {
+                patrols.push(Event::at(event.at_ms, Action::Repair { section }))
+            }
+            _ => {}
+        }
+    }
+    patrols
 }
