@@ -94,6 +94,12 @@ impl Guards {
         [self.sides[0].has_tag, self.sides[1].has_tag, self.is_held, self.mode.is_some()]
     }
 
+    /// Each neighbour whose deposit has a tag, with that deposit's watermark.
+    pub(crate) fn kept_tags(&self) -> impl Iterator<Item = (Key, u64)> {
+        let tagged = self.kept.iter().flatten().filter(|kept| kept.deposit.latched.tags != [None; 2]);
+        tagged.map(|kept| (kept.owner, kept.deposit.watermark))
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.latched().contains(&true)
             && self.sides.iter().all(|side| !side.is_guarded && side.repaired().is_none())

@@ -1,8 +1,8 @@
 //! Whose tags share one latch. The protocol knows only the latch, which is lifted with the last holder's tag.
 //!
-//! A roll that lacks a holder must never pass for whole. So a tag that joins others makes the watermark leap, and is done
-//! only once the section's members keep a deposit from after that. An older note then shows its age, against the
-//! switchgear or a neighbour, and its roll gains [`Holder::Unknown`].
+//! A roll that lacks a holder must never pass for whole. So each new tag makes the watermark leap, and is done only once
+//! the section's members keep a deposit from after that, and have latched its stub. An older note then shows its age,
+//! against the switchgear or a neighbour, and its roll gains [`Holder::Unknown`].
 
 use larkspur_grid::{Card, Holder, Key, Reason, Side};
 use larkspur_mesh::{Asked, Order, OrderId, Refusal, Time};
@@ -68,8 +68,10 @@ pub struct Holders {
     /// For the order that comes next.
     offered: Option<Card>,
     turned_away: Vec<OrderId>,
-    /// How many tags have joined others in this life.
+    /// How many tags have set the latch, or joined others, in this life.
     pub(crate) joins: u32,
+    /// The last reading showed no latch.
+    was_unlatched: bool,
 }
 
 impl Holders {
@@ -104,6 +106,11 @@ impl Holders {
         if !self.has(Holder::Unknown) {
             self.add(Card::blank(Holder::Unknown));
         }
+    }
+
+    /// A first tag counts once it is latched, so that the deposit which tells of it has it.
+    pub(crate) fn count_latch(&mut self, is_latched: bool) {
+        self.joins += u32::from(std::mem::replace(&mut self.was_unlatched, !is_latched) && is_latched);
     }
 
     fn add(&mut self, card: Card) {

@@ -96,6 +96,10 @@ impl Scribe {
         reading.commands_taken.wrapping_sub(self.own_taken)
     }
 
+    pub fn is_latched(&self, reading: &Reading) -> bool {
+        self.awaited.is_none() && reading.lines == self.lines.encode()
+    }
+
     /// `effects` are all those of one step.
     pub fn write(&mut self, reading: &Reading, effects: &mut Vec<Effect>) {
         let word = self.lines.encode();

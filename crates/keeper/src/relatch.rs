@@ -16,6 +16,8 @@ use std::collections::BTreeMap;
 pub const DEPOSIT_LEAP: u64 = 1 << 17;
 /// The same where its tags have changed. A note that has missed only a hold or a mode still has every holder.
 pub const TAG_LEAP: u64 = 4 * DEPOSIT_LEAP;
+/// The same where a neighbour has deposited a tag afresh. A note that has missed only that is right about its own switch.
+pub const KEPT_TAG_LEAP: u64 = DEPOSIT_LEAP / 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {

@@ -1,0 +1,197 @@
+//! A member's store shows a tag that its disk lacks. Two keepers run in step here, so that any copy can be kept or held back.
+
+use larkspur_grid::{Grid, NeighbourIx, Position, Side, Slice};
+use larkspur_keeper::{Found, Guards, Keeper, Notes, Warden};
+use larkspur_mesh::{
+    Action, Asked, Automation, Boot, Command, Contacts, Controller, Effect, Event, Incarnation, Inputs,
+    Order, OrderId, Pace, Protocol, Reading, Refusal, Secret, SideReading, Time,
+};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+const GRID: &str = r#"{"sources": [{"id": "S"}], "sections": [{"id": "a", "load_kw": 1}, {"id": "b", "load_kw": 1}],
+  "switches": [{"id": "B", "ends": ["S", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 9},
+    {"id": "W", "ends": ["a", "b"], "kind": "switch", "normal": "closed"}]}"#;
+
+/// By then a controller no longer waits for its neighbours' records.
+const NOW: Time = Time(10_000_000);
+
+/// It latches a tag, and answers once that shows.
+#[derive(Default)]
+struct Tagger(Option<(OrderId, bool)>);
+
+impl Protocol for Tagger {
+    type Signal = ();
+    type Detail = ();
+    fn start(_: Arc<Slice>, _: Incarnation, _: Time) -> Self {
+        Tagger::default()
+    }
+    fn hear(&mut self, _: NeighbourIx, _: Incarnation, (): ()) {}
+    fn order(&mut self, _: Time, id: OrderId, order: Order, _: Asked) {
+        self.0 = Some((id, order == Order::HotLine(Side::A, true)));
+    }
+    fn step(&mut self, inputs: &Inputs<'_, ()>, effects: &mut Vec<Effect>) -> Pace {
+        match self.0.take_if(|&mut (_, hang)| Self::has_tag(inputs.reading.sides[Side::A]) == hang) {
+            Some((id, _)) => effects.push(Effect::Served(id, Ok(()))),
+            None => {
+                effects.extend(self.0.map(|(_, hang)| Effect::Command(Command::SetHotLine(Side::A, hang))))
+            }
+        }
+        Pace { wake: Some(inputs.now), ..Pace::default() }
+    }
+    fn signal(&self, _: NeighbourIx) {}
+    fn detail(&self) {}
+    fn why_dark(&self, _: Side) -> Option<Refusal> {
+        None
+    }
+    fn has_tag(sensed: SideReading) -> bool {
+        sensed.hot_line
+    }
+}
+
+/// The driver's latches and watermark.
+type Store = (Reading, u64);
+
+struct Computer {
+    controller: Controller<Keeper<Tagger>>,
+    warden: Warden,
+    notes: Notes,
+    life: Incarnation,
+    store: Store,
+    unsaved: Vec<Command>,
+    is_saving: bool,
+    orders_served: usize,
+}
+
+impl Computer {
+    fn start(switch: usize, life: u64, (reading, watermark): Store, noted: Option<Guards>) -> Computer {
+        let slice = Arc::new(Grid::from_json(GRID).unwrap().slices().swap_remove(switch));
+        let (life, reading) = (Incarnation(life), Reading { commands_taken: 0, ..reading });
+        let boot = Boot { incarnation: life, watermark, logged: None };
+        let mut controller = Controller::start(slice, &[Secret([0; 32])], boot, Time(0));
+        let tagged_at = &BTreeMap::new();
+        let found = Found { reading: &reading, watermark, noted, first_tags: &[], new_parts: &[], tagged_at };
+        let warden = Warden::start(&mut controller, found);
+        let (notes, store) = (Notes::new(noted), (reading, watermark));
+        Computer {
+            controller,
+            warden,
+            notes,
+            life,
+            store,
+            unsaved: Vec::new(),
+            is_saving: true,
+            orders_served: 0,
+        }
+    }
+
+    fn disk(&self) -> Option<Guards> {
+        self.notes.newest().copied()
+    }
+
+    fn poll(&mut self) {
+        let ((reading, watermark), mut actions) = (&mut self.store, Vec::new());
+        let polled = self.warden.poll(
+            &mut self.controller,
+            (NOW, *reading),
+            *watermark,
+            &mut self.notes,
+            &mut actions,
+        );
+        *watermark = polled.watermark.unwrap_or(*watermark);
+        for action in actions {
+            match action {
+                Action::Command(command) => self.unsaved.push(command),
+                Action::Event(Event::Served(_, Ok(()))) => self.orders_served += 1,
+                Action::Append(token) => self.controller.handle_synced(token),
+                _ => {}
+            }
+        }
+        for command in self.unsaved.extract_if(.., |_| self.is_saving) {
+            reading.commands_taken += 1;
+            match command {
+                Command::SetHotLine(side, hang) => reading.sides[side].hot_line = hang,
+                Command::RememberLines(word) => reading.lines = word,
+                _ => {}
+            }
+        }
+    }
+
+    fn hear(&mut self, other: &Computer) {
+        self.controller.protocol_mut().hear(0, other.life, other.controller.protocol().signal(0));
+    }
+}
+
+struct Pair {
+    member: Computer,
+    tagger: Computer,
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let reading = Reading::resting(Contacts::At(Position::Closed), true);
+        let first = ((Reading { automation: Automation::On, ..reading }, 100), None);
+        Pair::start(1, first, first)
+    }
+
+    fn start(life: u64, member: (Store, Option<Guards>), tagger: (Store, Option<Guards>)) -> Pair {
+        let mut pair = Pair {
+            member: Computer::start(0, life, member.0, member.1),
+            tagger: Computer::start(1, life, tagger.0, tagger.1),
+        };
+        pair.settle();
+        pair
+    }
+
+    fn settle(&mut self) {
+        for _ in 0..20 {
+            self.tagger.poll();
+            self.member.hear(&self.tagger);
+            self.member.poll();
+            self.tagger.hear(&self.member);
+        }
+    }
+
+    fn order(&mut self, hang: bool) {
+        let (id, order) = (OrderId(self.tagger.orders_served as u64), Order::HotLine(Side::A, hang));
+        self.tagger.controller.handle_order(NOW, id, order, Asked::at(NOW));
+        self.settle();
+        assert_eq!(self.has_tag(), hang);
+    }
+
+    fn has_tag(&self) -> bool {
+        Tagger::has_tag(self.tagger.store.0.sides[Side::A])
+    }
+}
+
+#[test]
+fn a_tag_is_not_done_until_the_members_store_has_saved_its_stub() {
+    let mut pair = Pair::new();
+    pair.member.is_saving = false;
+    pair.order(true);
+    assert_eq!(pair.tagger.orders_served, 0);
+    pair.member.is_saving = true;
+    pair.settle();
+    assert_eq!(pair.tagger.orders_served, 1);
+}
+
+#[test]
+fn an_earlier_tag_on_a_members_old_disk_does_not_hide_the_loss_of_a_later_one() {
+    let mut pair = Pair::new();
+    pair.order(true);
+    let old_disk = pair.member.disk();
+    pair.order(false);
+    let image = (pair.tagger.store, pair.tagger.disk());
+    assert!(!Pair::start(2, (pair.member.store, old_disk), image).has_tag());
+    pair.order(true);
+    assert!(Pair::start(2, (pair.member.store, old_disk), image).has_tag());
+}
+
+#[test]
+fn a_member_that_was_only_down_for_the_lift_takes_nothing_back() {
+    let mut pair = Pair::new();
+    pair.order(true);
+    let member = (pair.member.store, pair.member.disk());
+    pair.order(false);
+    assert!(!Pair::start(2, member, (pair.tagger.store, pair.tagger.disk())).has_tag());
+}
