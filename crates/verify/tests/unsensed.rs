@@ -82,17 +82,39 @@ fn a_dead_breakers_lockout_is_waited_out_because_a_dip_reads_as_a_shot() {
     assert!(locked_out.first(W, Position::Open) > Some(40_160));
 }
 
-#[test]
-fn a_fault_behind_a_bypassed_switch_reads_as_none_while_another_draws_current() {
-    let events = [
+/// X is bypassed, and then faults strike b and c at once.
+fn two_faults() -> [Value; 4] {
+    [
         json!({"at_ms": 0, "do": "kill", "switch": "X"}),
         json!({"at_ms": 4000, "do": "bypass", "switch": "X"}),
         json!({"at_ms": 20_000, "do": "fault", "section": "b"}),
         json!({"at_ms": 20_000, "do": "fault", "section": "c"}),
-    ];
-    let [one_fault, two_faults] = [&events[..3], &events].map(|events| World::of(&grid(&[]), events));
-    let closed_at = one_fault.first(B, Position::Closed).expect("Restore asks for this close");
-    assert_eq!(one_fault.read_before(closed_at), two_faults.read_before(closed_at));
-    let closes = two_faults.moves.iter().filter(|&&(.., to)| to == Position::Closed);
-    assert_eq!(closes.count(), 1, "it is not closed onto again");
+    ]
+}
+
+#[test]
+fn a_fault_behind_a_bypassed_switch_reads_as_none_so_the_merged_section_stays_dark_either_way() {
+    let events = two_faults();
+    let [one, two] = [&events[..3], &events].map(|events| World::of(&grid(&[]), events));
+    assert_eq!(one.read_before(45_000), two.read_before(45_000));
+    assert_eq!(two.first(B, Position::Closed), None);
+}
+
+#[test]
+fn it_comes_back_once_a_crew_has_patrolled_it() {
+    let mut events = two_faults();
+    events[3] = json!({"at_ms": 30_000, "do": "repair", "section": "a"});
+    let closed_at = World::of(&grid(&[]), &events).first(B, Position::Closed);
+    assert!(matches!(closed_at, Some(30_000..35_000)), "{closed_at:?}");
+}
+
+#[test]
+fn it_needs_no_patrol_if_the_current_crossed_every_part_or_the_grid_accepts_hidden_faults() {
+    let [mut chain, mut accepting] = [(); 2].map(|()| grid(&[]).file().clone());
+    chain.switches[W].ends[0] = "c".into();
+    accepting.accept_hidden_faults = true;
+    for file in [chain, accepting] {
+        let closed_at = World::of(&Grid::new(file).unwrap(), &two_faults()[..3]).first(B, Position::Closed);
+        assert!(matches!(closed_at, Some(20_000..25_000)), "{closed_at:?}");
+    }
 }

@@ -13,6 +13,7 @@ mod harness;
 mod holds;
 mod lateness;
 mod locate_and_isolate;
+mod merged_sections;
 mod nonsense;
 mod one_source;
 mod operator;

@@ -1,0 +1,28 @@
+use crate::script::{Bench, bench};
+use larkspur_check::Excuse;
+use larkspur_check::Promise::Restore;
+
+/// The fault's current has passed through a, which is left dark.
+const BEYOND: &str = "1000 fault c; 1080 trips B; 1110 located W c; 1520 opens W";
+
+/// The manual switch M makes b a part of a, and W leads from one of them to c.
+fn merged(exit_part: &str) -> Bench {
+    Bench::of("S", "a b c", &format!("B S a; M a b; W {exit_part} c")).set("M", "manual", true)
+}
+
+#[test]
+fn a_part_that_the_current_missed_excuses_its_section_until_that_is_reported_repaired() {
+    merged("a").excuses(Restore, BEYOND, Excuse::UnsensedPart);
+    merged("a").breaks(Restore, &format!("{BEYOND}; 8000 repair a"), "still dark");
+}
+
+#[test]
+fn a_section_is_owed_if_the_current_crossed_every_part_or_the_grid_accepts_hidden_faults() {
+    merged("b").breaks(Restore, BEYOND, "still dark");
+    merged("a").setting("accept_hidden_faults", true).breaks(Restore, BEYOND, "still dark");
+}
+
+#[test]
+fn so_is_one_that_no_fault_current_entered() {
+    bench().set("N2", "manual", true).breaks(Restore, crate::script::ISOLATED, "still dark");
+}
