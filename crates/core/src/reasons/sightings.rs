@@ -102,6 +102,11 @@ impl Sightings {
         self.0.iter().any(|sighting| sighting.answer.why == why)
     }
 
+    /// A silence is showing, or has yet to pass.
+    pub fn has_silence(&self) -> bool {
+        self.0.iter().any(|sighting| sighting.answer.why.reason() == Reason::Unreachable)
+    }
+
     /// Whether it has shown for so long in all.
     pub fn has_shown(&self, answer: Answer, wait: Duration, clock: &Clock) -> bool {
         self.find(answer).is_some_and(|sighting| match sighting.presence {

@@ -120,6 +120,10 @@ impl Teller {
         // Room is taken and given back all through a restoration.
         let comes_and_goes =
             answer.why.is_lack_of_room() && !sightings.has_shown(answer.without_figure(), STEADY_FOR, clock);
+        // What was booked across a silence is given back only after it.
+        if comes_and_goes && sightings.has_silence() && self.standing != Standing::Nothing {
+            return None;
+        }
         let can_wait = match evidence.fate_of_told {
             Fate::Stands => true,
             Fate::Unknown => comes_and_goes,

@@ -119,3 +119,9 @@ fn a_member_with_no_cause_of_its_own_leaves_anothers_standing() {
     assert_eq!(told_beside(&[no_path()], Fate::Unknown, &[(BUSY, 9000)]), []);
     assert_eq!(told_beside(&[no_path()], Fate::Unknown, &[(silent("A"), 9000)]), [(2800, silent("A"))]);
 }
+
+#[test]
+fn a_shortfall_that_shows_between_two_silences_is_not_told_even_at_the_last_call() {
+    let answers = [(BUSY, 9000), (silent("A"), 200), (short(9), 600), (silent("A"), 400)];
+    assert_eq!(told(&answers), [(5500, BUSY), (10_100, silent("A"))]);
+}
