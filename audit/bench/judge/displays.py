@@ -1,0 +1,54 @@
+"""What `status`, `watch`, the console and the SCADA masters showed. What they can't know must show as unknown."""
+
+from ...verdicts import Verdicts
+from .guards import Guards
+from .truth import LOSES_DISK, Truth
+
+# docs/operator.md: a dead controller shows as silent within 8 s. docs/scada.md: a poll each second, and 2 s unanswered.
+# Each has a second more, for the driver, the radios and the client.
+STALE_S = {"status": 1, "watch": 9, "console": 9, "dnp3": 4, "iec104": 4}
+SILENT_AFTER_S = dict.fromkeys(["controller killed", "controller paused", *LOSES_DISK], 0)
+SILENT_AFTER_S |= dict.fromkeys(["radio dead", "radio deaf", "radio mute"], 0)
+# docs/relays.md: a controller stops once its relay has been unheard for 1.5 s.
+SILENT_AFTER_S |= dict.fromkeys(["driver killed", "driver paused", "relay cut"], 2)
+
+
+def _possible(truth: Truth, guards: Guards, via: str, point: str, at: str, start: float, end: float) -> set[bool]:
+    if point == "closed":
+        # `status` lists no position for a switch that is travelling.
+        travels = (move for move in truth.moves if move.switch == at and move.begun < end < move.t)
+        return truth.was_closed(at, start, next((move.t for move in travels), end) if via == "status" else end)
+    if point == "live":
+        return truth.was_live(at, start, end)
+    kind = {"held": "hold", "tagged": "tag", "faulted": "verdict"}[point]
+    return {guards.stood(kind, at, start, end), guards.may_stand(kind, at, start, end)}
+
+
+def judge_displays(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
+    silences = [
+        (switch, start + SILENT_AFTER_S[what], end)
+        for (switch, what), spans in truth.mishaps.spans.items()
+        for start, end in spans
+        if what in SILENT_AFTER_S
+    ]
+    for line in truth.of_kind["picture"]:
+        via, t = line["via"], line["t"]
+        start = line["sent"] - STALE_S[via.split()[0]]
+        merged = [switch for switch in truth.bypassed.spans if truth.bypassed.touches(switch, start, t)]
+        # A bypassed switch, and the section beyond it, are not in the grid.
+        gone = {*merged, *(truth.grid.switches[switch].ends[1] for switch in merged)}
+        dead = {switch for switch, since, until in silences if since < start and t < until}
+        is_calm = not truth.is_troubled(truth.grid.switches, start - 6, t) and not truth.layout.changes(start, t + 1)
+        is_calm = is_calm and not any(order.sent < t and order.spent > start for order in guards.orders)
+        for point, values in line["shows"].items():
+            for at, value in values.items():
+                if at in gone:
+                    continue
+                sentence = f"{via} showed {point} of {at} as {'unknown' if value is None else value}"
+                if dead.issuperset(truth.grid.boundary.get(at) or [at]) and not merged:
+                    verdicts.case("Unknown is unknown", value is None, t, sentence + ", with nobody there to ask")
+                elif value is not None:
+                    is_true = value in _possible(truth, guards, via, point, at, start, t)
+                    verdicts.case("Displays", is_true, t, sentence, None if is_true else truth.excuse([], start, t))
+                elif is_calm and point in ("closed", "live"):
+                    verdicts.fail("Displays", t, sentence + ", with nothing amiss")
