@@ -6,7 +6,7 @@ use super::faults::Faults;
 use crate::docket::{Finding, ROUNDING_MS};
 use crate::report::Excuse;
 use crate::world::World;
-use crate::world::causes::Origin;
+use crate::world::causes::{Origin, Outage};
 use crate::world::history::State;
 use crate::world::protection::may_be_tagged;
 
@@ -68,6 +68,10 @@ fn is_one_to_wait_for(world: &World, section: usize) -> bool {
 fn wait(world: &World, section: usize, is_automation_off: bool) -> Option<&'static str> {
     let outage = world.causes.of(section).filter(|_| is_one_to_wait_for(world, section))?;
     let supply = world.circuit.supply[section];
+    // The checker learns of such a lockout only when the reclose is due. By then a tie may have restored the section.
+    if !outage.reclosed && may_have_locked_out(world, outage) {
+        return None;
+    }
     if supply.live {
         let has_ridden_through = world.causes.restored_at(section) < supply.since;
         return (has_ridden_through && world.now < supply.since + HEARING_MS)
@@ -77,8 +81,14 @@ fn wait(world: &World, section: usize, is_automation_off: bool) -> Option<&'stat
     match outage.origin {
         Origin::Source(_) if is_waiting => Some("before the loss of its source had lasted the ride-through"),
         Origin::Source(_) => is_automation_off.then_some("for a lost source, with automation off"),
-        // A hold or a tag that is on its way may have locked the device out, which the trace doesn't show.
-        Origin::Trip(device) if may_be_tagged(world.grid, &world.history, device, outage.at) => None,
         _ => is_waiting.then_some("while protection was still reclosing"),
     }
+}
+
+/// A hold or a tag may have ended the sequence of the device that tripped.
+fn may_have_locked_out(world: &World, outage: &Outage) -> bool {
+    let Origin::Trip(device) = outage.origin else { return false };
+    // Its copy of a tag outlasts the switch that the tag hung at, if that is bypassed.
+    let had_latch = |section| world.history.touched(State::HotLineLatch(device, section), [outage.at; 2]);
+    may_be_tagged(world.grid, &world.history, device, outage.at) || world.sections_at(device).any(had_latch)
 }

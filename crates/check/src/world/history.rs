@@ -57,6 +57,8 @@ pub enum State {
     BelowRelayTag(usize),
     /// The device's reclosing is blocked by its latch.
     RecloseBlock(usize),
+    /// The switch has a hot-line tag latched towards this section, its own or a copy.
+    HotLineLatch(usize, usize),
     /// The switch's flags miss fault current, and the second state says that this is reported.
     Blind(usize),
     KnownBlind(usize),
@@ -113,6 +115,7 @@ impl State {
             | State::BelowRelayTag(_)
             | State::Tagged(_)
             | State::RecloseBlock(_)
+            | State::HotLineLatch(..)
             | State::AutomationOff(_)
             | State::TurningOn(_)
             | State::AdviseOnly(_) => Excuse::Held,

@@ -159,6 +159,26 @@ fn a_block_that_locks_a_device_out_needs_a_tag() {
 }
 
 #[test]
+fn what_a_tie_restores_after_a_tag_s_lockout_has_ridden_nothing_through() {
+    let bench = || bench().set("BN", "reclose_ms", vec![5000]).until(4000.0);
+    let script = |tag: &str| {
+        format!("1000 fault n1; 1080 trips BN; {tag}; 2000 opens N1; 2500 closes T; 2800 command T open")
+    };
+    let blames_t = |tag: &str| {
+        let report = bench().judge(&script(tag));
+        report.violations.iter().any(|it| it.promise == RideThrough && it.t_ms == 2800.0)
+    };
+    assert!(blames_t("") && !blames_t("1200 tag n1; 1210 served BN tag"));
+}
+
+#[test]
+fn a_block_that_came_too_late_to_stop_the_reclose_lets_nothing_move() {
+    let script =
+        "1000 fault n1 trips=1; 1080 trips BN; 2070 latch BN reclose_block; 2080 recloses BN; 2600 opens N2";
+    reclosing().breaks(RideThrough, script, "too short to act on");
+}
+
+#[test]
 fn no_driver_may_lock_out_a_dead_time_even_if_it_has_no_supply() {
     let script = |trouble: &str| format!("1000 fault n1; 1080 trips BN; {trouble}; 1300 command BN open");
     let (bench, lost) = (|| reclosing().until(2000.0), "1100 source_off North");
