@@ -3,7 +3,7 @@
 use super::layout::Layout;
 use crate::messages::record::State;
 use larkspur_grid::walk::{Visit, walk};
-use larkspur_grid::{CellKind, Key, Side};
+use larkspur_grid::{CellKind, Key, Position, Side};
 
 impl Layout<'_> {
     /// Of the switches at or beyond this one whose load would be enough, the one with the lowest priority beyond it,
@@ -61,10 +61,20 @@ impl Layout<'_> {
     fn is_on_normal_supply(&self, mut cell: usize) -> bool {
         while let Some(feeder) = self.normal_feeders[cell].map(usize::from) {
             if !self.closed[feeder] {
-                return false;
+                return !self.has_closed_tie_above(cell);
             }
             cell = self.across(feeder, cell);
         }
         true
+    }
+
+    /// With none, the voltage comes through a feeder whose record is out of date, as when its controller died as it reclosed.
+    fn has_closed_tie_above(&self, cell: usize) -> bool {
+        let conducts = |edge: usize| self.closed[edge] && edge != self.own;
+        let (start, mut seen) =
+            (Visit { cell, edge: self.own, from: None }, vec![false; self.domain.cells.len()]);
+        let joined = walk(self.domain, start, &mut seen, |_, next| conducts(next.edge));
+        let mut members = joined.iter().flat_map(|visit| self.members(visit.cell));
+        members.any(|edge| conducts(edge) && self.domain.edges[edge].normal == Position::Open)
     }
 }
