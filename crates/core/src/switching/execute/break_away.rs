@@ -2,10 +2,12 @@
 //! current through contacts that are parting. It first tells the members above, and they hold their closes back.
 //! Any switch that opens in the dark says the same for as long as it travels.
 
+use crate::messages::why::Why;
 use crate::situation::Situation;
 use crate::situation::liveness::Peer;
-use larkspur_grid::Side;
+use larkspur_grid::{Kind, Position, Side};
 use larkspur_interlock::Stance;
+use larkspur_mesh::Contacts;
 
 /// No close may energize the section on this side just now.
 pub fn holds_closes_back(at: &Situation, side: Side) -> bool {
@@ -23,9 +25,29 @@ fn is_announced(at: &Situation, side: Side) -> bool {
 
 /// Its contacts may be parting. Whatever blocked a close when it set off may end before they have, as at a repair.
 pub fn is_parting(at: &Situation, supply: Side) -> bool {
-    matches!(at.stance(), Stance::Opening | Stance::Moving)
-        && at.lock.feeds() != Some(supply)
-        && !at.is_live(supply)
+    matches!(at.stance(), Stance::Opening | Stance::Moving) && is_dark_supply(at, supply)
+}
+
+/// The mechanism has taken an open and not ended it. However overdue that is, it may land at any moment, and only a breaker or a
+/// recloser can part under fault current.
+pub fn may_yet_part(at: &Situation, supply: Side) -> bool {
+    let is_late = at.reading.overdue == Some(Position::Open)
+        || (at.stance() == Stance::Opening && at.reading.contacts == Contacts::Travelling);
+    is_late && at.slice().edge().kind == Kind::Switch && is_dark_supply(at, supply)
+}
+
+/// Nobody can say how long an overdue open will take, so the section that it holds back is given up, and the rest restored.
+/// That stands while the open is tried again.
+pub fn gives_up(at: &Situation, supply: Side) -> Option<Why> {
+    let (section, why) = (at.section(supply), Why::Jammed(at.name()));
+    let is_said = at.peers[supply].all[section.members.me()].notice.lost == Some(why);
+    let is_overdue = at.reading.overdue.is_some() || is_said;
+    (is_overdue && may_yet_part(at, supply) && section.may_be_restored() && section.bus.is_none())
+        .then_some(why)
+}
+
+fn is_dark_supply(at: &Situation, side: Side) -> bool {
+    at.lock.feeds() != Some(side) && !at.is_live(side)
 }
 
 /// It passes that word on to the section on this side, which feeds the other.
