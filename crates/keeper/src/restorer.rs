@@ -130,7 +130,9 @@ impl Restorer {
         let mut due = Vec::new();
         for &loss in &self.wanted {
             let is_given = self.given.iter().any(|&(_, given)| given == Some(loss));
-            if is_given || (loss == Loss::Hold && reading.contacts == Contacts::Travelling) {
+            // A hold would lock out a device that is in its dead time, and so has been closed since any that it had.
+            let may_close = reading.contacts == Contacts::Travelling || reading.reclosing;
+            if is_given || (loss == Loss::Hold && may_close) {
                 continue;
             }
             self.last_id = OrderId(self.last_id.0.wrapping_add(1));
