@@ -84,7 +84,7 @@ impl Interlock {
                 Some(HeldBy::Itself) if self.is_part_fed(side) && self.stance() == Stance::Open => {
                     self.forgo_leave(side);
                 }
-                Some(HeldBy::OneAbove) => self.give_leave_back(side),
+                Some(HeldBy::OneAbove) => self.spread_part_fed(side),
                 _ => {}
             }
         }
@@ -108,14 +108,15 @@ impl Interlock {
         by
     }
 
-    /// The leave that a release sends down can cross word that part is fed. That word then follows it both ways.
-    fn give_leave_back(&mut self, side: Side) {
-        let is_answered = self.stance() == Stance::Open
-            && Ground::ALL.into_iter().any(|ground| self.has_answer(side.other(), ground));
+    /// The held switch may have been released, or have set off to close, before it hears that part is fed. So that word
+    /// goes to every switch behind the hold, and each keeps its own side dark once it is open.
+    fn spread_part_fed(&mut self, side: Side) {
         let marks = self.bars.marks[side].or(self.bars.marks_in_hand(side));
         let is_told = Side::BOTH.into_iter().any(|it| self.is_part_fed(it));
-        if is_told && !marks.spared && (marks.has_leave || is_answered) {
-            self.forgo_leave(side);
+        if is_told && !marks.spared {
+            if marks.has_leave || self.stance() == Stance::Open {
+                self.forgo_leave(side);
+            }
             for dark in Side::BOTH.into_iter().filter(|&it| !self.sections[it].live) {
                 self.bars.part_fed_in[dark] = Some(self.sections[dark].changes());
             }

@@ -394,9 +394,14 @@ fn closed_switches_drop_a_warning_whose_giver_has_restarted() {
     assert!(bench.locks[A2].sections()[A].members.own().warning.taken.is_some());
     [U, A2].into_iter().for_each(|by| bench.restart(by));
     bench.settle();
+    // Bits 4 and 5 of the driver's word are side A's warning.
+    let saved_warnings = |bench: &Bench| [A1, A2].map(|by| bench.reading(by).bars >> 4 & 3);
+    let (unwarned, warned_while_closed) = (0, 1);
+    assert_eq!(saved_warnings(&bench), [warned_while_closed; 2]);
     bench.pass_key(A1, A, U);
     assert!(!bench.books_and_closes(U, B, Automatic));
     bench.ask(BA, Request::Release);
+    assert_eq!(saved_warnings(&bench), [unwarned; 2]);
     bench.ask(A2, Request::Open);
     assert!(tie_closes(&mut bench));
 }
@@ -520,6 +525,28 @@ fn a_released_switch_leaves_the_rest_to_the_operator_who_has_fed_a_part() {
         bench.pass_key(A1, A, BA);
         assert_eq!(bench.books_and_closes(BA, B, Automatic), !is_part_fed);
         assert!(bench.closes(BA, B, Operator));
+    }
+}
+
+#[test]
+fn a_close_of_the_held_switch_that_is_under_way_frees_nothing_that_was_left_to_an_operator() {
+    for is_part_fed in [false, true] {
+        let mut bench = Bench::new(line());
+        open_at_its_panel(&mut bench, BA);
+        bench.settle();
+        [A1, A2].into_iter().for_each(|by| bench.ask(by, Request::Open));
+        bench.pass_key(A2, B, T);
+        assert!(bench.books_and_closes(BA, B, Operator));
+        if is_part_fed {
+            assert!(bench.books_and_closes(T, A, Operator));
+            land(&mut bench, T);
+        }
+        land(&mut bench, BA);
+        bench.restart(A1);
+        bench.idle(2500);
+        assert_eq!(bench.locks[A1].awaits_operator(B), is_part_fed);
+        bench.pass_key(A2, A, A1);
+        assert_eq!(bench.books_and_closes(A1, B, Automatic), !is_part_fed);
     }
 }
 
