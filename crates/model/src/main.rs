@@ -29,6 +29,9 @@ enum Method {
         choices: u8,
         #[arg(long, default_value_t = 0)]
         deviations: u8,
+        /// How many delays and conditions may end before all is calm [default: any number]
+        #[arg(long)]
+        early_ends: Option<u8>,
         /// Start where the seed's walk has got to after this many moves
         #[arg(long, default_value_t = 0)]
         after: u16,
@@ -68,8 +71,8 @@ fn run(args: Args) -> Result<bool, String> {
     let mut is_clean = true;
     for grids in &all {
         let findings = match args.method {
-            Method::Search { choices, deviations, after, seeds } => {
-                search(grids, menu, range(seeds), after.into(), Bound { choices, deviations })
+            Method::Search { choices, deviations, early_ends, after, seeds } => {
+                search(grids, menu, range(seeds), after.into(), Bound { choices, deviations, early_ends })
             }
             Method::Walk { seeds } => walk(grids, menu, range(seeds)),
         };

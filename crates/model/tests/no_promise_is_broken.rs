@@ -14,7 +14,7 @@ fn assert_holds_without(kinds: &[&str], name: &str, check: impl Fn(&Grids, &Menu
 
 #[test]
 fn by_any_two_choices() {
-    let bound = Bound { choices: 2, deviations: 0 };
+    let bound = Bound { choices: 2, deviations: 0, early_ends: None };
     let findings = assert_holds("one-tie", |grids, menu| search(grids, menu, 0..1, 0, bound));
     assert!(findings.reached(Feat::Close) > 0);
 }
@@ -45,6 +45,7 @@ fn in_walks_that_once_broke() {
         ("recloser", 10_239),
         ("recloser", 18_242),
         ("thin-backup", 7395),
+        ("thin-backup", 18_608),
         ("two-ties", 3811),
     ] {
         assert_holds(name, |grids, menu| walk(grids, menu, seed..seed + 1));
