@@ -70,8 +70,8 @@ pub struct Holders {
     turned_away: Vec<OrderId>,
     /// How many tags have set the latch, or joined others, in this life.
     pub(crate) joins: u32,
-    /// The last reading showed no latch.
-    was_unlatched: bool,
+    /// In the last reading.
+    pub(crate) was_latched: Option<bool>,
 }
 
 impl Holders {
@@ -110,7 +110,7 @@ impl Holders {
 
     /// A first tag counts once it is latched, so that the deposit which tells of it has it.
     pub(crate) fn count_latch(&mut self, is_latched: bool) {
-        self.joins += u32::from(std::mem::replace(&mut self.was_unlatched, !is_latched) && is_latched);
+        self.joins += u32::from(self.was_latched.replace(is_latched) == Some(false) && is_latched);
     }
 
     fn add(&mut self, card: Card) {
