@@ -81,9 +81,8 @@ impl Interlock {
                 self.bars.part_fed_in[side] = Some(section.changes());
             }
             match self.follow_hold(side, reading) {
-                Some(HeldBy::Itself) if self.is_part_fed(side) && self.stance() == Stance::Open => {
-                    self.forgo_leave(side);
-                }
+                // Its own close may yet land in the dark, and join the rest to a line that the controllers can feed.
+                Some(HeldBy::Itself) if self.is_part_fed(side) => self.forgo_leave(side),
                 Some(HeldBy::OneAbove) => self.spread_part_fed(side),
                 _ => {}
             }
