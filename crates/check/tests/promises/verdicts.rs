@@ -87,3 +87,13 @@ fn a_wrong_flag_that_a_later_current_puts_right_misleads_only_until_that_can_be_
     bench().excuses(promise, &script(1290), larkspur_check::Excuse::WrongFlag);
     bench().breaks(promise, &script(1310), "which is healthy");
 }
+
+#[test]
+fn a_flag_that_missed_a_reclosers_current_is_wrong_for_an_outage_above_only_within_a_poll() {
+    let script =
+        |at: u32| format!("100 blind N1; 1000 fault n3; 1080 trips N2; {at} opens BN; 1300 located BN n1");
+    let bench = || bench().set("N2", "kind", "recloser");
+    let promise = larkspur_check::Promise::RightVerdicts;
+    bench().excuses(promise, &script(1083), larkspur_check::Excuse::WrongFlag);
+    bench().breaks(promise, &script(1101), "which is healthy");
+}
