@@ -244,3 +244,17 @@ fn a_record_outlasts_a_nearer_fault_whose_sag_shows_late_or_never() {
         assert_eq!(flags, [Some(Flag::OutOf), Some(Flag::Into)], "{sagged:?}");
     }
 }
+
+#[test]
+fn a_failed_sensor_leaves_a_doubt_at_its_own_opening_only_if_its_supply_went_too() {
+    for has_supply in [true, false] {
+        let mut recorder = Recorder::new(Lags::default(), Default::default());
+        let closed = Poll { live: [true; 2], closed: true, blind: true, ..Poll::default() };
+        recorder.observe(Duration::ZERO, closed);
+        recorder.observe(
+            Duration::from_millis(POLL_MS),
+            Poll { live: [has_supply, false], closed: false, ..closed },
+        );
+        assert_eq!(recorder.records().map(|record| record.is_empty()), [has_supply; 2]);
+    }
+}

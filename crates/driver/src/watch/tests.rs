@@ -5,7 +5,7 @@ use crate::MOST_SKEW;
 use crate::controls::Controls;
 use crate::latches::{Reply, Travel};
 use Position::{Closed, Open};
-use larkspur_switchgear::{Age, HoldCause};
+use larkspur_switchgear::{Age, FaultRecord, HoldCause};
 
 const POLL_MS: u64 = 20;
 const LAGGING_POINTS: u32 = 10;
@@ -80,6 +80,7 @@ struct Bench {
     /// The points and the heartbeat stand still between these times.
     frozen_ms: [u64; 2],
     has_loss_latch: bool,
+    timing: Timing,
     poll_ms: u64,
     heartbeat_ms: u64,
     load_amps: Option<u32>,
@@ -99,6 +100,7 @@ impl Bench {
             failed: None,
             frozen_ms: [0; 2],
             has_loss_latch: false,
+            timing: TIMING,
             poll_ms: POLL_MS,
             heartbeat_ms: 100,
             load_amps: None,
@@ -145,7 +147,7 @@ impl Bench {
 
     fn run_until(&mut self, ms: u64) -> Reading {
         self.watch =
-            self.watch.take().or_else(|| Some(Watch::begin(&self.latches, self.look(), false, TIMING)));
+            self.watch.take().or_else(|| Some(Watch::begin(&self.latches, self.look(), false, self.timing)));
         while self.now_ms + self.poll_ms <= ms {
             self.now_ms += self.poll_ms;
             let (look, watch) = (self.look(), self.watch.as_mut().unwrap());
@@ -173,7 +175,7 @@ impl Bench {
             &self.latches,
             self.look(),
             is_counted(watched_until, Time(ms * 1000)),
-            TIMING,
+            self.timing,
         ));
     }
 
@@ -827,4 +829,30 @@ fn a_second_fault_on_the_trunk_can_give_both_relays_the_polls_of_one_that_trippe
     let lags =
         |supply, others| std::array::from_fn(|point| if matches!(point, 1 | 2) { supply } else { others });
     assert_eq!(polls(&recloser(1000, 1280), lags(0, 100)), polls(&recloser(1100, 1180), lags(100, 0)));
+}
+
+/// The records of a relay whose log is played.
+fn logged_records(steps: &[(u64, Step)]) -> [FaultRecord; 2] {
+    let timing = Timing { behind: MOST_SKEW, skew: Duration::from_millis(4), ..TIMING };
+    Bench { timing, poll_ms: 2, ..Bench::new(steps) }.run_until(3000).sides.map(|side| side.record)
+}
+
+#[test]
+fn a_trip_just_after_its_current_has_ended_is_no_second_current() {
+    for late_ms in (2..=140).step_by(2) {
+        let (ends, parts) = (1080, 1080 + late_ms);
+        let [_, breaker] = logged_records(&[(1000, Current(true)), (ends, Current(false)), (parts, LOCKOUT)]);
+        let [recloser, _] = logged_records(&[(1000, Current(true)), (ends, LOCKOUT), (parts, Supply(false))]);
+        let (into, out) = (breaker.seen(Flag::Into).unwrap(), recloser.seen(Flag::OutOf).unwrap());
+        assert!(
+            out.lasted_as_long_as(into) && breaker.missed_into.is_none(),
+            "{late_ms}: {breaker:?} {out:?}"
+        );
+    }
+}
+
+#[test]
+fn a_trip_long_after_the_last_pickup_is_a_current_that_the_sensor_missed() {
+    let [_, record] = logged_records(&[(1000, Current(true)), (1080, Current(false)), (1230, LOCKOUT)]);
+    assert!(record.seen(Flag::Into).is_some_and(Age::is_present), "{record:?}");
 }

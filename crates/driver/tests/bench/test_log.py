@@ -3,7 +3,7 @@
 import asyncio
 
 from cases import QUIET_S, healed, logged_case, only_for, polled_case
-from circuit import later
+from circuit import TRIP_S, later
 from modbus_relay import ModbusRelay
 from site_under_test import Site, eventually
 
@@ -43,6 +43,17 @@ async def a_driver_that_is_killed_under_fault_current_doubts_no_healthy_section(
     later(0.04, site.drivers["N1"].signal)
     await site.until(lambda: site.relays["BN"].moves and site.relays["BN"].closed, "the breaker closes again")
     assert site.moves() == {"N1": ["open"], "BN": ["close"]}, site.moves()
+
+
+@logged_case
+async def a_breaker_that_trips_just_after_its_recloser_closes_again(site: Site) -> None:
+    site.grid["switches"][1]["kind"] = "recloser"
+    await site.up()
+    site.circuit.fault("n2")
+    later(TRIP_S + 0.04, site.relays["BN"].trip)
+    await site.until(lambda: site.relays["BN"].moves and site.relays["BN"].closed, "the breaker closes again")
+    await site.answers("why n2", "state", "faulted")
+    assert site.moves() == {"BN": ["close"]}, site.moves()
 
 
 async def repair_after_a_long_stop(site: Site) -> None:
