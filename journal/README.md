@@ -31,6 +31,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [A sensor that shows nothing proves nothing](absence-is-no-evidence.md)
 - [Sensors that die at the worst time, and the reach of a relay's own tag](sensors-that-die-at-the-worst-time.md)
 - [What a record of current proves](what-a-record-proves.md)
+- [A record belongs to one current](one-record-one-current.md)
 
 ## Restoring in time
 

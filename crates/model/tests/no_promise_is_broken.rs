@@ -41,6 +41,7 @@ fn in_walks_that_once_broke() {
     for (name, seed) in [
         ("ring", 3099),
         ("parallel", 2165),
+        ("parallel", 18_195),
         ("one-tie", 772),
         ("recloser", 10_239),
         ("recloser", 18_242),
@@ -54,6 +55,8 @@ fn in_walks_that_once_broke() {
         let without = ["fault", "blind", "flag_reset"];
         assert_holds_without(&without, name, |grids, menu| walk(grids, menu, seed..seed + 1));
     }
+    let without = ["second_fault", "reclose", "source_off", "dead_voltage_sensor"];
+    assert_holds_without(&without, Grids::RANDOM, |grids, menu| walk(grids, menu, 1663..1664));
     for (name, seed) in [("chain", 998), ("recloser", 1866)] {
         assert_holds_without(&[], name, |grids, menu| walk(grids, menu, seed..seed + 1));
     }

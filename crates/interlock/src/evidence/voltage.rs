@@ -50,18 +50,47 @@ struct StandIn {
     /// The switchgear's record as it last was, and the count of the outage that it is about, if that is known.
     record: FaultRecord,
     record_of: Option<u32>,
+    /// The same for the last pickup, whose indicator may have yet to light.
+    current_of: Option<u32>,
     /// The count at which the sensor reported its own failure, if that was in the dark and no count was lost.
     reported_at: Option<u32>,
 }
 
+/// What can date a current on a side with no sensor.
+#[derive(Clone, Copy)]
+struct Watched {
+    /// The other side's sensor serves.
+    is_watched: bool,
+    is_closed: bool,
+    /// A member has told of the present outage, and its own driver has had time to tell of the current that began it.
+    is_outage_told: bool,
+}
+
 impl StandIn {
     /// The switchgear can't age a record of a side whose voltage it doesn't see, so an old one would pass for new.
-    fn date(&mut self, raw: FaultRecord, is_watched: bool, is_closed: bool) -> FaultRecord {
-        let is_news = std::mem::replace(&mut self.record, raw).seen != raw.seen;
+    fn date(
+        &mut self,
+        raw: FaultRecord,
+        Watched { is_watched, is_closed, is_outage_told }: Watched,
+    ) -> FaultRecord {
+        let before = std::mem::replace(&mut self.record, raw);
+        let is_news = before.seen != raw.seen;
+        let outage = self.changes.wrapping_add(self.live.into());
+        let has_picked_up = raw.missed_into.is_some() && raw.missed_into != before.missed_into;
+        self.current_of = match (raw.flowing, before.flowing) {
+            _ if is_watched || (self.live && raw.flowing) => Some(outage),
+            // Current that begins in the dark is in a live spell that the members have yet to tell of. Or else the sensors
+            // died before the outage that it begins.
+            (true, false) => Some(outage.wrapping_add(2 * u32::from(is_outage_told))),
+            (true, true) => self.current_of,
+            // A slow indicator may give an earlier pickup its direction, which makes that no newer.
+            _ if (has_picked_up || (is_news && before.missed_into.is_none())) && !before.flowing => {
+                Some(outage)
+            }
+            _ => self.current_of,
+        };
         if is_watched || is_news || raw.flowing {
-            // Current that flows in the dark is in a live spell that the members have yet to tell of.
-            let changes_to_come = if self.live { 1 } else { 2 * u32::from(raw.flowing && !is_watched) };
-            self.record_of = Some(self.changes.wrapping_add(changes_to_come));
+            self.record_of = self.current_of;
         }
         // Current that left through an open switch may have ended with the side still live, and nothing shows how long ago.
         self.record_of.take_if(|_| (self.live || is_news) && !is_closed && raw.seen(Flag::OutOf).is_some());
@@ -75,9 +104,13 @@ impl StandIn {
 
     /// The switch energized the side and darkened it again between two readings, which its own record has followed.
     fn add_shots(&mut self, changes: u32) {
-        let was_dated = self.record_of == Some(self.changes);
-        self.changes = self.changes.wrapping_add(changes);
-        self.record_of = if was_dated { Some(self.changes) } else { self.record_of };
+        let (before, after) = (self.changes, self.changes.wrapping_add(changes));
+        for outage in
+            [&mut self.record_of, &mut self.current_of].into_iter().filter(|it| **it == Some(before))
+        {
+            *outage = Some(after);
+        }
+        self.changes = after;
     }
 
     fn turn(&mut self, live: bool) {
@@ -192,7 +225,12 @@ impl Voltages {
             // A side that its own opening darkened shows nothing of the other's outage.
             let is_watched =
                 self.closed && !failed[side.other()] && !is_darkened_by_opening(raw, side.other());
-            reading.sides[side] = self.sides[side].show(raw.sides[side], is_watched, self.closed);
+            let members = &sections[side].members;
+            let is_outage_told = (members.len() == 1
+                || members.others().any(|(_, it)| !members.is_out_of_date(it)))
+                && (!raw.is_late || sections[side].have_flags_shown());
+            let watched = Watched { is_watched, is_closed: self.closed, is_outage_told };
+            reading.sides[side] = self.sides[side].show(raw.sides[side], watched);
             // A tag on a source would stop every other feeder from reclosing or closing.
             reading.sides[side].panel_tag &= sections[side].bus.is_none();
         }
@@ -301,8 +339,14 @@ impl Voltages {
             || (raw.contacts == Contacts::At(Position::Closed) && other.live && !other.voltage_failed);
         let stored = Memo::read(sensed).at(sensed.changes);
         let is_first = section.members.own().number == 0;
-        let has_missed_changes =
-            || !self.closed && sensed.record.seen.is_none() && section.since_change.is_left_behind;
+        let has_missed_changes = || match sensed.record.seen {
+            // Lining the counts up afresh would make that current as new as any of the spell that it missed.
+            Some(_) => {
+                section.since_change.is_left_behind
+                    || (self.closed && sections[side.other()].since_change.is_left_behind)
+            }
+            None => !self.closed && section.since_change.is_left_behind,
+        };
         let has_lost_count = match is_first {
             true => has_just_failed || stored.sensor_failed,
             false if changes == section.changes() => heard_live || has_missed_changes() || was_live_unseen,
@@ -317,8 +361,14 @@ impl Voltages {
             let memo = Memo { changes, missed_nothing, ..stored }.encode();
             let record_of = (!has_lost_count).then_some(changes.wrapping_add(live.into()));
             let reported_at = (sensed.voltage_failed && !live && !has_lost_count).then_some(changes);
-            let record = sensed.record;
-            sensor.stand_in = Some(StandIn { live, changes, memo, record, record_of, reported_at });
+            let record = FaultRecord { flowing: false, ..sensed.record };
+            sensor.stand_in =
+                Some(StandIn { live, changes, memo, record, record_of, current_of: record_of, reported_at });
+            let is_copied = has_lost_count && !is_first && sensed.record.seen.is_some();
+            if let Some(copy) = self.sides[side.other()].stand_in.as_mut().filter(|_| is_copied) {
+                // It has been reading this sensor, so it has lost its place too.
+                copy.changes = copy.changes.wrapping_add(2 * LEAP);
+            }
         }
     }
 
@@ -339,10 +389,10 @@ impl Voltages {
 }
 
 impl Sensor {
-    fn show(&mut self, raw: SideReading, is_watched: bool, is_closed: bool) -> SideReading {
+    fn show(&mut self, raw: SideReading, watched: Watched) -> SideReading {
         if let Some(stand_in) = &mut self.stand_in {
             let (record, StandIn { live, changes, memo, .. }) =
-                (stand_in.date(raw.record, is_watched, is_closed), *stand_in);
+                (stand_in.date(raw.record, watched), *stand_in);
             self.skew = changes.wrapping_sub(raw.changes);
             return SideReading {
                 live,
