@@ -97,6 +97,8 @@ pub const LONGEST_BACKSTOP: Duration = ms(400);
 /// How long after a fault or the loss of a source its signals and records count as urgent.
 pub const ALARM_LASTS: Duration = ms(6_000);
 
+/// Signals are urgent once the protocol has been alert for this long.
+pub const ROUTINE_LASTS: Duration = ms(600);
 /// How long after an order the switch's own changes are put down to it.
 pub const ORDER_LASTS: Duration = ms(2_000);
 /// A routine record that was written this soon before an alarm is written again as urgent.

@@ -22,7 +22,7 @@ const USUAL_DATAGRAM_BYTES: usize = 100;
 pub struct Radio {
     kbps: u32,
     lead: Duration,
-    pub busy_until: Time,
+    busy_until: Time,
     /// When a radio of half the speed would be done.
     strained_until: Time,
 }

@@ -60,8 +60,6 @@ pub struct Outgoing<S> {
     /// The newest as its difference from the signal this many numbers back, if that is any shorter.
     difference: Option<(u8, Vec<u8>)>,
     copies: u8,
-    /// How many more copies go ahead of all else.
-    rushed: u8,
     sent_at: Time,
     /// When the alarm ends under which it was set. None for a routine signal.
     alarm_until: Option<Time>,
@@ -79,14 +77,13 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
             heard: 0,
             difference: None,
             copies: 0,
-            rushed: 0,
             sent_at: Time(0),
             alarm_until: None,
         }
     }
 
     /// The signal differs from the one before.
-    pub fn set(&mut self, signal: S, alarm_until: Option<Time>, is_awaited: bool) -> Result<(), TooLarge> {
+    pub fn set(&mut self, signal: S, alarm_until: Option<Time>) -> Result<(), TooLarge> {
         let bytes = packing::encode(&signal);
         (self.newest, self.number) = (Some(signal), self.number + 1);
         if bytes.len() > MAX_SIGNAL + packing::MOST_GROWTH {
@@ -99,8 +96,6 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
         self.difference = difference.map(|runs| (back as u8, runs));
         self.recent.push(self.number, bytes.into(), self.heard);
         (self.copies, self.alarm_until) = (0, alarm_until);
-        let is_rushed = self.is_urgent() && (is_awaited || self.rushed > 0);
-        self.rushed = if is_rushed { if crate::tr("c3") {3} else if crate::tr("c4") {4} else {2} } else { 0 };
         Ok(())
     }
 
@@ -132,10 +127,6 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
         self.alarm_until.is_some()
     }
 
-    pub fn is_rushed(&self) -> bool {
-        self.rushed > 0 && self.is_unheard()
-    }
-
     pub fn is_unsent(&self) -> bool {
         self.is_unheard() && self.copies == 0
     }
@@ -159,9 +150,7 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
     ) -> Time {
         let gap = repeat_gap(self.copies).max(least_gap);
         match self.copies {
-            1 if self.is_urgent() && self.rushed == 0 && crate::tr("lazy") => self.sent_at + gap.max(patience + self.leisure()),
-1 if self.is_urgent() && self.rushed == 0 && crate::tr("calm") && self.alarm_until <= Some(self.sent_at) => self.sent_at + gap.max(patience + self.leisure()),
-1 if self.is_urgent() && has_twin => self.sent_at,
+            1 if self.is_urgent() && has_twin => self.sent_at,
             1 if self.is_urgent() => self.sent_at + gap,
             1 => self.sent_at + gap.max(patience + self.leisure()).max(queueing),
             2 => self.sent_at + gap.max(patience + self.leisure()),
@@ -170,9 +159,7 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
         }
     }
 
-    pub fn count_copy(&mut self, now: Time, has_twin: bool) {
-        self.rushed = if has_twin { self.rushed.saturating_sub(1) } else { 0 };
-        let is_extra = self.copies == 1 && self.rushed > 0;
-        (self.copies, self.sent_at) = (self.copies.saturating_add((!is_extra).into()), now);
+    pub fn count_copy(&mut self, now: Time) {
+        (self.copies, self.sent_at) = (self.copies.saturating_add(1), now);
     }
 }

@@ -23,7 +23,7 @@ fn is_announced(at: &Situation, side: Side) -> bool {
 
 /// Its contacts may be parting. Whatever blocked a close when it set off may end before they have, as at a repair.
 pub fn is_parting(at: &Situation, supply: Side) -> bool {
-    !crate::tr("nopart") && matches!(at.stance(), Stance::Opening | Stance::Moving)
+    matches!(at.stance(), Stance::Opening | Stance::Moving)
         && at.lock.feeds() != Some(supply)
         && !at.is_live(supply)
 }

@@ -238,7 +238,7 @@ impl Review<'_, '_> {
             Role::Turn if key == job.side => at.stance() != Stance::Closed,
             // It has opened, and the key that it frees is another job's business.
             Role::Close { .. } | Role::Cut if key != job.side => false,
-            _ => at.clock.waited(job.since, ms(if crate::tr("yield") { 50 } else { 100 }) * job.yield_tenths.into()),
+            _ => at.clock.waited(job.since, ms(100) * job.yield_tenths.into()),
         }
     }
 
