@@ -14,6 +14,12 @@ pub fn repeat_gap(copies: u8) -> Duration {
     REPEAT_GAPS[usize::from(copies.saturating_sub(1)).min(REPEAT_GAPS.len() - 1)]
 }
 
+/// How many copies of an awaited signal go by radio ahead of all else. A fourth gains nothing.
+pub const RUSHED_COPIES: u8 = 3;
+/// The key that a turn frees leaves once its bars are saved. The radio is kept free for it this long. After a slower save
+/// the other signals are mostly out of its way.
+pub const SAVE_AWAITED_FOR: Duration = ms(2);
+
 /// Where round trips are long the gaps grow up to this, which still sends five copies in 400 ms.
 pub const CONGESTED_GAP: Duration = ms(95);
 /// Whatever a round trip takes beyond this is spent in a queue, which repeats would only lengthen. They then keep that

@@ -8,6 +8,7 @@
 //! | `offer` | What a tie tells planners that it could give |
 //! | `stall` | What holds up a close that is waiting |
 
+mod awaited;
 pub mod cede;
 pub mod execute;
 pub mod offer;

@@ -17,6 +17,8 @@ const SMALL_SIGNAL_BYTES: usize = 200;
 /// What a datagram is sent for, in order of precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
+    /// One of the first copies of an urgent signal that is awaited.
+    Rushed,
     /// The first copy of an urgent signal, or of a hello.
     First,
     /// The answer to an incarnation that has not proved itself.
@@ -61,9 +63,14 @@ impl<S: PartialEq + Serialize> Link<S> {
             self.watch.probe_at(alert && shares_section, watchful && shares_section, self.patience())
         };
         let is_urgent = self.signal.is_urgent() && self.repeats_signal();
-        let first = if self.hello_unsent || self.signal.is_urgent() { Class::First } else { Class::Routine };
+        let is_rushed = self.signal.is_rushed() && self.repeats_signal();
+        let first = match (is_rushed, self.hello_unsent || self.signal.is_urgent()) {
+            (true, _) => Class::Rushed,
+            (false, true) => Class::First,
+            (false, false) => Class::Routine,
+        };
         [
-            (first, if unsent { Time(0) } else { Time::NEVER }),
+            (first, if unsent || is_rushed { Time(0) } else { Time::NEVER }),
             (Class::Caller, self.caller_at),
             (Class::Answer, self.answer_at.max(spaced_at)),
             (if is_urgent { Class::Urgent } else { Class::Repeat }, repeat),
@@ -82,10 +89,13 @@ impl<S: PartialEq + Serialize> Link<S> {
     }
 
     /// A radio's delays vary, so of two copies sent together the sooner is early as well as seldom lost.
+    fn has_twin(&self) -> bool {
+        self.by_radio && !self.watch.is_silent()
+    }
+
     fn signal_repeat_at(&self) -> Time {
-        let has_twin = self.by_radio && !self.watch.is_silent();
         let patience = self.patience() + self.slow_leisure();
-        self.signal.repeat_at(patience, self.least_gap(), self.watch.queueing(), has_twin)
+        self.signal.repeat_at(patience, self.least_gap(), self.watch.queueing(), self.has_twin())
     }
 
     /// On a slow radio a bare answer takes the air of a signal, so each waits this much longer for a ride.
@@ -164,7 +174,9 @@ impl<S: PartialEq + Serialize> Link<S> {
         radio: &Radio,
         datagram: &mut Vec<u8>,
     ) {
-        let has_signal = self.signal.is_unsent() || self.repeats_signal() && self.signal_repeat_at() <= now;
+        let has_signal = class == Class::Rushed
+            || self.signal.is_unsent()
+            || self.repeats_signal() && self.signal_repeat_at() <= now;
         // A strained radio has no air to give to backstops while anything else is waiting.
         let least =
             if strained && class != Class::Records(Need::Backstop) { Need::InTurn } else { Need::Backstop };
@@ -172,11 +184,11 @@ impl<S: PartialEq + Serialize> Link<S> {
             || self.records_at(true) <= now && self.outbox.is_flying()
             || self.takes_records() && self.outbox.can_add(now, least);
         if has_signal {
-            self.signal.count_copy(now);
+            self.signal.count_copy(now, self.has_twin());
         }
         let signal = self.signal.shortest(now).filter(|_| has_signal);
-        // The next signal would wait behind the records, which on a slow radio is too long for an urgent one.
-        let goes_alone = self.signal.is_urgent() && !self.watch.drag.is_zero();
+        // The next signal would wait behind the records, which is too long for a rushed copy, or on a slow radio for any urgent one.
+        let goes_alone = self.signal.is_rushed() || self.signal.is_urgent() && !self.watch.drag.is_zero();
         let has_records = wants_records
             && signal.is_none_or(|signal| signal.bytes.len() <= SMALL_SIGNAL_BYTES && !goes_alone);
         let is_probe = class == Class::Repeat && !has_signal || !self.handshake.is_mutual();

@@ -1,6 +1,6 @@
 //! The newest signal for one neighbour, repeated until it is heard, and the latest from it.
 
-use crate::pacing::{ANSWER_ROUTINE, ANSWER_SOON, QUICK_COPIES, repeat_gap};
+use crate::pacing::{ANSWER_ROUTINE, ANSWER_SOON, QUICK_COPIES, RUSHED_COPIES, repeat_gap};
 use crate::wire::{ALARM_UNIT, MAX_SIGNAL, Signal};
 use crate::{Time, difference, packing};
 use serde::Serialize;
@@ -60,6 +60,8 @@ pub struct Outgoing<S> {
     /// The newest as its difference from the signal this many numbers back, if that is any shorter.
     difference: Option<(u8, Vec<u8>)>,
     copies: u8,
+    /// How many more copies go ahead of all else.
+    rushed: u8,
     sent_at: Time,
     /// When the alarm ends under which it was set. None for a routine signal.
     alarm_until: Option<Time>,
@@ -77,14 +79,15 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
             heard: 0,
             difference: None,
             copies: 0,
+            rushed: 0,
             sent_at: Time(0),
             alarm_until: None,
         }
     }
 
     /// The signal differs from the one before.
-    pub fn set(&mut self, signal: S, alarm_until: Option<Time>) -> Result<(), TooLarge> {
-        let bytes = packing::encode(&signal);
+    pub fn set(&mut self, signal: S, alarm_until: Option<Time>, is_awaited: bool) -> Result<(), TooLarge> {
+        let (bytes, was_rushed) = (packing::encode(&signal), self.is_rushed());
         (self.newest, self.number) = (Some(signal), self.number + 1);
         if bytes.len() > MAX_SIGNAL + packing::MOST_GROWTH {
             return Err(TooLarge(bytes.len()));
@@ -96,6 +99,7 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
         self.difference = difference.map(|runs| (back as u8, runs));
         self.recent.push(self.number, bytes.into(), self.heard);
         (self.copies, self.alarm_until) = (0, alarm_until);
+        self.rushed = if self.is_urgent() && (is_awaited || was_rushed) { RUSHED_COPIES } else { 0 };
         Ok(())
     }
 
@@ -125,6 +129,10 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
 
     pub fn is_urgent(&self) -> bool {
         self.alarm_until.is_some()
+    }
+
+    pub fn is_rushed(&self) -> bool {
+        self.is_unheard() && self.rushed > 0
     }
 
     pub fn is_unsent(&self) -> bool {
@@ -159,7 +167,10 @@ impl<S: PartialEq + Serialize> Outgoing<S> {
         }
     }
 
-    pub fn count_copy(&mut self, now: Time) {
-        (self.copies, self.sent_at) = (self.copies.saturating_add(1), now);
+    /// Rushed copies count as two between them, so their answer is waited for as a twin's is.
+    pub fn count_copy(&mut self, now: Time, has_twin: bool) {
+        self.rushed = if has_twin { self.rushed.saturating_sub(1) } else { 0 };
+        self.copies = if self.rushed > 0 { 1 } else { self.copies.saturating_add(1) };
+        self.sent_at = now;
     }
 }
