@@ -51,9 +51,14 @@ fn in_walks_that_once_broke() {
     ] {
         assert_holds(name, |grids, menu| walk(grids, menu, seed..seed + 1));
     }
-    for (name, seed) in
-        [("two-ties", 4107), ("recloser", 517), ("recloser", 934), ("weak-lines", 4100), ("chain", 4_200_050)]
-    {
+    for (name, seed) in [
+        ("two-ties", 4107),
+        ("recloser", 517),
+        ("recloser", 934),
+        ("weak-lines", 4100),
+        ("chain", 4_200_050),
+        ("junction", 4_201_343),
+    ] {
         let without = ["fault", "blind", "flag_reset"];
         assert_holds_without(&without, name, |grids, menu| walk(grids, menu, seed..seed + 1));
     }

@@ -1,11 +1,13 @@
 //! Its part in the warning that goes before an operator's close over a bar, and in keeping the rest of that line dark.
 
 use super::Interlock;
+use crate::allowance::Booking;
 use crate::bars::marks::Warned;
 use crate::bars::warning::{Heard, HeldBy};
 use crate::ledger::Entry;
 use crate::members::LEAP;
 use crate::message::Ground;
+use crate::need::Blocks;
 use crate::switch::Stance;
 use larkspur_grid::Side;
 use larkspur_switchgear::Reading;
@@ -51,9 +53,10 @@ impl Interlock {
             let is_latched = !self.may_owe_leave(beyond)
                 || (self.bars.marks[side].is_warned()
                     && self.switch.has_saved(self.to_save(reading), reading));
-            let is_passed_on = self.stance() == Stance::Open
-                || (self.feeds() == Some(beyond)
-                    && self.bars.warnings[beyond].is_taken_by_all(&self.sections[beyond].members));
+            let is_passed_on = match self.leads_on_to(beyond) {
+                true => self.bars.warnings[beyond].is_taken_by_all(&self.sections[beyond].members),
+                false => self.stance() == Stance::Open,
+            };
             if let Some(heard) = &mut self.bars.warnings[side].heard {
                 heard.is_taken = is_latched && is_passed_on;
             }
@@ -137,6 +140,16 @@ impl Interlock {
         self.bars.marks[side].warned == Warned::WhileClosed && self.bars.warnings[side].heard.is_none()
     }
 
+    /// It feeds this side, or has been allowed to join it over a bar in the dark. Such a join gives no warning of its own, and
+    /// may land under a close above.
+    pub(super) fn leads_on_to(&self, side: Side) -> bool {
+        let allowed = self.booking().filter(|it| it.fed == side).and_then(Booking::allowed);
+        let may_join = allowed.is_some_and(|it| it.blocks.contains(Blocks::HELD))
+            && self.sections[side].has_free_key()
+            && !self.sections[side.other()].may_be_live();
+        self.feeds() == Some(side) || may_join
+    }
+
     /// It lacks leave for this side, or may open and lack it.
     fn may_owe_leave(&self, side: Side) -> bool {
         self.sections[side].bus.is_none() && (self.stance() != Stance::Open || self.lacks_leave(side))
@@ -167,7 +180,7 @@ impl Interlock {
     /// Keeps the warning that it gives beyond in step with the one that it hears on this side, or with its own close.
     fn pass_warning_on(&mut self, side: Side, is_new: bool) {
         let (beyond, stance) = (side.other(), self.stance());
-        let relays = self.bars.warnings[side].heard.is_some() && self.feeds() == Some(beyond);
+        let relays = self.bars.warnings[side].heard.is_some() && self.leads_on_to(beyond);
         let means_to_close =
             self.sections[beyond].has_free_key() && self.booking().is_some_and(|it| it.fed == beyond);
         let onward = &mut self.bars.warnings[beyond];
