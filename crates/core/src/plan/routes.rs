@@ -161,9 +161,12 @@ impl Routes<'_> {
                             phases: carried.intersection(end.phases),
                             ..end
                         };
+                        // Its own ask may be what has taken the room.
+                        let asked = layout.details[edge].carries.filter(|_| layout.feeds_into(edge, cell));
+                        let unasked_watts = trail.watts.saturating_sub(asked.map_or(0, |(_, watts)| watts));
                         let why = match layout.details[edge].room {
                             _ if found.why != Why::Working || clear == Clear::Any => found.why,
-                            Some(Room::Watts(room)) if room < trail.watts => Why::RoomBooked(data.key),
+                            Some(Room::Watts(room)) if room < unasked_watts => Why::RoomBooked(data.key),
                             Some(Room::Watts(_)) => Why::Working,
                             _ if self.backups.is_all_in_view(far) => Why::Working,
                             _ => continue,

@@ -26,7 +26,11 @@ impl Answer {
 }
 
 #[derive(Clone, Debug, Default, Hash)]
-pub struct Sightings(Vec<Sighting>);
+pub struct Sightings {
+    all: Vec<Sighting>,
+    /// Every answer since then has been a shortfall, though perhaps on one route after another.
+    short_since: Option<Time>,
+}
 
 #[derive(Clone, Copy, Debug, Hash)]
 struct Sighting {
@@ -71,9 +75,10 @@ impl Sightings {
     /// A shortfall is also a sighting of the same with no figure.
     pub fn see(&mut self, answer: Answer, clock: &Clock) {
         let (now, plain) = (clock.now, answer.without_figure());
+        self.short_since = answer.why.is_lack_of_room().then(|| self.short_since.unwrap_or(now));
         let is_silence = answer.why.reason() == Reason::Unreachable;
-        self.0.retain(|sighting| !sighting.has_passed(clock));
-        for sighting in &mut self.0 {
+        self.all.retain(|sighting| !sighting.has_passed(clock));
+        for sighting in &mut self.all {
             let last_seen = sighting.last_seen(now);
             sighting.presence = match sighting.presence {
                 was if is_same(sighting.answer, answer) || is_same(sighting.answer, plain) => {
@@ -85,26 +90,30 @@ impl Sightings {
                 _ => Presence::Displaced(last_seen),
             };
         }
-        self.0.retain(|sighting| !sighting.has_passed(clock));
+        self.all.retain(|sighting| !sighting.has_passed(clock));
         for answer in [answer, plain] {
             if answer.why != Why::Working && self.find(answer).is_none() {
-                self.0.push(Sighting { answer, since: now, presence: Presence::Showing(now) });
+                self.all.push(Sighting { answer, since: now, presence: Presence::Showing(now) });
             }
         }
     }
 
     fn find(&self, answer: Answer) -> Option<&Sighting> {
-        self.0.iter().find(|sighting| is_same(sighting.answer, answer))
+        self.all.iter().find(|sighting| is_same(sighting.answer, answer))
     }
 
     /// It is showing, or has yet to pass.
     pub fn stands(&self, why: Why) -> bool {
-        self.0.iter().any(|sighting| sighting.answer.why == why)
+        self.all.iter().any(|sighting| sighting.answer.why == why)
+    }
+
+    pub fn is_steadily_short(&self, clock: &Clock) -> bool {
+        self.short_since.is_some_and(|since| clock.waited(since, STEADY_FOR))
     }
 
     /// A silence is showing, or has yet to pass.
     pub fn has_silence(&self) -> bool {
-        self.0.iter().any(|sighting| sighting.answer.why.reason() == Reason::Unreachable)
+        self.all.iter().any(|sighting| sighting.answer.why.reason() == Reason::Unreachable)
     }
 
     /// Whether it has shown for so long in all.
@@ -123,7 +132,7 @@ impl Sightings {
 
     /// The cause that has shown longest, of those that no news has displaced.
     pub fn firmest(&self, now: Time) -> Option<Answer> {
-        let standing = self.0.iter().filter(|it| !matches!(it.presence, Presence::Displaced(_)));
+        let standing = self.all.iter().filter(|it| !matches!(it.presence, Presence::Displaced(_)));
         standing.min_by_key(|it| Reverse(it.shown_for(now))).map(|it| it.answer)
     }
 }

@@ -1,8 +1,8 @@
 //! Decides when a dark section's reason goes on record. Each one is an alarm in a control room.
 //!
 //! A cause is told once it is steady, and stays for as long as it keeps showing. Where the section is owed a word and no
-//! cause is steady, one that has outlasted a late datagram is told, or else `busy`. An unsteady shortfall waits for the
-//! last call, and so does any unsteady cause while the obstacle that was told is seen to stand.
+//! cause is steady, one that has outlasted a late datagram is told, or else `busy`. An unsteady shortfall or silence
+//! waits for the last call, and so does any unsteady cause while the obstacle that was told is seen to stand.
 //!
 //! A route that looks clear takes no reason back, since the view may have yet to show what stops it. Only word from the
 //! place that the reason named does.
@@ -117,18 +117,17 @@ impl Teller {
         let steady =
             || sightings.has_shown(answer, STEADY_FOR + turn, clock).then(|| lasting(OUTLASTS_A_DELAY))?;
         let busy = Answer { why: Why::Working, id: None, ties: 0 };
-        // Room is taken and given back all through a restoration.
+        // All through a restoration room is taken and given back, and a full radio is silent for a moment.
+        let (is_short, is_silence) =
+            (answer.why.is_lack_of_room(), answer.why.reason() == Reason::Unreachable);
         let comes_and_goes =
-            answer.why.is_lack_of_room() && !sightings.has_shown(answer.without_figure(), STEADY_FOR, clock);
+            (is_short || is_silence) && !sightings.has_shown(answer.without_figure(), STEADY_FOR, clock);
         // What was booked across a silence is given back only after it.
-        if comes_and_goes && sightings.has_silence() && self.standing != Standing::Nothing {
+        if comes_and_goes && is_short && sightings.has_silence() && self.standing != Standing::Nothing {
             return None;
         }
-        let can_wait = match evidence.fate_of_told {
-            Fate::Stands => true,
-            Fate::Unknown => comes_and_goes,
-            Fate::Lifted => false,
-        };
+        let can_wait = comes_and_goes || evidence.fate_of_told == Fate::Stands;
+        let may_stay_busy = |since| !clock.waited(since, LAST_CALL) && !sightings.is_steadily_short(clock);
         match self.standing {
             Standing::Cause => self.is_news(evidence).then(steady)?,
             Standing::Nothing => steady().or_else(|| {
@@ -136,7 +135,7 @@ impl Teller {
                 is_owed.then(|| lasting(OUTLASTS_A_DELAY).filter(|_| !comes_and_goes).unwrap_or(busy))
             }),
             Standing::Lapsed(since) if can_wait && !clock.waited(since, LAST_CALL) => steady(),
-            Standing::Busy(since) if comes_and_goes && !clock.waited(since, LAST_CALL) => steady(),
+            Standing::Busy(since) if comes_and_goes && may_stay_busy(since) => steady(),
             Standing::Lapsed(since) => lasting(OUTLASTS_A_DELAY + turn).or_else(|| {
                 let wait = match evidence.fate_of_told {
                     Fate::Stands => return None,
@@ -146,7 +145,7 @@ impl Teller {
                 let is_clear = answer.why == Why::Working;
                 clock.waited(since, wait + turn).then(|| lasting(FIRM_AFTER).or(is_clear.then_some(busy)))?
             }),
-            Standing::Busy(since) if !clock.waited(since, LAST_CALL) => lasting(OUTLASTS_A_DELAY + turn),
+            Standing::Busy(since) if may_stay_busy(since) => lasting(OUTLASTS_A_DELAY + turn),
             Standing::Busy(_) => {
                 lasting(if answer.why.is_of_one_route() { Duration::ZERO } else { FIRM_AFTER })
             }

@@ -102,9 +102,10 @@ fn a_shortfall_that_is_not_steady_waits_for_the_last_call() {
 
 #[test]
 fn only_a_lifted_obstacle_gives_way_to_a_cause_that_passes() {
-    let answers = [(no_path(), 3000), (short(9), 2000), (no_path(), 200)];
+    let jam = Why::Jammed(Key::of("T"));
+    let answers = [(no_path(), 3000), (jam, 2000), (no_path(), 200)];
     assert_eq!(told_beside(&[], Fate::Stands, &answers), [(2800, no_path())]);
-    let replaced = [(2800, no_path()), (3900, short(9).without_figure())];
+    let replaced = [(2800, no_path()), (3900, jam)];
     assert_eq!(told_beside(&[], Fate::Lifted, &answers), replaced);
 }
 
@@ -124,4 +125,26 @@ fn a_member_with_no_cause_of_its_own_leaves_anothers_standing() {
 fn a_shortfall_that_shows_between_two_silences_is_not_told_even_at_the_last_call() {
     let answers = [(BUSY, 9000), (silent("A"), 200), (short(9), 600), (silent("A"), 400)];
     assert_eq!(told(&answers), [(5500, BUSY), (10_100, silent("A"))]);
+}
+
+#[test]
+fn a_shortfall_or_a_silence_that_passes_is_not_told_even_in_place_of_a_lifted_obstacle() {
+    for passing in [short(9), silent("A")] {
+        let answers = [(no_path(), 3000), (BUSY, 100), (passing, 2000), (BUSY, 1000)];
+        assert_eq!(told_beside(&[], Fate::Lifted, &answers), [(2800, no_path()), (5100, BUSY)]);
+    }
+}
+
+#[test]
+fn a_silence_of_a_second_is_not_told_just_because_a_word_is_owed() {
+    assert_eq!(told(&[(BUSY, 4500), (silent("A"), 1200), (BUSY, 2000)]), [(5500, BUSY)]);
+    assert_eq!(told(&[(BUSY, 4500), (silent("A"), 4000)]), [(5500, BUSY), (7300, silent("A"))]);
+}
+
+#[test]
+fn a_shortfall_that_moves_from_route_to_route_replaces_busy_as_a_steady_one_does() {
+    let through = |id| Why::ShortThrough(Key::of(id), Shortfall::Losses);
+    let answers =
+        [(BUSY, 5600), (through("A"), 1000), (through("B"), 1000), (through("C"), 1000), (BUSY, 2000)];
+    assert_eq!(told(&answers), [(5500, BUSY), (8400, through("C"))]);
 }
