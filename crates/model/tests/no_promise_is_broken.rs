@@ -14,7 +14,7 @@ fn assert_holds_without(kinds: &[&str], name: &str, check: impl Fn(&Grids, &Menu
 
 #[test]
 fn by_any_two_choices() {
-    let bound = Bound { choices: 2, deviations: 0 };
+    let bound = Bound { choices: 2, deviations: 0, early_ends: None };
     let findings = assert_holds("one-tie", |grids, menu| search(grids, menu, 0..1, 0, bound));
     assert!(findings.reached(Feat::Close) > 0);
 }
@@ -41,10 +41,12 @@ fn in_walks_that_once_broke() {
     for (name, seed) in [
         ("ring", 3099),
         ("parallel", 2165),
+        ("parallel", 18_195),
         ("one-tie", 772),
         ("recloser", 10_239),
         ("recloser", 18_242),
         ("thin-backup", 7395),
+        ("thin-backup", 18_608),
         ("two-ties", 3811),
     ] {
         assert_holds(name, |grids, menu| walk(grids, menu, seed..seed + 1));
@@ -53,6 +55,8 @@ fn in_walks_that_once_broke() {
         let without = ["fault", "blind", "flag_reset"];
         assert_holds_without(&without, name, |grids, menu| walk(grids, menu, seed..seed + 1));
     }
+    let without = ["second_fault", "reclose", "source_off", "dead_voltage_sensor"];
+    assert_holds_without(&without, Grids::RANDOM, |grids, menu| walk(grids, menu, 1663..1664));
     for (name, seed) in [("chain", 998), ("recloser", 1866)] {
         assert_holds_without(&[], name, |grids, menu| walk(grids, menu, seed..seed + 1));
     }
