@@ -80,3 +80,8 @@ Our first form forgot to ask whether the switch had been closed, and gave 6 need
 
 A secretly blind switch missed a current, a recloser below ended it, and the switch above was opened 3 ms later. That switch located its own section, as it must if the blind one is sound.
 The promise excuses a wrong flag, but the checker looked only at currents that lasted until the section went dark. It now allows one poll, as it does for other currents.
+
+## An alarm that outlasted its faults
+
+A switch between two faulted sections is named as possibly blind. Only a later fault current ended that alarm, so after two real faults it stood through both repairs, and kept the feeder listed as not ready.
+It now ends with either verdict. A repair report doesn't say whether the crew found a fault, so the alarm's sentence tells the crew to have the flags tested if it found none.

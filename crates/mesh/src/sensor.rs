@@ -22,7 +22,7 @@ impl SensorFault {
             SensorFault::MissedFault => format!("Fault current passed {id}, and its flags missed it."),
             SensorFault::MayHaveMissedFault => format!(
                 "The flags of {id} may have missed a fault: {a} and {b} both count as faulted. If a patrol finds one \
-                 of them healthy, report it repaired."
+                 of them healthy, report it repaired, and have those flags tested."
             ),
         }
     }

@@ -31,7 +31,11 @@ impl Sensors {
                 effects.push(Effect::Sensor(SensorFault::Voltage(side), is_wrong));
             }
         }
-        if raw.sides.iter().any(|side| side.record.flowing) && !raw.flags_failed {
+        let shows_current = raw.sides.iter().any(|side| side.record.flowing) && !raw.flags_failed;
+        // That guess rests on two verdicts, and only the crew can tell whether the one that has ended was wrong.
+        let has_guess_lapsed = self.flags_told == Some(SensorFault::MayHaveMissedFault)
+            && Side::BOTH.into_iter().any(|side| at.section(side).verdict == Verdict::Sound);
+        if shows_current || has_guess_lapsed {
             self.tell_of_flags(None, effects);
         } else if self.has_fault_on_both_sides(at) && self.flags_told.is_none() {
             self.tell_of_flags(Some(SensorFault::MayHaveMissedFault), effects);

@@ -107,6 +107,7 @@ fn a_flag_that_missed_the_fault_costs_one_close_and_is_named_to_the_operator() {
     assert_eq!(closes(&rack), ["T"]);
     eventually(|| rack.order("repaired n1") == "done" && rack.ask("why n1")["state"] == "live");
     assert_eq!(rack.ask("why n2")["state"], "faulted");
+    eventually(|| !rack.ask("why n1")["wrong_sensors"].to_string().contains("both count as faulted"));
 }
 
 #[test]
