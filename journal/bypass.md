@@ -59,11 +59,25 @@ The other breakers read the same whether or not that load has risen, so we take 
 
 ## A second fault on a bypassed branch
 
-If two faults strike before one trip, and one is behind a bypassed switch, the merged section's current has left it and it counts as healthy. Seed 750 of the `bypass` swarm closes onto that fault once.
+If two faults strike before one trip, and one is behind a bypassed switch, the merged section's current has left it and it counted as healthy. Seed 750 of the `bypass` swarm closed onto that fault once.
 Every running controller reads the same with one fault as with two (`verify/tests/unsensed.rs`), and Restore asks for the close in the first world.
 
-The safer action is to give up a merged section with such a branch whenever fault current passes through it. That is how a dead lateral is treated, and [it costs about 2 points](detours.md#where-the-dead-controller-stands).
-An offline count for that rule gave 2 such closes in 1,000 storms, against 2,000 onto faults that struck in the dark. We did not take the safer action, so the case stands as a known issue.
+At first we kept the close. An offline count for dead laterals gave 2 such closes in 1,000 storms, against 2,000 onto faults that struck in the dark. But an "always" promise outranks Restore.
+These are 24 `dead-bypassed` storms from seed 4,530,000, over the fixed divisor. The storms are the same in each row, and we did not work out the errors.
+
+| option | on time | operations a fault | verdict |
+| --- | --- | --- | --- |
+| Close | 95.55% | 4.25 | Unsafe. A grid can still choose it, with `accept_hidden_faults`. |
+| **Give up the merged section when the current has missed one of its parts** | 93.86% | 4.36 | Chosen |
+| Refuse each bypass that has two other members on one side | 89.02% | 4.21 | A dead controller costs more than the doubt does. We measured it by leaving those orders out, which also changed the cut a little (99.73% with nobody dead, against 99.80%). |
+| Doubt every merged section that current passes through | not run | | It gives up all that the chosen rule does, and chains too. |
+
+No safe rule can restore more. Wherever the chosen one doubts, a fault in the missed part gives the same readings. Which parts are missed depends on the direction of feed, so one flag for a section would not do.
+A slice has a bit for each manual switch between each member and the first part, and the way between two members is the exclusive or of theirs.
+The checker works it out another way: the parts make a tree, so the current missed one only if it missed a leaf.
+
+These 24 storms had 40 closes onto faults with the rule and without it, so they show only its price. In 3,000 `bypass` seeds from 4,500,000 it excused 127 cases, and no "always" promise broke.
+The doubt ends with a crew's report, so the crews of `days-bypassed` now patrol the merged sections near each repair. The rule covers switches that were built manual too, since the grid file can't tell them from bypassed ones.
 
 ## Manual switches
 

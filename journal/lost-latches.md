@@ -45,7 +45,36 @@ The one lost tag that is left in those 1,000 is an old image of a lone breaker.
 The reminder was first a field of its own, which added a byte to every signal. The runs above are of that form. The byte moved the timing of every run, and two tests then met false reasons that have nothing to do with stubs:
 `a-hold-binds-a-side-that-it-never-fed`, and a passing shortfall in 1 of 40 network seeds of `a-handover-meets-an-old-excess`. The reminder now shares the byte of the deposit that is handed back. Neither of those was mended.
 
-A stub is commanded in the step that hears the deposit, and no answer waits for it to be saved. It also can't tell two tags of one member apart, so a neighbour's old disk that has an earlier one hides the loss. Neither was tested.
+### Two gaps in the stubs
+
+The simulator's old copies are all from time 0, so `keeper/tests/stubs.rs` runs two keepers in step. Both its cases failed before these rules.
+
+| gap | rule | instead of |
+| --- | --- | --- |
+| A tag was done before a member's stub was saved. | A first tag is counted as a joining one is, and a member confirms the count only once its stub is latched. No message grows. | Keeping the signal from the protocol until then, which would delay word of the tag itself. |
+| An earlier tag on a member's old disk accounted for the stub. | The member's watermark leaps with each tag that it keeps. A note that is behind by that much accounts for no tag. | A digest in the latched line, which would sometimes match. |
+
+The first version touched the keeper at every poll, which makes the controller step again. No test noticed, but a storm took twice the CPU.
+
+### What the `stores` swarm still breaks
+
+We read the events of all 83 runs that broke an "always" promise, in 3,000 seeds from 4,500,000 on 4d988104.
+
+| runs | cause |
+| --- | --- |
+| 80 | Versions. The store and the disk were both lost or old, and each neighbour was down, cut off or had just restarted. |
+| 2 | A lone breaker's store was put back, while its slow disk had yet to write the note. No copy was left. Its tag could wait for the note, but a full disk would then leave every tag there unconfirmed. |
+| 1 | An old image isolated a fault 31 ms before it heard again that its feeder only advises. This is a third kind, `an-old-image-moves-before-it-hears-its-mode`. |
+
+### Needless holds
+
+A stub can set a hold that nobody wants, and that is the commonest false "held open". We shrank six such runs, of which one was a tag.
+
+| runs | cause | what would mend it |
+| --- | --- | --- |
+| 2 | The stub was another member's, which shares its place. | More places, and so a larger latched word. |
+| 2 | The hold was released after the restart, and before the reminder came. | A release that this life has served could outrank the stub. It is not built. |
+| 1 | The hold was released just before the restart. | A watermark in the store for each neighbour. |
 
 ## What can't be done
 

@@ -73,6 +73,22 @@ Restarting the wait at every booking, and not only after an opening, failed 14 m
 `all` 17906 has no `load` event. A link failed as a tie closed, so watts that had been told as idle passed for unplanned load, and a refusal blamed a lack of room.
 Nothing is now idle on the word of a member that is missing. Over other network seeds that run fails 2 times in 600, where it failed 5 in 300.
 
+## Load that a restart hides
+
+A restarted switch took its first measure from a ledger that held a member's worst case, and then one grant after another. So 25 kW above the plan never showed, and two closes passed a breaker's rating.
+
+| option | outcome |
+| --- | --- |
+| Put the ledger's figure right, for grants and for worst cases | [Both fell short](second-reading-of-cold-load-and-loans.md#load-that-a-restart-hides). |
+| Ask for idle room to be told, and grant nothing tight until then | Not built. It needs a new message, and nothing bounds "tight" but the whole flow. So most asks through a restarted switch would wait. |
+| **Also compare the flow with the load that the view shows connected** | Chosen. The view has no worst cases, and no room that is only booked. |
+
+That excess is unexplained, so it can only make an ask wait, and only until the ledger has been at rest for 2 s and a move. It counts again at each change for as long as the ledger has a worst case.
+A view that has yet to show an opening hides that much load, but no more than the ledger did alone.
+
+The shrunk input and three variants broke Capacity in 208 of 240 runs, and now break nothing. In 16 `whole` storms from seed 4,520,000 the on-time share went from 96.58% to 96.61%, with that day's changes to tags included.
+We had assumed that views could have no part here, since no close may depend on one. But a measure that only holds a close back keeps that rule.
+
 ## What is left
 
 - Two ties on one backup each give up the whole excess, and priorities are compared only within each.

@@ -8,7 +8,7 @@ The verdicts come from reading, except where a run is named.
 | break | wrong | cause | now |
 | --- | --- | --- | --- |
 | Holds, in the model's walk 772 of `one-tie` | The controllers | A release overtook word that an operator had fed part of the line. The released switch no longer knew that its hold had darkened anything. | See below. |
-| Capacity, in seed 63004386 of `switchgear` | The controllers | A restarted breaker's first measure counted a new grant and a restarted member's worst case as flowing. They hid 25 kW above the plan, and later grants did too. | It is still open. See below. |
+| Capacity, in seed 63004386 of `switchgear` | The controllers | A restarted breaker's first measure counted a new grant and a restarted member's worst case as flowing. They hid 25 kW above the plan, and later grants did too. | See below. |
 | Right verdicts, in seed 63002291 of `sensors` behind drivers | The checker | The promise excuses a verdict beside a wrong flag. The checker forgot the flag at the next trip, 3 ms before the verdict and 110 ms before that trip was read. | A flag also counts as it stood 20 ms and `skew_ms` earlier. |
 
 ### The rest of a held line
@@ -34,6 +34,7 @@ A close just before a release and one just after it can look the same, and the l
 | That measure is also put right when each worst case gives way to a draw (78365091). | It breaks on 5 of the 20. In the run that we traced, the member's first draw already held room for a tie. |
 
 Both were taken out. Bookings can follow each other with no gap, so no single measure is safe. A restarted switch would have to ask for idle room to be told, and hold back tight grants until it has been.
+[The view made that needless](measured-load.md#load-that-a-restart-hides).
 
 ## The judges
 

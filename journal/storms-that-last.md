@@ -40,12 +40,25 @@ A section's last reason misled us: it names the best tie's shortfall, and not wh
 Each is kept dark by Holds, One source or Capacity, or has no room another way. The figure "with a path" counts paths through tagged sections, and through those on whose boundary a dead controller may hold the key.
 So `bench` now also gives the load whose path has neither.
 
+We did the same for the four storms from seed 2,470,000, once merged sections needed patrols. They still leave 1,545 kW a storm, and none of it waits for a patrol.
+
+| on that path | kW a storm |
+| --- | --- |
+| A tag that is never lifted | 846 |
+| A switch whose controller died while it stood open | 656 |
+| A breaker whose controller is dead | 43 |
+| Anything else | 0 |
+
+So no change to the controllers alone can meet the goal of none. The second row needs an order that bypasses a switch once a crew has closed it by hand, and the plant has no such close.
+These storms also miss deadlines by the dozen, mostly Restore on their slow radios. We have not traced those.
+
 ## What bounds each row
 
 | row | bound |
 | --- | --- |
-| `dead-bypassed` | [Dead breakers and ties](bypass.md#what-is-still-lost), and most of all the breakers of sources with a capacity. |
+| `dead-bypassed` | [Dead breakers and ties](bypass.md#what-is-still-lost), and most of all the breakers of sources with a capacity. [Faults that a bypass could hide](bypass.md#a-second-fault-on-a-bypassed-branch) cost 1.7 points more. |
 | `dead`, at either reach | [No key, report or leave passes a dead controller](detours.md#where-the-dead-controller-stands). A prototype of stand-ins reached 88.4% at `reach` 1, and 91.2% at `reach` 2. They are not built. |
 | `slow-boots`, at either reach | The same. The prototype won 2.3 points at `reach` 1 and about 10 at `reach` 2. [The roofline is too kind here](waiting-for-reboots.md#slow-boots). |
 | `days-bypassed`, on time | In 11 of those storms the checker counted 7.8 points as lost. It put 6.2 down to a controller nearby that was down, and 1.4 came back late. |
-| `days-bypassed`, dark at the end | The table above. |
+| `days-bypassed`, dark at the end | The tables above. |
+| New loads in force on 12,000 real processes | [Not run](pushing-a-grid.md#measured). 1,200 took 12.6 s, and a simulated 12,000 take 38 s at 50 Mbit/s. |

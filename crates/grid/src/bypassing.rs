@@ -171,6 +171,17 @@ impl Site<'_> {
         Side::BOTH.into_iter().filter(|&side| is_guarded[side] || !is_vouched(side)).collect()
     }
 
+    /// The ids of the controllers beyond the switch. Their section changes its name with a bypass, and at its end.
+    pub fn members_beyond(&self) -> Vec<&str> {
+        let real = self.grid.built().map_or(self.grid, |built| &built.grid);
+        let is_fed = |&side: &Side| {
+            let feed = real.section_index(&self.switch.ends[side]).map(|end| real.normal_branch(end).switch);
+            feed == real.switch_index(&self.switch.id)
+        };
+        let members = Side::BOTH.into_iter().filter(is_fed).flat_map(|side| &self.members[side]);
+        members.map(|&(member, _)| self.grid.switches()[member].id.as_str()).collect()
+    }
+
     /// The links across the switch, each from its sender to its receiver.
     pub fn links_across(&self) -> Vec<[usize; 2]> {
         let [near, far] = &self.members;

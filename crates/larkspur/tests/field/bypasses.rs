@@ -44,7 +44,8 @@ fn a_dead_controllers_tag_is_shown_first_and_then_hangs_on_the_merged_section() 
     await_silence_of_n1(&rack);
     let (status, text) = rack.larkspur("ask fleet bypass N1");
     assert!(status == 1 && text.contains(r#"may stand on "n2" at "N1""#) && text.contains("--yes"), "{text}");
-    assert!(rack.larkspur("ask fleet bypass N1 --yes").1.contains("is bypassed"));
+    let (_, text) = rack.larkspur("ask fleet bypass N1 --yes");
+    assert!(text.contains("is bypassed") && text.contains("at the drivers of T."), "{text}");
     for member in ["BN", "T"] {
         eventually(|| rack.larkspur(&format!("ask fleet switch {member}")).1.to_lowercase().contains("tag"));
     }

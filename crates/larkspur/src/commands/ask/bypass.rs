@@ -122,7 +122,7 @@ impl Args {
         let id = &self.switch;
         let sections =
             new.manual_switch(id).map(|switch| switch.ends.each_ref().map(|end| new.section_holding(end)));
-        let detail = match sections {
+        let mut detail = match sections {
             None => format!("{id:?} has its controller again."),
             Some([Some(a), b]) if b == Some(a) => format!(
                 "{id:?} is bypassed, and both its sides are now the section {:?}. Its handle holds nothing: crews must tag that section.",
@@ -130,6 +130,12 @@ impl Args {
             ),
             Some(_) => format!("{id:?} is bypassed, and is no longer a tie. It must stay locked open."),
         };
+        let renamed = new.site(id).map(|site| site.members_beyond().join(", ")).unwrap_or_default();
+        if !renamed.is_empty() {
+            detail += &format!(
+                " The section beyond it has a new name. Correct --source-side where it has the old one, at the drivers of {renamed}."
+            );
+        }
         Report { done: true, detail, ..Report::default() }
     }
 }
