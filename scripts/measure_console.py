@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """Measures `ask status`, the console and the gateway on a cluster of real processes, and prints the figures as JSON.
 
-The watchers reach the controllers through a relay on loopback, which delays, loses and counts their datagrams.
-A change's delay runs from the move in the plant's trace until a client of the page, or a SCADA master, has it.
+The watchers reach the controllers through relay.py. A change's delay runs from the move in the plant's trace until a
+client of the page or a SCADA master has it, or a browser has drawn it.
+
+Exit status: 0, or 2 if a relay held up or lost over 1% of its datagrams by accident, so that the figures are its own.
 """
 
 import argparse
@@ -11,53 +13,21 @@ import csv
 import json
 import os
 import random
-import shutil
-import socket
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
+from contextlib import AsyncExitStack
 from pathlib import Path
+from subprocess import PIPE
 from typing import Any
 
-HEADER_BYTES = 28
-Address = tuple[str, int]
+from relay import Relay
+
+FOLLOWER = Path(__file__).parent.parent / "crates/web/pages/tests/follow.js"
+WATCHERS = ("status", "console", "gateway")
 Sighting = tuple[str, str, float]
-
-
-class Radio(asyncio.DatagramProtocol):
-    """Stands between one watcher and all the controllers."""
-
-    def __init__(self, loss: float) -> None:
-        self.loss = loss
-        self.bytes = 0
-        self.controllers: dict[bytes, Address] = {}
-        self.callers: dict[bytes, Address] = {}
-
-    async def serve(self, cluster: Path, copy: Path) -> None:
-        """Writes a directory whose roster leads here."""
-        relay = socket.socket(type=socket.SOCK_DGRAM)
-        relay.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
-        relay.bind(("127.0.0.1", 0))
-        self.transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(lambda: self, sock=relay)
-        roster = json.loads((cluster / "operator.json").read_text())
-        for contact in roster["controllers"]:
-            host, port = contact["address"].rsplit(":", 1)
-            self.controllers[bytes(contact["key"])] = (host, int(port))
-            contact["address"] = f"127.0.0.1:{relay.getsockname()[1]}"
-        copy.mkdir(mode=0o700)
-        (copy / "operator.json").touch(mode=0o600)
-        (copy / "operator.json").write_text(json.dumps(roster))
-        shutil.copy(cluster / "fleet.grid.json", copy)
-
-    def datagram_received(self, data: bytes, addr: Address) -> None:
-        self.bytes += len(data) + HEADER_BYTES
-        key, is_call = data[1:7], addr != self.controllers[data[1:7]]
-        if is_call:
-            self.callers[key] = addr
-        if random.random() >= self.loss:
-            to = (self.controllers if is_call else self.callers)[key]
-            asyncio.get_running_loop().call_later(random.uniform(0.01, 0.05), self.transport.sendto, data, to)
 
 
 def get(url: str, path: str) -> Any:
@@ -78,6 +48,12 @@ async def follow_page(url: str, seen: list[Sighting]) -> None:
         await asyncio.sleep(0.1)
 
 
+async def follow_browser(lines: asyncio.StreamReader, seen: list[Sighting]) -> None:
+    async for line in lines:
+        switch, position, at = json.loads(line)
+        seen.append((switch, position, at - time.time() + time.monotonic()))
+
+
 async def follow_scada(address: str, names: dict[int, str], seen: list[Sighting]) -> None:
     """An IEC 104 master that only acknowledges, and reads the events of double points."""
     reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
@@ -94,14 +70,33 @@ async def follow_scada(address: str, names: dict[int, str], seen: list[Sighting]
                 seen.append((switch, "open" if frame[13] == 1 else "closed", time.monotonic()))
 
 
-def delays(moves: dict[str, tuple[str, float]], seen: list[Sighting]) -> dict[str, float]:
-    """Of each switch's last move. One that undid an earlier move before that was shown needs no change."""
-    last = {switch: (position, at) for switch, position, at in seen}
-    shown = {switch: (*last[switch], *move) for switch, move in moves.items() if switch in last}
-    waits = sorted(at - moved for position, at, to, moved in shown.values() if position == to and at > moved - 0.05)
-    figures = {"moves": len(moves), "shown": len(waits), "wrong": sum(it[0] != it[2] for it in shown.values())}
+def delays(moves: list[Sighting], seen: list[Sighting], until: float) -> dict[str, float]:
+    """For each move before `until`, how long the watcher went on showing the other position.
+
+    A move that is undone before it shows counts until then, and one that never shows counts until now.
+    """
+    waits, undone, missed = [], 0, 0
+    for place, (switch, to, moved) in enumerate(it for it in moves if it[2] < until):
+        sightings = [(position, at) for other, position, at in seen if other == switch]
+        ended = next((at for other, _, at in moves[place + 1 :] if other == switch), None)
+        first_move = next(position for other, position, _ in moves if other == switch)
+        shown = [it for it in sightings if ended is None or it[1] < ended]
+        is_shown = shown[-1][0] == to if shown else first_move != to
+        if not is_shown:
+            waits.append((ended or time.monotonic()) - moved)
+            undone, missed = undone + (ended is not None), missed + (ended is None)
+        elif shown and shown[-1][1] > moved:
+            waits.append(shown[-1][1] - moved)
+    waits.sort()
+    figures = {"moves": len(waits), "undone": undone, "missed": missed}
     shares = {"p50_s": 0.5, "p99_s": 0.99, "max_s": 0.999999}
     return {**figures, **{name: round(waits[int(share * len(waits))], 2) for name, share in shares.items() if waits}}
+
+
+def moves_in(trace: Path, zero: float) -> list[Sighting]:
+    with trace.open() as lines:
+        records = [json.loads(line) for line in lines if '"ev":"position"' in line and line.endswith("\n")]
+    return [(record["switch"], record["to"], zero + record["t"] / 1000) for record in records]
 
 
 def cpu_s(pid: int) -> float:
@@ -109,19 +104,30 @@ def cpu_s(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-async def measure(args: argparse.Namespace, work: Path, servers: list[asyncio.subprocess.Process]) -> dict[str, Any]:
+async def stop(process: asyncio.subprocess.Process) -> None:
+    """One that reads its input ends with that, and so closes its browser."""
+    if process.stdin:
+        process.stdin.close()
+    elif process.returncode is None:
+        process.kill()
+    await process.wait()
+
+
+async def measure(
+    args: argparse.Namespace, work: Path, relays: dict[str, Relay], stack: AsyncExitStack
+) -> dict[str, Any]:
+    servers: list[asyncio.subprocess.Process] = []
+
     async def run(*words: str | Path) -> str:
         return await asyncio.to_thread(lambda: subprocess.check_output([args.larkspur, *words], text=True))
 
     async def start(*words: str | Path) -> str:
-        servers.append(await asyncio.create_subprocess_exec(args.larkspur, *words, stdout=subprocess.PIPE))
+        servers.append(await asyncio.create_subprocess_exec(args.larkspur, *words, stdout=PIPE))
+        stack.push_async_callback(stop, servers[-1])
         assert servers[-1].stdout
         return (await servers[-1].stdout.readline()).decode().split()[-1]
 
     cluster, grid = work / "cluster", json.loads((work / "grid.json").read_text())
-    radios = {name: Radio(args.loss) for name in ("status", "console", "gateway")}
-    for name, radio in radios.items():
-        await radio.serve(cluster, work / name)
     figures: dict[str, Any] = {"controllers": args.controllers, "loss": args.loss, "status": []}
     for _ in range(3):
         began = time.monotonic()
@@ -136,10 +142,18 @@ async def measure(args: argparse.Namespace, work: Path, servers: list[asyncio.su
     on_page: list[Sighting] = []
     in_scada: list[Sighting] = []
     followers = [asyncio.create_task(it) for it in (follow_page(url, on_page), follow_scada(station, names, in_scada))]
+    in_browser: list[Sighting] = []
+    if args.browser:
+        node = await asyncio.create_subprocess_exec("node", FOLLOWER, url, stdin=PIPE, stdout=PIPE)
+        stack.push_async_callback(stop, node)
+        assert node.stdout
+        await node.stdout.readuntil(b"following\n")
+        followers.append(asyncio.create_task(follow_browser(node.stdout, in_browser)))
     await asyncio.sleep(8)
-    radios["console"].bytes, cpu = 0, cpu_s(servers[0].pid)
+    sent, cpu = relays["console"].counts()["bytes"], cpu_s(servers[0].pid)
     await asyncio.sleep(args.rest_s)
-    figures["rest_kbit_s_each"] = round(radios["console"].bytes * 8 / 1000 / args.rest_s / args.controllers, 3)
+    sent = relays["console"].counts()["bytes"] - sent
+    figures["rest_kbit_s_each"] = round(sent * 8 / 1000 / args.rest_s / args.controllers, 3)
     figures["console_cores_at_rest"] = round((cpu_s(servers[0].pid) - cpu) / args.rest_s, 3)
 
     # The trace's time 0 is put no later than it was, so that no delay comes out too short.
@@ -150,30 +164,34 @@ async def measure(args: argparse.Namespace, work: Path, servers: list[asyncio.su
     sections = random.sample([section["id"] for section in grid["sections"]], args.faults)
     for section in {*sections, *random.sample([row["id"] for row in rows if row["point"] == "live"], 10)}:
         await run("cluster", "fault", cluster, section)
-    await asyncio.sleep(12)
-    with (cluster / "trace.jsonl").open() as trace:
-        records = [json.loads(line) for line in trace if '"ev":"position"' in line and line.endswith("\n")]
-    await asyncio.sleep(8)
-    moves = {record["switch"]: (record["to"], max(zeros) + record["t"] / 1000) for record in records}
-    figures["page"] = delays(moves, on_page)
-    figures["scada"] = delays({switch: moves[switch] for switch in names.values() if switch in moves}, in_scada)
+    until = time.monotonic() + 12
+    await asyncio.sleep(20)
+    moves = moves_in(cluster / "trace.jsonl", max(zeros))
+    figures["page"] = delays(moves, on_page, until)
+    if args.browser:
+        figures["browser"] = delays(moves, in_browser, until)
+    figures["scada"] = delays([move for move in moves if move[0] in names.values()], in_scada, until)
+    figures["relay_accidents"] = {
+        name: round((counts["late"] + counts["overflowed"]) / counts["datagrams"], 4)
+        for name, counts in ((name, relay.counts()) for name, relay in relays.items())
+    }
     for follower in followers:
         assert follower.cancel(), follower.exception()
     return figures
 
 
-async def main() -> None:
+async def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--larkspur", default="target/release/larkspur")
     parser.add_argument("--controllers", type=int, default=12000)
     parser.add_argument("--faults", type=int, default=100)
     parser.add_argument("--loss", type=float, default=0.05)
     parser.add_argument("--rest-s", type=float, default=18)
+    parser.add_argument("--browser", action="store_true", help="also time Chromium; needs `npm ci` in crates/web/pages")
     args = parser.parse_args()
     random.seed(1)
     with tempfile.TemporaryDirectory() as folder:
         work = Path(folder)
-        servers: list[asyncio.subprocess.Process] = []
 
         def larkspur(*words: str | Path) -> None:
             subprocess.run([args.larkspur, *words], check=True, stdout=subprocess.DEVNULL)
@@ -181,13 +199,14 @@ async def main() -> None:
         larkspur("generate", "utility", "--controllers", str(args.controllers), "--out", work / "grid.json")
         larkspur("cluster", "up", work / "grid.json", work / "cluster", "--no-web")
         try:
-            print(json.dumps(await measure(args, work, servers)))
+            async with AsyncExitStack() as stack:
+                relays = {it: stack.enter_context(Relay(work / "cluster", work / it, args.loss)) for it in WATCHERS}
+                figures = await measure(args, work, relays, stack)
         finally:
-            for server in (server for server in servers if server.returncode is None):
-                server.kill()
-                await server.wait()
             larkspur("cluster", "down", work / "cluster")
+    print(json.dumps(figures))
+    return 2 if max(figures["relay_accidents"].values()) > 0.01 else 0
 
 
 if __name__ == "__main__":
-    asyncio.run(main())
+    sys.exit(asyncio.run(main()))
