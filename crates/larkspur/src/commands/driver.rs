@@ -51,6 +51,8 @@ enum Action<L: LinkArgs> {
         place: Place<L>,
         #[command(flatten)]
         wiring: Wiring<L>,
+        // It shows what the fleet would do, at no risk of a move. It is off because nothing is then healed, and no tag
+        // blocks reclosing. Turn it on for a pilot's first stage. See journal/a-log-on-trial.md.
         /// Write nothing to the relay. The controllers locate faults and advise, and refuse to move the switch
         #[arg(long)]
         read_only: bool,

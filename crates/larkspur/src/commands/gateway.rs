@@ -29,6 +29,8 @@ pub struct Args {
     /// Take select-before-operate commands from the master at this address. May be repeated
     #[arg(long, value_name = "IP")]
     commands_from: Vec<IpAddr>,
+    // It spares a master the repeats after a reconnection or a changeover. It is off because a wrong list lets another
+    // client take a master's events. Turn it on once the masters' addresses are fixed. See journal/events-that-wait.md.
     /// Addresses that one master and its standbys use, and no other client. It is then sent fewer events twice. May be repeated
     #[arg(long, value_name = "IP,IP", value_parser = addresses)]
     same_master: Vec<Addresses>,
@@ -71,7 +73,8 @@ struct Dnp3 {
     #[arg(long, value_name = "N")]
     link_address: Option<u16>,
     // It saves half a poll period on each event. It is off because it needs the master's addresses, and shows that
-    // master a restart at each connection. See journal/scada-in-two-protocols.md.
+    // master a restart at each connection. Turn it on for a master that polls seldom.
+    // See journal/scada-in-two-protocols.md.
     /// Let the master with these IP and link addresses turn on unsolicited responses. May be repeated
     #[arg(long, value_name = "IP=LINK", value_parser = both_addresses)]
     unsolicited_to: Vec<(IpAddr, u16)>,
@@ -81,6 +84,8 @@ struct Dnp3 {
     /// Take commands from the master that has this certificate. May be repeated
     #[arg(long, value_name = "FILE", requires = "tls")]
     commands_from_certificate: Vec<PathBuf>,
+    // It serves masters that have no TLS. It is off because a forged command can close a switch. Turn it on only inside
+    // a VPN or on a closed network. See journal/scada-in-two-protocols.md.
     /// Listen beyond loopback with no TLS. Anyone on that network can then read and forge messages
     #[arg(long, conflicts_with = "tls")]
     plain_text: bool,

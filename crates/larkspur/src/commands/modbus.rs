@@ -18,6 +18,8 @@ pub struct Modbus {
     /// What this switch's relay has at the map's `serial` point
     #[arg(long, value_name = "N")]
     serial: Option<u32>,
+    // It gives dated events, and shots too brief for a poll. It is off because it is a write where none was promised.
+    // Turn it on once the relay's owner allows that write. See journal/a-log-on-trial.md.
     /// In a check or with --read-only, allow the one write that reading the log needs: that of its selection register
     #[arg(long)]
     read_log: bool,
