@@ -1,6 +1,6 @@
 //! Whom an operator can reach.
 
-use crate::{Badge, Contact};
+use crate::{Badge, Contact, Role};
 use larkspur_files::folder::{Folder, LINKS_FILE};
 use larkspur_files::private_file::{FORMAT, read_json, to_json};
 use larkspur_files::{Readers, replace};
@@ -62,6 +62,10 @@ impl Roster {
     /// Otherwise it is the administrator's.
     pub fn is_a_key(&self) -> bool {
         self.badge.is_some()
+    }
+
+    pub(crate) fn may_order(&self) -> bool {
+        self.badge.is_none_or(|badge| badge.role == Role::Operator)
     }
 
     pub fn contacts(&self) -> &[Contact] {

@@ -58,7 +58,9 @@ fn a_key_does_what_its_role_allows_under_its_own_name_until_it_is_revoked() {
     let mut rack = up(two_feeders());
     hand_out(&rack, "Ada", "operator");
     hand_out(&rack, "Vic", "viewer");
-    for order in ["open N1", "tag n2", "automation off BN"] {
+    for order in
+        ["open N1", "tag n2", "untag n2", "repaired n2 --yes", "automation off BN", "automation on --all"]
+    {
         says(&rack, &format!("ask Vic {order} --as Ada --wait-ms 30000"), 1, "the role viewer");
     }
     says(&rack, "ask Ada open N1 --wait-ms 30000", 0, "done");

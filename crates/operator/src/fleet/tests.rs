@@ -1,5 +1,6 @@
 use super::*;
 use crate::{Status, watch};
+use larkspur_grid::{Card, Holder};
 use larkspur_mesh::{Automation, Contacts, Tag};
 
 const BN: usize = 0;
@@ -118,6 +119,22 @@ fn a_lifted_tag_ends_beside_a_silent_controller_unless_that_had_one_too() {
         assert_eq!(scene.turns(), [turn]);
         assert!(scene.turns().is_empty());
     }
+}
+
+#[test]
+fn a_tag_is_shown_at_a_controller_that_a_bypass_has_not_reached() {
+    let mut scene = Scene::normal();
+    let side = &mut scene.status(T).sides[0];
+    (side.tag, side.holders) = (Some(Tag::InForce), vec![Card::blank(Holder::Unnamed)]);
+    let grid = scene.grid.with_manual(&["N1"], true).unwrap();
+    let survey = Survey { grid: &grid, statuses: [BN, T, BS].map(|it| scene.statuses[it].as_ref()).into() };
+    assert_eq!(
+        survey.tags().to_string(),
+        "n1 is tagged by an unnamed holder at T. It is NOT CONFIRMED.\n\
+         It is unknown whether n1 has more tags at T, where a controller runs another revision of the grid.\n"
+    );
+    let shown = survey.conditions(Subject::Section(0));
+    assert_eq!(Vec::from_iter(shown.iter().map(|it| (it.kind, it.tags.len()))), [(Kind::TagUnconfirmed, 1)]);
 }
 
 #[test]

@@ -17,7 +17,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct EverywhereReport {
-    /// Every controller has confirmed it.
+    /// It was allowed, and every controller has confirmed it.
     pub done: bool,
     pub confirmed: usize,
     /// The controllers that answered, and have not taken the setting.
@@ -61,7 +61,8 @@ impl Console {
         let (orders, all) = (orders.collect(), Vec::from_iter(roster.contacts()));
         let (unchanged, silent) = self.unconfirmed(&all, resumes);
         let confirmed = all.len() - unchanged.len() - silent.len();
-        EverywhereReport { done: confirmed == all.len(), confirmed, unchanged, silent, left_advising, orders }
+        let done = confirmed == all.len() && roster.may_order();
+        EverywhereReport { done, confirmed, unchanged, silent, left_advising, orders }
     }
 
     /// The ids of those that lack the setting, and of those that are silent.
@@ -101,7 +102,10 @@ impl Console {
 impl fmt::Display for EverywhereReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let all = self.confirmed + self.unchanged.len() + self.silent.len();
-        writeln!(f, "Confirmed by {} of {all} controllers.", self.confirmed)?;
+        match self.confirmed == all && !self.done {
+            true => writeln!(f, "Refused."),
+            false => writeln!(f, "Confirmed by {} of {all} controllers.", self.confirmed),
+        }?;
         let lists = [
             ("NOT CONFIRMED, and still as they were", &self.unchanged),
             ("NOT CONFIRMED, and silent", &self.silent),

@@ -137,7 +137,7 @@ impl SectionReport {
     /// `hear` gives any section's testimony. None if this one has no witness.
     pub fn new<'a>(section: &str, hear: &impl Fn(&str) -> Testimony<'a>) -> Option<Self> {
         let (testimony, open_point) = (&hear(section), OpenPoint::of(section, hear));
-        let Testimony { witnesses, silent, unasked } = testimony;
+        let Testimony { witnesses, silent, unasked, .. } = testimony;
         let knows = |witness: &&Witness| {
             (witness.voltage() == Some(true), witness.says().insight(), witness.voltage().is_some())
         };

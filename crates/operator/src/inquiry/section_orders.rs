@@ -108,7 +108,8 @@ impl Console {
             return self.order(&contact, id, order(side));
         }
         match order(Side::A).tag() {
-            Some((_, false, holder)) => self.untag_everywhere(section, id, holder),
+            // That counts a member with nothing to lift as done, whatever it answers. A viewer must get its refusal.
+            Some((_, false, holder)) if self.roster.may_order() => self.untag_everywhere(section, id, holder),
             _ => self.order_any_member(section, id, &order),
         }
     }

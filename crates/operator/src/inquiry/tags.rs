@@ -1,6 +1,6 @@
 //! Each holder's tag, as the controllers round a section tell of it.
 
-use super::{Testimony, text};
+use super::{Testimony, Witness, text};
 use jiff::Timestamp;
 use larkspur_grid::{Card, Holder, Label};
 use larkspur_mesh::Tag;
@@ -31,27 +31,30 @@ pub struct TagRow {
 
 impl Testimony<'_> {
     pub fn tags(&self) -> Vec<TagRow> {
-        let mut rows = Vec::new();
-        for witness in &self.witnesses {
-            let says = witness.says();
-            let row = |whose, card: Card| TagRow {
-                section: says.id.clone(),
-                switch: witness.id.to_owned(),
-                whose,
-                holder: card.writing.name,
-                reference: card.writing.reference,
-                since: card.hung_ms.and_then(|ms| Timestamp::from_second((ms / 1000) as i64).ok()),
-                confirmed: says.tag == Some(Tag::InForce),
-            };
-            rows.extend(says.holders.iter().map(|&card| match card.holder {
-                Holder::Named(_) => row(Whose::Named, card),
-                Holder::Unnamed => row(Whose::Unnamed, card),
-                Holder::Unknown => row(Whose::Unknown, card),
-            }));
-            let is_covered = says.holders.is_empty() && says.tag.is_some_and(|tag| tag != Tag::Copy);
-            if is_covered || witness.status.reading.sides[witness.side].panel_tag {
-                rows.push(row(Whose::Relay, Card::blank(Holder::Unknown)));
-            }
+        self.witnesses.iter().flat_map(Witness::tags).collect()
+    }
+}
+
+impl Witness<'_> {
+    pub(crate) fn tags(&self) -> Vec<TagRow> {
+        let says = self.says();
+        let row = |whose, card: Card| TagRow {
+            section: says.id.clone(),
+            switch: self.id.to_owned(),
+            whose,
+            holder: card.writing.name,
+            reference: card.writing.reference,
+            since: card.hung_ms.and_then(|ms| Timestamp::from_second((ms / 1000) as i64).ok()),
+            confirmed: says.tag == Some(Tag::InForce),
+        };
+        let mut rows = Vec::from_iter(says.holders.iter().map(|&card| match card.holder {
+            Holder::Named(_) => row(Whose::Named, card),
+            Holder::Unnamed => row(Whose::Unnamed, card),
+            Holder::Unknown => row(Whose::Unknown, card),
+        }));
+        let is_covered = says.holders.is_empty() && says.tag.is_some_and(|tag| tag != Tag::Copy);
+        if is_covered || self.status.reading.sides[self.side].panel_tag {
+            rows.push(row(Whose::Relay, Card::blank(Holder::Unknown)));
         }
         rows
     }
@@ -89,18 +92,33 @@ pub struct TagsReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Unheard {
     pub section: String,
-    /// Their controllers are silent, or have yet to catch up.
     pub switches: Vec<String>,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Silent,
+    Starting,
+    OtherRevision,
+    Unasked,
 }
 
 impl TagsReport {
     pub fn add(&mut self, section: &str, testimony: &Testimony) {
         self.tags.extend(testimony.tags());
         let starting = testimony.witnesses.iter().filter(|it| !it.status.ready).map(|it| &it.id);
-        let unheard = testimony.silent.iter().chain(&testimony.unasked).chain(starting);
-        let switches = Vec::from_iter(unheard.map(|&id| id.to_owned()));
-        if !switches.is_empty() {
-            self.unknown.push(Unheard { section: section.to_owned(), switches });
+        let silent = testimony.silent.iter().filter(|id| !testimony.of_other_revision.contains(id));
+        let causes = [
+            (Cause::Silent, Vec::from_iter(silent)),
+            (Cause::Starting, starting.collect()),
+            (Cause::OtherRevision, testimony.of_other_revision.iter().collect()),
+            (Cause::Unasked, testimony.unasked.iter().collect()),
+        ];
+        for (cause, ids) in causes.into_iter().filter(|(_, ids)| !ids.is_empty()) {
+            let switches = ids.into_iter().map(|&id| id.to_owned()).collect();
+            self.unknown.push(Unheard { section: section.to_owned(), switches, cause });
         }
     }
 }
@@ -108,7 +126,13 @@ impl TagsReport {
 impl fmt::Display for Unheard {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (section, switches) = (text::plain(&self.section), text::list(&self.switches));
-        write!(f, "It is unknown whether {section} has tags at {switches}.")
+        let (tags, cause) = match self.cause {
+            Cause::Silent => ("tags", ""),
+            Cause::Starting => ("more tags", ", where a controller has yet to catch up since its start"),
+            Cause::OtherRevision => ("more tags", ", where a controller runs another revision of the grid"),
+            Cause::Unasked => ("tags", ", which a controller has on its boundary and this roster hasn't"),
+        };
+        write!(f, "It is unknown whether {section} has {tags} at {switches}{cause}.")
     }
 }
 

@@ -43,6 +43,8 @@ pub struct Testimony<'a> {
     pub witnesses: Vec<Witness<'a>>,
     /// Those that were asked, and gave no answer about this section.
     pub silent: Vec<&'a str>,
+    /// Those among them that answered, but know no section by this name.
+    pub of_other_revision: Vec<&'a str>,
     /// Those that a witness has on the boundary, and the roster hasn't.
     pub unasked: Vec<&'a str>,
 }
@@ -50,13 +52,16 @@ pub struct Testimony<'a> {
 impl<'a> Testimony<'a> {
     /// `boundary` is the roster's: each switch's id, with its status if it answered.
     pub fn new(section: &str, boundary: impl IntoIterator<Item = (&'a str, Option<&'a Status>)>) -> Self {
-        let (mut witnesses, mut silent) = (Vec::new(), Vec::new());
+        let (mut witnesses, mut silent, mut of_other_revision) = (Vec::new(), Vec::new(), Vec::new());
         for (id, status) in boundary {
             let side_of =
                 |status: &Status| Side::BOTH.into_iter().find(|&side| status.sides[side].id == section);
             match status.zip(status.and_then(side_of)) {
                 Some((status, side)) => witnesses.push(Witness { id, status, side }),
-                None => silent.push(id),
+                None => {
+                    silent.push(id);
+                    of_other_revision.extend(status.map(|_| id));
+                }
             }
         }
         let named = witnesses.iter().flat_map(|witness| &witness.says().members).map(String::as_str);
@@ -64,7 +69,7 @@ impl<'a> Testimony<'a> {
         let mut unasked: Vec<&str> = named.filter(|id| !was_asked(id)).collect();
         unasked.sort_unstable();
         unasked.dedup();
-        Self { witnesses, silent, unasked }
+        Self { witnesses, silent, of_other_revision, unasked }
     }
 
     /// A failed sensor may read dead unawares, so one that sees voltage is believed over those that don't.
