@@ -22,7 +22,7 @@ pub use rings::{Ring, Sighting};
 pub use survey::Survey;
 
 use crate::watch::{self, Field, News, Point, position_code};
-use crate::{Error, Roster, Status};
+use crate::{Error, Roster};
 use jiff::Timestamp;
 use larkspur_grid::{Grid, Key, Position};
 use larkspur_mesh::Time;
@@ -38,10 +38,6 @@ pub struct Fleet {
     /// Its watches are in the order of the grid's switches.
     field: Field,
     switches: HashMap<Key, usize>,
-    /// Each controller's status as of the last look, and when the poll that last bore it out began.
-    heard: Vec<(Option<Status>, Time)>,
-    /// The switches whose statuses are newer than the picture.
-    changed: BTreeSet<usize>,
     /// The last position that each switch has logged.
     logged: Vec<Option<Position>>,
     /// The feeders that have news which the picture lacks.
@@ -54,7 +50,7 @@ pub struct Fleet {
 /// What one look at the fleet has found.
 #[derive(Default)]
 pub struct Look {
-    /// All whose status or conditions have changed.
+    /// All that has been judged anew.
     pub subjects: BTreeSet<Subject>,
     pub events: Vec<Event>,
 }
@@ -73,8 +69,6 @@ impl Fleet {
             grid.switches().iter().map(|switch| contact(&switch.id)).collect::<Result<_, _>>()?;
         Ok(Self {
             switches: contacts.iter().map(|contact| contact.key).zip(0..).collect(),
-            heard: vec![(None, now); contacts.len()],
-            changed: BTreeSet::new(),
             logged: vec![None; contacts.len()],
             field: Field::new(contacts, ROLL_CALL_EVERY, now),
             outdated: (0..grid.feeders().len()).collect(),
@@ -89,25 +83,18 @@ impl Fleet {
     }
 
     pub fn survey(&self) -> Survey<'_> {
-        survey_of(&self.grid, &self.heard)
+        Survey {
+            grid: &self.grid,
+            statuses: (0..self.logged.len()).map(|switch| self.field.status(switch)).collect(),
+        }
     }
 
-    /// How long the poll that is most overdue has waited for its turn.
-    pub fn backlog(&self, now: Time) -> Duration {
-        self.field.backlog(now)
-    }
-
-    /// Whether, at the last look, each of these was silent or had answered a poll made after `since`. The others are asked.
+    /// Whether each of these controllers is silent or has answered a poll made after `since`. The others are asked now.
     pub fn refresh(&mut self, switches: &[usize], since: Time) -> bool {
-        switches.iter().for_each(|&switch| _ = self.field.refresh(switch, since));
-        switches
-            .iter()
-            .map(|&switch| &self.heard[switch])
-            .all(|(status, asked)| status.is_none() || *asked > since)
+        switches.iter().filter(|&&switch| !self.field.refresh(switch, since)).count() == 0
     }
 
-    /// Judging a large storm takes longer than a call waits for its repeat, so `poll` goes on being called meanwhile.
-    fn look(&mut self, now: Time, mut poll: impl FnMut(&mut Field)) -> Look {
+    fn look(&mut self, now: Time) -> Look {
         let mut turns = self.take_news();
         if self.picture.is_none() && !self.field.has_polled_all() {
             return Look::default();
@@ -116,25 +103,14 @@ impl Fleet {
         if self.outdated.is_empty() || (self.picture.is_none() && !are_rings_settled) {
             return Look::default();
         }
-        let (mut subjects, is_first) = (self.take_outdated(), self.picture.is_none());
+        let (subjects, is_first) = (self.take_outdated(), self.picture.is_none());
         let mut picture = self.picture.take().unwrap_or_default();
         let rings = Vec::from_iter(self.rings.keys().filter(|&ring| self.rings[ring] == Sighting::Confirmed));
-        let survey = survey_of(&self.grid, &self.heard);
-        turns.extend(std::thread::scope(|scope| {
-            let judging =
-                scope.spawn(|| picture.revise(&survey, &subjects, &rings, (!is_first).then_some(now)));
-            while !judging.is_finished() {
-                poll(&mut self.field);
-            }
-            judging.join().expect("judging does not panic")
-        }));
-        let changed = std::mem::take(&mut self.changed).into_iter().map(Subject::Switch);
+        turns.extend(picture.revise(&self.survey(), &subjects, &rings, (!is_first).then_some(now)));
         self.outdated
             .extend(picture.take_unsettled().into_iter().flat_map(|switch| self.grid.feeders_of(switch)));
         if is_first {
             turns = picture.all().cloned().map(Turn::Found).chain([Turn::Watching]).collect();
-        } else {
-            subjects = changed.chain(turns.iter().filter_map(subject_of)).collect();
         }
         self.picture = Some(picture);
         let at = Timestamp::now();
@@ -146,12 +122,7 @@ impl Fleet {
         let mut moves = Vec::new();
         for news in self.field.news.drain(..) {
             match news {
-                News::Status(key) => {
-                    let switch = self.switches[&key];
-                    self.heard[switch].0 = self.field.status(switch).cloned();
-                    self.changed.insert(switch);
-                    self.outdated.extend(self.grid.domain_feeders(switch));
-                }
+                News::Status(key) => self.outdated.extend(self.grid.domain_feeders(self.switches[&key])),
                 News::Value(Point { of, kind: watch::Kind::Position }, Some(code), _) => {
                     let switch = self.switches[&of];
                     if let Some(position) =
@@ -163,9 +134,6 @@ impl Fleet {
                 }
                 _ => {}
             }
-        }
-        for (switch, (_, asked)) in self.heard.iter_mut().enumerate() {
-            *asked = self.field.fresh_as_of(switch);
         }
         moves
     }
@@ -203,18 +171,5 @@ impl Fleet {
             .filter(|it| matches!(it.kind, Kind::Parallel | Kind::Loop));
         subjects.extend(rings.map(|ring| ring.subject));
         subjects
-    }
-}
-
-fn survey_of<'a>(grid: &'a Grid, heard: &'a [(Option<Status>, Time)]) -> Survey<'a> {
-    Survey { grid, statuses: heard.iter().map(|(status, _)| status.as_ref()).collect() }
-}
-
-fn subject_of(turn: &Turn) -> Option<Subject> {
-    match turn {
-        Turn::Found(it) | Turn::Raised(it) | Turn::Changed(it) | Turn::Unknown(it) | Turn::Ended(it) => {
-            Some(it.subject)
-        }
-        Turn::Moved { .. } | Turn::Watching => None,
     }
 }

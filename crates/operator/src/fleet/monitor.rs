@@ -70,11 +70,11 @@ impl Monitor {
 
     /// Watches for a tenth of a second. The fleet is watched only during these calls.
     pub fn look(&mut self) -> Look {
-        let mut datagrams = Vec::new();
-        let mut poll_for_a_tick = |field: &mut Field| {
-            self.runtime.block_on(async {
-                let mut next_tick = std::pin::pin!(tokio::time::sleep(TICK));
+        let (field, until, mut datagrams) = (&mut self.fleet.field, steady() + LOOK_EVERY, Vec::new());
+        self.runtime.block_on(async {
+            while steady() < until {
                 field.tick(steady());
+                let mut next_tick = std::pin::pin!(tokio::time::sleep(TICK));
                 loop {
                     field.transmit(steady(), |address, bytes| self.sockets.send(address, bytes));
                     tokio::select! {
@@ -83,13 +83,9 @@ impl Monitor {
                     }
                     datagrams.drain(..).for_each(|datagram| field.receive(steady(), &datagram));
                 }
-            })
-        };
-        let until = steady() + (LOOK_EVERY - TICK);
-        while steady() < until {
-            poll_for_a_tick(&mut self.fleet.field);
-        }
-        self.fleet.look(steady(), poll_for_a_tick)
+            }
+        });
+        self.fleet.look(steady())
     }
 
     /// Waits until every controller has answered or had its time.

@@ -187,17 +187,6 @@ impl Field {
         self.watches[watch].status.as_ref()
     }
 
-    /// When the poll that last bore out its status began.
-    pub fn fresh_as_of(&self, watch: usize) -> Time {
-        self.watches[watch].fresh_as_of
-    }
-
-    /// How long the poll that is most overdue has waited for its turn.
-    pub fn backlog(&self, now: Time) -> Duration {
-        let due = |watch: &Watch| if let Poll::Due(due) = watch.poll { due } else { now };
-        now - self.watches.iter().map(due).fold(now, Time::min)
-    }
-
     /// Polls this controller no more often than that, unless it gives notice.
     pub fn slow_down(&mut self, watch: usize, period: Duration) {
         self.watches[watch].period = period.max(self.period);

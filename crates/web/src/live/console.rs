@@ -9,7 +9,6 @@ use super::{Cluster, Current, Origin};
 use crate::Error;
 use larkspur_mesh::Time;
 use larkspur_operator::fleet::Monitor;
-use larkspur_port::clock::steady;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -75,7 +74,7 @@ impl FleetConsole {
             let (changes, lines) = signs.tell(&fleet.survey(), picture, look);
             let cluster = self.current.get();
             cluster.board().post(changes, lines);
-            cluster.board().catch_up(began.elapsed() + fleet.backlog(steady()));
+            cluster.board().catch_up(began.elapsed());
             for refresh in waiting.extract_if(.., |it| fleet.refresh(&it.switches, it.since)) {
                 let _ = refresh.done.send(());
             }
