@@ -14,6 +14,12 @@ pub fn repeat_gap(copies: u8) -> Duration {
     REPEAT_GAPS[usize::from(copies.saturating_sub(1)).min(REPEAT_GAPS.len() - 1)]
 }
 
+/// How many copies of an awaited signal go by radio ahead of all else. A fourth gains nothing.
+pub const RUSHED_COPIES: u8 = 3;
+/// The key that a turn frees leaves once its bars are saved. The radio is kept free for it this long. After a slower save
+/// the other signals are mostly out of its way.
+pub const SAVE_AWAITED_FOR: Duration = ms(2);
+
 /// Where round trips are long the gaps grow up to this, which still sends five copies in 400 ms.
 pub const CONGESTED_GAP: Duration = ms(95);
 /// Whatever a round trip takes beyond this is spent in a queue, which repeats would only lengthen. They then keep that
@@ -97,8 +103,6 @@ pub const LONGEST_BACKSTOP: Duration = ms(400);
 /// How long after a fault or the loss of a source its signals and records count as urgent.
 pub const ALARM_LASTS: Duration = ms(6_000);
 
-/// Signals are urgent once the protocol has been alert for this long.
-pub const ROUTINE_LASTS: Duration = ms(600);
 /// How long after an order the switch's own changes are put down to it.
 pub const ORDER_LASTS: Duration = ms(2_000);
 /// A routine record that was written this soon before an alarm is written again as urgent.

@@ -1,11 +1,13 @@
 //! Its part in the warning that goes before an operator's close over a bar, and in keeping the rest of that line dark.
 
 use super::Interlock;
+use crate::allowance::Booking;
 use crate::bars::marks::Warned;
 use crate::bars::warning::{Heard, HeldBy};
 use crate::ledger::Entry;
 use crate::members::LEAP;
 use crate::message::Ground;
+use crate::need::Blocks;
 use crate::switch::Stance;
 use larkspur_grid::Side;
 use larkspur_switchgear::Reading;
@@ -51,9 +53,10 @@ impl Interlock {
             let is_latched = !self.may_owe_leave(beyond)
                 || (self.bars.marks[side].is_warned()
                     && self.switch.has_saved(self.to_save(reading), reading));
-            let is_passed_on = self.stance() == Stance::Open
-                || (self.feeds() == Some(beyond)
-                    && self.bars.warnings[beyond].is_taken_by_all(&self.sections[beyond].members));
+            let is_passed_on = match self.leads_on_to(beyond) {
+                true => self.bars.warnings[beyond].is_taken_by_all(&self.sections[beyond].members),
+                false => self.stance() == Stance::Open,
+            };
             if let Some(heard) = &mut self.bars.warnings[side].heard {
                 heard.is_taken = is_latched && is_passed_on;
             }
@@ -81,10 +84,9 @@ impl Interlock {
                 self.bars.part_fed_in[side] = Some(section.changes());
             }
             match self.follow_hold(side, reading) {
-                Some(HeldBy::Itself) if self.is_part_fed(side) && self.stance() == Stance::Open => {
-                    self.forgo_leave(side);
-                }
-                Some(HeldBy::OneAbove) => self.give_leave_back(side),
+                // Its own close may yet land in the dark, and join the rest to a line that the controllers can feed.
+                Some(HeldBy::Itself) if self.is_part_fed(side) => self.forgo_leave(side),
+                Some(HeldBy::OneAbove) => self.spread_part_fed(side),
                 _ => {}
             }
         }
@@ -108,14 +110,15 @@ impl Interlock {
         by
     }
 
-    /// The leave that a release sends down can cross word that part is fed. That word then follows it both ways.
-    fn give_leave_back(&mut self, side: Side) {
-        let is_answered = self.stance() == Stance::Open
-            && Ground::ALL.into_iter().any(|ground| self.has_answer(side.other(), ground));
+    /// The held switch may have been released, or have set off to close, before it hears that part is fed. So that word
+    /// goes to every switch behind the hold, and each keeps its own side dark once it is open.
+    fn spread_part_fed(&mut self, side: Side) {
         let marks = self.bars.marks[side].or(self.bars.marks_in_hand(side));
         let is_told = Side::BOTH.into_iter().any(|it| self.is_part_fed(it));
-        if is_told && !marks.spared && (marks.has_leave || is_answered) {
-            self.forgo_leave(side);
+        if is_told && !marks.spared {
+            if marks.has_leave || self.stance() == Stance::Open {
+                self.forgo_leave(side);
+            }
             for dark in Side::BOTH.into_iter().filter(|&it| !self.sections[it].live) {
                 self.bars.part_fed_in[dark] = Some(self.sections[dark].changes());
             }
@@ -135,6 +138,16 @@ impl Interlock {
     /// The warning on this side is over, and it has been closed throughout.
     pub(super) fn may_shake_off_warning(&self, side: Side) -> bool {
         self.bars.marks[side].warned == Warned::WhileClosed && self.bars.warnings[side].heard.is_none()
+    }
+
+    /// It feeds this side, or has been allowed to join it over a bar in the dark. Such a join gives no warning of its own, and
+    /// may land under a close above.
+    pub(super) fn leads_on_to(&self, side: Side) -> bool {
+        let allowed = self.booking().filter(|it| it.fed == side).and_then(Booking::allowed);
+        let may_join = allowed.is_some_and(|it| it.blocks.contains(Blocks::HELD))
+            && self.sections[side].has_free_key()
+            && !self.sections[side.other()].may_be_live();
+        self.feeds() == Some(side) || may_join
     }
 
     /// It lacks leave for this side, or may open and lack it.
@@ -167,7 +180,7 @@ impl Interlock {
     /// Keeps the warning that it gives beyond in step with the one that it hears on this side, or with its own close.
     fn pass_warning_on(&mut self, side: Side, is_new: bool) {
         let (beyond, stance) = (side.other(), self.stance());
-        let relays = self.bars.warnings[side].heard.is_some() && self.feeds() == Some(beyond);
+        let relays = self.bars.warnings[side].heard.is_some() && self.leads_on_to(beyond);
         let means_to_close =
             self.sections[beyond].has_free_key() && self.booking().is_some_and(|it| it.fed == beyond);
         let onward = &mut self.bars.warnings[beyond];
