@@ -36,6 +36,8 @@ A test of 40,000 events showed that a master of `--same-master` got 10,001 of th
 | Double bits, at level 2 | Two binaries, of which one falls before the other rises | |
 | A holder's name, as IEC 104 does too | One holder for the gateway, and the point `own_tag` | The unnamed holder: SCADA could then lift the tags of 0.5.0 |
 
+Without TLS, anyone on the network can forge a command. So listening beyond loopback takes TLS, or `--plain-text` for a master that has none.
+
 Direct operate is not offered. Its repeat on a new connection can't be told from a new command, and could end a hold that came between the two.
 
 tshark 4.0 names the unsynchronized common time, but calls the rest of that fragment unknown data. The check allows that only after this object, and yadnp3 is checked to read those events and their quality.

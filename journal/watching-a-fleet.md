@@ -35,10 +35,40 @@ Had the controller remembered its last answer, that change would have had no not
 | 1,600 | 0.87 to 1.01 s | 0.54 / 1.20 s (157) | 0.52 / 1.16 s (38) | 0.356 kbit/s | 0.044 cores |
 
 With so few moves, p99 is about the worst one. The radio's load doesn't grow with the fleet. First polls go out at 12,800 a second at most, so 12,000 controllers should add about a second
-to `status`, and any silent one adds up to 2 s. The console's processor time grows in proportion, to about a quarter of a core. Neither has been measured at 12,000, nor has what a watcher costs a storm's restoration.
+to `status`, and any silent one adds up to 2 s. The console's processor time grows in proportion, to about a quarter of a core. [Later runs](#a-page-that-seemed-seconds-behind) measured both at 12,000.
 
 A provisioned fleet of 12,000 with no controller running gives the longest lists. `ask status` took 3.5 s, and the console 133 MiB. Chromium, with no GPU, opened the page in 1.5 s and took 80 ms
 to apply an update and redo the lists. Painting took 250 ms with a badge on every switch, so the whole utility's map now leaves out a badge that over 1,500 switches have.
+
+## A page that seemed seconds behind
+
+With 110 faults on 2,400 processes, the script had the page 4 to 6 s behind at p50, and SCADA 0.3 s. At 12,000 only 40 to 60% answered `ask status`, and the radio at rest read 0.56 kbit/s.
+The relay shared one Python thread with the rest of the script. At 1,500 that thread took a third of a core, and up to 540 kB waited in the console's relay socket.
+The relay now has a process for each 1,000 controllers, and counts what it holds up or loses by accident. That share was 0.0000 in all six of its runs below.
+
+Each row is three runs of the same program, 4d988104, on 32 idle cores. The new script also times every move, where the old one took each switch's last and left out those that never showed.
+
+| processes | relay | page, p50 | page, p99 | Chromium, p99 | radio at rest |
+| --- | --- | --- | --- | --- | --- |
+| 2,400 | old | 2.13, 2.55, 1.88 s | 3.23, 4.56, 3.11 s | | |
+| 2,400 | new | 0.37, 0.43, 0.40 s | 0.81, 1.00, 0.85 s | 0.96, 1.20, 1.01 s | 0.36 kbit/s |
+| 12,000 | new | 1.91, 0.80, 1.71 s | 8.93, 2.30, 9.69 s | | 0.36 kbit/s |
+
+All 12,000 now answer `ask status`. So the script caused the silence, the extra radio and the delay at 2,400. **The delay at 12,000 is the console's**, since SCADA had the same storms' moves in 0.3 s at p50.
+
+Its cause is not proven. The console polls and judges on one thread, and sends no poll while it judges. In a profile at 1,500, judging took 23% of its time, and telling the page 6%.
+The guess is that at 12,000 the polls fall behind, and that one which times out after 2 s then waits 6 s for the next roll call. That would fit a worst case near 10 s.
+Commit c6e2a944 drafts a console that polls while it judges, and counts overdue polls in the picture's age. It does not compile, was never measured, and was reverted.
+
+`scripts/measure_watched_storm.py` has run once, with 300 processes on a starved machine, and the lab failed both runs. So what a console costs a storm is still unknown.
+
+## Three answers that testers doubted
+
+- **`ask tags` after a bypass.** A controller that still ran the old grid had another name for the section, so its tag was left out, there and on the page. The tag is now listed as not confirmed, and each "unknown" has a cause.
+  `why` still leaves such a tag out, and says that no answer came from that controller.
+- **A viewer's `untag` was "done".** A member with nothing to lift counted as done whatever it answered. `automation on --all` likewise went only by the modes that it read back. A viewer now gets the refusal from both.
+- **The page's repair report says "Outcome unknown" under load.** This was not reproduced in 43 runs of the repair tests, each on one core beside 1 to 8 busy loops.
+  One suspect is that the lab's page waits 6 s by its own clock, however far behind its picture is.
 
 ## What the picture says
 
