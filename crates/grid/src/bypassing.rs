@@ -10,6 +10,8 @@ pub struct Findings {
     /// Where it last stood at rest. None if it was moving, or nobody knows.
     pub position: Option<Position>,
     pub is_live_on_both_sides: bool,
+    /// A member of one of its sections is carrying fault current.
+    pub has_fault_current: bool,
     /// A crew has locked it in its normal position, and blocked its protection.
     pub is_made_safe: bool,
 }
@@ -44,6 +46,8 @@ pub enum Objection {
     PositionUnknown,
     #[error("it is not known to be live on both sides, so it may have been opened since it was last heard")]
     IsNotLive,
+    #[error("fault current is flowing beside it. Wait until protection has cleared that")]
+    FeedsFault,
     #[error("the radios of {0:?} and {1:?} don't carry across it")]
     OutOfRange(String, String),
     #[error("the grid would not be valid: {0}")]
@@ -62,6 +66,7 @@ impl Findings {
             (needs_evidence && switch.kind.trips(), Objection::StillTrips),
             (needs_evidence && self.position.is_none(), Objection::PositionUnknown),
             (needs_evidence && !self.is_live_on_both_sides, Objection::IsNotLive),
+            (self.has_fault_current, Objection::FeedsFault),
         ])
     }
 
@@ -72,6 +77,7 @@ impl Findings {
             (!self.is_heard, Objection::IsSilent),
             (self.is_off_normal(switch), Objection::IsOffNormal),
             (!self.is_live_on_both_sides, Objection::IsNotLive),
+            (self.has_fault_current, Objection::FeedsFault),
         ])
     }
 

@@ -116,10 +116,12 @@ impl<'g> Bypasses<'g> {
             let member = self.in_the_run(member);
             conditions.is_running(member) && circuit.reading(member).sides[side].live
         };
+        let mut members = site.members.iter().flatten().map(|&(member, _)| self.in_the_run(member));
         let findings = Findings {
             is_heard: conditions.is_running(switch),
             position: if is_made_safe { Some(circuit.position(switch)) } else { self.last_heard(switch) },
             is_live_on_both_sides: site.is_live(shows_voltage),
+            has_fault_current: members.any(|it| conditions.is_running(it) && circuit.points(it).pickup),
             is_made_safe,
         };
         if !order.is_bypass {

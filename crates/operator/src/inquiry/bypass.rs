@@ -72,6 +72,10 @@ impl Console {
             is_heard: own_status.is_some() || links.any(|link| link.id == own.id && link.is_up()),
             position: own_status.and_then(|status| status.own).or(last_heard).map(|entry| entry.position),
             is_live_on_both_sides: false,
+            has_fault_current: witnesses
+                .iter()
+                .flat_map(|(.., it)| it.reading.sides)
+                .any(|side| side.record.flowing),
             is_made_safe,
         };
         let mut found = Inspection { grid, site, findings, witnesses };
