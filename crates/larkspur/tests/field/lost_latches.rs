@@ -246,7 +246,7 @@ fn an_old_disk_confirms_no_later_tag() {
     // A tag that was done stays confirmed beside a dead controller, once it is noted.
     eventually(|| {
         rack.start_all();
-        assert_eq!(rack.order("tag n2 --at T"), "done");
+        protect(&rack, "tag n2 --at T", &["N1"]);
         rack.kill("N1");
         rack.restart("T");
         is_confirmed(&rack)
@@ -260,6 +260,8 @@ fn an_old_disk_confirms_no_later_tag() {
     };
     assert_eq!(rack.order("untag n2"), "done");
     restore_disk(&mut rack);
+    let why = rack.ask("why n2");
+    assert_eq!([&why["tagged_at"], &why["unconfirmed_at"]], [&json!([]); 2]);
     rack.kill("N1");
     assert_eq!(rack.order("tag n2 --at T"), "refused unreachable");
     assert!(!is_confirmed(&rack));
