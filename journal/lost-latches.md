@@ -54,6 +54,9 @@ The simulator's old copies are all from time 0, so `keeper/tests/stubs.rs` runs 
 | A tag was done before a member's stub was saved. | A first tag is counted as a joining one is, and a member confirms the count only once its stub is latched. No message grows. | Keeping the signal from the protocol until then, which would delay word of the tag itself. |
 | An earlier tag on a member's old disk accounted for the stub. | The member's watermark leaps with each tag that it keeps. A note that is behind by that much accounts for no tag. | A digest in the latched line, which would sometimes match. |
 
+A member that is killed between its stub and its note looks like one that has lost its disk. If the depositor restarts too, its tag gains unknown holders.
+A test on real processes met that by accident, in 6 of 16 runs before these rules and 2 of 12 after. It now waits for the note.
+
 The first version touched the keeper at every poll, which makes the controller step again. No test noticed, but a storm took twice the CPU.
 
 ### What the `stores` swarm still breaks
