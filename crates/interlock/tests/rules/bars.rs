@@ -530,11 +530,16 @@ fn a_released_switch_leaves_the_rest_to_the_operator_who_has_fed_a_part() {
 
 #[test]
 fn a_close_of_the_held_switch_that_is_under_way_frees_nothing_that_was_left_to_an_operator() {
+    const SPUR: usize = BB + 1;
     for is_part_fed in [false, true] {
-        let mut bench = Bench::new(line());
+        let mut file = line();
+        file.sections.push(larkspur_grid::Section::new("spur", 100.0));
+        let kind = larkspur_grid::Kind::Switch;
+        file.switches.push(larkspur_grid::Switch::new("S", ["a1", "spur"], kind, Position::Closed));
+        let mut bench = Bench::new(file);
         open_at_its_panel(&mut bench, BA);
         bench.settle();
-        [A1, A2].into_iter().for_each(|by| bench.ask(by, Request::Open));
+        [SPUR, A2].into_iter().for_each(|by| bench.ask(by, Request::Open));
         bench.pass_key(A2, B, T);
         assert!(bench.books_and_closes(BA, B, Operator));
         if is_part_fed {
@@ -542,11 +547,10 @@ fn a_close_of_the_held_switch_that_is_under_way_frees_nothing_that_was_left_to_a
             land(&mut bench, T);
         }
         land(&mut bench, BA);
-        bench.restart(A1);
+        bench.restart(SPUR);
         bench.idle(2500);
-        assert_eq!(bench.locks[A1].awaits_operator(B), is_part_fed);
-        bench.pass_key(A2, A, A1);
-        assert_eq!(bench.books_and_closes(A1, B, Automatic), !is_part_fed);
+        assert_eq!(bench.locks[SPUR].awaits_operator(B), is_part_fed);
+        assert_eq!(bench.books_and_closes(SPUR, B, Automatic), !is_part_fed);
     }
 }
 
