@@ -66,7 +66,8 @@ impl Interlock {
     /// A warning covers all that lies beyond the island. The line between that and the hold stays dark because the held
     /// switch hears of the close, and so is warned too. Call it before the sides are spared.
     pub(super) fn leave_the_rest(&mut self, reading: &Reading) {
-        for side in Side::BOTH {
+        // Word must cross the switch either way before it forgoes its leave, since a warned switch passes none up.
+        for side in [Side::A, Side::B, Side::A] {
             let (section, below) = (&self.sections[side], side.other());
             let members = &section.members;
             let is_said = members.others().any(|(_, it)| members.is_current(it) && it.status.is_part_fed);
@@ -83,6 +84,8 @@ impl Interlock {
             if !section.live && section.bus.is_none() && (is_said || is_passed_up) {
                 self.bars.part_fed_in[side] = Some(section.changes());
             }
+        }
+        for side in Side::BOTH {
             match self.follow_hold(side, reading) {
                 // Its own close may yet land in the dark, and join the rest to a line that the controllers can feed.
                 Some(HeldBy::Itself) if self.is_part_fed(side) => self.forgo_leave(side),
