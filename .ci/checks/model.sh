@@ -11,8 +11,9 @@ searches() {
   local after_a_walk=("$model" search "${sound[@]}" --after 150 --grid one-tie --choices 1)
   "${after_a_walk[@]}" --deviations 1 --seeds 5
   "${after_a_walk[@]}" --deviations 1 --seed 6 --seeds 4
-  # This walk ends in so busy a state that a search with a deviation does not finish. See journal/ci.md.
+  # This walk ends in so busy a state that a deviation and early ends are too many together. See journal/moves-at-a-wrong-time.md.
   "${after_a_walk[@]}" --seed 5
+  "${after_a_walk[@]}" --seed 5 --deviations 1 --early-ends 0
 }
 
 # walk NAME OPTION... The walks that break are counted by grid and promise.
