@@ -19,6 +19,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 
 - [Bars and leave](bars-and-leave.md)
 - [Dark by default](permits.md)
+- [Moves at a wrong time](moves-at-a-wrong-time.md)
 - [What a hold covers](holds.md)
 - [Holders of tags](holders-of-tags.md)
 - [When every copy of a tag is lost](lost-latches.md)

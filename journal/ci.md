@@ -42,7 +42,7 @@ That is 11,900 core-seconds, a floor of 6.2 minutes on 32 cores. The checks for 
   That is a choice of seeds by their cost. The search should instead bound what it inherits from the walk.
   It then kept at most three delays, and that was not enough. After the rules for fault records changed, seed 5's start had 25,000 states with no choice, and 2.0 million with one.
   With a deviation too it had not finished after 9,000 core-seconds, where each of nine other seeds takes 62 at most. We don't know whether it is only large, or has no end, which would be a livelock.
-  It now runs with no deviation, and seeds 7 to 9 were added at the full bound.
+  It now runs with no deviation, and seeds 7 to 9 were added at the full bound. [It was only large](moves-at-a-wrong-time.md#the-search-from-seed-5), as far as any later search reached.
 - Idle priority starves beside any other work. With other builds and swarms on the machine, the virtual-time checks had not finished after 27 minutes. The run wants a machine to itself.
 
 ## What is still a lottery
