@@ -27,6 +27,8 @@ def ways_in(truth: Truth, guards: Guards, section: str, start: float, end: float
         feeders = {feeder for it in truth.around(parts) for feeder in grid.feeders(it)}
         is_free = not any(guards.may_stand(kind, it, start, end) for kind in ("off", "advise") for it in feeders)
         for supply in set(grid.switches[switch].ends).intersection(layout.paths):
+            if guards.may_stand("tag", supply, start, end):
+                continue
             breaker = (*layout.paths[supply], switch)[0]
             room_kw = min(guards.ratings_kw(breaker, start, end)) - flow_kw(truth, layout, breaker)
             ways += [switch] * (is_free and sum(grid.load_kw[part] for part in parts) <= room_kw)
