@@ -45,7 +45,7 @@ fn gravity(why: Why) -> u8 {
     match why {
         Why::Working => 0,
         // It may be faulted, and then nothing else on the route matters.
-        Why::Blind(_) => 6,
+        _ if why.is_doubt() => 6,
         Why::FaultUnheard(_) => 8,
         Why::SourceOff(_) => 9,
         Why::NoPath { fault: Some(_) } => 10,
@@ -161,9 +161,12 @@ impl Routes<'_> {
                             phases: carried.intersection(end.phases),
                             ..end
                         };
+                        // Its own ask may be what has taken the room.
+                        let asked = layout.details[edge].carries.filter(|_| layout.feeds_into(edge, cell));
+                        let unasked_watts = trail.watts.saturating_sub(asked.map_or(0, |(_, watts)| watts));
                         let why = match layout.details[edge].room {
                             _ if found.why != Why::Working || clear == Clear::Any => found.why,
-                            Some(Room::Watts(room)) if room < trail.watts => Why::RoomBooked(data.key),
+                            Some(Room::Watts(room)) if room < unasked_watts => Why::RoomBooked(data.key),
                             Some(Room::Watts(_)) => Why::Working,
                             _ if self.backups.is_all_in_view(far) => Why::Working,
                             _ => continue,
