@@ -117,15 +117,19 @@ async def _bypass(room: ControlRoom, rng: Random) -> None:
 
 async def _change_grid(room: ControlRoom, verb: str, switch: str) -> bool:
     """docs/bypass.md says to give it again to finish its push, and then to restart the gateways."""
+    is_done = False
     for _ in range(TRIES):
         sent = time.time()
         status, out, error = await room.field.run("ask", room.field.fleet, verb, switch, "--yes", "--json")
-        room.field.note(verb, at=switch, sent=sent, status=status, reply=json.loads(out or "null"), error=error)
+        reply = json.loads(out or "{}")
+        room.field.note(verb, at=switch, sent=sent, status=status, reply=reply, error=error)
+        is_done |= reply.get("done", False)
         if status == 0:
-            await asyncio.gather(*(station.interrupt(0, restart=True) for station in room.stations))
-            return True
+            break
         await asyncio.sleep(2)
-    return False
+    if is_done:
+        await asyncio.gather(*(station.interrupt(0, restart=True) for station in room.stations))
+    return is_done
 
 
 async def put_back(room: ControlRoom) -> None:

@@ -27,6 +27,10 @@ class Reasons:
         switches = [word for word in words if word in self.grid.switches]
         since = min(start, truth.dark_since(at, start)) if at in self.grid.load_kw else start
         match reason:
+            case "held_open" if "until an operator closes" in detail:
+                was_held = any(self.guards.may_stand("hold", it, since, end) for it in truth.domain(at))
+                was_fed = self.guards.acting(["close"], truth.domain(at), since, end)
+                return was_held and bool(was_fed) and False in truth.was_closed(switches[-1], start, end)
             case "held_open":
                 return self._names_a_guard(detail, start, end)
             case "unreachable" | "switch_failed":

@@ -98,6 +98,7 @@ CASES: list[tuple[str, list[Json], Json, Json]] = [
         said("held_open", "A tag hangs on n2.", "Ada"),
         said("unreachable", "N1 does not answer.", "Ada"),
     ),
+    ("Reasons", [*HELD, said("held_open", "Dark until an operator closes N1.")], order(12, "close T"), NOTHING),
     ("Reasons", ISOLATED, why(12, "n2", "dark", "busy"), said("busy")),
     ("Reasons", [*HELD, said("unsafe")], line(11, "fault", at="n2"), NOTHING),
     (
