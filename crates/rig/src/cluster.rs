@@ -8,6 +8,8 @@ use crate::lab::{Handle, Status};
 use crate::threads::Stop;
 use larkspur_grid::Grid;
 use larkspur_grid::json::read_text;
+use larkspur_node::push::{Pushed, push_folders};
+use larkspur_operator::Roster;
 use larkspur_scenario::Event;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,8 @@ const PATIENCE: Duration = Duration::from_secs(180);
 pub enum Request {
     /// One scenario event, as JSON.
     Strike(String),
+    /// New loads, from the grid file at this absolute path. Answered once the push has ended.
+    Push(PathBuf),
     Status,
     /// Answered once every controller is gone.
     Down,
@@ -37,6 +41,8 @@ pub enum Request {
 pub struct Answer {
     /// The live page's address, once it is served.
     pub page: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pushed: Option<Pushed>,
     #[serde(flatten)]
     pub status: Status,
 }
@@ -74,12 +80,14 @@ impl Desk {
         let attend = |mut channel: Channel| {
             let Ok(request) = channel.receiver.receive() else { return };
             let done = match &request {
-                Request::Strike(text) => {
-                    Event::parse(text, grid).about("the event").and_then(|event| lab.strike(event))
-                }
-                Request::Status | Request::Down => Ok(()),
+                Request::Strike(text) => Event::parse(text, grid)
+                    .about("the event")
+                    .and_then(|event| lab.strike(event))
+                    .map(|()| None),
+                Request::Push(path) => self.push(path, lab).map(Some),
+                Request::Status | Request::Down => Ok(None),
             };
-            let answer = done.and_then(|()| lab.status()).map(|status| (self.page.get().cloned(), status));
+            let answer = done.and_then(|pushed| Ok((self.page.get().cloned(), pushed, lab.status()?)));
             let _ = channel.sender.send(&answer.map_err(|error| error.0));
             if let Request::Down = request {
                 self.mourners.lock().push(channel);
@@ -88,6 +96,11 @@ impl Desk {
         };
         channel::answer(&self.listener, &self.key, || stop.is_raised(), attend)
             .about("the cluster's control port")
+    }
+
+    fn push(&self, path: &Path, lab: &Handle) -> Result<Pushed> {
+        let folders = lab.revise_loads(Grid::load(path)?).about(path.display())?;
+        Ok(push_folders(&Roster::read(&self.directory)?, &folders)?)
     }
 
     fn remove_files(&self) {
@@ -135,13 +148,14 @@ pub fn ask(directory: &Path, request: &Request) -> Result<Answer> {
         .set_patience(Some(PATIENCE))
         .and_then(|()| channel.sender.send(request))
         .about(&subject)?;
-    let (page, status) = channel.receiver.receive::<Result<_, String>>().about(&subject)?.map_err(Error)?;
+    let (page, pushed, status) =
+        channel.receiver.receive::<Result<_, String>>().about(&subject)?.map_err(Error)?;
     if let Request::Down = request
         && channel.receiver.receive::<()>().is_err_and(|cause| cause.kind() == ErrorKind::WouldBlock)
     {
         return Err(Error(format!("{subject} has not stopped after {} s", PATIENCE.as_secs())));
     }
-    Ok(Answer { page, status })
+    Ok(Answer { page, pushed, status })
 }
 
 #[cfg(test)]

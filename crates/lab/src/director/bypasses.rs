@@ -4,7 +4,7 @@ use super::conditions::Conditions;
 use super::{Cue, Director, Due};
 use crate::{Circuit, Strike};
 use larkspur_grid::bypassing::{Findings, Objection};
-use larkspur_grid::{Grid, Position, Side, Slice, number_slices};
+use larkspur_grid::{Grid, GridFile, Position, Side, Slice, number_slices};
 use larkspur_mesh::Time;
 use larkspur_scenario::{Action, Ev, Latch, Record};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -191,6 +191,26 @@ impl Director<'_> {
     /// The grid as the controllers are to know it, with its bypasses.
     pub fn current_grid(&self) -> &Grid {
         &self.bypasses.current
+    }
+
+    /// Makes a revision with this grid's loads. Returns a push for every controller, which the caller is to carry.
+    pub fn revise_loads(&mut self, grid: &Grid) -> Result<Vec<Cue>, String> {
+        let (bypasses, new) = (&mut self.bypasses, grid.file());
+        let mut file = bypasses.current.file().clone();
+        for (section, new) in file.sections.iter_mut().zip(&new.sections) {
+            section.load_kw = new.load_kw;
+        }
+        if *new != (GridFile { sections: file.sections.clone(), ..bypasses.real.file().clone() }) {
+            return Err("it differs from the cluster's first grid in more than load_kw".into());
+        }
+        bypasses.current = Cow::Owned(Grid::new(file).map_err(|cause| cause.to_string())?);
+        bypasses.revise();
+        let push = |(switch, slice): (usize, &Arc<Slice>)| Cue::Push {
+            switch: bypasses.in_the_run(switch),
+            first_tags: bypasses.first_tags(slice),
+            slice: slice.clone(),
+        };
+        Ok(bypasses.slices.iter().enumerate().map(push).collect())
     }
 
     pub(super) fn decide_bypasses(&mut self, now: Time, circuit: &Circuit, cues: &mut Vec<Cue>) {

@@ -48,6 +48,8 @@ enum Verb {
     },
     /// Make any scenario event happen now, such as '{"do": "jam", "switch": "T", "for_ms": 3000}'
     Event { dir: PathBuf, event: String },
+    /// Give every controller the loads of this grid file. Exits with 1 if any is left behind
+    Push { dir: PathBuf, grid: PathBuf },
     /// Show what is faulted, dark and dead
     Status { dir: PathBuf },
     /// Stop every controller
@@ -68,16 +70,22 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             strike(json!({"do": "cut", "between": [first, second], "for_ms": for_ms, "one_way": one_way})),
         ),
         Verb::Event { dir, event } => (dir, Request::Strike(event)),
+        Verb::Push { dir, grid } => (dir, Request::Push(std::path::absolute(grid).into_diagnostic()?)),
         Verb::Status { dir } => (dir, Request::Status),
         Verb::Down { dir } => (dir, Request::Down),
     };
     let answer = ask(&dir, &request)?;
     let text = match request {
         Request::Strike(_) => format!("Done at {:.1} s.", answer.status.t_ms.unwrap_or(0.0) / 1e3),
+        Request::Push(_) => {
+            answer.pushed.iter().map(|pushed| pushed.to_string().trim_end().to_owned()).collect()
+        }
         Request::Status => describe(&answer),
         Request::Down => format!("Stopped {} controllers.", answer.status.controllers),
     };
-    print(&answer, text, args.json).map(|()| ExitCode::SUCCESS)
+    print(&answer, text, args.json)?;
+    let is_whole = answer.pushed.is_none_or(|pushed| pushed.behind.is_empty());
+    Ok(if is_whole { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn print(answer: &Answer, text: String, json: bool) -> miette::Result<()> {
@@ -88,7 +96,7 @@ fn print(answer: &Answer, text: String, json: bool) -> miette::Result<()> {
     Ok(())
 }
 
-fn describe(Answer { page, status }: &Answer) -> String {
+fn describe(Answer { page, status, .. }: &Answer) -> String {
     let Some(t_ms) = status.t_ms else { return format!("{} controllers are starting.", status.controllers) };
     let mut lines = vec![format!(
         "{} controllers, up for {:.1} s. {:.0} kW is dark.",

@@ -48,9 +48,23 @@ pub(crate) fn push_to(
     refuse_running_leavers(grid, fleet)?;
     let roster = Roster::read(fleet)?;
     let due = roster.contacts().par_iter().filter(|contact| is_due(&contact.id));
-    let mut parcels: Vec<_> = due
+    let parcels = due
         .map(|contact| Ok(pack(&Folder::read(&folder_of(fleet, &contact.id))?)))
         .collect::<Result<_, Error>>()?;
+    deliver_to_fleet(&roster, parcels)
+}
+
+/// Pushes folders that need not be on any disk, to the addresses in the roster.
+pub fn push_folders(roster: &Roster, folders: &[Folder]) -> Result<Pushed, Error> {
+    let addressed = folders.par_iter().filter_map(|folder| {
+        let (shaped_at, mut parcel) = pack(folder);
+        parcel.contact.address = roster.find(&folder.links.id)?.address;
+        Some((shaped_at, parcel))
+    });
+    deliver_to_fleet(roster, addressed.collect())
+}
+
+fn deliver_to_fleet(roster: &Roster, mut parcels: Vec<(u64, Parcel)>) -> Result<Pushed, Error> {
     // The members of a section that has a new shape count each other as silent until all of them have it.
     // The others are shuffled. The rate grows only on answers, so a dead district must not come first.
     parcels.sort_by_key(|&(shaped_at, Parcel { ref contact, consignment, .. })| {

@@ -5,6 +5,8 @@ use super::status::Status;
 use crate::error::{Error, Result};
 use crate::messages::{FromHost, HostIx};
 use crossbeam_channel::{Sender, bounded};
+use larkspur_files::folder::Folder;
+use larkspur_grid::Grid;
 use larkspur_mesh::Time;
 use larkspur_scenario::Event;
 use std::time::Duration;
@@ -24,6 +26,7 @@ pub enum Input {
     },
     /// With when it was asked, on CLOCK_MONOTONIC. The answer is whether it happens.
     Strike(Event, Option<Time>, Sender<Result<()>>),
+    Loads(Box<Grid>, Sender<Result<Vec<Folder>>>),
     Status(Sender<Status>),
 }
 
@@ -45,6 +48,13 @@ impl Handle {
         self.status()?.t_ms.ok_or_else(|| Error("the controllers are still starting".into()))?;
         let (answer, answers) = bounded(1);
         self.0.send(Input::Strike(event, asked, answer)).map_err(|_| stopped())?;
+        answers.recv().map_err(|_| stopped())?
+    }
+
+    /// Makes a revision with this grid's loads, and returns every controller's folder for the caller to push.
+    pub fn revise_loads(&self, grid: Grid) -> Result<Vec<Folder>> {
+        let (answer, answers) = bounded(1);
+        self.0.send(Input::Loads(Box::new(grid), answer)).map_err(|_| stopped())?;
         answers.recv().map_err(|_| stopped())?
     }
 

@@ -10,7 +10,7 @@ use crate::error::Error;
 use crate::messages::{Addresses, FromHost, HostIx, Outbox, Plan, Route, Station, ToHost, collect, post};
 use crate::threads::Stop;
 use crossbeam_channel::Sender;
-use larkspur_files::folder::{Folder, Keyring};
+use larkspur_files::folder::Keyring;
 use larkspur_grid::Grid;
 use larkspur_mesh::Time;
 use parking_lot::Mutex;
@@ -97,7 +97,16 @@ impl Keeper<'_> {
         let (outbox, deliver) = Outbox::new(sender, self.clock.clone(), Duration::ZERO);
         scope.spawn(deliver);
         self.heard_us.store(self.clock.now().0, SeqCst);
-        let line = Line { number, outbox, waiting: Vec::new(), disks_kept, cores, contacts, _closer: closer };
+        let line = Line {
+            number,
+            outbox,
+            waiting: Vec::new(),
+            disks_kept,
+            cores,
+            addresses,
+            contacts,
+            _closer: closer,
+        };
         let _ = self.inputs.send(Input::Joined(host, line));
         scope.spawn(move || self.listen(receiver, host, number));
         Ok(())
@@ -137,8 +146,7 @@ impl Keeper<'_> {
                 }
             };
             let routes = slice.peers().map(route).collect();
-            let relay = addresses.shards[addresses.shard_of(switch)];
-            let folder = Folder::new(Arc::new(slice), addresses.controller(switch), self.keyring, |_| relay);
+            let folder = addresses.folder(switch, Arc::new(slice), self.keyring);
             Station { switch, files: folder.files(), contact: folder.contact(), routes }
         };
         self.grid.slices_of(switches.iter().copied()).into_par_iter().zip(switches).map(station).collect()

@@ -1,7 +1,7 @@
 //! The lab's connection to one host.
 
 use crate::channel::Closer;
-use crate::messages::{Outbox, ToHost};
+use crate::messages::{Addresses, Outbox, ToHost};
 use larkspur_operator::Contact;
 
 /// A host that has all its folders and no controller running.
@@ -13,6 +13,7 @@ pub struct Line {
     pub waiting: Vec<ToHost>,
     pub disks_kept: bool,
     pub cores: usize,
+    pub addresses: Addresses,
     pub contacts: Vec<Contact>,
     pub _closer: Closer,
 }

@@ -26,6 +26,7 @@ impl World<'_> {
             return Err(self.failure(host, "it restarted before time 0"));
         }
         self.drop_line(host);
+        self.addresses.insert(host, line.addresses.clone());
         self.fleet.downlink.lines[host] = Some(line);
         if self.story.has_begun() {
             self.attendance.rejoined(host, disks_kept, now);

@@ -18,13 +18,14 @@ use super::story::Story;
 use super::summary::Summary;
 use crate::clock::Clock;
 use crate::error::{Error, Result};
-use crate::messages::ToHost;
+use crate::messages::{Addresses, HostIx, ToHost};
 use crate::tally::Tally;
 use crossbeam_channel::Receiver;
 use larkspur_files::folder::Keyring;
 use larkspur_lab::{Director, News, Plant, trace_ms};
 use larkspur_mesh::Time;
 use larkspur_operator::Roster;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How often the trace is handed over and progress is shown.
@@ -41,6 +42,8 @@ pub struct World<'a> {
     keyring: &'a Keyring,
     /// The roster from before any bypass, once there has been one.
     first_roster: Option<Roster>,
+    /// Each host's, as of when it last joined.
+    addresses: BTreeMap<HostIx, Addresses>,
     plant: Plant<'a>,
     news: News,
     fleet: Fleet<'a>,
@@ -69,6 +72,7 @@ impl<'a> World<'a> {
             clock,
             keyring,
             first_roster: None,
+            addresses: BTreeMap::new(),
             plant: Plant::new(lab.grid, lab.scenario.seed),
             news: News::default(),
             fleet: Fleet::new(placement, hosts, controllers, lab.scenario.seed),
@@ -159,6 +163,7 @@ impl<'a> World<'a> {
                 }
                 let _ = answer.send(self.story.objection.take().map(Error).map_or(Ok(()), Err));
             }
+            Input::Loads(grid, answer) => drop(answer.send(self.revise_loads(&grid))),
             Input::Status(answer) => {
                 let t_ms = self.story.has_begun().then(|| trace_ms(self.clock.now(), self.story.zero));
                 let is_away = |switch| t_ms.is_some() && self.is_out_of_reach(self.placement.host_of(switch));

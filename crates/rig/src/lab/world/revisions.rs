@@ -1,9 +1,11 @@
-//! What a bypass changes outside the plant: the controllers' folders, and the operators' files.
+//! What a bypass or new loads change outside the plant: the controllers' folders, and the operators' files.
 
 use super::World;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::messages::{Revised, Route};
-use larkspur_grid::{Neighbour, Slice};
+use larkspur_files::folder::Folder;
+use larkspur_grid::{Grid, Neighbour, Slice};
+use larkspur_lab::Cue;
 use larkspur_operator::{Contact, Roster};
 use std::sync::Arc;
 
@@ -17,6 +19,20 @@ impl World<'_> {
         };
         let links = slice.contacts().map(link).collect();
         self.fleet.revise(Revised { switch, slice, first_tags, links });
+    }
+
+    /// Returns every controller's folder.
+    pub(super) fn revise_loads(&mut self, grid: &Grid) -> Result<Vec<Folder>> {
+        let director =
+            self.story.director.as_mut().ok_or_else(|| Error("the controllers are still starting".into()))?;
+        let folder = |cue| {
+            let Cue::Push { switch, slice, first_tags } = cue else { return None };
+            let mut folder =
+                self.addresses[&self.placement.host_of(switch)].folder(switch, slice, self.keyring);
+            folder.links.first_tags = first_tags;
+            Some(folder)
+        };
+        Ok(director.revise_loads(grid).map_err(Error)?.into_iter().filter_map(folder).collect())
     }
 
     pub(super) fn republish_roster(&mut self) -> Result<()> {
