@@ -5,12 +5,14 @@ Exit status: 0 every promise held, 1 one did not, 2 the audit could not be made 
 """
 
 import argparse
+import asyncio
 import gc
 import json
 import os
 import resource
 import subprocess
 import sys
+from collections import Counter, defaultdict
 from functools import partial
 from pathlib import Path
 
@@ -19,25 +21,27 @@ from .judge import judge
 from .plan import Plan
 from .program import LARKSPUR, ROOT, TARGET, check, check_another, larkspur
 from .record import Record, read_lines, write_lines
+from .room.plan import RoomPlan
+from .room.shift import Shift
 from .verdicts import Verdicts
 
 FULL_SIZE = 12_000
 CONTROLLERS_PER_CORE = 75
 
 
-def make_plan(folder: Path, controllers: int, seed: int, reclosing: bool) -> Plan:
+def make_plan(folder: Path, controllers: int, seed: int, reclosing: bool, kind: type[Plan] = Plan) -> Plan:
     folder.mkdir(parents=True, exist_ok=True)
     grid, storm = folder / "grid.json", folder / "storm.json"
     gear, weather = (["--reclosing"], ["--temporary", "0.7", "--blind", "0.01"]) if reclosing else ([], [])
     larkspur("generate", "utility", "--controllers", controllers, "--seed", seed, "--out", grid, *gear)
     larkspur("generate", "storm", grid, "--seed", seed, "--out", storm, *weather)
-    return Plan(Grid(json.loads(grid.read_bytes())), json.loads(storm.read_bytes()), seed)
+    return kind(Grid(json.loads(grid.read_bytes())), json.loads(storm.read_bytes()), seed)
 
 
 def simulate(folder: Path, plan: Plan) -> None:
     grid, scenario = folder / "grid.json", folder / "scenario.json"
     scenario.write_text(json.dumps(plan.scenario_with_orders()), encoding="utf-8")
-    for stale in ("plan.jsonl", "calls.jsonl", "trace.jsonl"):
+    for stale in ("plan.jsonl", "calls.jsonl", "room.jsonl", "trace.jsonl"):
         (folder / stale).unlink(missing_ok=True)
     keep_checkers_verdicts(folder, "sim", grid, scenario, "--out", folder)
 
@@ -47,14 +51,25 @@ def run_cluster(folder: Path, plan: Plan, hosts: list[str]) -> None:
         folder / name for name in ("grid.json", "scenario.json", "cluster", "trace.jsonl")
     )
     scenario.write_text(json.dumps(plan.scenario), encoding="utf-8")
-    write_lines(folder / "plan.jsonl", plan.calls)
+    write_lines(folder / "plan.jsonl", [call for call in plan.calls if "via" not in call])
+    (folder / "room.jsonl").unlink(missing_ok=True)
     # Each waiting call has a socket.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     larkspur("cluster", "up", grid, cluster, "--scenario", scenario, "--no-web", *hosts)
-    try:
+
+    def ask() -> None:
         with (folder / "plan.jsonl").open("rb") as calls, (folder / "calls.jsonl").open("wb") as replies:
             subprocess.run([LARKSPUR, "ask", cluster, "batch"], stdin=calls, stdout=replies, check=True)
+
+    try:
+        if isinstance(plan, RoomPlan):
+            shift = Shift(folder, cluster, plan)
+            asyncio.run(shift.prepare())
+            asyncio.run(shift.work(asyncio.to_thread(ask)))
+            write_lines(folder / "room.jsonl", shift.lines)
+        else:
+            ask()
     finally:
         larkspur("cluster", "down", cluster)
     (cluster / trace.name).replace(trace)
@@ -69,8 +84,9 @@ def keep_checkers_verdicts(folder: Path, *words: object) -> None:
 
 def read_record(folder: Path) -> Record:
     grid, scenario = (json.loads((folder / name).read_bytes()) for name in ("grid.json", "scenario.json"))
-    calls = folder / "calls.jsonl"
-    return Record(Grid(grid), scenario, read_lines(folder / "trace.jsonl"), read_lines(calls) if calls.exists() else [])
+    files = (folder / name for name in ("calls.jsonl", "room.jsonl"))
+    calls = [line for file in files if file.exists() for line in read_lines(file)]
+    return Record(Grid(grid), scenario, read_lines(folder / "trace.jsonl"), calls)
 
 
 def describe(record: Record) -> str:
@@ -83,14 +99,27 @@ def describe(record: Record) -> str:
         f"{events.count('empty')} empty), {events.count('pause')} pauses, {events.count('cut')} cuts.\n"
         f"{len(record.calls)} calls by clients, {sum(map(len, record.attempts))} of them orders; "
         f"{sum(not one['reply'] for one in record.calls)} unanswered."
-    )
+    ) + describe_room(record)
+
+
+def describe_room(record: Record) -> str:
+    ends: dict[str, Counter[str]] = defaultdict(Counter)
+    for one in (one for one in record.calls if "via" in one["call"]):
+        ends[one["call"]["via"].split()[0]][one["reply"]["orders"][0]["outcome"] if one["reply"] else "unanswered"] += 1
+    lines = [f"Orders by {via}: {', '.join(f'{n} {end}' for end, n in ends[via].most_common())}." for via in ends]
+    lines += [f"{len(record.bypassed)} switches bypassed."] * bool(record.bypassed)
+    for one in record.answers("push"):
+        seconds, reply = (one["got"] - one["sent"]) / 1000, one["reply"]
+        lines.append(f"A push of {seconds:.1f} s: {reply['in_force']} in force, {len(reply['behind'])} behind.")
+    return "".join(f"\n{line}" for line in lines)
 
 
 def audit(options: argparse.Namespace) -> Verdicts:
     if not options.judge_only:
         if "LARKSPUR" not in os.environ:
             subprocess.run(["cargo", "build", "--release", "--quiet", "-p", "larkspur"], cwd=ROOT, check=True)
-        plan = make_plan(options.out, options.controllers, options.seed, options.reclosing)
+        kind = RoomPlan if options.control_room else Plan
+        plan = make_plan(options.out, options.controllers, options.seed, options.reclosing, kind)
         if options.sim:
             simulate(options.out, plan)
         else:
@@ -112,6 +141,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--out", type=Path, default=TARGET / "audit", help="the record's folder")
     parser.add_argument("--reclosing", action="store_true", help="reclosers, 70%% temporary faults, 1%% blind sensors")
+    parser.add_argument("--control-room", action="store_true", help="also push, bypass, and use the console and SCADA")
     parser.add_argument("--hosts", metavar="NAME:PORT,...", help="run the controllers on these `larkspur host`s")
     parser.add_argument("--key", help="the hosts' key file")
     parser.add_argument("--judge-only", action="store_true", help="judge the record that is already there")
@@ -122,6 +152,8 @@ def main() -> int:
     options = parser.parse_args()
     if bool(options.hosts) != bool(options.key):
         parser.error("--hosts and --key go together")
+    if options.sim and options.control_room:
+        parser.error("--control-room needs real processes")
     # The record is millions of objects that all live to the end.
     gc.disable()
     try:

@@ -7,6 +7,7 @@ from functools import partial
 
 from . import capacity, deadlines, durability, holds, operators, ride_through, safety, views, why
 from .record import Record
+from .room import judge as room
 from .timeline import Json
 from .verdicts import Verdicts
 from .words import Checker
@@ -41,6 +42,10 @@ def judge(record: Record, report: Json, check: Checker) -> Verdicts:
         operators.judge_turns,
         operators.judge_repeats,
         operators.judge_shown_tags,
+        room.judge_pushes,
+        room.judge_bypasses,
+        room.judge_unsent,
+        room.judge_sightings,
     ]
     if any(line.get("dropped_by_accident", 0) > SWAMPED * line.get("datagrams", 0) for line in record.of_kind["stats"]):
         verdicts.fail("Harness", record.end, "it dropped so many datagrams that nothing timed is judged")

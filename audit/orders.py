@@ -72,11 +72,16 @@ def traced_orders(trace: list[Json], fleet: Fleet) -> list[Order]:
     return orders
 
 
+def is_unsent(exchange: Json) -> bool:
+    """Whether the console or a gateway turned the order down by itself."""
+    return any(answer["outcome"] == "unsent" for answer in (exchange["reply"] or {}).get("orders", ()))
+
+
 def attempts_by_id(calls: list[Json]) -> list[list[Order]]:
     attempts: dict[int, list[Order]] = defaultdict(list)
     for exchange in calls:
         call = exchange["call"]
-        if call["ask"] in KIND_OF_CALL:
+        if call["ask"] in KIND_OF_CALL and not is_unsent(exchange):
             order = Order(KIND_OF_CALL[call["ask"]], call["switch"], call["section"], exchange["sent"], by_client=True)
             order.hung_up = exchange["got"]
             if exchange["reply"]:

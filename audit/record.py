@@ -29,12 +29,14 @@ class Record:
         if not trace or trace[-1]["ev"] != "done":
             raise Unusable("the trace does not end with `done`")
         self.grid, self.scenario, self.trace = grid, scenario, trace
-        self.calls = sorted(calls, key=lambda exchange: exchange["sent"])
+        self.calls = sorted((one for one in calls if "call" in one), key=lambda exchange: exchange["sent"])
+        self.sightings = [one for one in calls if "point" in one]
         self.end: float = trace[-1]["t"]
         self.verdicts = Verdicts()
         self.of_kind: dict[str, list[Json]] = defaultdict(list)
         for line in trace:
             self.of_kind[line["ev"]].append(line)
+        self.bypassed = {line["switch"] for line in self.of_kind["manual"]}
         story = [line for line in trace if line["ev"] != "view"]
         self.plant = Plant(grid, story, self.verdicts)
         self.fleet = Fleet(grid, scenario.get("network", {}), story)

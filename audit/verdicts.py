@@ -26,6 +26,9 @@ PROMISES = [
     "Orders act once",
     "True answers",
     "Domain only",
+    "Pushes",
+    "Console",
+    "SCADA",
     "Harness",
 ]
 

@@ -167,7 +167,7 @@ def judge_answers(record: Record, views: Views) -> None:
     for exchange, rows in _rows(record):
         viewer, sent, got = exchange["call"]["switch"], exchange["sent"], exchange["got"]
         if exchange["call"]["ask"] == "view":
-            kept = {row["switch"] for row in rows} == grid.domain(viewer)
+            kept = {row["switch"] for row in rows} == grid.domain(viewer) - record.bypassed
             verdicts.case("Domain only", kept, got, f"{viewer}'s view is not of its domain")
         for row in rows:
             name, position = row["switch"], row["position"]
@@ -221,4 +221,5 @@ def judge_topologies(record: Record) -> None:
         kept = drawn.items() <= tree.items() and inside <= drawn.keys()
         moving = any(plant.position[name].changes(exchange["sent"] - AGREE_MS, got) for name in domain)
         excuse = "moving or unknown" if moving or reply["unknown"] else None
+        excuse = "merged sections" if record.bypassed.intersection(tree.values()) else excuse
         record.verdicts.case("True answers", kept, got, f"`topology {breaker}` is not the plant's tree", excuse)
