@@ -1,5 +1,7 @@
 use crate::support::*;
 use larkspur_grid::Grid;
+use larkspur_node::push::push_folders;
+use larkspur_operator::Roster;
 use larkspur_rig::{AccessKey, Handle, Hosts, Lab, Settings, Stop, Summary};
 use larkspur_scenario::{Event, Scenario};
 use serde_json::json;
@@ -197,6 +199,36 @@ fn a_frozen_host_is_recorded_as_a_pause_and_the_plant_goes_on_without_it() {
     let pause = |ev| place(json!({"ev": ev, "do": "pause", "switch": "T"}));
     assert!((pause("event")..pause("end")).contains(&place(json!({"ev": "position", "switch": "N1"}))));
     assert!(!trace[pause("event")..pause("end")].iter().any(|line| line["by"] == "T"));
+}
+
+#[test]
+fn pushed_loads_outlast_a_host_and_no_other_change_is_pushed() {
+    on_four_hosts(|rack| {
+        let mut file = rack.grid.file().clone();
+        file.sections[0].load_kw += 1.0;
+        let folders = rack.lab.revise_loads(Grid::new(file.clone()).unwrap()).unwrap();
+        let roster = Roster::read(rack.dir).unwrap();
+        eventually("the push", || push_folders(&roster, &folders).unwrap().in_force == 4);
+        rack.restart(1, "disks1");
+        let status = succeed(rack.dir, &["ask", ".", "--wait-ms", "60000", "--json", "switch", "N1"]);
+        assert_eq!(serde_json::from_str::<serde_json::Value>(&status).unwrap()["revision"], 1);
+
+        file.ride_through_ms += 1.0;
+        let refusal = rack.lab.revise_loads(Grid::new(file).unwrap()).unwrap_err();
+        assert!(refusal.to_string().contains("more than load_kw"));
+    });
+}
+
+#[test]
+fn a_disk_that_is_lost_while_its_host_is_down_is_lost_when_that_comes_back() {
+    let (dir, _) = on_four_hosts(|rack| {
+        rack.machines[1].signal("KILL");
+        rack.strike(json!({"do": "kill", "switch": "N1", "disk": "empty", "for_ms": 10}));
+        eventually("the kill's end", || rack.lab.status().unwrap().dead.is_empty());
+        rack.restart(1, "disks1");
+        rack.await_records(1, json!({"ev": "recovered", "by": "N1"}));
+    });
+    assert_eq!(count(dir.path(), json!({"ev": "recovered", "by": "N1", "version": 0})), 1);
 }
 
 #[test]

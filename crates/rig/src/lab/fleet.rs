@@ -29,6 +29,8 @@ struct Member {
     state: State,
     clock_offset_ms: i64,
     disk: DiskHealth,
+    /// What its restart is to find on its disk, until it has started. Its host may be down at the time.
+    owed_disk: Option<Disk>,
     revised: Option<Revised>,
 }
 
@@ -97,13 +99,13 @@ impl<'a> Fleet<'a> {
             if member.state == State::Paused {
                 member.state = State::PausedAndGone;
             }
-            let Member { state, disk: health, .. } = *member;
+            let Member { state, disk: health, owed_disk, .. } = *member;
             if health != DiskHealth::default() {
                 self.deliver(Delivery::Disk { switch, health });
             }
             if state == State::Running {
                 self.waves.wait_for(switch);
-                let control = self.start(switch, Disk::Kept, plant);
+                let control = self.start(switch, owed_disk.unwrap_or(Disk::Kept), plant);
                 self.downlink.tell(switch, ToHost::Control { switch, control, receipt: None });
             }
         }
@@ -112,6 +114,10 @@ impl<'a> Fleet<'a> {
     pub fn revise(&mut self, revised: Revised) {
         self.members[revised.switch].revised = Some(revised.clone());
         self.downlink.tell(revised.switch, ToHost::Revise(revised));
+    }
+
+    pub fn note_start(&mut self, switch: usize) {
+        self.members[switch].owed_disk = None;
     }
 
     pub fn took(&mut self, switch: usize, progress: Progress) {
@@ -145,6 +151,7 @@ impl<'a> Fleet<'a> {
                 return self.set(switch, State::Running, self.start(switch, Disk::Kept, plant));
             }
             Cue::Restart { switch, disk, clock_back } => {
+                self.members[switch].owed_disk = Some(disk);
                 self.members[switch].clock_offset_ms -= clock_back.as_millis() as i64;
                 return self.set(switch, State::Running, self.start(switch, disk, plant));
             }

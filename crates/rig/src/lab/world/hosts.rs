@@ -71,8 +71,10 @@ impl World<'_> {
                 for batch in batches {
                     self.save_watermark(&batch);
                     for report in &batch.reports {
-                        if let &Report::Starved(wait) = report {
-                            self.accounts[host].tally.note_wait(wait);
+                        match report {
+                            &Report::Starved(wait) => self.accounts[host].tally.note_wait(wait),
+                            Report::Started { .. } => self.fleet.note_start(batch.by),
+                            _ => {}
                         }
                     }
                     self.story.hear(batch);
