@@ -1,6 +1,7 @@
 """Operators' orders, from the scenario and from the audit's clients."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
@@ -75,6 +76,22 @@ def traced_orders(trace: list[Json], fleet: Fleet) -> list[Order]:
 def is_unsent(exchange: Json) -> bool:
     """Whether the console or a gateway turned the order down by itself."""
     return any(answer["outcome"] == "unsent" for answer in (exchange["reply"] or {}).get("orders", ()))
+
+
+def with_gateways_choices(calls: list[Json], traced: list[Order]) -> Iterator[Json]:
+    """A gateway chooses where its tag hangs, and may try several controllers. Only the trace shows which."""
+    tried: dict[str, list[Order]] = defaultdict(list)
+    for order in (order for order in traced if order.kind == "tag"):
+        tried[order.section].append(order)
+    for exchange in calls:
+        call = exchange["call"]
+        tags = tried[call["section"]] if call.get("via", "console") != "console" else []
+        if not tags or is_unsent(exchange):
+            yield exchange
+            continue
+        for place, tag in enumerate(sorted(tags, key=lambda tag: (tag.outcome != "done", tag.ended))):
+            reply = None if place and call["ask"] == "tag" else exchange["reply"]
+            yield exchange | {"call": call | {"switch": tag.switch, "id": call["id"] + place}, "reply": reply}
 
 
 def attempts_by_id(calls: list[Json]) -> list[list[Order]]:

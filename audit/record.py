@@ -7,7 +7,7 @@ from pathlib import Path
 from .flags import WrongFlags
 from .fleet import Fleet
 from .grid import Grid, Unusable
-from .orders import UNORDERED, attempts_by_id, may_act, traced_orders
+from .orders import UNORDERED, attempts_by_id, may_act, traced_orders, with_gateways_choices
 from .plant import Plant
 from .restrictions import Restrictions
 from .timeline import Json
@@ -41,8 +41,8 @@ class Record:
         self.plant = Plant(grid, story, self.verdicts)
         self.fleet = Fleet(grid, scenario.get("network", {}), story)
         self.wrong_flags = WrongFlags(self.plant, self.fleet, story)
-        self.attempts = attempts_by_id(self.calls)
         self.traced_orders = traced_orders(story, self.fleet)
+        self.attempts = attempts_by_id(list(with_gateways_choices(self.calls, self.traced_orders)))
         # The trace has the clients' orders too, but what the clients were told is the better evidence.
         called = {attempts[0].switch for attempts in self.attempts}
         self.orders = [order for order in self.traced_orders if order.switch not in called or order.kind in UNORDERED]

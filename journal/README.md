@@ -127,3 +127,4 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The bugs of 0.4.0, and where each went](bugs-of-0.4.0.md)
 - [What the fixes of 0.5.0 cost](results-0.5.0.md)
 - [Measuring the work after 0.5.0](results-after-0.5.0.md)
+- [Checking a whole fleet, with real power cuts](fleet-check.md)

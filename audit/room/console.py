@@ -61,7 +61,7 @@ class Console:
             self._show(part["id"], "tagged", None if on & {"unknown", "unconfirmed"} else "tagged" in on)
 
     async def order(self, call: Json) -> Ending:
-        place = {"section": call["section"], "at": call["at"]} if call["section"] else {"switch": call["switch"]}
+        place = {"section": call["section"], "at": [call["switch"]]} if call["section"] else {"switch": call["switch"]}
         status, answer = await self._ask("orders", {"do": KIND_OF_CALL[call["ask"]], **place})
         if status != 200:
             return "unsent" if status in NOT_SENT else "unanswered", answer

@@ -45,7 +45,7 @@ def judge_unsent(record: Record) -> None:
     for one in filter(is_unsent, record.calls):
         name, kind, sent, got = one["call"]["switch"], KIND_OF_CALL[one["call"]["ask"]], one["sent"], one["got"]
         arrived = any((it.switch, it.kind) == (name, kind) and sent <= it.asked <= got for it in record.traced_orders)
-        others = (it for it in record.restrictions.orders_of[name] if it.kind == kind)
+        others = (it for it in record.restrictions.orders_of[name] if it.kind == kind and it.by_client)
         kept = not arrived or any(it.asked <= got and sent <= it.ended for it in others)
         record.verdicts.case("True answers", kept, got, f"{kind} at {name} was called not sent, and arrived")
 

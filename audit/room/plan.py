@@ -10,12 +10,14 @@ from ..timeline import Json
 from .client import CONTROLS
 
 # Before the storm, dead controllers are bypassed, and then the console and the gateways start.
-PRELUDE_MS, BYPASS_MS = 25_000, 4000
+PRELUDE_MS = 30_000
+# A large lab's plant stands still while it revises the grid, so each waits until the last has settled.
+BYPASSES_MS = (3000, 10_000, 17_000)
 # A push takes this long to gather speed.
 PUSH_LEAD_MS = 5000
 LAST_SWEEP = (SWEEP[1], SWEEP[1] + 6000)
 PROTOCOLS = ("iec104", "dnp3")
-MOST_SUBSTATIONS, MOST_BYPASSES, CONTROLLERS_PER_TAG = 4, 8, 20
+MOST_SUBSTATIONS, CONTROLLERS_PER_TAG = 4, 20
 
 
 class RoomPlan(Plan):
@@ -55,18 +57,18 @@ class RoomPlan(Plan):
         for call in self.calls:
             if call["ask"] in CONTROLS and not call["section"] and uses[call["id"]] == 1:
                 if via := self._random.choice(["", *self._ways(self._grid.switches[call["switch"]].ends[0])]):
-                    call |= {"via": via, "at": [call["switch"]]}
+                    call["via"] = via
 
     def _tag_all_over(self) -> None:
-        """Half of them are never lifted. A gateway's hangs on the whole boundary."""
+        """Half of them are never lifted."""
         random, grid = self._random, self._grid
         tagged = {one["section"] for one in self.calls if one["ask"] == "tag"}
         free = [name for name in grid.load_kw if name not in tagged and self._scripted.isdisjoint(grid.boundary[name])]
         for section in random.sample(free, min(len(free), len(grid.switches) // CONTROLLERS_PER_TAG)):
             via, start = random.choice(["", *self._ways(section)]), random.uniform(*STORM)
-            at = [random.choice(grid.boundary[section])] if via in ("", "console") else grid.boundary[section]
+            at = random.choice(grid.boundary[section])
             for at_ms, ask in [(start, "tag"), (start + random.uniform(3000, 9000), "untag")][: random.randint(1, 2)]:
-                self._call(at_ms, ask, at[0], section).update({"via": via, "at": at} if via else {})
+                self._call(at_ms, ask, at, section).update({"via": via} if via else {})
 
     def _choose_bypasses(self) -> list[str]:
         """On feeders that will be struck, switches that nobody operates, and that have no fault or tag beside them."""
@@ -79,9 +81,9 @@ class RoomPlan(Plan):
             closed = (name for name, one in line.items() if (one.kind, one.normal) == ("switch", "closed"))
             if idle := [name for name in closed if busy.isdisjoint((name, *line[name].ends))]:
                 chosen.append(self._random.choice(idle))
-        return chosen[:MOST_BYPASSES]
+        return chosen[: len(BYPASSES_MS)]
 
 
 def _parts(one: Json) -> list[str]:
     """What a call or an event names."""
-    return [one.get("switch", ""), one.get("section", ""), *one.get("between", ()), *one.get("at", ())]
+    return [one.get("switch", ""), one.get("section", ""), *one.get("between", ())]

@@ -17,7 +17,7 @@ from .client import Client, Redialling
 from .console import Console
 from .dnp3 import Dnp3
 from .iec104 import Iec104
-from .plan import BYPASS_MS, PROTOCOLS, RoomPlan
+from .plan import BYPASSES_MS, PROTOCOLS, RoomPlan
 
 CLOCK_SAMPLES = 20
 # Longer than the console or a gateway waits for any order.
@@ -98,9 +98,7 @@ class Shift:
         except (asyncio.TimeoutError, ConnectionError, EOFError):
             outcome, detail = "unanswered", "no answer"
         reply = None if outcome == "unanswered" else {"orders": [{"outcome": outcome, "reason": "", "detail": detail}]}
-        for place, name in enumerate(call["at"]):
-            part = call | {"switch": name, "id": call["id"] + place}
-            self.lines.append({"sent": sent, "got": self._latest(), "call": part, "reply": reply})
+        self.lines.append({"sent": sent, "got": self._latest(), "call": call, "reply": reply})
 
     async def prepare(self) -> None:
         """Reads the clock, writes the new loads, and makes the bypasses."""
@@ -112,8 +110,8 @@ class Shift:
         for section in grid["sections"]:
             section["load_kw"] = round(section["load_kw"] + NEW_LOAD_KW, 3)
         (self._folder / "loads.json").write_text(json.dumps(grid), encoding="utf-8")
-        await self._until(BYPASS_MS)
-        for name in self._plan.bypassed:
+        for at_ms, name in zip(BYPASSES_MS, self._plan.bypassed, strict=False):
+            await self._until(at_ms)
             await self._change({"ask": "bypass", "switch": name}, "ask", self._cluster, "bypass", name)
 
     async def work(self, others: Coroutine[Any, Any, None]) -> None:

@@ -34,7 +34,7 @@ class Story:
     """A fault on n1 at 1 s, which is isolated, and n2 restored through T."""
 
     def __init__(self):
-        self.grid, self.trace, self.calls = copy.deepcopy(GRID), [], []
+        self.grid, self.trace, self.calls, self.sightings = copy.deepcopy(GRID), [], [], []
         self.entries = {switch["id"]: [(-1, switch["normal"], 1)] for switch in GRID["switches"]}
         for name in NAMES:
             self.add(-1, "synced", by=name, version=1)
@@ -126,7 +126,7 @@ class Story:
 
     def verdicts(self):
         trace = [*sorted(self.trace, key=lambda line: line["t"]), {"t": END, "ev": "done"}]
-        return judge(Record(Grid(self.grid), {}, trace, self.calls), self.report(trace), self.report)
+        return judge(Record(Grid(self.grid), {}, trace, self.calls + self.sightings), self.report(trace), self.report)
 
     def broken(self):
         return self.verdicts().failures()
