@@ -10,3 +10,6 @@ And a killed process keeps its unsynced writes. So two things need several machi
 
 The controllers used 16 to 25 cores on average while starved, and a storm's peak is two or three times its mean. So the smallest cluster that
 can answer is about ten hosts of 8 cores, and one more for the lab and the clients.
+
+A third question is asked of the same hosts while they wait for the audit's judge. Twenty-nine starved runs of smaller fleets never broke True answers.
+Does seed 1380030 on 12,000 processes break it again, when they are crowded onto two or three hosts?

@@ -22,8 +22,9 @@ from .plan import BYPASSES_MS, PROTOCOLS, RoomPlan
 CLOCK_SAMPLES = 20
 # Longer than the console or a gateway waits for any order.
 ORDER_WAIT_S = 40
-# A watt changes every slice. More would change what can be restored, which the checker takes from the first grid.
-NEW_LOAD_KW = 0.001
+# The checker goes by the first grid, whose figures are whole kW. A watt less changes every slice,
+# and no fit or shortfall.
+LOAD_CHANGE_KW = -0.001
 
 
 class Shift:
@@ -108,7 +109,7 @@ class Shift:
             self._most = min(self._most, status["t_ms"] - before)
         grid = json.loads((self._folder / "grid.json").read_bytes())
         for section in grid["sections"]:
-            section["load_kw"] = round(section["load_kw"] + NEW_LOAD_KW, 3)
+            section["load_kw"] = max(0, round(section["load_kw"] + LOAD_CHANGE_KW, 3))
         (self._folder / "loads.json").write_text(json.dumps(grid), encoding="utf-8")
         for at_ms, name in zip(BYPASSES_MS, self._plan.bypassed, strict=False):
             await self._until(at_ms)
