@@ -158,9 +158,12 @@ impl Orders {
             .iter()
             .position(|order| order.asked.kind == kind_for(to) && order.met && !order.carried_out);
         if let Some(undone) = undone.filter(|_| !is_wanted_next && to != world.position(switch)) {
+            // If a later order has been carried out since, this one may instead be done, with its answer waiting for the log.
+            let may_be_done = waiting[undone..].iter().any(|later| later.carried_out);
             waiting[undone..].iter_mut().for_each(|order| {
                 (order.met, order.was_in_effect, order.carried_out) = (false, false, false)
             });
+            waiting[undone].was_in_effect = may_be_done;
         }
         let waiting = self.of(switch);
         let wanting = |order: &&Order| order.asked.kind == kind_for(to) && !order.carried_out;

@@ -33,3 +33,14 @@ fn a_starved_controller_has_its_500_ms_once_it_runs_again() {
 fn starvation_excuses_no_unsafe_move() {
     bench().breaks(OneSource, "1000 starved switch=T since_ms=100; 1100 closes T", "parallel");
 }
+
+#[test]
+fn a_close_that_found_its_switch_closed_stays_met_once_a_later_open_is_carried_out() {
+    let overtaken = "1000 close N1; 1100 open N1; 1600 opens N1; 1700 release N1";
+    let closing = "2000 command switch=N1 to=closed; 2100 served by=N1 do=close";
+    bench().excuses(
+        TrueAnswers,
+        &format!("{overtaken}; {closing}; 2400 position switch=N1 to=closed cause=command"),
+        Excuse::Superseded,
+    );
+}
