@@ -105,6 +105,9 @@ impl<'a> Launcher<'a> {
             Disk::Empty => site.folders.replace_disk(switch, &DiskCopy::default())?,
             Disk::Corrupt => site.folders.corrupt_disk(switch)?,
         }
+        if disk != Disk::Kept && site.plan.is_remote {
+            site.folders.sync_disk(switch)?;
+        }
         let mut berth = child.post.berth.lock();
         if berth.turn == turn {
             let process = spawn(site, child.post, clock_offset_ms)?;
