@@ -57,7 +57,8 @@ That leaves out the time that `provision` takes to write the folders, and any lo
 | promise | cases | what the trace shows |
 | --- | --- | --- |
 | **Own switch** | 18 and 8 | In the four that were read, the controller commanded a move and then did nothing for 1.1 to 2.9 s, on a host whose disk was slow about then. It was not waiting for a core, so a call to the disk probably blocked its one thread. No client was told the old position. Not mended. |
-| Durable | 1 | A client was told that a close was done 15 ms after its host's last record. The record of the sync probably died with the host. |
+| Durable | 1 | A client was told that a close was done 15 ms after its host's last record. The controller restarted with that move in its log, so only the trace's record of the sync was lost. |
+| Durable, by the checker alone | 1 | The lab had put an old disk in place 0.2 s before the cut, and had not synced it. It now does. |
 | Orders in turn | 4 and 1 | An `open` or a `tag` passed an order that waited. |
 | Refuse | 13 and 1 | Five were only late, and most of the rest came of the pushed watt. |
 | Operator | 13 and 12 | All were only late, but for two closes that were refused because a hold "may be newer". |
@@ -74,4 +75,4 @@ Both runs of seed 1380030 on three hosts broke it, 5 and 3 times, and neither ru
   A later `open`, which waits for no record, then set the hold. The trace dates a scenario's order from when it was sent, so the checker takes that move as the order's.
   To prove this, and to mend it, the trace must also say when a controller took such an order. That has not been done.
 - Two were a close that was "served, but the switchgear shows otherwise". It had found the tie closed, and its answer waited for the log while a later `open` was carried out.
-  When the tie then began to close by itself, the checker took the old close as not yet met. That was the checker's mistake.
+  When the tie then began to close by itself, the checker took the old close as not yet met. That was the checker's mistake, and is mended.

@@ -72,7 +72,7 @@ def _spans_of(record: Record, name: str, point: str, value: object) -> Iterator[
     """When the point may have had this value."""
     if point != "tagged":
         truth = record.plant.position[name] if point == "position" else record.plant.live[name]
-        yield from ((start, end) for start, end, true in truth.pieces() if true == value)
+        yield from ((start, end) for start, end, true in truth.pieces() if true == value and start < end)
     elif not value:
         yield from without((-inf, inf), record.restrictions.binding["tag"].of(name))
     else:

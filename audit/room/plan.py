@@ -56,8 +56,8 @@ class RoomPlan(Plan):
         uses = Counter(call["id"] for call in self.calls)
         for call in self.calls:
             if call["ask"] in CONTROLS and not call["section"] and uses[call["id"]] == 1:
-                if via := self._random.choice(["", *self._ways(self._grid.switches[call["switch"]].ends[0])]):
-                    call["via"] = via
+                via = self._random.choice(["", *self._ways(self._grid.switches[call["switch"]].ends[0])])
+                call.update({"via": via} if via else {})
 
     def _tag_all_over(self) -> None:
         """Half of them are never lifted."""

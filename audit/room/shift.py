@@ -96,7 +96,7 @@ class Shift:
         sent = self._earliest()
         try:
             outcome, detail = await asyncio.wait_for(client.order(call), ORDER_WAIT_S)
-        except (asyncio.TimeoutError, ConnectionError, EOFError):
+        except (asyncio.TimeoutError, ConnectionError, EOFError):  # noqa: UP041 (not the builtin in Python 3.10)
             outcome, detail = "unanswered", "no answer"
         reply = None if outcome == "unanswered" else {"orders": [{"outcome": outcome, "reason": "", "detail": detail}]}
         self.lines.append({"sent": sent, "got": self._latest(), "call": call, "reply": reply})
