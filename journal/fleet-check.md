@@ -20,7 +20,8 @@ The kernel [sometimes counts a sleep as a wait](results-after-0.5.0.md#why-the-l
 So a controller on a bench now works out how much of each sleep was surely idle: until it ran out, or until the kernel's date on the first datagram.
 A wait counts for no more than the rest of the time. That is an upper bound on the true wait, so no real one is lost. It costs two system calls after a sleep of 100 ms or more.
 
-Three storms on 12,000 then gave longest waits of 506, 374 and 251 ms, and none near 1,000 ms. Crowded hosts still gave 1.3 to 2.6 s. The storms on 2,400 were not repeated, for want of an idle machine.
+Three storms on 12,000 then gave longest waits of 506, 374 and 251 ms, and none near 1,000 ms. Crowded hosts still gave 1.3 to 2.6 s.
+The three storms on 2,400 that had all exited 2 now gave 337, 36 and 28 ms, and exited 2, 0 and 0. They had 12 cores of a machine that was building meanwhile.
 A sleep that the disk or a pause ends can still be miscounted.
 
 ## What the lab needed
