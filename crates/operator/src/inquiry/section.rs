@@ -157,6 +157,11 @@ impl SectionReport {
                 (SectionState::Faulted, None, "It is confirmed as faulted, and awaits repair.")
             }
             _ if open_point.is_some() => (SectionState::Dark, None, "No switch has cut it off."),
+            (None, ..) if witnesses.iter().any(|it| !it.status.reading.sides[it.side].voltage_failed) => (
+                SectionState::Unknown,
+                None,
+                "Its voltage sensors read dead, but a switch last measured load current. Treat it as live, and ask again.",
+            ),
             (None, ..) => (
                 SectionState::Unknown,
                 None,
