@@ -112,5 +112,6 @@ We had assumed that the keeper already passed every tag, hold and fault to the m
 | An `unbypass` in the dark located the healthy half. | It needs both sides live, whatever a crew says. A fault within the change can still do this. |
 | In seed 4,540,785 a member reset its record of a current that left, and only then got its new slice. The switch that had come back saw that current go in, and located its section. | A record that was reset under the old boundary counts as a current that may have left. |
 | An `unbypass` took a reclose onto a fault for a live line (4,545,561), and a `bypass` blocked a recloser during its shot (4,542,327). | Both are refused while a member carries fault current. |
+| Seed 4,560,932 merged two sections that had gone dark in different outages. A current that had left one was taken to have passed the switch that fed the other. That cleared a located fault above it, which was closed onto. | A current that left under the old boundary only may have left. |
 
 Without the notice, a controller that woke opened for a fault below it, as the study had found. The model checker has no waking yet.

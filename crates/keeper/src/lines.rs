@@ -22,7 +22,7 @@ pub struct Line {
     pub is_guarded: bool,
     /// Another member has a tag or a hold, which it would take with it if it left the grid.
     pub has_depositor: bool,
-    /// The record of a current into it, or the reset of a record, is from before its boundary changed.
+    /// The record of a current, or the reset of a record, is from before its boundary changed.
     pub has_older_current: bool,
     pub stubs: Stubs,
 }
