@@ -43,6 +43,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Asks that get in each other's way](crowded-feeders.md)
 - [Room on a backup while operators switch](room.md)
 - [A grant for each ask](a-grant-for-each-ask.md)
+- [The signals that a close waits on, and where each goal of the main job stands](awaited-signals.md)
 - [Load above its plan](measured-load.md)
 - [Holding export to ratings](export.md)
 - [Cold load](cold-load.md)

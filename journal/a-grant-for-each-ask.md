@@ -5,7 +5,7 @@
 With no controller down, over half of the `mixed` storms miss a deadline: 54 of 96 at 795f1a34, with 94.5% of the load on time. The goal was 10 storms and 96.5%.
 [room.md](room.md) left one large design unbuilt. Each link answers its asks in turn, so an ask can't wait at a limit without holding up all those behind it.
 
-**We built it, and it lost.** One small change in the links helps operators' closes, and is not in yet. [The work since](room.md#reading-the-late-runs-again) found faults outside the ledger.
+**We built it, and it lost.** One small change in the links helps operators' closes, and is in. [The work since](room.md#reading-the-late-runs-again) found faults outside the ledger.
 
 ## How we measured
 
@@ -87,7 +87,7 @@ We then ran a tidied third row (7e3d9abc) on fresh storms from seed 70000. It le
 
 Datagrams rose by 1.5% at most. The shorter waits were meant for Restore, and did nothing for it. Dropped load rose, which we did not trace. So the waits went back.
 
-**Only the urgent asks and grants are worth keeping, and they are not in yet.** With them, seed 994 of the first thousand swarm seeds met a miss of Locate that existed without them, after a live spell shorter than one poll. Once that was mended it met a false doubt there. That is mended too. But on newer code the kept case `the-wrong-obstacle-is-named` gives `no_capacity` for `unreachable` on 3 network seeds of 10 with them, and on none without. We did not trace that. The change is 956c3967.
+**Only the urgent asks and grants are worth keeping.** They were held back at first. With them, seed 994 of the first thousand swarm seeds met a miss of Locate that existed without them, after a live spell shorter than one poll. Once that was mended it met a false doubt there. That is mended too. But on newer code the kept case `the-wrong-obstacle-is-named` gives `no_capacity` for `unreachable` on 3 network seeds of 10 with them, and on none without. That reason has since been mended, and the change (956c3967) is in.
 
 A routine signal is sent once, and costs about 16 ms a hop more than an urgent one. Signals used to become urgent once their controller had waited for 0.6 s.
 But the step that sends a grant also ends that wait, so outside an alarm a lone grant never went urgently. Now a signal is urgent from the step that begins a wait to the one that ends it.

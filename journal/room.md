@@ -177,7 +177,7 @@ The two remedies and [urgent asks and grants](a-grant-for-each-ask.md) then ran 
 | The two remedies | 83 | 162 ±9 | 100, 33, 29 | +4 ±3 | 42.6 M |
 | And urgent asks and grants | 71 | 111 ±14 | 81, 15, 15 | +10 ±8 | 43.2 M |
 
-**So the gain in `mixed` is all the urgent signals'**, which are not in yet. The two remedies do nothing there. The last two rows also have four commits of other work.
+**So the gain in `mixed` is all the urgent signals'**. The two remedies do nothing there. The last two rows also have four commits of other work.
 
 The rise in Operator's misses in the second row was partly ours: 6 of the 16 new ones went when the remedy for bars was taken out. Those bars had delayed closes in the dark, and that hid an older fault.
 A switch that had leave when a warning came, and then closed in the dark, never took the warning again, so the operator's close waited for good. It is now warned as it closes, which mended three of the four such runs that we tried.
@@ -208,6 +208,8 @@ But Operator's misses rose from 11 to 20, since a spur's close then races the pi
 A cause that is common in late runs may be just as common in the others, and we had not looked at those.
 
 ## What stands in the way of each goal
+
+[A later entry](awaited-signals.md#where-each-goal-stands) has newer figures.
 
 | goal | what stands in its way |
 | --- | --- |
