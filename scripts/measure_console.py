@@ -17,7 +17,10 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.error
 import urllib.request
+from collections import Counter
+from collections.abc import Sequence
 from contextlib import AsyncExitStack
 from pathlib import Path
 from subprocess import PIPE
@@ -28,16 +31,19 @@ from relay import Relay
 FOLLOWER = Path(__file__).parent.parent / "crates/web/pages/tests/follow.js"
 WATCHERS = ("status", "console", "gateway")
 Sighting = tuple[str, str, float]
+# When an update came, whether it said "Live", and the age in seconds that it gave its picture.
+Sign = tuple[float, bool, float]
 
 
-def get(url: str, path: str) -> Any:
+def get(url: str, path: str, body: bytes | None = None) -> Any:
     base, token = url.split("#")
-    request = urllib.request.Request(f"{base}api/{path}", headers={"Authorization": f"Bearer {token}"})
+    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Origin": base.rstrip("/")}
+    request = urllib.request.Request(f"{base}api/{path}", body, headers)
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
         return json.load(response)
 
 
-async def follow_page(url: str, seen: list[Sighting]) -> None:
+async def follow_page(url: str, seen: list[Sighting], signs: list[Sign]) -> None:
     """Asks as often as the page does."""
     switches, cursor = (await asyncio.to_thread(get, url, "chart"))["switches"], 0
     while True:
@@ -45,7 +51,21 @@ async def follow_page(url: str, seen: list[Sighting]) -> None:
         cursor = update["cursor"]
         for change in (change for change in update["changes"] if change["state"] == "open"):
             seen.append((switches[change["at"]]["id"], "open" if change["on"] else "closed", time.monotonic()))
+        signs.append((time.monotonic(), update["isLive"], (update["clockMs"] - update["pictureMs"]) / 1000))
         await asyncio.sleep(0.1)
+
+
+async def give_orders(url: str, switches: list[str], endings: Counter[str]) -> None:
+    """Releases switches that have no hold, and counts the orders that the console sends, or why it doesn't."""
+    draw = random.Random(1)
+    while True:
+        order = json.dumps({"do": "release", "switch": draw.choice(switches)}).encode()
+        try:
+            await asyncio.to_thread(get, url, "orders", order)
+            endings["sent"] += 1
+        except urllib.error.HTTPError as refusal:
+            endings[refusal.read().decode()] += 1
+        await asyncio.sleep(0.5)
 
 
 async def follow_browser(lines: asyncio.StreamReader, seen: list[Sighting]) -> None:
@@ -70,12 +90,13 @@ async def follow_scada(address: str, names: dict[int, str], seen: list[Sighting]
                 seen.append((switch, "open" if frame[13] == 1 else "closed", time.monotonic()))
 
 
-def delays(moves: list[Sighting], seen: list[Sighting], until: float) -> dict[str, float]:
+def delays(moves: list[Sighting], seen: list[Sighting], until: float, signs: Sequence[Sign] = ()) -> dict[str, float]:
     """For each move before `until`, how long the watcher went on showing the other position.
 
     A move that is undone before it shows counts until then, and one that never shows counts until now.
+    `live_max_s` is the longest after a move that the page said "Live" without showing it.
     """
-    waits, undone, missed = [], 0, 0
+    spans, undone, missed = [], 0, 0
     for place, (switch, to, moved) in enumerate(it for it in moves if it[2] < until):
         sightings = [(position, at) for other, position, at in seen if other == switch]
         ended = next((at for other, _, at in moves[place + 1 :] if other == switch), None)
@@ -83,12 +104,17 @@ def delays(moves: list[Sighting], seen: list[Sighting], until: float) -> dict[st
         shown = [it for it in sightings if ended is None or it[1] < ended]
         is_shown = shown[-1][0] == to if shown else first_move != to
         if not is_shown:
-            waits.append((ended or time.monotonic()) - moved)
+            spans.append((moved, ended or time.monotonic()))
             undone, missed = undone + (ended is not None), missed + (ended is None)
         elif shown and shown[-1][1] > moved:
-            waits.append(shown[-1][1] - moved)
-    waits.sort()
-    figures = {"moves": len(waits), "undone": undone, "missed": missed}
+            spans.append((moved, shown[-1][1]))
+    waits = sorted(end - moved for moved, end in spans)
+    figures: dict[str, float] = {"moves": len(waits), "undone": undone, "missed": missed}
+    if signs:
+        live = (at - moved for moved, end in spans for at, is_live, _ in signs if is_live and moved < at < end)
+        figures["live_max_s"] = round(max(live, default=0), 2)
+        figures["not_live_share"] = round(sum(not is_live for _, is_live, _ in signs) / len(signs), 3)
+        figures["admitted_max_s"] = max(age for _, _, age in signs)
     shares = {"p50_s": 0.5, "p99_s": 0.99, "max_s": 0.999999}
     return {**figures, **{name: round(waits[int(share * len(waits))], 2) for name, share in shares.items() if waits}}
 
@@ -141,7 +167,9 @@ async def measure(
     names = {int(row["address"]): row["id"] for row in rows if row["point"] == "position"}
     on_page: list[Sighting] = []
     in_scada: list[Sighting] = []
-    followers = [asyncio.create_task(it) for it in (follow_page(url, on_page), follow_scada(station, names, in_scada))]
+    signs: list[Sign] = []
+    following = (follow_page(url, on_page, signs), follow_scada(station, names, in_scada))
+    followers = [asyncio.create_task(it) for it in following]
     in_browser: list[Sighting] = []
     if args.browser:
         node = await asyncio.create_subprocess_exec("node", FOLLOWER, url, stdin=PIPE, stdout=PIPE)
@@ -161,13 +189,19 @@ async def measure(
     for _ in range(10):
         began = time.monotonic()
         zeros.append(began - json.loads(await run("cluster", "status", cluster, "--json"))["t_ms"] / 1000)
+    signs.clear()
+    figures["orders"], switches = Counter(), [switch["id"] for switch in grid["switches"]]
+    followers.append(asyncio.create_task(give_orders(url, switches, figures["orders"])))
+    began, cpu = time.monotonic(), cpu_s(servers[0].pid)
     sections = random.sample([section["id"] for section in grid["sections"]], args.faults)
     for section in {*sections, *random.sample([row["id"] for row in rows if row["point"] == "live"], 10)}:
         await run("cluster", "fault", cluster, section)
+    figures["burst_s"] = round(time.monotonic() - began, 2)
+    figures["console_cores_in_burst"] = round((cpu_s(servers[0].pid) - cpu) / figures["burst_s"], 2)
     until = time.monotonic() + 12
     await asyncio.sleep(20)
     moves = moves_in(cluster / "trace.jsonl", max(zeros))
-    figures["page"] = delays(moves, on_page, until)
+    figures["page"] = delays(moves, on_page, until, signs)
     if args.browser:
         figures["browser"] = delays(moves, in_browser, until)
     figures["scada"] = delays([move for move in moves if move[0] in names.values()], in_scada, until)

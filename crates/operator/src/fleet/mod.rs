@@ -89,6 +89,11 @@ impl Fleet {
         }
     }
 
+    /// How far the polls have fallen behind the controllers' notices and the roll call.
+    pub fn backlog(&self, now: Time) -> Duration {
+        self.field.backlog(now)
+    }
+
     /// Whether each of these controllers is silent or has answered a poll made after `since`. The others are asked now.
     pub fn refresh(&mut self, switches: &[usize], since: Time) -> bool {
         switches.iter().filter(|&&switch| !self.field.refresh(switch, since)).count() == 0

@@ -73,8 +73,8 @@ impl Monitor {
         let (field, until, mut datagrams) = (&mut self.fleet.field, steady() + LOOK_EVERY, Vec::new());
         self.runtime.block_on(async {
             while steady() < until {
-                field.tick(steady());
                 let mut next_tick = std::pin::pin!(tokio::time::sleep(TICK));
+                field.tick(steady());
                 loop {
                     field.transmit(steady(), |address, bytes| self.sockets.send(address, bytes));
                     tokio::select! {

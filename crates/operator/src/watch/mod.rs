@@ -6,6 +6,7 @@ mod clock;
 mod ending;
 mod notices;
 mod point;
+mod queue;
 mod sections;
 mod sockets;
 #[cfg(test)]
@@ -48,8 +49,6 @@ const OPERATIONS_PER_POLL: u16 = 16;
 /// While they restore a section, controllers pass through reasons why they can't. One that stands this long is real.
 const REFUSAL_STEADY_FOR: Duration = Duration::from_secs(1);
 
-/// More would overflow a socket's buffer, or a gateway radio's, when a whole fleet is first asked.
-const POLLS_PER_TICK: usize = 256;
 /// How often [`Field::tick`] is to be called.
 pub const TICK: Duration = Duration::from_millis(20);
 
@@ -73,8 +72,7 @@ pub struct Field {
     period: Duration,
     /// Names it among the controllers' subscribers.
     id: u32,
-    /// The watch that the next tick begins with, so that none waits for ever behind busier ones.
-    first_in_line: usize,
+    last_tick: Time,
     pub news: Vec<News>,
 }
 
@@ -93,6 +91,10 @@ struct Watch {
     period: Duration,
     /// When its last poll began.
     asked: Time,
+    /// How long that poll had waited for its turn.
+    began_late_by: Duration,
+    /// Something has called for a poll since then.
+    may_have_news: bool,
     /// When the poll that brought its status began.
     fresh_as_of: Time,
     polls_made: u64,
@@ -156,6 +158,8 @@ impl Field {
             stagger: gap * place,
             period,
             asked: now,
+            began_late_by: Duration::ZERO,
+            may_have_news: false,
             fresh_as_of: now,
             polls_made: 0,
             noticed: None,
@@ -179,7 +183,7 @@ impl Field {
         };
         let sections = boundaries.into_iter().map(section).collect();
         let id = larkspur_files::random::number() as u32;
-        Self { watches, by_key, sections, switchboard, calls, period, id, first_in_line: 0, news }
+        Self { watches, by_key, sections, switchboard, calls, period, id, last_tick: now, news }
     }
 
     /// The status of the controller at this place among those given, unless it is silent.
@@ -235,15 +239,11 @@ impl Field {
             self.switchboard.hang_up(self.watches[waiting.watch].contact.key, call);
             self.conclude(now, waiting, None);
         }
-        let (first, mut polls) = (self.first_in_line, 0);
-        for watch in (first..self.watches.len()).chain(0..first) {
-            if polls < POLLS_PER_TICK && matches!(self.watches[watch].poll, Poll::Due(due) if due <= now) {
-                let request = self.watches[watch].begin_poll(now, self.id);
-                self.poll(now, watch, request, Purpose::Status);
-                polls += 1;
-                self.first_in_line = if polls == POLLS_PER_TICK { watch + 1 } else { 0 };
-            }
-            if Side::BOTH.into_iter().any(|side| self.watches[watch].is_outdated(now, side)) {
+        self.begin_polls(now);
+        let last = std::mem::replace(&mut self.last_tick, now);
+        for watch in 0..self.watches.len() {
+            let is_outdated = |at| Side::BOTH.map(|side| self.watches[watch].is_outdated(at, side));
+            if is_outdated(now) != is_outdated(last) {
                 self.tell_sections(now, watch);
             }
         }
@@ -419,14 +419,8 @@ impl Watch {
     fn begin_poll(&mut self, now: Time, id: u32) -> Request {
         let change = self.shown.map(|(change, life)| (life, change.number));
         let watcher = Watcher { id, turn: self.polls_made };
-        (self.asked, self.polls_made) = (now, self.polls_made + 1);
+        (self.asked, self.polls_made, self.may_have_news) = (now, self.polls_made + 1, false);
         Request::Update(watcher, Seen { change, gist: self.status.as_ref().map(Status::gist) })
-    }
-
-    fn poll_by(&mut self, latest: Time) {
-        if let Poll::Due(due) = &mut self.poll {
-            *due = latest.min(*due);
-        }
     }
 
     fn note(&mut self, now: Time, status: Option<Status>) {

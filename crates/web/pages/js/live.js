@@ -18,6 +18,7 @@ const RETRY_MS = 1000;
 const BEHIND = "The picture has fallen behind the plant. One of the cluster's hosts may be down or overloaded.";
 const CUT_OFF = "No controller answers. Check the console's link to the field.";
 const UNHEARD = "The console is asking the controllers.";
+const BACKLOG = "The picture has fallen behind the controllers. The console is catching up.";
 
 /** A picture that has stopped must never pass for a quiet grid, or be operated from. @param {string} trouble */
 function showLink(trouble) {
@@ -58,7 +59,8 @@ async function follow(map, inspector) {
     const { isField } = map.network;
     if (isField && update.firstCursor !== chart.edition) return startAgain();
     const isCutOff = isField && map.network.all("dead").length === chart.switches.length;
-    if (!update.isLive) showLink(isField ? UNHEARD : BEHIND);
+    const whyBehind = update.cursor === chart.edition ? UNHEARD : BACKLOG;
+    if (!update.isLive) showLink(isField ? whyBehind : BEHIND);
     else if (isCutOff) showLink(CUT_OFF);
     else if (document.body.classList.contains("stale")) showLink("");
     // Until the controllers have been heard, a list would say that all is well.

@@ -9,11 +9,11 @@ use super::{Cluster, Current, Origin};
 use crate::Error;
 use larkspur_mesh::Time;
 use larkspur_operator::fleet::Monitor;
+use larkspur_port::clock::steady;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Instant;
 
 pub struct ConsoleSettings {
     pub listen: SocketAddr,
@@ -68,13 +68,13 @@ impl FleetConsole {
                 let board = self.current.get().board().successor();
                 self.current.set(cluster(&self.monitor, &self.refreshes.0, board));
             }
-            let (began, look) = (Instant::now(), self.monitor.look());
+            let (began, look) = (steady(), self.monitor.look());
             let fleet = &mut self.monitor.fleet;
             let Some(picture) = fleet.picture() else { continue };
             let (changes, lines) = signs.tell(&fleet.survey(), picture, look);
-            let cluster = self.current.get();
+            let (cluster, backlog) = (self.current.get(), fleet.backlog(began));
             cluster.board().post(changes, lines);
-            cluster.board().catch_up(began.elapsed());
+            cluster.board().catch_up((steady() - began) + backlog);
             for refresh in waiting.extract_if(.., |it| fleet.refresh(&it.switches, it.since)) {
                 let _ = refresh.done.send(());
             }
