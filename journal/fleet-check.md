@@ -57,7 +57,7 @@ That leaves out the time that `provision` takes to write the folders, and any lo
 
 | promise | cases | what the trace shows |
 | --- | --- | --- |
-| **Own switch** | 18 and 8 | In the four that were read, the controller commanded a move and then did nothing for 1.1 to 2.9 s, on a host whose disk was slow about then. It was not waiting for a core, so a call to the disk probably blocked its one thread. No client was told the old position. Not mended. |
+| **Own switch** | 18 and 8 | In the four that were read, the controller commanded a move and then did nothing for 1.1 to 2.9 s, on a host whose disk was slow about then. Its main thread was not waiting for a core. One suspect is `Log::run`, which waits for the last job's thread to end, and that thread's wait for a core is not metered. No client was told the old position. Not mended. |
 | Durable | 1 | A client was told that a close was done 15 ms after its host's last record. The controller restarted with that move in its log, so only the trace's record of the sync was lost. |
 | Durable, by the checker alone | 1 | The lab had put an old disk in place 0.2 s before the cut, and had not synced it. It now does. |
 | Orders in turn | 4 and 1 | An `open` or a `tag` passed an order that waited. |
