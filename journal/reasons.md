@@ -201,9 +201,47 @@ One was mended. A relay's own tag forbids only what would energize the line, so 
 It still says "done" where its switch has no tag at all. To refuse there too would log a refusal at every other member for each ordinary `untag`.
 The checker accepts that refusal, or one that names a relay's tag above, only if the holder had no served tag at that switch.
 
+## A third sorting
+
+We read about 60 runs, unshrunk: most of those that CI knew, and fresh ones from seed 4300000. Sending each answer into the trace as a refusal changed the runs, so it was printed instead.
+Well under half were the reasons' own faults. Each rule below has a saved run or a test.
+
+| cause | rule |
+| --- | --- |
+| A section's own ask emptied every offer until its grant arrived. That was told as a shortfall, or as room booked for others. | An offer is no evidence while the route's own sections are asked for. |
+| Room that was booked across a silence showed for a moment as the silence ended. | An unsteady shortfall is not told while a silence has yet to pass. With the first rule, `the-wrong-obstacle-is-named` went from 6 failures in 200 network seeds to 3. |
+| On `case533mt_hi`, a switch with a dozen neighbours and the members below it gave each other up for a second, 1.8 s into an outage. None was down. A full radio is the likely cause. | A silence must be steady or wait for the last call, as a shortfall does. |
+| After a repair or a release, any cause was told in 0.3 s, just as the rivals were booking room. | A lifted obstacle doesn't hasten a shortfall or a silence. So the old reason can stay on record about 2 s longer. |
+| A shortfall lapsed while its supply had an outage, and `busy` followed. | It stands until some switch asks to feed its island. |
+| A shortfall lasted 3 s, but on one route after another, so none was steady and `busy` ran out. | Unbroken shortfalls count together. |
+| A source looked full by another breaker's word, which was stale or counted this breaker's own booking. | Such word gives no figure, and gives way to a silence. |
+| An overdue close kept a section's key, and the section beyond stayed `busy`. | The switch publishes that bar. |
+| A silence above a recloser with a dead time of 10 s was no cause until after `busy` had run out. | It is one at the last call. |
+| Open switches with failed sensors took each other for witnesses. | They are none. |
+| A section's own tag was only one obstacle on each route, so a fault or a silence outranked it. The checker accepts that, and the [outside check](outside-check-0.6.0.md) found it. | It comes before all but a possible fault there and the hold that darkened it. |
+
+**The rates hardly moved.** These are runs that failed Refuse.
+
+| runs | before | after |
+| --- | --- | --- |
+| 10,000 of `all` from 4340000, 4d988104 against 289d31b9, with other work between | 3 | 2 |
+| 1,000 of `dense`, the same | 2 | 2 |
+| 8,000 of five profiles from 4320000, most of 04806956 by itself | 11 | 11 |
+| 5,300 of five profiles from 4330000, the rule for tags by itself | 6 | 7 |
+
+The third row has one run mended and one new, which prompted part of the first rule. The seventh run of the last row names a tag that a controller had latched again.
+The wait for silences took 12 storms on `case136ma` from 2,686 refusals to 2,721, and left one `busy` too long. That prompted counting shortfalls together.
+
+**What failed.** Leaving out the figure for a device in a dead time changed nothing: the double count came from another breaker's word. Nor did having a `normalize` weigh its own route by the view.
+In `sensors` seed 1194 it still names a tie's shortfall, though the bound on losses at its own breaker is what stops it.
+
 ## What is left
 
-The goal of one false reason in 10,000 runs is missed. The commonest cause now is a `normalize` between two feeders that carry each other's load. Its sentence says what stopped it,
-but the order should have been done. Next come doubts that the interlock need not have. Each has a known issue that names its cause.
+The goal of one false reason in 10,000 runs is missed. Most of what is left says just what the controllers heed, and the fault is that they heed it. In order of size:
+
+1. A hold or tag that a controller latched again after a restart, often after a served `release`.
+2. A needless suspect or doubt. A section beyond a suspect is also told that a fault is in its way.
+3. A switch that was held on a dark line, and can't tell that it darkened nothing.
+4. An order that the bound on losses makes a few kW short.
 
 A close that is still waiting after 8.5 s, with nothing known to stop it, is told as `unreachable` with nobody named. No reason that the promises allow is true of it.
