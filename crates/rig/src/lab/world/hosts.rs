@@ -26,6 +26,7 @@ impl World<'_> {
             return Err(self.failure(host, "it restarted before time 0"));
         }
         self.drop_line(host);
+        self.addresses.insert(host, line.addresses.clone());
         self.fleet.downlink.lines[host] = Some(line);
         if self.story.has_begun() {
             self.attendance.rejoined(host, disks_kept, now);
@@ -70,8 +71,10 @@ impl World<'_> {
                 for batch in batches {
                     self.save_watermark(&batch);
                     for report in &batch.reports {
-                        if let &Report::Starved(wait) = report {
-                            self.accounts[host].tally.note_wait(wait);
+                        match report {
+                            &Report::Starved(wait) => self.accounts[host].tally.note_wait(wait),
+                            Report::Started { .. } => self.fleet.note_start(batch.by),
+                            _ => {}
                         }
                     }
                     self.story.hear(batch);
