@@ -19,6 +19,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 
 - [Bars and leave](bars-and-leave.md)
 - [Dark by default](permits.md)
+- [Moves at a wrong time](moves-at-a-wrong-time.md)
 - [What a hold covers](holds.md)
 - [Holders of tags](holders-of-tags.md)
 - [When every copy of a tag is lost](lost-latches.md)
@@ -114,6 +115,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The swarm](swarm.md)
 - [Model-checking the interlock](model-check.md)
 - [Checking from outside](audit.md)
+- [The outside check of 0.6.0, on bench relays](outside-check-0.6.0.md)
 - [The checks: build once, and share the machine](ci.md)
 - [A second reading of the tests that changed since 0.5.0](second-reading-of-tests.md)
 - [A second reading of ten changes to the checker](second-reading-of-the-reasons.md)
@@ -129,3 +131,4 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The bugs of 0.4.0, and where each went](bugs-of-0.4.0.md)
 - [What the fixes of 0.5.0 cost](results-0.5.0.md)
 - [Measuring the work after 0.5.0](results-after-0.5.0.md)
+- [Checking a whole fleet, with real power cuts](fleet-check.md)

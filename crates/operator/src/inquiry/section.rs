@@ -137,7 +137,7 @@ impl SectionReport {
     /// `hear` gives any section's testimony. None if this one has no witness.
     pub fn new<'a>(section: &str, hear: &impl Fn(&str) -> Testimony<'a>) -> Option<Self> {
         let (testimony, open_point) = (&hear(section), OpenPoint::of(section, hear));
-        let Testimony { witnesses, silent, unasked } = testimony;
+        let Testimony { witnesses, silent, unasked, .. } = testimony;
         let knows = |witness: &&Witness| {
             (witness.voltage() == Some(true), witness.says().insight(), witness.voltage().is_some())
         };
@@ -157,6 +157,11 @@ impl SectionReport {
                 (SectionState::Faulted, None, "It is confirmed as faulted, and awaits repair.")
             }
             _ if open_point.is_some() => (SectionState::Dark, None, "No switch has cut it off."),
+            (None, ..) if witnesses.iter().any(|it| !it.status.reading.sides[it.side].voltage_failed) => (
+                SectionState::Unknown,
+                None,
+                "Its voltage sensors read dead, but a switch last measured load current. Treat it as live, and ask again.",
+            ),
             (None, ..) => (
                 SectionState::Unknown,
                 None,
