@@ -107,7 +107,7 @@ Shares are pooled, and a percentile is the median of batches of 10 or 12 storms.
 | `mixed`: on time, 96 | 94.2%, on other seeds | 94.76% | 96.5% | The ideal controller has 95.0 to 95.3% on other seeds, so the goal is above the roofline. | The same |
 | `whole`: on time; p50, 60 | 96.62%; 2.47 s | 96.91%; 2.47 s | 97.6%; 2.1 s | In the deep groups, 53% of the late load was near a controller that was down, and 40% behind a hold. The load on time is 6 ±17 MW above 0.5.0's, which is no difference. | [Going round reboots](waiting-for-reboots.md); other ways to keep room (996f431e, 75645c3d); the rows above (eb434cb0) |
 | `whole`: storms that miss a deadline, of 60 | 26 | 11 | 1 in 50 | 17 feeders miss, against 39: 6 for Restore against 8, 9 for Refuse against 29, and 2 for Operator in both. So nearly all the gain is in the reasons. | Shorter waits (7e3d9abc), and the same |
-| `gusts`: on time, 30 | Not run | 97.39%, with 140 kW dropped a storm | 98.1%, with none | [Half of the loss](contests.md#how-much-of-the-rest-needs-a-drop) needs live load to be dropped, and the rest needs several live islands moved at once. | [Contests](contests.md), and nothing since |
+| `gusts`: on time, 30 | 97.41%, with 127 kW dropped a storm | 97.39%, with 140 kW | 98.1%, with none | [Half of the loss](contests.md#how-much-of-the-rest-needs-a-drop) needs live load to be dropped, and the rest needs several live islands moved at once. | [Contests](contests.md), and nothing since |
 | `faults`: on time; p99, 60 | 99.65%; 3.94 s | 99.60%; 3.94 s | 99.7%; 3.4 s | [Load that is moved for a rival](contests.md#what-bounds-the-p99) raises both figures. A batch's p99 runs from 3.1 to 5.8 s, so the published gap was noise. | The same |
 
 **No goal is met.** In `whole` the p99 is 9.6 s against 0.5.0's 10.3 s. Operations for each fault are 2% higher than 0.5.0's, and datagrams 8%.
