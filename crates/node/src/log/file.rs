@@ -3,7 +3,6 @@
 use super::directory::{Directory, set_aside};
 use super::ring::{self, Contents, Damage, Record, Slot, Trouble};
 use larkspur_grid::Key;
-use rustix::fs::{OFlags, fcntl_setfl};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::marker::PhantomData;
@@ -127,7 +126,7 @@ impl<R: Record> LogFile<R> {
 
 /// At least the `newest` records, in whichever format. A missing file has none.
 pub fn read<R: Record>(path: &Path, owner: Key, newest: usize) -> Result<Contents<R>, Trouble> {
-    let file = match open_to_read(path) {
+    let file = match File::open(path) {
         Ok(file) => file,
         Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Contents::none(None)),
         Err(cause) => {
@@ -145,7 +144,7 @@ pub fn read<R: Record>(path: &Path, owner: Key, newest: usize) -> Result<Content
     }
     let mut contents = ring::scan(&file, owner, newest)?;
     let mut copy = vec![0; R::SLOT_BYTES];
-    if open_to_read(&path.with_extension(COPY)).and_then(|mut file| file.read_exact(&mut copy)).is_ok()
+    if File::open(path.with_extension(COPY)).and_then(|mut file| file.read_exact(&mut copy)).is_ok()
         && let Slot::Record(number, record) = ring::decode(&copy, owner)
         && number >= contents.next_number
     {
@@ -158,36 +157,6 @@ pub fn read<R: Record>(path: &Path, owner: Key, newest: usize) -> Result<Content
     Ok(contents)
 }
 
-/// The first read after a write would store an access time, and so wait for the file system's journal even when the
-/// log is cached. The main thread reads logs for operators. See journal/fleet-check.md.
-fn open_to_read(path: &Path) -> io::Result<File> {
-    let file = File::open(path)?;
-    // Only the file's owner may ask for this.
-    let _ = fcntl_setfl(&file, OFlags::NOATIME);
-    Ok(file)
-}
-
 fn open_to_write(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::log::OrderRecord;
-    use larkspur_mesh::{Order, OrderId};
-    use std::fs::FileTimes;
-    use std::time::UNIX_EPOCH;
-
-    #[test]
-    fn reading_a_log_writes_no_access_time() {
-        let (folder, owner) = (tempfile::tempdir().unwrap(), Key::of("T"));
-        let mut log = LogFile::new(&Directory::new(folder.path()), owner);
-        let record = OrderRecord::Taken(OrderId(1), Order::Open);
-        assert!(log.append(&record).is_ok());
-        let files = [log.path.clone(), log.path.with_extension(COPY)].map(|path| File::open(path).unwrap());
-        files.iter().for_each(|file| file.set_times(FileTimes::new().set_accessed(UNIX_EPOCH)).unwrap());
-        assert!(read::<OrderRecord>(&log.path, owner, 1).is_ok_and(|contents| contents.records == [record]));
-        assert_eq!(files.map(|file| file.metadata().unwrap().accessed().unwrap()), [UNIX_EPOCH; 2]);
-    }
 }
