@@ -62,6 +62,22 @@ Commit c6e2a944 drafts a console that polls while it judges, and counts overdue 
 
 `scripts/measure_watched_storm.py` has run once, with 300 processes on a starved machine, and the lab failed both runs. So what a console costs a storm is still unknown.
 
+## A queue that was not the cause
+
+The first guess from the code was that notices wait behind the roll call. Each tick also told again the sections of every controller whose poll was late, which took 6% of a profile at 3,000 on a starved machine.
+Commit 7d7fc07b polls noticed controllers first, tells such a section once, and counts a poll's wait for its turn in the picture's age. **It did not cure the lag.**
+These are three runs each of `scripts/measure_console.py --rest-s 6` at 12,000, in turns, in the `quick` profile on 32 cores.
+
+| commit | page, p50 | page, p99 | longest "Live" after an unshown move | oldest picture admitted | orders sent | cores at rest |
+| --- | --- | --- | --- | --- | --- | --- |
+| bcc4d3ef, before | 0.69, 1.76, 2.70 s | 2.06, 9.01, 9.14 s | 2.9, 9.2, 10.0 s | 0.4, 0.7, 1.0 s | 39 of 47 | 0.20 |
+| 7d7fc07b | 2.10, 2.34, 2.11 s | 9.88, 9.35, 9.24 s | 10.3, 9.8, 9.4 s | 2.2, 1.3, 0.8 s | 35 of 44 | 0.25 |
+
+Every unsent order was turned down because the grid near it had changed, and none because the picture was not live.
+
+So polls begin nearly on time, and the delay comes afterwards. The runtime reads 61 of the console's 1,500 sockets in a turn, and between turns the console repeats every call that is 200 ms old.
+With thousands under way, the repeats may crowd out the answers. A poll would then time out after 2 s, and the next come 6 s later.
+
 ## Three answers that testers doubted
 
 - **`ask tags` after a bypass.** A controller that still ran the old grid had another name for the section, so its tag was left out, there and on the page. The tag is now listed as not confirmed, and each "unknown" has a cause.
