@@ -132,3 +132,4 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [What the fixes of 0.5.0 cost](results-0.5.0.md)
 - [Measuring the work after 0.5.0](results-after-0.5.0.md)
 - [Checking a whole fleet, with real power cuts](fleet-check.md)
+- [A second reading of the judges' changes for 0.6.0](second-reading-0.6.0.md)
