@@ -133,7 +133,10 @@ impl Spool {
                 writer.to_disk.send(self.contents.clone()).expect("the thread outlasts its sender");
             }
             match writer.from_disk.recv_timeout(patience) {
-                Ok(written) => (self.saved, writer.is_busy) = (written?, false),
+                Ok(written) => {
+                    writer.is_busy = false;
+                    self.saved = written?;
+                }
                 Err(RecvTimeoutError::Timeout) => return Ok(false),
                 Err(RecvTimeoutError::Disconnected) => panic!("the thread that saves has ended"),
             }
@@ -206,6 +209,16 @@ mod tests {
                 && is_whole_after(&spool, after_gap)
                 && !is_whole_after(&spool, before_gap)
         );
+    }
+
+    #[test]
+    fn a_write_that_has_failed_is_made_again_and_not_awaited() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut spool = Spool::open(folder.path()).unwrap();
+        folder.close().unwrap();
+        for _ in 0..2 {
+            assert!(spool.save(Duration::from_secs(30)).is_err());
+        }
     }
 
     #[test]

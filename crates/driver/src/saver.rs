@@ -46,12 +46,14 @@ impl Saver {
         let wanted = Written { latches: *latches, progress, mark: bookmark.map(Bookmark::mark) };
         loop {
             if let Some(written) = self.on_its_way {
-                match self.from_disk.recv_timeout(patience) {
-                    Ok(result) => result?,
+                let outcome = match self.from_disk.recv_timeout(patience) {
+                    Ok(outcome) => outcome,
                     Err(RecvTimeoutError::Timeout) => return Ok(false),
                     Err(RecvTimeoutError::Disconnected) => panic!("the thread that saves has ended"),
-                }
-                (self.saved, self.on_its_way) = (written, None);
+                };
+                self.on_its_way = None;
+                outcome?;
+                self.saved = written;
             }
             if wanted.latches == self.saved.latches && is_near(wanted.mark, self.saved.mark) {
                 self.saved.progress = progress;
@@ -71,5 +73,28 @@ fn is_near(mark: Option<Mark>, saved: Option<Mark>) -> bool {
     match (mark, saved) {
         (Some(mark), Some(saved)) => mark.number.abs_diff(saved.number) <= MOST_UNSAVED,
         _ => mark == saved,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A driver saves once more as it stops, and waits for that without limit.
+    #[test]
+    fn a_write_that_has_failed_is_made_again_and_not_awaited() {
+        let folder = tempfile::tempdir().unwrap();
+        let (state, away) = (folder.path().join("state"), folder.path().join("away"));
+        Store::create(&state, "N1").unwrap();
+        let mut saver = Saver::start(Store::open(&state, "N1").unwrap());
+        let mut latches = saver.saved.latches;
+        latches.watermark += 2;
+        let mut save = || saver.save(&latches, None, Progress::default(), Duration::from_secs(30));
+        std::fs::rename(&state, &away).unwrap();
+        for _ in 0..2 {
+            assert!(save().unwrap_err().to_string().contains("latches.json"));
+        }
+        std::fs::rename(&away, &state).unwrap();
+        assert!(save().unwrap());
     }
 }
