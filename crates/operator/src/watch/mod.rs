@@ -3,6 +3,7 @@
 
 mod chronicle;
 mod clock;
+mod doubts;
 mod ending;
 mod notices;
 mod point;
@@ -27,7 +28,7 @@ use ending::{Ending, Next};
 use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::{Key, Side};
 use larkspur_mesh::{Contacts, Entry, Incarnation, OrderId, Time};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 use values::reason_code;
@@ -75,6 +76,8 @@ pub struct Field {
     id: u32,
     /// The watch that the next tick begins with, so that none waits for ever behind busier ones.
     first_in_line: usize,
+    /// The points that were last told as not known.
+    unknown: HashSet<Point>,
     pub news: Vec<News>,
 }
 
@@ -179,7 +182,18 @@ impl Field {
         };
         let sections = boundaries.into_iter().map(section).collect();
         let id = larkspur_files::random::number() as u32;
-        Self { watches, by_key, sections, switchboard, calls, period, id, first_in_line: 0, news }
+        Self {
+            watches,
+            by_key,
+            sections,
+            switchboard,
+            calls,
+            period,
+            id,
+            first_in_line: 0,
+            unknown: HashSet::new(),
+            news,
+        }
     }
 
     /// The status of the controller at this place among those given, unless it is silent.
@@ -321,7 +335,7 @@ impl Field {
     /// Points that have had changes which are no longer kept are invalid for a moment, so that the gap shows.
     fn tell_gap(&mut self, points: impl IntoIterator<Item = Point>, before: Moment) {
         let moment = Moment { valid: false, ..before };
-        self.news.extend(points.into_iter().map(|point| News::Value(point, None, moment)));
+        points.into_iter().for_each(|point| self.tell(point, None, moment));
     }
 
     fn tell_changes(&mut self, now: Time, watch: usize, Update { status, changes }: &Update, offset: Offset) {
@@ -348,7 +362,7 @@ impl Field {
                 // Only the whole status shows that no sensor is wrong.
                 let is_known = kind != Kind::SensorFailed || signs.sensor_failed;
                 if value != values::of_signs(kind, &last.signs) && is_known {
-                    self.news.push(News::Value(Point { of: switch, kind }, value.map(u32::from), moment));
+                    self.tell(Point { of: switch, kind }, value.map(u32::from), moment);
                 }
             }
             for side in Side::BOTH {
@@ -381,7 +395,7 @@ impl Field {
                 if std::mem::take(&mut has_gap) {
                     self.tell_gap([point], moment);
                 }
-                self.news.push(News::Value(point, Some(position_code(entry.position)), moment));
+                self.tell(point, Some(position_code(entry.position)), moment);
             }
         }
     }
@@ -397,9 +411,9 @@ impl Field {
         // The move will be told with its own time, and its position is not in doubt meanwhile.
         let is_due = |&kind: &Kind| kind != Kind::Position || !self.watches[watch].is_logging(now);
         let kinds = Kind::OF_SWITCH.into_iter().filter(is_due);
-        let news =
-            Vec::from_iter(kinds.map(|kind| News::Value(Point { of: switch, kind }, value(kind), moment)));
-        self.news.extend(news);
+        for (kind, code) in Vec::from_iter(kinds.map(|kind| (kind, value(kind)))) {
+            self.tell_as_polled(Point { of: switch, kind }, code, moment);
+        }
         self.tell_sections(now, watch);
         self.settle_order(now, watch);
     }

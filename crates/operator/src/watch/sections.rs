@@ -1,7 +1,7 @@
 //! A section's points, from all the controllers round it.
 
 use super::chronicle::Turn;
-use super::{Field, Kind, Moment, News, POLL_PATIENCE, Point, values};
+use super::{Field, Kind, Moment, POLL_PATIENCE, Point, values};
 use crate::inquiry::{OpenPoint, Testimony, Witness};
 use crate::{Signs, Status};
 use larkspur_grid::{Key, Side};
@@ -61,19 +61,20 @@ impl Field {
     ) {
         let ((side, id), keep_until) = (place, now + self.period + POLL_PATIENCE);
         let of = Key::of(id);
-        let Some(section) = self.sections.get_mut(&of).filter(|it| it.boundary.contains(&watch)) else {
+        if !self.boundary(id).contains(&watch) {
             return;
-        };
+        }
         // One member's word is enough to raise these, and only all together can end them.
         let raised =
             [(Kind::Faulted, before.faulted, after.faulted), (Kind::Tagged, before.tagged, after.tagged)];
         for (kind, ..) in raised.into_iter().filter(|(_, before, after)| after[side] && !before[side]) {
-            self.news.push(News::Value(Point { of, kind }, Some(1), moment));
+            self.tell(Point { of, kind }, Some(1), moment);
         }
         let Some(live) = after.voltage[side] else { return };
         if self.watches[watch].voltage[side].replace(live) == Some(!live) {
             // A sensor that has just come back doesn't know when the change was.
             let moment = Moment { valid: moment.valid && before.voltage[side].is_some(), ..moment };
+            let section = self.sections.get_mut(&of).expect("it has a boundary");
             for other in section.voltage.hear(watch, Turn { live, moment }, keep_until) {
                 self.watches[other].doubt(now, id);
             }
@@ -109,12 +110,12 @@ impl Field {
         if let (Some(live), true) = (live, is_settled) {
             let chronicle = &mut self.sections.get_mut(&of).expect("a contact has it").voltage;
             for Turn { live, moment } in chronicle.tell(now, live, &agreeing) {
-                self.news.push(News::Value(Point { of, kind: Kind::Live }, Some(live.into()), moment));
+                self.tell(Point { of, kind: Kind::Live }, Some(live.into()), moment);
             }
         }
         let (due, moment) =
             (values.into_iter().filter(|&(kind, _)| kind != Kind::Live || is_settled), Moment::now());
-        self.news.extend(due.map(|(kind, code)| News::Value(Point { of, kind }, code, moment)));
+        due.for_each(|(kind, code)| self.tell_as_polled(Point { of, kind }, code, moment));
     }
 
     /// A section is dark only once all round it say so, so the first that does has the others asked.
