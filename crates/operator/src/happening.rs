@@ -42,7 +42,8 @@ pub struct Standing {
 pub enum What {
     /// The standing has just changed.
     Changed,
-    /// It changed at some time before, while the controller was not watching.
+    /// It changed at some time before, while the controller was not watching. So did the switch, if an operation has
+    /// this very stamp.
     Found,
     Located(Key),
     Cleared(Key),

@@ -205,6 +205,22 @@ fn a_controller_shows_its_switch_again_after_a_pause_in_which_nothing_moved() {
 }
 
 #[test]
+fn a_move_in_a_pause_is_an_event_with_its_cause_and_is_not_timed() {
+    let rack = Rack::up();
+    rack.signal("N1", "STOP");
+    rack.pull_handle("N1");
+    std::thread::sleep(Duration::from_secs(2));
+    rack.signal("N1", "CONT");
+    let opening = || {
+        let events = rack.ask("events")["events"].take();
+        events.as_array()?.iter().find(|it| it["switch"] == "N1" && it["event"] == "opened").cloned()
+    };
+    eventually(|| opening().is_some());
+    let event = opening().unwrap();
+    assert!(event["detail"] == "handle" && event["timed"] == false, "{event}");
+}
+
+#[test]
 fn shots_that_the_driver_never_showed_are_in_the_log() {
     let rack = rack_with("BN", |breaker| breaker.reclose_ms = vec![300.0, 300.0]);
     rack.freeze_driver(Some("BN"));

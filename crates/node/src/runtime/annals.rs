@@ -20,6 +20,9 @@ pub(super) struct Annalist {
 impl<P: Protocol> Node<P> {
     pub(super) fn record_standing(&mut self, signs: Signs, reading: &Reading, has_watched: bool) {
         self.annalist.answer.take_if(|(_, asked, _)| self.step_by - *asked > ANSWER_KEPT);
+        for at_us in self.disk.moves.take_stamps().into_iter().filter(|_| !has_watched) {
+            self.disk.happenings.push(at_us, What::Found);
+        }
         // Until then it may have yet to set again what its switchgear has lost.
         if !self.controller.is_ready() {
             return;

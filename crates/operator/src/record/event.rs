@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use larkspur_grid::{Holder, Key, Position, Side, Writing};
 use larkspur_mesh::Order;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -74,8 +75,11 @@ pub(super) fn of(contact: &Contact, offset: Offset, annals: &Annals) -> Vec<Even
         position: None,
     };
     let (mut events, mut position, mut standing) = (Vec::new(), None, Standing::default());
+    let found = annals.happenings.iter().filter(|it| it.what == What::Found);
+    let found_at_us = BTreeSet::from_iter(found.map(|it| it.at_us));
     for &operation in &annals.operations {
         let LogRow { entry, why, timed, order, giver, .. } = LogRow::new(operation);
+        let timed = timed && !found_at_us.contains(&operation.at_us);
         let has_moved = position.replace(entry.position).is_some_and(|before| before != entry.position);
         let kind = match (entry.position, why == "protection") {
             _ if operation.why == Why::Found && !has_moved => Kind::Started,
