@@ -117,3 +117,14 @@ No seed was played twice. After each change to the judge, the old records were j
 | Finding 4 passed, and was noticed only in reading a record. | It has a check. So has the size of a shortfall. |
 | A mishap anywhere in the domain excused Locate, Isolate and Restore. | Only one on the way does. |
 | The judge did not know the sentence for a line that is left to an operator's close (seed 16). | It asks for a hold, a close and the named switch open. |
+
+## Mending findings 1 to 3
+
+**The hang.** The saver returned a failed write's error before it noted that the write was over. The driver saves once more as it stops, and waited without limit for that outcome again.
+It now tries the write again, and exits. The spool of DNP3 events had the same flaw.
+
+**The false time.** A first poll that fails makes each point invalid, so the value that came next counted as a change, with the poll's time. Both protocols share that code.
+Now a poll dates no value of a point that was last told as unknown. Not built: an invalid time for every return to valid, which would discard the true times that a controller keeps through a radio silence.
+
+**The move in a pause.** The events log gets a `Found` record with the move's very stamp, and `ask events` takes that move as not timed. `ask log` reads only the operations log, and still calls it timed.
+Not built: logging the move as `found_so`, which loses its cause and its order after any stall of 250 ms; and a mark in the operation itself, which would mend `ask log` too, but changes a stored format and a message.
