@@ -19,6 +19,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 
 - [Bars and leave](bars-and-leave.md)
 - [Dark by default](permits.md)
+- [Moves at a wrong time](moves-at-a-wrong-time.md)
 - [What a hold covers](holds.md)
 - [Holders of tags](holders-of-tags.md)
 - [When every copy of a tag is lost](lost-latches.md)
@@ -43,6 +44,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Asks that get in each other's way](crowded-feeders.md)
 - [Room on a backup while operators switch](room.md)
 - [A grant for each ask](a-grant-for-each-ask.md)
+- [The signals that a close waits on, and where each goal of the main job stands](awaited-signals.md)
 - [Load above its plan](measured-load.md)
 - [Holding export to ratings](export.md)
 - [Cold load](cold-load.md)
@@ -129,3 +131,4 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The bugs of 0.4.0, and where each went](bugs-of-0.4.0.md)
 - [What the fixes of 0.5.0 cost](results-0.5.0.md)
 - [Measuring the work after 0.5.0](results-after-0.5.0.md)
+- [Checking a whole fleet, with real power cuts](fleet-check.md)
