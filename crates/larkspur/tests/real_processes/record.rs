@@ -40,6 +40,8 @@ fn the_events_have_every_move_and_who_did_what_and_the_report_follows_from_them(
     ] {
         await_event(&cluster, fields);
     }
+    // The trace is written a little behind the plant.
+    cluster.await_records(1, json!({"ev": "position", "switch": "T", "to": "open"}));
     let (told, trace) = (events(&cluster), lines(&cluster.out()));
     for switch in ["BN", "N1", "T", "BS"] {
         let told = told.iter().filter(|it| it["switch"] == switch && it["event"] != "started");
