@@ -192,19 +192,14 @@ async def measure(
     signs.clear()
     figures["orders"], switches = Counter(), [switch["id"] for switch in grid["switches"]]
     followers.append(asyncio.create_task(give_orders(url, switches, figures["orders"])))
-    began = time.monotonic()
+    began, cpu = time.monotonic(), cpu_s(servers[0].pid)
     sections = random.sample([section["id"] for section in grid["sections"]], args.faults)
     for section in {*sections, *random.sample([row["id"] for row in rows if row["point"] == "live"], 10)}:
         await run("cluster", "fault", cluster, section)
     figures["burst_s"] = round(time.monotonic() - began, 2)
+    figures["console_cores_in_burst"] = round((cpu_s(servers[0].pid) - cpu) / figures["burst_s"], 2)
     until = time.monotonic() + 12
-    figures["console_cores_by_second"] = []
-    for _ in range(20):
-        cpu = cpu_s(servers[0].pid)
-        await asyncio.sleep(1)
-        figures["console_cores_by_second"].append(round(cpu_s(servers[0].pid) - cpu, 1))
-    lines = (await asyncio.to_thread(get, url, "changes/0"))["lines"]
-    figures["silence_alarms"] = sum(line["event"] == "silent" for line in lines)
+    await asyncio.sleep(20)
     moves = moves_in(cluster / "trace.jsonl", max(zeros))
     figures["page"] = delays(moves, on_page, until, signs)
     if args.browser:

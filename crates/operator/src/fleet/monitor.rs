@@ -16,8 +16,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A provisioning writes its two files one after the other, so they may disagree for this many looks.
 const LOOKS_AT_A_PROVISIONING: u32 = 100;
 const ARRIVALS_AT_ONCE: usize = 1024;
-/// Even a flood of datagrams leaves time for a tick.
-const ARRIVALS_BEFORE_A_TICK: usize = 1 << 15;
 
 pub struct Monitor {
     pub fleet: Fleet,
@@ -76,8 +74,6 @@ impl Monitor {
         self.runtime.block_on(async {
             while steady() < until {
                 let mut next_tick = std::pin::pin!(tokio::time::sleep(TICK));
-                // Repeats of calls whose answers lie unread would leave ever less time to read them.
-                take_all(&mut self.arrivals, |datagram| field.receive(steady(), &datagram)).await;
                 field.tick(steady());
                 loop {
                     field.transmit(steady(), |address, bytes| self.sockets.send(address, bytes));
@@ -111,48 +107,6 @@ impl Monitor {
     }
 }
 
-/// Takes what waits in every socket. The runtime serves only a few dozen of them each time that it is given a turn.
-async fn take_all(arrivals: &mut mpsc::Receiver<Vec<u8>>, mut take: impl FnMut(Vec<u8>)) {
-    let mut taken = 0;
-    while taken < ARRIVALS_BEFORE_A_TICK {
-        // One turn finds the sockets that are ready, and the next reads them.
-        tokio::task::yield_now().await;
-        tokio::task::yield_now().await;
-        if arrivals.is_empty() {
-            return;
-        }
-        taken += arrivals.len();
-        std::iter::from_fn(|| arrivals.try_recv().ok()).for_each(&mut take);
-    }
-}
-
 fn provisioned(directory: &Path) -> [Option<SystemTime>; 2] {
     [ROSTER_FILE, GRID_FILE].map(|file| directory.join(file).metadata().and_then(|it| it.modified()).ok())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Contact;
-    use std::net::UdpSocket;
-
-    #[test]
-    fn the_answers_in_every_socket_are_taken_at_once() {
-        let controllers = Vec::from_iter((0..300).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()));
-        let addresses = Vec::from_iter(controllers.iter().map(|it| it.local_addr().unwrap()));
-        let contact = |address| Contact { address, ..crate::watch::tests::contact("A", ["North", "n1"]) };
-        let contacts = Vec::from_iter(addresses.iter().flat_map(|&address| vec![contact(address); 8]));
-        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let (arrive, mut arrivals) = mpsc::channel(ARRIVALS_AT_ONCE);
-            let sockets = Sockets::open(&contacts, arrive).await.unwrap();
-            for (controller, &address) in controllers.iter().zip(&addresses) {
-                sockets.send(address, b"call");
-                let (_, caller) = controller.recv_from(&mut [0; 8]).unwrap();
-                controller.send_to(b"answer", caller).unwrap();
-            }
-            let mut answers = 0;
-            take_all(&mut arrivals, |_| answers += 1).await;
-            assert_eq!(answers, controllers.len());
-        });
-    }
 }
