@@ -60,7 +60,7 @@ Its cause is not proven. The console polls and judges on one thread, and sends n
 The guess is that at 12,000 the polls fall behind, and that one which times out after 2 s then waits 6 s for the next roll call. That would fit a worst case near 10 s.
 Commit c6e2a944 drafts a console that polls while it judges, and counts overdue polls in the picture's age. It does not compile, was never measured, and was reverted.
 
-`scripts/measure_watched_storm.py` has run once, with 300 processes on a starved machine, and the lab failed both runs. So what a console costs a storm is still unknown.
+`scripts/measure_watched_storm.py` found costs of 0, 0 and -0.23 points in three storms on 2,400 processes. The console added 1.4 kbit/s for each controller, and the controllers took 4.1 cores where they had taken 3.4.
 
 ## A queue that was not the cause
 
@@ -77,6 +77,11 @@ Every unsent order was turned down because the grid near it had changed, and non
 
 So polls begin nearly on time, and the delay comes afterwards. The runtime reads 61 of the console's 1,500 sockets in a turn, and between turns the console repeats every call that is 200 ms old.
 With thousands under way, the repeats may crowd out the answers. A poll would then time out after 2 s, and the next come 6 s later.
+
+Commit a5b45cbe reads every socket before each tick. In three runs, on another machine of the same kind, p50 was 1.05, 0.79 and 0.97 s, and p99 8.68, 2.52 and 2.69 s.
+That looks better, but lies within the range of the runs before. It came too late for 0.6.0, and was reverted.
+Those runs also counted 605, 105 and 92 lines about silent controllers or unknown sections, though none had been stopped. So polls do time out. The console never took over 0.8 of a core in a second, so the late answers may not be its own doing.
+Two things are untried: polling again at once after a first timeout, and finding whether it is the call for a status or for the log that times out.
 
 ## Three answers that testers doubted
 
