@@ -77,3 +77,7 @@ Both runs of seed 1380030 on three hosts broke it, 5 and 3 times, and neither ru
   To prove this, and to mend it, the trace must also say when a controller took such an order. That has not been done.
 - Two were a close that was "served, but the switchgear shows otherwise". It had found the tie closed, and its answer waited for the log while a later `open` was carried out.
   When the tie then began to close by itself, the checker took the old close as not yet met. That was the checker's mistake, and is mended.
+
+## The repeat on 0.6.0
+
+The interlock, the keeper and the lab have all changed since. Do the answers to the first two questions still hold on the released code? Ten hosts just missed the lab's rule on waits, so the repeat takes sixteen.

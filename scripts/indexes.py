@@ -46,6 +46,7 @@ def known_issues() -> Iterator[str]:
     yield f"# Known issues\n\n{MADE_HERE}\n"
     yield "The worst come first. Each links to its cause, beside [a test](testing.md#known-issues) that shows it."
     yield "[Testing](testing.md#results) says how often random runs fail, and [the limits](limits.md) what is assumed."
+    yield "**[Some faults that were seen on real processes](limits.md#faults-that-have-no-test) have no test yet.**"
     told: dict[str, list[str]] = {harm: [] for harm in HARMS}
     for about in sorted(ROOT.glob("known-issues/*/*/about.txt")):
         harm, summary = read(about.with_name("summary.txt")).splitlines()
