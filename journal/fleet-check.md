@@ -81,3 +81,25 @@ Both runs of seed 1380030 on three hosts broke it, 5 and 3 times, and neither ru
 ## The repeat on 0.6.0
 
 The interlock, the keeper and the lab have all changed since. Do the answers to the first two questions still hold on the released code? Ten hosts just missed the lab's rule on waits, so the repeat takes sixteen.
+
+### Why a controller stalls
+
+The 26 breaks of Own switch are **neither reproduced nor mended**. The longest lasted 5.3 s. This comes of reading the code and the record of seed 4600003.
+
+| suspect | finding |
+| --- | --- |
+| The join in `Log::run` | A job's outcome is taken only after its work on the disk is over. So the join can wait for a core, but not for a sync. |
+| Taking a push | A thread of its own stores the folder, and is joined only once it has finished. |
+| The bench's event files and switchgear pages | They are in memory. |
+| **Reading a log for an operator** | The main thread does this. A watcher asks for the log after each move, and the stalled controllers had mostly moved a few seconds before. |
+
+The last is the best guess. The first read after a write stores an access time, which can wait for the file system's journal even when the log is cached.
+The lab's slow disk would not show that, since it only delays the start of a write. The watchers' polls are not in the record, so no stall was matched to one.
+
+Commit 88cb0669 reads with `O_NOATIME`. Its test fails without that, but shows only that an access time was stored, and no stall. It came too late for 0.6.0's checks, and was reverted.
+It would not help a log that is not cached. The whole remedy is to read logs off the main thread.
+
+### No repeat on the final code
+
+The check was not repeated after the last fixes of 0.6.0, because time ran out. All results from several hosts are of commit e56195eb.
+A repeat should ask whether 16 hosts keep every wait for a core under 250 ms, and whether Own switch still breaks with commit 88cb0669.
