@@ -81,3 +81,21 @@ Both runs of seed 1380030 on three hosts broke it, 5 and 3 times, and neither ru
 ## The repeat on 0.6.0
 
 The interlock, the keeper and the lab have all changed since. Do the answers to the first two questions still hold on the released code? Ten hosts just missed the lab's rule on waits, so the repeat takes sixteen.
+
+Commit b3aec7cc played the audit of seed 4600004 once, with the same four power cuts. The plain storms were not repeated. Clients made 42,509 calls.
+**It exited 2 again**: the harness was up to 771 ms late, and one controller starved. So more hosts were not the cure.
+
+There was no unsafe move, no lost tag, hold or revision, and no break of Durable, True answers or Orders in turn. The push took 26.9 s.
+
+| promise | cases | what is known |
+| --- | --- | --- |
+| **Own switch** | 21 | Each lasted 0.5 to 1.1 s. All fell between 41 and 47 s, amid the cuts, and 18 while the harness was late. |
+| Restore; Refuse | 1; 1 | S14F7.7 stayed dark, refused for a hold that was not in its way. Not traced. It looks like a hold that the keeper set again. |
+| Operator | 50 | 44 were only late. Six closes were refused because a hold "may be newer". |
+| Pushes | 1 | A controller restarted during the push. The scenario had killed it, 771 ms later than planned. |
+| Agree; SCADA | 21; 465 | All were only late. |
+
+The console left 619 of 981 orders unsent.
+
+A second reader found that the join in `Log::run` can wait only for a core, and not for the disk. Its guess for the stalls is that the main thread reads the logs for watchers, and that such a read stores an access time.
+Commit 88cb0669 tried `O_NOATIME`. It was taken out, since no stall had been reproduced. That reader also found one stall of 5.3 s in the first record.

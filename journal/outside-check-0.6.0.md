@@ -128,3 +128,8 @@ Now a poll dates no value of a point that was last told as unknown. Not built: a
 
 **The move in a pause.** The events log gets a `Found` record with the move's very stamp, and `ask events` takes that move as not timed. `ask log` reads only the operations log, and still calls it timed.
 Not built: logging the move as `found_so`, which loses its cause and its order after any stall of 250 ms; and a mark in the operation itself, which would mend `ask log` too, but changes a stored format and a message.
+
+## The repeat on 0.6.0
+
+Commit b3aec7cc has a mend for the hanging driver and for each of the five wrong answers. It played seeds 11 and 13, which had met that driver, and the fresh seeds 22 and 23, once each. No check failed.
+[A second reader](second-reading-0.6.0.md) found four of the audits' allowances too wide, and they have not been narrowed.

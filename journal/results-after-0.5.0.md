@@ -125,3 +125,14 @@ These are fresh seeds, from 271000000, 272000000 and 273000000, with no driver. 
 | **Broke an "always" promise** | 0 | 3 | 9 | 2 |
 
 Four of those fourteen have since been mended, and the rest are known issues. Four are overloads beside generation.
+
+## The last storms on one machine
+
+Commit 4e435598 and 0.5.0 took turns at seeds 1380000, 1380015 and 1380030, on 32 virtual cores. A figure is the median, with the worst in brackets.
+
+| processes | controller | exit statuses | on time | a controller's mean memory | its radio | cores for all controllers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,400 | 4e435598 | 2, 2, 2 | 99.11% (93.50%) | 395 KiB | 6.6 kbit/s | 3.7 (4.2) |
+| | 0.5.0 | 2, 0, 2 | 99.10% (97.71%) | 357 KiB | 6.2 kbit/s | 3.2 (3.4) |
+| 12,000 | 4e435598 | 2, stopped after 140 s, 1 | 75.91% (10.70%) | 396 KiB | 5.6 kbit/s | 16.4 (24.9) |
+| | 0.5.0 | 2, 2, 1 | 84.57% (69.35%) | 356 KiB | 5.8 kbit/s | 14.7 (16.6) |
