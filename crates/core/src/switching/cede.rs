@@ -6,11 +6,13 @@
 
 use crate::capacity::overload::beyond_plan;
 use crate::messages::signal::Purpose;
+use crate::plan::Gain;
 use crate::situation::{Situation, Wishes};
 use crate::switching::execute::Executor;
 use crate::switching::waits::{
     CEDE_WITHIN, CESSION_GAP, GIVE_WAY_WITHIN, HANDOVER_WAITS_FOR, RIVAL_BOOKS_IN,
 };
+use crate::waits::RESTORE_BY;
 use larkspur_grid::Side;
 use larkspur_interlock::Stance;
 use larkspur_mesh::{Motive, Time};
@@ -28,6 +30,8 @@ pub struct Ceder {
     cessions: u8,
     /// For each side: since when the controllers have been free to restore it.
     restorable_since: [Option<Time>; 2],
+    /// Since when a plan has wanted this switch closed, or none has.
+    wanted: Option<(bool, Time)>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -45,6 +49,7 @@ impl Ceder {
     /// Runs before the executor, so that it comes before a close.
     pub fn step(&mut self, at: &Situation, executor: &mut Executor, wishes: &mut Wishes) {
         self.follow_load(at, executor);
+        self.follow_plans(at, executor.closer.is_some());
         for side in Side::BOTH {
             let is_restorable = !at.must_stay_dark(side) && at.authority().is_some();
             self.restorable_since[side] =
@@ -98,17 +103,35 @@ impl Ceder {
         }
     }
 
+    /// A plan that comes long after the last is for room that has come free since, which rivals may want too.
+    fn follow_plans(&mut self, at: &Situation, is_wanted: bool) {
+        let ended = self.wanted.take_if(|(was_wanted, _)| *was_wanted != is_wanted);
+        self.wanted.get_or_insert((is_wanted, at.clock.now));
+        if is_wanted && ended.is_some_and(|(_, since)| at.clock.now >= since + RESTORE_BY) {
+            self.searched = None;
+            self.load.iter_mut().for_each(|load| load.has_given_way = false);
+        }
+    }
+
+    /// What a close may still be put off for. Late in an outage that is only priority, and only for a fresh plan.
+    fn worthy_gain(&self, at: &Situation, fed: Side) -> Option<Gain> {
+        let is_fresh = |since: Time| !at.clock.waited(since, GIVE_WAY_WITHIN);
+        if is_fresh(self.restorable_since[fed]?) {
+            return Some(Gain::Load);
+        }
+        is_fresh(self.wanted?.1).then_some(Gain::Priority)
+    }
+
     fn give_way(&mut self, at: &Situation, fed: Side, executor: &mut Executor, wishes: &mut Wishes) {
         let is_about_to_close =
             executor.closer.is_some_and(|closer| closer.is_ready(at, executor.expects_relief(at, fed)));
-        if !is_about_to_close
-            || at.is_live(fed)
-            || self.restorable_since[fed].is_none_or(|since| at.clock.waited(since, GIVE_WAY_WITHIN))
-            || self.searched.replace((at.view.changes(), at.clock.now)).is_some()
-        {
+        if !is_about_to_close || at.is_live(fed) {
             return;
         }
-        if let Some(mut order) = at.layout().give_way(fed) {
+        if let Some(gain) = self.worthy_gain(at, fed)
+            && self.searched.replace((at.view.changes(), at.clock.now)).is_none()
+            && let Some(mut order) = at.layout().give_way(fed, gain)
+        {
             wishes.mark("a close gave way to a rival");
             order.yield_tenths = order.yield_tenths.max((RIVAL_BOOKS_IN.as_millis() / 100) as u8);
             self.load.iter_mut().for_each(|load| load.has_given_way = true);

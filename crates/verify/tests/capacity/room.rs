@@ -60,6 +60,25 @@ fn a_tie_keeps_nothing_back_for_load_that_another_switch_gave_up() {
 }
 
 #[test]
+fn priority_holds_for_room_or_a_backup_that_comes_late() {
+    let grid = grid(
+        "North; South",
+        "shops 1000; hospital 1000 priority=9; b1 100; b2 100; b3 100; x 1000",
+        "BS North shops 4000; BH North hospital 4000; TS shops b1; TH hospital b3; B1 b1 b2; B2 b2 b3; X b1 x;
+         BB South b1 1500",
+    );
+    for events in [
+        "1000 source_off source=North; 5000 open switch=X",
+        "1000 source_off source=North; 9000 open switch=X",
+        "0 open switch=X; 1000 source_off source=North; 1000 source_off source=South for_ms=7000",
+    ] {
+        for run in play(&grid, events, 17_000) {
+            assert_eq!(run.dark_at(17_000), ["shops", "x"], "{events}");
+        }
+    }
+}
+
+#[test]
 fn priority_holds_however_late_the_restoration_may_begin() {
     let mut grid = grid(
         "North; South",
