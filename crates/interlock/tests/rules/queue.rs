@@ -1,5 +1,5 @@
 use crate::bench::*;
-use larkspur_grid::Side::B;
+use larkspur_grid::Side::{A, B};
 use larkspur_grid::{Kind, Position, Switch};
 use larkspur_interlock::{Need, Request, Terms};
 
@@ -18,4 +18,19 @@ fn a_close_gives_up_its_place_for_a_plan_that_waits_further_down() {
     assert!(bench.locks[ordered].booking().unwrap().ask.is_some());
     bench.ask(T, Request::Book(B, Need::of_watts(40_000), Terms::Part(40_000)));
     assert_eq!([allowed(&bench, T), allowed(&bench, ordered)], [Some(40_000), None]);
+}
+
+/// A controller that has nothing queued may not step again for seconds.
+#[test]
+fn a_holder_stops_relaying_an_ask_in_the_step_in_which_it_hears_it_withdrawn() {
+    let mut bench = Bench::new(line());
+    bench.frozen.push(BA);
+    bench.ask(T, Request::Book(B, Need::of_watts(40_000), Terms::InTurn));
+    let relayed = |bench: &Bench| bench.locks[A1].sections()[A].members.own().asks.len();
+    assert_eq!(relayed(&bench), 1);
+
+    bench.step(T, &[Request::Unbook]);
+    bench.tell(T, A2);
+    bench.tell(A2, A1);
+    assert_eq!(relayed(&bench), 0);
 }
