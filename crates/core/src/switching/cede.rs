@@ -6,6 +6,7 @@
 
 use crate::capacity::overload::beyond_plan;
 use crate::messages::signal::Purpose;
+use crate::messages::why::Why;
 use crate::plan::Gain;
 use crate::situation::{Situation, Wishes};
 use crate::switching::execute::Executor;
@@ -30,6 +31,8 @@ pub struct Ceder {
     cessions: u8,
     /// For each side: since when the controllers have been free to restore it.
     restorable_since: [Option<Time>; 2],
+    /// And since when no cause has been known for it to stay dark.
+    clear_since: [Option<Time>; 2],
     /// Since when a plan has wanted this switch closed, or none has.
     wanted: Option<(bool, Time)>,
 }
@@ -49,11 +52,13 @@ impl Ceder {
     /// Runs before the executor, so that it comes before a close.
     pub fn step(&mut self, at: &Situation, executor: &mut Executor, wishes: &mut Wishes) {
         self.follow_load(at, executor);
-        self.follow_plans(at, executor.closer.is_some());
+        self.follow_plans(at, executor);
         for side in Side::BOTH {
             let is_restorable = !at.must_stay_dark(side) && at.authority().is_some();
             self.restorable_since[side] =
                 is_restorable.then(|| self.restorable_since[side].unwrap_or(at.clock.now));
+            self.clear_since[side] =
+                (!stands_refused(at, side)).then(|| self.clear_since[side].unwrap_or(at.clock.now));
         }
         let Some(Load { fed, interrupted_at, is_settled, has_given_way, .. }) = self.load else { return };
         if at.authority().is_none() {
@@ -93,7 +98,8 @@ impl Ceder {
             let (outage, interrupted_at) =
                 (at.section(fed).changes(), (!is_settled || is_returned).then_some(at.peers[fed].changed_at));
             let load = Load { fed, outage, interrupted_at, is_settled, has_given_way: false };
-            *self = Ceder { load: Some(load), restorable_since: self.restorable_since, ..Ceder::default() };
+            let Ceder { restorable_since, clear_since, .. } = *self;
+            *self = Ceder { load: Some(load), restorable_since, clear_since, ..Ceder::default() };
         }
         if let Some(load) = &mut self.load {
             let is_lost = at.is_live(load.fed) && at.lock.feeds() != Some(load.fed);
@@ -104,7 +110,8 @@ impl Ceder {
     }
 
     /// A plan that comes long after the last is for room that has come free since, which rivals may want too.
-    fn follow_plans(&mut self, at: &Situation, is_wanted: bool) {
+    fn follow_plans(&mut self, at: &Situation, executor: &Executor) {
+        let is_wanted = executor.closer.is_some();
         let ended = self.wanted.take_if(|(was_wanted, _)| *was_wanted != is_wanted);
         self.wanted.get_or_insert((is_wanted, at.clock.now));
         if is_wanted && ended.is_some_and(|(_, since)| at.clock.now >= since + RESTORE_BY) {
@@ -113,13 +120,13 @@ impl Ceder {
         }
     }
 
-    /// What a close may still be put off for. Late in an outage that is only priority, and only for a fresh plan.
+    /// What a close may still be put off for. Late in an outage that is only priority, and only while its way is new.
     fn worthy_gain(&self, at: &Situation, fed: Side) -> Option<Gain> {
         let is_fresh = |since: Time| !at.clock.waited(since, GIVE_WAY_WITHIN);
         if is_fresh(self.restorable_since[fed]?) {
             return Some(Gain::Load);
         }
-        is_fresh(self.wanted?.1).then_some(Gain::Priority)
+        self.clear_since[fed].is_none_or(is_fresh).then_some(Gain::Priority)
     }
 
     fn give_way(&mut self, at: &Situation, fed: Side, executor: &mut Executor, wishes: &mut Wishes) {
@@ -163,4 +170,9 @@ impl Ceder {
     pub fn watches_view(&self) -> bool {
         self.load.is_some_and(|load| load.interrupted_at.is_some())
     }
+}
+
+/// The holder of the section on this side has found a cause for it to stay dark.
+fn stands_refused(at: &Situation, side: Side) -> bool {
+    at.peers[side].all.iter().any(|peer| peer.notice.why.is_some_and(|why| why != Why::Working))
 }
