@@ -11,7 +11,7 @@ use larkspur_switchgear::Reading;
 
 impl Interlock {
     /// A hold darkened this side and has ended, and it can't yet tell that no part of that line has been fed.
-    pub(super) fn awaits_roll_call(&self, side: Side) -> bool {
+    pub fn awaits_roll_call(&self, side: Side) -> bool {
         self.bars.own_calls[side].is_some()
     }
 
