@@ -4,8 +4,10 @@
 
 **Cause.** The last look for rivals was taken only in the first 2 s in which a section might be restored, and once in each outage. That clock ran while there was nothing to compete for.
 
-**Fix.** A close also takes a last look within 2 s of getting its plan, however old the outage. It then gives way only to higher priority. A plan that comes 4.6 s or more after the switch's last
+**Fix.** A close also takes a last look within 2 s of when its section last stood refused, however old the outage. It then gives way only to higher priority. A plan that comes 4.6 s or more after the switch's last
 is a new contest, with a new look.
+
+**Wrong guess.** The first form looked within 2 s of any plan. In a `mixed` storm a tie then gave way 4.3 s into a restoration, and about 35 more sections were late.
 
 **Not taken.** Giving way that late for more load of the same priority. [Giving way adds a round](../../room.md#giving-way-on-long-feeders), and a late piece has no time for one.
 
