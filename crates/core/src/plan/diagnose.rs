@@ -76,6 +76,18 @@ impl Layout<'_> {
             && !self.members(cell).any(|edge| self.account(edge, cell).repaired)
     }
 
+    /// For a section that counts as faulted. One member that has located the fault is enough to call it one.
+    pub(super) fn why_no_path_through(&self, cell: usize) -> Why {
+        let key = self.domain.cells[cell].key;
+        let has_located =
+            |edge: usize| self.mark_by(edge, cell) == Mark::Faulted && !self.account(edge, cell).suspected;
+        if self.members(cell).any(has_located) {
+            Why::NoPath { fault: Some(key) }
+        } else {
+            Why::PastSuspect(key)
+        }
+    }
+
     /// Of two members that are cut apart each gives the other up, and this controller is not the one to blame.
     pub(super) fn silence_in(&self, cell: usize) -> Option<Why> {
         let is_member = self.members(cell).any(|edge| edge == self.own);

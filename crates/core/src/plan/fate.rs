@@ -40,7 +40,9 @@ impl Layout<'_> {
             Why::AutomationOff(at) => has(at, State::AUTOMATION_OFF),
             // An approval leaves the setting as it is, and may yet fail.
             Why::AdviseOnly(at) => has(at, State::ADVISES).filter(|advises| !advises),
-            Why::NoPath { fault: Some(at) } => cell(at).map(|cell| self.is_faulted(cell)),
+            Why::NoPath { fault: Some(at) } | Why::PastSuspect(at) => {
+                cell(at).map(|cell| self.is_faulted(cell))
+            }
             Why::SourceOff(at) => {
                 cell(at).map(|cell| self.members(cell).any(|edge| self.reads_dark(edge, cell)))
             }

@@ -48,7 +48,7 @@ fn gravity(why: Why) -> u8 {
         _ if why.is_doubt() => 6,
         Why::FaultUnheard(_) => 8,
         Why::SourceOff(_) => 9,
-        Why::NoPath { fault: Some(_) } => 10,
+        Why::NoPath { fault: Some(_) } | Why::PastSuspect(_) => 10,
         _ => match why.reason() {
             Reason::NoCapacity => 1,
             Reason::LowVoltage => 2,
@@ -69,7 +69,9 @@ fn graver(nearer: Why, further: Option<Why>) -> Why {
 fn joined(trail: Why, rest: Why) -> Why {
     match (trail, rest) {
         (Why::Silent(_) | Why::FaultUnheard(_), Why::SourceOff(_)) => trail,
-        (Why::Silent(_) | Why::FaultUnheard(_), Why::NoPath { fault: Some(at) }) => Why::FaultUnheard(at),
+        (Why::Silent(_) | Why::FaultUnheard(_), Why::NoPath { fault: Some(at) } | Why::PastSuspect(at)) => {
+            Why::FaultUnheard(at)
+        }
         _ => graver(trail, Some(rest)),
     }
 }
@@ -224,7 +226,7 @@ impl Routes<'_> {
         trail.watts = trail.watts.saturating_add(self.layout.load(trail.cell).watts);
         let stop = match self.layout.is_faulted(trail.cell) {
             true if self.in_touch[trail.cell] && self.layout.silence_in(trail.cell).is_none() => {
-                Some(Why::NoPath { fault: Some(key) })
+                Some(self.layout.why_no_path_through(trail.cell))
             }
             true => Some(Why::FaultUnheard(key)),
             false => self.layout.stop_in(trail.cell),

@@ -20,6 +20,8 @@ use std::time::Duration;
 pub struct Teller {
     standing: Standing,
     told: Option<Why>,
+    /// Since when other answers have shown in place of what it told.
+    unseen_since: Option<Time>,
     /// Since when it has been dark and not faulted.
     owed_since: Option<Time>,
     /// How much of that is a lost source's ride-through.
@@ -96,7 +98,9 @@ impl Teller {
     pub fn due(&mut self, evidence: &Evidence, clock: &Clock) -> Option<Answer> {
         let Evidence { answer, sightings, .. } = *evidence;
         if answer.why == Why::Faulted {
-            (self.standing, self.told) = (Standing::Nothing, None);
+            if !self.told.is_some_and(|told| sightings.stands(told)) {
+                (self.standing, self.told) = (Standing::Nothing, None);
+            }
             // A fault that is found late may have been repaired long ago, so only one that stands stops the clock.
             if sightings.has_shown(answer, OUTLASTS_A_DELAY, clock) {
                 *self = Teller::default();
@@ -105,6 +109,9 @@ impl Teller {
         }
         let owed_since = *self.owed_since.get_or_insert(clock.now);
         self.follow_cause(evidence, clock.now);
+        // A cause that silences hide lapses late, though it may have ended as they began.
+        let is_unseen = self.told.is_some_and(|told| told.without_figure() != answer.why.without_figure());
+        let is_overdue = clock.lasted(is_unseen, &mut self.unseen_since, BUSY_AFTER - OUTLASTS_A_DELAY);
         let turn = if evidence.speaks_first { Duration::ZERO } else { MEMBERS_WAIT };
         let lasting = |wait: Duration| {
             // A figure may be from a view that is still moving.
@@ -126,7 +133,7 @@ impl Teller {
         if comes_and_goes && is_short && sightings.has_silence() && self.standing != Standing::Nothing {
             return None;
         }
-        let can_wait = comes_and_goes || evidence.fate_of_told == Fate::Stands;
+        let can_wait = (comes_and_goes || evidence.fate_of_told == Fate::Stands) && !is_overdue;
         let may_stay_busy = |since| !clock.waited(since, LAST_CALL) && !sightings.is_steadily_short(clock);
         match self.standing {
             Standing::Cause => self.is_news(evidence).then(steady)?,

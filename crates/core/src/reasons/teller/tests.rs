@@ -57,6 +57,18 @@ fn a_silence_that_lasts_replaces_what_it_hides() {
 }
 
 #[test]
+fn a_cause_that_one_silence_after_another_hides_is_replaced_within_6_s() {
+    let answers = [(short(9), 3000), (silent("A"), 2500), (silent("B"), 2700), (no_path(), 3000)];
+    assert_eq!(told_beside(&[], Fate::Stands, &answers)[..2], [(2800, short(9)), (7600, silent("B"))]);
+}
+
+#[test]
+fn a_verdict_that_passes_at_once_takes_no_cause_back() {
+    let tag = Why::Tagged(Key::of("n1"));
+    assert_eq!(told(&[(tag, 7000), (Why::Faulted, 50), (tag, 3000)]), [(2800, tag)]);
+}
+
+#[test]
 fn a_silence_is_not_taken_back_while_another_route_only_looks_clear() {
     assert_eq!(told(&[(silent("A"), 3000), (BUSY, 3000), (silent("A"), 9000)]), [(2800, silent("A"))]);
 }
