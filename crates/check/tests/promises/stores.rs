@@ -47,3 +47,13 @@ fn a_hold_may_come_back_only_if_its_lift_can_have_been_missed() {
     assert!(!comes_back("2000 cut T N2 for_ms=3000"));
     assert!(!comes_back("2000 cut N1 N2 for_ms=8000"));
 }
+
+#[test]
+fn a_hold_that_was_lifted_between_two_losses_in_one_start_is_judged_when_it_comes_back() {
+    let first = "1000 open T; 1010 served T open; 2000 new_store T; 2000 kill T for_ms=10";
+    let script =
+        format!("{first}; 3000 release T; 3010 served T release; {}; 4200 latch T hold", replaced(4000, "T"));
+    let refused = "6000 fault n1; 6080 trips BN; 6100 located BN n1; 6500 opens N1; \
+                   9000 refused N1 held_open n2 n3 detail=T~is~held.";
+    bench().with_drivers().keeps(Refuse, &format!("{script}; {refused}"));
+}
