@@ -329,13 +329,14 @@ fn judge_fall_back(world: &World, faults: &Faults, section: usize, given: &Given
 }
 
 /// What the reason named has rightly been seen to end. A hold has been released, or automation is being turned on. Or a
-/// fault or a source's outage has ended, and word of the next one there may still be on its way.
+/// hold, a fault or a source's outage has ended, and word of the next one there may still be on its way.
 fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given) -> bool {
     let (history, names) = (&world.history, |id: &str| has_word(detail, id));
     let began_again = |state| history.spans(state).last().map(|span| span[0]).filter(|&began| began > at);
     let is_news = |t: f64| t > world.now - HEARING_MS;
     let is_released = |switch: usize| {
-        (at..=world.now).contains(&history.until(State::Held(switch)))
+        let held = State::Held(switch);
+        ((at..=world.now).contains(&history.until(held)) || began_again(held).is_some_and(is_news))
             && names(&format!("{} is held", world.switch_id(switch)))
     };
     let is_turning_on = |(ix, feeder): (usize, &Feeder)| {

@@ -275,6 +275,18 @@ fn a_repair_may_be_told_as_busy_until_word_of_the_next_fault_there_can_have_come
 }
 
 #[test]
+fn a_release_may_be_told_as_busy_until_word_of_the_next_hold_there_can_have_come() {
+    let held = "1000 hand_open N1; 1000 drops N1; 2000 refused N1 held_open n2 n3 detail=N1~is~held.";
+    let script = |events: &str, busy_at: u32| format!("{held}; {events}; {busy_at} refused N1 busy n2");
+    let fell_back =
+        |script: String| bench().judge(&script).violations.iter().any(|it| it.sentence.contains("fell back"));
+    let again = "8000 release N1; 8010 served N1 release; 8900 hand_open N1";
+    assert!(!fell_back(script(again, 9010)));
+    assert!(fell_back(script(again, 11_000)));
+    assert!(fell_back(script("8900 hand_open N1", 9010)));
+}
+
+#[test]
 fn automation_that_is_being_turned_on_is_not_surely_still_off() {
     let off = "0 automation_off BN; 10 served BN automation_off";
     let told = "refused N1 held_open n2 n3 detail=Automation~is~off~at~BN.";
