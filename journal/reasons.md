@@ -183,7 +183,7 @@ Each rule has a saved run or a test. The timing was chosen on 37 deep feeders cu
 | The same, and a hold on a route waits too (53884eac) | 0 | 8,554 | 2,588 |
 
 Those counts are small. The last form was aimed at the 7 runs in which a hold fell back to `busy`, and mended none. In the three that were read, the hold had really ended, and the operator had opened the same switch again
-80 to 700 ms before the `busy`. That is `a-hold-that-returns-is-called-busy`. The checker was not changed.
+80 to 700 ms before the `busy`. [The checker has since been changed](bugs/lab-and-checks/a-hold-that-returns-is-called-busy.md).
 
 "Booked" is true by the promises, but the checker doesn't yet count booked room as used. So it now blames that sentence in `room-kept-for-far-spurs`.
 
@@ -234,6 +234,13 @@ The wait for silences took 12 storms on `case136ma` from 2,686 refusals to 2,721
 
 **What failed.** Leaving out the figure for a device in a dead time changed nothing: the double count came from another breaker's word. Nor did having a `normalize` weigh its own route by the view.
 In `sensors` seed 1194 it still names a tie's shortfall, though the bound on losses at its own breaker is what stops it.
+
+## A fourth sorting
+
+The 31 runs that CI filed under broad wordings were read unshrunk, and each cause that is left now has a folder of its own in `known-issues/`. Seven causes were mended in the controller, and two in the checker.
+The largest group, six runs, called a suspect in the way a fault. That sentence is mended, but the runs still fail for as long as the suspect is needless.
+
+**What failed.** Letting an unheard fault stand by its records, as a heard one does, did not help `bypass` 94: it failed on 1 of 20 network seeds before, and on 2 after. That was taken out again.
 
 ## What is left
 
