@@ -68,8 +68,10 @@ impl<'a> Limits<'a> {
             if !shared.before.contains(&feed.switch) {
                 return f64::INFINITY;
             }
-            let mut other_kw =
-                shared.other_load_kw + (load_kw(*section) - grid.sections()[*section].load_kw).max(0.0);
+            let (planned, drawn_kw) = (&grid.sections()[*section], load_kw(*section));
+            let crossing_kw =
+                shared.other_load_kw - shared.spur_load_kw + (drawn_kw - planned.load_kw).max(0.0);
+            let mut other_kw = shared.spur_load_kw + crossing_kw.min(drawn_kw + planned.der_kw);
             for other in
                 flow.branches.iter().filter(|it| it.parent == branch.parent && it.switch != branch.switch)
             {
