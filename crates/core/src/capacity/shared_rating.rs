@@ -3,7 +3,8 @@
 //!
 //! A share bounds what may be booked, so that closes need not know of each other. Only the real rating makes load be given up.
 
-use super::overload::stated_watts;
+use super::metering::Balance;
+use super::overload::{own_notice, stated_watts};
 use crate::situation::Situation;
 use larkspur_grid::{Key, SharedRating, Side};
 
@@ -24,7 +25,9 @@ fn is_fed_through(at: &Situation, supply: Side, shared: &SharedRating<Key>) -> b
 /// The load above its plan that crosses the manual switch, and not this one. What no member accounts for may lie beyond it.
 fn unplanned_beside(at: &Situation, supply: Side, shared: &SharedRating<Key>, own_watts: u32) -> i64 {
     let holder = at.section(supply).members.holder();
-    let (mut by_difference, mut beyond) = (-i64::from(own_watts), 0);
+    // A light member hides load from the difference, but that still works where one is silent or measures no kW.
+    let mut by_difference = -i64::from(own_watts);
+    let mut beyond = i64::from(own_notice(at, supply).section_excess_watts.unwrap_or(0));
     for (ix, member, peer) in at.others(supply) {
         let told = i64::from(peer.notice.load.unplanned_watts);
         if Some(ix) == holder {
@@ -48,8 +51,30 @@ fn cold_beside(at: &Situation, supply: Side, shared: &SharedRating<Key>) -> i64 
     let in_use = spurs.map(|(_, member, peer)| {
         i64::from(stated_watts(member.status.stake.draw).saturating_sub(peer.notice.load.idle_watts))
     });
-    let in_section = if at.section(supply).is_cold() { watts(shared.cold_kw) } else { 0 };
-    in_section + (in_use.sum::<i64>() - watts(shared.spur_load_kw)).max(0)
+    cold_in_section(at, supply, shared) + (in_use.sum::<i64>() - watts(shared.spur_load_kw)).max(0)
+}
+
+fn cold_in_section(at: &Situation, supply: Side, shared: &SharedRating<Key>) -> i64 {
+    if at.section(supply).is_cold() { watts(shared.cold_kw) } else { 0 }
+}
+
+/// What crosses the manual switch and not this one, by the members' readings. The section's own load crosses as far as
+/// that is planned, and with all that it has above its plan.
+fn measured_beside(at: &Situation, supply: Side, shared: &SharedRating<Key>) -> Option<i64> {
+    let balance = Balance::of(at, supply)?;
+    let planned = watts(shared.other_load_kw - shared.spur_load_kw) + cold_in_section(at, supply, shared);
+    let beyond = balance.outflows.iter().filter(|(name, _)| !shared.before.contains(name));
+    let in_section = (planned + i64::from(balance.excess_watts)).min(balance.most_load_watts);
+    Some(in_section + beyond.map(|(_, watts)| watts).sum::<i64>())
+}
+
+/// The same by their bookings, for when a reading is lacking.
+fn booked_beside(at: &Situation, supply: Side, shared: &SharedRating<Key>, own_watts: u32) -> i64 {
+    let in_use = |other: &Sharer| (other.booked_watts - other.idle_watts).max(0);
+    watts(shared.other_load_kw)
+        + other_sharers(at, supply, shared).iter().map(in_use).sum::<i64>()
+        + unplanned_beside(at, supply, shared, own_watts)
+        + cold_beside(at, supply, shared)
 }
 
 /// Another switch with a share.
@@ -100,10 +125,8 @@ pub fn most_flow_watts(at: &Situation, fed: Side, own_watts: u32) -> u32 {
     let Some(shares) = &at.slice().shares else { return at.lock.site().lines[fed].rating_watts };
     let supply = fed.other();
     let left = |shared: &SharedRating<Key>| {
-        let in_use = |other: &Sharer| (other.booked_watts - other.idle_watts).max(0);
-        let others: i64 = other_sharers(at, supply, shared).iter().map(in_use).sum();
-        let unplanned = unplanned_beside(at, supply, shared, own_watts);
-        watts(shared.rating_kw - shared.other_load_kw) - others - unplanned - cold_beside(at, supply, shared)
+        let beside = measured_beside(at, supply, shared);
+        watts(shared.rating_kw) - beside.unwrap_or_else(|| booked_beside(at, supply, shared, own_watts))
     };
     let above = shares.sides[supply].iter().filter(|shared| is_fed_through(at, supply, shared)).map(left);
     let below = shares.sides[fed].iter().map(|shared| watts(shared.rating_kw));

@@ -3,7 +3,8 @@
 use larkspur_grid::Key;
 use serde::{Deserialize, Serialize};
 
-/// All of it is zero but `idle_watts` and `generated_watts`, unless some load exceeds its plan or a breaker has just restarted.
+/// All of it is zero but `idle_watts` and `generated_watts`, unless some load exceeds its plan, a breaker has just restarted
+/// or the section has a manual switch with a rating.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LoadNotice {
     /// To its supply: the part of its draw that is booked and not flowing, such as an escrow.
@@ -27,6 +28,18 @@ pub struct LoadNotice {
     pub excess_watts: u32,
     /// The switch at or beyond that section which is to open, or to choose a cut beyond itself.
     pub give_up: Option<Key>,
+    /// From a switch with a share of a rating in the section: how far the section's own load has stood above its plan.
+    pub section_excess_watts: Option<u32>,
+    /// From every member of such a section that measures its flow.
+    pub metered: Option<Metered>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Metered {
+    /// What the switch brings into the section. It is negative for what it takes out.
+    pub inflow_kw: i32,
+    /// From the switch that feeds the section: what it has booked for the section's own load, and for losses.
+    pub kept_watts: u32,
 }
 
 /// What a breaker measures. It is sent as one number.

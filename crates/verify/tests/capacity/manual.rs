@@ -91,3 +91,82 @@ fn load_beyond_it_counts_as_cold_only_while_it_is() {
         }
     }
 }
+
+/// The spur l leaves n1, before N1.
+fn with_heavy_spur(tie_from: &str) -> Value {
+    let mut grid = with_spur("n1", tie_from);
+    grid["sections"][3]["load_kw"] = json!(1500);
+    grid
+}
+
+#[test]
+fn a_light_spur_hides_no_load_from_a_close() {
+    for tie_from in ["n3", "n2"] {
+        for trouble in [
+            "",
+            "23500 kill switch=T for_ms=300;",
+            "23500 kill switch=N2 for_ms=300;",
+            "20000 kill switch=L;",
+        ] {
+            let events = format!(
+                "{BYPASS}; 16000 load section=l kw=900; 16000 load section=n2 kw=700; {trouble} 24000 fault section=s1"
+            );
+            for run in play(&with_heavy_spur(tie_from), &events, 36_000) {
+                assert!(!run.moves_since(0).contains(&"closes T".into()), "{tie_from} {trouble}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_light_spur_hides_no_overload() {
+    for tie_from in ["n3", "n2"] {
+        let events = format!(
+            "{BYPASS}; 16000 fault section=s1; 24000 load section=l kw=900; 24000 load section=n2 kw=700; \
+             40000 load section=n2 kw=100"
+        );
+        for run in play(&with_heavy_spur(tie_from), &events, 52_000) {
+            assert_eq!(run.dark_at(29_000), ["s1", "s2"]);
+            assert_eq!(run.moves_since(24_000), ["opens T", "closes T"]);
+        }
+    }
+}
+
+#[test]
+fn a_light_branch_beyond_it_counts_as_it_is_measured() {
+    let switches = "BN North n1 9000; N1 n1 n2 rating_kw=3000; L n2 l; N2 n2 n3; TU n3 s1; T n2 s2; S1 s1 s2; \
+                    BS South s1 9000";
+    let grid = grid("North; South", "n1 100; n2 100; n3 2000; l 100; s1 100; s2 350", switches);
+    let events = format!(
+        "{BYPASS}; 16000 load section=n3 kw=800; 24000 fault section=s1; 30000 load section=l kw=600; \
+         40000 load section=n3 kw=2000"
+    );
+    for run in play(&grid, &events, 46_000) {
+        assert_eq!(run.dark_at(40_000), ["s1"]);
+        assert_eq!(run.dark_at(45_000), ["s1", "s2"]);
+    }
+}
+
+#[test]
+fn the_sections_own_excess_is_relieved_wherever_it_lies_since_every_reading_is_the_same() {
+    for heavy in ["n1", "n2"] {
+        let events = format!("{BYPASS}; 16000 fault section=s1; 24000 load section={heavy} kw=400");
+        for run in play(&with_spur("n2", "n2"), &events, 30_000) {
+            assert_eq!(run.moves_since(24_000), ["opens T"]);
+        }
+    }
+}
+
+#[test]
+fn no_more_crosses_it_than_comes_into_its_section() {
+    let switches = "BN North n1 9000; N1 n1 n2 rating_kw=3000; L n2 l; T n2 s2; S1 s1 s2; BS South s1 9000";
+    let grid = grid("North; South", "n1 100; n2 2000; l 100; s1 100; s2 700", switches);
+    let events = format!(
+        "{BYPASS}; 16000 load section=n2 kw=800; 24000 fault section=s1; 30000 load section=l kw=600; \
+         40000 load section=l kw=1600"
+    );
+    for run in play(&grid, &events, 46_000) {
+        assert_eq!(run.dark_at(40_000), ["s1"]);
+        assert_eq!(run.dark_at(45_000), ["s1", "s2"]);
+    }
+}
