@@ -99,9 +99,11 @@ impl Grid {
         for old in earlier {
             let Some(switch) = self.switch_index(&old.edge().id) else { continue };
             let bypassed = old.contacts().filter(|contact| self.manual_switch(&contact.id).is_some());
+            let is_open =
+                |it: &Neighbour| self.manual_switch(&it.id).is_some_and(|it| it.normal == Position::Open);
             let retired = |it: &Neighbour| Neighbour {
                 edge: None,
-                shares: [false; 2],
+                shares: if is_open(it) { it.shares } else { [false; 2] },
                 common: [].into(),
                 ..it.clone()
             };

@@ -28,6 +28,7 @@ pub struct Slice {
     /// In order of key. Empty unless [`Domain::reach`] is 2.
     pub bypasses: Vec<Bypass>,
     /// The bypassed controllers that it once had links to. It tells any of them that wakes to move nothing.
+    /// One that stands open still `shares` the section that it bounds.
     pub retired: Vec<Neighbour>,
     /// Some section of the whole grid has generation, so voltage may outlast its supply.
     pub has_generation: bool,

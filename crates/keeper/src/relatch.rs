@@ -212,7 +212,7 @@ impl Boundaries {
             && self.latched(side, now).is_none()
     }
 
-    /// A bypass has joined the latched line whole to others, each of which has a member to speak for it.
+    /// A bypass has left the latched line as it was, or joined it whole to others, each of which has a member to speak for it.
     pub fn is_witnessed_merger(self, slice: &Slice, side: Side, now: &Reading) -> bool {
         let members = &slice.domain.cells[usize::from(slice.edge().ends[side])].members;
         let key = |member: usize| slice.domain.edges[usize::from(members[member])].key;
@@ -225,7 +225,9 @@ impl Boundaries {
                 .any(|tagged_at| Lines::read(now).with(digest(&keys, tagged_at)).is_some())
         };
         let halves = slice.joints[side].halves(own).unwrap_or_default();
-        halves.iter().any(|half| slice.retired.iter().any(|bypassed| was_boundary(half, bypassed.key)))
+        let whole = Vec::from_iter(0..members.len());
+        slice.retired.iter().any(|tie| tie.shares[side] && was_boundary(&whole, tie.key))
+            || halves.iter().any(|half| slice.retired.iter().any(|bypassed| was_boundary(half, bypassed.key)))
     }
 
     /// The lines that a life begins with.

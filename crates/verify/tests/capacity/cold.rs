@@ -180,3 +180,16 @@ fn a_merged_section_is_warm_if_the_members_know_that_of_every_part() {
         assert_eq!(run.dark_at(47_000), ["n2"]);
     }
 }
+
+#[test]
+fn the_bypass_of_a_tie_leaves_its_section_as_warm_or_cold_as_it_was() {
+    let switches = "BN North n1 9000; N1 n1 n2; T n2 s1; BS South s1 1100; TU n2 w1; BW West w1 9000";
+    let mut grid = grid("North; South; West", "n1 500; n2 500; s1 500; w1 500", switches);
+    grid["cold_load"] = json!({"after_ms": 20_000, "factor": 2, "for_ms": 40_000});
+    let bypass = "25000 kill switch=TU; 30000 bypass switch=TU made_safe=true; 42000 fault section=n1";
+    for (outage, dark) in [("", &["n1"][..]), ("500 open switch=N1; 22000 close switch=N1;", &["n1", "n2"])] {
+        for run in play(&grid, &format!("{outage} {bypass}"), 52_000) {
+            assert_eq!(run.dark_at(47_000), dark);
+        }
+    }
+}
