@@ -242,6 +242,8 @@ The largest group, six runs, called a suspect in the way a fault. That sentence 
 
 **What failed.** Letting an unheard fault stand by its records, as a heard one does, did not help `bypass` 94: it failed on 1 of 20 network seeds before, and on 2 after. That was taken out again.
 
+One run of `all` 1370 told a passing shortfall at the last call after `busy`. Other work then moved its timing, and none of 40 network seeds shows it, so it has no folder. Its cause is not mended.
+
 ## What is left
 
 The goal of one false reason in 10,000 runs is missed. Most of what is left says just what the controllers heed, and the fault is that they heed it. In order of size:
