@@ -45,6 +45,7 @@ fn in_walks_that_once_broke() {
         ("one-tie", 772),
         ("recloser", 10_239),
         ("recloser", 18_242),
+        ("recloser", 18_897),
         ("thin-backup", 7395),
         ("thin-backup", 18_608),
         ("two-ties", 3811),
@@ -66,7 +67,9 @@ fn in_walks_that_once_broke() {
     }
     let without = ["second_fault", "reclose", "source_off", "dead_voltage_sensor"];
     assert_holds_without(&without, Grids::RANDOM, |grids, menu| walk(grids, menu, 1663..1664));
-    for (name, seed) in [("chain", 998), ("recloser", 1866)] {
+    for (name, seed) in
+        [("chain", 998), ("recloser", 1866), ("two-ties", 2100), ("two-ties", 2189), ("parallel", 2665)]
+    {
         assert_holds_without(&[], name, |grids, menu| walk(grids, menu, seed..seed + 1));
     }
 }

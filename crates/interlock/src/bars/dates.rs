@@ -36,13 +36,28 @@ pub struct Dating {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Answer {
-    pub id: u32,
+    to: Addressee,
     /// Tells two answers apart that give the same age at different times.
     edition: u8,
     age_ms: u32,
     hold: Option<Key>,
     may_follow_outage: bool,
     above: Above,
+}
+
+/// Whom an answer is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Addressee {
+    /// Of the question or the call.
+    pub id: u32,
+    /// The switches that a call had crossed. In a ring, the answer may rest on that of a caller who has crossed more.
+    pub hops: u8,
+}
+
+impl Addressee {
+    pub fn first(id: u32) -> Addressee {
+        Addressee { id, hops: 0 }
+    }
 }
 
 /// What is known of the holds that a bar stands for. The worst comes last.
@@ -151,19 +166,19 @@ impl SideDates {
         }
     }
 
-    pub fn answer_of(&self, member: usize, id: u32) -> Option<Newest> {
-        let heard = self.heard.iter().find(|&&(by, answer, _)| (by, answer.id) == (member, id));
+    pub fn answer_of(&self, member: usize, to: Addressee) -> Option<Newest> {
+        let heard = self.heard.iter().find(|&&(by, answer, _)| (by, answer.to) == (member, to));
         heard.map(|&(.., newest)| newest)
     }
 
     /// An answer stands as it was said for as long as it is true, so that the status rests.
-    pub fn answer(&mut self, answers: Vec<(u32, Newest)>, now: Time) {
+    pub fn answer(&mut self, answers: Vec<(Addressee, Newest)>, now: Time) {
         let earlier = std::mem::take(&mut self.said);
-        for (id, newest) in answers {
-            let standing = earlier.iter().find(|&&(said, meant)| (said.id, meant) == (id, newest));
+        for (to, newest) in answers {
+            let standing = earlier.iter().find(|&&(said, meant)| (said.to, meant) == (to, newest));
             let answer = standing.map(|&(said, _)| said).unwrap_or_else(|| {
                 self.editions = self.editions.wrapping_add(1);
-                Answer::new(id, self.editions, newest, now)
+                Answer::new(to, self.editions, newest, now)
             });
             self.said.push((answer, newest));
         }
@@ -179,11 +194,11 @@ impl SideDates {
 }
 
 impl Answer {
-    fn new(id: u32, edition: u8, newest: Newest, now: Time) -> Answer {
+    fn new(to: Addressee, edition: u8, newest: Newest, now: Time) -> Answer {
         let Newest { set_by, hold, may_follow_outage, above } = newest;
         let age = if set_by == Time::default() { Duration::MAX } else { now - set_by };
         let age_ms = age.as_millis().try_into().unwrap_or(u32::MAX);
-        Answer { id, edition, age_ms, hold, may_follow_outage, above }
+        Answer { to, edition, age_ms, hold, may_follow_outage, above }
     }
 
     fn heard_at(self, now: Time) -> Newest {

@@ -146,6 +146,7 @@ impl Voltages {
         };
         let tripped_unseen =
             feeds.filter(|&fed| may_have_fed(fed) && self.has_drawn_current_unseen(raw, fed, &sections[fed]));
+        let fed_unseen = feeds.filter(|&fed| self.has_fed_unseen(raw, fed, is_closing));
         let is_held_by_hand = raw.hold.is_some_and(|it| it.cause != HoldCause::Order);
         let was_opened_by_hand =
             is_held_by_hand && raw.hold != self.hold && raw.contacts == Contacts::At(Position::Open);
@@ -157,8 +158,8 @@ impl Voltages {
             }
         }
         for side in Side::BOTH {
-            let has_missed =
-                tripped_unseen == Some(side) || self.has_missed_a_spell(raw, side, sections, was_closed);
+            let has_missed = [tripped_unseen, fed_unseen].contains(&Some(side))
+                || self.has_missed_a_spell(raw, side, sections, was_closed);
             self.judge_sensor(side, raw, sections, has_missed);
         }
         let mut has_opened = was_closed && !self.closed;
@@ -286,6 +287,21 @@ impl Voltages {
         let is_uncounted =
             sensor.stand_in.is_some() || sensed.changes.wrapping_add(sensor.skew) == section.changes();
         raw.contacts == Contacts::At(Position::Open) && is_news && is_uncounted
+    }
+
+    /// It stands closed, and a current has gone in since the last reading, in a live spell that only its supply has counted.
+    fn has_fed_unseen(&self, raw: &Reading, fed: Side, is_closing: bool) -> bool {
+        let (record, sensor) = (raw.sides[fed].record, self.sides[fed]);
+        let moved = |side: Side| raw.sides[side].changes.wrapping_sub(self.sides[side].changes);
+        // A close sets off from a supply that is live already.
+        let spell = if is_closing { 1 } else { 2 };
+        raw.contacts == Contacts::At(Position::Closed)
+            && (is_closing || self.closed)
+            && sensor.stand_in.is_none()
+            && record != sensor.record
+            && record.seen(Flag::Into).or(record.missed_into).is_some_and(|age| age.spells == 0)
+            && moved(fed) == 0
+            && (spell..LEAP).contains(&moved(fed.other()))
     }
 
     /// Both sides fell together, and only the other has counted a live spell since, though the switch has stayed closed.

@@ -1,8 +1,8 @@
 //! Its part in telling whether a bar is newer than an operator's close. `crate::bars::dates` has the rule.
 
 use super::Interlock;
-use crate::bars::dates::{Above, Newest, Outage};
-use crate::bars::roll_call::Way;
+use crate::bars::dates::{Above, Addressee, Newest, Outage};
+use crate::bars::roll_call::{Call, Way};
 use crate::bars::warning::HeldBy;
 use crate::evidence::interruption::{fed_last, fell_together};
 use crate::evidence::timing::scene::Moment;
@@ -71,8 +71,9 @@ impl Interlock {
         section.ledger()?;
         let mut newest = self.date_of_wait_for_leave(side);
         for member in self.barring_members(side) {
-            let mut answer =
-                dates.answer_of(member, dates.asked()?).filter(|_| !self.bars.is_silent(side, member))?;
+            let mut answer = dates
+                .answer_of(member, Addressee::first(dates.asked()?))
+                .filter(|_| !self.bars.is_silent(side, member))?;
             answer.may_follow_outage |= !section.members.is_current(&section.members[member]);
             if !answer.may_follow_outage && dates.outage.counts.is_some() {
                 answer.set_by = answer.set_by.min(dates.outage.began_by);
@@ -197,13 +198,13 @@ impl Interlock {
     }
 
     /// Of the holds that have been given again since they darkened the section on this side, as its members answer a call.
-    fn newest_renewal_in(&self, side: Side, id: u32) -> Newest {
+    fn newest_renewal_in(&self, side: Side, caller: Addressee) -> Newest {
         let word_of = |member: usize| {
             if self.bars.is_silent(side, member) {
                 let above = Above::Silent(self.sections[side].members[member].name);
                 return Newest { above, ..Newest::default() };
             }
-            let answer = self.bars.dates.sides[side].answer_of(member, id);
+            let answer = self.bars.dates.sides[side].answer_of(member, caller);
             answer.unwrap_or(Newest { above: Above::Asked, ..Newest::default() })
         };
         self.must_answer(side, Way::Up).into_iter().map(word_of).fold(Newest::default(), Newest::or)
@@ -213,9 +214,8 @@ impl Interlock {
     fn answer_to_call(&self, side: Side, id: u32, reading: &Reading) -> Newest {
         let own = Some(self.date_of_own_hold(side, reading))
             .filter(|own| own.may_follow_outage && !self.darkens_nothing(side, reading));
-        let is_passed_on =
-            self.bars.roll_calls[side.other()].calls.iter().any(|it| it.id == id && it.hops > 0);
-        let above = is_passed_on.then(|| self.newest_renewal_in(side.other(), id));
+        let passed_on = self.bars.roll_calls[side.other()].calls.iter().find(|it| it.id == id && it.hops > 0);
+        let above = passed_on.map(|it| self.newest_renewal_in(side.other(), Addressee { id, hops: it.hops }));
         own.unwrap_or_default().or(above.unwrap_or_default())
     }
 
@@ -229,13 +229,15 @@ impl Interlock {
             let is_other_outage = onward != Newest::default() && !fell_together(reading);
             let onward = Newest { may_follow_outage: onward.may_follow_outage || is_other_outage, ..onward };
             let own = self.date_of_wait_for_leave(side).or(self.date_of_own_hold(side, reading));
-            let above =
-                self.bars.dates.sides[side].call_up.map(|(_, call)| self.newest_renewal_in(beyond, call));
-            Some((id, onward.or(own).or(above.unwrap_or_default())))
+            let above = self.bars.dates.sides[side]
+                .call_up
+                .map(|(_, call)| self.newest_renewal_in(beyond, Addressee::first(call)));
+            Some((Addressee::first(id), onward.or(own).or(above.unwrap_or_default())))
         });
         let calls =
             self.calls_heard(side).into_iter().filter(|it| it.way == Way::Up && !reading.event_untold);
-        let to_calls = calls.map(|call| (call.id, self.answer_to_call(side, call.id, reading)));
+        let to_calls = calls
+            .map(|Call { id, hops, .. }| (Addressee { id, hops }, self.answer_to_call(side, id, reading)));
         let answers = answer.into_iter().chain(to_calls).collect();
         self.bars.dates.sides[side].answer(answers, now);
     }
