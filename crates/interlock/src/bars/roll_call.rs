@@ -3,6 +3,7 @@
 //! Word of an operator's close can be cut off, so its absence shows nothing. The switch goes on barring the line until the
 //! answer has come from all of it that another supply could have reached. So does each switch that stands open
 //! inside the line, once it has its leave, since an operator may close the held switch with no roll call.
+//! If the line above it is live again by then, it also calls round through that, to the other branches.
 //!
 //! A call can also go up the line, to date the holds that darkened it. `super::dates` has its answers.
 
@@ -19,6 +20,8 @@ pub struct RollCall {
     pub calls: Vec<Call>,
     /// The calls to which it answers that nothing has been fed, here or beyond it.
     pub answered: Vec<u32>,
+    /// The calls round the line to which it answers that a part was fed.
+    pub denied: Vec<u32>,
     /// A silent controller beyond it, for which a call is waiting.
     pub awaited: Option<Key>,
     /// It stands open, and no held line runs on through it. A call needs no answer from it.
@@ -37,6 +40,16 @@ pub struct Call {
 pub enum Way {
     Down,
     Up,
+    /// Both ways, through all the line that went dark together.
+    Round,
+}
+
+/// The ids of the calls that a switch makes before it stops barring one side.
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct OwnCalls {
+    pub down: u32,
+    /// It starts on the other side.
+    pub round: Option<u32>,
 }
 
 /// The last calls that a switch has passed on to one side, each with the fewest hops that it has had.

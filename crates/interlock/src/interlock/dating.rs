@@ -51,7 +51,9 @@ impl Interlock {
     /// An answer that it has given rests on its members' answers, so it must know if they fall silent.
     pub fn is_dating_bars(&self) -> bool {
         let mut calls = self.bars.roll_calls.iter().flat_map(|said| &said.calls);
-        self.bars.dates.sides.iter().any(|side| side.relayed.is_some()) || calls.any(|it| it.way == Way::Up)
+        self.bars.dates.sides.iter().any(|side| side.relayed.is_some())
+            || calls.any(|it| it.way == Way::Up)
+            || self.is_calling_round()
     }
 
     fn may_be_newer_than_close(&self, newest: Newest) -> bool {

@@ -2,12 +2,12 @@
 
 use super::Interlock;
 use crate::bars::marks::Warned;
-use crate::bars::roll_call::{Call, MOST_CALLS, RollCall, Way, dead_ends};
+use crate::bars::roll_call::{Call, MOST_CALLS, OwnCalls, RollCall, Way, dead_ends};
 use crate::members::Member;
 use crate::need::Blocks;
 use crate::switch::Stance;
 use larkspur_grid::{Key, Side};
-use larkspur_switchgear::Reading;
+use larkspur_switchgear::{Cause, Reading};
 
 impl Interlock {
     /// A hold darkened this side and has ended, and it can't yet tell that no part of that line has been fed.
@@ -17,7 +17,16 @@ impl Interlock {
 
     /// The silent controller for which its own roll call on this side is waiting.
     pub fn roll_call_awaits(&self, side: Side) -> Option<Key> {
-        self.silent_to(side, self.bars.own_calls[side]?)
+        let OwnCalls { down, round } = self.bars.own_calls[side]?;
+        self.silent_to(side, down, Way::Down).or_else(|| self.silent_to(side.other(), round?, Way::Round))
+    }
+
+    /// Live line is not listened to closely, so a call through it would be slow to name a silent controller.
+    pub(super) fn is_calling_round(&self) -> bool {
+        Side::BOTH.into_iter().any(|side| {
+            let mut calls = self.bars.roll_calls[side].calls.iter();
+            calls.any(|it| it.way == Way::Round && self.silent_to(side, it.id, it.way).is_none())
+        })
     }
 
     pub(super) fn call_rolls(&mut self, reading: &Reading) {
@@ -31,15 +40,18 @@ impl Interlock {
             let beyond = side.other();
             for heard in self.calls_heard(side) {
                 let onward = self
-                    .call_to_pass_on(heard, beyond)
+                    .call_to_pass_on(heard, beyond, reading)
                     .filter(|&call| self.bars.passed_on[beyond].admit(call));
                 said[beyond].calls.extend(onward);
                 if heard.way == Way::Up {
                     continue;
                 }
-                if onward.is_some() && !self.yet_to_answer(beyond, heard.id).is_empty() {
-                    said[side].awaited = said[side].awaited.or(self.silent_to(beyond, heard.id));
-                } else if self.knows_of_no_feed(side, reading) {
+                let is_denied_beyond = onward.is_some() && self.is_denied(beyond, heard.id);
+                if heard.way == Way::Round && (is_denied_beyond || self.was_part_fed(side)) {
+                    said[side].denied.push(heard.id);
+                } else if onward.is_some() && !self.yet_to_answer(beyond, heard.id, heard.way).is_empty() {
+                    said[side].awaited = said[side].awaited.or(self.silent_to(beyond, heard.id, heard.way));
+                } else if self.knows_of_no_feed(side, heard.way, reading) {
                     said[side].answered.push(heard.id);
                 }
             }
@@ -48,9 +60,10 @@ impl Interlock {
     }
 
     fn own_calls(&self, side: Side) -> Vec<Call> {
-        let down = self.bars.own_calls[side].map(|id| (id, Way::Down));
+        let down = self.bars.own_calls[side].map(|own| (own.down, Way::Down));
+        let round = self.bars.own_calls[side.other()].and_then(|own| Some((own.round?, Way::Round)));
         let up = self.bars.dates.sides[side.other()].call_up.map(|(_, id)| (id, Way::Up));
-        down.into_iter().chain(up).map(|(id, way)| Call { id, hops: 0, way }).collect()
+        down.into_iter().chain(round).chain(up).map(|(id, way)| Call { id, hops: 0, way }).collect()
     }
 
     /// For a call, or for a closer's question.
@@ -67,12 +80,34 @@ impl Interlock {
             && !self.is_barred_from_above(side);
         self.bars.own_calls[side] = match self.bars.own_calls[side] {
             _ if !is_due => None,
-            Some(id) => Some(id),
-            None => Some(self.fresh_id(side)),
+            Some(own) => Some(own),
+            None => Some(self.begin_own_calls(side, reading)),
         };
-        if self.bars.own_calls[side].is_some_and(|id| self.yet_to_answer(side, id).is_empty()) {
+        let Some(OwnCalls { down, round }) = self.bars.own_calls[side] else { return };
+        if round.is_some_and(|id| self.is_denied(side.other(), id)) {
+            self.forgo_leave(side);
+        } else if self.yet_to_answer(side, down, Way::Down).is_empty()
+            && round.is_none_or(|id| self.yet_to_answer(side.other(), id, Way::Round).is_empty())
+        {
             (self.bars.own_calls[side], self.bars.marks[side].owes_roll_call) = (None, false);
         }
+    }
+
+    /// Leave that has come through dark line was given after the held switch's own call, which covered every branch.
+    fn begin_own_calls(&mut self, side: Side, reading: &Reading) -> OwnCalls {
+        let above = &self.sections[side.other()];
+        let has_been_lit = above.live || self.has_been_live_since_parting(side.other(), reading);
+        let calls_round = has_been_lit && above.bus.is_none() && self.was_inside_outage(reading);
+        OwnCalls { down: self.fresh_id(side), round: calls_round.then(|| self.fresh_id(side)) }
+    }
+
+    /// Its two sides last went dark together. The switch whose opening began an outage is the end of that line.
+    fn was_inside_outage(&self, reading: &Reading) -> bool {
+        reading.interruption.map_or(self.site.normal_feed().is_some(), |it| it.cause == Cause::Supply)
+    }
+
+    fn is_denied(&self, side: Side, id: u32) -> bool {
+        self.sections[side].members.others().any(|(_, it)| it.status.roll_call.denied.contains(&id))
     }
 
     /// Each call once, as the member that is nearest to its start makes it.
@@ -89,7 +124,7 @@ impl Interlock {
         calls
     }
 
-    fn call_to_pass_on(&self, heard: Call, beyond: Side) -> Option<Call> {
+    fn call_to_pass_on(&self, heard: Call, beyond: Side, reading: &Reading) -> Option<Call> {
         let (members, own) =
             (&self.sections[beyond].members, Call { hops: heard.hops.saturating_add(1), ..heard });
         let calls_it_better = |(ix, member): (usize, &Member)| {
@@ -101,6 +136,11 @@ impl Interlock {
         let runs_on = match heard.way {
             Way::Down => self.held_line_runs_on_to(beyond),
             Way::Up => self.may_have_hold_above(beyond.other()),
+            Way::Round => {
+                let is_joined = self.stance() != Stance::Open && self.sections[beyond].bus.is_none();
+                self.was_inside_outage(reading)
+                    && (is_joined || self.held_line_runs_on_to(beyond) || self.awaits_roll_call(beyond))
+            }
         };
         (runs_on && !is_called).then_some(own)
     }
@@ -123,7 +163,10 @@ impl Interlock {
             && !self.bars.marks[side].may_be_part_fed
     }
 
-    fn knows_of_no_feed(&self, side: Side, reading: &Reading) -> bool {
+    fn knows_of_no_feed(&self, side: Side, way: Way, reading: &Reading) -> bool {
+        if way == Way::Round && self.sections[side].live {
+            return !reading.event_untold;
+        }
         let is_feeding = self.stance() != Stance::Open && self.sections[side.other()].live;
         !matches!(self.stance(), Stance::Closing | Stance::Moving)
             && !reading.event_untold
@@ -132,8 +175,8 @@ impl Interlock {
             && !self.is_part_fed(side)
     }
 
-    fn yet_to_answer(&self, side: Side, id: u32) -> Vec<usize> {
-        let mut called = self.must_answer(side, Way::Down);
+    fn yet_to_answer(&self, side: Side, id: u32, way: Way) -> Vec<usize> {
+        let mut called = self.must_answer(side, way);
         called.retain(|&ix| !self.sections[side].members[ix].status.roll_call.answered.contains(&id));
         called
     }
@@ -143,7 +186,8 @@ impl Interlock {
         let (section, dead_ends) = (&self.sections[side], dead_ends(&self.site.slice, side));
         let is_excused = |ix: usize, member: &Member| {
             // To feed anything from here it would have had to ask, in the last live spell or of the ledger's holder.
-            let is_last_word = matches!(section.members.lag(member), Some(0 | 1))
+            let since_that_spell = 1 + u32::from(way == Way::Round && section.live);
+            let is_last_word = section.members.lag(member).is_some_and(|lag| lag <= since_that_spell)
                 || section.ledger().is_some_and(|ledger| {
                     section.members.in_epoch(member) && ledger[ix].number == member.status.number
                 });
@@ -156,8 +200,8 @@ impl Interlock {
     }
 
     /// A controller that keeps this call from being answered, on this side or further on.
-    fn silent_to(&self, side: Side, id: u32) -> Option<Key> {
-        self.yet_to_answer(side, id).into_iter().find_map(|ix| {
+    fn silent_to(&self, side: Side, id: u32, way: Way) -> Option<Key> {
+        self.yet_to_answer(side, id, way).into_iter().find_map(|ix| {
             let member = &self.sections[side].members[ix];
             if self.bars.is_silent(side, ix) { Some(member.name) } else { member.status.roll_call.awaited }
         })

@@ -117,8 +117,12 @@ impl Interlock {
             if !self.would_tell_of_feed(side.other()) {
                 self.bars.expects_feed_beyond[side] = None;
             }
+            // A call round the line may yet ask about the outage that this voltage has ended.
+            let is_kept = self.bars.marks[side].may_be_part_fed
+                && self.sections[side].live
+                && self.stance() == Stance::Open;
             self.bars.marks[side].may_be_part_fed =
-                self.is_part_fed(side) || self.bars.expects_feed_beyond[side].is_some();
+                is_kept || self.is_part_fed(side) || self.bars.expects_feed_beyond[side].is_some();
         }
     }
 
@@ -192,12 +196,12 @@ impl Interlock {
         }
     }
 
-    fn has_been_live_since_parting(&self, side: Side, reading: &Reading) -> bool {
+    pub(super) fn has_been_live_since_parting(&self, side: Side, reading: &Reading) -> bool {
         self.stance() == Stance::Open
             && (2..LEAP).contains(&self.bars.watch.changes_since_parting(reading, side))
     }
 
-    fn forgo_leave(&mut self, side: Side) {
+    pub(super) fn forgo_leave(&mut self, side: Side) {
         self.bars.marks[side].has_leave = false;
         self.bars.marks_before[side].has_leave = false;
         self.bars.marks[side.other()].warned = Warned::WhileOpen;
@@ -206,6 +210,13 @@ impl Interlock {
 
     pub(super) fn is_part_fed(&self, side: Side) -> bool {
         self.bars.part_fed_in[side] == Some(self.sections[side].changes())
+    }
+
+    /// In this side's present outage, or its last one if it is live.
+    pub(super) fn was_part_fed(&self, side: Side) -> bool {
+        let section = &self.sections[side];
+        self.bars.part_fed_in[side] == Some(section.changes().wrapping_sub(section.live.into()))
+            || (section.live && self.bars.marks[side].may_be_part_fed)
     }
 
     /// The warning on this side is over, and it has been closed throughout.

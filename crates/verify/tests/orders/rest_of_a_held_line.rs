@@ -148,3 +148,27 @@ fn a_restart_takes_no_tie_for_open_that_had_closed_before_it_died() {
         ["A3 open"]
     );
 }
+
+/// SPUR stands open with no hold behind A2, on another branch than A5.
+const SPUR_IS_OPEN: &str = "300 open A2; 2000 open A5; 2000 open SPUR; 3000 release SPUR";
+
+#[test]
+fn a_close_of_the_held_switch_lets_no_switch_on_another_branch_feed_the_rest() {
+    let grid = with_lateral(line(5), "spur", "a3", 100);
+    let cut = r#"4000 cut - {"between":["A4","A5"],"for_ms":20000}"#;
+    for killed in ["B1", "SPUR", "A3", "A4", "A5"] {
+        let kill = format!(r#"20000 kill {killed} {{"for_ms":500}}"#);
+        let story = run(&grid, &format!("{SPUR_IS_OPEN}; {cut}; 4500 close T; 9000 close A2; {kill}"));
+        assert_eq!(story.moves_from(9000.0), ["A2 closed"], "{killed}");
+        assert!(story.has_said("stays dark until an operator closes SPUR"), "{killed}");
+    }
+}
+
+#[test]
+fn another_branch_comes_back_once_it_hears_that_no_part_was_fed() {
+    let grid = with_lateral(line(5), "spur", "a3", 100);
+    for trouble in [r#"4000 cut - {"between":["A4","A5"],"for_ms":20000}"#, "100 kill T", "100 kill B1"] {
+        let story = run(&grid, &format!("{SPUR_IS_OPEN}; {trouble}; 9000 close A2"));
+        assert_eq!(story.moves_from(9000.0), ["A2 closed", "SPUR closed"], "{trouble}");
+    }
+}
