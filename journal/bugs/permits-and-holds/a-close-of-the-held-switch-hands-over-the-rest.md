@@ -15,5 +15,5 @@
 
 **Cost.** A switch that was cut off from the head of any outage now calls the roll before it is restored. On 1,000 seeds each of `holds`, `operators`, `failures` and `all`, no run failed.
 
-**What is left.** A switch on another branch than the fed part still closes, since it calls only its own branch. That is a known issue.
+**What is left.** A switch on another branch than the fed part still closed, since it called only its own branch. [That is fixed](a-close-of-the-held-switch-lets-another-branch-be-fed.md).
 We thought of keeping the held switch's call going through the live line. With a dead controller it would never end, and its bar would block later restorations.

@@ -66,8 +66,12 @@ pub enum Above {
     #[default]
     Dated,
     Asked,
-    /// This controller doesn't answer.
-    Silent(Key),
+    Silent {
+        /// The controller that doesn't answer.
+        name: Key,
+        /// The hold that darkened the line, if one is known of.
+        hold: Option<Key>,
+    },
 }
 
 /// The newest of some bars. The default is older than every order, and stands for none.

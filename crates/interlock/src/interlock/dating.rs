@@ -28,7 +28,7 @@ impl Interlock {
 
     /// The silent controller behind which a hold may have been given again since the operator's close was asked.
     pub fn silence_above(&self, fed: Side) -> Option<Key> {
-        if let Above::Silent(name) = self.word_needed_from_above(fed) { Some(name) } else { None }
+        if let Above::Silent { name, .. } = self.word_needed_from_above(fed) { Some(name) } else { None }
     }
 
     pub fn close_asked_at(&self) -> Option<Time> {
@@ -44,8 +44,10 @@ impl Interlock {
     /// Its own hold is dated by its order. A bar that dates from that hold's outage is only waiting for leave.
     pub fn newer_hold(&self, fed: Side) -> Option<Key> {
         let newest = self.newest_bar_in(fed)?;
-        let may_be_newer = self.may_be_newer_than_close(newest) || self.silence_above(fed).is_some();
-        newest.hold.filter(|&hold| may_be_newer && hold != self.site.name)
+        let unheard =
+            if let Above::Silent { hold, .. } = self.word_needed_from_above(fed) { hold } else { None };
+        let dated = newest.hold.filter(|_| self.may_be_newer_than_close(newest));
+        dated.or(unheard).filter(|&hold| hold != self.site.name)
     }
 
     /// An answer that it has given rests on its members' answers, so it must know if they fall silent.
@@ -203,7 +205,9 @@ impl Interlock {
     fn newest_renewal_in(&self, side: Side, caller: Addressee) -> Newest {
         let word_of = |member: usize| {
             if self.bars.is_silent(side, member) {
-                let above = Above::Silent(self.sections[side].members[member].name);
+                let hold =
+                    self.bars.warnings[side.other()].hold(self.site.name).filter(|&it| it != self.site.name);
+                let above = Above::Silent { name: self.sections[side].members[member].name, hold };
                 return Newest { above, ..Newest::default() };
             }
             let answer = self.bars.dates.sides[side].answer_of(member, caller);

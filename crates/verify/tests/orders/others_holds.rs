@@ -131,3 +131,19 @@ fn a_hold_is_named_before_a_fault_that_is_also_in_the_way() {
     let story = run(&with_lateral(line(2), "spur", "a1", 100), "0 fault a1; 1500 hand_open SPUR");
     assert!(story.sentences.last().unwrap().starts_with("SPUR is held open"), "{story:?}");
 }
+
+#[test]
+fn a_delayed_close_below_a_dead_controller_is_refused_in_its_name_and_not_for_an_older_hold() {
+    for (above, reason, words) in [
+        ("500 kill A2; 1500 fault a1", "unreachable", "The controller of A2 does not answer"),
+        ("500 open A2; 3000 kill A2", "held_open", "A2 is held open"),
+    ] {
+        let closes = r#"8000 open A3; 17000 close T {"age_ms":3000}; 25000 close T"#;
+        let story = run(&line(3), &format!("{above}; {closes}"));
+        assert!(
+            story.answers.ends_with(&[format!("T close: {reason}"), "T close: done".into()]),
+            "{story:?}"
+        );
+        assert!(story.sentences.iter().any(|it| it.contains(words) && it.contains("ask close")), "{story:?}");
+    }
+}
