@@ -77,12 +77,12 @@ fn run(grid: &Value, events: &str) -> Story {
         let words: Vec<&str> = text.split_whitespace().collect();
         let mut event: Value = serde_json::from_str(words.get(3).unwrap_or(&"{}")).unwrap();
         let field = match words[1] {
-            "fault" | "repair" | "tag" | "untag" | "load" => "section",
+            "fault" | "repair" | "tag" | "untag" | "load" | "solar" => "section",
             "source_off" => "source",
             _ => "switch",
         };
         (event["at_ms"], event["do"]) = (words[0].parse::<u32>().unwrap().into(), words[1].into());
-        if words[1] != "cut" {
+        if !matches!(words[1], "cut" | "slow") {
             event[field] = words[2].into();
         }
         event

@@ -147,3 +147,23 @@ fn a_delayed_close_below_a_dead_controller_is_refused_in_its_name_and_not_for_an
         assert!(story.sentences.iter().any(|it| it.contains(words) && it.contains("ask close")), "{story:?}");
     }
 }
+
+/// A crew pulls A1's handle, and generation holds the line up for 1.9 s.
+fn in_a_held_island(events: &str) -> super::Story {
+    let mut grid = with(line(2), "A2", "operate_ms", 1000.into());
+    grid["sections"][1]["der_kw"] = 100.into();
+    run(&grid, &format!(r#"0 solar a2 {{"kw":100,"island_ms":1900}}; 2000 hand_open A1; {events}"#))
+}
+
+#[test]
+fn an_open_that_lands_in_an_island_after_a_restart_is_no_trip() {
+    let story = in_a_held_island(r#"2200 open A2; 2400 kill A2 {"for_ms":200}; 10000 release A2"#);
+    assert_eq!(story.moves_from(0.0), ["A2 open"]);
+}
+
+#[test]
+fn a_census_in_an_island_spares_none_of_it() {
+    let restarts = r#"2100 kill A1 {"for_ms":200}; 2100 kill A2 {"for_ms":600}"#;
+    let slow = r#"0 slow - {"between":["A2","T"],"delay_ms":90}"#;
+    assert_eq!(in_a_held_island(&format!("{slow}; {restarts}; 9000 hand_open A2")).moves_from(0.0), NONE);
+}
