@@ -207,6 +207,26 @@ But Operator's misses rose from 11 to 20, since a spur's close then races the pi
 **Our wrong guess was `trunk`.** The false shortfall began at least 6 of the 28 runs, and cost each a second plan. Taking it away changed nothing. We think that the tie then waits a round trip for room that the trunk may have lost again.
 A cause that is common in late runs may be just as common in the others, and we had not looked at those.
 
+## After the roll call
+
+With the rules that followed 0.6.0, the broken deadline cases rose from 12 to 30 in `whole` and from 20 to 81 in `mixed`. The storms that miss hardly changed, since a case is one section.
+We read about a dozen late feeders on 857342af, and did not bisect. One cause is the roll call's, which [peeled an island](bugs/switching/a-roll-call-peels-an-island.md). Another left [a withdrawn ask in the queue](bugs/capacity/a-withdrawn-ask-stays-in-the-queue.md).
+In two of the four `whole` storms that miss, a warning kept line dark for good, though the checker owed it. Most of the rest were chains of pieces and races for room, as before.
+
+Each cell is the runs that break a promise, and then the cases. The last three columns are CI's generated storms on network seeds 1 to 24, the first without the hard cases in it.
+
+| version | `mixed`, 30 storms from 7310000 | 1,500 controllers | case533mt_hi | case136ma |
+| --- | --- | --- | --- | --- |
+| 857342af | 14; 64 | 1; 2 | 1; 50 | 4; 46 |
+| With both mended, and [a late look for priority](bugs/switching/priority-is-lost-when-room-comes-free-later.md) | 16; 59 | 2; 3 | 0 | 3; 21 |
+| And `wanted`, with crossed closes dropped | 14; 61 | 7; 15 | | |
+
+**The fixes mend their own runs, and don't move the share of storms that miss.** The run on case533mt_hi was `opens-in-the-dark-starve-a-close`, which is not mended. Two more tries are not kept.
+
+- **`wanted` does sink the 1,500-controller storm**, mostly by operators' closes. It gained 12 MW of 1,183 in `mixed`.
+- **Crossed closes.** On case136ma, two dark islands can each count on the other's plan just as that is given up, and send their keys to the tie between them. Both then wait 2 s.
+  Dropping both jobs at once took the runs that miss from 10 in 60 to 8, with two other changes. That is within the noise, and we made no small case of it.
+
 ## What stands in the way of each goal
 
 [A later entry](awaited-signals.md#where-each-goal-stands) has newer figures.
