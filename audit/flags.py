@@ -1,17 +1,17 @@
-"""Fault flags that were wrong: blind without saying so, or reset before the fault was located."""
+"""Fault flags that were wrong: blind without saying so."""
 
+from collections.abc import Iterable
 from math import inf
 
 from .fleet import Fleet
 from .plant import Plant
-from .timeline import Json
 
 # The longest that one outage's trips and closes may follow each other.
 OUTAGE_MS = 6000
 
 
 class WrongFlags:
-    def __init__(self, plant: Plant, fleet: Fleet, trace: list[Json]) -> None:
+    def __init__(self, plant: Plant, fleet: Fleet) -> None:
         self._plant = plant
         # When the current flowed that each should have shown, and the sections of that feeder then.
         self._wrong: list[tuple[str, float, set[str]]] = []
@@ -19,16 +19,6 @@ class WrongFlags:
             for start, end, flowing in plant.fault_current[name].pieces():
                 if flowing and fleet.blind.touches(name, start, end):
                     self._wrong.append((name, start, self._feeder(name, start)))
-        located = [line for line in trace if line["ev"] == "located"]
-        for reset in (line for line in trace if line["ev"] == "event" and line["do"] == "flag_reset"):
-            name, t = reset["switch"], reset["t"]
-            began = max(
-                (start for start, _, on in plant.fault_current[name].pieces() if on and start <= t), default=inf
-            )
-            if began < inf:
-                feeder = self._feeder(name, began)
-                if not any(began <= line["t"] <= t and line["section"] in feeder for line in located):
-                    self._wrong.append((name, began, feeder))
 
     def _feeder(self, name: str, t: float) -> set[str]:
         breaker = self._plant.supply(self._plant.last_fed(name, t)[0], t)[1][-1]
@@ -39,3 +29,6 @@ class WrongFlags:
 
     def of_outage(self, section: str, went_dark: float, end: float) -> bool:
         return self.count(section, went_dark - OUTAGE_MS, end) > 0
+
+    def any_of(self, switches: Iterable[str], end: float) -> bool:
+        return not {name for name, t, _ in self._wrong if t <= end}.isdisjoint(switches)

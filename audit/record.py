@@ -40,7 +40,7 @@ class Record:
         story = [line for line in trace if line["ev"] != "view"]
         self.plant = Plant(grid, story, self.verdicts)
         self.fleet = Fleet(grid, scenario.get("network", {}), story)
-        self.wrong_flags = WrongFlags(self.plant, self.fleet, story)
+        self.wrong_flags = WrongFlags(self.plant, self.fleet)
         self.traced_orders = traced_orders(story, self.fleet)
         self.attempts = attempts_by_id(list(with_gateways_choices(self.calls, self.traced_orders)))
         # The trace has the clients' orders too, but what the clients were told is the better evidence.

@@ -54,7 +54,7 @@ def judge_verdicts(record: Record) -> None:
                 t <= (when + NEWS_MS if fault.trips else fault.doubted)
                 for fault, when in zip(faults, heard, strict=True)
             )
-        excuse = "wrong flag" if record.wrong_flags.count(section, -inf, t) else None
+        excuse = "wrong flag" if record.wrong_flags.any_of(record.grid.boundary[section], t) else None
         record.verdicts.case("Right verdicts", right, t, f"{line['by']} wrongly {line['ev']} {section}", excuse)
 
 
@@ -66,7 +66,6 @@ def judge_switchgear(record: Record) -> None:
             began = max(current.changes(-inf, t), default=t)
             unseen = (
                 t - began <= TOO_LATE_TO_SENSE_MS + record.grid.flag_ms
-                or record.fleet.paused.touches(name, began, began)
                 or record.fleet.blind.touches(name, began, began)
             )
             sentence = f"{name} was told to open {t - began:.0f} ms into a fault current"

@@ -218,8 +218,11 @@ def judge_topologies(record: Record) -> None:
         drawn = {fed["section"]: fed["through"] for feeder in feeders for fed in feeder["sections"]}
         # A section beyond the domain's edge may be left out.
         inside = {section for section in tree if record.grid.feeder_of[section] in domain}
+        # A merged section has the name of one of its parts.
+        for part in (end for name in record.bypassed for end in record.grid.switches[name].ends):
+            inside.discard(part)
+            drawn.pop(part, None)
         kept = drawn.items() <= tree.items() and inside <= drawn.keys()
         moving = any(plant.position[name].changes(exchange["sent"] - AGREE_MS, got) for name in domain)
         excuse = "moving or unknown" if moving or reply["unknown"] else None
-        excuse = "merged sections" if record.bypassed.intersection(tree.values()) else excuse
         record.verdicts.case("True answers", kept, got, f"`topology {breaker}` is not the plant's tree", excuse)

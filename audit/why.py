@@ -21,7 +21,7 @@ def judge_why(record: Record, check: Checker) -> None:
         went_dark = max(plant.live[section].changes(-inf, got), default=got)
         if reply["state"] == "faulted":
             kept = any(fault.section == section and fault.first_current < got for fault in plant.faults)
-            excuse = "wrong flag" if record.wrong_flags.count(section, -inf, got) else None
+            excuse = "wrong flag" if record.wrong_flags.any_of(record.grid.boundary[section], got) else None
         else:
             kept = (reply["state"] == "live") in plant.live[section].during(sent - OWN_SWITCH_MS, got)
         record.verdicts.case("True answers", kept, got, f"`why` calls {section} {reply['state']}", excuse)

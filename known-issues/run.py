@@ -38,7 +38,7 @@ def run(*words: object) -> tuple[int, list[str]]:
 def simulate(case: Path, binaries: Path) -> tuple[int, list[str]]:
     """A change to the controller moves the timing that a bug needs, so other network seeds are tried too.
 
-    One of those counts only if it breaks a promise that `about.txt` names, or any other bug could stand in for this one.
+    A run counts only if it breaks a promise that `about.txt` names, or any other bug could stand in for this one.
     """
     about = (case / "about.txt").read_text(encoding="utf-8")
     for seed in [(), *(("--seed", number) for number in range(1, OTHER_SEEDS + 1))]:
@@ -51,9 +51,9 @@ def simulate(case: Path, binaries: Path) -> tuple[int, list[str]]:
         if status not in (0, 1):
             return status, lines
         for line in (line for line in lines if line.startswith("Broken: ")):
-            if not seed or any(promise in about for promise in line.removeprefix("Broken: ")[:-1].split(", ")):
+            if any(promise in about for promise in line.removeprefix("Broken: ")[:-1].split(", ")):
                 return 1, [" ".join(map(str, (line, *seed)))]
-    return 0, ["Its own seed passes, and no other breaks a promise that its about.txt names."]
+    return 0, ["No seed breaks a promise that its about.txt names."]
 
 
 def run_script(case: Path, binaries: Path) -> tuple[int, list[str]]:

@@ -30,6 +30,9 @@ swarm solar 1000 --profile solar || status=1
 for profile in all switchgear sensors; do
   swarm "driver-$profile" 1000 --profile "$profile" --skew-ms 100 || status=1
 done
+for profile in faults reboots failures operators holds tags solar cold export worn dense bypass; do
+  swarm "driver-$profile" 300 --profile "$profile" --skew-ms 100 || status=1
+done
 for lines in ordinary stalling; do
   swarm "$lines-all" 300 --profile all --skew-ms 100 --relay-lines "$lines" || status=1
 done

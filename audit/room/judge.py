@@ -77,5 +77,4 @@ def _spans_of(record: Record, name: str, point: str, value: object) -> Iterator[
         yield from without((-inf, inf), record.restrictions.binding["tag"].of(name))
     else:
         for switch in record.grid.boundary[name]:
-            # A bypass may tag the merged section.
-            yield from [(-inf, inf)] if switch in record.bypassed else record.restrictions.may_hang.of((switch, name))
+            yield from record.restrictions.may_hang.of((switch, name))

@@ -7,6 +7,8 @@ from .truth import LOSES_DISK, Truth
 # docs/operator.md: a dead controller shows as silent within 8 s. docs/scada.md: a poll each second, and 2 s unanswered.
 # Each has a second more, for the driver, the radios and the client.
 STALE_S = {"status": 1, "watch": 9, "console": 9, "dnp3": 4, "iec104": 4}
+# docs/web.md: a change that can be heard shows within 2 s. It has two more, since a datagram may be lost and then late.
+BEHIND_A_CHANGE_S = 4
 SILENT_AFTER_S = dict.fromkeys(["controller killed", "controller paused", *LOSES_DISK], 0)
 SILENT_AFTER_S |= dict.fromkeys(["radio dead", "radio deaf", "radio mute"], 0)
 # docs/relays.md: a controller stops once its relay has been unheard for 1.5 s.
@@ -34,6 +36,7 @@ def judge_displays(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
     for line in truth.of_kind["picture"]:
         via, t = line["via"], line["t"]
         start = line["sent"] - STALE_S[via.split()[0]]
+        untroubled_start = max(start, line["sent"] - BEHIND_A_CHANGE_S)
         merged = [switch for switch in truth.bypassed.spans if truth.bypassed.touches(switch, start, t)]
         # A bypassed switch, and the section beyond it, are not in the grid.
         gone = {*merged, *(truth.grid.switches[switch].ends[1] for switch in merged)}
@@ -48,7 +51,8 @@ def judge_displays(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
                 if dead.issuperset(truth.grid.boundary.get(at) or [at]) and not merged:
                     verdicts.case("Unknown is unknown", value is None, t, sentence + ", with nobody there to ask")
                 elif value is not None:
-                    is_true = value in _possible(truth, guards, via, point, at, start, t)
+                    since = start if truth.is_troubled(truth.domain(at), start, t) else untroubled_start
+                    is_true = value in _possible(truth, guards, via, point, at, since, t)
                     verdicts.case("Displays", is_true, t, sentence, None if is_true else truth.excuse([], start, t))
                 elif is_calm and point in ("closed", "live"):
                     verdicts.fail("Displays", t, sentence + ", with nothing amiss")

@@ -7,7 +7,7 @@ from collections import Counter
 from ...timeline import Json
 from ...verdicts import Verdicts
 from .guards import Guards
-from .truth import LOSES_DISK, OWN_SWITCH_S, Move, Truth
+from .truth import FAILS_TO_SAVE, LOSES_DISK, OWN_SWITCH_S, Move, Truth
 
 # A move reaches a log within this, and a SCADA master within the other.
 LOGGED_S, TOLD_S = 2, 10
@@ -62,7 +62,8 @@ def judge_sequence(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
             )
         acts = Counter((it["switch"], it["order"], it["position"]) for it in events if it["order"])
         for (switch, order, _), count in acts.items():
-            excuse = "a protection is set again after a restart" if switch in gaps else None
+            may_forget = truth.befell([switch], LOSES_DISK + FAILS_TO_SAVE, start, line["t"])
+            excuse = "a protection is set again after a lost disk" if may_forget else None
             verdicts.case("Orders act once", count == 1, line["t"], f"order {order} moved {switch} twice", excuse)
 
 

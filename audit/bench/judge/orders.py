@@ -2,13 +2,13 @@
 
 from ...verdicts import Verdicts
 from .guards import Guards, Order
-from .truth import FAILS_TO_SAVE, OWN_SWITCH_S, Truth
+from .truth import FAILS_TO_SAVE, LOSES_DISK, OWN_SWITCH_S, Truth
 
 # The client's own start and its round trips, of which one may be 800 ms late.
 CLIENT_S = 1
 # The console first asks the controllers again.
 CONSOLE_S = 2
-DEADLINES_S = {"close": 8.5, "normalize": 30, "approve": 30}
+DEADLINES_S = {"normalize": 30, "approve": 30}
 
 
 def _was_in_effect(truth: Truth, order: Order) -> bool:
@@ -60,9 +60,8 @@ def _judge_repeat(truth: Truth, guards: Guards, verdicts: Verdicts, order: Order
         has_acted = is_listed and any((it.holder, it.outcome) == (order.holder, "done") for it in lifts)
     else:
         return
-    may_forget = truth.down.touches_any(takers, first.sent, order.answered) and order.verb != "close"
-    may_forget |= truth.befell(takers, FAILS_TO_SAVE, first.sent, order.answered) and order.verb != "close"
-    excuse = "a protection is set again after a restart" if may_forget else None
+    may_forget = truth.befell(takers, LOSES_DISK + FAILS_TO_SAVE, first.sent, order.answered)
+    excuse = "a protection is set again after a lost disk" if may_forget and order.verb != "close" else None
     verdicts.case("Orders act once", not has_acted, order.answered, f"{order} acted again at its repeat", excuse)
 
 

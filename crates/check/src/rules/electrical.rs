@@ -123,8 +123,7 @@ pub fn judge_open_command(world: &World, docket: &mut Docket, switch: usize) {
         let lasted = world.now - since;
         let shows_in_ms = SENSING_MS + world.grid.switches()[switch].flag_ms + world.skew_ms;
         let unseen = lasted <= shows_in_ms + ROUNDING_MS
-            || world.history.touched(State::Blind(switch), [since - ROUNDING_MS, since])
-            || world.history.touched(State::Paused(switch), [since - ROUNDING_MS, since]);
+            || world.history.touched(State::Blind(switch), [since - ROUNDING_MS, since]);
         Finding::miss(unseen.then_some(Excuse::CurrentJustBegan), || {
             format!(
                 "{:?} was commanded open under fault current that had lasted {lasted:.0} ms.",
@@ -157,7 +156,7 @@ pub fn judge_parting(
     });
     let Some((closer, between)) = begun_by_a_close.min() else { return };
     let between = between.iter().map(|&section| world.cut_off(End::Section(section)));
-    let excuse = Obstacle::latest(between).after(commanded_at - HEARING_MS).or(world.harsh_network());
+    let excuse = Obstacle::latest(between).after(commanded_at - HEARING_MS);
     let finding = Finding::miss(excuse, || {
         let (id, closer) = (world.switch_id(switch), world.switch_id(closer));
         format!(

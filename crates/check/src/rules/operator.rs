@@ -240,11 +240,9 @@ impl Operator {
         let finding = grounds.flaw(world, refusal.reason, &refusal.detail).map_or(Finding::Held, |flaw| {
             let is_for_a_feeder = !matches!(asked.kind, Request::Open | Request::Close | Request::Release)
                 && asked.section.is_none();
-            let blames_gear =
-                matches!(refusal.reason, Reason::SwitchFailed | Reason::Unreachable | Reason::Busy);
-            let excuse = (full_disk.or(world.slow_switch(asked.unmet(world).into_iter())))
-                .filter(|_| blames_gear)
-                .or((is_for_a_feeder && asked.feeder(world).is_none()).then_some(Excuse::NoFeeder));
+            let has_no_feeder = is_for_a_feeder && asked.feeder(world).is_none();
+            let excuse = (full_disk.filter(|_| refusal.detail.contains("can't be written")))
+                .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
             let Refusal { reason, detail, .. } = refusal;
             Finding::miss(excuse, || {
                 format!("{} was refused as {reason} ({detail:?}), {flaw}.", asked.describe(world))

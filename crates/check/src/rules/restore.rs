@@ -65,9 +65,15 @@ impl Restore {
         }
         let counted = std::mem::replace(&mut spell.counted, true);
         let limits = world.limits.with_margin();
-        let mut usable = routes::search(world, section, STILL, |switch, section, kw| {
-            kw <= limits.rating_kw(switch) && !step_obstacle(world, section, switch).stands()
-        });
+        let mut usable = routes::search_up_to(
+            routes::PATHS_BEFORE_A_VERDICT,
+            world,
+            section,
+            STILL,
+            |switch, section, kw| {
+                kw <= limits.rating_kw(switch) && !step_obstacle(world, section, switch).stands()
+            },
+        );
         usable.routes.iter_mut().for_each(|route| route.sight = Sight::Hind);
         let mut oldest: Option<(Obstacle, &Route)> = None;
         for route in usable.routes.iter().filter(|route| route.too_slow(world).is_none()) {

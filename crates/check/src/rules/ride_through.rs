@@ -8,7 +8,6 @@ use crate::report::Excuse;
 use crate::world::World;
 use crate::world::causes::{Origin, Outage};
 use crate::world::history::State;
-use crate::world::protection::may_be_tagged;
 
 /// Load that an outage interrupted may be moved once more in this time.
 const EARLIER_OUTAGE_MS: f64 = 10_000.0;
@@ -46,14 +45,9 @@ pub fn judge_command(
     };
     // Once the supply is back, load may also have to be given up for an overload.
     let may_be_unloading = world.is_live(section) && world.was_above_plan(switch, went_dark);
-    // The switch may be opening for a hold, or restoring what a hold that has ended left dark.
-    let is_released =
-        |beside| (went_dark..=world.now).contains(&world.history.until(State::BehindHold(beside)));
-    let is_for_a_hold = world.history.until(State::Held(switch)) >= went_dark || sections().any(is_released);
     let is_excused = sections().any(has_other_cause)
         || cuts_an_earlier_outage(world, switch, section, is_off)
         || may_be_unloading
-        || is_for_a_hold
         || is_for_an_order();
     Some(Finding::miss(is_excused.then_some(Excuse::OtherCause), || {
         let (id, name) = (world.switch_id(switch), world.section_id(section));
@@ -100,10 +94,10 @@ fn wait(world: &World, section: usize, is_automation_off: bool) -> Option<&'stat
     }
 }
 
-/// A hold or a tag may have ended the sequence of the device that tripped.
+/// Since its trip, the device has had a latch that ends its sequence.
 fn may_have_locked_out(world: &World, outage: &Outage) -> bool {
     let Origin::Trip(device) = outage.origin else { return false };
-    // Its copy of a tag outlasts the switch that the tag hung at, if that is bypassed.
-    let had_latch = |section| world.history.touched(State::HotLineLatch(device, section), [outage.at; 2]);
-    may_be_tagged(world.grid, &world.history, device, outage.at) || world.sections_at(device).any(had_latch)
+    let tags = world.sections_at(device).map(|section| State::HotLineLatch(device, section));
+    let others = [State::RecloseBlock, State::RelayTag, State::Held].map(|state| state(device));
+    world.history.obstacle(tags.chain(others)).until >= outage.at
 }

@@ -14,6 +14,8 @@ use std::collections::BinaryHeap;
 
 /// A meshed dark area has exponentially many paths, so only the lightest few through each section are tried.
 pub const PATHS_THROUGH_A_SECTION: u32 = 12;
+/// So many are tried before a section is taken to have none, or a reason is called false.
+pub const PATHS_BEFORE_A_VERDICT: u32 = 20 * PATHS_THROUGH_A_SECTION;
 const LONGEST_ROUND_TRIP_MS: f64 = 4_000.0;
 
 /// Sections, each with the switch that feeds it on this path, from the dark one up to the breaker.
@@ -35,16 +37,7 @@ pub struct Search {
 /// `may_feed` is asked whether a switch may feed a dark
 /// section together with the given kW of dark load, its own included. Sections that have come live after
 /// `lit_after` are also searched through, as they were.
-pub fn search(
-    world: &World,
-    target: usize,
-    lit_after: f64,
-    may_feed: impl Fn(usize, usize, f64) -> bool,
-) -> Search {
-    search_up_to(PATHS_THROUGH_A_SECTION, world, target, lit_after, may_feed)
-}
-
-fn search_up_to(
+pub fn search_up_to(
     most_paths: u32,
     world: &World,
     target: usize,

@@ -79,10 +79,9 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
     }
 }
 
-/// A start may find its tag lost, and latch it again. Otherwise a tag goes only with its last holder.
+/// A latch that goes with a replaced store lifts nothing: its tag still binds. Otherwise it goes only with its last holder.
 fn unlatched(world: &mut World, docket: &mut Docket, operator: &mut Operator, switch: usize, section: usize) {
-    if [State::Starting, State::Dead, State::StoreLost].iter().any(|state| world.history.holds(state(switch)))
-    {
+    if world.history.holds(State::StoreLost(switch)) {
         return;
     }
     if operator.bans.owes_tag(section, switch) {

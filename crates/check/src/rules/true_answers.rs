@@ -189,10 +189,7 @@ impl TrueAnswers {
                 other.number != number
                     && (world.grid.in_domain(asked.controller, other.controller)
                         || is_opened_by(other.controller))
-            })
-            || world.harsh_network().is_some()
-            || (world.was_above_plan(asked.controller, asked.at)
-                && world.circuit.loads.has_changed_since(asked.at - BACK_MS));
+            });
         let finding = Finding::miss(has_other_cause.then_some(Excuse::OtherCause), || {
             let (id, outage) = (world.section_id(dark), world.outage_sentence(dark));
             format!(

@@ -71,10 +71,6 @@ impl<'a> Loads<'a> {
         later.map(|&(_, kw)| kw).fold(self.real_kw_before(section, t), f64::min)
     }
 
-    pub fn has_changed_since(&self, t: f64) -> bool {
-        self.changes.values().flatten().any(|&(at, _)| at >= t)
-    }
-
     /// The sections that have drawn more than their plan at some time from `t` on.
     pub fn above_plan_since(&self, t: f64) -> impl Iterator<Item = usize> {
         self.changes.iter().filter_map(move |(&section, changes)| {

@@ -81,7 +81,8 @@ fn only_a_normally_open_breaker_may_refuse_a_request_for_its_feeder() {
     let bench = bench().with("B2 South n3").set("B2", "normal", "open");
     for request in ["normalize", "automation_off", "automation_on"] {
         let refused =
-            |breaker: &str| format!("1000 {request} {breaker}; 1010 refused {breaker} no_path do={request}");
+            |breaker: &str| format!("1000 {request} {breaker}; 1010 refused {breaker} unsafe do={request}");
+        bench.breaks(Operator, &refused("B2").replace("unsafe", "no_capacity"), "does not hold");
         bench.excuses(Operator, &refused("B2"), Excuse::NoFeeder);
         bench.breaks(Operator, &refused("BS"), "does not hold");
     }
@@ -92,9 +93,10 @@ fn a_request_may_be_refused_while_the_disk_is_full() {
     let refused = |at: u32| {
         format!("0 disk N1 state=full for_ms=1000; {at} open N1; {} refused N1 switch_failed do=open", at + 1)
     };
-    bench().excuses(Operator, &refused(900), Excuse::DiskTrouble);
-
-    bench().breaks(Operator, &refused(1001), "does not hold");
+    let says_so = |at: u32| format!("{} detail=The~log~can't~be~written.", refused(at));
+    bench().excuses(Operator, &says_so(900), Excuse::DiskTrouble);
+    bench().breaks(Operator, &refused(900), "does not hold");
+    bench().breaks(Operator, &says_so(1001), "does not hold");
 }
 
 #[test]
@@ -105,9 +107,9 @@ fn an_open_that_could_not_be_logged_may_leave_its_hold() {
 }
 
 #[test]
-fn a_slow_disk_excuses_restore_but_not_isolate() {
+fn a_full_disk_excuses_neither_restore_nor_isolate() {
     let slow = "0 disk N1 state=full; 1000 fault n1; 1080 trips BN";
-    bench().excuses(Restore, slow, Excuse::DiskTrouble);
+    bench().breaks(Restore, slow, "still dark");
     bench().breaks(larkspur_check::Promise::Isolate, slow, "still closed");
 }
 
@@ -132,16 +134,16 @@ fn a_sluggish_move_is_a_failed_switch_and_no_silence() {
 }
 
 #[test]
-fn a_disk_on_the_live_part_of_a_path_excuses_nothing() {
+fn a_disk_on_any_part_of_a_path_excuses_nothing() {
     bench().breaks(Restore, &format!("0 disk BS state=full; {ISOLATED}"), "still dark");
-    bench().excuses(Restore, &format!("0 disk T state=full; {ISOLATED}"), Excuse::DiskTrouble);
+    bench().breaks(Restore, &format!("0 disk T state=full; {ISOLATED}"), "still dark");
 }
 
 #[test]
-fn a_full_disk_or_a_slow_switch_excuses_only_a_reason_that_blames_it() {
+fn a_full_disk_or_a_slow_switch_excuses_no_false_reason() {
     let refused = |reason: &str| format!("900 open N1; 950 refused N1 {reason} do=open");
     bench().breaks(Operator, &format!("0 disk N1 state=full; {}", refused("no_capacity")), "does not hold");
     let slow = bench().set("N1", "operate_ms", 6000);
     slow.breaks(Operator, &refused("no_capacity"), "does not hold");
-    slow.excuses(Operator, &refused("switch_failed"), Excuse::SlowSwitch);
+    slow.breaks(Operator, &refused("switch_failed"), "does not hold");
 }

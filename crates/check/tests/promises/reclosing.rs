@@ -168,7 +168,8 @@ fn what_a_tie_restores_after_a_tag_s_lockout_has_ridden_nothing_through() {
         let report = bench().judge(&script(tag));
         report.violations.iter().any(|it| it.promise == RideThrough && it.t_ms == 2800.0)
     };
-    assert!(blames_t("") && !blames_t("1200 tag n1; 1210 served BN tag"));
+    assert!(blames_t("") && blames_t("1200 tag n1; 1210 served BN tag"));
+    assert!(!blames_t("1200 tag n1; 1200 hot_line BN n1 set=true; 1210 served BN tag"));
 }
 
 #[test]

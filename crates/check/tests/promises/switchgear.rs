@@ -17,16 +17,21 @@ fn a_switch_beyond_the_fault_carries_none() {
 }
 
 #[test]
-fn current_that_the_controller_could_not_see_is_excused() {
+fn current_that_has_just_begun_is_excused_and_a_pause_is_not() {
     bench().excuses(Switchgear, "1000 fault n3; 1080 trips BN; 1420 opens N1", Excuse::CurrentJustBegan);
     let paused = "900 pause N1 for_ms=150; 1000 fault n3; 1080 trips BN; 1450 opens N1";
-    bench().excuses(Switchgear, paused, Excuse::CurrentJustBegan);
+    bench().breaks(Switchgear, paused, "50 ms");
 }
 
 #[test]
 fn a_switch_that_the_controllers_open_may_not_part_under_a_current_that_a_close_began() {
     let script = "500 opens BN; 600 fault n2; 2000 closes BN; 2030 opens N1";
     bench().breaks(Switchgear, script, "parted under a fault current");
+    bench().network(serde_json::json!({"loss": 0.3})).breaks(
+        Switchgear,
+        script,
+        "parted under a fault current",
+    );
     bench().excuses(Switchgear, &format!("1000 kill BN for_ms=700; {script}"), Excuse::ControllerDown);
     bench().keeps(Switchgear, &format!("1600 open N1; {script}"));
 }

@@ -63,6 +63,7 @@ fn a_refusal_leaves_dark_nothing_that_the_order_found_live() {
     let refused = format!("{ON_THE_TIE}; 3000 refused BN unsafe");
     bench().breaks(TrueAnswers, &format!("{refused}; 8001 closes T"), "found \"n3\" live");
     bench().keeps(TrueAnswers, &format!("{refused}; 8000 closes T"));
+    bench().network(serde_json::json!({"loss": 0.3})).breaks(TrueAnswers, &refused, "found \"n3\" live");
     for meanwhile in ["2600 kill T", "2600 fault s2; 2680 trips BS", "2600 open T"] {
         bench().excuses(TrueAnswers, &format!("{refused}; {meanwhile}"), Excuse::OtherCause);
     }

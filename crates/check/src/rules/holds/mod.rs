@@ -278,7 +278,8 @@ impl Holds {
         let id = world.switch_id(switch);
         let own = self.holds.get(&switch).and_then(|hold| {
             let since = if asked { hold.pulled_at? } else { hold.binds_since()? };
-            let under_way = (commanded_at < since).then_some(Excuse::CommandedBefore);
+            let is_sluggish = world.history.touched(State::Sluggish(switch), [commanded_at; 2]);
+            let under_way = (is_sluggish && commanded_at < since).then_some(Excuse::CommandedBefore);
             Some(Finding::miss(under_way, || {
                 format!("{id:?} closed while it was held open, since {since:.0} ms.")
             }))
