@@ -8,6 +8,7 @@ from .record import Record
 ORDER_MS, NORMALIZE_MS = 5000, 30_000
 # How long after a fault the controllers may still be switching for it.
 AT_WORK_MS = 2000
+WITHOUT_A_MOVE = ("tag", "untag", "automation_off", "automation_on", "advise_only")
 
 
 def _due(order: Order) -> float:
@@ -111,14 +112,18 @@ def _left_dark(record: Record, order: Order) -> list[str]:
     return [] if failed or fleet.jammed.touches_any(domain, order.asked, later) else dark
 
 
+def _may_be_passed(order: Order) -> bool:
+    """An open passes an order that others are slow to answer, if that leaves its switch alone."""
+    return (order.kind, order.outcome) == ("close", "refused") or order.kind in WITHOUT_A_MOVE
+
+
 def judge_turns(record: Record) -> None:
     earlier: dict[str, list[Order]] = defaultdict(list)
     for order in (order for order in record.traced_orders if order.kind not in UNORDERED):
         if order.outcome == "done":
             passed = [other for other in earlier[order.switch] if other.ended > order.ended]
             sentence = f"{order.switch} served {order.kind} while {[other.kind for other in passed]} waited"
-            # An open waits for nobody, so it passes a close that is slow. That close must then be refused.
-            late = order.kind == "open" and all((one.kind, one.outcome) == ("close", "refused") for one in passed)
+            late = order.kind == "open" and all(map(_may_be_passed, passed))
             record.verdicts.case("Orders in turn", not passed, order.ended, sentence, late=late)
         # A controller that was frozen before it could start never got the order.
         if order.outcome != "unanswered" or not record.fleet.down.touches(order.switch, order.asked, order.asked):
