@@ -97,8 +97,8 @@ impl Revisions {
     }
 
     /// Whether the fleet is known to have been provisioned from another grid.
-    pub fn is_of_another_grid(&self, grid: &Grid) -> bool {
-        self.grid_digest.as_ref().is_some_and(|noted| *noted != digest_of(grid))
+    pub fn is_of_another_grid(&self, grid: Option<&Grid>) -> bool {
+        self.grid_digest.is_some() && self.grid_digest != grid.map(digest_of)
     }
 
     /// These controllers get the next revision, if there are any.

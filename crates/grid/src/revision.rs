@@ -50,12 +50,19 @@ impl Slice {
 ///
 /// Where sections have been joined in another way, one that is now fed from another end has a new shape. Its flow may have been
 /// turned round by hand, with its key still trapped by the switch that fed it before. Only a census puts that right.
-pub fn number_slices<'a>(slices: &mut [Slice], earlier: impl IntoIterator<Item = &'a Slice>, revision: u64) {
+/// `is_unfinished` says that some of `earlier` may show such a joining already, since a change of shapes was cut short.
+pub fn number_slices<'a>(
+    slices: &mut [Slice],
+    earlier: impl IntoIterator<Item = &'a Slice>,
+    revision: u64,
+    is_unfinished: bool,
+) {
     let (mut shaped_at, mut by_key) = (FxHashMap::default(), FxHashMap::default());
     let earlier = Vec::from_iter(earlier);
     let joins = |slice: &Slice| Side::BOTH.map(|side| slice.member_keys(side));
     let old_joins = FxHashSet::from_iter(earlier.iter().copied().flat_map(joins));
-    let is_rejoined = slices.iter().flat_map(joins).any(|members| !old_joins.contains(&members));
+    let is_rejoined =
+        is_unfinished || slices.iter().flat_map(joins).any(|members| !old_joins.contains(&members));
     let layout =
         |slice: &Slice, side: Side| (slice.boundary(side), slice.normal_feeder(side).filter(|_| is_rejoined));
     for old in earlier {

@@ -178,7 +178,7 @@ impl<'g> Bypasses<'g> {
         self.revision += 1;
         let mut slices = self.current.slices();
         self.current.retire(&mut slices, self.slices.iter().map(Arc::as_ref));
-        number_slices(&mut slices, self.slices.iter().map(Arc::as_ref), self.revision);
+        number_slices(&mut slices, self.slices.iter().map(Arc::as_ref), self.revision, false);
         self.slices = slices.into_iter().map(Arc::new).collect();
         let new = self.slices.iter().enumerate().filter(|(_, slice)| slice.revision == self.revision);
         new.map(|(switch, slice)| (self.in_the_run(switch), slice.clone())).collect()

@@ -3,11 +3,13 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use larkspur_grid::Grid;
 use larkspur_node::Fleet;
 use larkspur_node::provision::{
-    Guess, Rollout, provision_as, read_addresses, refuse_guesses, refuse_to_end_bypasses,
+    Guess, Inspected, Rollout, across_open_points, provision_knowing, read_addresses, refuse_guesses,
+    refuse_to_end_bypasses,
 };
 use larkspur_node::push::push;
-use larkspur_operator::fleet::Monitor;
+use larkspur_operator::fleet::{Kind, Monitor};
 use miette::{IntoDiagnostic, WrapErr};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -42,6 +44,15 @@ fn guess() -> impl TypedValueParser<Value = Guess> {
         .map(|name| Guess::ALL.into_iter().find(|guess| guess.name() == name).expect("listed"))
 }
 
+/// A copy that overrules another can't know what line has moved since that one's last grid. So it takes any that
+/// could have left a section where something is amiss to have done so.
+fn beside_trouble(grid: &Grid, running: &mut Monitor) -> Vec<String> {
+    let conditions = running.report().conditions;
+    let troubled =
+        BTreeSet::from_iter(conditions.iter().filter(|it| it.kind != Kind::Behind).map(|it| it.id.as_str()));
+    across_open_points(grid, |id| troubled.contains(id))
+}
+
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let grid = Grid::load(&args.grid).into_diagnostic()?;
     let addresses = read_addresses(&args.addresses, &grid).into_diagnostic()?;
@@ -49,15 +60,20 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let fleet = Fleet::make_and_lock(&args.out).into_diagnostic()?;
     refuse_to_end_bypasses(&grid, &fleet).into_diagnostic()?;
     // Once the files are rewritten, they no longer reach the controllers that leave.
-    let running = args.push.then(|| Monitor::open(&args.out));
+    let mut running = args.push.then(|| Monitor::open(&args.out));
+    let tagged = match (&mut running, args.revision) {
+        (Some(Ok(running)), Some(_)) => beside_trouble(&grid, running),
+        _ => Vec::new(),
+    };
     let mut printed = Ok(false);
     let list = |rollout: &Rollout| {
         let left = if args.push { rollout.clone().beside_a_push() } else { rollout.clone() };
         printed = print_if_read(text_or_json(&left, args.json));
         matches!(printed, Ok(true))
     };
-    let rollout =
-        provision_as(args.revision.map(u64::from), &grid, &addresses, &fleet, list).into_diagnostic()?;
+    let inspected = Inspected { tagged: &tagged, never_left: None };
+    let rollout = provision_knowing(inspected, args.revision.map(u64::from), &grid, &addresses, &fleet, list)
+        .into_diagnostic()?;
     printed?;
     let Some(running) = running else { return Ok(ExitCode::SUCCESS) };
     if rollout.steps.iter().any(|step| !step.tags.is_empty()) {

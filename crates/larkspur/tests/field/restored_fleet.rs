@@ -2,8 +2,9 @@
 
 use crate::keys::{hand_out, hears, is_shut_out, keys, says, secrets};
 use crate::old_secrets::{back_up, restore};
-use crate::pushes::{ALL, NOBODY, install, push, start, up};
+use crate::pushes::{ALL, NOBODY, PUSH, install, push, start, up};
 use crate::rack::{Rack, eventually, two_feeders};
+use larkspur_grid::{Kind, Position, Switch};
 use larkspur_node::folder::{Folder, Keyring};
 use serde_json::{Value, json};
 use std::fs;
@@ -192,4 +193,19 @@ fn a_copy_from_between_two_keys_of_a_name_revokes_the_second() {
     restore(&rack);
     assert_eq!(keys(&rack, "revoke Ada"), NOBODY);
     is_shut_out(&rack, "Ada");
+}
+
+#[test]
+fn a_copy_that_overrules_another_tags_the_section_that_tagged_line_may_have_passed_to() {
+    let mut file = two_feeders();
+    let ends = ["n1", "s1"].map(String::from);
+    file.switches.push(Switch { manual: true, ..Switch::new("M", ends, Kind::Switch, Position::Open) });
+    let mut rack = Rack::install(two_feeders());
+    rack.provision(&file);
+    ALL.iter().for_each(|id| install(&mut rack, id));
+    eventually(|| rack.ask("status")["conditions"] == json!([]));
+    assert_eq!(rack.order("tag n1 --holder Ada"), "done");
+    says(&rack, &format!("{PUSH} --revision 50"), 2, "nothing was pushed");
+    assert_eq!(push(&rack, ""), NOBODY);
+    eventually(|| rack.larkspur("ask fleet tags").1.contains("s1"));
 }

@@ -32,7 +32,7 @@ fn neighbours_that_differ_only_further_off_exchange_both() {
 
 fn numbered(file: GridFile, earlier: &[Slice], revision: u64) -> Vec<Slice> {
     let mut slices = Grid::new(file).unwrap().slices();
-    number_slices(&mut slices, earlier, revision);
+    number_slices(&mut slices, earlier, revision, false);
     slices
 }
 

@@ -8,6 +8,7 @@ mod steps;
 
 pub use addresses::{known_addresses, parse_addresses, read_addresses};
 pub use guesses::{Guess, refuse_guesses};
+pub use orphans::across_open_points;
 pub(crate) use steps::PENDING_FILE;
 pub use steps::{Action, Rollout, Step};
 
@@ -29,9 +30,9 @@ use steps::{Change, Pending, Urgency};
 
 pub(crate) const CONTROLLERS: &str = "controllers";
 
-const EDITED_IN_PLACE: &str = "nothing was written, because this record of the last grid has been edited, so tags could not \
-                               follow their lines; copy it out of the fleet's directory, undo the edit here, and provision \
-                               from that copy";
+const EDITED_IN_PLACE: &str = "nothing was written, because this record of the last grid has been edited or removed, so tags \
+                               could not follow their lines; keep any edit in a copy outside the fleet's directory, put the \
+                               last grid back here, and provision from that copy";
 
 /// Where a controller's folder lies in a fleet's directory.
 pub fn folder_of(fleet: &Path, id: &str) -> PathBuf {
@@ -86,10 +87,8 @@ pub fn provision_knowing(
     let earlier = grid.switches().par_iter().map(|switch| earlier_links(fleet, &switch.id));
     let roster = roster_path.exists().then(|| Roster::read(&roster_path)).transpose()?;
     roster.iter().try_for_each(|roster| refuse_a_key(roster, fleet))?;
-    let (last_grid, revisions) = (Roster::read_grid(fleet).ok(), Revisions::read(fleet)?);
-    if last_grid.as_ref().is_some_and(|last| revisions.is_of_another_grid(last)) {
-        return Err(Error::file(&fleet.join(GRID_FILE), EDITED_IN_PLACE));
-    }
+    let revisions = Revisions::read(fleet)?;
+    let last_grid = last_grid(fleet, &revisions)?;
     pending.grids.extend(roster.as_ref().map(|roster| Place::all(roster, last_grid.as_ref())));
     pending.grids.dedup();
     let (earlier, ledger) = (earlier.collect::<Result<Vec<_>, _>>()?, Ledger::read(fleet)?);
@@ -108,6 +107,7 @@ pub fn provision_knowing(
             .collect(),
         roster,
         never_left,
+        has_unfinished_shapes: pending.changes.values().any(|change| change.urgency == Urgency::Membership),
         stale,
         revoked: ledger.revoked(earlier.iter().flatten()),
         earlier,
@@ -150,10 +150,19 @@ pub fn provision_knowing(
     Ok(rollout)
 }
 
+/// None only if the fleet is new, or is of a release that kept no grid.
+fn last_grid(fleet: &Path, revisions: &Revisions) -> Result<Option<Grid>, Error> {
+    let (path, grid) = (fleet.join(GRID_FILE), Roster::read_grid(fleet).ok());
+    if revisions.is_of_another_grid(grid.as_ref()) || (grid.is_none() && path.exists()) {
+        return Err(Error::file(&path, EDITED_IN_PLACE));
+    }
+    Ok(grid)
+}
+
 /// A grid file that knows nothing of a bypass must not end it, with none of the checks that `unbypass` makes.
 pub fn refuse_to_end_bypasses(grid: &Grid, fleet: &Fleet) -> Result<(), Error> {
     let fleet = fleet.path();
-    let Ok(last) = Roster::read_grid(fleet) else { return Ok(()) };
+    let Some(last) = last_grid(fleet, &Revisions::read(fleet)?)? else { return Ok(()) };
     let is_bypassed = |id: &&String| last.manual_switch(id).is_some() && folder_of(fleet, id).exists();
     let ended = Vec::from_iter(grid.switches().iter().map(|switch| &switch.id).filter(is_bypassed));
     if ended.is_empty() {
@@ -186,6 +195,7 @@ struct Writer<'a> {
     /// Of the last provisioning that was finished.
     roster: Option<Roster>,
     never_left: Option<&'a str>,
+    has_unfinished_shapes: bool,
     /// The controllers that come back from a bypass, and may have missed a rotation.
     stale: BTreeSet<String>,
     /// The sections that may hold a line whose tags and holds nobody is left to tell of.

@@ -29,7 +29,7 @@ impl Writer<'_> {
         for (switch, slice) in slices.iter_mut().enumerate() {
             slice.retired.retain(|retired| self.earlier_link(switch, &retired.id).is_some());
         }
-        number_slices(&mut slices, &earlier, revision);
+        number_slices(&mut slices, &earlier, revision, self.has_unfinished_shapes);
         let revisions: HashMap<_, _> =
             earlier.iter().map(|slice| (&slice.edge().id, slice.revision)).collect();
         let folder = |(switch, slice): (usize, Slice)| {

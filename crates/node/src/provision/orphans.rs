@@ -4,7 +4,7 @@
 //!
 //! Manual switches can also take one part of a section away from all those switches, though none of them leaves.
 
-use larkspur_grid::{End, Grid, Switch};
+use larkspur_grid::{End, Grid, Position, Switch};
 use larkspur_operator::{Contact, Roster};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,35 @@ pub struct Place {
     /// For each of `sections`, the other parts that manual switches had joined to it.
     #[serde(default)]
     parts: [Vec<String>; 2],
+    /// The manual switches in and beside those sections.
+    #[serde(default)]
+    manuals: Vec<Manual>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Manual {
+    id: String,
+    ends: [String; 2],
+    is_open: bool,
+}
+
+fn manuals(grid: &Grid) -> impl Iterator<Item = Manual> {
+    let all = grid.file().switches.iter().filter(|switch| switch.manual);
+    all.map(|it| Manual { id: it.id.clone(), ends: it.ends.clone(), is_open: it.normal == Position::Open })
+}
+
+/// The sections that line may have passed to, if it has left one that `is_named`, itself or by a switch round it.
+pub fn across_open_points(grid: &Grid, is_named: impl Fn(&str) -> bool) -> Vec<String> {
+    let is_origin = |section: usize| {
+        let round = grid.members(End::Section(section)).iter().map(|&member| &grid.switches()[member].id);
+        round.chain([&grid.sections()[section].id]).any(|id| is_named(id))
+    };
+    let open_points = manuals(grid).filter(|switch| switch.is_open);
+    let sides =
+        open_points.filter_map(|it| grid.section_holding(&it.ends[0]).zip(grid.section_holding(&it.ends[1])));
+    let crossings =
+        sides.flat_map(|(a, b)| [(a, b), (b, a)]).filter(|&(from, to)| from != to && is_origin(from));
+    crossings.map(|(_, to)| grid.sections()[to].id.clone()).collect()
 }
 
 impl Place {
@@ -29,10 +58,20 @@ impl Place {
         for (part, section) in grid.into_iter().flat_map(parts).filter(|(part, section)| part != section) {
             joined.entry(section).or_default().push(part.to_owned());
         }
+        let mut beside = BTreeMap::<&str, Vec<Manual>>::new();
+        if let Some(grid) = grid {
+            for switch in manuals(grid) {
+                for section in BTreeSet::from_iter(switch.ends.iter().filter_map(|end| holding(grid, end))) {
+                    beside.entry(section).or_default().push(switch.clone());
+                }
+            }
+        }
         let place = |contact: &Contact| {
             let Contact { id, address, sections, sources, .. } = contact.clone();
             let parts = sections.each_ref().map(|it| joined.get(it.as_str()).cloned().unwrap_or_default());
-            Self { id, address, sections, sources, parts }
+            // The first switch round a section keeps them for all.
+            let manuals = sections.iter().filter_map(|it| beside.remove(it.as_str())).flatten().collect();
+            Self { id, address, sections, sources, parts, manuals }
         };
         roster.contacts().iter().map(place).collect()
     }
@@ -88,8 +127,14 @@ pub fn heirs(old: &[Place], grid: &Grid, addresses: &[SocketAddr]) -> BTreeSet<S
 
 /// Each section of the grid's file, with the section that the controllers take it to be part of.
 fn parts(grid: &Grid) -> impl Iterator<Item = (&str, &str)> {
-    let holding = |part: &str| &grid.sections()[grid.section_holding(part).expect("it is in the file")].id;
-    grid.file().sections.iter().map(move |part| (part.id.as_str(), holding(&part.id).as_str()))
+    grid.file()
+        .sections
+        .iter()
+        .map(|part| (part.id.as_str(), holding(grid, &part.id).expect("it is in the file")))
+}
+
+fn holding<'g>(grid: &'g Grid, part: &str) -> Option<&'g str> {
+    Some(&grid.sections()[grid.section_holding(part)?].id)
 }
 
 /// The sections to which manual switches have given a part that none of their members can tell of.
@@ -133,12 +178,33 @@ fn adopters<'g>(old: &[Place], boundaries: &Boundaries, grid: &'g Grid) -> Vec<&
     let names_gone = was_in.iter().filter(|(part, _)| grid.section_holding(part).is_none());
     let losers = BTreeSet::from_iter(names_gone.map(|(_, &section)| section));
     let bordered = parts_beside(old, grid);
+    // Line passes between sections only at a manual switch that has come, gone or moved.
+    let (were, are) =
+        (Vec::from_iter(old.iter().flat_map(|it| it.manuals.clone())), Vec::from_iter(manuals(grid)));
+    let had_controllers = BTreeSet::from_iter(old.iter().map(|switch| &switch.id));
+    let come = changed(&are, &were).filter(|switch| !had_controllers.contains(&switch.id));
+    let cut_off = BTreeSet::from_iter(come.flat_map(|switch| &switch.ends).map(String::as_str));
+    let gone = changed(&were, &are).filter(|it| it.is_open && grid.switch_index(&it.id).is_none());
+    let absorbers =
+        gone.flat_map(|Manual { ends: [a, b], .. }| [(a, b), (b, a)]).filter_map(|(part, across)| {
+            let before = was_in.get(part.as_str()).filter(|_| holding(grid, part).is_none())?;
+            holding(grid, across).filter(|section| is_untold(section, before))
+        });
     let adopts = |&(part, section): &(&str, &str)| match was_in.get(part) {
         Some(before) => is_untold(section, before),
-        // With a new name, and no old controller beside it, it may be any part whose name has gone.
-        None => !bordered.contains(part) && losers.iter().any(|before| is_untold(section, before)),
+        // With a new name, and no old controller beside it, it may have been cut off, or be any part whose name has gone.
+        None => {
+            !bordered.contains(part)
+                && (cut_off.contains(part) || losers.iter().any(|before| is_untold(section, before)))
+        }
     };
-    parts(grid).filter(adopts).map(|(_, section)| section).collect()
+    parts(grid).filter(adopts).map(|(_, section)| section).chain(absorbers).collect()
+}
+
+/// Those of `these` that `others` lack, or have in another position.
+fn changed<'a>(these: &'a [Manual], others: &'a [Manual]) -> impl Iterator<Item = &'a Manual> {
+    let others = BTreeSet::from_iter(others.iter().map(|it| (&it.id, it.is_open)));
+    these.iter().filter(move |it| !others.contains(&(&it.id, it.is_open)))
 }
 
 /// The parts at the ends of those `old` switches that still have their controllers.

@@ -3,7 +3,7 @@
 use crate::address;
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Source, Switch};
 use larkspur_node::Fleet;
-use larkspur_node::provision::provision_as;
+use larkspur_node::provision::{across_open_points, provision_as};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeSet;
@@ -100,10 +100,15 @@ impl Line {
 
     /// Returns the sections that are to be tagged.
     fn provision(&self, fleet: &Path) -> BTreeSet<String> {
-        let poles = (0..self.0.switches.len()).filter(|&pole| !self.0.switches[pole].manual);
+        self.try_provision(fleet).unwrap()
+    }
+
+    fn try_provision(&self, fleet: &Path) -> Result<BTreeSet<String>, larkspur_node::Error> {
+        let poles =
+            self.0.switches.iter().rev().enumerate().filter(|(_, it)| !it.manual).map(|(pole, _)| pole);
         let (addresses, fleet) = (Vec::from_iter(poles.map(address)), Fleet::make_and_lock(fleet).unwrap());
-        let rollout = provision_as(None, &self.grid(), &addresses, &fleet, |_| true).unwrap();
-        rollout.steps.into_iter().flat_map(|step| step.tags).collect()
+        let rollout = provision_as(None, &self.grid(), &addresses, &fleet, |_| true)?;
+        Ok(rollout.steps.into_iter().flat_map(|step| step.tags).collect())
     }
 }
 
@@ -175,4 +180,39 @@ fn no_edits_leave_a_piece_both_forgotten_and_untagged() {
         }
     }
     assert!(forgotten > seeds);
+}
+
+#[test]
+fn a_piece_that_is_written_into_another_section_or_cut_from_one_has_its_new_section_tagged() {
+    let (whole, fleet) = (Line::new([[0, 2], [1, 3]]), tempfile::tempdir().unwrap());
+    let mut without = whole.clone();
+    without.0.sections.remove(TRUNK);
+    without.0.switches.drain(..2);
+    whole.provision(fleet.path());
+    assert_eq!(without.provision(fleet.path()), BTreeSet::from(["p2".to_owned()]));
+    let mut jumpered = whole;
+    jumpered.pass_on(0);
+    assert_eq!(jumpered.provision(fleet.path()), BTreeSet::from(["p2".to_owned()]));
+}
+
+#[test]
+fn a_record_of_the_last_grid_that_is_lost_or_spoilt_stops_a_provisioning() {
+    let (line, folder) = (Line::new([[0, 2], [1, 3]]), tempfile::tempdir().unwrap());
+    line.provision(folder.path());
+    let record = folder.path().join("fleet.grid.json");
+    let kept = std::fs::read(&record).unwrap();
+    std::fs::write(&record, "{}").unwrap();
+    assert!(line.try_provision(folder.path()).unwrap_err().to_string().contains("nothing was written"));
+    std::fs::remove_file(&record).unwrap();
+    assert!(line.try_provision(folder.path()).unwrap_err().to_string().contains("nothing was written"));
+    std::fs::write(&record, kept).unwrap();
+    assert_eq!(line.provision(folder.path()), BTreeSet::new());
+}
+
+#[test]
+fn line_may_have_passed_from_a_section_across_any_of_its_open_manual_switches() {
+    let grid = Line::new([[0, 2], [1, 3]]).grid();
+    let across = |id: &str| across_open_points(&grid, |named| named == id);
+    assert_eq!([across("p2"), across("BNorth")], [["p0"], ["p2"]]);
+    assert!(across("p4").is_empty());
 }
