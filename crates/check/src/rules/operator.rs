@@ -241,8 +241,11 @@ impl Operator {
             let is_for_a_feeder = !matches!(asked.kind, Request::Open | Request::Close | Request::Release)
                 && asked.section.is_none();
             let has_no_feeder = is_for_a_feeder && asked.feeder(world).is_none();
-            let excuse = (full_disk.filter(|_| refusal.detail.contains("can't be written")))
-                .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
+            // Durable forbids "done" until the disk has it.
+            let blames_disk = ["can't be written", "disk"].iter().any(|words| refusal.detail.contains(words));
+            let excuse =
+                (world.history.obstacle([State::BadDisk(by)]).after(asked.at).filter(|_| blames_disk))
+                    .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
             let Refusal { reason, detail, .. } = refusal;
             Finding::miss(excuse, || {
                 format!("{} was refused as {reason} ({detail:?}), {flaw}.", asked.describe(world))

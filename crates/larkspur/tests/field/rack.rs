@@ -125,7 +125,13 @@ impl Rack {
     pub fn provision_at(&self, file: &GridFile, installed: fn(&str) -> &str) -> Vec<Value> {
         let [a, b] = self.network;
         let row = |id: &str| format!("{id},127.{a}.{b}.{}:7400\n", self.index(installed(id)) + 1);
-        let rows: String = file.switches.iter().map(|switch| row(&switch.id)).collect();
+        let is_installed = |id: &str| self.file.switches.iter().any(|it| it.id == installed(id));
+        let rows: String = file
+            .switches
+            .iter()
+            .filter(|it| !it.manual || is_installed(&it.id))
+            .map(|switch| row(&switch.id))
+            .collect();
         fs::write(self.directory.path().join("addresses.csv"), format!("switch,address\n{rows}")).unwrap();
         fs::write(self.directory.path().join("grid.json"), file.to_json()).unwrap();
         let (status, text) =

@@ -1,0 +1,61 @@
+# The judges gave excuses that the promises don't (X1 to X26)
+
+**Found by** a reading of the checker and the audits against the promises. [An earlier pass](j39-the-checkers-excuses.md) has the arguments for X4, X5, X16 and X20.
+
+**Method.** 22 of the checker's excuses were taken out at once, for 4,700 runs of six profiles. Each run that then failed was judged again with each excuse put back alone.
+
+## Taken out
+
+No run needed these, so they could only have hidden a later bug.
+
+| excuse | was |
+| --- | --- |
+| X1 | A switch parts under a close's current, on a harsh network |
+| X2 | An open under fault current, after a pause. The audit had it too |
+| X3 | Line that is left to an operator is fed before word could travel. It went with the fix of that bug |
+| X6 | Any move in a dead time beside a hold, or where one had ended |
+| X15 | A false `switch_failed`, `unreachable` or `busy` at a slow switch |
+| X18 | An order leaves load dark, on a harsh network or after a change of load |
+| X22 | Restore's margin on ratings, for a `normalize` with load off its plan |
+| X24 | A slow or full disk excuses Restore, a reason, or another controller's order |
+| X13 | Audit: any `topology`, and any tag, beside a bypass. Now only the merged section's own name is left out |
+| X9 | Bench audit: a parting under current, if the bench stalled |
+| X26 | Bench audit: a `close` takes 8.5 s |
+
+## Narrowed
+
+| excuse | now only |
+| --- | --- |
+| X6 | The device really had a hold, tag or block latched since its trip. That is its lockout |
+| X7 | The held switch's close was `sluggish`, as the promises say |
+| X8 | The latch goes with a replaced store. Its tag still binds, so nothing is excused |
+| X10 | The disk was lost, or could not be written |
+| X12 | The wrong flag was on that section's boundary. A flag that resets is not wrong |
+| X15 | The refusal blames the controller's own disk, which was bad. Or it tells that a normally open breaker has no feeder |
+| X23 | 240 paths don't fit, in place of 12. The search is exponential, so some bound must stay |
+| X26 | The console may be 9 s old only after a mishap in that domain, since a silence takes that long to tell. Otherwise it gets 4 s, of which 2 are for the radios |
+
+## Kept
+
+| excuse | runs | one world | the other | the safer action |
+| --- | --- | --- | --- | --- |
+| X19, a replaced store | 4 | Only a fault darkened the line | A hold that the lost store had did | Leave it dark, and take a protection that a neighbour remembers for standing |
+| X21, a tag's lost holder | 13 | The one crew that lifts its tag was the only holder | Another's name went with the disk | Keep the tag |
+| X24, Agree with the owner's disk bad | 9 | The sync is about to return | The power fails first | Say "unknown", since Durable forbids telling the move |
+| X25, a bypassed switch is off normal | 4 | A crew has opened it | The sensors beyond it have failed | Raise the alarm, and move nothing. The merged grid also sees current in faults that draw none |
+
+- X11 hides nothing. Once a switch on the path has opened, the section is dark, and any close or reclose into it fails the audit.
+- X14 is the promises' own. A starved run exits 2, and only promises with no time limit bind in it.
+
+## Still laxer than the promises
+
+| excuse | why |
+| --- | --- |
+| X15, `busy` once earlier orders took 1 s | The promises' own rule failed 1 run, in which a later `open` had pushed the order out. The controller must change with it |
+| X17, an `open` passes an order | On real processes that counts as lateness, also where it passes a tag or a mode that is waiting to be confirmed. Either may take its whole 5 s, so no `open` behind it could keep its own |
+| X22, load that will be cold in 5 s | It is an open bug, `a-normalize-is-refused-for-load-that-would-stay-warm` |
+| X24, five losses running | The trace doesn't say what a datagram carried |
+
+**Tests.** Those in `crates/check/tests/promises` that expected an excuse now expect a break.
+
+**Also.** A known issue's own seed must now break a promise that its `about.txt` names (T19). CI plays every profile behind a driver (T3), which at once showed a section cleared with no repair.
