@@ -16,8 +16,7 @@ No run needed these, so they could only have hidden a later bug.
 | X6 | Any move in a dead time beside a hold, or where one had ended |
 | X15 | A false `switch_failed`, `unreachable` or `busy` at a slow switch |
 | X18 | An order leaves load dark, on a harsh network or after a change of load |
-| X22 | Restore's margin on ratings, for a `normalize` with load off its plan |
-| X24 | A slow or full disk excuses Restore, a reason, or another controller's order |
+| X24 | A slow or full disk excuses Restore, or another controller's order |
 | X13 | Audit: any `topology`, and any tag, beside a bypass. Now only the merged section's own name is left out |
 | X9 | Bench audit: a parting under current, if the bench stalled |
 | X26 | Bench audit: a `close` takes 8.5 s |
@@ -54,6 +53,8 @@ No run needed these, so they could only have hidden a later bug.
 | X15, `busy` once earlier orders took 1 s | The promises' own rule failed 1 run, in which a later `open` had pushed the order out. The controller must change with it |
 | X17, an `open` passes an order | On real processes that counts as lateness, also where it passes a tag or a mode that is waiting to be confirmed. Either may take its whole 5 s, so no `open` behind it could keep its own |
 | X22, load that will be cold in 5 s | It is an open bug, `a-normalize-is-refused-for-load-that-would-stay-warm` |
+| X22, Restore's margins for a `normalize` with load off its plan | Without it `a_handover_below_a_source_that_is_full_is_refused_for_room` fails, since the controllers book losses at their bound |
+| X24, `unreachable` for a controller with a bad disk | Without it `no-record-of-a-breaker-with-a-full-disk` fails. That breaker may not tell its position, and is said not to answer |
 | X24, five losses running | The trace doesn't say what a datagram carried |
 
 **Tests.** Those in `crates/check/tests/promises` that expected an excuse now expect a break.

@@ -215,7 +215,11 @@ impl Way {
             self.grounds.add_if(is_off || would_drop_load, reason);
         }
         if let Ok(planned) = circuit.planned(feeder.breaker, |switch| grid.is_normally_closed(switch)) {
-            self.draw_on(world, world.limits.with_voltage_margin(), feeder.breaker, &planned, asked.at);
+            // The grid file vouches for the normal layout at its planned loads.
+            let is_planned = circuit.loads.are_as_planned();
+            let limits =
+                if is_planned { world.limits.with_voltage_margin() } else { world.limits.with_margin() };
+            self.draw_on(world, limits, feeder.breaker, &planned, asked.at);
         }
     }
 

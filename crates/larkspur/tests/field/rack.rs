@@ -125,7 +125,7 @@ impl Rack {
     pub fn provision_at(&self, file: &GridFile, installed: fn(&str) -> &str) -> Vec<Value> {
         let [a, b] = self.network;
         let row = |id: &str| format!("{id},127.{a}.{b}.{}:7400\n", self.index(installed(id)) + 1);
-        let is_installed = |id: &str| self.file.switches.iter().any(|it| it.id == installed(id));
+        let is_installed = |id: &str| self.grid.switch_index(installed(id)).is_some();
         let rows: String = file
             .switches
             .iter()
