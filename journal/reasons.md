@@ -242,6 +242,8 @@ The largest group, six runs, called a suspect in the way a fault. That sentence 
 
 **What failed.** Letting an unheard fault stand by its records, as a heard one does, did not help `bypass` 94: it failed on 1 of 20 network seeds before, and on 2 after. That was taken out again.
 
+A section that waits for an operator's close was told that a hold had darkened it, though a silence is enough. It is now told that one may have. The reason is still `held_open`, so that bug stays open.
+
 One run of `all` 1370 told a passing shortfall at the last call after `busy`. Other work then moved its timing, and none of 40 network seeds shows it, so it has no folder. Its cause is not mended.
 
 ## What is left
