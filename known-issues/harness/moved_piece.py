@@ -10,7 +10,7 @@ from .fleet import Fleet
 from .grids import edited, make_grid
 
 
-def layout(open_point):
+def layout(open_point, *spurs):
     stands = {i: "open" if i == open_point else "closed" for i in ("M1", "M2")}
     rows = [
         ("BN", "North", "n0", "breaker", "closed"),
@@ -19,16 +19,18 @@ def layout(open_point):
         ("M2", "p", "b", "switch", stands["M2"]),
         ("S", "s0", "b", "switch", "closed"),
         ("BS", "South", "s0", "breaker", "closed"),
+        *spurs,
     ]
-    grid = make_grid(["North", "South"], dict.fromkeys(["n0", "a", "p", "b", "s0"], 100), rows)
+    sections = ["n0", "a", "p", "b", "s0", *(spur[2] for spur in spurs)]
+    grid = make_grid(["North", "South"], dict.fromkeys(sections, 100), rows)
     return edited(grid, M1={"manual": True}, M2={"manual": True})
 
 
 class MovedPiece(Fleet):
     """It starts with p in section a."""
 
-    def __init__(self, bins):
-        super().__init__(bins, layout("M2"))
+    def __init__(self, bins, *spurs, grid=None):
+        super().__init__(bins, layout("M2", *spurs), grid)
         self.grid = dict(self.grid, switches=[it for it in self.grid["switches"] if not it.get("manual")])
 
     def move_open_point(self, to):
