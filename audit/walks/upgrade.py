@@ -4,6 +4,7 @@ Usage: upgrade.py OLD_BINARIES NEW_BINARIES PROTOCOL STATE WAY MEANWHILE
 
 STATE is tag, hold, handle, fault or relay-tag. WAY is whole, drivers-first, nodes-first, half, kills or check.
 MEANWHILE is nothing, handle, tie-handle, panel or fault. Give the new binaries twice for a run to compare with.
+A relay's own tag is listed differently by the two releases, so that state always shows a difference.
 """
 
 import random
