@@ -384,6 +384,13 @@ fn a_new_computer_with_no_neighbours_cannot_tell_what_it_has_lost_and_so_tags_it
     let [lost, first] = [&busy[..], &[]].map(|before| {
         let mut told = new_lone_computer(before);
         told.retain(|ev| matches!(ev, Ev::Ack { .. } | Ev::Command { .. } | Ev::HotLine { set: true, .. }));
+        // Versions count on from the instant of its start, which is not the same in the two runs.
+        let mut first_tick = None;
+        for ev in &mut told {
+            if let Ev::Ack { version, .. } = ev {
+                *version -= 2 * *first_tick.get_or_insert(*version / 2);
+            }
+        }
         told
     });
     assert_eq!(lost, first);
