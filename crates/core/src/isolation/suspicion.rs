@@ -10,7 +10,7 @@ pub fn is_suspect(at: &Situation, side: Side, why: Option<Why>, before: Option<b
     match at.condition(side) {
         Condition::Lost(Why::Blind(_) | Why::Unsensed(_)) => Some(true),
         Condition::Faulted if section.ledger().is_some() || why == Some(Why::Faulted) => {
-            Some(!section.has_present_fault())
+            Some(!section.has_confirmed_fault())
         }
         // The key's holder has given it up.
         Condition::Suspect if matches!(why, Some(Why::Blind(_) | Why::Unsensed(_))) => Some(true),

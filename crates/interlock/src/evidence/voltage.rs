@@ -21,6 +21,8 @@ pub struct Voltages {
     closed: bool,
     /// The last reading was of a dead time.
     reclosing: bool,
+    /// The fault sensor has been failed at some time since a side last showed voltage.
+    pub was_blind: bool,
     /// Its hold when the contacts last stood.
     hold: Option<Hold>,
     interruption: Option<Interruption>,
@@ -128,6 +130,7 @@ impl Voltages {
         is_closing: bool,
     ) -> Reading {
         let was_closed = self.closed;
+        self.was_blind = raw.flags_failed || (self.was_blind && sections.iter().all(|section| !section.live));
         let was_reclosing = std::mem::replace(&mut self.reclosing, raw.reclosing);
         let has_new_current = Side::BOTH.map(|side| {
             let (into, before) = (raw.sides[side].record.seen(Flag::Into), self.sides[side].record);
@@ -355,13 +358,13 @@ impl Voltages {
             || (raw.contacts == Contacts::At(Position::Closed) && other.live && !other.voltage_failed);
         let stored = Memo::read(sensed).at(sensed.changes);
         let is_first = section.members.own().number == 0;
-        let has_missed_changes = || match sensed.record.seen {
-            // Lining the counts up afresh would make that current as new as any of the spell that it missed.
-            Some(_) => {
+        let has_missed_changes = || match sensed.record.seen.is_some() || self.was_blind {
+            // Lining the counts up afresh would make its current, or its lack of any doubt, as new as the spell that it missed.
+            true => {
                 section.since_change.is_left_behind
                     || (self.closed && sections[side.other()].since_change.is_left_behind)
             }
-            None => !self.closed && section.since_change.is_left_behind,
+            false => !self.closed && section.since_change.is_left_behind,
         };
         let has_lost_count = match is_first {
             true => has_just_failed || stored.sensor_failed,

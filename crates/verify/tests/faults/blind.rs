@@ -111,3 +111,36 @@ fn a_blind_ties_own_opening_leaves_no_suspect() {
         }
     }
 }
+
+#[test]
+fn a_blind_switch_whose_voltage_sensors_die_in_the_dark_leaves_both_its_sections_in_doubt() {
+    let grid = grid("N", "a1 100; a2 100; a3 100", "BA N a1 5000; A1 a1 a2; A2 a2 a3");
+    let blind = "0 blind switch=A1 known=true";
+    let spells =
+        [blind.into(), format!("{blind} for_ms=6200"), format!("{blind}; 6200 kill switch=A1 for_ms=1000")];
+    for (blind, is_known) in spells.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let script = format!(
+            "{blind}; 2600 source_off source=N for_ms=3000; 3000 fault section=a2;
+             4000 dead_voltage_sensor switch=A1 section=a1 known=false;
+             4000 dead_voltage_sensor switch=A1 section=a2 known={is_known}"
+        );
+        for (seed, gear) in SEEDS.flat_map(|seed| [(seed, Gear::Direct), (seed, Gear::Logged)]) {
+            let story = story(&grid, gear, seed, &script, 15_000);
+            assert!(story.located().is_empty(), "{gear:?}, seed {seed}, {script}");
+            assert_eq!(story.moves("A2", Open).len(), 1, "{gear:?}, seed {seed}, {script}");
+        }
+    }
+}
+
+/// The contacts part at 115 ms.
+#[test]
+fn a_supply_that_goes_just_after_a_blind_switch_has_cut_a_current_leaves_both_sections_in_doubt() {
+    for (seed, lost_ms) in SEEDS.flat_map(|seed| [116, 119, 122, 200].map(|ms| (seed, ms))) {
+        let script = format!(
+            "55 open switch=A1; 100 blind switch=A1 known=true; 100 fault section=a2;
+             {lost_ms} source_off source=N; 4000 release switch=A1"
+        );
+        let story = story(&two_feeders("kind=recloser", ""), Gear::Direct, seed, &script, 10_000);
+        assert!(story.located().is_empty() && story.moves("BB", Open).is_empty(), "seed {seed}, {script}");
+    }
+}

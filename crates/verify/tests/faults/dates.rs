@@ -81,3 +81,21 @@ fn a_report_waits_for_the_driver_to_tell_of_a_slow_indicator() {
         assert_eq!(story.located().contains(&"c2"), !EXPECTED_TO_FAIL.contains(&seed), "seed {seed}");
     });
 }
+
+#[test]
+fn a_last_voltage_sensor_that_fails_in_an_island_makes_no_second_fault_of_one_current() {
+    let grid = grid("S", "c1 100; c2 100 der_kw=100; c3 100", "B S c1 5000; W2 c1 c2; W3 c2 c3");
+    (0..20).into_par_iter().for_each(|seed| {
+        for ([dead, last], for_ms) in [["c1", "c2"], ["c2", "c1"]].into_iter().flat_map(|it| [(it, 600), (it, 2000)]) {
+            let script = format!(
+                "0 solar section=c2 kw=100 island_ms=1900; 0 dead_voltage_sensor switch=W2 section={dead} known=true;
+                 1000 fault section=c3; 1280 dead_voltage_sensor switch=W2 section={last} known={} for_ms={for_ms}",
+                seed % 2 == 0
+            );
+            for gear in [Gear::Direct, Gear::Logged] {
+                let story = story(&grid, gear, seed, &script, 9000);
+                assert!(story.located().iter().all(|&it| it == "c3"), "{gear:?}, seed {seed}, {script}");
+            }
+        }
+    });
+}
