@@ -6,7 +6,7 @@
 
 ## Taken out
 
-No run needed these, so they could only have hidden a later bug.
+None of those runs needed these. One regression test needed X24, and is now an open bug.
 
 | excuse | was |
 | --- | --- |
@@ -54,7 +54,7 @@ No run needed these, so they could only have hidden a later bug.
 | X17, an `open` passes an order | On real processes that counts as lateness, also where it passes a tag or a mode that is waiting to be confirmed. Either may take its whole 5 s, so no `open` behind it could keep its own |
 | X22, load that will be cold in 5 s | It is an open bug, `a-normalize-is-refused-for-load-that-would-stay-warm` |
 | X22, Restore's margins for a `normalize` with load off its plan | Without it `a_handover_below_a_source_that_is_full_is_refused_for_room` fails, since the controllers book losses at their bound |
-| X24, `unreachable` for a controller with a bad disk | Without it `no-record-of-a-breaker-with-a-full-disk` fails. That breaker may not tell its position, and is said not to answer |
+| X24, `unreachable` for a controller with a bad disk | Without it the open bug `a-switch-that-restarts-with-a-full-disk-restores-nothing` also has a false reason. Its breaker may not tell its position, and is said not to answer |
 | X24, five losses running | The trace doesn't say what a datagram carried |
 
 **Tests.** Those in `crates/check/tests/promises` that expected an excuse now expect a break.
