@@ -4,12 +4,14 @@
 
 Each tells of the design of its day. [The index](../README.md) has the decisions that replaced those.
 
-## capacity (47)
+## capacity (52)
 
 - [A bypass beside a capacitor lets a close pass the voltage floor](capacity/a-bypass-beside-a-capacitor-lets-a-close-pass-the-voltage-floor.md)
 - [A bypass counts warm load as cold](capacity/a-bypass-counts-warm-load-as-cold.md)
 - [A bypass forgets cold load](capacity/a-bypass-forgets-cold-load.md)
 - [A bypass sheds live load that fits](capacity/a-bypass-sheds-live-load-that-fits.md)
+- [A light branch counts in full against a bypassed switch](capacity/a-light-branch-counts-in-full-against-a-bypassed-switch.md)
+- [A light spur hides load beyond a bypassed switch](capacity/a-light-spur-hides-load-beyond-a-bypassed-switch.md)
 - [A spike of load was kept back after it had gone](capacity/a-load-spike-drops-more-after-it-has-gone.md)
 - [A lost grant was told as a lack of room](capacity/a-lost-grant-is-told-as-a-lack-of-room.md)
 - [An ask for the normal layout was cut down for its losses](capacity/a-normal-ask-is-cut-down-for-its-losses.md)
@@ -20,6 +22,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The keeper of a source's ledger ignored its own trip](capacity/a-source-s-keeper-ignores-its-own-trip.md)
 - [A tie overloads a bypassed switch for good](capacity/a-tie-overloads-a-bypassed-switch-for-good.md)
 - [A tie that carried nothing opened and closed for ever](capacity/a-tie-that-hunts.md)
+- [A withdrawn ask stayed in the queues above it](capacity/a-withdrawn-ask-stays-in-the-queue.md)
 - [A worst case filled a source](capacity/a-worst-case-fills-the-source.md)
 - [A tripped breaker on advise only kept its share of the source](capacity/advising-breaker-keeps-its-room.md)
 - [A tie on advise only kept its automatic backup dark](capacity/advising-tie-keeps-the-backup-dark.md)
@@ -41,6 +44,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Load that was let go of delays every close in turn](capacity/let-go-load-delays-every-close-in-turn.md)
 - [A line switch opened and closed for ever](capacity/line-switch-hunts.md)
 - [Load above its plan: silent controllers, and the voltage floor](capacity/load-above-its-plan-beside-a-silence.md)
+- [Load before a bypassed switch sheds load that fits](capacity/load-before-a-bypassed-switch-sheds-load-that-fits.md)
 - [Two separate overloads locked load out for a minute](capacity/load-given-up-twice-ignores-new-room.md)
 - [Load that was given up overloaded the same backup again](capacity/load-that-was-given-up-overloads-the-same-backup-again.md)
 - [A loan's latch strands a breaker](capacity/loan-latch-strands-a-breaker.md)
@@ -52,25 +56,31 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Room that is kept for an open spur hides it from others](capacity/room-kept-for-open-spurs.md)
 - [A second close after a reboot overloads a feeder](capacity/second-close-after-a-reboot-overloads.md)
 - [An escrow that wakes from a freeze overloads its trunk](capacity/thawed-escrow-overloads-the-trunk.md)
+- [The bypass of a tie counts warm load as cold](capacity/the-bypass-of-a-tie-counts-warm-load-as-cold.md)
 - [Two normal layouts added up to an overload](capacity/two-normal-layouts-overload.md)
 
-## changes-of-grid (56)
+## changes-of-grid (61)
 
 - [A bypass pushes a grid that was only provisioned](changes-of-grid/a-bypass-pushes-a-grid-that-was-only-provisioned.md)
 - [A correct source side was refused as the other end](changes-of-grid/a-corrected-source-side-is-refused-as-the-other-end.md)
 - [A fleet's own grid is refused as a guess](changes-of-grid/a-fleets-own-grid-is-refused-as-a-guess.md)
 - [A lifted tag returns at the next bypass](changes-of-grid/a-lifted-tag-returns-at-the-next-bypass.md)
+- [With the fleet's record of its grid lost, a tag stayed behind its line](changes-of-grid/a-lost-grid-record-leaves-a-tag-behind-its-line.md)
 - [A name that passes along the line turns a driver round](changes-of-grid/a-name-that-passes-along-turns-a-driver-round.md)
 - [A pushed manual transfer lets a breaker reclose into a tag](changes-of-grid/a-pushed-manual-transfer-lets-a-breaker-reclose-into-a-tag.md)
 - [A pushed manual transfer lets a tie close onto a fault](changes-of-grid/a-pushed-manual-transfer-lets-a-tie-close-onto-a-fault.md)
 - [A pushed manual transfer lets a tie feed held line](changes-of-grid/a-pushed-manual-transfer-lets-a-tie-feed-held-line.md)
 - [A refused push hides the tags that it says to note](changes-of-grid/a-refused-push-hides-the-tags-that-it-says-to-note.md)
 - [A repair report in a renumbering clears another fault](changes-of-grid/a-repair-report-in-a-renumbering-clears-another-fault.md)
+- [A push that was interrupted and repeated let a tie feed held line](changes-of-grid/a-repeated-push-of-a-transfer-lets-a-tie-feed-held-line.md)
 - [A repeated unbypass leaves controllers behind, and names none](changes-of-grid/a-repeated-unbypass-leaves-controllers-behind-unnamed.md)
 - [A repeated unbypass leaves its switch out of reach](changes-of-grid/a-repeated-unbypass-leaves-its-switch-out-of-reach.md)
+- [A restored fleet left a tag behind its line](changes-of-grid/a-restored-fleet-leaves-a-tag-behind-its-line.md)
 - [The note of a bypass outlasts a new fleet](changes-of-grid/a-stale-bypass-note-outlasts-a-new-fleet.md)
 - [A tag does not follow line that is renamed as it moves](changes-of-grid/a-tag-does-not-follow-line-that-is-renamed-as-it-moves.md)
 - [A tag in a renumbering hangs on the next section](changes-of-grid/a-tag-in-a-renumbering-hangs-on-the-next-section.md)
+- [A tag stayed behind when a jumper took half its section](changes-of-grid/a-tag-stays-behind-when-a-jumper-takes-half-its-section.md)
+- [A tag stayed behind when its piece was written into another section](changes-of-grid/a-tag-stays-behind-when-its-piece-is-written-into-another-section.md)
 - [An address list's error names the wrong line](changes-of-grid/address-line-number-with-crlf.md)
 - [An old copy of the fleet undoes a pushed rating](changes-of-grid/an-old-fleet-undoes-a-pushed-rating-by-a-revocation.md)
 - [A bypass drops a relay's own tag on a spur](changes-of-grid/bypass-drops-a-relays-own-tag.md)
@@ -263,16 +273,18 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two faults at once behind polled relays are closed onto](drivers/two-faults-behind-polled-relays-are-closed-onto.md)
 - [Unconfirmed events choke a serial line](drivers/unconfirmed-events-choke-a-serial-line.md)
 
-## fault-records (63)
+## fault-records (69)
 
 - [A breaker goes blind as a lost source cuts a current short](fault-records/a-blind-breaker-and-a-current-cut-short.md)
 - [A blind breaker dates its trip too loosely](fault-records/a-blind-breaker-and-a-nearer-fault.md)
 - [A blind recloser forgets its trip](fault-records/a-blind-recloser-forgets-its-trip.md)
 - [A blind tie that is opening hides a fault](fault-records/a-blind-tie-that-is-opening-hides-a-fault.md)
+- [A blink made an exit look old](fault-records/a-blink-makes-an-exit-look-old.md)
 - [A breaker that goes blind after a blip closes onto its fault](fault-records/a-breaker-goes-blind-after-a-blip.md)
 - [A sensor's silence disproves its own fault](fault-records/a-breaker-goes-blind-between-two-dips.md)
 - [A breaker pumps onto a fault](fault-records/a-breaker-pumps-onto-a-fault.md)
 - [A breaker with two failed sensors pumps onto a fault](fault-records/a-breaker-with-two-failed-sensors-pumps-onto-a-fault.md)
+- [A close and a trip between two readings hid a dead sensor](fault-records/a-close-and-a-trip-between-two-readings-hide-a-dead-sensor.md)
 - [A dark reclose beside a dead voltage sensor](fault-records/a-dark-reclose-beside-a-dead-sensor.md)
 - [A dead voltage sensor dates a current by old word](fault-records/a-dead-sensor-dates-a-current-by-old-word.md)
 - [A dead voltage sensor makes the driver lock out a recloser](fault-records/a-dead-sensor-locks-out-a-recloser.md)
@@ -282,6 +294,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A fault just after a recloser's trip is closed onto](fault-records/a-fault-just-after-a-reclosers-trip.md)
 - [A fault that went by itself in a blip is located](fault-records/a-fault-that-went-in-a-blip-is-located.md)
 - [A fault flag was a level, and had no date](fault-records/a-flag-that-is-lost.md)
+- [A healthy section is located beside a blind switch](fault-records/a-healthy-section-is-located-beside-a-blind-switch.md)
 - [A loan in a shot closes beside a located fault](fault-records/a-loan-in-a-shot-closes-beside-a-located-fault.md)
 - [A recalled flag locates a healthy section](fault-records/a-recalled-flag.md)
 - [A recloser closes in the dark, and a close above energizes its fault](fault-records/a-reclose-with-no-supply.md)
@@ -291,6 +304,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A report outruns a slow indicator behind a driver](fault-records/a-report-outruns-a-slow-indicator-behind-a-driver.md)
 - [A restart forgets a fault beyond the switch](fault-records/a-restart-forgets-a-fault-beyond.md)
 - [A restart loses a repair report that was done](fault-records/a-restart-loses-a-repair-report.md)
+- [A sensor that flickers in an island gets a healthy section located](fault-records/a-sensor-that-flickers-in-an-island-gets-a-healthy-section-located.md)
 - [A switch with no sensors clears its fault](fault-records/a-switch-with-no-sensors-clears-its-fault.md)
 - [A current that had ended moves switches inside the ride-through](fault-records/an-old-current-moves-switches-in-a-dip.md)
 - [A blind recloser's trip located the trunk](fault-records/blind-reclosers-trip-locates-the-trunk.md)
@@ -315,10 +329,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A fault sensor recovers, and a tie closes onto the fault](fault-records/recovered-sensor-closes-onto-fault.md)
 - [A restart forgets a doubt, and a switch closes onto the fault](fault-records/restart-forgets-a-doubted-fault.md)
 - [A second fault has the breaker closed onto it for ever](fault-records/second-fault-pumps-the-breaker.md)
+- [Sensors that die in the dark get a healthy section located](fault-records/sensors-that-die-in-the-dark-get-a-healthy-section-located.md)
 - [The source returns onto a fault, and nothing is restored](fault-records/source-returns-onto-a-fault.md)
 - [A fault that stood was told as gone](fault-records/standing-fault-is-told-as-gone.md)
 - [A reclose that holds is located as a fault](fault-records/successful-reclose-is-located.md)
 - [A trip is not latched if the supply goes just after it](fault-records/supply-lost-just-after-a-trip.md)
+- [Three faults, two of them within a poll](fault-records/three-faults-within-a-poll.md)
 - [A tie trips, and blames its own sound voltage sensor](fault-records/tie-trips-and-blames-its-sensor.md)
 - [Two blind sensors in a row lock a feeder out](fault-records/two-blind-sensors-lock-the-breaker.md)
 - [Two closes onto a fault behind a blind switch](fault-records/two-closes-onto-a-fault-behind-a-blind-switch.md)
@@ -453,7 +469,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A voltage relay made a recloser](import/voltage-relay-makes-a-recloser.md)
 - [A wye-delta bank gave the wrong voltage](import/wye-delta-bank-gets-the-wrong-kv.md)
 
-## interlock (20)
+## interlock (21)
 
 - [A held section was refused as `no_path`](interlock/a-held-section-is-refused-as-no-path.md)
 - [A neighbour's stalled disk kept a tie from closing](interlock/a-neighbours-stalled-disk-keeps-a-tie-from-closing.md)
@@ -466,6 +482,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tie's own tag came off, and it closed on an old approval](interlock/a-ties-own-tag-comes-off-and-it-closes-on-an-old-approval.md)
 - [A voltage sensor that died in a close got the backup located](interlock/a-voltage-sensor-that-dies-in-a-close-gets-the-backup-located.md)
 - [An old store recalled a closed tie as open](interlock/an-old-store-recalls-a-closed-tie-as-open.md)
+- [The interlocks never rested beside parallel switches](interlock/interlocks-never-rest-beside-parallel-switches.md)
 - [A new computer with no neighbours started its versions again](interlock/known-a-new-computer-starts-its-versions-again.md)
 - [An old image moved its switch before it heard its mode](interlock/known-an-old-image-moves-before-it-hears-its-mode.md)
 - [`automation off --all` could not stop a feeder whose breaker's controller was dead](interlock/off-all-cannot-stop-a-feeder-whose-breaker-is-dead.md)
@@ -495,10 +512,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (29)
+## lab-and-checks (32)
 
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
+- [The checker blames `busy` for a hold that has only just returned](lab-and-checks/a-hold-that-returns-is-called-busy.md)
 - [A new rule hid an old one from its test](lab-and-checks/a-new-rule-hides-an-old-one-from-its-test.md)
+- [The checker misses a second lost store](lab-and-checks/a-second-lost-store-goes-unjudged.md)
 - [A switch moves within the ride-through](lab-and-checks/a-switch-moves-within-the-ride-through.md)
 - [The audit passed hunting, a `normalize` that drops load, and a switch that parts under fault current (A14)](lab-and-checks/a14-audit-passes-wrong-runs.md)
 - [The manual said false things (A16)](lab-and-checks/a16-the-manual-said-false-things.md)
@@ -524,6 +543,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The untimed audit failed an `open` that passed a slow `close`](lab-and-checks/the-audit-fails-an-open-that-passes-a-slow-close.md)
 - [The checker took any restart as grounds to refuse an approval](lab-and-checks/the-checker-excused-any-restart-for-an-approval.md)
 - [The demo ended in "this run proves nothing" on two cores](lab-and-checks/the-demo-does-not-fit-two-cores.md)
+- [The judges gave excuses that the promises don't (X1 to X26)](lab-and-checks/the-judges-gave-excuses-that-the-promises-do-not.md)
 - [The swarm and the judges missed what a tester's scripts found](lab-and-checks/the-swarm-had-no-worn-gear.md)
 - [A switch under audit borrows round its own holder](lab-and-checks/u15-audit-borrows-round-its-holder.md)
 
@@ -547,13 +567,14 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The pilot's `normalize` was refused on advise only](manual/the-pilots-normalize-is-refused-on-advise.md)
 - [The tutorial showed other figures](manual/the-tutorial-shows-other-figures.md)
 
-## orders (59)
+## orders (61)
 
 - [A switch breaks away on an approval that a lift has spent](orders/a-break-away-on-a-spent-approval.md)
 - [A close acted long after its client gave up](orders/a-close-acts-long-after-its-client-gave-up.md)
 - [A close that landed in the dark is told as refused](orders/a-close-in-the-dark-is-refused-though-it-landed.md)
 - [A close was refused for the `open` before it](orders/a-close-is-refused-for-the-open-before-it.md)
 - [A close ran past 5 s, though its obstacle was known](orders/a-close-runs-late-though-its-obstacle-was-known.md)
+- [A close that would make a dark ring is answered late](orders/a-close-that-would-make-a-dark-ring-is-answered-late.md)
 - [A flood in a disk stall wedged the orders for good](orders/a-flood-in-a-disk-stall-wedges-the-orders-for-good.md)
 - [A forgotten close acted again, and ended a newer hold](orders/a-forgotten-close-acts-again-and-ends-a-newer-hold.md)
 - [A forgotten open acted again](orders/a-forgotten-open-acts-again.md)
@@ -561,6 +582,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that had acted before a kill was told as `interrupted`](orders/a-kill-hides-a-done-order.md)
 - [A new order was told done with an old order's answer](orders/a-new-order-is-told-done-with-an-old-orders-answer.md)
 - [A refused close looked carried out](orders/a-refused-close-looks-carried-out.md)
+- [A selected close was refused for an older hold](orders/a-selected-close-is-refused-for-an-older-hold.md)
 - [A refused `automation off` stayed set on part of the feeder](orders/a4-refused-automation-off-stays-set.md)
 - [A repair report that was discarded was answered "done"](orders/a5-discarded-repair-report-is-done.md)
 - [Two refusals advised what could not help](orders/advice-that-cannot-work.md)
@@ -609,11 +631,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
 
-## permits-and-holds (41)
+## permits-and-holds (44)
 
 - [A breaker's dead sensor stranded its feeder](permits-and-holds/a-breakers-dead-sensor-strands-its-feeder.md)
 - [A close fed line whose hold was renewed behind a cut](permits-and-holds/a-close-feeds-line-whose-hold-was-renewed-behind-a-cut.md)
 - [A close of the held switch handed the controllers the rest of a partly fed line](permits-and-holds/a-close-of-the-held-switch-hands-over-the-rest.md)
+- [A close of the held switch let another branch be fed](permits-and-holds/a-close-of-the-held-switch-lets-another-branch-be-fed.md)
 - [A closing switch told nobody of a fed part](permits-and-holds/a-closing-switch-tells-nobody-of-a-fed-part.md)
 - [A cut-off close fed line that was held again meanwhile](permits-and-holds/a-cut-off-close-feeds-line-held-again-meanwhile.md)
 - [A dip before a trip stranded the feeder](permits-and-holds/a-dip-before-a-trip-strands-the-feeder.md)
@@ -625,6 +648,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A release behind a cut link fed the rest of a held line](permits-and-holds/a-release-behind-a-cut-link-feeds-the-rest-of-a-held-line.md)
 - [A release behind a dead controller fed the rest of a held line](permits-and-holds/a-release-behind-a-dead-controller-feeds-the-rest-of-a-held-line.md)
 - [A restart after a release fed the rest of a held line](permits-and-holds/a-restart-after-a-release-feeds-the-rest-of-a-held-line.md)
+- [A restart during an open in an island lost the hold above](permits-and-holds/a-restart-during-an-open-in-an-island-loses-the-hold-above.md)
 - [A restart in the dark spared the side that a hold darkened](permits-and-holds/a-restart-in-the-dark-spares-the-side-that-a-hold-darkens.md)
 - [A restarted stand-in is never lined up](permits-and-holds/a-restarted-stand-in-is-never-lined-up.md)
 - [A failed voltage sensor's stand-in miscounts its switch's shots](permits-and-holds/a-stand-in-miscounts-its-own-shots.md)
@@ -650,6 +674,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A close that waited for the disk feeds the section behind a handle](permits-and-holds/slow-disk-close-feeds-behind-a-handle.md)
 - [A supply that goes in a short dead time strands load](permits-and-holds/supply-lost-in-a-short-dead-time-strands-load.md)
 - [The checker took a `release` as earlier than a close that it overlapped](permits-and-holds/the-checker-orders-a-release-before-a-close-that-it-overlaps.md)
+- [Two restarts in an island spared the line behind a handle](permits-and-holds/two-restarts-in-an-island-spare-the-line-behind-a-handle.md)
 - [Word of a fed part kept a later outage dark](permits-and-holds/word-of-a-fed-part-keeps-a-later-outage-dark.md)
 - [A close feeds a section whose hold it can't hear of (U14)](permits-and-holds/word-of-a-late-hold-is-cut-off.md)
 
@@ -672,16 +697,23 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Solar that absorbs kvar passed the floor](planning/solar-that-absorbs-kvar-passes-the-floor.md)
 - [The study forgot the manual switches](planning/study-forgets-the-manual-switches.md)
 
-## reasons (28)
+## reasons (35)
 
+- [A controller that answers is called silent](reasons/a-controller-that-answers-is-called-silent.md)
 - [A failed voltage sensor above a section is called lost evidence](reasons/a-failed-sensor-above-is-called-a-restart.md)
 - [A shortfall's figure is overstated](reasons/a-figure-that-is-mostly-a-bound.md)
 - [A held line fell back to `busy` when a close fetched its key](reasons/a-held-line-falls-back-to-busy-when-its-key-is-fetched.md)
+- [A reason that silences hide is replaced late](reasons/a-hidden-reason-is-replaced-late.md)
+- [A hold is traced through a close in the dark](reasons/a-hold-is-traced-through-a-close-in-the-dark.md)
 - [A margin for losses is blamed on a silent controller](reasons/a-margin-for-losses-is-blamed-on-a-silence.md)
 - [A denial that has passed is given as the reason](reasons/a-passing-denial-is-told.md)
+- [A passing verdict takes a reason back](reasons/a-passing-verdict-takes-a-reason-back.md)
+- [A refusal blames a sensor that has recovered](reasons/a-refusal-blames-a-sensor-that-has-recovered.md)
 - [A repaired section is fed with no word that it is cleared](reasons/a-repair-is-never-announced.md)
 - [A controller that runs is called silent](reasons/a-running-controller-is-called-silent.md)
+- [A suspect in the way is called a fault](reasons/a-suspect-in-the-way-is-called-a-fault.md)
 - [A tie blames the wrong breaker for its setting](reasons/a-tie-blames-the-wrong-breaker.md)
+- [A tie that was stopped alone leaves its section busy](reasons/a-tie-that-was-stopped-alone-leaves-its-section-busy.md)
 - [Booked room was given as a shortfall](reasons/booked-room-beside-a-silence-is-no-shortfall.md)
 - [`busy` stands behind a tie that may not open](reasons/busy-behind-a-tie-that-may-not-open.md)
 - [An order that failed for a dead controller was refused as `busy`](reasons/busy-hides-a-dead-controller.md)
@@ -779,14 +811,15 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An upgrade on a full disk lets the version fall](stored-data/upgrade-on-a-full-disk-restarts-versions.md)
 - [A version is shown before its watermark is saved](stored-data/version-shown-before-its-watermark.md)
 
-## swarm (4)
+## swarm (5)
 
+- [A lone computer's versions outran the date](swarm/a-lone-computers-versions-outrun-the-date.md)
 - [A new computer showed an old version](swarm/a-new-computer-shows-an-old-version.md)
 - [A `normalize` was refused though it was carried out](swarm/a-normalize-is-refused-though-it-was-carried-out.md)
 - [Dead sensors and a cut got a healthy section located](swarm/dead-sensors-and-a-cut-get-a-healthy-section-located.md)
 - [Dead sensors in a row got a healthy section located](swarm/dead-sensors-in-a-row-get-a-healthy-section-located.md)
 
-## switching (24)
+## switching (27)
 
 - [A bad link at a spur's end made relief late](switching/a-bad-link-at-a-spurs-end-makes-relief-late.md)
 - [A close that makes a dark loop below a fault is refused](switching/a-dark-loop-below-a-fault-is-refused.md)
@@ -794,6 +827,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An operator's join waits behind a plan that waits for it](switching/a-join-waits-behind-a-plan.md)
 - [A repair in mid-travel sends load to a tie](switching/a-repair-in-mid-travel-sends-load-to-a-tie.md)
 - [A repair lets a close overtake an opening (U13)](switching/a-repair-lets-a-close-overtake-an-opening.md)
+- [A roll call had an island cut off one section at a time](switching/a-roll-call-peels-an-island.md)
 - [A switch with no sensors opens as its breaker closes](switching/a-switch-with-no-sensors-opens-as-its-breaker-closes.md)
 - [A tie parts under fault current after a close](switching/a-tie-parts-under-fault-current-after-a-close.md)
 - [A tie parts under fault current after a release](switching/a-tie-parts-under-fault-current-after-a-release.md)
@@ -806,6 +840,8 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A switch in local mode stranded its island](switching/local-mode-strands-an-island.md)
 - [A dead neighbour or a bad disk blocked an `open`, a `tag` and automation off](switching/open-waits-behind-a-dead-neighbour.md)
 - [Opens in the dark starve a close (not fixed)](switching/opens-in-the-dark-starve-a-close.md)
+- [Priority was lost when room came free late in an outage](switching/priority-is-lost-when-room-comes-free-later.md)
+- [Priority was lost when the backup came back late in an outage](switching/priority-is-lost-when-the-backup-comes-back-later.md)
 - [Priority was ignored after a ride-through of 2 s](switching/priority-lost-after-two-seconds.md)
 - [Relief on a deep line opened the tie too](switching/relief-on-a-deep-line-opens-the-tie-too.md)
 - [SCADA showed a dark section as live while a dead controller's poll timed out](switching/silent-controller-delays-an-outage.md)
