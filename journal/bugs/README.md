@@ -59,7 +59,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The bypass of a tie counts warm load as cold](capacity/the-bypass-of-a-tie-counts-warm-load-as-cold.md)
 - [Two normal layouts added up to an overload](capacity/two-normal-layouts-overload.md)
 
-## changes-of-grid (61)
+## changes-of-grid (62)
 
 - [A bypass pushes a grid that was only provisioned](changes-of-grid/a-bypass-pushes-a-grid-that-was-only-provisioned.md)
 - [A correct source side was refused as the other end](changes-of-grid/a-corrected-source-side-is-refused-as-the-other-end.md)
@@ -77,6 +77,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A repeated unbypass leaves its switch out of reach](changes-of-grid/a-repeated-unbypass-leaves-its-switch-out-of-reach.md)
 - [A restored fleet left a tag behind its line](changes-of-grid/a-restored-fleet-leaves-a-tag-behind-its-line.md)
 - [The note of a bypass outlasts a new fleet](changes-of-grid/a-stale-bypass-note-outlasts-a-new-fleet.md)
+- [A suspect that was ruled out was told as cleared](changes-of-grid/a-suspect-that-is-ruled-out-is-told-as-cleared.md)
 - [A tag does not follow line that is renamed as it moves](changes-of-grid/a-tag-does-not-follow-line-that-is-renamed-as-it-moves.md)
 - [A tag in a renumbering hangs on the next section](changes-of-grid/a-tag-in-a-renumbering-hangs-on-the-next-section.md)
 - [A tag stayed behind when a jumper took half its section](changes-of-grid/a-tag-stays-behind-when-a-jumper-takes-half-its-section.md)
@@ -567,7 +568,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The pilot's `normalize` was refused on advise only](manual/the-pilots-normalize-is-refused-on-advise.md)
 - [The tutorial showed other figures](manual/the-tutorial-shows-other-figures.md)
 
-## orders (61)
+## orders (62)
 
 - [A switch breaks away on an approval that a lift has spent](orders/a-break-away-on-a-spent-approval.md)
 - [A close acted long after its client gave up](orders/a-close-acts-long-after-its-client-gave-up.md)
@@ -580,6 +581,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A forgotten open acted again](orders/a-forgotten-open-acts-again.md)
 - [A handle on a jammed switch hung its orders](orders/a-handle-on-a-jammed-switch-hangs-its-orders.md)
 - [An order that had acted before a kill was told as `interrupted`](orders/a-kill-hides-a-done-order.md)
+- [`automation on` was done, though a restarted tie never took it](orders/a-mode-is-done-though-a-restarted-tie-never-takes-it.md)
 - [A new order was told done with an old order's answer](orders/a-new-order-is-told-done-with-an-old-orders-answer.md)
 - [A refused close looked carried out](orders/a-refused-close-looks-carried-out.md)
 - [A selected close was refused for an older hold](orders/a-selected-close-is-refused-for-an-older-hold.md)

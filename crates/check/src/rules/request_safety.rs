@@ -64,6 +64,18 @@ impl Way {
             (Request::AutomationOff | Request::AutomationOn | Request::AdviseOnly | Request::Approve, _) => {
                 let sections = asked.feeder(world).into_iter().flat_map(|feeder| &feeder.sections);
                 self.cross(sections.map(|&section| End::Section(section)));
+                // A tie that has restarted has to hear its other feeder's setting again.
+                let is_cut_off = |&switch: &usize| {
+                    !world.grid.is_normally_closed(switch)
+                        && !world.history.spans(State::Starting(switch)).is_empty()
+                        && world.grid.ends(switch).into_iter().any(|end| world.cut_off(end).until > since)
+                };
+                let sections = asked.feeder(world).into_iter().flat_map(|feeder| &feeder.sections);
+                let mut ties = sections.flat_map(|&section| world.boundary(section)).filter(is_cut_off);
+                self.grounds.add_if(
+                    asked.kind == Request::AutomationOn && ties.next().is_some(),
+                    Reason::Unreachable,
+                );
                 // With automation off there is nothing to approve.
                 if asked.kind == Request::Approve {
                     self.grounds.add_bars(world, [State::AutomationOff(world.circuit.feeder(switch))], since);

@@ -196,7 +196,7 @@ impl Waves {
                     Err(Why::Restarted(at.name()))
                 }
                 (WaveKind::Approve(_), _) => Ok(true),
-                (WaveKind::Automation(Automation::On), _) => Ok(mode::has_settled(at, last_words)),
+                (WaveKind::Automation(Automation::On), _) => mode::has_taken_on(at, last_words),
                 (WaveKind::Automation(setting), _) => {
                     let at_rest = matches!(at.stance(), Stance::Open | Stance::Closed) && !at.is_busy();
                     Ok(mode::own(at).is_some_and(|own| strictness(own) >= strictness(setting)) && at_rest)

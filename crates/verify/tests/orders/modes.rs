@@ -139,3 +139,14 @@ fn a_switch_with_a_stop_to_tell_still_stops_those_that_return_below_it() {
         assert!(!story.moves_from(0.0).contains(&"T closed"), "{before}");
     }
 }
+
+#[test]
+fn an_on_is_not_done_while_a_restarted_tie_cannot_hear_its_other_feeder() {
+    let on = |restart: &str| {
+        run(&line(2), &format!("0 advise_only A1; 2000 kill B1; {restart} 20000 automation_on A1"))
+    };
+    assert_eq!(on("").answers[1], "A1 automation_on: done");
+    let story = on(r#"3000 kill T {"for_ms":500};"#);
+    assert_eq!(story.answers[1], "A1 automation_on: unreachable");
+    assert!(story.has_said("Outcome unknown") && story.has_said("B1"), "{story:?}");
+}
