@@ -145,3 +145,31 @@ fn a_merged_section_that_may_hide_a_fault_stays_dark_and_no_tie_helps_it() {
         .replace(r#""id": "T","#, r#""id": "T", "manual": true,"#);
     assert_eq!(minutes_saved(&spur, Change::Tie, "n3"), 1.5 * 400.0 * 60.0);
 }
+
+#[test]
+fn a_tie_is_credited_only_with_what_the_ratings_on_the_way_let_through() {
+    // n3 now draws 100 kW, and n2's 200 would cross N2 backwards.
+    let rated = |kw: u32| {
+        with("N2", &format!(r#""rating_kw": {kw}"#))
+            .replace(r#""load_kw": 400"#, r#""load_kw": 100"#)
+            .replace(r#""id": "T","#, r#""id": "T", "manual": true,"#)
+    };
+    for (kw, saved) in [(199, 1.5 * 400.0 * 60.0), (201, 48_000.0)] {
+        assert_eq!(minutes_saved(&rated(kw), Change::Automate, "T"), saved);
+        assert_eq!(minutes_saved(&rated(kw), Change::Tie, "n3"), saved);
+    }
+    assert_eq!(minutes_saved(&rated(199), Change::Tie, "n2"), 400.0 * 60.0 + 200.0 * 240.0);
+}
+
+#[test]
+fn a_split_counts_on_no_backup_whose_switches_cannot_carry_the_far_half() {
+    // T would carry n3's 400 kW, and half of n2's 200.
+    let saved = |kw: u32| minutes_saved(&with("T", &format!(r#""rating_kw": {kw}"#)), Change::Split, "n2");
+    assert_eq!([saved(499), saved(501)], [0.25 * 100.0 * 240.0, 0.5 * 100.0 * 240.0]);
+}
+
+#[test]
+fn a_split_counts_on_no_tie_whose_other_end_the_fault_leaves_dark() {
+    let saved = |ends: &str| minutes_saved(&GRID.replace(r#"["n3", "s1"]"#, ends), Change::Split, "n1");
+    assert_eq!([saved(r#"["n3", "n1"]"#), saved(r#"["s1", "n1"]"#)], [0.5 * 50.0 * 240.0, 50.0 * 240.0]);
+}

@@ -86,7 +86,9 @@ impl Worth<'_> {
         let closed = fault.outcome.closed.iter().filter_map(|id| self.grid.switch_index(id));
         let switches = self.grid.members(End::Section(section)).iter().copied().chain(closed);
         let mut ties = switches.filter(|&switch| !self.grid.is_normally_closed(switch));
-        let share = if ties.any(|tie| backs_up(self.grid, tie, section)) { 1.0 } else { 0.5 };
+        let mut dark = left_dark(self.grid, fault.outcome);
+        dark.insert(section);
+        let share = if ties.any(|tie| backs_up(self.grid, tie, &dark, section, half.kw)) { 1.0 } else { 0.5 };
         let helped = Fault { per_year: fault.per_year * share, ..fault.clone() };
         let after = [(&helped, helped.relieved_of(half, helped.beyond_crews(|_| true) - half))];
         self.candidate(Change::Split, &fault.part.id, self.grid.feeder_of(section), &after)
@@ -97,28 +99,28 @@ impl Worth<'_> {
         let grid = self.grid;
         let mut helped: BTreeMap<usize, Vec<(&Fault, Harm)>> = BTreeMap::new();
         for fault in faults {
-            let Outcome { dark_sections, unsafe_sections, .. } = fault.outcome;
-            let mut dark: BTreeSet<usize> =
-                dark_sections.iter().filter_map(|id| grid.section_index(id)).collect();
+            let mut dark = left_dark(grid, fault.outcome);
             // One above the fault may hide a second fault, whatever feeds it. The others only lie behind such a one.
             for above in grid.ancestry(holding(grid, fault.part)) {
-                if unsafe_sections.contains(&grid.sections()[above].id) {
+                if fault.outcome.unsafe_sections.contains(&grid.sections()[above].id) {
                     dark.remove(&above);
                 }
             }
+            let dark_kw: f64 = dark.iter().map(|&it| grid.sections()[it].load_kw).sum();
             let mut waiting = dark.clone();
             while let Some(&first) = waiting.first() {
-                let fed =
-                    reached(grid, first, |switch, next| dark.contains(&next) && can_feed(grid, switch, next));
+                let fed = fed_from(grid, first, &dark);
                 let load = fed.iter().fold(Load::default(), |sum, &it| sum + Load::of(&grid.sections()[it]));
                 let after =
                     fault.relieved_of(load, fault.beyond_crews(|it| !fed.contains(&holding(grid, it))));
-                // Sections that can feed one another can feed the same.
+                // Sections that can feed one another can feed the same, unless a rating between them may bind.
                 let feeds_both = |switch| {
-                    grid.ends(switch)
-                        .into_iter()
-                        .filter_map(End::section)
-                        .all(|end| can_feed(grid, switch, end))
+                    can_carry(grid, switch, dark_kw)
+                        && grid
+                            .ends(switch)
+                            .into_iter()
+                            .filter_map(End::section)
+                            .all(|end| can_feed(grid, switch, end))
                 };
                 for section in reached(grid, first, |switch, next| fed.contains(&next) && feeds_both(switch))
                 {
@@ -154,13 +156,56 @@ fn can_feed(grid: &Grid, switch: usize, section: usize) -> bool {
     !is_backwards && grid.phases_through(switch).contains(needed)
 }
 
-/// Whether a tie at a section, or beyond it, can feed it.
-fn backs_up(grid: &Grid, tie: usize, section: usize) -> bool {
-    grid.ends(tie).into_iter().filter_map(End::section).any(|end| {
+fn can_carry(grid: &Grid, switch: usize, kw: f64) -> bool {
+    grid.switches()[switch].rating_kw.is_none_or(|rating_kw| kw <= rating_kw)
+}
+
+fn left_dark(grid: &Grid, outcome: &Outcome) -> BTreeSet<usize> {
+    outcome.dark_sections.iter().filter_map(|id| grid.section_index(id)).collect()
+}
+
+/// Whether a tie at a section, or beyond it, has a supply and can bring `kw` from there to the section.
+fn backs_up(grid: &Grid, tie: usize, dark: &BTreeSet<usize>, section: usize, kw: f64) -> bool {
+    let has_supply = |&end: &End| grid.across(tie, end).section().is_none_or(|it| !dark.contains(&it));
+    grid.ends(tie).into_iter().filter(has_supply).filter_map(End::section).any(|end| {
         let switches = grid.ancestry(end).map(|below| grid.normal_branch(below).switch);
         let steps = [tie].into_iter().chain(switches).zip(grid.ancestry(end));
-        steps.take_while(|&(switch, fed)| can_feed(grid, switch, fed)).any(|(_, fed)| fed == section)
+        let carried_kw = |fed| {
+            let between = grid.ancestry(fed).take_while(|&it| it != section);
+            kw + between.map(|it| grid.sections()[it].load_kw).sum::<f64>()
+        };
+        let passes =
+            |&(switch, fed): &_| can_feed(grid, switch, fed) && can_carry(grid, switch, carried_kw(fed));
+        steps.take_while(passes).any(|(_, fed)| fed == section)
     })
+}
+
+/// The dark sections that a supply at `first` feeds. Where a rating won't take all, the most urgent and then the largest go first.
+fn fed_from(grid: &Grid, first: usize, dark: &BTreeSet<usize>) -> BTreeSet<usize> {
+    // Each section, with the rated switches on its way.
+    let mut waiting = vec![(first, Vec::new())];
+    let (mut fed, mut carried_kw) = (BTreeSet::new(), BTreeMap::<usize, f64>::new());
+    while let Some((section, way)) = waiting.pop() {
+        let (here, kw) = (End::Section(section), grid.sections()[section].load_kw);
+        if !way.iter().all(|&switch| can_carry(grid, switch, kw + carried_kw.get(&switch).unwrap_or(&0.0))) {
+            continue;
+        }
+        fed.insert(section);
+        way.iter().for_each(|&switch| *carried_kw.entry(switch).or_default() += kw);
+        for &switch in grid.members(here).iter().filter(|&&it| grid.is_normally_closed(it)) {
+            let next =
+                grid.across(switch, here).section().filter(|it| dark.contains(it) && !fed.contains(it));
+            if let Some(next) = next.filter(|&next| can_feed(grid, switch, next)) {
+                let rated = grid.switches()[switch].rating_kw.map(|_| switch);
+                waiting.push((next, way.iter().copied().chain(rated).collect()));
+            }
+        }
+        waiting.sort_by(|a, b| {
+            let [a, b] = [a.0, b.0].map(|it| &grid.sections()[it]);
+            a.priority.cmp(&b.priority).then(a.load_kw.total_cmp(&b.load_kw))
+        });
+    }
+    fed
 }
 
 /// `first`, and the sections that normally closed switches lead to from it. `passes` takes each with the next section.
