@@ -69,6 +69,9 @@ pub struct Links {
     /// For each of those, the revision that last asked for its tag. Release 0.5.0 gave none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub tagged_at: BTreeMap<String, u64>,
+    /// The revision that last gave each of those a piece of line that none of its switches had sensed, if any did.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub adopted_at: BTreeMap<String, u64>,
     /// The revision at which it came back into the grid, as after a bypass.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rejoined_at: Option<u64>,
@@ -145,6 +148,7 @@ impl Folder {
             first_tags: Vec::new(),
             rejoined_at: None,
             tagged_at: BTreeMap::new(),
+            adopted_at: BTreeMap::new(),
         };
         Self { slice, links }
     }

@@ -46,15 +46,24 @@ fn on_a_new_boundary(slice: &Slice, boundaries: Boundaries, found: Found, side: 
     };
     let old_lines = found.noted.into_iter().flat_map(|noted| noted.sides).filter(|old| !boundaries.has(old));
     let has_locator_left = old_lines.filter_map(locator).any(|key| !is_member(key));
-    // Unless it is for a bypass, the folder asks for a tag where line has come that no member has ever sensed.
-    let has_strange_line =
-        boundaries.is_listed(side, found.first_tags, found.noted) && slice.retired.is_empty();
-    if has_locator_left || has_strange_line {
+    if has_locator_left || has_strange_line(slice, boundaries, found, side) {
         return Some(Suspect { side, is_firm: true });
     }
     let count = found.reading.sides[side].changes;
     let was_cleared = found.noted.is_some_and(|noted| was_cleared(noted, boundaries, count));
     (!was_cleared).then_some(Suspect { side, is_firm: false })
+}
+
+/// Since its last start, line has come that no member has ever sensed.
+fn has_strange_line(slice: &Slice, boundaries: Boundaries, found: Found, side: Side) -> bool {
+    let section = &slice.domain.cells[usize::from(slice.edge().ends[side])].id;
+    let was_served = |&at: &u64| {
+        let hung = found.noted.into_iter().flat_map(|noted| noted.tagged_at);
+        found.tagged_at.get(section) > Some(&at) && hung.max() >= Some(at)
+    };
+    // Release 0.6.0 did not say what a tag was for. Only beside a bypass can it be for anything else.
+    let is_adopted = found.adopted_at.get(section).map_or(slice.retired.is_empty(), |at| !was_served(at));
+    is_adopted && boundaries.is_listed(side, found.first_tags, found.noted)
 }
 
 /// The member that had the record of a fault which was never reported repaired.

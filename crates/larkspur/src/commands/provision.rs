@@ -61,7 +61,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     refuse_to_end_bypasses(&grid, &fleet).into_diagnostic()?;
     // Once the files are rewritten, they no longer reach the controllers that leave.
     let mut running = args.push.then(|| Monitor::open(&args.out));
-    let tagged = match (&mut running, args.revision) {
+    let adopters = match (&mut running, args.revision) {
         (Some(Ok(running)), Some(_)) => beside_trouble(&grid, running),
         _ => Vec::new(),
     };
@@ -71,7 +71,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         printed = print_if_read(text_or_json(&left, args.json));
         matches!(printed, Ok(true))
     };
-    let inspected = Inspected { tagged: &tagged, never_left: None };
+    let inspected = Inspected { adopters: &adopters, ..Inspected::default() };
     let rollout = provision_knowing(inspected, args.revision.map(u64::from), &grid, &addresses, &fleet, list)
         .into_diagnostic()?;
     printed?;

@@ -1,6 +1,7 @@
 //! Turns a grid and an address list into a folder for each controller, or brings such folders up to date.
 
 mod addresses;
+mod first_tags;
 mod guesses;
 mod numbering;
 mod orphans;
@@ -70,12 +71,14 @@ pub fn provision_as(
 pub struct Inspected<'a> {
     /// The members of the sections with these ids are to hang a tag when they take their folders.
     pub tagged: &'a [String],
+    /// The same for sections that may have been given line which none of their members has sensed.
+    pub adopters: &'a [String],
     /// A switch that the files had as manual, though its controller never left service.
     pub never_left: Option<&'a str>,
 }
 
 pub fn provision_knowing(
-    Inspected { tagged, never_left }: Inspected,
+    Inspected { tagged, adopters, never_left }: Inspected,
     revision: Option<u64>,
     grid: &Grid,
     addresses: &[SocketAddr],
@@ -103,8 +106,9 @@ pub fn provision_knowing(
             .grids
             .iter()
             .flat_map(|old| orphans::heirs(old, grid, addresses))
-            .chain(tagged.iter().cloned())
+            .chain(adopters.iter().cloned())
             .collect(),
+        tagged,
         roster,
         never_left,
         has_unfinished_shapes: pending.changes.values().any(|change| change.urgency == Urgency::Membership),
@@ -200,6 +204,8 @@ struct Writer<'a> {
     stale: BTreeSet<String>,
     /// The sections that may hold a line whose tags and holds nobody is left to tell of.
     heirs: BTreeSet<String>,
+    /// Other sections that get a tag.
+    tagged: &'a [String],
     earlier: Vec<Option<Links>>,
     revoked: BTreeSet<u64>,
     keyring: Keyring,
@@ -262,17 +268,11 @@ impl Writer<'_> {
         };
         let mut folder = Folder::new(Arc::new(slice), self.addresses[switch], &self.keyring, address_of);
         folder.links.new_parts = self.new_parts(switch, &folder.slice);
-        folder.links.first_tags = self.first_tags(switch, &folder.slice);
+        self.list_first_tags(switch, &mut folder, revision);
         let links = &mut folder.links;
         // It has a tag of its own to start with. To inherit there too would pass every later tag through the whole change.
         links.new_parts.retain(|part| !links.first_tags.contains(part));
         let is_new = self.is_new(&links.id);
-        for section in &links.first_tags {
-            let before =
-                self.earlier[switch].as_ref().and_then(|links| links.tagged_at.get(section).copied());
-            let tagged_at = (self.heirs.contains(section) || is_new).then_some(revision).or(before);
-            links.tagged_at.extend(tagged_at.map(|revision| (section.clone(), revision)));
-        }
         if let Some(earlier) = &self.earlier[switch] {
             links.rejoined_at = is_new.then_some(revision).or(earlier.rejoined_at);
             links.stamp = earlier.stamp;
@@ -312,15 +312,6 @@ impl Writer<'_> {
             }
         }
         parts
-    }
-
-    /// These stay listed too.
-    fn first_tags(&self, switch: usize, slice: &Slice) -> Vec<String> {
-        let listed = self.earlier[switch].as_ref().map_or(&[][..], |links| &links.first_tags);
-        let cells = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)]);
-        let sections = cells.into_iter().filter(|cell| matches!(cell.kind, CellKind::Section { .. }));
-        let ids = sections.map(|section| section.id.clone());
-        ids.filter(|id| listed.contains(id) || self.heirs.contains(id)).collect()
     }
 
     /// It joins a fleet that has been provisioned before.

@@ -161,7 +161,7 @@ impl Args {
             ends.iter().filter_map(|end| Some(new.sections()[new.section_holding(end)?].id.clone())),
         );
         let never_left = (!is_bypass && found.has_stayed_in_service()).then_some(self.switch.as_str());
-        let since = write_folders(fleet, &new, Inspected { tagged: &tagged, never_left })?;
+        let since = write_folders(fleet, &new, Inspected { tagged: &tagged, adopters: &[], never_left })?;
         let pushed = self.push(fleet, &new, if is_written { 0 } else { since }, is_bypass)?;
         Ok(Report { guards, pushed: Some(pushed), ..self.done(&new) })
     }
