@@ -17,7 +17,7 @@ use crate::private_file::{
     FORMAT, MAX_FOLDER_FILE_MIB, hex_secret, parse_versioned, read_json, read_limited, to_json,
 };
 use crate::{InFile, Readers, file_error, make_private_folder, random, replace};
-use larkspur_grid::{CellIx, CellKind, InputError, Key, Neighbour, Slice};
+use larkspur_grid::{CellIx, CellKind, InputError, Key, Neighbour, Side, Slice};
 use larkspur_mesh::Secret;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -184,6 +184,12 @@ impl Folder {
             ),
             links: to_json(&self.links),
         }
+    }
+
+    /// The last revision with which the controller may have a tag to inherit on that side.
+    pub fn inherits_at(&self, side: Side) -> u64 {
+        let section = &self.slice.domain.cells[usize::from(self.slice.edge().ends[side])].id;
+        self.links.tagged_at.get(section).copied().unwrap_or(0).max(self.slice.shaped_at[side])
     }
 
     /// How an operator reaches this controller.

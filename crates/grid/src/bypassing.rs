@@ -142,11 +142,9 @@ impl Grid {
     pub fn site(&self, id: &str) -> Option<Site<'_>> {
         let real = self.built().map_or(self, |built| &built.grid);
         let index = real.switch_index(id)?;
-        let members = real.ends(index).map(|end| {
-            let is_manual = |switch: usize| switch != index && real.switches()[switch].manual;
-            let parts = end.section().map(|section| real.joined(section, is_manual)).unwrap_or_default();
+        let members = Side::BOTH.map(|side| {
             let mut members = Vec::new();
-            for part in parts.into_iter().map(End::Section) {
+            for part in real.parts_beyond(index, side).into_iter().map(End::Section) {
                 for &member in real.members(part).iter().filter(|&&member| member != index) {
                     let controller = self.switch_index(&real.switches()[member].id);
                     members.extend(controller.map(|controller| (controller, real.side_at(member, part))));
@@ -155,6 +153,18 @@ impl Grid {
             members
         });
         Some(Site { grid: self, switch: &real.switches()[index], members })
+    }
+
+    /// Whether that section of the file is on this side of the file's switch, with no controller between the two.
+    pub fn lies_beyond(&self, switch: &str, side: Side, part: &str) -> bool {
+        let real = self.built().map_or(self, |built| &built.grid);
+        let places = real.switch_index(switch).zip(real.section_index(part));
+        places.is_some_and(|(switch, part)| real.parts_beyond(switch, side).contains(&part))
+    }
+
+    fn parts_beyond(&self, switch: usize, side: Side) -> Vec<usize> {
+        let is_manual = |other: usize| other != switch && self.switches()[other].manual;
+        self.ends(switch)[side].section().map(|section| self.joined(section, is_manual)).unwrap_or_default()
     }
 
     /// The section, and those that are one with it if these switches are manual.

@@ -70,11 +70,9 @@ impl Boundaries {
 
     /// Whether the folder asks for a tag there that is not known to have been hung. A section stays listed for good.
     pub fn is_listed(self, side: Side, ids: &[String], noted: Option<Guards>) -> bool {
-        let asked = (self.sections[side], self.tagged_at[side]);
-        let mut hung = noted
-            .iter()
-            .flat_map(|noted| noted.sides.map(|old| old.section).into_iter().zip(noted.tagged_at));
-        let was_hung = self.tagged_at[side] > 0 && hung.any(|hung| hung == asked);
+        // The section may have had another name then.
+        let asked = self.tagged_at[side];
+        let was_hung = asked > 0 && noted.is_some_and(|noted| noted.tagged_at.contains(&asked));
         !was_hung && ids.iter().any(|id| Key::of(id) == self.sections[side])
     }
 

@@ -73,12 +73,14 @@ pub struct Inspected<'a> {
     pub tagged: &'a [String],
     /// The same for sections that may have been given line which none of their members has sensed.
     pub adopters: &'a [String],
+    /// A leaver whose tags are among `tagged`, with the highest revision that it is known to have run.
+    pub leaver: Option<(&'a str, u64)>,
     /// A switch that the files had as manual, though its controller never left service.
     pub never_left: Option<&'a str>,
 }
 
 pub fn provision_knowing(
-    Inspected { tagged, adopters, never_left }: Inspected,
+    Inspected { tagged, adopters, leaver, never_left }: Inspected,
     revision: Option<u64>,
     grid: &Grid,
     addresses: &[SocketAddr],
@@ -107,6 +109,7 @@ pub fn provision_knowing(
             .iter()
             .flat_map(|old| orphans::heirs(old, grid, addresses))
             .chain(adopters.iter().cloned())
+            .chain(roster.iter().flat_map(|roster| first_tags::heirs_of_leavers(roster, grid, fleet, leaver)))
             .collect(),
         tagged,
         roster,

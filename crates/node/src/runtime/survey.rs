@@ -41,8 +41,10 @@ impl<P: Protocol> Node<P> {
             let (tags, _) = latched.get_or_insert_default();
             *tags = [Some(covered), tags.iter().flatten().copied().find(|&other| other != covered)];
         }
+        let mut peers = self.controller.slice().peers().zip(self.controller.revisions_reached());
         Survey {
             latched,
+            reached: peers.find(|(peer, _)| peer.key == neighbour).map_or(0, |(_, reached)| reached),
             hails: self.hails.0.iter().copied().collect(),
             is_bypassed: self.controller.is_bypassed(),
         }

@@ -2,6 +2,7 @@
 
 use super::Console;
 use crate::{Answer, Contact, Error, Hail, Request, Status};
+use larkspur_files::folder::Folder;
 use larkspur_files::{Revisions, random};
 use larkspur_grid::bypassing::{Findings, Objection, Site};
 use larkspur_grid::{Grid, Key, Reason, Side};
@@ -22,6 +23,15 @@ pub struct Inspection<'g> {
     witnesses: Vec<(usize, Contact, Status)>,
     /// Of the switch's own controller, if that answers.
     own: Option<Status>,
+}
+
+/// What a dead controller leaves to those who bypass it.
+#[derive(Default)]
+pub struct Legacy<'g> {
+    /// The ids of the switch's ends that get a tag, for what stood at the switch itself or was to pass to it.
+    pub ends_to_tag: Vec<&'g str>,
+    /// The highest revision that it is known to have run.
+    pub reached: u64,
 }
 
 impl Inspection<'_> {
@@ -158,14 +168,14 @@ impl Console {
         found.site.check_radios(|from, to| unheard.iter().all(|(link, ..)| *link != [from, to]))
     }
 
-    /// The ids of the switch's ends that its bypass is to tag, for what stood at the switch itself.
-    pub fn ends_to_tag<'g>(&mut self, found: &Inspection<'g>) -> Vec<&'g str> {
+    /// `folder` is the newest that the fleet has for the switch.
+    pub fn legacy<'g>(&mut self, found: &Inspection<'g>, folder: &Folder) -> Legacy<'g> {
         let switch = found.site.switch;
         let contacts = Vec::from_iter(found.witnesses.iter().map(|witness| &witness.1));
         let section = |side: Side| {
             Some(Key::of(&found.grid.sections()[found.grid.section_holding(&switch.ends[side])?].id))
         };
-        let (mut is_guarded, mut vouching) = ([false; 2], Vec::new());
+        let (mut is_guarded, mut vouching, mut reached) = ([false; 2], Vec::new(), 0);
         let answers = self.client.ask_all(&contacts, Request::Survey(Key::of(&switch.id), None));
         for ((member, _, status), answer) in found.witnesses.iter().zip(answers) {
             let Some(Answer::Survey(survey)) = answer else { continue };
@@ -176,8 +186,13 @@ impl Console {
             let has_met =
                 status.neighbours.iter().any(|it| it.id == switch.id && it.health.quiet_for.is_some());
             vouching.extend(has_met.then_some(*member));
+            reached = reached.max(survey.reached);
+        }
+        // The members vouch only for what it had latched. With a folder that it never took, it would have inherited more.
+        for side in Side::BOTH.into_iter().filter(|&side| found.site.members[side].is_empty()) {
+            is_guarded[side] |= folder.inherits_at(side) > reached;
         }
         let sides = found.site.sides_to_tag(is_guarded, |member| vouching.contains(&member));
-        sides.into_iter().map(|side| switch.ends[side].as_str()).collect()
+        Legacy { ends_to_tag: sides.into_iter().map(|side| switch.ends[side].as_str()).collect(), reached }
     }
 }

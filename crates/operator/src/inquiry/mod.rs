@@ -17,7 +17,7 @@ mod topology;
 mod view;
 
 pub use agreement::{Agreement, Difference};
-pub use bypass::Inspection;
+pub use bypass::{Inspection, Legacy};
 pub use everywhere::EverywhereReport;
 pub use log::LogReport;
 pub(crate) use log::LogRow;

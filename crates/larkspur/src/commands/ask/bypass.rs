@@ -2,6 +2,7 @@
 
 use crate::output::{print, text_or_json};
 use larkspur_files::Revisions;
+use larkspur_files::folder::Folder;
 use larkspur_grid::Grid;
 use larkspur_grid::bypassing::Objection;
 use larkspur_node::Fleet;
@@ -9,7 +10,7 @@ use larkspur_node::keys::Keys;
 use larkspur_node::provision::{Action, Inspected, folder_of, known_addresses, provision_knowing};
 use larkspur_node::push::{Pushed, push};
 use larkspur_operator::Roster;
-use larkspur_operator::inquiry::{Console, Inspection};
+use larkspur_operator::inquiry::{Console, Inspection, Legacy};
 use larkspur_rig::cluster;
 use miette::IntoDiagnostic;
 use serde::Serialize;
@@ -130,8 +131,8 @@ impl Args {
             }
         }
         let grid = unwritten.as_ref().unwrap_or(grid);
-        let own = Roster::read(&folder).into_diagnostic()?.contacts()[0].clone();
-        let mut found = console.inspect(grid, &own, self.made_safe).into_diagnostic()?;
+        let own = Folder::read(&folder).into_diagnostic()?;
+        let mut found = console.inspect(grid, &own.contact(), self.made_safe).into_diagnostic()?;
         // The grid states its position, and a crew bears that out. Both are newer than a dead controller's last word.
         found.findings.position.take_if(|_| is_written && is_bypass && self.made_safe);
         let allowed = allow(&mut console, &found, is_bypass);
@@ -139,7 +140,8 @@ impl Args {
             Ok(new) => new,
             Err(objection) => return Ok(refused(objection)),
         };
-        let ends = if is_bypass { console.ends_to_tag(&found) } else { Vec::new() };
+        let Legacy { ends_to_tag: ends, reached } =
+            if is_bypass { console.legacy(&found, &own) } else { Legacy::default() };
         let mut guards = found.guards();
         guards.extend(
             ends.iter().map(|end| format!("A tag or a hold may stand on {end:?} at {:?}.", self.switch)),
@@ -161,7 +163,9 @@ impl Args {
             ends.iter().filter_map(|end| Some(new.sections()[new.section_holding(end)?].id.clone())),
         );
         let never_left = (!is_bypass && found.has_stayed_in_service()).then_some(self.switch.as_str());
-        let since = write_folders(fleet, &new, Inspected { tagged: &tagged, adopters: &[], never_left })?;
+        let leaver = is_bypass.then_some((self.switch.as_str(), reached));
+        let since =
+            write_folders(fleet, &new, Inspected { tagged: &tagged, adopters: &[], leaver, never_left })?;
         let pushed = self.push(fleet, &new, if is_written { 0 } else { since }, is_bypass)?;
         Ok(Report { guards, pushed: Some(pushed), ..self.done(&new) })
     }
