@@ -9,7 +9,7 @@ pub use ledger::Ledger;
 pub use rotation::Goal;
 
 use crate::error::InFile;
-use crate::provision::{PENDING_FILE, folder_of};
+use crate::provision::{folder_of, has_unlisted_steps};
 use crate::push::{Pushed, leavers, push_to};
 use crate::{Error, Fleet};
 use larkspur_files::folder::{Folder, Keyring, Links, Spare};
@@ -46,7 +46,7 @@ impl<'a> Keys<'a> {
         let fleet = locked.path();
         let roster = Roster::read(fleet)?;
         refuse_a_key(&roster, fleet)?;
-        if fleet.join(PENDING_FILE).exists() {
+        if has_unlisted_steps(fleet) {
             return Err(Error::file(fleet, "its last provisioning was cut short; provision it again first"));
         }
         let (grid, revisions, ledger) =

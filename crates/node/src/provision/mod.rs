@@ -10,8 +10,7 @@ mod steps;
 pub use addresses::{known_addresses, parse_addresses, read_addresses};
 pub use guesses::{Guess, refuse_guesses};
 pub use orphans::across_open_points;
-pub(crate) use steps::PENDING_FILE;
-pub use steps::{Action, Rollout, Step};
+pub use steps::{Action, Rollout, Step, has_unlisted_steps};
 
 use crate::error::InFile;
 use crate::keys::{Ledger, refuse_a_key};

@@ -11,8 +11,12 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-pub(crate) const PENDING_FILE: &str = "pending-steps.json";
+const PENDING_FILE: &str = "pending-steps.json";
 const MAX_PENDING_MIB: u64 = 1024;
+
+pub fn has_unlisted_steps(fleet: &Path) -> bool {
+    fleet.join(PENDING_FILE).exists()
+}
 
 /// What provisioning did, and what is left to do in the field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

@@ -13,7 +13,7 @@ pub use outcome::{Behind, Cause, Pushed};
 
 use crate::error::Doing;
 use crate::keys::Keys;
-use crate::provision::{PENDING_FILE, folder_of};
+use crate::provision::{folder_of, has_unlisted_steps};
 use crate::{Error, Fleet, clock, random};
 use courier::{Courier, Parcel};
 use larkspur_files::Revisions;
@@ -37,7 +37,7 @@ pub fn push(grid: &Grid, fleet: &Fleet, since: u64, made_safe: Option<&str>) -> 
     let revisions = Revisions::read(fleet.path())?;
     let pushed = push_to(grid, fleet, made_safe, |id| revisions.of(id) >= since)?;
     // The keys wait until a provisioning has listed its steps.
-    if fleet.path().join(PENDING_FILE).exists() {
+    if has_unlisted_steps(fleet.path()) {
         return Ok(pushed);
     }
     let mut keys = Keys::open(fleet)?;

@@ -1,13 +1,15 @@
 //! Makes a dead controller's switch manual, or ends that, and pushes the change.
 
-use crate::output::{print, text_or_json};
+use crate::output::{print, print_if_read, text_or_json};
 use larkspur_files::Revisions;
 use larkspur_files::folder::Folder;
 use larkspur_grid::Grid;
 use larkspur_grid::bypassing::Objection;
 use larkspur_node::Fleet;
 use larkspur_node::keys::Keys;
-use larkspur_node::provision::{Action, Inspected, folder_of, known_addresses, provision_knowing};
+use larkspur_node::provision::{
+    Action, Inspected, Rollout, folder_of, has_unlisted_steps, known_addresses, provision_knowing,
+};
 use larkspur_node::push::{Pushed, push};
 use larkspur_operator::Roster;
 use larkspur_operator::inquiry::{Console, Inspection, Legacy};
@@ -62,7 +64,7 @@ pub fn run(
     miette::ensure!(grid.site(&args.switch).is_some(), "the grid has no switch {:?}", args.switch);
     let report = match &fleet {
         None => args.in_the_lab(dir, is_bypass)?,
-        Some(fleet) => args.in_the_field(fleet, &grid, console, is_bypass)?,
+        Some(fleet) => args.in_the_field(fleet, &grid, console, is_bypass, json)?,
     };
     print(text_or_json(&report, json))?;
     let is_whole = report.done && report.pushed.is_none_or(|pushed| pushed.behind.is_empty());
@@ -74,9 +76,26 @@ fn refused(cause: impl fmt::Display) -> Report {
 }
 
 /// Returns the oldest revision among the folders that it has changed, or that a try before it left unlisted.
-fn write_folders(fleet: &Fleet, grid: &Grid, inspected: Inspected) -> miette::Result<u64> {
+/// A bypass needs no step by hand, so it prints only those that an earlier provisioning had yet to list.
+fn write_folders(
+    fleet: &Fleet,
+    grid: &Grid,
+    inspected: Inspected,
+    switch: &str,
+    json: bool,
+) -> miette::Result<u64> {
     let addresses = known_addresses(grid, fleet.path()).into_diagnostic()?;
-    let rollout = provision_knowing(inspected, None, grid, &addresses, fleet, |_| true).into_diagnostic()?;
+    let (has_unlisted, mut printed) = (has_unlisted_steps(fleet.path()), Ok(true));
+    let list = |rollout: &Rollout| {
+        let mut left = rollout.clone().beside_a_push();
+        left.steps.retain(|step| step.switch != switch);
+        if has_unlisted && !left.steps.is_empty() {
+            printed = print_if_read(text_or_json(&left, json));
+        }
+        matches!(printed, Ok(true))
+    };
+    let rollout = provision_knowing(inspected, None, grid, &addresses, fleet, list).into_diagnostic()?;
+    printed?;
     let revisions = Revisions::read(fleet.path()).into_diagnostic()?;
     let changed = rollout.steps.iter().filter(|step| step.action != Action::Stop);
     Ok(changed.map(|step| revisions.of(&step.switch)).fold(rollout.revision, u64::min))
@@ -110,6 +129,7 @@ impl Args {
         grid: &Grid,
         mut console: Console,
         is_bypass: bool,
+        json: bool,
     ) -> miette::Result<Report> {
         let (dir, folder) = (fleet.path(), folder_of(fleet.path(), &self.switch));
         let is_manual = grid.manual_switch(&self.switch).is_some();
@@ -122,7 +142,7 @@ impl Args {
             let runs_as_manual = console.members_take_for_manual(grid, &self.switch).into_diagnostic()?;
             if runs_as_manual.contains(&is_bypass) {
                 // The first try may have been cut short before it had written every file.
-                write_folders(fleet, grid, Inspected::default())?;
+                write_folders(fleet, grid, Inspected::default(), &self.switch, json)?;
                 return Ok(Report { pushed: Some(self.push(fleet, grid, 0, is_bypass)?), ..self.done(grid) });
             }
             match grid.with_manual(&[&self.switch], !is_bypass) {
@@ -164,8 +184,8 @@ impl Args {
         );
         let never_left = (!is_bypass && found.has_stayed_in_service()).then_some(self.switch.as_str());
         let leaver = is_bypass.then_some((self.switch.as_str(), reached));
-        let since =
-            write_folders(fleet, &new, Inspected { tagged: &tagged, adopters: &[], leaver, never_left })?;
+        let inspected = Inspected { tagged: &tagged, adopters: &[], leaver, never_left };
+        let since = write_folders(fleet, &new, inspected, &self.switch, json)?;
         let pushed = self.push(fleet, &new, if is_written { 0 } else { since }, is_bypass)?;
         Ok(Report { guards, pushed: Some(pushed), ..self.done(&new) })
     }
