@@ -81,7 +81,27 @@ impl Console {
         reference: Option<Label>,
     ) -> Result<OrdersReport, Error> {
         self.client.write_on_tags(Writing { name: holder.name(), reference });
-        self.order_for_section(section, at, id, |side| Order::for_tag(side, true, holder.key()))
+        let report =
+            self.order_for_section(section, at, id, |side| Order::for_tag(side, true, holder.key()))?;
+        let Some(reference) = reference.filter(|_| report.done && holder == Holder::Unnamed) else {
+            return Ok(report);
+        };
+        // A switch compares only its own tags. The one with the other permit was down, or was not the one named.
+        let round = self.glance(section)?;
+        let has_other = |witness: &Witness| unnamed_permit(witness).is_some_and(|hung| hung != reference);
+        let Some(other) = round.testimony(section).witnesses.into_iter().find(has_other) else {
+            return Ok(report);
+        };
+        let detail = format!(
+            "A tag with no holder hangs at {} under another reference. This one hangs too, but one `untag` lifts \
+             both, so don't rely on it. Hang it in its holder's name.",
+            other.id
+        );
+        Ok(OrdersReport::of(vec![OrderReport::new(
+            id,
+            &report.orders[0].by,
+            refused(Reason::HeldOpen, &detail),
+        )]))
     }
 
     /// Lifts one holder's tag, and says whose remain.
@@ -147,10 +167,15 @@ impl Console {
     ) -> Result<OrdersReport, Error> {
         let canvass = self.canvass(section, id, order, false)?;
         let testimony = canvass.round.testimony(section);
+        // Only the switch that has a permit with no holder can refuse a second.
+        let is_unnamed_tag = matches!(order(Side::A).tag(), Some((_, true, Holder::Unnamed)));
+        let is_judge = |witness: &Witness| is_unnamed_tag && unnamed_permit(witness).is_some();
         let first = *testimony
             .witnesses
             .iter()
-            .min_by_key(|witness| (!canvass.has_same_boundary(witness), !witness.status.ready))
+            .min_by_key(|witness| {
+                (!canvass.has_same_boundary(witness), !is_judge(witness), !witness.status.ready)
+            })
             .ok_or_else(|| self.unheard(&canvass.round, section, &canvass.round.contacts[0].id))?;
         let is_known = testimony.witnesses.iter().any(|witness| canvass.is_repeat_at(witness) == Some(true));
         let unheard = testimony.silent.iter().chain(&testimony.unasked).next();
@@ -378,6 +403,11 @@ fn remaining(section: &str, testimony: &Testimony) -> TagsReport {
     let mut report = TagsReport::default();
     report.add(section, testimony);
     report
+}
+
+/// The reference of its tag with no holder.
+fn unnamed_permit(witness: &Witness) -> Option<Label> {
+    witness.says().holders.iter().find(|card| card.holder == Holder::Unnamed)?.writing.reference
 }
 
 fn has_only_copies(testimony: &Testimony) -> bool {
