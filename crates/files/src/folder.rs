@@ -75,6 +75,17 @@ pub struct Links {
     /// The revision at which it came back into the grid, as after a bypass.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rejoined_at: Option<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notices: Vec<Notice>,
+}
+
+/// Word of a controller's bypass, which is sent to it unasked. It is sealed for a neighbour that has left service too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Notice {
+    pub to: SocketAddr,
+    #[serde(with = "hex")]
+    pub datagram: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +158,7 @@ impl Folder {
             new_parts: Vec::new(),
             first_tags: Vec::new(),
             rejoined_at: None,
+            notices: Vec::new(),
             tagged_at: BTreeMap::new(),
             adopted_at: BTreeMap::new(),
         };

@@ -12,6 +12,14 @@ const NOTICE: u8 = 0x7F;
 const REVISION_AT: usize = 1 + 2 * size_of::<Key>();
 const NOTICE_GAP: Duration = Duration::from_millis(100);
 
+/// The datagram that tells `to` of its bypass, if its slice is older than `revision`. `secret` is the pair's.
+pub fn bypass_notice([from, to]: [Key; 2], revision: u64, secret: &Secret) -> Vec<u8> {
+    let mut bytes = [&[NOTICE][..], &from.0, &to.0].concat();
+    wire::append(&mut bytes, &revision);
+    wire::seal(&mut bytes, secret);
+    bytes
+}
+
 #[derive(Clone)]
 pub struct Retirement {
     /// In the order of the slice's contacts.
@@ -74,9 +82,8 @@ impl Retirement {
             if woken.told_at.replace(now).is_none() {
                 actions.push(Action::Event(Event::Warning(Warning::BypassedNeighbourRuns(peer.id.clone()))));
             }
-            let mut bytes = [&[NOTICE][..], &slice.edge().key.0, &peer.key.0].concat();
-            wire::append(&mut bytes, &slice.revision);
-            wire::seal(&mut bytes, &self.secrets[woken.contact]);
+            let bytes =
+                bypass_notice([slice.edge().key, peer.key], slice.revision, &self.secrets[woken.contact]);
             actions.push(Action::Send { to: woken.contact, bytes });
             woken.is_owed = false;
         }

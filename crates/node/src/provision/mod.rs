@@ -3,6 +3,7 @@
 mod addresses;
 mod first_tags;
 mod guesses;
+mod notices;
 mod numbering;
 mod orphans;
 mod steps;
@@ -16,7 +17,7 @@ use crate::error::InFile;
 use crate::keys::{Ledger, refuse_a_key};
 use crate::{Error, Fleet};
 use larkspur_files::Revisions;
-use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Link, Links, SLICE_FILE, Spare};
+use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Link, Links, Notice, SLICE_FILE, Spare};
 use larkspur_files::private_file::read_limited;
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_operator::{GRID_FILE, ROSTER_FILE, Roster};
@@ -115,6 +116,7 @@ pub fn provision_knowing(
         never_left,
         has_unfinished_shapes: pending.changes.values().any(|change| change.urgency == Urgency::Membership),
         stale,
+        notices: notices::notices(grid, fleet),
         revoked: ledger.revoked(earlier.iter().flatten()),
         earlier,
         keyring: Keyring::random(),
@@ -208,6 +210,7 @@ struct Writer<'a> {
     heirs: BTreeSet<String>,
     /// Other sections that get a tag.
     tagged: &'a [String],
+    notices: Vec<Vec<Notice>>,
     earlier: Vec<Option<Links>>,
     revoked: BTreeSet<u64>,
     keyring: Keyring,
@@ -283,6 +286,7 @@ impl Writer<'_> {
             let is_stale = self.stale.contains(&links.id);
             links.operator_spare = if is_stale { Some(Spare::Next(fresh)) } else { earlier.operator_spare };
         }
+        links.notices.clone_from(&self.notices[switch]);
         links.revoked.clone_from(&self.revoked);
         for link in &mut links.neighbours {
             // A pair keeps its secret only if both still have it, so deleting a folder replaces all of its secrets.
