@@ -37,6 +37,8 @@ pub struct SectionReport {
     pub wrong_sensors: Vec<String>,
     /// The controllers on its boundary that didn't answer.
     pub silent: Vec<String>,
+    /// Those that answered, but run a revision of the grid that has no section by this name.
+    pub other_revision: Vec<String>,
     /// Those that this client has no secret for.
     pub unasked: Vec<String>,
 }
@@ -64,6 +66,13 @@ impl Round {
     pub fn testimony(&self, section: &str) -> Testimony<'_> {
         let ids = self.contacts.iter().map(|contact| contact.id.as_str());
         Testimony::new(section, ids.zip(self.statuses.iter().map(Option::as_ref)))
+    }
+
+    pub fn tags_under_other_names(&self, section: &str) -> Vec<TagRow> {
+        let members = self.contacts.iter().zip(&self.statuses).filter_map(|(contact, status)| {
+            Some(Witness { id: &contact.id, status: status.as_ref()?, side: contact.side_at(section)? })
+        });
+        members.flat_map(|it| it.tags_under_another_name(section)).collect()
     }
 }
 
@@ -111,10 +120,14 @@ impl Console {
 
     pub fn why(&mut self, section: &str) -> Result<SectionReport, Error> {
         let region = self.region(section)?;
-        SectionReport::new(section, &|section| region.testimony(section)).ok_or_else(|| {
-            let round = &region.0[section];
-            self.unheard(round, section, &round.contacts[0].id)
-        })
+        let round = &region.0[section];
+        let mut report = SectionReport::new(section, &|section| region.testimony(section))
+            .ok_or_else(|| self.unheard(round, section, &round.contacts[0].id))?;
+        let others = round.tags_under_other_names(section);
+        report.unconfirmed_at.extend(others.iter().map(|tag| tag.switch.clone()));
+        report.unconfirmed_at.dedup();
+        report.tags.extend(others);
+        Ok(report)
     }
 
     /// The section's round. Where equipment is blamed, also those of the sections that closed and dead switches lead to.
@@ -141,7 +154,7 @@ impl SectionReport {
     /// `hear` gives any section's testimony. None if this one has no witness.
     pub fn new<'a>(section: &str, hear: &impl Fn(&str) -> Testimony<'a>) -> Option<Self> {
         let (testimony, open_point) = (&hear(section), OpenPoint::of(section, hear));
-        let Testimony { witnesses, silent, unasked, .. } = testimony;
+        let Testimony { witnesses, silent, of_other_revision, unasked } = testimony;
         let knows = |witness: &&Witness| {
             (witness.voltage() == Some(true), witness.says().insight(), witness.voltage().is_some())
         };
@@ -196,7 +209,12 @@ impl SectionReport {
             tags: testimony.tags(),
             open_point,
             wrong_sensors: witnesses.iter().flat_map(|witness| wrong_sensors(witness, hear)).collect(),
-            silent: silent.iter().map(|&id| id.to_owned()).collect(),
+            silent: silent
+                .iter()
+                .filter(|id| !of_other_revision.contains(id))
+                .map(|&id| id.to_owned())
+                .collect(),
+            other_revision: of_other_revision.iter().map(|&id| id.to_owned()).collect(),
             unasked: unasked.iter().map(|&id| id.to_owned()).collect(),
         })
     }
@@ -248,6 +266,13 @@ impl fmt::Display for SectionReport {
         self.wrong_sensors.iter().try_for_each(|sentence| writeln!(f, "{}", text::plain(sentence)))?;
         if !self.silent.is_empty() {
             writeln!(f, "No answer came from {}.", text::list(&self.silent))?;
+        }
+        if !self.other_revision.is_empty() {
+            let at = text::list(&self.other_revision);
+            writeln!(
+                f,
+                "Another revision of the grid runs at {at}, so a tag or a fault may be missing here."
+            )?;
         }
         if !self.unasked.is_empty() {
             writeln!(

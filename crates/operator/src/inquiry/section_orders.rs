@@ -116,7 +116,7 @@ impl Console {
         let order = |side| Order::for_tag(side, false, holder.key());
         let mut report = self.order_for_section(section, at, id, order)?;
         if report.remaining.is_none() {
-            report.remaining = self.glance(section).ok().map(|it| remaining(section, &it.testimony(section)));
+            report.remaining = self.glance(section).ok().map(|it| remaining(section, &it));
         }
         Ok(report)
     }
@@ -319,7 +319,7 @@ impl Console {
             reports[place] = canvass.report(&before.witnesses[place], refused(Reason::Unreachable, &detail));
         }
         reports.sort_by_key(OrderReport::is_done);
-        Ok(OrdersReport { remaining: Some(remaining(section, &after)), ..OrdersReport::of(reports) })
+        Ok(OrdersReport { remaining: Some(remaining(section, &round)), ..OrdersReport::of(reports) })
     }
 
     fn canvass<'a>(
@@ -399,9 +399,10 @@ impl Console {
     }
 }
 
-fn remaining(section: &str, testimony: &Testimony) -> TagsReport {
+fn remaining(section: &str, round: &Round) -> TagsReport {
     let mut report = TagsReport::default();
-    report.add(section, testimony);
+    report.add(section, &round.testimony(section));
+    report.tags.extend(round.tags_under_other_names(section));
     report
 }
 

@@ -38,6 +38,14 @@ impl Testimony<'_> {
 }
 
 impl Witness<'_> {
+    /// A controller on another revision of the grid, as after a bypass, may know the section by another name. Its tags
+    /// are on this line all the same, though the boundary has not confirmed them.
+    pub(crate) fn tags_under_another_name(&self, section: &str) -> Vec<TagRow> {
+        let has_other_name = self.status.sides.iter().all(|side| side.id != section);
+        let tags = has_other_name.then(|| self.tags()).into_iter().flatten();
+        tags.map(|tag| TagRow { section: section.to_owned(), confirmed: false, ..tag }).collect()
+    }
+
     pub(crate) fn tags(&self) -> Vec<TagRow> {
         let says = self.says();
         let row = |whose, card: Card| TagRow {
