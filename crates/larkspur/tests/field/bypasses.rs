@@ -1,9 +1,14 @@
 //! A dead controller is bypassed and put back, on a provisioned fleet.
 
+use crate::changes_are_checked::{bypass, put_back};
 use crate::lost_latches::await_notes;
+use crate::pushes::{NOBODY, all_up, fed_from, install, pole, push, start};
 use crate::rack::{Rack, eventually, two_feeders};
-use larkspur_grid::{Kind, Position, Section, Switch};
+use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Switch};
 use larkspur_lab::Strike;
+use larkspur_node::Fleet;
+use larkspur_node::folder::Folder;
+use larkspur_node::provision::{provision_as, read_addresses};
 
 fn await_silence_of_n1(rack: &Rack) {
     // A dry run: with no --yes, or for as long as N1 is heard, nothing changes.
@@ -117,4 +122,142 @@ fn a_tag_that_a_bypass_took_over_is_shown_at_its_end_and_comes_back_in_no_crews_
     assert_eq!(rack.ask("unbypass P --yes")["done"], true);
     eventually(|| is_tagged_at(&rack, "spur", &["P"]));
     assert!(!rack.larkspur("ask fleet tags").1.contains("Ana"));
+}
+
+/// The switch L feeds a lateral, and P a spur beyond that.
+fn long_spur() -> GridFile {
+    let mut file = two_feeders();
+    for (id, from, to) in [("L", "s1", "lateral"), ("P", "lateral", "spur")] {
+        file.sections.push(Section::new(to, 10.0));
+        file.switches.push(Switch::new(id, [from, to], Kind::Switch, Position::Closed));
+    }
+    file
+}
+
+fn made_manual(mut file: GridFile, ids: &[&str]) -> GridFile {
+    file.switches.iter_mut().for_each(|switch| switch.manual |= ids.contains(&switch.id.as_str()));
+    file
+}
+
+fn bypass_made_safe(rack: &Rack, id: &str) {
+    let command = format!("ask fleet bypass {id} --made-safe --yes --wait-ms 2000");
+    eventually(|| rack.larkspur(&command).1.contains("is bypassed"));
+}
+
+fn with_a_tag_behind_two_dead_controllers() -> Rack {
+    let mut rack = all_up(long_spur(), &long_spur());
+    hear_n1(&rack);
+    assert_eq!(rack.order("tag spur --holder Ada"), "done");
+    ["L", "P"].into_iter().for_each(|id| rack.kill(id));
+    rack
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_tag_outlasts_the_bypass_of_the_dead_controller_that_was_to_take_it_over() {
+    let rack = with_a_tag_behind_two_dead_controllers();
+    ["P", "L"].into_iter().for_each(|id| bypass_made_safe(&rack, id));
+    eventually(|| is_tagged_at(&rack, "s1", &["BS", "T"]));
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_tag_outlasts_two_dead_controllers_that_are_provisioned_as_manual_in_turn() {
+    let rack = with_a_tag_behind_two_dead_controllers();
+    rack.provision(&made_manual(long_spur(), &["P"]));
+    rack.provision(&made_manual(long_spur(), &["P", "L"]));
+    assert_eq!(push(&rack, ""), NOBODY);
+    eventually(|| is_tagged_at(&rack, "s1", &["BS", "T"]));
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_tag_that_a_dead_controller_owes_outlasts_a_new_name_for_its_section() {
+    let mut rack = all_up(long_spur(), &long_spur());
+    ["L", "P"].into_iter().for_each(|id| rack.kill(id));
+    bypass_made_safe(&rack, "P");
+    let renamed = made_manual(long_spur(), &["P"]).to_json().replace("lateral", "lane");
+    rack.provision(Grid::from_json(&renamed).unwrap().file());
+    install(&mut rack, "L");
+    eventually(|| is_tagged_at(&rack, "lane", &["L"]));
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_tag_that_was_taken_over_and_lifted_stays_lifted_when_its_keeper_is_bypassed() {
+    let mut rack = all_up(long_spur(), &long_spur());
+    assert_eq!(rack.order("tag spur --holder Ada"), "done");
+    bypass(&mut rack, "P");
+    eventually(|| is_tagged_at(&rack, "lateral", &["L"]));
+    eventually(|| rack.larkspur("ask fleet untag lateral --unknown-holders").0 == 0);
+    hear_n1(&rack);
+    bypass(&mut rack, "L");
+    eventually(|| rack.larkspur("ask fleet tags").1.contains("No tag hangs"));
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_dark_section_beside_a_bypass_is_a_suspect_once_it_is_given_faulted_line() {
+    let mut installed = fed_from(0);
+    installed.switches.iter_mut().for_each(|switch| switch.manual = false);
+    let mut rack = all_up(installed, &fed_from(0));
+    hear_n1(&rack);
+    rack.kill("T");
+    bypass_made_safe(&rack, "T");
+    hear_n1(&rack);
+    rack.fault("piece", true);
+    eventually(|| rack.ask("why n1")["state"] == "faulted");
+    assert_eq!(rack.order("open BS"), "done");
+    rack.provision(&made_manual(fed_from(1), &["T"]));
+    assert_eq!(push(&rack, ""), NOBODY);
+    eventually(|| is_tagged_at(&rack, "s1", &["BS"]));
+    eventually(|| rack.ask("why s1")["suspect"] == true);
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_bypass_lists_the_steps_that_a_provisioning_could_not() {
+    let mut rack = all_up(long_spur(), &two_feeders());
+    let grid = Grid::new(long_spur()).unwrap();
+    rack.write_inputs(grid.file(), |id| id);
+    let addresses = read_addresses(&rack.directory.path().join("addresses.csv"), &grid).unwrap();
+    provision_as(None, &grid, &addresses, &Fleet::lock(&rack.fleet()).unwrap(), |_| false).unwrap();
+    rack.kill("N1");
+    let mut text = String::new();
+    eventually(|| {
+        text = rack.larkspur("ask fleet bypass N1 --yes --wait-ms 2000").1;
+        text.contains("is bypassed")
+    });
+    assert!(text.contains("start   L") && text.contains("start   P") && !text.contains("stop "), "{text}");
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_controller_is_told_of_its_bypass_though_its_only_neighbour_is_bypassed_too() {
+    let mut rack = all_up(long_spur(), &long_spur());
+    for id in ["P", "L"] {
+        hear_n1(&rack);
+        bypass(&mut rack, id);
+    }
+    // It goes on sending its notice, which must not count once P is back.
+    let stale = Folder::read(&rack.folder("T")).unwrap().files();
+    put_back(&mut rack, "P");
+    rack.kill("T");
+    stale.write(&pole(&rack, "T")).unwrap();
+    start(&mut rack, "T");
+    eventually(|| rack.larkspur("ask fleet switch T").0 == 0);
+    assert_eq!(rack.order("open P"), "done");
+}
+
+#[test]
+fn why_lists_a_tag_at_a_controller_that_a_bypass_has_yet_to_reach() {
+    let mut rack = all_up(two_feeders(), &two_feeders());
+    assert_eq!(rack.order("tag n2 --holder Ada --at T"), "done");
+    ["N1", "BN"].into_iter().for_each(|id| rack.kill(id));
+    rack.provision(&made_manual(two_feeders(), &["N1"]));
+    install(&mut rack, "BN");
+    let why = rack.ask("why n1");
+    assert_eq!((&why["tags"].as_array().unwrap().last().unwrap()["holder"]), "Ada", "{why}");
+    assert!(why["unconfirmed_at"].as_array().unwrap().contains(&"T".into()), "{why}");
+    assert_eq!([&why["silent"], &why["other_revision"]], [&serde_json::json!([]), &serde_json::json!(["T"])]);
 }

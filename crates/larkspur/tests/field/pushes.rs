@@ -194,7 +194,7 @@ fn long_north() -> GridFile {
     file
 }
 
-fn all_up(installed: GridFile, provisioned: &GridFile) -> Rack {
+pub fn all_up(installed: GridFile, provisioned: &GridFile) -> Rack {
     let mut rack = Rack::install(installed);
     rack.provision(provisioned);
     provisioned.switches.iter().filter(|it| !it.manual).for_each(|it| install(&mut rack, &it.id));
@@ -264,6 +264,17 @@ fn a_bypass_hinders_no_later_change_and_none_ends_it_by_accident() {
     assert_eq!(push(&rack, ""), NOBODY);
 }
 
+/// Manual switches join a piece of line to n1 or to s1.
+pub fn fed_from(side: usize) -> GridFile {
+    let mut file = two_feeders();
+    file.sections.push(Section::new("piece", 1.0));
+    for (place, (id, end)) in [("M1", "n1"), ("M2", "s1")].into_iter().enumerate() {
+        let normal = if place == side { Closed } else { Open };
+        file.switches.push(Switch { manual: true, ..Switch::new(id, [end, "piece"], Kind::Switch, normal) });
+    }
+    file
+}
+
 fn is_tagged_at(rack: &Rack, section: &str, switch: &str) -> bool {
     let tags = rack.ask("tags")["tags"].take();
     tags.as_array().into_iter().flatten().any(|tag| tag["section"] == section && tag["switch"] == switch)
@@ -272,16 +283,6 @@ fn is_tagged_at(rack: &Rack, section: &str, switch: &str) -> bool {
 #[test]
 #[ignore = "slow: .ci/checks/field.sh"]
 fn a_tag_follows_a_piece_of_line_each_time_that_manual_switches_move_it() {
-    let fed_from = |side: usize| {
-        let mut file = two_feeders();
-        file.sections.push(Section::new("piece", 1.0));
-        for (place, (id, end)) in [("M1", "n1"), ("M2", "s1")].into_iter().enumerate() {
-            let normal = if place == side { Closed } else { Open };
-            file.switches
-                .push(Switch { manual: true, ..Switch::new(id, [end, "piece"], Kind::Switch, normal) });
-        }
-        file
-    };
     let mut installed = fed_from(0);
     installed.switches.iter_mut().for_each(|switch| switch.manual = false);
     let rack = all_up(installed, &fed_from(0));

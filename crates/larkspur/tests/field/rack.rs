@@ -123,6 +123,14 @@ impl Rack {
 
     /// `installed` gives the id of the switchgear that each switch stands for.
     pub fn provision_at(&self, file: &GridFile, installed: fn(&str) -> &str) -> Vec<Value> {
+        self.write_inputs(file, installed);
+        let (status, text) =
+            self.larkspur("provision grid.json addresses.csv --out fleet --json --accept unstated-flag-ms");
+        assert_eq!(status, 0, "{text}");
+        serde_json::from_str::<Value>(&text).unwrap()["steps"].as_array().unwrap().clone()
+    }
+
+    pub fn write_inputs(&self, file: &GridFile, installed: fn(&str) -> &str) {
         let [a, b] = self.network;
         let row = |id: &str| format!("{id},127.{a}.{b}.{}:7400\n", self.index(installed(id)) + 1);
         let is_installed = |id: &str| self.grid.switch_index(installed(id)).is_some();
@@ -134,10 +142,6 @@ impl Rack {
             .collect();
         fs::write(self.directory.path().join("addresses.csv"), format!("switch,address\n{rows}")).unwrap();
         fs::write(self.directory.path().join("grid.json"), file.to_json()).unwrap();
-        let (status, text) =
-            self.larkspur("provision grid.json addresses.csv --out fleet --json --accept unstated-flag-ms");
-        assert_eq!(status, 0, "{text}");
-        serde_json::from_str::<Value>(&text).unwrap()["steps"].as_array().unwrap().clone()
     }
 
     pub fn launch(&self, id: &str) -> Launch {
