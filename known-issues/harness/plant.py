@@ -72,7 +72,7 @@ class Relay:
             False,
         )
         self.v = {n: 0 for n in MAP["points"]}
-        self.port, self.tripping = None, False
+        self.port, self.tripping, self.writes = None, False, []
         self.log = modbus_relay.ModbusLog(self.statuses())
 
     def statuses(self):
@@ -141,6 +141,7 @@ class Relay:
         return 2
 
     def control(self, n):
+        self.writes.append((self.plant.now(), n))
         if n == "reset_flags":
             self.v["fault_towards_source"] = self.v["fault_towards_load"] = 0
         elif n == "block_reclosing":
