@@ -49,8 +49,8 @@ A link is the bug's file. A name in `code` is a [known issue](../README.md#known
 | H5 | A spreadsheet's point list | [point-list-from-spreadsheet](bugs/scada/point-list-from-spreadsheet.md) |
 | H6 | Memory rises | [growth-test-fails-by-chance](bugs/lab-and-checks/growth-test-fails-by-chance.md) |
 | T1, T2 | Room that is kept and not used | [room-kept-for-open-spurs](bugs/capacity/room-kept-for-open-spurs.md), `close-asks-three-times`, `order-unanswered-in-5-s`, `safe-close-refused-for-kept-room` |
-| T3 | Late views, verdicts and restarts | `views-are-late-on-case533`, `a-lost-source-delays-a-verdict`. A program that takes over 1.4 s to launch is still [late](../docs/limits.md#views) |
-| T4 | The other limits on restoration and orders | `restored-after-5-s`, `busy-outlasts-5-s-on-case136ma`. The rest of [the limits](../docs/limits.md#restoration) were not each tried against the promises |
+| T3 | Late views, verdicts and restarts | `views-are-late-on-case533`, `a-lost-source-delays-a-verdict`. A program that takes over 1.4 s to launch is still [late](../docs/limits.md#operation) |
+| T4 | The other limits on restoration and orders | `restored-after-5-s`, `busy-outlasts-5-s-on-case136ma`. The rest of [the limits](../docs/dark-line.md) were not each tried against the promises |
 
 ## Promises that had been weakened
 

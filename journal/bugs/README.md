@@ -59,9 +59,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The bypass of a tie counts warm load as cold](capacity/the-bypass-of-a-tie-counts-warm-load-as-cold.md)
 - [Two normal layouts added up to an overload](capacity/two-normal-layouts-overload.md)
 
-## changes-of-grid (62)
+## changes-of-grid (66)
 
+- [A bypass nearby lets a transferred fault be forgotten](changes-of-grid/a-bypass-nearby-lets-a-transferred-fault-be-forgotten.md)
 - [A bypass pushes a grid that was only provisioned](changes-of-grid/a-bypass-pushes-a-grid-that-was-only-provisioned.md)
+- [A bypass throws away the steps that were never listed](changes-of-grid/a-bypass-throws-away-the-steps-that-were-never-listed.md)
+- [A controller is never told of its bypass if its neighbour is bypassed](changes-of-grid/a-controller-is-never-told-of-its-bypass-if-its-neighbour-is-bypassed.md)
 - [A correct source side was refused as the other end](changes-of-grid/a-corrected-source-side-is-refused-as-the-other-end.md)
 - [A fleet's own grid is refused as a guess](changes-of-grid/a-fleets-own-grid-is-refused-as-a-guess.md)
 - [A lifted tag returns at the next bypass](changes-of-grid/a-lifted-tag-returns-at-the-next-bypass.md)
@@ -76,6 +79,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A repeated unbypass leaves controllers behind, and names none](changes-of-grid/a-repeated-unbypass-leaves-controllers-behind-unnamed.md)
 - [A repeated unbypass leaves its switch out of reach](changes-of-grid/a-repeated-unbypass-leaves-its-switch-out-of-reach.md)
 - [A restored fleet left a tag behind its line](changes-of-grid/a-restored-fleet-leaves-a-tag-behind-its-line.md)
+- [A second bypass drops the tag of the first](changes-of-grid/a-second-bypass-drops-the-tag-of-the-first.md)
 - [The note of a bypass outlasts a new fleet](changes-of-grid/a-stale-bypass-note-outlasts-a-new-fleet.md)
 - [A suspect that was ruled out was told as cleared](changes-of-grid/a-suspect-that-is-ruled-out-is-told-as-cleared.md)
 - [A tag does not follow line that is renamed as it moves](changes-of-grid/a-tag-does-not-follow-line-that-is-renamed-as-it-moves.md)
@@ -124,7 +128,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Undoing an unpushed bypass loses a tag's holder](changes-of-grid/undoing-an-unpushed-bypass-loses-a-tags-holder.md)
 - [An upgrade forgets a verdict, and makes healthy sections unsafe](changes-of-grid/upgrade-forgets-a-verdict.md)
 
-## control-room (33)
+## control-room (34)
 
 - [A blink before planned work was left out](control-room/a-blink-before-planned-work-is-left-out.md)
 - [A broken line's alarm ended when its witness fell silent](control-room/a-broken-line-alarm-ends-when-its-witness-is-silent.md)
@@ -158,6 +162,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The console said "Refused" for a tag that it had lifted](control-room/the-console-says-refused-for-a-tag-that-it-lifted.md)
 - [The first of two approvals closed a tie that was not advised](control-room/the-first-approval-closes-a-tie-that-was-not-advised.md)
 - [`ask log` fetched every event since its oldest move](control-room/the-log-fetches-every-event-over-a-slow-link.md)
+- [`why` leaves out a tag at a controller that a bypass missed](control-room/why-leaves-out-a-tag-at-a-controller-that-a-bypass-missed.md)
 - [Words in an id raised false advice](control-room/words-in-an-id-raise-false-advice.md)
 
 ## drivers (111)
@@ -680,7 +685,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Word of a fed part kept a later outage dark](permits-and-holds/word-of-a-fed-part-keeps-a-later-outage-dark.md)
 - [A close feeds a section whose hold it can't hear of (U14)](permits-and-holds/word-of-a-late-hold-is-cut-off.md)
 
-## planning (16)
+## planning (18)
 
 - [A `BatchEdit` of batteries was refused](planning/a-batch-edit-of-batteries-is-refused.md)
 - [A copied recloser stayed on the first one's line](planning/a-copied-recloser-stays-on-the-first-ones-line.md)
@@ -689,7 +694,9 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A generator's kvar overloaded a line](planning/a-generators-kvar-overloads-a-line.md)
 - [A fuse in `--manual` tripped the feeder](planning/a-manual-fuse-trips-the-feeder.md)
 - [A pandapower nameplate was ignored](planning/a-pandapower-nameplate-is-ignored.md)
+- [A split counted on a tie that the fault darkens](planning/a-split-counts-on-a-tie-that-the-fault-darkens.md)
 - [A table's fused lateral tripped the feeder](planning/a-tables-fused-lateral-trips-the-feeder.md)
+- [A tie was advised behind a switch that cannot carry it](planning/a-tie-is-advised-behind-a-switch-that-cannot-carry-it.md)
 - [A tie was advised for line that must stay dark](planning/a-tie-is-advised-for-line-that-must-stay-dark.md)
 - [A tie was advised on a single-phase spur](planning/a-tie-is-advised-on-a-single-phase-spur.md)
 - [A unit that only absorbs kvar was dropped](planning/a-unit-that-only-absorbs-kvar-is-dropped.md)
@@ -851,7 +858,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Ties take turns at one switch, and its section stays dark](switching/ties-take-turns-at-one-switch.md)
 - [Two ties took turns at load that neither could carry](switching/two-ties-take-turns.md)
 
-## tags-and-latches (38)
+## tags-and-latches (39)
 
 - [A dead controller kept a tag confirmed under an unblocked breaker](tags-and-latches/a-dead-controller-keeps-a-tag-confirmed-under-an-unblocked-breaker.md)
 - [A device further up recloses into a tagged section (J5)](tags-and-latches/a-device-further-up-recloses-into-a-tag.md)
@@ -863,6 +870,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A recloser's copy of a lifted tag stayed under a relay's own tag](tags-and-latches/a-reclosers-copy-of-a-lifted-tag-stays-under-a-relays-own-tag.md)
 - [A relay's own tag was listed at the wrong panel](tags-and-latches/a-relays-own-tag-is-listed-at-the-wrong-panel.md)
 - [A restored store forgets a located fault](tags-and-latches/a-restored-store-forgets-a-located-fault.md)
+- [A second unnamed tag is taken after a restart](tags-and-latches/a-second-unnamed-tag-is-taken-after-a-restart.md)
 - [A tag stays in force after its recloser is unblocked](tags-and-latches/a-tag-stays-in-force-after-its-recloser-is-unblocked.md)
 - [An old image unblocks reclosing](tags-and-latches/an-old-image-unblocks-reclosing.md)
 - [An untag was done while a recloser stayed blocked](tags-and-latches/an-untag-is-done-while-a-recloser-stays-blocked.md)
