@@ -2,9 +2,9 @@
 
 use crate::keys::{hand_out, hears, is_shut_out, keys, says, secrets};
 use crate::old_secrets::{back_up, restore};
-use crate::pushes::{ALL, NOBODY, PUSH, install, push, start, up};
+use crate::pushes::{ALL, NOBODY, PUSH, all_up, install, push, start, up};
 use crate::rack::{Rack, eventually, two_feeders};
-use larkspur_grid::{Kind, Position, Switch};
+use larkspur_grid::{Grid, GridFile, Kind, Position, Switch};
 use larkspur_node::folder::{Folder, Keyring};
 use serde_json::{Value, json};
 use std::fs;
@@ -195,16 +195,38 @@ fn a_copy_from_between_two_keys_of_a_name_revokes_the_second() {
     is_shut_out(&rack, "Ada");
 }
 
-#[test]
-fn a_copy_that_overrules_another_tags_the_section_that_tagged_line_may_have_passed_to() {
+fn with_an_open_point() -> GridFile {
     let mut file = two_feeders();
     let ends = ["n1", "s1"].map(String::from);
     file.switches.push(Switch { manual: true, ..Switch::new("M", ends, Kind::Switch, Position::Open) });
-    let mut rack = Rack::install(two_feeders());
-    rack.provision(&file);
-    ALL.iter().for_each(|id| install(&mut rack, id));
+    file
+}
+
+/// Since the backup, n1 has been pushed under that name, and tagged.
+fn restored_beside_a_tag(name: &str) -> Rack {
+    let rack = all_up(two_feeders(), &with_an_open_point());
+    back_up(&rack);
+    let mut later = Grid::from_json(&with_an_open_point().to_json().replace("n1", name)).unwrap().into_file();
+    later.sections[2].load_kw += 1.0;
+    rack.provision(&later);
+    assert_eq!(push(&rack, ""), NOBODY);
     eventually(|| rack.ask("status")["conditions"] == json!([]));
-    assert_eq!(rack.order("tag n1 --holder Ada"), "done");
+    assert_eq!(rack.order(&format!("tag {name} --holder Ada")), "done");
+    restore(&rack);
+    rack
+}
+
+#[test]
+fn a_copy_that_overrules_before_it_pushes_follows_tagged_line_under_a_name_that_it_never_had() {
+    let rack = restored_beside_a_tag("north");
+    says(&rack, &PUSH.replace("--push", "--revision 50"), 0, r#"It hangs a tag on "s1""#);
+    assert_eq!(push(&rack, " --revision 51"), NOBODY);
+    eventually(|| rack.larkspur("ask fleet tags").1.contains("s1 is tagged"));
+}
+
+#[test]
+fn a_copy_that_overrules_another_tags_the_section_that_tagged_line_may_have_passed_to() {
+    let rack = restored_beside_a_tag("n1");
     says(&rack, &format!("{PUSH} --revision 50"), 2, "nothing was pushed");
     assert_eq!(push(&rack, ""), NOBODY);
     eventually(|| rack.larkspur("ask fleet tags").1.contains("s1"));
