@@ -185,11 +185,23 @@ fn adopters<'g>(old: &[Place], boundaries: &Boundaries, grid: &'g Grid) -> Vec<&
     let come = changed(&are, &were).filter(|switch| !had_controllers.contains(&switch.id));
     let cut_off = BTreeSet::from_iter(come.flat_map(|switch| &switch.ends).map(String::as_str));
     let gone = changed(&were, &are).filter(|it| it.is_open && grid.switch_index(&it.id).is_none());
-    let absorbers =
-        gone.flat_map(|Manual { ends: [a, b], .. }| [(a, b), (b, a)]).filter_map(|(part, across)| {
-            let before = was_in.get(part.as_str()).filter(|_| holding(grid, part).is_none())?;
-            holding(grid, across).filter(|section| is_untold(section, before))
-        });
+    let crossings = Vec::from_iter(gone.flat_map(|Manual { ends: [a, b], .. }| [(a, b), (b, a)]));
+    let mut renamed_absorbers = Vec::new();
+    for (part, across) in crossings.iter().filter(|(_, across)| holding(grid, across).is_none()) {
+        let [Some(from), Some(to)] = [part, across].map(|it| boundaries.get(was_in.get(it.as_str())?)) else {
+            continue;
+        };
+        let has_witness = |&section: &usize| {
+            let mut members = grid.members(End::Section(section)).iter();
+            members.any(|&member| from.iter().any(|old| old.id == grid.switches()[member].id))
+        };
+        let sections = to.iter().flat_map(|old| renamed_ends(old, grid)).filter(|it| !has_witness(it));
+        renamed_absorbers.extend(sections.map(|section| grid.sections()[section].id.as_str()));
+    }
+    let absorbers = crossings.into_iter().filter_map(|(part, across)| {
+        let before = was_in.get(part.as_str()).filter(|_| holding(grid, part).is_none())?;
+        holding(grid, across).filter(|section| is_untold(section, before))
+    });
     let adopts = |&(part, section): &(&str, &str)| match was_in.get(part) {
         Some(before) => is_untold(section, before),
         // With a new name, and no old controller beside it, it may have been cut off, or be any part whose name has gone.
@@ -198,7 +210,13 @@ fn adopters<'g>(old: &[Place], boundaries: &Boundaries, grid: &'g Grid) -> Vec<&
                 && (cut_off.contains(part) || losers.iter().any(|before| is_untold(section, before)))
         }
     };
-    parts(grid).filter(adopts).map(|(_, section)| section).chain(absorbers).collect()
+    parts(grid).filter(adopts).map(|(_, section)| section).chain(absorbers).chain(renamed_absorbers).collect()
+}
+
+/// The sections beside that switch whose names are new to it.
+fn renamed_ends(old: &Place, grid: &Grid) -> impl Iterator<Item = usize> {
+    let ends = grid.switch_index(&old.id).into_iter().flat_map(|switch| grid.ends(switch));
+    ends.filter_map(|end| end.section()).filter(|&it| !old.sections.contains(&grid.sections()[it].id))
 }
 
 /// Those of `these` that `others` lack, or have in another position.

@@ -233,3 +233,20 @@ fn a_bypass_or_its_end_asks_for_no_tag() {
         assert!(!asks_for_tag(&bypassed) && !asks_for_tag(&file), "{}", file.switches[switch].id);
     }
 }
+
+#[test]
+fn a_section_is_tagged_that_gets_a_new_name_as_a_piece_is_written_into_it() {
+    let manual = |id, ends, normal| Switch { manual: true, ..Switch::new(id, ends, Kind::Switch, normal) };
+    for name in ["both", "piece"] {
+        let (mut before, fleet) = (row_of_feeders(2), tempdir().unwrap());
+        let mut after = Grid::from_json(&before.to_json().replace("a1", name)).unwrap().into_file();
+        before.sections.push(Section::new("piece", 1.0));
+        before.switches.push(manual("M1", ["a0", "piece"], Position::Closed));
+        before.switches.push(manual("M2", ["piece", "a1"], Position::Open));
+        after.switches.push(manual("M1", ["a0", name], Position::Open));
+        steps(&before, fleet.path());
+        steps(&after, fleet.path());
+        assert_eq!(links(fleet.path(), "B1").first_tags, [name]);
+        assert!(links(fleet.path(), "B0").first_tags.is_empty());
+    }
+}
