@@ -3,8 +3,8 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use larkspur_grid::Grid;
 use larkspur_node::Fleet;
 use larkspur_node::provision::{
-    Guess, Inspected, Rollout, across_open_points, provision_knowing, read_addresses, refuse_guesses,
-    refuse_to_end_bypasses,
+    Guess, Inspected, Rollout, across_open_points, has_unlisted_steps, provision_knowing, read_addresses,
+    refuse_guesses, refuse_to_end_bypasses,
 };
 use larkspur_node::push::push;
 use larkspur_operator::fleet::{Kind, Monitor};
@@ -46,11 +46,18 @@ fn guess() -> impl TypedValueParser<Value = Guess> {
 
 /// A copy that overrules another can't know what line has moved since that one's last grid. So it takes any that
 /// could have left a section where something is amiss to have done so.
-fn beside_trouble(grid: &Grid, running: &mut Monitor) -> Vec<String> {
+fn beside_trouble(grid: &Grid, running: &mut Monitor, fleet: &Fleet) -> Vec<String> {
     let conditions = running.report().conditions;
-    let troubled =
-        BTreeSet::from_iter(conditions.iter().filter(|it| it.kind != Kind::Behind).map(|it| it.id.as_str()));
-    across_open_points(grid, |id| troubled.contains(id))
+    // A try that was cut short may have overruled the other copy, and written no tag.
+    if running.knows_every_folder() && !has_unlisted_steps(fleet.path()) {
+        return Vec::new();
+    }
+    let troubled = conditions.iter().filter(|it| it.kind != Kind::Behind).map(|it| it.id.as_str());
+    // A section that has lost its name is known by its switches.
+    let renamed = troubled.clone().filter(|id| grid.section_index(id).is_none());
+    let switches = renamed.flat_map(|id| running.roster.around(id)).map(|it| it.id.as_str());
+    let named = BTreeSet::from_iter(troubled.chain(switches));
+    across_open_points(grid, |id| named.contains(id))
 }
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
@@ -59,10 +66,11 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     refuse_guesses(&grid, &args.grid, &args.out, &args.accept).into_diagnostic()?;
     let fleet = Fleet::make_and_lock(&args.out).into_diagnostic()?;
     refuse_to_end_bypasses(&grid, &fleet).into_diagnostic()?;
+    let may_lose_line = args.revision.is_some() && !across_open_points(&grid, |_| true).is_empty();
     // Once the files are rewritten, they no longer reach the controllers that leave.
-    let mut running = args.push.then(|| Monitor::open(&args.out));
-    let adopters = match (&mut running, args.revision) {
-        (Some(Ok(running)), Some(_)) => beside_trouble(&grid, running),
+    let mut running = (args.push || may_lose_line).then(|| Monitor::open(&args.out));
+    let adopters = match &mut running {
+        Some(Ok(running)) if may_lose_line => beside_trouble(&grid, running, &fleet),
         _ => Vec::new(),
     };
     let mut printed = Ok(false);
@@ -75,12 +83,13 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let rollout = provision_knowing(inspected, args.revision.map(u64::from), &grid, &addresses, &fleet, list)
         .into_diagnostic()?;
     printed?;
-    let Some(running) = running else { return Ok(ExitCode::SUCCESS) };
+    let Some(running) = running.filter(|_| args.push) else { return Ok(ExitCode::SUCCESS) };
     if rollout.steps.iter().any(|step| !step.tags.is_empty()) {
         let mut running = running.into_diagnostic().wrap_err(LOSES_PROTECTIONS)?;
         print(text_or_json(&running.report(), args.json))?;
         print(text_or_json(&running.tags(), args.json))?;
-        miette::bail!("{LOSES_PROTECTIONS}; note those from the list above, and push again");
+        let how = if args.revision.is_some() { " with no --revision" } else { "" };
+        miette::bail!("{LOSES_PROTECTIONS}; note those from the list above, and push again{how}");
     }
     drop(running);
     let pushed = push(&grid, &fleet, 0, None).into_diagnostic()?;

@@ -104,6 +104,13 @@ impl Monitor {
         }
     }
 
+    /// Whether every controller has answered, and none runs a folder that this copy of the fleet knows nothing of.
+    pub fn knows_every_folder(&self) -> bool {
+        let survey = self.fleet.survey();
+        (0..survey.statuses.len())
+            .all(|switch| survey.runs_another_copy(switch, &self.revisions) == Some(false))
+    }
+
     /// Every tag, once each controller has answered or had its time.
     pub fn tags(&mut self) -> crate::inquiry::TagsReport {
         self.report();
