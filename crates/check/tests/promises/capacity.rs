@@ -50,6 +50,14 @@ fn an_overload_may_last_five_seconds_while_the_feeder_carries_load_through_a_tie
 }
 
 #[test]
+fn only_the_controllers_on_the_way_to_the_tie_excuse_an_overload() {
+    let bench = || Bench::of("X Y", "a b l", "BA X a; BB Y b; T a b; L b l").set("BB", "rating_kw", 3000);
+    let overloaded = "500 opens BA; 1000 closes T; 2000 load a kw=1001";
+    bench().breaks(Relieve, &format!("{overloaded}; 1500 kill L"), "still feeds load");
+    bench().excuses(Relieve, &format!("{overloaded}; 1500 kill BB"), larkspur_check::Excuse::ControllerDown);
+}
+
+#[test]
 fn a_path_that_fits_only_the_planned_loads_is_not_owed() {
     let script = "0 load s1 kw=2001; 1000 fault n1; 1080 trips BN; 1520 opens N1";
     bench().excuses(larkspur_check::Promise::Restore, script, larkspur_check::Excuse::NoCapacity);
