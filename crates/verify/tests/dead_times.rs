@@ -57,3 +57,40 @@ fn a_lockout_that_is_told_waits_for_no_dead_time() {
     let after_ms = opens_after_ms(&[BELOW_W]);
     assert!((0.0..800.0).contains(&after_ms), "{after_ms}");
 }
+
+/// When the fault beyond W is located, and when B last trips, if W's controller restarts in B's first dead time.
+fn located_and_last_trip_ms(trips: u32, seed: u64) -> (Vec<f64>, f64) {
+    let grid = Grid::from_json(
+        r#"{"format": 1, "sources": [{"id": "A"}], "sections": [{"id": "a1", "load_kw": 600}, {"id": "a2", "load_kw": 600}],
+        "switches": [
+            {"id": "B", "ends": ["A", "a1"], "kind": "breaker", "normal": "closed", "rating_kw": 8000, "reclose_ms": [5000, 8000]},
+            {"id": "W", "ends": ["a1", "a2"], "kind": "switch", "normal": "closed"}]}"#,
+    )
+    .unwrap();
+    let text = format!(
+        r#"{{"format": 1, "seed": {seed}, "duration_ms": 25000, "events": [
+            {{"at_ms": 3000, "do": "fault", "section": "a2", "trips": {trips}}},
+            {{"at_ms": 3500, "do": "kill", "switch": "W", "for_ms": 500}}]}}"#
+    );
+    let scenario = Scenario::parse(&text, &grid).unwrap();
+    let mut trace = Vec::new();
+    Fleet::new(&grid).run::<Healer>(&scenario, &mut trace).unwrap();
+    assert_eq!(larkspur_check::check(&grid, &scenario, &trace).broken().count(), 0);
+    let located = trace.iter().filter(|it| matches!(it.ev, Ev::Located { .. }));
+    let tripped = trace.iter().rfind(|it| matches!(it.ev, Ev::Position { cause: Cause::Trip, .. }));
+    (located.map(|it| it.t).collect(), tripped.expect("B trips").t)
+}
+
+#[test]
+fn a_restart_in_a_dead_time_locates_a_fault_only_at_the_lockout() {
+    for seed in 0..20 {
+        for trips in [1, 2] {
+            assert_eq!(located_and_last_trip_ms(trips, seed).0, [0.0; 0], "{trips} trips, seed {seed}");
+        }
+        let (located, lockout) = located_and_last_trip_ms(3, seed);
+        assert!(
+            matches!(located[..], [t] if (lockout..lockout + 1000.0).contains(&t)),
+            "{located:?}, seed {seed}"
+        );
+    }
+}
