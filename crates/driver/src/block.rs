@@ -41,15 +41,16 @@ pub struct Block {
     /// The relay took it, and has been in remote mode ever since.
     is_taken: bool,
     is_confirmed: bool,
-    /// The control has been seen to hold the value that blocks, so it is no mere pulse, and any other means a lost block.
-    reads_back: bool,
+    /// The control has been seen to hold a value that is written to it, so it is no mere pulse, and any but the one that
+    /// blocks means a lost block.
+    pub reads_back: bool,
     /// A block has been in force, and nothing has shown it to be gone.
     was_in_force: bool,
 }
 
 impl Block {
-    pub fn new(respite: Option<Respite>) -> Block {
-        Block { respite, ..Block::default() }
+    pub fn new(respite: Option<Respite>, reads_back: bool) -> Block {
+        Block { respite, reads_back, ..Block::default() }
     }
 
     /// An earlier connection confirmed it, and it has just been read back.
@@ -142,7 +143,7 @@ mod tests {
             (300, showing(Sample { fault_current: true, ..Sample::default() }), false),
             (300, showing(Sample { reclosing: true, ..Sample::default() }), false),
         ] {
-            let mut block = Block::new(Some(Respite::new(Time(0), Duration::from_millis(dead_ms))));
+            let mut block = Block::new(Some(Respite::new(Time(0), Duration::from_millis(dead_ms))), false);
             block.observe(&look);
             block.observe(&quiet);
             assert_eq!((block.may_wait(), block.is_in_force()), (may_wait, false), "{dead_ms} {look:?}");

@@ -66,6 +66,8 @@ impl<C: Connect> Driver<C> {
                     let site = Site::read(&self.settings.folder)?;
                     let model = self.link.read_model(&site.switch)?;
                     self.post = set_up(&self.settings, site, model, latches)?;
+                    // The map may name other controls now.
+                    self.memory.block_reads_back = false;
                     continue;
                 }
                 Failure::Lost(cause) | Failure::Gap(cause) if self.trouble.as_ref() == Some(&cause) => {}

@@ -1,8 +1,9 @@
 """A reclose block that a relay doesn't take, or doesn't give up."""
 
 import asyncio
+from unittest.mock import patch
 
-from cases import logged_case
+from cases import logged_case, only_for
 from site_under_test import Site
 from test_groups import status_says
 from test_persons import tag_is_shown
@@ -34,6 +35,26 @@ async def a_tag_is_not_confirmed_once_a_breaker_with_no_dead_times_is_unblocked(
     site.relays["BN"].blocked = False
     site.relays["BN"].set_local(True)
     await tag_is_shown(site, confirmed=False, question="why n2")
+
+
+@logged_case
+@only_for("modbus")
+async def a_block_that_is_lost_before_its_first_read_back_is_sent_again(site: Site) -> None:
+    site.grid["switches"][0]["reclose_ms"] = [500]
+    await site.up()
+    breaker, obey, lost = site.relays["BN"], site.relays["BN"].obey, asyncio.Event()
+
+    def lose_the_first_block(control: str) -> None:
+        obey(control)
+        if control == "block_reclosing" and not lost.is_set():
+            breaker.blocked = False
+            lost.set()
+
+    await asyncio.sleep(1)
+    with patch.object(breaker, "obey", lose_the_first_block):
+        await site.ask("tag n2")
+        await tag_is_shown(site, confirmed=True)
+    assert lost.is_set() and breaker.blocked
 
 
 @logged_case
