@@ -16,7 +16,7 @@ pub enum Motive {
     /// To move live load to another supply.
     Transfer,
     Order(OrderId),
-    /// This and the next two are read from the switchgear, and never stated by a protocol.
+    /// This and the next two are read from the switchgear. A protocol states only the last, for an open that is owed.
     Protection,
     Handle,
     /// Its panel, load shedding, bus protection or anything else.

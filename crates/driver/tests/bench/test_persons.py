@@ -229,6 +229,38 @@ async def an_open_in_local_mode_that_a_close_passes_is_carried_out_in_remote(sit
     assert tie.moves == ["close", "open"] and (await site.ask("switch T"))["held"]
 
 
+async def owed_open_follows_a_lockout(site: Site, local: bool) -> None:
+    site.grid["sections"].append({"id": "n3", "load_kw": 100})
+    site.grid["switches"].append(site.grid["switches"][1] | {"id": "N2", "ends": ["n2", "n3"]})
+    site.grid["switches"][1]["operate_ms"] = 1000
+    await site.up()
+    switch, was_closed = site.relays["N1"], []
+    site.relays["BN"].on_move = lambda move, delivered: was_closed.append(switch.closed)
+    assert await site.order("open N1") == "done"
+    site.circuit.fault("n3")
+    close = asyncio.create_task(site.order("close N1"))
+    await site.until(lambda: "close" in switch.moves, "N1 is told to close")
+    await asyncio.sleep(0.2)
+    switch.set_local(local)
+    switch.open_at_panel()
+    await close
+    await asyncio.sleep(4 * local)
+    switch.set_local(False)
+    await site.until(lambda: was_closed, "BN is told to close")
+    assert not any(was_closed) and (await site.ask("switch N1"))["held"]
+    site.circuit.hazards.remove("N1 closed onto a fault")
+
+
+@logged_case
+async def an_owed_open_is_made_before_its_line_is_fed_again(site: Site) -> None:
+    await owed_open_follows_a_lockout(site, local=False)
+
+
+@logged_case
+async def an_open_that_is_owed_after_a_lockout_is_made_back_in_remote(site: Site) -> None:
+    await owed_open_follows_a_lockout(site, local=True)
+
+
 @logged_case
 async def orders_are_served_while_the_handle_is_down_on_jammed_contacts(site: Site) -> None:
     await site.up()
