@@ -16,6 +16,9 @@ const FORMAT: u32 = 2;
 const MAX_MIB: u64 = 1;
 /// More than one fragment holds, so that every event that the relay may repeat is known.
 const KEPT: usize = 1024;
+/// A file of format 1 drops nothing, and so keeps its format, until it has this many. A driver that reads no other may
+/// yet have to play what a `check` has saved there.
+const KEPT_IN_FORMAT_1: usize = 4 * KEPT;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,7 +29,7 @@ struct Contents {
     /// Oldest first.
     records: VecDeque<Record>,
     /// The last of each kind among the events that made room. One that was never played may be a person's act.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     dropped: Vec<Dropped>,
 }
 
@@ -106,7 +109,7 @@ impl Spool {
                 spool = Spool {
                     saved: contents.newest,
                     found: contents.newest,
-                    contents: Contents { format: FORMAT, ..contents },
+                    contents,
                     is_in_gap: false,
                     writer: None,
                 };
@@ -139,9 +142,13 @@ impl Spool {
     }
 
     fn add(&mut self, record: Record) {
-        let Contents { newest, records, dropped, .. } = &mut self.contents;
+        let Contents { format, newest, records, dropped } = &mut self.contents;
         *newest = newest.wrapping_add(1);
         records.push_back(record);
+        if *format == 1 && records.len() <= KEPT_IN_FORMAT_1 {
+            return;
+        }
+        *format = FORMAT;
         while records.len() > KEPT {
             if let Some(Record::Event { index, is_on, .. }) = records.pop_front() {
                 dropped.retain(|earlier| (earlier.index, earlier.is_on) != (index, is_on));
@@ -265,6 +272,26 @@ mod tests {
         let text = r#"{"format":1,"newest":9,"records":[{"event":{"index":3,"is_on":true,"ms":7}}]}"#;
         std::fs::write(folder.path().join("events.json"), text).unwrap();
         assert!(is_whole_after(&Spool::open(folder.path()).unwrap(), Mark { number: 9, stamp: Time(7000) }));
+    }
+
+    #[test]
+    fn a_full_file_of_format_1_keeps_its_format_until_it_has_to_drop_an_event() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("events.json");
+        let file_of = |count: usize| {
+            let records = vec![r#"{"event":{"index":3,"is_on":true,"ms":7}}"#; count].join(",");
+            format!(r#"{{"format":1,"newest":{count},"records":[{records}]}}"#)
+        };
+        std::fs::write(&path, file_of(KEPT)).unwrap();
+        let after_adding = |count: usize| {
+            let mut spool = Spool::open(folder.path()).unwrap();
+            (0..count).for_each(|_| spool.add_event(3, true, Stamp(7)));
+            assert!(spool.save(Duration::MAX).unwrap());
+            std::fs::read_to_string(&path).unwrap()
+        };
+        assert!(after_adding(KEPT_IN_FORMAT_1 - KEPT) == file_of(KEPT_IN_FORMAT_1));
+        let raised: Contents = serde_json::from_str(&after_adding(1)).unwrap();
+        assert_eq!((raised.format, raised.records.len(), raised.dropped.len()), (FORMAT, KEPT, 1));
     }
 
     #[test]
