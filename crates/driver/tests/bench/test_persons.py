@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from unittest.mock import patch
 
 from cases import QUIET_S, at_first_move, healed, logged_case, only_for
 from dnp3_relay import Dnp3Relay
@@ -259,6 +260,27 @@ async def an_owed_open_is_made_before_its_line_is_fed_again(site: Site) -> None:
 @logged_case
 async def an_open_that_is_owed_after_a_lockout_is_made_back_in_remote(site: Site) -> None:
     await owed_open_follows_a_lockout(site, local=True)
+
+
+@logged_case
+async def a_close_that_a_handle_follows_at_once_is_done_and_logged(site: Site) -> None:
+    await site.up()
+    assert await site.order("open N1") == "done"
+    await asyncio.sleep(1.5)
+    switch, land = site.relays["N1"], site.relays["N1"].land
+    switch.shows_travel = False
+
+    def land_before_the_handle(closed: bool) -> None:
+        land(closed)
+        asyncio.get_running_loop().call_later(0.02, switch.pull_handle)
+
+    with patch.object(switch, "land", land_before_the_handle):
+        assert await site.order("close N1") == "done"
+    events = [it["event"] for it in (await site.ask("events"))["events"] if it["switch"] == "N1"]
+    assert [it for it in events if it in ("opened", "closed")] == ["opened", "closed", "opened"], events
+    switch.raise_handle()
+    await asyncio.sleep(QUIET_S)
+    assert site.moves() == {"N1": ["open", "close"]} and (await site.ask("switch N1"))["held"]
 
 
 @logged_case
