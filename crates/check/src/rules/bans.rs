@@ -203,6 +203,7 @@ impl Bans {
     }
 
     pub fn follow_fitness(&mut self, world: &mut World, docket: &mut Docket, switch: usize, is_unfit: bool) {
+        world.history.set(State::Unfit(switch), is_unfit, world.now);
         if !is_unfit {
             self.fit_since.insert(switch, world.now);
             return docket.schedule(world.now + 2.0 * HEARING_MS, Due::FitAgain { switch, since: world.now });

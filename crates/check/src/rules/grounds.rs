@@ -35,6 +35,7 @@ fn kind_and_places<'w>(world: &World<'w>, bar: State) -> (usize, Vec<&'w str>) {
         }
         State::RelayTag(switch) => (1, vec![world.switch_id(switch)]),
         State::AutomationOff(feeder) => (2, vec![world.switch_id(world.grid.feeders()[feeder].breaker)]),
+        State::Unfit(switch) => (2, vec![world.switch_id(switch)]),
         _ => unreachable!("only these are bars"),
     }
 }

@@ -76,6 +76,10 @@ impl Way {
                     asked.kind == Request::AutomationOn && ties.next().is_some(),
                     Reason::Unreachable,
                 );
+                if asked.kind == Request::AutomationOn {
+                    let switches = asked.feeder(world).into_iter().flat_map(|feeder| &feeder.switches);
+                    self.grounds.add_bars(world, switches.map(|&it| State::Unfit(it)), since - HEARING_MS);
+                }
                 // With automation off there is nothing to approve.
                 if asked.kind == Request::Approve {
                     self.grounds.add_bars(world, [State::AutomationOff(world.circuit.feeder(switch))], since);

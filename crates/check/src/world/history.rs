@@ -50,6 +50,8 @@ pub enum State {
     AdviseOnly(usize),
     /// The feeder's latest order turns automation on, and has not been served. Any of its switches may have heard.
     TurningOn(usize),
+    /// The switch's relay is not fit for closing.
+    Unfit(usize),
     /// An operator's close has fed part of what a hold darkened, and this section is of the rest.
     LeftToOperator(usize),
     /// The relay's own hot-line tag is on, and the section is one that such a device has fed meanwhile.
@@ -122,6 +124,7 @@ impl State {
             | State::HotLineLatch(..)
             | State::AutomationOff(_)
             | State::TurningOn(_)
+            | State::Unfit(_)
             | State::AdviseOnly(_) => Excuse::Held,
         }
     }

@@ -38,6 +38,22 @@ fn an_unsafe_close_may_be_refused() {
 }
 
 #[test]
+fn automation_on_may_be_refused_for_the_relay_that_is_unfit_and_while_it_is() {
+    let refused = |named: &str| {
+        let detail =
+            format!("The relay of {named} is not fit for closing, so automation can't be turned on.");
+        format!("9000 automation_on BN; 9100 refused BN held_open detail={}", detail.replace(' ', "~"))
+    };
+    for switch in ["BN", "N2", "T"] {
+        bench().keeps(Operator, &format!("100 latch {switch} unfit; {}", refused(switch)));
+    }
+    bench().breaks(Operator, &format!("100 latch N2 unfit; {}", refused("N1")), "does not say");
+    bench().breaks(Operator, &format!("100 latch BS unfit; {}", refused("BS")), "does not hold");
+    let fit_again = "100 latch N2 unfit; 200 latch N2 unfit set=false";
+    bench().breaks(Operator, &format!("{fit_again}; {}", refused("N2")), "does not hold");
+}
+
+#[test]
 fn a_request_is_refused_only_for_what_stopped_it() {
     let cases = [
         ("no_capacity", bench().set("BS", "rating_kw", 3999), ""),
