@@ -48,17 +48,22 @@ impl Advisor {
         if self.basis.is_some_and(|(last, when)| last == changes || !at.clock.waited(when, DIAGNOSIS_GAP)) {
             return;
         }
-        let Advice { opens, closes, mut also_advising } = at.layout().advise(side);
+        let Advice { opens, closes, mut also_advising, leaves_dark } = at.layout().advise(side);
+        // A plan that feeds other sections is listed under those.
+        let is_for_others = leaves_dark && !closes.is_empty();
         let list = |verb: &str, edges: Vec<usize>| {
             let ids = edges.iter().map(|&edge| at.slice().domain.edges[edge].id.as_str());
             (!edges.is_empty()).then(|| format!("{verb} {}", listed(ids.collect())))
         };
         let steps: Vec<String> = [list("open", opens), list("close", closes)].into_iter().flatten().collect();
-        self.has_moves = !steps.is_empty();
+        self.has_moves = !steps.is_empty() && !is_for_others;
         self.sentences = match steps.is_empty() {
             true => " Its controllers have no move to advise.".into(),
             false => format!(" Its controllers would {}.", steps.join(", then ")),
         };
+        if leaves_dark && !steps.is_empty() {
+            self.sentences.insert_str(0, " The advice leaves this section dark.");
+        }
         also_advising.retain(|&other| other != breaker);
         for other in also_advising {
             self.sentences += &format!(" {}", at.refusal(Why::AlsoAdvises(other)).detail);

@@ -16,6 +16,8 @@ pub struct Advice {
     pub closes: Vec<usize>,
     /// The breakers of the feeders on advise only that a closing switch touches.
     pub also_advising: Vec<Key>,
+    /// The moves don't feed the section that the advice was asked for.
+    pub leaves_dark: bool,
 }
 
 impl Layout<'_> {
@@ -41,6 +43,7 @@ impl Layout<'_> {
                 break;
             }
         }
+        advice.leaves_dark = dark.contains(&root);
         for &edge in &advice.closes {
             for ban in self.bans_at(edge).chain(self.approvals_to_renew(edge)) {
                 if let Why::AdviseOnly(breaker) = ban
@@ -54,7 +57,7 @@ impl Layout<'_> {
     }
 
     /// Of an approval and more room, the one that is really lacking. A route that is short must not hide one that only
-    /// awaits an approval. And where the controllers have no move to advise, an approval would do nothing.
+    /// awaits an approval. And where no advised move feeds the section, an approval would do nothing for it.
     pub fn past_approval(&self, side: Side, clear: Clear, found: (Why, u8)) -> (Why, u8) {
         let if_approved = |clear| {
             let mut approved = self.once_approved(&|_| false, &mut Vec::new());
@@ -65,8 +68,9 @@ impl Layout<'_> {
         };
         match found.0 {
             Why::AdviseOnly(_) => {
-                let Advice { opens, closes, .. } = self.advise(side);
-                let instead = (opens.is_empty() && closes.is_empty()).then(|| if_approved(clear));
+                let Advice { opens, closes, leaves_dark, .. } = self.advise(side);
+                let is_in_vain = leaves_dark || (opens.is_empty() && closes.is_empty());
+                let instead = is_in_vain.then(|| if_approved(clear));
                 instead.filter(|(why, _)| why.is_lack_of_room()).unwrap_or(found)
             }
             short
