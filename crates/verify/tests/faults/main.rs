@@ -8,4 +8,5 @@ mod blind;
 mod dates;
 mod partings;
 mod repairs;
+mod slow;
 mod story;
