@@ -32,12 +32,10 @@ fn unplanned_beside(at: &Situation, supply: Side, shared: &SharedRating<Key>, ow
         let told = i64::from(peer.notice.load.unplanned_watts);
         if Some(ix) == holder {
             by_difference += told;
-        } else if peer.is_missing() {
-            continue;
-        } else if shared.before.contains(&member.name) {
-            by_difference -= told;
-        } else {
+        } else if !shared.before.contains(&member.name) {
             beyond += told;
+        } else if !peer.is_missing() {
+            by_difference -= told;
         }
     }
     by_difference.max(beyond)
