@@ -112,6 +112,23 @@ async def a_relays_own_tag_is_listed_at_its_own_panel_alone(site: Site) -> None:
 
 
 @logged_case
+async def no_restart_ends_the_wait_for_a_breaker_that_refused_its_block(site: Site) -> None:
+    add_spur(site)
+    await site.install()
+    breaker, trips_at_open = site.relays["BN"], []
+    breaker.set_local(True)
+    await site.start()
+    breaker.reclose_ms = [12_000]
+    site.relays["L"].on_move = lambda move, delivered: trips_at_open.append(breaker.trips)
+    site.circuit.fault("spur")
+    for switch in ["L", "N1", "BN"]:
+        await asyncio.sleep(2.5)
+        site.nodes[switch].signal()
+    await site.answers("switch L", "position", "open")
+    assert set(trips_at_open) == {2}, trips_at_open
+
+
+@logged_case
 async def a_block_outlasts_a_lost_connection_in_local_mode_and_holds_up_no_isolation(site: Site) -> None:
     add_spur(site)
     await site.up()

@@ -3,9 +3,10 @@
 use super::Interlock;
 use crate::bars::marks::Saved;
 use crate::evidence::fault::Verdict;
+use crate::evidence::interruption::fed_last;
 use crate::ledger::Draw;
 use crate::members::Member;
-use crate::message::{Cover, TagKind};
+use crate::message::{Cover, Status, TagKind, UnplannedReclose};
 use crate::need::Blocks;
 use crate::request::Output;
 use crate::switch::{Latch, Stance};
@@ -96,12 +97,33 @@ impl Interlock {
         self.feeds().is_some_and(|fed| tag::kind_within(&self.sections[fed]) == Some(TagKind::Ordered))
     }
 
-    /// Protection here or above may reclose into this side, after a dead time that the grid doesn't give.
-    pub(super) fn may_reclose_unplanned(&self, side: Side, reading: &Reading) -> bool {
+    /// Whether protection here or above may reclose into this side, after a dead time that the grid doesn't give.
+    pub(super) fn unplanned_reclose(&self, side: Side, reading: &Reading) -> UnplannedReclose {
         let has_shots = reading.reclose_unblocked && !self.recloses();
+        let feeds = self.feeds() == Some(side);
+        let is_in_dead_time = has_shots && reading.reclosing && (feeds || fed_last(reading, side).is_some());
         let may_trip = self.site.slice.edge().kind != Kind::Switch && self.sections[side].live;
-        let is_own = has_shots && (reading.reclosing || (may_trip && !reading.reclosing_blocked));
-        self.feeds() == Some(side) && (is_own || self.sections[side.other()].may_be_reclosed_unplanned())
+        let is_armed = has_shots && may_trip && !reading.reclosing_blocked;
+        if is_in_dead_time || (is_armed && feeds) {
+            UnplannedReclose::Possible
+        } else if !feeds && !self.is_unsure() {
+            UnplannedReclose::RuledOut
+        } else if self.sections[side.other()].may_be_reclosed_unplanned() {
+            UnplannedReclose::Possible
+        } else if is_armed || !self.has_heard_of_recloses_into(side) {
+            UnplannedReclose::Unknown
+        } else {
+            UnplannedReclose::RuledOut
+        }
+    }
+
+    /// Since its start, it has had the word of whichever member supplies its other side.
+    fn has_heard_of_recloses_into(&self, side: Side) -> bool {
+        let above = &self.sections[side.other()].members;
+        let knows = |status: &Status| status.unplanned_reclose != UnplannedReclose::Unknown;
+        knows(self.sections[side].members.own())
+            || above.holder().is_some_and(|holder| knows(&above[holder].status))
+            || above.others().all(|(_, member)| knows(&member.status))
     }
 
     /// A latch that may be on its way off blocks nothing.
