@@ -8,4 +8,7 @@
 leg has the branch as well. Leaving it out of all legs needs the drop as a ratio and the losses as load. Both must be taken at the floor, so a section with its load at one bus, which now reads exactly, would read
 low by about a quarter of its drop. That was not tried.
 
+**Read again, with no change tried.** `a-compensated-model-is-refused` needs this fix first: with no compensator that model still reads 0.586 p.u., with 3,014 kW of losses.
+A star has one leg for each switch, which serves as a way in and a way out. A fix likely needs an impedance for each direction in the grid file, or sections with inner points.
+
 It errs on the dark side, and stays a known issue.
