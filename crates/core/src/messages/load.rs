@@ -49,17 +49,19 @@ pub struct Flow {
     pub watts: u32,
     /// Its census has stalled, so it has no ledger to compare that with.
     pub is_stalled: bool,
+    /// It is more than its ledger shows, even if that has yet to stand.
+    pub is_above_plan: bool,
 }
 
 impl From<Flow> for u64 {
     fn from(flow: Flow) -> u64 {
-        u64::from(flow.is_stalled) << 32 | u64::from(flow.watts)
+        u64::from(flow.is_above_plan) << 33 | u64::from(flow.is_stalled) << 32 | u64::from(flow.watts)
     }
 }
 
 impl From<u64> for Flow {
     fn from(word: u64) -> Flow {
-        Flow { watts: word as u32, is_stalled: word >> 32 != 0 }
+        Flow { watts: word as u32, is_stalled: word >> 32 & 1 == 1, is_above_plan: word >> 33 & 1 == 1 }
     }
 }
 

@@ -56,3 +56,47 @@ fn the_fractions_that_readings_leave_out_are_no_excess() {
         assert_eq!(run.dark_at(14_000), ["n1"]);
     }
 }
+
+#[test]
+fn generation_beside_a_dead_controller_hides_nothing_from_a_breaker_that_restarts() {
+    let grid = grid(
+        "N",
+        "a1 100; a2 400; a3 400 der_kw=400; a4 400 der_kw=400",
+        "BA N a1 1400; A2 a1 a2 kind=recloser; A3 a1 a3; A4 a3 a4",
+    );
+    for down_ms in [300, 6000] {
+        let events = format!(
+            "0 solar section=a3 kw=400; 1000 fault section=a2; 7000 load section=a1 kw=500; 8600 kill switch=A4;
+             {} kill switch=BA for_ms={down_ms}; 16600 repair section=a2",
+            16_600 - down_ms
+        );
+        for run in play(&grid, &events, 25_000) {
+            assert_eq!(run.dark_at(25_000), ["a2"]);
+        }
+    }
+}
+
+#[test]
+fn generation_hides_nothing_when_the_switch_that_feeds_the_excess_restarts() {
+    let grid = grid(
+        "N; S",
+        "n1 100; n2 400; s1 100; s2 100; s3 400 der_kw=400",
+        "BN N n1 4000; N1 n1 n2; T n2 s1; S2 s2 s3; S1 s1 s2; BS S s1 1100",
+    );
+    for tie_on in ["s1", "s2", "s3"] {
+        let mut grid = grid.clone();
+        grid["switches"][2]["ends"][1] = tie_on.into();
+        for switch in ["BS", "S1", "S2"] {
+            for (at_ms, down_ms) in [(19_600, 200), (19_900, 300), (14_000, 6000), (14_000, 9000)] {
+                let events = format!(
+                    "0 solar section=s3 kw=400; 4000 load section=s2 kw=500; {at_ms} kill switch={switch} for_ms={down_ms};
+                     20000 fault section=n1"
+                );
+                println!("T on {tie_on}: {events}");
+                for run in play(&grid, &events, 30_000) {
+                    assert_eq!(run.dark_at(30_000), ["n1", "n2"]);
+                }
+            }
+        }
+    }
+}

@@ -173,7 +173,8 @@ fn no_more_crosses_it_than_comes_into_its_section() {
 
 #[test]
 fn the_excess_of_a_spur_outlasts_its_controller() {
-    let switches = "BN North n1 9000; X n1 x; N1 n1 n2 rating_kw=1500; Y n2 y; T n2 s2; S1 s1 s2; BS South s1 9000";
+    let switches =
+        "BN North n1 9000; X n1 x; N1 n1 n2 rating_kw=1500; Y n2 y; T n2 s2; S1 s1 s2; BS South s1 9000";
     let grid = grid("North; South", "n1 100; n2 100; x 600; y 400; s1 100; s2 800", switches);
     for (kw, dark) in [(400, &["s1"][..]), (900, &["s1", "s2"])] {
         let events = format!(

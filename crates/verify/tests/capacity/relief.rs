@@ -125,3 +125,39 @@ fn a_tie_whose_driver_has_restarted_too_relieves_by_the_mode_in_its_store() {
     });
     assert_eq!(Vec::from_iter(opened), ["T"]);
 }
+
+/// L is dead, so whichever of its neighbours restarts gets no key.
+#[test]
+fn a_switch_with_no_key_sends_word_of_an_excess_down_to_the_tie() {
+    for (sources, [breaker_kw, trunk_kw]) in
+        [("N; S", [1000, 5000]), ("N; S", [5000, 1000]), ("N; S capacity_kw=1000", [5000, 5000])]
+    {
+        for (lateral_on, restarted) in [("b1", "BB"), ("b2", "B1")] {
+            for other in ["BC N c1", "BC S c1", "AC S c1"] {
+                let switches = format!(
+                    "BA N a1 5000; A1 a1 a2; T a2 b2; B1 b1 b2 rating_kw={trunk_kw}; BB S b1 {breaker_kw}; L {lateral_on} l; {other} 5000"
+                );
+                let grid = grid(sources, "a1 100; a2 100; b1 100; b2 100; c1 100; l 100", &switches);
+                let events = format!(
+                    "500 fault section=a1; 4000 kill switch=L; 4100 kill switch={restarted} for_ms=500; 12000 load section=a2 kw=1800"
+                );
+                for run in play(&grid, &events, 25_000) {
+                    assert_eq!(run.moves_since(4000), ["opens T"], "{sources}; {switches}");
+                    assert_eq!(run.dark_at(17_000), ["a1", "a2"], "{sources}; {switches}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_source_is_relieved_in_time_behind_a_cut_that_is_not_made() {
+    let switches = "BA N a1 5000; A1 a1 a2; A2 a2 a3 operate_ms=1000; T a3 b1 operate_ms=1000; BB S b1 5000; BC S c1 5000";
+    let grid = grid("N; S capacity_kw=1000", "a1 100; a2 200; a3 100; b1 100; c1 400", switches);
+    for load in ["section=a2 kw=1500", "section=a2 kw=500", "section=c1 kw=700"] {
+        let events = format!("500 fault section=a1; 5000 jam switch=A2; 11000 load {load}");
+        for run in play(&grid, &events, 16_500) {
+            assert!(run.dark_at(16_000).contains(&"a2"), "{load}");
+        }
+    }
+}
