@@ -215,17 +215,22 @@ impl Boundaries {
         let members = &slice.domain.cells[usize::from(slice.edge().ends[side])].members;
         let key = |member: usize| slice.domain.edges[usize::from(members[member])].key;
         let own = members.iter().position(|&member| member == slice.own).expect("it borders its own section");
-        let was_boundary = |half: &[usize], bypassed: Key| {
+        let was_boundary = |half: &[usize], bypassed: Key, tagged_at: u64| {
             let mut keys = Vec::from_iter(half.iter().copied().map(key).chain([bypassed]));
             keys.sort_unstable();
-            [0, self.tagged_at[side]]
-                .into_iter()
-                .any(|tagged_at| Lines::read(now).with(digest(&keys, tagged_at)).is_some())
+            Lines::read(now).with(digest(&keys, tagged_at)).is_some()
         };
         let halves = slice.joints[side].halves(own).unwrap_or_default();
         let whole = Vec::from_iter(0..members.len());
-        slice.retired.iter().any(|tie| tie.shares[side] && was_boundary(&whole, tie.key))
-            || halves.iter().any(|half| slice.retired.iter().any(|bypassed| was_boundary(half, bypassed.key)))
+        slice
+            .retired
+            .iter()
+            .any(|tie| tie.shares[side] && was_boundary(&whole, tie.key, self.tagged_at[side]))
+            || halves.iter().any(|half| {
+                slice.retired.iter().any(|bypassed| {
+                    [0, self.tagged_at[side]].into_iter().any(|at| was_boundary(half, bypassed.key, at))
+                })
+            })
     }
 
     /// The lines that a life begins with.
