@@ -72,6 +72,9 @@ impl Opening {
             (Stance::Open, _) => Ok(executor.is_idle() && executor.closer.is_none()),
             _ if let Some(jam) = self.jam => Err(jam),
             (Stance::Closed, Some(fed)) if executor.is_idle() && at.is_live(fed) => {
+                if would_open_in_doubt(at, fed) {
+                    return Err(Why::OpensInDoubt(at.name()));
+                }
                 self.fed = Some(fed);
                 self.try_handover(at, side, fed, executor, swap);
                 self.obstacle(at, side).map_or(Ok(false), Err)
@@ -169,6 +172,12 @@ impl Opening {
             !at.clock.waited(self.since, ROOM_PATIENCE) && Ties::new(&at.layout()).has_any_in_the_way();
         (!may_yet_clear).then_some(Why::SoleBackup(at.name()))
     }
+}
+
+/// Its last voltage would go as it opened, just as at a trip above, and its fault sensor can't rule a fault out.
+fn would_open_in_doubt(at: &Situation, fed: Side) -> bool {
+    let has_failed = |side: Side| at.reading.sides[side].voltage_failed;
+    at.reading.flags_failed && has_failed(fed.other()) && !has_failed(fed)
 }
 
 fn may_be_another_tie(why: Why) -> bool {
