@@ -88,8 +88,10 @@ const BLIND_TIE_LETS_GO: &str =
 #[test]
 fn a_fault_that_strikes_while_a_blind_tie_opens_is_not_blamed_on_its_supply() {
     let dead = |section| format!("3500 dead_voltage_sensor switch=T section={section} known=false;");
+    // With no sensor on its supply, the tie refuses the `normalize`.
+    let by_order = dead("b1") + "8500 open switch=T;";
     for (after_ms, dead) in
-        [(10, "".into()), (150, "".into()), (280, "".into()), (150, dead("a3")), (150, dead("b1"))]
+        [(10, "".into()), (150, "".into()), (280, "".into()), (150, dead("a3")), (150, by_order)]
     {
         let on = r#"on={"ev":"command","switch":"T"}"#;
         let script = format!("{BLIND_TIE_LETS_GO}; {dead} 8000 fault section=a3 {on} after_ms={after_ms}");
