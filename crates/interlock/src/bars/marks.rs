@@ -3,7 +3,7 @@
 //! | bits | what |
 //! | --- | --- |
 //! | 0 to 7, 8 to 15 | the marks of side A, and of side B |
-//! | 16 to 18, 19 to 21 | on watch: the first three marks that each side has in hand |
+//! | 16 to 18, 19 to 21 | on watch: the first three marks that each side has in hand. Otherwise the last two of its own, which only an open switch has |
 //! | 22, 23 | it saw the last voltage; it is on watch |
 //! | 24 to 55 | on watch: a hash of the driver's counts. Otherwise, with bit 22, its count of spells of load |
 //! | 56 to 63 | the format |
@@ -45,6 +45,10 @@ pub struct Marks {
     pub owes_roll_call: bool,
     /// Part of the line that went dark with this side has been fed again, or a close has given warning that it will be.
     pub may_be_part_fed: bool,
+    /// This side is live, and that was so of its last outage. It says nothing of the next.
+    pub was_part_fed: bool,
+    /// Its own opening darkened this side. The driver has no record of that, if generation held the side up.
+    pub began_outage: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -91,14 +95,31 @@ impl Marks {
             _ => Warned::WhileOpen,
         };
         let [owes_roll_call, may_be_part_fed] = [6, 7].map(|at| bits >> at & 1 == 1);
-        Marks { spared, has_leave, was_dark, awaits_voltage, warned, owes_roll_call, may_be_part_fed }
+        Marks {
+            spared,
+            has_leave,
+            was_dark,
+            awaits_voltage,
+            warned,
+            owes_roll_call,
+            may_be_part_fed,
+            ..Marks::default()
+        }
+    }
+
+    fn open_bits(self) -> u64 {
+        u64::from(self.was_part_fed) | u64::from(self.began_outage) << 1
+    }
+
+    fn with_open_bits(self, bits: u64) -> Marks {
+        Marks { was_part_fed: bits & 1 == 1, began_outage: bits >> 1 & 1 == 1, ..self }
     }
 }
 
 impl Saved {
     pub fn encode(self) -> u64 {
         let watch = match self.watch {
-            SavedWatch::None => 0,
+            SavedWatch::None => self.marks[Side::A].open_bits() << 16 | self.marks[Side::B].open_bits() << 19,
             SavedWatch::Live { load_spells } => 1 << 22 | u64::from(load_spells) << 24,
             SavedWatch::Dark { counts_hash, in_hand, saw_the_last_voltage } => {
                 let [a, b] = in_hand.map(|marks| marks.bits() & 7);
@@ -121,7 +142,10 @@ impl Saved {
             false if saw_the_last_voltage => SavedWatch::Live { load_spells: count },
             false => SavedWatch::None,
         };
-        (word >> 56 == FORMAT).then(|| Saved { marks: [0, 8].map(|at| Marks::from_bits(word >> at)), watch })
+        let open = if watch == SavedWatch::None { word } else { 0 };
+        let marks =
+            [(0, 16), (8, 19)].map(|(at, more)| Marks::from_bits(word >> at).with_open_bits(open >> more));
+        (word >> 56 == FORMAT).then_some(Saved { marks, watch })
     }
 }
 
@@ -143,6 +167,9 @@ mod tests {
         let marks = [Marks { owes_roll_call: true, ..a }, Marks { may_be_part_fed: true, ..b }];
         let held = Saved { marks, watch: SavedWatch::None };
         assert_eq!((held.encode(), Saved::decode(held.encode())), (0x0100_0000_0000_A245, Some(held)));
+        let open =
+            Saved { marks: [Marks { was_part_fed: true, ..a }, Marks { began_outage: true, ..b }], ..held };
+        assert_eq!((open.encode(), Saved::decode(open.encode())), (0x0100_0000_0011_2205, Some(open)));
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub struct RollCall {
     pub awaited: Option<Key>,
     /// It stands open, and no held line runs on through it. A call needs no answer from it.
     pub ends_line: bool,
+    /// Part of the last outage was fed, so a call round the line needs its answer all the same.
+    pub was_part_fed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

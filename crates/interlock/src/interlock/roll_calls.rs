@@ -3,6 +3,7 @@
 use super::Interlock;
 use crate::bars::marks::Warned;
 use crate::bars::roll_call::{Call, MOST_CALLS, OwnCalls, RollCall, Way, dead_ends};
+use crate::evidence::interruption::is_darkened_by_opening;
 use crate::members::Member;
 use crate::need::Blocks;
 use crate::switch::Stance;
@@ -30,10 +31,16 @@ impl Interlock {
     }
 
     pub(super) fn call_rolls(&mut self, reading: &Reading) {
-        Side::BOTH.into_iter().for_each(|side| self.call_own_roll(side, reading));
+        for side in Side::BOTH {
+            let began_outage = self.bars.marks[side].began_outage || is_darkened_by_opening(reading, side);
+            self.bars.marks[side].began_outage =
+                began_outage && self.site.slice.has_generation && self.stance() == Stance::Open;
+            self.call_own_roll(side, reading);
+        }
         let mut said = Side::BOTH.map(|side| RollCall {
             calls: self.own_calls(side),
             ends_line: self.ends_line(side),
+            was_part_fed: self.bars.marks[side].was_part_fed,
             ..RollCall::default()
         });
         for side in Side::BOTH {
@@ -103,7 +110,10 @@ impl Interlock {
 
     /// Its two sides last went dark together. The switch whose opening began an outage is the end of that line.
     fn was_inside_outage(&self, reading: &Reading) -> bool {
-        reading.interruption.map_or(self.site.normal_feed().is_some(), |it| it.cause == Cause::Supply)
+        let began_outage = self.bars.marks.iter().any(|marks| marks.began_outage);
+        reading
+            .interruption
+            .map_or(self.site.normal_feed().is_some() && !began_outage, |it| it.cause == Cause::Supply)
     }
 
     fn is_denied(&self, side: Side, id: u32) -> bool {
@@ -193,7 +203,12 @@ impl Interlock {
                 });
             let stake = &member.status.stake;
             let has_bar = stake.awaits_leave || stake.blocks.intersects(Blocks::HELD | Blocks::LOCKED);
-            let is_off_the_line = member.status.roll_call.ends_line && !(way == Way::Up && has_bar);
+            let has_more_to_tell = match way {
+                Way::Down => false,
+                Way::Up => has_bar,
+                Way::Round => member.status.roll_call.was_part_fed,
+            };
+            let is_off_the_line = member.status.roll_call.ends_line && !has_more_to_tell;
             dead_ends.contains(&member.name) || (is_off_the_line && is_last_word)
         };
         section.members.others().filter(|&(ix, member)| !is_excused(ix, member)).map(|(ix, _)| ix).collect()

@@ -118,11 +118,12 @@ impl Interlock {
                 self.bars.expects_feed_beyond[side] = None;
             }
             // A call round the line may yet ask about the outage that this voltage has ended.
-            let is_kept = self.bars.marks[side].may_be_part_fed
+            let marks = self.bars.marks[side];
+            self.bars.marks[side].was_part_fed = (marks.may_be_part_fed || marks.was_part_fed)
                 && self.sections[side].live
                 && self.stance() == Stance::Open;
             self.bars.marks[side].may_be_part_fed =
-                is_kept || self.is_part_fed(side) || self.bars.expects_feed_beyond[side].is_some();
+                self.is_part_fed(side) || self.bars.expects_feed_beyond[side].is_some();
         }
     }
 
@@ -214,9 +215,9 @@ impl Interlock {
 
     /// In this side's present outage, or its last one if it is live.
     pub(super) fn was_part_fed(&self, side: Side) -> bool {
-        let section = &self.sections[side];
+        let (section, marks) = (&self.sections[side], self.bars.marks[side]);
         self.bars.part_fed_in[side] == Some(section.changes().wrapping_sub(section.live.into()))
-            || (section.live && self.bars.marks[side].may_be_part_fed)
+            || (section.live && (marks.may_be_part_fed || marks.was_part_fed))
     }
 
     /// The warning on this side is over, and it has been closed throughout.
