@@ -1,7 +1,7 @@
 //! How power last stopped flowing through the switch, and what that shows of each side's present outage.
 
 use larkspur_grid::Side;
-use larkspur_switchgear::{Cause, Interruption, Reading};
+use larkspur_switchgear::{Cause, Flag, Interruption, Reading};
 
 /// The switch's last interruption, if that is what left this side dark.
 fn cause_of_outage(reading: &Reading, side: Side) -> Option<Interruption> {
@@ -13,6 +13,14 @@ fn cause_of_outage(reading: &Reading, side: Side) -> Option<Interruption> {
 /// The same, if the switch had been feeding that side, or can't tell.
 pub fn fed_last(reading: &Reading, side: Side) -> Option<Interruption> {
     cause_of_outage(reading, side).filter(|it| it.fed != Some(side.other()))
+}
+
+/// Power was flowing into this side when it last stopped. If the load doesn't show which way, a fault current may.
+pub fn flowed_last_into(reading: &Reading, side: Side) -> bool {
+    let has_led_to_fault =
+        |side: Side| reading.sides[side].record.seen(Flag::Into).is_some_and(|age| age.is_present());
+    let by_fault = (has_led_to_fault(side) && !has_led_to_fault(side.other())).then_some(side);
+    reading.interruption.is_some_and(|it| it.fed.or(by_fault) == Some(side))
 }
 
 /// The switch's own opening darkened this side, which has been dark since.
