@@ -9,3 +9,5 @@
 **Test.** `a_census_in_an_island_spares_none_of_it`.
 
 **Cost.** A switch with no marks that is fed backwards bars both its sides, if the line goes dark within 2.5 s of its census.
+
+**Since replaced** by a rule that [lets no such census turn the switch](a-switch-that-turns-in-an-island-and-falls-silent-loses-the-hold.md).
