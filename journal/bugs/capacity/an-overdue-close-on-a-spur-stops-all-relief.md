@@ -13,3 +13,6 @@
 **Cost.** Load of a higher priority may go in place of the spur's. Branches are cut one at a time, 1.6 s apart with the default `operate_ms`, so more than three miss the deadline.
 
 **Still open.** In the tester's own grid only plain switches above the close would shed enough, and none of them can safely open.
+
+**Tried, and not kept: a blink.** The cut asked the breaker above it to open, and opened in the dark. In 300 random stories with one more trouble each, that ended 42 breaks of Capacity. In the five that were read, the overdue close had landed on the overload.
+But in 4 the backup's own load was still dark at the end, which Relieve forbids: its breaker was sluggish, or a tag, `automation off` or the death of its controller came in the blink.
