@@ -491,11 +491,15 @@ fn nothing_closes_onto_generation_until_it_has_been_cut_off_for_2_s_whatever_the
 #[test]
 fn a_census_in_an_island_ends_no_bar() {
     let mut bench = line_with_generation();
-    open_at_its_panel(&mut bench, A1);
-    // Only a2 can have its census, so A2 takes that key.
+    // Only a2 can have its census, and A2 has had its wait before the island begins. So it takes that key.
     bench.frozen.push(T);
-    [A1, A2].into_iter().for_each(|by| bench.restart(by));
+    bench.restart(A2);
     bench.settle();
+    bench.idle(2600);
+    open_at_its_panel(&mut bench, A1);
+    bench.restart(A1);
+    bench.settle();
+    assert_eq!(bench.locks[A2].feeds(), Some(A));
     bench.frozen = vec![A1];
     bench.plant(|circuit, grid, reach| circuit.set_can_hold_up(grid, 2, false, reach));
     bench.idle(2500);
