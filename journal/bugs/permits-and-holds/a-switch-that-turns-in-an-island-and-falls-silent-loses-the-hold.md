@@ -11,3 +11,5 @@
 **Test.** The regression `a-census-in-an-island-turns-no-switch`.
 
 **Cost.** A switch that really feeds against its marks, or against its normal direction with no marks, gets its key up to 2.5 s after its start.
+
+**Not covered,** by reading: a switch that had already been 2.5 s without a key when the island began can still be turned.

@@ -10,4 +10,4 @@
 
 **Cost.** A switch with no marks that is fed backwards bars both its sides, if the line goes dark within 2.5 s of its census.
 
-**Now a second guard,** for an island that outlasts its limit, behind a rule that [lets no such census turn the switch](a-switch-that-turns-in-an-island-and-falls-silent-loses-the-hold.md).
+**Now a second guard,** for a switch that has had no key since before the island, behind a rule that [lets no such census turn the switch](a-switch-that-turns-in-an-island-and-falls-silent-loses-the-hold.md).
