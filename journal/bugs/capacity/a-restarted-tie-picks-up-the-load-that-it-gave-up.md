@@ -4,7 +4,11 @@
 
 **Cause.** The measure of that load was only in the tie's memory.
 
-**Tried, and still open.** The members of both its sections keep a copy, age it by their own clocks and hand it back to a new life.
-That mends it, unless they all restart together. But with it the regression `a-hold-is-named-for-its-supply-side` fails on seed 262.
-That case has no `load` event, and fails on 1 seed in 20 without the change too: a switch that was held open in the dark goes on
-blocking its supply side. That has to be mended first.
+**Fix.** The members of both its sections keep a copy, age it by their own clocks and hand it back to a new life. A close needs
+their word anyway, so it can't outrun the copy. The disk would not do: it can be lost, and can't tell how long the tie was down.
+
+**Test.** `a_tie_that_restarts_still_knows_what_it_gave_up` in `verify/tests/capacity/relief.rs`.
+
+**Cost.** Two more optional fields in a letter. If the members restart too, the 15 minutes may start again.
+
+**Left.** If the tie and all those members restart together, the load is still picked up once more, and given up again.

@@ -32,6 +32,21 @@ pub struct LoadNotice {
     pub section_excess_watts: Option<u32>,
     /// From every member of such a section that measures its flow.
     pub metered: Option<Metered>,
+    /// For the members to keep.
+    pub given_up: Option<GivenUpLoad>,
+}
+
+/// Load that a switch has opened to give up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GivenUpLoad {
+    /// It is on the switch's other side.
+    pub is_beyond: bool,
+    /// What it drew beyond its plan.
+    pub watts: u32,
+    /// How often running it was given up as soon as it was picked up. Twice shows that the figure is wrong.
+    pub prompt_times: u8,
+    /// The least that had passed since, when this was first said.
+    pub age_s: u16,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

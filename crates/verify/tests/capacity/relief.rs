@@ -151,6 +151,28 @@ fn a_switch_with_no_key_sends_word_of_an_excess_down_to_the_tie() {
 }
 
 #[test]
+fn a_tie_that_restarts_still_knows_what_it_gave_up() {
+    let grid = grid("N; S", "a1 100; a2 100; b1 100", "BA N a1 5000; A1 a1 a2; T a2 b1; BB S b1 700");
+    for restarts in [
+        "15000 kill switch=T for_ms=500",
+        "15000 kill switch=T for_ms=500 disk=empty",
+        "15000 kill switch=T for_ms=500; 15540 kill switch=T for_ms=500",
+        "15000 kill switch=T for_ms=500; 15000 kill switch=A1 for_ms=500",
+        "15000 kill switch=T for_ms=500; 15000 kill switch=BB for_ms=500",
+        "15000 kill switch=T for_ms=500; 18000 kill switch=A1 for_ms=500; 18000 kill switch=BB for_ms=500; 21000 kill switch=T for_ms=500",
+        "300000 kill switch=T for_ms=100000; 600000 kill switch=T for_ms=500",
+    ] {
+        let events = format!(
+            "500 fault section=a1; 8000 load section=a2 kw=1500; {restarts}; 800000 load section=a2 kw=100"
+        );
+        for run in play(&grid, &events, 930_000) {
+            assert_eq!(run.moves_since(8000), ["opens T", "closes T"], "{restarts}");
+            assert_eq!(run.moves_since(900_000), ["closes T"], "{restarts}");
+        }
+    }
+}
+
+#[test]
 fn a_source_is_relieved_in_time_behind_a_cut_that_is_not_made() {
     let switches = "BA N a1 5000; A1 a1 a2; A2 a2 a3 operate_ms=1000; T a3 b1 operate_ms=1000; BB S b1 5000; BC S c1 5000";
     let grid = grid("N; S capacity_kw=1000", "a1 100; a2 200; a3 100; b1 100; c1 400", switches);
