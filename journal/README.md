@@ -125,6 +125,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [A second reading of cold load, loans and three broken promises](second-reading-of-cold-load-and-loans.md)
 - [A second reading of the tests that changed with the fixes to 0.6.0](second-reading-of-the-fixes.md)
 - [A third reading, of the changes that followed](third-reading-of-the-fixes.md)
+- [A fourth reading, of the judges' excuses](fourth-reading-of-the-fixes.md)
 - [Where the contract and the manual disagreed](where-the-documents-disagreed.md)
 
 ## Results
