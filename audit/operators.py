@@ -114,7 +114,8 @@ def _left_dark(record: Record, order: Order) -> list[str]:
 
 def _may_be_passed(order: Order) -> bool:
     """An open passes an order that others are slow to answer, if that leaves its switch alone."""
-    return (order.kind, order.outcome) == ("close", "refused") or order.kind in WITHOUT_A_MOVE
+    is_answered = order.outcome in ("done", "refused", "unknown", "interrupted")
+    return (order.kind, order.outcome) == ("close", "refused") or (order.kind in WITHOUT_A_MOVE and is_answered)
 
 
 def judge_turns(record: Record) -> None:

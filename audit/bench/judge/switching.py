@@ -49,7 +49,7 @@ def judge_opens(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
             faults = {fault for fault in truth.drawing(move.t - INSTANT) if move.switch in paths[fault]}
             closes = [it for it in truth.moves if 0 < move.t - it.t < 0.5 and it.energized & faults]
             excuse = "an operator's open" if is_ordered(guards, move) else None
-            if truth.troubles.touches_any({it for fault in faults for it in paths[fault]}, move.begun - 1, move.t):
+            if truth.had_mishap({it for fault in faults for it in paths[fault]}, move.begun - 1, move.t):
                 excuse = "a mishap on the way"
             verdicts.case("Switchgear", not closes, move.t, f"{move.switch} parted under a close's current", excuse)
 

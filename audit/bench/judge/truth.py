@@ -133,9 +133,12 @@ class Truth:
             if line["for_s"] > LONG_STALL_S:
                 self.stalls.add(None, line["t"] - line["for_s"], line["t"] + (RECOVERY_S if line["for_s"] > 0.9 else 0))
 
-    def is_troubled(self, switches: Iterable[str], start: float, end: float) -> bool:
+    def had_mishap(self, switches: Iterable[str], start: float, end: float) -> bool:
         counted = (it for it in switches if not all(self.settled_bypass.touches(it, t, t) for t in (start, end)))
-        return self.troubles.touches_any(counted, start, end) or self.stalls.touches(None, start, end)
+        return self.troubles.touches_any(counted, start, end)
+
+    def is_troubled(self, switches: Iterable[str], start: float, end: float) -> bool:
+        return self.had_mishap(switches, start, end) or self.stalls.touches(None, start, end)
 
     def excuse(self, switches: Iterable[str], start: float, end: float) -> str | None:
         if self.stalls.touches(None, start, end):

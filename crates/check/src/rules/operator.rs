@@ -242,7 +242,8 @@ impl Operator {
                 && asked.section.is_none();
             let has_no_feeder = is_for_a_feeder && asked.feeder(world).is_none();
             // Durable forbids "done" until the disk has it.
-            let blames_disk = ["can't be written", "disk"].iter().any(|words| refusal.detail.contains(words));
+            let blames_disk = matches!(refusal.reason, Reason::SwitchFailed | Reason::Unreachable)
+                && ["can't be written", "disk"].iter().any(|words| refusal.detail.contains(words));
             let excuse =
                 (world.history.obstacle([State::BadDisk(by)]).after(asked.at).filter(|_| blames_disk))
                     .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));

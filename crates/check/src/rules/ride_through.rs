@@ -8,6 +8,7 @@ use crate::report::Excuse;
 use crate::world::World;
 use crate::world::causes::{Origin, Outage};
 use crate::world::history::State;
+use crate::world::protection::may_be_tagged;
 
 /// Load that an outage interrupted may be moved once more in this time.
 const EARLIER_OUTAGE_MS: f64 = 10_000.0;
@@ -97,7 +98,10 @@ fn wait(world: &World, section: usize, is_automation_off: bool) -> Option<&'stat
 /// Since its trip, the device has had a latch that ends its sequence.
 fn may_have_locked_out(world: &World, outage: &Outage) -> bool {
     let Origin::Trip(device) = outage.origin else { return false };
-    let tags = world.sections_at(device).map(|section| State::HotLineLatch(device, section));
+    let tags = || world.sections_at(device).map(|section| State::HotLineLatch(device, section));
     let others = [State::RecloseBlock, State::RelayTag, State::Held].map(|state| state(device));
-    world.history.obstacle(tags.chain(others)).until >= outage.at
+    // Its copy of a tag outlasts the switch that the tag hung at, if that is bypassed.
+    let has_cause = may_be_tagged(world.grid, &world.history, device, outage.at)
+        || tags().any(|tag| world.history.touched(tag, [outage.at; 2]));
+    has_cause && world.history.obstacle(tags().chain(others)).until >= outage.at
 }
