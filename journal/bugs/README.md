@@ -4,22 +4,27 @@
 
 Each tells of the design of its day. [The index](../README.md) has the decisions that replaced those.
 
-## capacity (52)
+## capacity (57)
 
 - [A bypass beside a capacitor lets a close pass the voltage floor](capacity/a-bypass-beside-a-capacitor-lets-a-close-pass-the-voltage-floor.md)
 - [A bypass counts warm load as cold](capacity/a-bypass-counts-warm-load-as-cold.md)
 - [A bypass forgets cold load](capacity/a-bypass-forgets-cold-load.md)
 - [A bypass sheds live load that fits](capacity/a-bypass-sheds-live-load-that-fits.md)
+- [A dead spur's excess was forgotten beyond a manual switch](capacity/a-dead-spurs-excess-is-forgotten-beyond-a-manual-switch.md)
 - [A light branch counts in full against a bypassed switch](capacity/a-light-branch-counts-in-full-against-a-bypassed-switch.md)
 - [A light spur hides load beyond a bypassed switch](capacity/a-light-spur-hides-load-beyond-a-bypassed-switch.md)
 - [A spike of load was kept back after it had gone](capacity/a-load-spike-drops-more-after-it-has-gone.md)
 - [A lost grant was told as a lack of room](capacity/a-lost-grant-is-told-as-a-lack-of-room.md)
 - [An ask for the normal layout was cut down for its losses](capacity/a-normal-ask-is-cut-down-for-its-losses.md)
 - [A petition hid load above its plan](capacity/a-petition-hides-load-above-its-plan.md)
+- [A restart let solar hide load above its plan](capacity/a-restart-lets-solar-hide-load-above-its-plan.md)
+- [A restarted breaker never asked for relief](capacity/a-restarted-breaker-never-asks-for-relief.md)
 - [A restarted tie never relieved an overload](capacity/a-restarted-tie-never-relieves-an-overload.md)
+- [A restarted tie picked up the load that it had given up](capacity/a-restarted-tie-picks-up-the-load-that-it-gave-up.md)
 - [A rival outran the record of load that a tie had let go](capacity/a-rival-outruns-the-record-of-load-let-go.md)
 - [A silence hid load above its plan](capacity/a-silence-hides-load-above-plan.md)
 - [The keeper of a source's ledger ignored its own trip](capacity/a-source-s-keeper-ignores-its-own-trip.md)
+- [A source's relief was late behind a stuck cut](capacity/a-sources-relief-is-late-behind-a-stuck-cut.md)
 - [A tie overloads a bypassed switch for good](capacity/a-tie-overloads-a-bypassed-switch-for-good.md)
 - [A tie that carried nothing opened and closed for ever](capacity/a-tie-that-hunts.md)
 - [A withdrawn ask stayed in the queues above it](capacity/a-withdrawn-ask-stays-in-the-queue.md)
@@ -59,17 +64,19 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The bypass of a tie counts warm load as cold](capacity/the-bypass-of-a-tie-counts-warm-load-as-cold.md)
 - [Two normal layouts added up to an overload](capacity/two-normal-layouts-overload.md)
 
-## changes-of-grid (66)
+## changes-of-grid (70)
 
 - [A bypass nearby lets a transferred fault be forgotten](changes-of-grid/a-bypass-nearby-lets-a-transferred-fault-be-forgotten.md)
 - [A bypass pushes a grid that was only provisioned](changes-of-grid/a-bypass-pushes-a-grid-that-was-only-provisioned.md)
 - [A bypass throws away the steps that were never listed](changes-of-grid/a-bypass-throws-away-the-steps-that-were-never-listed.md)
 - [A controller is never told of its bypass if its neighbour is bypassed](changes-of-grid/a-controller-is-never-told-of-its-bypass-if-its-neighbour-is-bypassed.md)
 - [A correct source side was refused as the other end](changes-of-grid/a-corrected-source-side-is-refused-as-the-other-end.md)
+- [A deleted piece still leaves its tag behind](changes-of-grid/a-deleted-piece-still-leaves-its-tag-behind.md)
 - [A fleet's own grid is refused as a guess](changes-of-grid/a-fleets-own-grid-is-refused-as-a-guess.md)
 - [A lifted tag returns at the next bypass](changes-of-grid/a-lifted-tag-returns-at-the-next-bypass.md)
 - [With the fleet's record of its grid lost, a tag stayed behind its line](changes-of-grid/a-lost-grid-record-leaves-a-tag-behind-its-line.md)
 - [A name that passes along the line turns a driver round](changes-of-grid/a-name-that-passes-along-turns-a-driver-round.md)
+- [A push with a revision cannot be given again](changes-of-grid/a-push-with-a-revision-cannot-be-given-again.md)
 - [A pushed manual transfer lets a breaker reclose into a tag](changes-of-grid/a-pushed-manual-transfer-lets-a-breaker-reclose-into-a-tag.md)
 - [A pushed manual transfer lets a tie close onto a fault](changes-of-grid/a-pushed-manual-transfer-lets-a-tie-close-onto-a-fault.md)
 - [A pushed manual transfer lets a tie feed held line](changes-of-grid/a-pushed-manual-transfer-lets-a-tie-feed-held-line.md)
@@ -79,6 +86,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A repeated unbypass leaves controllers behind, and names none](changes-of-grid/a-repeated-unbypass-leaves-controllers-behind-unnamed.md)
 - [A repeated unbypass leaves its switch out of reach](changes-of-grid/a-repeated-unbypass-leaves-its-switch-out-of-reach.md)
 - [A restored fleet left a tag behind its line](changes-of-grid/a-restored-fleet-leaves-a-tag-behind-its-line.md)
+- [A restored fleet still leaves a tag behind](changes-of-grid/a-restored-fleet-still-leaves-a-tag-behind.md)
 - [A second bypass drops the tag of the first](changes-of-grid/a-second-bypass-drops-the-tag-of-the-first.md)
 - [The note of a bypass outlasts a new fleet](changes-of-grid/a-stale-bypass-note-outlasts-a-new-fleet.md)
 - [A suspect that was ruled out was told as cleared](changes-of-grid/a-suspect-that-is-ruled-out-is-told-as-cleared.md)
@@ -86,6 +94,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tag in a renumbering hangs on the next section](changes-of-grid/a-tag-in-a-renumbering-hangs-on-the-next-section.md)
 - [A tag stayed behind when a jumper took half its section](changes-of-grid/a-tag-stays-behind-when-a-jumper-takes-half-its-section.md)
 - [A tag stayed behind when its piece was written into another section](changes-of-grid/a-tag-stays-behind-when-its-piece-is-written-into-another-section.md)
+- [A tie that was bypassed together with a transfer counted cold load as warm](changes-of-grid/a-tie-bypassed-with-a-transfer-counts-cold-load-as-warm.md)
 - [An address list's error names the wrong line](changes-of-grid/address-line-number-with-crlf.md)
 - [An old copy of the fleet undoes a pushed rating](changes-of-grid/an-old-fleet-undoes-a-pushed-rating-by-a-revocation.md)
 - [A bypass drops a relay's own tag on a spur](changes-of-grid/bypass-drops-a-relays-own-tag.md)
@@ -165,8 +174,9 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`why` leaves out a tag at a controller that a bypass missed](control-room/why-leaves-out-a-tag-at-a-controller-that-a-bypass-missed.md)
 - [Words in an id raised false advice](control-room/words-in-an-id-raise-false-advice.md)
 
-## drivers (111)
+## drivers (117)
 
+- [A block that was lost before its first read-back stayed confirmed](drivers/a-block-lost-before-its-first-read-back-stays-confirmed.md)
 - [A block that the relay already has confirms no tag](drivers/a-block-that-is-already-set-confirms-no-tag.md)
 - [A block that was lost as it was confirmed went unseen](drivers/a-block-that-is-lost-as-it-is-confirmed-goes-unseen.md)
 - [A close that the relay has blocked is taken as under way](drivers/a-blocked-close-is-taken-as-under-way.md)
@@ -175,11 +185,13 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A clock that ticks every 5 ms is taken as stepping](drivers/a-clock-that-ticks-in-quarter-cycles-is-taken-as-stepping.md)
 - [A tie closes from a faulted section during a shot](drivers/a-close-from-a-shot-whose-count-has-leapt.md)
 - [A close on its way passes a pulled handle](drivers/a-close-on-its-way-passes-a-pulled-handle.md)
+- [A close that a handle followed was refused and not logged](drivers/a-close-that-a-handle-follows-is-refused-and-not-logged.md)
 - [A controller's restart at a reclose closes the tie onto the fault](drivers/a-controller-restart-at-a-reclose-closes-the-tie-onto-the-fault.md)
 - [A counter's rollover flag stops the controller](drivers/a-counters-rollover-flag-stops-the-controller.md)
 - [A DNP3 relay stays unfit after its clock runs true](drivers/a-dnp3-relay-stays-unfit-after-its-clock-runs-true.md)
 - [A driver's restart at a reclose closes the tie onto the fault](drivers/a-driver-restart-at-a-reclose-closes-the-tie-onto-the-fault.md)
 - [A driver's restart let a slow relay's feeder close](drivers/a-drivers-restart-lets-a-slow-relays-feeder-close.md)
+- [A fault was located late on an ordinary line](drivers/a-fault-is-located-late-on-an-ordinary-line.md)
 - [The gateway gave a valid time, 9 s late, to a move during a freeze](drivers/a-frozen-controller-dates-a-move-late.md)
 - [A gap throws away a logged handle](drivers/a-gap-throws-away-a-logged-handle.md)
 - [A group was changed in a dead time, and landed under load](drivers/a-group-is-changed-in-a-dead-time-and-lands-under-load.md)
@@ -205,6 +217,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A relay's scan shortened a current, and a healthy trunk stayed dark](drivers/a-relays-scan-shortens-a-current.md)
 - [A reset in the last shot left a healthy section dark](drivers/a-reset-in-the-last-shot-leaves-a-healthy-section-dark.md)
 - [A restart at a reclose leaves a healthy section dark](drivers/a-restart-at-a-reclose-leaves-a-healthy-section-dark.md)
+- [A restart ended the wait for an unblocked breaker](drivers/a-restart-ends-the-wait-for-an-unblocked-breaker.md)
 - [On a serial line the controllers' own open becomes a hold](drivers/a-serial-line-turns-the-controllers-own-open-into-a-hold.md)
 - [A slow Modbus relay left a healthy section dark](drivers/a-slow-modbus-relay-leaves-a-healthy-section-dark.md)
 - [A slow relay vouches for a line that its handle darkened](drivers/a-slow-relay-vouches-for-a-line-that-its-handle-darkened.md)
@@ -217,6 +230,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A close that landed across a restart is refused](drivers/an-inherited-close-lands-and-trips-unseen.md)
 - [An old driver is told to write the version that it writes](drivers/an-old-driver-is-told-to-write-the-version-that-it-writes.md)
 - [An old position stands while the driver waits for its points](drivers/an-old-position-stands-while-an-event-is-told.md)
+- [An owed open waited until its line was fed again](drivers/an-owed-open-waits-until-its-line-is-fed-again.md)
 - [An early stamp of a point in no map moves the log ahead](drivers/an-unmapped-alarm-moves-the-log-ahead.md)
 - [A blind breaker's trip is a hold](drivers/blind-breakers-trip-is-a-hold.md)
 - [A busy reply restarts the controller (H2)](drivers/busy-reply.md)
@@ -273,13 +287,14 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Frozen points give one room to two ties](drivers/stale-points-overload-the-backup.md)
 - [A starting driver wipes a fresh indicator](drivers/start-wipes-a-fresh-indicator.md)
 - [The controller's unit starts a driver that was stopped](drivers/the-controllers-unit-restarts-a-stopped-driver.md)
+- [The upgrade's first step made the old driver lose a hold](drivers/the-upgrades-first-step-makes-the-old-driver-lose-a-hold.md)
 - [A panel trip that the relay counts is taken for a fault (U6)](drivers/trip-counter-counts-all.md)
 - [A trip was logged as `other`](drivers/trip-logged-as-other.md)
 - [`trust-log` and `end-move` as root lock the service out](drivers/trust-log-as-root-locks-the-service-out.md)
 - [Two faults at once behind polled relays are closed onto](drivers/two-faults-behind-polled-relays-are-closed-onto.md)
 - [Unconfirmed events choke a serial line](drivers/unconfirmed-events-choke-a-serial-line.md)
 
-## fault-records (69)
+## fault-records (71)
 
 - [A breaker goes blind as a lost source cuts a current short](fault-records/a-blind-breaker-and-a-current-cut-short.md)
 - [A blind breaker dates its trip too loosely](fault-records/a-blind-breaker-and-a-nearer-fault.md)
@@ -309,8 +324,10 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A repair report closes onto a located fault two switches down](fault-records/a-repair-report-closes-onto-a-located-fault-two-switches-down.md)
 - [A report outruns a slow indicator behind a driver](fault-records/a-report-outruns-a-slow-indicator-behind-a-driver.md)
 - [A restart forgets a fault beyond the switch](fault-records/a-restart-forgets-a-fault-beyond.md)
+- [A restart in a dead time located a fault that had gone](fault-records/a-restart-in-a-dead-time-locates-a-fault-that-has-gone.md)
 - [A restart loses a repair report that was done](fault-records/a-restart-loses-a-repair-report.md)
 - [A sensor that flickers in an island gets a healthy section located](fault-records/a-sensor-that-flickers-in-an-island-gets-a-healthy-section-located.md)
+- [A stalled poll hides the load of a reclose](fault-records/a-stalled-poll-hides-the-load-of-a-reclose.md)
 - [A switch with no sensors clears its fault](fault-records/a-switch-with-no-sensors-clears-its-fault.md)
 - [A current that had ended moves switches inside the ride-through](fault-records/an-old-current-moves-switches-in-a-dip.md)
 - [A blind recloser's trip located the trunk](fault-records/blind-reclosers-trip-locates-the-trunk.md)
@@ -393,9 +410,10 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`tags` confirmed a tag that was not confirmed](history/tags-confirms-a-tag-that-was-not-confirmed.md)
 - [`untag --at` took ten seconds beside a dead controller](history/untag-at-takes-ten-seconds-beside-a-dead-controller.md)
 
-## import (79)
+## import (81)
 
 - [A capacitor hid a nearly full line](import/a-capacitor-hides-a-nearly-full-line.md)
+- [A fault just after the start stalled a feeder with solar](import/a-fault-just-after-the-start-stalls-a-feeder-with-solar.md)
 - [A nearly full line took load with a worse power factor](import/a-full-line-takes-worse-load.md)
 - [A generator that is set by kvar keeps no power factor](import/a-generator-set-by-kvar-keeps-no-power-factor.md)
 - [A section fed backwards lost its lines](import/backfed-section-loses-its-lines.md)
@@ -458,6 +476,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A split source gained capacity](import/split-source-gains-capacity.md)
 - [Spread load hid a sixth of the line's drop](import/spread-load-hides-the-drop.md)
 - [A wire's 400 A was taken for a default](import/stated-400-amps-dropped.md)
+- [`study` stranded a feeder with solar and a loop](import/study-strands-a-feeder-with-solar-and-a-loop.md)
 - [Substation switchgear lost its rating](import/substation-switchgear-rating-dropped.md)
 - [A substation's busbar was read at the middle of its band](import/substation-taps-stop-at-the-foot-of-their-band.md)
 - [Single-phase sections didn't raise the floor](import/tables-single-phase-floor.md)
@@ -518,7 +537,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (32)
+## lab-and-checks (33)
 
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
 - [The checker blames `busy` for a hold that has only just returned](lab-and-checks/a-hold-that-returns-is-called-busy.md)
@@ -547,6 +566,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The lab blames controllers that were starved of a core](lab-and-checks/starved-controllers-are-blamed.md)
 - [`cluster status` hides a dead host](lab-and-checks/status-hides-a-dead-host.md)
 - [The untimed audit failed an `open` that passed a slow `close`](lab-and-checks/the-audit-fails-an-open-that-passes-a-slow-close.md)
+- [The checker called a refusal for an unfit relay false](lab-and-checks/the-checker-calls-a-refusal-for-an-unfit-relay-false.md)
 - [The checker took any restart as grounds to refuse an approval](lab-and-checks/the-checker-excused-any-restart-for-an-approval.md)
 - [The demo ended in "this run proves nothing" on two cores](lab-and-checks/the-demo-does-not-fit-two-cores.md)
 - [The judges gave excuses that the promises don't (X1 to X26)](lab-and-checks/the-judges-gave-excuses-that-the-promises-do-not.md)
@@ -638,7 +658,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
 
-## permits-and-holds (44)
+## permits-and-holds (49)
 
 - [A breaker's dead sensor stranded its feeder](permits-and-holds/a-breakers-dead-sensor-strands-its-feeder.md)
 - [A close fed line whose hold was renewed behind a cut](permits-and-holds/a-close-feeds-line-whose-hold-was-renewed-behind-a-cut.md)
@@ -655,13 +675,17 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A release behind a cut link fed the rest of a held line](permits-and-holds/a-release-behind-a-cut-link-feeds-the-rest-of-a-held-line.md)
 - [A release behind a dead controller fed the rest of a held line](permits-and-holds/a-release-behind-a-dead-controller-feeds-the-rest-of-a-held-line.md)
 - [A restart after a release fed the rest of a held line](permits-and-holds/a-restart-after-a-release-feeds-the-rest-of-a-held-line.md)
+- [A restart beside solar called the roll of line that was never dark](permits-and-holds/a-restart-beside-solar-calls-the-roll-of-line-that-was-never-dark.md)
 - [A restart during an open in an island lost the hold above](permits-and-holds/a-restart-during-an-open-in-an-island-loses-the-hold-above.md)
 - [A restart in the dark spared the side that a hold darkened](permits-and-holds/a-restart-in-the-dark-spares-the-side-that-a-hold-darkens.md)
 - [A restarted stand-in is never lined up](permits-and-holds/a-restarted-stand-in-is-never-lined-up.md)
 - [A failed voltage sensor's stand-in miscounts its switch's shots](permits-and-holds/a-stand-in-miscounts-its-own-shots.md)
 - [A stand-in's old permit fed behind a handle](permits-and-holds/a-stand-ins-old-permit-feeds-behind-a-handle.md)
+- [A switch that turned in an island and fell silent hid a fault](permits-and-holds/a-switch-that-turns-in-an-island-and-falls-silent-hides-a-fault.md)
+- [A switch that turned in an island and fell silent lost the hold](permits-and-holds/a-switch-that-turns-in-an-island-and-falls-silent-loses-the-hold.md)
 - [A tie's dead voltage sensor strands a repaired line](permits-and-holds/a-ties-dead-sensor-strands-a-repair.md)
 - [A warning outlived a join in the dark](permits-and-holds/a-warning-outlives-a-join-in-the-dark.md)
+- [An old part feed kept a later released line dark](permits-and-holds/an-old-part-feed-keeps-a-later-released-line-dark.md)
 - [An old permit behind a dead voltage sensor](permits-and-holds/an-old-permit-behind-a-dead-sensor.md)
 - [An old permit is believed (U14)](permits-and-holds/an-old-permit-is-believed.md)
 - [An old permit outlasts a live spell that nobody counted](permits-and-holds/an-old-permit-outlasts-an-unseen-spell.md)
@@ -678,6 +702,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A relay's restart keeps an old permit](permits-and-holds/relay-restart-keeps-an-old-permit.md)
 - [A sensor's blip and a restart lost the permit](permits-and-holds/restart-after-a-sensor-blip-loses-the-permit.md)
 - [A restart forgets a spur's permit](permits-and-holds/restart-forgets-a-spurs-permit.md)
+- [Restarts in an island let a tie feed line under a relay's own tag](permits-and-holds/restarts-in-an-island-let-a-tie-feed-line-under-a-relays-own-tag.md)
 - [A close that waited for the disk feeds the section behind a handle](permits-and-holds/slow-disk-close-feeds-behind-a-handle.md)
 - [A supply that goes in a short dead time strands load](permits-and-holds/supply-lost-in-a-short-dead-time-strands-load.md)
 - [The checker took a `release` as earlier than a close that it overlapped](permits-and-holds/the-checker-orders-a-release-before-a-close-that-it-overlaps.md)
@@ -706,7 +731,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Solar that absorbs kvar passed the floor](planning/solar-that-absorbs-kvar-passes-the-floor.md)
 - [The study forgot the manual switches](planning/study-forgets-the-manual-switches.md)
 
-## reasons (35)
+## reasons (37)
 
 - [A controller that answers is called silent](reasons/a-controller-that-answers-is-called-silent.md)
 - [A failed voltage sensor above a section is called lost evidence](reasons/a-failed-sensor-above-is-called-a-restart.md)
@@ -721,8 +746,10 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A repaired section is fed with no word that it is cleared](reasons/a-repair-is-never-announced.md)
 - [A controller that runs is called silent](reasons/a-running-controller-is-called-silent.md)
 - [A suspect in the way is called a fault](reasons/a-suspect-in-the-way-is-called-a-fault.md)
+- [A switch with no key held its supply side](reasons/a-switch-with-no-key-holds-its-supply-side.md)
 - [A tie blames the wrong breaker for its setting](reasons/a-tie-blames-the-wrong-breaker.md)
 - [A tie that was stopped alone leaves its section busy](reasons/a-tie-that-was-stopped-alone-leaves-its-section-busy.md)
+- [Advice was given for line that an approval leaves dark](reasons/advice-is-given-for-line-that-approval-leaves-dark.md)
 - [Booked room was given as a shortfall](reasons/booked-room-beside-a-silence-is-no-shortfall.md)
 - [`busy` stands behind a tie that may not open](reasons/busy-behind-a-tie-that-may-not-open.md)
 - [An order that failed for a dead controller was refused as `busy`](reasons/busy-hides-a-dead-controller.md)
@@ -744,8 +771,9 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An outage that needed another approval was called `busy`](reasons/why-hides-advise-only-after-an-approval.md)
 - [`why` printed readings that were 3 s old](reasons/why-prints-an-old-dark.md)
 
-## return-to-normal (19)
+## return-to-normal (20)
 
+- [A `normalize` darkened load for good beside a tie with failed sensors](return-to-normal/a-normalize-darkens-load-for-good-beside-a-tie-with-failed-sensors.md)
 - [Two ties counted on the same room](return-to-normal/a-normalize-that-drops-load.md)
 - [A tie waited for load that was waiting for it](return-to-normal/crossed-feeders-never-normalize.md)
 - [A return to normal beside automation off dropped 1,500 kW](return-to-normal/normalize-beside-automation-off.md)
@@ -828,7 +856,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Dead sensors and a cut got a healthy section located](swarm/dead-sensors-and-a-cut-get-a-healthy-section-located.md)
 - [Dead sensors in a row got a healthy section located](swarm/dead-sensors-in-a-row-get-a-healthy-section-located.md)
 
-## switching (27)
+## switching (29)
 
 - [A bad link at a spur's end made relief late](switching/a-bad-link-at-a-spurs-end-makes-relief-late.md)
 - [A close that makes a dark loop below a fault is refused](switching/a-dark-loop-below-a-fault-is-refused.md)
@@ -836,6 +864,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An operator's join waits behind a plan that waits for it](switching/a-join-waits-behind-a-plan.md)
 - [A repair in mid-travel sends load to a tie](switching/a-repair-in-mid-travel-sends-load-to-a-tie.md)
 - [A repair lets a close overtake an opening (U13)](switching/a-repair-lets-a-close-overtake-an-opening.md)
+- [A restart beside an island cut a dead time short](switching/a-restart-beside-an-island-cuts-a-dead-time-short.md)
 - [A roll call had an island cut off one section at a time](switching/a-roll-call-peels-an-island.md)
 - [A switch with no sensors opens as its breaker closes](switching/a-switch-with-no-sensors-opens-as-its-breaker-closes.md)
 - [A tie parts under fault current after a close](switching/a-tie-parts-under-fault-current-after-a-close.md)
@@ -847,6 +876,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A close between dark sections was refused for a fault that was not in its way](switching/join-gives-up-its-grant.md)
 - [A tie gave up on a supply that was about to come back](switching/late-on-oberrhein.md)
 - [A switch in local mode stranded its island](switching/local-mode-strands-an-island.md)
+- [One slow switch kept its whole feeder dark, and failed the study](switching/one-slow-switch-fails-the-study.md)
 - [A dead neighbour or a bad disk blocked an `open`, a `tag` and automation off](switching/open-waits-behind-a-dead-neighbour.md)
 - [Opens in the dark starve a close (not fixed)](switching/opens-in-the-dark-starve-a-close.md)
 - [Priority was lost when room came free late in an outage](switching/priority-is-lost-when-room-comes-free-later.md)
