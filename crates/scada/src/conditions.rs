@@ -4,7 +4,7 @@ use crate::kind::{Kind, Point};
 use crate::substation::Substation;
 use larkspur_grid::{End, Holder, Key, Position};
 use larkspur_mesh::Time;
-use larkspur_operator::fleet::{self, Blocks, Condition, Ring, Sighting, Subject, Survey};
+use larkspur_operator::fleet::{self, Condition, Passing, Ring, Sighting, Subject, Survey};
 use larkspur_operator::inquiry::{Testimony, Witness};
 use larkspur_operator::watch::{Field, Moment};
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +22,7 @@ pub struct Conditions {
     /// The switches round each section, with their watches.
     boundaries: BTreeMap<String, Vec<(String, usize)>>,
     rings: BTreeMap<Ring, Sighting>,
-    blocks: Blocks,
+    passing: Passing,
     /// The points whose last value was known. Nothing dates the value that is next found for any other.
     known: BTreeSet<Point>,
     is_outdated: bool,
@@ -48,7 +48,7 @@ impl Conditions {
             watches,
             boundaries,
             rings: BTreeMap::new(),
-            blocks: Blocks::default(),
+            passing: Passing::default(),
             known: BTreeSet::new(),
             is_outdated: true,
             next_look: Time(0),
@@ -99,7 +99,8 @@ impl Conditions {
         let (rings, mut values) = (BTreeMap::from_iter(rings), Vec::new());
         for points in self.substation.conditions().chunk_by(|one, other| one.1 == other.1) {
             let standing = survey.conditions(points[0].1);
-            let is_block_too_new = self.blocks.is_too_new(now, points[0].1, &standing);
+            let is_block_too_new =
+                self.passing.too_new(now, points[0].1, &standing).contains(&fleet::Kind::RecloseBlocked);
             self.is_outdated |= is_block_too_new;
             for &(id, subject, kind) in points {
                 let value = match rings.get(&subject).filter(|_| Kind::OF_TIE.contains(&kind)) {

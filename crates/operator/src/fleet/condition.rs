@@ -24,7 +24,7 @@ pub enum Kind {
     Faulted,
     Suspect,
     Dark,
-    /// Nothing shows whether it is live.
+    /// Nothing shows whether it is live, or how a switch stands whose controller answers.
     Unknown,
     TagUnconfirmed,
     Tagged,

@@ -1,10 +1,10 @@
 //! One picture of a whole fleet, made of what its controllers say. It decides nothing, and the fleet heals without it.
 
-mod blocks;
 mod condition;
 mod groups;
 mod lost_blocks;
 mod monitor;
+mod passing;
 mod picture;
 mod readiness;
 mod report;
@@ -14,9 +14,9 @@ mod survey;
 mod tests;
 mod upkeep;
 
-pub use blocks::Blocks;
 pub use condition::{Condition, Event, Kind, Load, Subject, Turn};
 pub use monitor::Monitor;
+pub use passing::Passing;
 pub use picture::Picture;
 pub use report::FleetReport;
 pub use rings::{Ring, Sighting};

@@ -1,7 +1,7 @@
 //! The conditions that stand. One ends only when a controller shows that it has, and never because nobody answers.
 
 use super::rings::Ring;
-use super::{Blocks, Condition, Kind, Subject, Survey, Turn};
+use super::{Condition, Kind, Passing, Subject, Survey, Turn};
 use larkspur_grid::{End, Grid};
 use larkspur_mesh::Time;
 use std::cell::LazyCell;
@@ -12,8 +12,8 @@ pub struct Picture {
     conditions: BTreeMap<Subject, Vec<Condition>>,
     /// For each tagged section, the switches whose last word was that they have a tag on it.
     hung_at: BTreeMap<Subject, BTreeSet<String>>,
-    blocks: Blocks,
-    /// The switches whose blocks were too new to show.
+    passing: Passing,
+    /// The switches with a condition that was too new to show.
     unsettled: Vec<usize>,
 }
 
@@ -50,7 +50,7 @@ impl Picture {
         std::mem::take(&mut self.unsettled)
     }
 
-    /// A first look has no `time`, and shows each block, since it can't know how long that has stood.
+    /// A first look has no `time`, and holds nothing back, since it can't know how long anything has stood.
     pub(super) fn revise(
         &mut self,
         survey: &Survey,
@@ -66,12 +66,11 @@ impl Picture {
         for &subject in subjects {
             let before = self.conditions.remove(&subject).unwrap_or_default();
             let mut now = survey.conditions(subject);
-            if let (Subject::Switch(switch), Some(time)) = (subject, time)
-                && self.blocks.is_too_new(time, subject, &now)
-                && !before.iter().any(|it| it.kind == Kind::RecloseBlocked)
-            {
-                now.retain(|it| it.kind != Kind::RecloseBlocked);
-                self.unsettled.push(switch);
+            if let (Subject::Switch(switch), Some(time)) = (subject, time) {
+                let mut too_new = self.passing.too_new(time, subject, &now);
+                too_new.retain(|&kind| !before.iter().any(|it| it.kind == kind));
+                now.retain(|it| !too_new.contains(&it.kind));
+                self.unsettled.extend((!too_new.is_empty()).then_some(switch));
             }
             now.extend(of_rings.remove(&subject));
             if let Some(silent) = now.iter_mut().find(|it| it.kind == Kind::Silent)

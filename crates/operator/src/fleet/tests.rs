@@ -321,3 +321,19 @@ fn a_controller_is_behind_if_another_copy_of_the_fleet_made_its_revision() {
         assert_eq!(Vec::from_iter(behind.iter().map(|it| &*it.id)), expected);
     }
 }
+
+#[test]
+fn a_switch_whose_position_is_unknown_is_listed_so_and_a_watch_leaves_out_a_brief_move() {
+    let mut scene = Scene::normal();
+    scene.set(N1, Position::Open, [true; 2]);
+    scene.status(N1).reading.behind_ms = 600;
+    assert_eq!(scene.turns_of("N1"), ["raised Unknown N1"]);
+    scene.status(N1).reading.behind_ms = 100;
+    assert_eq!(scene.turns_of("N1"), ["raised OffNormal N1", "ended Unknown N1"]);
+
+    scene.status(T).reading.contacts = Contacts::Travelling;
+    scene.time = Some(Time(0));
+    assert!(scene.turns_of(" T").is_empty());
+    scene.time = Some(Time(1_000_000));
+    assert_eq!(scene.turns_of(" T"), ["raised Unknown T"]);
+}

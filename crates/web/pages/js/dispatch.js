@@ -79,7 +79,8 @@ export function showDispatch(map) {
       .filter((note) => note.kind === kind)
       .sort((a, b) => (b.customers ?? 0) - (a.customers ?? 0) || (b.kw ?? 0) - (a.kw ?? 0) || a.item.at - b.item.at);
   const alarms = notes.filter(({ alarm }) => alarm).sort((a, b) => b.t - a.t);
-  const outages = [...Map.groupBy(OUTAGES.flatMap(all), ({ item }) => item.at).values()].map(([first]) => first);
+  const ofLine = OUTAGES.flatMap(all).filter(({ item }) => item.kind !== "switch");
+  const outages = [...Map.groupBy(ofLine, ({ item }) => item.at).values()].map(([first]) => first);
   const isPlain = (/** @type {Note} */ { kind }) => kind === "dark" || kind === "unknown";
   const [unready, feeders] = [all("not_ready"), map.network.breakers().length];
   fill(
