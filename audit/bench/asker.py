@@ -94,8 +94,11 @@ def picture_of(field: Field, conditions: list[Json]) -> Picture:
     def hiding_tags(section: str) -> list[tuple[str, str]]:
         return [("tag_unconfirmed", section), *(("silent", name) for name in grid.boundary[section])]
 
+    def hiding_position(switch: str) -> list[tuple[str, str]]:
+        return [(kind, switch) for kind in ("silent", "unknown", "switch_stuck")]
+
     return {
-        "closed": {it: shown("off_normal", it, [("silent", it)], not field.normal[it]) for it in grid.switches},
+        "closed": {it: shown("off_normal", it, hiding_position(it), not field.normal[it]) for it in grid.switches},
         "held": {it: shown("held", it, [("silent", it)]) for it in grid.switches},
         "live": {it: shown("dark", it, [("unknown", it)], False) for it in grid.load_kw},
         "tagged": {it: shown("tagged", it, hiding_tags(it)) for it in grid.load_kw},

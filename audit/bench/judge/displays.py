@@ -15,11 +15,9 @@ SILENT_AFTER_S |= dict.fromkeys(["radio dead", "radio deaf", "radio mute"], 0)
 SILENT_AFTER_S |= dict.fromkeys(["driver killed", "driver paused", "relay cut"], 2)
 
 
-def _possible(truth: Truth, guards: Guards, via: str, point: str, at: str, start: float, end: float) -> set[bool]:
+def _possible(truth: Truth, guards: Guards, point: str, at: str, start: float, end: float) -> set[bool]:
     if point == "closed":
-        # `status` lists no position for a switch that is travelling.
-        travels = (move for move in truth.moves if move.switch == at and move.begun < end < move.t)
-        return truth.was_closed(at, start, next((move.t for move in travels), end) if via == "status" else end)
+        return truth.was_closed(at, start, end)
     if point == "live":
         return truth.was_live(at, start, end)
     kind = {"held": "hold", "tagged": "tag", "faulted": "verdict"}[point]
@@ -52,7 +50,7 @@ def judge_displays(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
                     verdicts.case("Unknown is unknown", value is None, t, sentence + ", with nobody there to ask")
                 elif value is not None:
                     since = start if truth.is_troubled(truth.domain(at), start, t) else untroubled_start
-                    is_true = value in _possible(truth, guards, via, point, at, since, t)
+                    is_true = value in _possible(truth, guards, point, at, since, t)
                     verdicts.case("Displays", is_true, t, sentence, None if is_true else truth.excuse([], start, t))
                 elif is_calm and point in ("closed", "live"):
                     verdicts.fail("Displays", t, sentence + ", with nothing amiss")
