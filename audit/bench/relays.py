@@ -3,11 +3,13 @@
 import asyncio
 import json
 import sys
+from collections import deque
 from pathlib import Path
 from random import Random
 
-from circuit import Circuit
+from circuit import CONTACT_LAG_S, Circuit
 from dnp3_relay import Dnp3Relay
+from py1815 import link
 
 from ..timeline import Json
 from .child import obey_input, say
@@ -18,6 +20,11 @@ class RecordedRelay(Dnp3Relay):
     handle_down = False
     cause = ""
 
+    def __init__(self, circuit: Circuit, spec: Json, crossed: bool) -> None:
+        super().__init__(circuit, spec, crossed)
+        # When the auxiliary contacts follow each move, by the relay's clock.
+        self.contacts_due = deque[tuple[float, bool]]()
+
     def statuses(self) -> dict[str, bool]:
         return super().statuses() | {"handle_down": self.handle_down}
 
@@ -27,7 +34,24 @@ class RecordedRelay(Dnp3Relay):
     def place(self, closed: bool) -> None:
         if closed != self.closed:
             say("position", switch=self.id, closed=closed, cause=self.cause)
+        self.contacts_due.append((self.log.clock_s() + CONTACT_LAG_S, closed))
         super().place(closed)
+
+    def show_contacts(self, closed: bool) -> None:
+        self._catch_up()
+
+    def answer(self, frame: link.LinkFrame) -> bytes:
+        self._catch_up()
+        return super().answer(frame)
+
+    def _catch_up(self) -> None:
+        """docs/relays.md lets the contacts be 100 ms out. So they keep their lag, however late this process is."""
+        while self.contacts_due and self.contacts_due[0][0] <= self.log.clock_s():
+            due, self.shows_closed = self.contacts_due.popleft()
+            for name in ("closed", "open"):
+                if (value := self.statuses()[name]) != self.log.last[name]:
+                    self.log.record(name, value, due)
+                    self.log.last[name] = value
 
     def trip(self) -> None:
         self.cause = "trip"

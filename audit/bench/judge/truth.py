@@ -128,10 +128,21 @@ class Truth:
         for line in self.of_kind["bypass"] + self.of_kind["unbypass"]:
             for switch in self.grid.neighbours(line["at"]):
                 self.troubles.add(switch, line["sent"], line["t"] + RECOVERY_S)
-        self.stalls = Spells[None]()
+        self._find_stalls()
+
+    def _find_stalls(self) -> None:
+        """Relays that are held up for longer than their drivers wait have been cut off, each as by a mishap."""
+        self.stalls, of_part = Spells[None](), Spells[str]()
         for line in self.of_kind["stall"]:
             if line["for_s"] > LONG_STALL_S:
-                self.stalls.add(None, line["t"] - line["for_s"], line["t"] + (RECOVERY_S if line["for_s"] > 0.9 else 0))
+                breaks_links = line["part"] != "relays" and line["for_s"] > 0.9
+                self.stalls.add(None, line["t"] - line["for_s"], line["t"] + RECOVERY_S * breaks_links)
+                of_part.add(line["part"], line["t"] - line["for_s"], line["t"] + LONG_STALL_S)
+        for line in self.of_kind["printed"]:
+            t = line["t"]
+            if line["role"] == "driver" and " is lost: " in line["text"] and of_part.touches("relays", t, t):
+                self.mishaps.add((line["at"], "relay cut"), t - LONG_STALL_S, t)
+                self.troubles.add(line["at"], t - LONG_STALL_S, t + RECOVERY_S)
 
     def had_mishap(self, switches: Iterable[str], start: float, end: float) -> bool:
         counted = (it for it in switches if not all(self.settled_bypass.touches(it, t, t) for t in (start, end)))

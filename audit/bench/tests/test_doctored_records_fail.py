@@ -15,6 +15,9 @@ TIE_CLOSES = move(12, "T", "closed")
 DEAD = line(2, "mishap", what="controller killed", at="N1")
 SMALL_BACKUP = line(3, "push", sent=2, status=0, ratings={"BS": 1000})
 BLOCK = line(3.5, "control", switch="BN", control="block_reclosing")
+STALL = line(4, "stall", part="relays", for_s=1)
+RELAY_LOST = line(4, "printed", role="driver", at="N1", text="The relay is lost: the outstation didn't answer")
+GIVES_UP = line(5, "exit", role="controller", at="N1", status=2)
 NOTHING = line(1, "nothing")
 
 
@@ -123,6 +126,8 @@ CASES: list[tuple[str, list[Json], Json, Json]] = [
         position_point(13, "BN", 1, 12),
     ),
     ("No crash", [DEAD], NOTHING, line(5, "exit", role="controller", at="N1", status=101)),
+    ("No crash", [STALL, GIVES_UP], RELAY_LOST, RELAY_LOST | {"at": "T"}),
+    ("No crash", [RELAY_LOST, GIVES_UP], STALL | {"for_s": 0.4}, STALL | {"for_s": 0.1}),
     ("Back to normal", [*HELD, line(30, "put_back", left=[])], move(20, "N1", "closed"), NOTHING),
     (
         "Locate",
