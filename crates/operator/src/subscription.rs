@@ -11,8 +11,10 @@ use std::time::Duration;
 
 const MOST_SUBSCRIBERS: usize = 8;
 const NOTICE_EVERY: Duration = Duration::from_millis(250);
-/// A subscriber that leaves this many unanswered is forgotten until it asks again.
-const MOST_NOTICES: u8 = 12;
+/// A subscriber that leaves this many unanswered is forgotten until it asks again, unless it may still trust its last answer.
+const LEAST_NOTICES: u8 = 12;
+/// By then a watcher has had another answer at its roll call, or shows the controller as silent.
+const TRUSTED_FOR: Duration = Duration::from_secs(8);
 
 /// A digest of all in a status that is worth a notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,7 +116,9 @@ impl<Address: Copy> Subscribers<Address> {
             subscriber.notices = Some((sent + 1, now + NOTICE_EVERY));
             due.push(subscriber.address);
         }
-        self.0.retain(|subscriber| subscriber.notices.is_none_or(|(sent, _)| sent < MOST_NOTICES));
+        self.0.retain(|it| {
+            now < it.heard + TRUSTED_FOR || it.notices.is_none_or(|(sent, _)| sent < LEAST_NOTICES)
+        });
         due
     }
 
@@ -141,10 +145,19 @@ mod tests {
         answer(&mut list, 1, 0, 0);
         answer(&mut list, 2, 0, 0);
         assert!(list.poll(Time(10), || seen(0)).is_empty());
-        assert_eq!(list.poll(Time(10), || seen(1)), [1, 2]);
+        assert_eq!(list.poll(Time(10) + TRUSTED_FOR, || seen(1)), [1, 2]);
         answer(&mut list, 1, 1, 1);
         let repeats = std::iter::from_fn(|| Some(list.poll(list.next_wake()?, || seen(1))));
-        assert_eq!(Vec::from_iter(repeats.flatten()), [2; MOST_NOTICES as usize - 1]);
+        assert_eq!(Vec::from_iter(repeats.flatten()), [2; LEAST_NOTICES as usize - 1]);
+    }
+
+    #[test]
+    fn notices_outlast_any_cut_that_is_too_short_to_show_as_silence() {
+        let mut list = Subscribers::default();
+        answer(&mut list, 1, 0, 0);
+        assert_eq!(list.poll(Time(10), || seen(1)), [1]);
+        let sent = std::iter::from_fn(|| list.next_wake().filter(|&at| list.poll(at, || seen(1)) == [1]));
+        assert_eq!(sent.last(), Some(Time(8_000_010)));
     }
 
     #[test]

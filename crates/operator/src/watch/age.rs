@@ -5,7 +5,7 @@ use larkspur_mesh::Time;
 use std::time::Duration;
 
 const TEST_LINK_EVERY: Duration = Duration::from_millis(200);
-/// A notice is repeated for under 3 s, and its last few copies may be lost.
+/// A notice may be repeated for under 3 s, and its last few copies may be lost.
 const NOTICES_OUTLAST: Duration = Duration::from_secs(2);
 
 impl Field {
