@@ -50,7 +50,9 @@ pub(super) fn of(offset: Offset, annals: &Annals, events: &[Event]) -> Vec<Lapse
         }
     }
     lapses.extend(unseen_since.map(|from| Lapse { from, to: Timestamp::MAX, cause: Cause::SourceUnseen }));
-    let found_at = Vec::from_iter(annals.found_at_us().into_iter().map(|at_us| event::date(offset, at_us)));
+    let found_at = annals.found_at_us().into_iter().map(|at_us| event::date(offset, at_us));
+    // Each lapse must end at an event, since only those are played. A find makes none if what it undid was not fetched.
+    let found_at = Vec::from_iter(found_at.filter(|&at| events.iter().any(|it| it.at == at)));
     for start in events.iter().filter(|it| it.is_start()) {
         let before = events.iter().map(|it| it.at).filter(|&at| at < start.at).max();
         // If it found a change, its word from before the start is not to count meanwhile.

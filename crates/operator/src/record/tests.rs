@@ -268,3 +268,10 @@ fn a_breaker_that_restarts_on_a_dark_bus_ends_no_outage_by_its_old_word() {
     let story = Story { moves: &[(400, "BN", Closed)], lines, restarts: &[400], ..Story::default() };
     assert_eq!(story.on_one_bus(1), [440.0, 6600.0]);
 }
+
+#[test]
+fn a_find_that_undoes_what_was_not_fetched_leaves_no_dead_bus_sensor_with_the_last_word() {
+    let moves = &[(50, "BS", Open), (70, "BN", Closed), (100, "N1", Open), (700, "N1", Closed)];
+    let lines = &[(60, "BS", bus(true), What::Changed), (71, "BN", bus(false), What::Found)];
+    assert_eq!(Story { moves, lines, restarts: &[70], ..Story::default() }.on_one_bus(80), [120.0, 1200.0]);
+}
