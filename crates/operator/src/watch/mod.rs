@@ -9,6 +9,7 @@ mod ending;
 mod notices;
 mod point;
 mod queue;
+mod repeats;
 mod sections;
 mod sockets;
 #[cfg(test)]
@@ -125,6 +126,10 @@ struct Watch {
     ending: Option<Ending>,
     /// The newest operation that has been told, and the life that showed it.
     told: Option<(Entry, Incarnation)>,
+    /// The relay's count of trips then.
+    trips_told: u8,
+    /// Those two, as the controller's last life left them.
+    before_start: Option<(Entry, u8)>,
     /// The newest change of its signs that has been told, and the life that showed it.
     shown: Option<(Change, Incarnation)>,
     /// For each side, the last voltage that its changes have shown.
@@ -186,6 +191,8 @@ impl Field {
             ending: None,
             status: None,
             told: None,
+            trips_told: 0,
+            before_start: None,
             unlogged_since: None,
             shown: None,
             voltage: [None; 2],
@@ -328,7 +335,8 @@ impl Field {
         if matches!(purpose, Purpose::Status) && answer.is_some() {
             self.note_round_trip(now, watch);
         }
-        let Watch { contact, told, ending, clock, status, polled, .. } = &mut self.watches[watch];
+        let Watch { contact, told, trips_told, before_start, ending, clock, status, polled, .. } =
+            &mut self.watches[watch];
         let (answer, is_news) = match (answer, status) {
             (Some(Answer::Unchanged(meters)), Some(status)) => {
                 let update = Update { status: status.with_meters(meters), changes: Vec::new() };
@@ -353,6 +361,7 @@ impl Field {
                 let has_moved =
                     told.zip(status.own).is_some_and(|((told, _), own)| own.version > told.version);
                 if has_restarted {
+                    *before_start = told.map(|(entry, _)| (entry, *trips_told));
                     // Nothing logs the moves that are made while it is down.
                     let position = Point { of: contact.key, kind: Kind::Position };
                     self.tell_gap([position], Moment::now());
@@ -427,11 +436,15 @@ impl Field {
     }
 
     fn tell_operations(&mut self, watch: usize, status: &Status, offset: Offset, operations: Vec<Operation>) {
-        let Watch { contact, told, status: last_poll, .. } = &self.watches[watch];
+        let Watch { contact, told, before_start, status: last_poll, .. } = &self.watches[watch];
         // A controller that didn't answer may have been frozen, and then logged a move only when it woke.
         let has_watched = last_poll.is_some();
         let Some(((told, life), own)) = told.zip(status.own) else { return };
         let point = Point { of: contact.key, kind: Kind::Position };
+        // The restart has been told as a gap.
+        let repeated =
+            before_start.and_then(|before| repeats::newest(before, status.reading.trips, &operations));
+        let told = repeated.filter(|it| it.version > told.version).unwrap_or(told);
         // The log has more, and they may be as new as these.
         let mut has_gap = operations.len() == usize::from(OPERATIONS_PER_POLL)
             && operations.iter().all(|operation| operation.entry.version > told.version);
@@ -488,8 +501,8 @@ impl Watch {
 
     fn note(&mut self, now: Time, status: Option<Status>) {
         self.polled = Some(now);
-        if let Some(Status { own: Some(own), life, .. }) = status {
-            self.told = Some((own, life));
+        if let Some(Status { own: Some(own), life, reading, .. }) = status {
+            (self.told, self.trips_told) = (Some((own, life)), reading.trips);
         }
         let is_unlogged = status.as_ref().zip(self.told).is_some_and(|(status, (_, life))| {
             let is_at_rest = status.reading.contacts != Contacts::Travelling;
