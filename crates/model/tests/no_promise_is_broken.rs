@@ -37,6 +37,13 @@ fn with_dead_voltage_sensors_and_islands_that_generation_holds_up() {
 }
 
 #[test]
+fn when_a_fault_overtakes_an_open_that_waits() {
+    for (name, seed) in [("parallel", 16_260), ("three-islands", 1829), (Grids::RANDOM, 3319)] {
+        assert_holds(name, |grids, menu| walk(grids, menu, seed..seed + 1));
+    }
+}
+
+#[test]
 fn in_walks_that_once_broke() {
     for (name, seed) in [
         ("ring", 3099),
