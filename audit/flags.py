@@ -1,7 +1,6 @@
 """Fault flags that were wrong: blind without saying so."""
 
 from collections.abc import Iterable
-from math import inf
 
 from .fleet import Fleet
 from .plant import Plant

@@ -137,7 +137,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Undoing an unpushed bypass loses a tag's holder](changes-of-grid/undoing-an-unpushed-bypass-loses-a-tags-holder.md)
 - [An upgrade forgets a verdict, and makes healthy sections unsafe](changes-of-grid/upgrade-forgets-a-verdict.md)
 
-## control-room (34)
+## control-room (36)
 
 - [A blink before planned work was left out](control-room/a-blink-before-planned-work-is-left-out.md)
 - [A broken line's alarm ended when its witness fell silent](control-room/a-broken-line-alarm-ends-when-its-witness-is-silent.md)
@@ -162,10 +162,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The console said "Live" while it waited for answers](control-room/known-the-console-says-live-while-it-waits-for-answers.md)
 - [The minutes before the last shot were dropped](control-room/minutes-before-the-last-shot-are-dropped.md)
 - [One open breaker's sensor put a live substation in the report](control-room/one-open-breakers-sensor-puts-a-live-substation-in-the-report.md)
+- [`status` showed an unknown position as normal](control-room/status-shows-an-unknown-position-as-normal.md)
 - [`status` with a key called every controller behind](control-room/status-with-a-key-calls-every-controller-behind.md)
 - [`automation off --all` from one folder was done, and stopped one feeder](control-room/stopping-all-from-one-folder-is-done-and-stops-one-feeder.md)
 - [The console had no repair button for a patrolled section](control-room/the-console-has-no-repair-button-for-a-patrolled-section.md)
 - [The console was live over an old picture after a short cut](control-room/the-console-is-live-over-an-old-picture-after-a-short-cut.md)
+- [The console was live over an old picture after a partial cut](control-room/the-console-is-live-over-an-old-picture-after-one-link-is-cut.md)
 - [The console said "Live" for seconds after losing the field](control-room/the-console-says-live-for-seconds-after-losing-the-field.md)
 - [The console said "Nothing was lifted" after a lift](control-room/the-console-says-nothing-was-lifted-after-a-lift.md)
 - [The console said "Refused" for a tag that it had lifted](control-room/the-console-says-refused-for-a-tag-that-it-lifted.md)
@@ -386,7 +388,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [One rotted record hid the whole log until a restart](field/one-rotted-record-hides-the-whole-log-until-a-restart.md)
 - [A controller's own switch was stale behind a slow disk](field/own-switch-is-stale-behind-a-slow-disk.md)
 
-## history (21)
+## history (24)
 
 - [A done tag lost its holder in a restart](history/a-done-tag-loses-its-holder-in-a-restart.md)
 - [A done untag came back after a restart](history/a-done-untag-comes-back-after-a-restart.md)
@@ -398,6 +400,8 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`automation advise --all` was done while a switch still isolated](history/advise-all-is-done-while-a-switch-still-isolates.md)
 - [An `automation on` blamed controllers that all answered](history/an-automation-on-blames-controllers-that-all-answer.md)
 - [An old disk made the log invent a reclose](history/an-old-disk-makes-the-log-invent-a-reclose.md)
+- [An old disk put an operator's close down to protection](history/an-old-disk-puts-an-operators-close-down-to-protection.md)
+- [An old disk told old shots as new moves](history/an-old-disk-tells-old-shots-as-new-moves.md)
 - [An older `on` ended a stop of all automation](history/an-older-on-ends-a-stop-of-all-automation.md)
 - [An `unbypass` during a `normalize` crashed the breaker's controller](history/an-unbypass-during-a-normalize-crashes-the-breaker.md)
 - [An untag said that nothing was lifted, and lifted the tag](history/an-untag-says-nothing-was-lifted-and-lifts-the-tag.md)
@@ -407,6 +411,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`automation off --all` ended advise only at a frozen breaker](history/off-all-ends-advise-only-at-a-frozen-breaker.md)
 - [`automation off --all` was done though a breaker never took it](history/off-all-is-done-though-a-breaker-never-took-it.md)
 - [`automation on --all` undid a done `automation on`](history/on-all-undoes-a-done-automation-on.md)
+- [One dead bus sensor still darkened the report](history/one-dead-bus-sensor-still-darkens-the-report.md)
 - [`tags` confirmed a tag that was not confirmed](history/tags-confirms-a-tag-that-was-not-confirmed.md)
 - [`untag --at` took ten seconds beside a dead controller](history/untag-at-takes-ten-seconds-beside-a-dead-controller.md)
 
@@ -537,7 +542,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (33)
+## lab-and-checks (35)
 
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
 - [The checker blames `busy` for a hold that has only just returned](lab-and-checks/a-hold-that-returns-is-called-busy.md)
@@ -566,10 +571,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The lab blames controllers that were starved of a core](lab-and-checks/starved-controllers-are-blamed.md)
 - [`cluster status` hides a dead host](lab-and-checks/status-hides-a-dead-host.md)
 - [The untimed audit failed an `open` that passed a slow `close`](lab-and-checks/the-audit-fails-an-open-that-passes-a-slow-close.md)
+- [The bench audit's relays broke their own limits on a busy machine](lab-and-checks/the-bench-audits-relays-break-their-own-limits.md)
 - [The checker called a refusal for an unfit relay false](lab-and-checks/the-checker-calls-a-refusal-for-an-unfit-relay-false.md)
 - [The checker took any restart as grounds to refuse an approval](lab-and-checks/the-checker-excused-any-restart-for-an-approval.md)
 - [The demo ended in "this run proves nothing" on two cores](lab-and-checks/the-demo-does-not-fit-two-cores.md)
 - [The judges gave excuses that the promises don't (X1 to X26)](lab-and-checks/the-judges-gave-excuses-that-the-promises-do-not.md)
+- [The model made an open that a port drops](lab-and-checks/the-model-made-an-open-that-a-port-drops.md)
 - [The swarm and the judges missed what a tester's scripts found](lab-and-checks/the-swarm-had-no-worn-gear.md)
 - [A switch under audit borrows round its own holder](lab-and-checks/u15-audit-borrows-round-its-holder.md)
 
