@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """bursts.py FOLDER_OF_BINARIES OUT FIRST_SEED SECONDS [FEATURE | no-FEATURE | no-PROMISE]...
 
-Like leads.py, but each story is a few acts, such as a fault or a rise in load, with a burst of brief restarts and orders
-round each. Some controllers stay dead.
+Like leads.py, but each story is a few acts, such as a fault or a rise in load, with a burst of brief restarts and
+orders round each. Some controllers stay dead.
 """
 
 import json

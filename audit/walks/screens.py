@@ -1,7 +1,8 @@
 """screens.py FOLDER_OF_BINARIES SEED
 
-Plays acts on a lab cluster, each with restarts, freezes and cuts round it, while `watch`, the console and an IEC 104 master
-follow. Their whole record, and `events` and `report` for random periods, are judged against the plant and the orders given.
+Plays acts on a lab cluster, each with restarts, freezes and cuts round it, while `watch`, the console and an
+IEC 104 master follow. Their whole record, and `events` and `report` for random periods, are judged against the
+plant and the orders given.
 """
 
 import json
