@@ -169,11 +169,11 @@ fn adopters<'g>(old: &[Place], boundaries: &Boundaries, grid: &'g Grid) -> Vec<&
         [only] => grid.switch_index(&only.id).is_none() && sections_of(only).any(|it| faces(section, it)),
         _ => false,
     };
+    let lacks_witness = |section: &str, before: &str| {
+        boundaries.contains_key(before) && !faces(section, before) && !keeps_deposit(section, before)
+    };
     let is_untold = |section: &str, before: &str| {
-        boundaries.contains_key(before)
-            && (merged.contains(before) || merged.contains(section))
-            && !faces(section, before)
-            && !keeps_deposit(section, before)
+        (merged.contains(before) || merged.contains(section)) && lacks_witness(section, before)
     };
     let names_gone = was_in.iter().filter(|(part, _)| grid.section_holding(part).is_none());
     let losers = BTreeSet::from_iter(names_gone.map(|(_, &section)| section));
@@ -184,8 +184,23 @@ fn adopters<'g>(old: &[Place], boundaries: &Boundaries, grid: &'g Grid) -> Vec<&
     let had_controllers = BTreeSet::from_iter(old.iter().map(|switch| &switch.id));
     let come = changed(&are, &were).filter(|switch| !had_controllers.contains(&switch.id));
     let cut_off = BTreeSet::from_iter(come.flat_map(|switch| &switch.ends).map(String::as_str));
-    let gone = changed(&were, &are).filter(|it| it.is_open && grid.switch_index(&it.id).is_none());
-    let crossings = Vec::from_iter(gone.flat_map(|Manual { ends: [a, b], .. }| [(a, b), (b, a)]));
+    let gone = Vec::from_iter(changed(&were, &are).filter(|it| grid.switch_index(&it.id).is_none()));
+    let beside_gone = BTreeSet::from_iter(gone.iter().flat_map(|switch| &switch.ends));
+    let gone = BTreeSet::from_iter(gone.iter().map(|switch| &switch.id));
+    // A piece takes a switch with it, which need not be the open one. With a new name alone, all its switches stay.
+    let may_be_deleted = |part: &String, open_point: &Manual| {
+        let mut members = was_in.get(part.as_str()).and_then(|it| boundaries.get(it)).into_iter().flatten();
+        let ends = real.switch_index(&open_point.id).map(|it| &real.switches()[it].ends);
+        holding(grid, part).is_none()
+            && (beside_gone.contains(part)
+                || members.any(|old| real.switch_index(&old.id).is_none())
+                || ends.into_iter().flatten().all(|end| was_in.contains_key(end.as_str())))
+    };
+    let mut crossings = Vec::new();
+    for open_point @ Manual { id, ends: [a, b], .. } in were.iter().filter(|it| it.is_open) {
+        let both_ways = [(a, b), (b, a)].into_iter();
+        crossings.extend(both_ways.filter(|(part, _)| gone.contains(id) || may_be_deleted(part, open_point)));
+    }
     let mut renamed_absorbers = Vec::new();
     for (part, across) in crossings.iter().filter(|(_, across)| holding(grid, across).is_none()) {
         let [Some(from), Some(to)] = [part, across].map(|it| boundaries.get(was_in.get(it.as_str())?)) else {
@@ -200,7 +215,7 @@ fn adopters<'g>(old: &[Place], boundaries: &Boundaries, grid: &'g Grid) -> Vec<&
     }
     let absorbers = crossings.into_iter().filter_map(|(part, across)| {
         let before = was_in.get(part.as_str()).filter(|_| holding(grid, part).is_none())?;
-        holding(grid, across).filter(|section| is_untold(section, before))
+        holding(grid, across).filter(|section| lacks_witness(section, before))
     });
     let adopts = |&(part, section): &(&str, &str)| match was_in.get(part) {
         Some(before) => is_untold(section, before),

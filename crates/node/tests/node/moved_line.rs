@@ -196,6 +196,39 @@ fn a_piece_that_is_written_into_another_section_or_cut_from_one_has_its_new_sect
 }
 
 #[test]
+fn a_deleted_piece_has_the_section_across_its_open_switch_tagged_though_that_keeps_its_id() {
+    for is_renamed in [false, true] {
+        let (mut line, fleet) = (Line::new([[0, 2], [1, 3]]), tempfile::tempdir().unwrap());
+        line.provision(fleet.path());
+        line.0.sections.remove(TRUNK);
+        line.0.switches.remove(0);
+        line.0.switches[0].ends[1] = "p0".into();
+        if is_renamed {
+            line.rename(0);
+        }
+        assert_eq!(line.provision(fleet.path()), BTreeSet::from(["p2".to_owned()]), "{line}");
+    }
+}
+
+#[test]
+fn a_spur_that_is_written_into_another_section_has_that_tagged() {
+    for keeps_open_switch in [false, true] {
+        let (mut line, fleet) = (Line::new([[0, 2], [1, 3]]), tempfile::tempdir().unwrap());
+        // As the last in the file, it leaves the other addresses as they are when it goes.
+        let head = line.0.switches.remove(0);
+        line.0.switches.push(Switch { manual: false, ..head });
+        line.provision(fleet.path());
+        line.0.sections.remove(TRUNK);
+        line.0.switches.pop();
+        line.0.switches[0].ends[1] = "p0".into();
+        if !keeps_open_switch {
+            line.0.switches.remove(0);
+        }
+        assert_eq!(line.provision(fleet.path()), BTreeSet::from(["p2".to_owned()]), "{line}");
+    }
+}
+
+#[test]
 fn a_record_of_the_last_grid_that_is_lost_or_spoilt_stops_a_provisioning() {
     let (line, folder) = (Line::new([[0, 2], [1, 3]]), tempfile::tempdir().unwrap());
     line.provision(folder.path());
