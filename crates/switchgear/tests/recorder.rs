@@ -258,3 +258,17 @@ fn a_failed_sensor_leaves_a_doubt_at_its_own_opening_only_if_its_supply_went_too
         assert_eq!(recorder.records().map(|record| record.is_empty()), [has_supply; 2]);
     }
 }
+
+#[test]
+fn a_blind_switch_that_loses_its_supply_just_after_it_has_opened_doubts_both_its_sides() {
+    for (lost_ms, is_doubted) in [(10, true), (200, true), (300, false)] {
+        let mut recorder = Recorder::new(Lags::default(), Default::default());
+        for ms in (0..=lost_ms).step_by(POLL_MS as usize) {
+            let (live, closed) = ([ms < lost_ms, ms == 0], ms == 0);
+            let poll = Poll { live, closed, blind: true, sagged: Some([false; 2]), ..Poll::default() };
+            recorder.observe(Duration::from_millis(ms), poll);
+        }
+        let doubts = recorder.records().map(|it| [it.missed_into, it.missed_out_of].map(|it| it.is_some()));
+        assert_eq!(doubts, [[is_doubted; 2]; 2], "{lost_ms} ms");
+    }
+}

@@ -103,6 +103,21 @@ fn a_fault_that_strikes_while_a_blind_tie_opens_is_not_blamed_on_its_supply() {
     }
 }
 
+/// With one voltage sensor and no log, nothing shows that the contacts conducted for so long.
+#[test]
+fn a_fault_that_strikes_late_in_a_blind_switchs_travel_is_not_blamed_on_its_supply() {
+    let on = r#"on={"ev":"command","switch":"A1"}"#;
+    for (seed, is_known) in SEEDS.flat_map(|seed| [(seed, false), (seed, true)]) {
+        let script = format!(
+            "0 blind switch=A1 known=true; 0 dead_voltage_sensor switch=A1 section=a1 known={is_known};
+             6000 open switch=A1; 6000 fault section=a2 {on} after_ms=800"
+        );
+        let story = story(&two_feeders("operate_ms=1000", ""), Gear::Polled, seed, &script, 14_000);
+        assert_eq!(story.moves("BA", Open).len(), 1, "seed {seed}, {script}");
+        assert!(story.located().is_empty(), "seed {seed}, {script}");
+    }
+}
+
 #[test]
 fn a_blind_ties_own_opening_leaves_no_suspect() {
     for tie in ["kind=recloser", "kind=switch"] {
