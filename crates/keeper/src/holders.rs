@@ -101,6 +101,8 @@ pub struct Holders {
     pub(crate) copies: Copies,
     /// The switchgear has yet to save the watermark of the last deposit.
     pub(crate) is_leap_unsaved: bool,
+    /// The latches are to keep the watermark of the last tag, and have yet to.
+    pub(crate) is_last_tag_unlatched: bool,
     /// How many tags have set the latch, or joined others, in this life.
     pub(crate) joins: u32,
     /// In the last reading.
@@ -123,9 +125,10 @@ impl Holders {
     /// After a power cut the roll would have this holder's card, or would show that it may lack one.
     pub fn is_safe(&self, holder: Holder<Key>) -> bool {
         let mut its_cards = self.cards.iter().filter(|card| card.holder == holder);
-        its_cards.any(|card| {
-            self.copies.all_have(card) || (self.copies.can_only_lack(card) && !self.is_leap_unsaved)
-        })
+        !self.is_last_tag_unlatched
+            && its_cards.any(|card| {
+                self.copies.all_have(card) || (self.copies.can_only_lack(card) && !self.is_leap_unsaved)
+            })
     }
 
     /// Call it just before the order to hang this tag is given.

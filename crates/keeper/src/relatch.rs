@@ -94,7 +94,7 @@ impl Boundaries {
 
     /// For each side, the noted holders of the tag that is latched, or is about to be. A tag that the note lacks gets
     /// unknown holders at the first step.
-    pub fn holders(self, noted: Option<Guards>, watermark: u64) -> [Holders; 2] {
+    pub fn holders(self, noted: Option<Guards>, may_be_old: bool) -> [Holders; 2] {
         Side::BOTH.map(|side| {
             let mut holders = Holders::default();
             let Some(noted) = noted else { return holders };
@@ -107,8 +107,6 @@ impl Boundaries {
             let found = found.or(sides.iter().find(|(old, _)| old.section == self.sections[side]));
             if let Some(&(ref old, (roll, unconfirmed))) = found.filter(|(old, _)| old.has_tag) {
                 holders.resume(roll, unconfirmed);
-                let may_be_old =
-                    noted.watermark == 0 || watermark.saturating_sub(noted.watermark) >= TAG_LEAP;
                 if may_be_old || !is_same_line(old) {
                     holders.doubt();
                 }
@@ -296,6 +294,12 @@ impl Boundaries {
         losses.extend(noted.mode.filter(|_| may_be_old && !is_restrictive(now.automation)).map(Loss::Mode));
         losses
     }
+}
+
+/// `last_tag` is the watermark of the last tag, where the latches keep that.
+pub fn may_lack_a_holder(noted: Guards, watermark: u64, last_tag: Option<u64>) -> bool {
+    let has_leapt = watermark.saturating_sub(noted.watermark) >= TAG_LEAP;
+    noted.watermark == 0 || last_tag.map_or(has_leapt, |last_tag| noted.watermark < last_tag)
 }
 
 /// It is kept on disks, so it must never change.

@@ -365,14 +365,39 @@ fn a_note_that_has_missed_only_a_hold_still_has_every_holder() {
     }
 }
 
-/// What a breaker with no neighbours does from 6 s on, when its computer is replaced.
-fn new_lone_computer(before: &[String]) -> Vec<Ev> {
+fn lone_breaker() -> Arc<Grid> {
     let grid = r#"{"sources": [{"id": "S"}], "sections": [{"id": "a3", "load_kw": 1}],
       "switches": [{"id": "BA", "ends": ["S", "a3"], "kind": "breaker", "normal": "closed", "rating_kw": 9}]}"#;
-    let grid = std::sync::Arc::new(larkspur_grid::Grid::from_json(grid).unwrap());
+    Arc::new(Grid::from_json(grid).unwrap())
+}
+
+/// Whether a lone breaker keeps its latch when Ada lifts her tag, after a start on a full disk and one on a sound disk.
+fn outlasts_adas_lift(on_the_full_disk: &[String]) -> bool {
+    let ada = |at_ms, order: &str| event(at_ms, "BA", &format!(r#"{order}, "holder": "Ada""#));
+    let full = event(2000, "BA", r#""do": "disk", "state": "full", "for_ms": 10000"#);
+    let starts = [6000, 11_900].map(|at_ms| kill([at_ms, at_ms + 200], "BA", "kept"));
+    let events = [&[ada(500, TAG.set), full, ada(18_000, TAG.lift)][..], &starts, on_the_full_disk].concat();
+    Guard { switch: "BA", ..TAG }.stands_at_end_of(trial_on(lone_breaker(), &events))
+}
+
+#[test]
+fn a_lone_computers_note_that_has_missed_only_a_start_still_has_every_holder() {
+    assert!(!outlasts_adas_lift(&[]));
+}
+
+#[test]
+fn a_lone_computers_note_that_has_missed_a_holder_shows_its_age() {
+    for at_ms in [3000, 10_000] {
+        let bo = event(at_ms, "BA", &format!(r#"{}, "holder": "Bo""#, TAG.set));
+        assert!(outlasts_adas_lift(&[bo]), "{at_ms}");
+    }
+}
+
+/// What a breaker with no neighbours does from 6 s on, when its computer is replaced.
+fn new_lone_computer(before: &[String]) -> Vec<Ev> {
     let after =
         [MODE.replace(6000, "new", "empty"), event(10_000, "BA", HOLD.set), event(12_000, "BA", CLOSE)];
-    let outcome = trial_on(grid, &[before, &after].concat()).run(engine::<Healer>());
+    let outcome = trial_on(lone_breaker(), &[before, &after].concat()).run(engine::<Healer>());
     outcome.records.into_iter().filter(|record| record.t > 6000.0).map(|record| record.ev).collect()
 }
 
