@@ -8,6 +8,7 @@ use crate::world::World;
 use crate::world::causes::SENSING_MS;
 use crate::world::circuit::{Change, Island};
 use crate::world::history::{Obstacle, State};
+use crate::world::limits::OpenSpurs;
 use larkspur_grid::{End, Flow, Kind};
 use rustc_hash::FxHashMap;
 
@@ -16,7 +17,8 @@ pub fn judge_layout(world: &World, docket: &mut Docket, change: &Change, cause: 
     let mesh = change.live.iter().find_map(|island| mesh(world, island));
     let radial = mesh.is_none();
     let within_plan = |section| world.circuit.loads.within_plan_kw(section);
-    let overload = breakers(change).find_map(|breaker| overload(world, breaker, within_plan, |_| true));
+    let overload = breakers(change)
+        .find_map(|breaker| overload(world, breaker, OpenSpurs::Planned, within_plan, |_| true));
     let overload = overload.or_else(|| breakers(change).find_map(|breaker| world.built_overload(breaker)));
     for (promise, wrong) in [(Promise::OneSource, mesh), (Promise::Capacity, overload)] {
         docket.record(

@@ -16,6 +16,15 @@ pub struct Limits<'a> {
     margin_pu: f64,
 }
 
+/// What a spur that stands open beyond a manual switch takes of that switch's rating.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OpenSpurs {
+    /// A close leaves it the room to come back.
+    Planned,
+    /// Only what flows is an overload.
+    Nothing,
+}
+
 /// What a tree is short of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Shortfall {
@@ -58,7 +67,13 @@ impl<'a> Limits<'a> {
 
     /// What a branch can carry before it overloads itself or a manual switch, beside the rest of its tree. `load_kw` is
     /// what each section draws. Nobody can tell where a merged section's load above its plan lies, so it counts as crossing.
-    pub fn real_limit_kw(&self, flow: &Flow, branch: &Branch, load_kw: impl Fn(usize) -> f64) -> f64 {
+    pub fn real_limit_kw(
+        &self,
+        flow: &Flow,
+        branch: &Branch,
+        open_spurs: OpenSpurs,
+        load_kw: impl Fn(usize) -> f64,
+    ) -> f64 {
         let grid = self.grid;
         let limit = |(section, shared): &(usize, SharedRating<usize>)| {
             let Some(feed) = branch.parent.map(|it| &flow.branches[it]).filter(|it| it.section == *section)
@@ -71,15 +86,20 @@ impl<'a> Limits<'a> {
             let (planned, drawn_kw) = (&grid.sections()[*section], load_kw(*section));
             let crossing_kw =
                 shared.other_load_kw - shared.spur_load_kw + (drawn_kw - planned.load_kw).max(0.0);
-            let mut other_kw = shared.spur_load_kw + crossing_kw.min(drawn_kw + planned.der_kw);
+            let mut other_kw = crossing_kw.min(drawn_kw + planned.der_kw);
+            let mut open_spurs_kw = shared.spur_load_kw;
             for other in
                 flow.branches.iter().filter(|it| it.parent == branch.parent && it.switch != branch.switch)
             {
                 if shared.shares.iter().any(|share| share.0 == other.switch) {
                     other_kw += other.kw;
                 } else if !shared.before.contains(&other.switch) {
-                    other_kw += other.kw - grid.normal_branch(other.section).kw;
+                    other_kw += other.kw;
+                    open_spurs_kw -= grid.normal_branch(other.section).kw;
                 }
+            }
+            if open_spurs == OpenSpurs::Planned {
+                other_kw += open_spurs_kw;
             }
             shared.rating_kw * self.rating_share - other_kw
         };
@@ -138,7 +158,8 @@ impl<'a> Limits<'a> {
     /// Judges a breaker's tree, beside what the source's other breakers draw.
     pub fn shortfall(&self, flow: &Flow, others_kw: f64) -> Shortfall {
         let is_overloaded = |branch: &Branch| {
-            let real_kw = self.real_limit_kw(flow, branch, |section| kept_kw(flow, section));
+            let real_kw =
+                self.real_limit_kw(flow, branch, OpenSpurs::Planned, |section| kept_kw(flow, section));
             branch.kw > self.rating_kw(branch.switch).min(real_kw)
         };
         // Most trees are three-phase throughout, which spares a walk up from each section.

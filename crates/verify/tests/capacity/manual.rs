@@ -1,6 +1,6 @@
 //! The rating and the line of a bypassed switch, which nobody measures.
 
-use crate::play::{grid, play};
+use crate::play::{Run, grid, play};
 use serde_json::{Value, json};
 
 const BYPASS: &str = "1000 kill switch=N1; 5000 bypass switch=N1";
@@ -183,5 +183,26 @@ fn the_excess_of_a_spur_outlasts_its_controller() {
         for run in play(&grid, &events, 42_000) {
             assert_eq!(run.dark_at(41_000), dark);
         }
+    }
+}
+
+#[test]
+fn an_open_spur_takes_nothing_from_its_rating() {
+    let events = format!(
+        "{BYPASS}; 12000 open switch=L; 16000 fault section=s1; 24000 load section=s2 kw=790; \
+         34000 load section=s2 kw=810"
+    );
+    for run in play(&with_spur("n2", "n2"), &events, 40_000) {
+        assert_eq!(run.dark_at(34_000), ["l", "s1"]);
+        assert_eq!(run.moves_since(34_000), ["opens T"]);
+    }
+}
+
+#[test]
+fn a_close_leaves_an_open_spur_its_room() {
+    let events =
+        format!("{BYPASS}; 12000 open switch=L; 16000 load section=n2 kw=250; 24000 fault section=s1");
+    for run in play(&with_spur("n2", "n2"), &events, 34_000) {
+        assert_eq!(run.dark_at(34_000), ["l", "s1", "s2"]);
     }
 }
