@@ -1,9 +1,10 @@
-//! A section's own load is what flows in, less what flows out. Its members tell their readings only where one of them
-//! has a share of a manual switch's rating, since nothing else measures that switch.
+//! A section's own load is what flows in, less what flows out. Its members tell their readings only to those of them
+//! that have a share of a manual switch's rating, since nothing else measures that switch.
 
-use crate::capacity::waits::LOAD_STANDS_IN;
+use crate::capacity::waits::{LOAD_STANDS_IN, READINGS_APART};
 use crate::messages::load::Metered;
 use crate::situation::Situation;
+use crate::situation::liveness::Peer;
 use crate::waits::ms;
 use larkspur_grid::{Key, Side};
 use larkspur_interlock::Stance;
@@ -23,9 +24,29 @@ fn metered(at: &Situation, side: Side) -> Option<Metered> {
     Some(Metered { inflow_kw: kw, kept_watts: passed_on.fold(draw.watts, u32::saturating_sub) })
 }
 
-pub fn to_tell(at: &Situation, side: Side) -> Option<Metered> {
-    let is_wanted = at.others(side).any(|(.., peer)| peer.notice.load.section_excess_watts.is_some());
-    if is_wanted && at.is_live(side) { metered(at, side) } else { None }
+/// What this switch tells of its reading on one side, and since when. A reading may change at every poll.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Meter {
+    told: Option<(Metered, Time)>,
+}
+
+impl Meter {
+    pub fn follow(&mut self, at: &Situation, side: Side) {
+        let is_wanted = at.others(side).any(|(.., peer)| wants_readings(peer));
+        let read = if is_wanted && at.is_live(side) { metered(at, side) } else { None };
+        let stands = |&(told, since): &(Metered, Time)| {
+            read.is_some_and(|read| read == told || !at.clock.waited(since, READINGS_APART))
+        };
+        self.told = self.told.filter(stands).or(read.map(|read| (read, at.clock.now)));
+    }
+
+    pub fn to_tell(self, peer: &Peer) -> Option<Metered> {
+        self.told.filter(|_| wants_readings(peer)).map(|(told, _)| told)
+    }
+}
+
+fn wants_readings(peer: &Peer) -> bool {
+    peer.notice.load.section_excess_watts.is_some()
 }
 
 /// The readings all round a live section.
@@ -46,7 +67,7 @@ impl Balance {
         let mut outflows = Vec::new();
         for (_, member, peer) in at.others(side) {
             let is_heard = section.members.is_current(member) && !peer.is_missing();
-            let told = peer.notice.load.metered.filter(|_| is_heard)?;
+            let told = peer.brief.metered.filter(|_| is_heard)?;
             outflows.push((member.name, -1000 * i64::from(told.inflow_kw)));
             all.push(told);
         }

@@ -10,6 +10,9 @@ pub const ESCROW_RETRY: Duration = ms(20_000);
 /// A flow counts once it has stood for this long, which lets inrush and news of a close pass.
 pub const LOAD_STANDS_IN: Duration = ms(1000);
 pub const LOAD_FALLS_IN: Duration = ms(2000);
+/// The least time between two readings that a switch tells. One member's word may lag another's by this, so it is well
+/// short of `LOAD_STANDS_IN`.
+pub const READINGS_APART: Duration = ms(200);
 /// From the start of an excess until the switch that chooses a cut has heard of it, and gives notice itself.
 pub const CUT_IS_CHOSEN_IN: Duration = ms(3000);
 /// From a cut's opening until the switch that chose it hears that the excess is over, as a rule.

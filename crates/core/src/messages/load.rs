@@ -30,8 +30,6 @@ pub struct LoadNotice {
     pub give_up: Option<Key>,
     /// From a switch with a share of a rating in the section: how far the section's own load has stood above its plan.
     pub section_excess_watts: Option<u32>,
-    /// From every member of such a section that measures its flow.
-    pub metered: Option<Metered>,
     /// For the members to keep.
     pub given_up: Option<GivenUpLoad>,
 }

@@ -206,3 +206,38 @@ fn a_close_leaves_an_open_spur_its_room() {
         assert_eq!(run.dark_at(34_000), ["l", "s1", "s2"]);
     }
 }
+
+/// Six spurs, half of them beyond the manual switch M, flicker round 80 kW for 20 s. M has about 1,160 kW left for the tie.
+fn play_flickering(by_kw: u32, events: &str) -> Vec<Run> {
+    let mut sections = "n1 100; n2 100; s1 100; s2 600".to_string();
+    let mut switches =
+        "BN North n1 9000; M n1 n2 manual=true rating_kw=1500; T n2 s2; S1 s1 s2; BS South s1 9000"
+            .to_string();
+    for spur in 0..6 {
+        sections += &format!("; x{spur} 150");
+        switches += &format!("; X{spur} n{} x{spur}", 1 + spur % 2);
+    }
+    let flicker = (0..2000).map(|step| {
+        let kw = 80 - by_kw + step * step % 1009 % (2 * by_kw + 1);
+        format!("{} load section=x{} kw={kw}", step * 10, step % 6)
+    });
+    let mut events: Vec<String> = flicker.chain(events.split("; ").map(String::from)).collect();
+    events.sort_by_key(|event| event.split(' ').next().unwrap().parse::<u32>().unwrap());
+    play(&grid("North; South", &sections, &switches), &events.join(";"), 20_000)
+}
+
+#[test]
+fn flickering_readings_neither_fill_the_radios_nor_hide_an_overload() {
+    for (by_kw, fitting_kw, heavy_kw) in [(2, 1140, 1170), (30, 1000, 1270)] {
+        let events = format!(
+            "2000 fault section=s1; 7000 load section=s2 kw={fitting_kw}; 14000 load section=s2 kw={heavy_kw}"
+        );
+        for run in play_flickering(by_kw, &events) {
+            let kbps = run.radio_kbps.unwrap();
+            assert!(kbps < 8.0, "{kbps} kbit/s");
+            assert_eq!(run.moves_since(7000), ["opens T"]);
+            assert_eq!(run.dark_at(14_000), ["s1"]);
+            assert_eq!(run.dark_at(19_000), ["s1", "s2"]);
+        }
+    }
+}

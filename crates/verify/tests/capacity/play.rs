@@ -61,6 +61,8 @@ pub fn events(events: &str) -> Value {
 pub struct Run {
     grid: Arc<Grid>,
     records: Vec<Record>,
+    /// The mean of all controllers.
+    pub radio_kbps: Option<f64>,
 }
 
 /// Plays events such as `500 fault section=a1` on a few network seeds. Every promise must hold.
@@ -98,7 +100,8 @@ pub fn play_breaking(
             violations.iter().all(|one| Some(one.promise) == expected),
             "with seed {seed}: {violations:?}"
         );
-        runs.push(Run { grid: grid.clone(), records: outcome.records });
+        let radio_kbps = outcome.report.figures.radio_kbps();
+        runs.push(Run { grid: grid.clone(), records: outcome.records, radio_kbps });
     }
     runs
 }
