@@ -13,5 +13,5 @@ Its excess over the plan comes off the shares once it has stood for a second. Re
 
 **Cost.** Two more fields in a signal. Round such a section, [readings are sent as they change](flickering-readings-fill-the-radios-round-a-manual-switch.md). `bypass` failed 11 of 600 seeds, and 12 before.
 
-**Left.** While a member is silent or measures no kW, the last excess stands and the old rule does the rest. A spur that goes light only then can still hide load.
+**Left.** While a member is silent or measures no kW, [the last excess stands](an-excess-that-has-ended-stays-beside-a-dead-controller.md) and the old rule does the rest. A spur that goes light only then can still hide load.
 So can a light part of the section itself, since every reading is then as planned.

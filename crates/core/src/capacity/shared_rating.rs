@@ -3,7 +3,7 @@
 //!
 //! A share bounds what may be booked, so that closes need not know of each other. Only the real rating makes load be given up.
 
-use super::metering::Balance;
+use super::metering::{Balance, is_spur};
 use super::overload::{own_notice, stated_watts};
 use crate::situation::Situation;
 use larkspur_grid::{Key, SharedRating, Side};
@@ -43,9 +43,7 @@ fn unplanned_beside(at: &Situation, supply: Side, shared: &SharedRating<Key>, ow
 
 /// The cold load that crosses the manual switch and no switch with a share. It is booked, so nobody tells of it as unplanned.
 fn cold_beside(at: &Situation, supply: Side, shared: &SharedRating<Key>) -> i64 {
-    let is_spur =
-        |name: Key| !shared.before.contains(&name) && shared.shares.iter().all(|share| share.0 != name);
-    let spurs = at.others(supply).filter(|(_, member, _)| is_spur(member.name));
+    let spurs = at.others(supply).filter(|(_, member, _)| is_spur(shared, member.name));
     let in_use = spurs.map(|(_, member, peer)| {
         i64::from(stated_watts(member.status.stake.draw).saturating_sub(peer.notice.load.idle_watts))
     });

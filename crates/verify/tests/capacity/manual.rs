@@ -241,3 +241,40 @@ fn flickering_readings_neither_fill_the_radios_nor_hide_an_overload() {
         }
     }
 }
+
+/// The merged section draws 400 kW above its plan when the controller of the spur x dies. M has room for s2 only without that.
+fn play_beside_dead_spur(from: &str, spur_kw: u32, then: &str) -> Vec<Run> {
+    let rating_kw = if from == "n2" { 1000 + spur_kw } else { 1000 };
+    let switches = format!(
+        "BN North n1 9000; X {from} x; M n1 n2 manual=true rating_kw={rating_kw}; T n2 s2; S1 s1 s2; BS South s1 9000"
+    );
+    let grid = grid("North; South", &format!("n1 100; n2 100; x {spur_kw}; s1 100; s2 700"), &switches);
+    play(
+        &grid,
+        &format!("500 load section=n1 kw=600; 4000 kill switch=X; {then}; 20000 fault section=s1"),
+        30_000,
+    )
+}
+
+#[test]
+fn an_excess_ends_beside_a_dead_controller_whose_load_could_not_hide_it() {
+    for (from, spur_kw) in [("n1", 150), ("n2", 150), ("n2", 500)] {
+        for (kw, dark) in [(200, &["s1"][..]), (600, &["s1", "s2"])] {
+            for run in play_beside_dead_spur(from, spur_kw, &format!("9000 load section=n1 kw={kw}")) {
+                assert_eq!(run.dark_at(25_000), dark, "{from} {spur_kw} {kw}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_excess_stands_if_the_fall_may_be_a_dead_controllers() {
+    for (from, then) in [
+        ("n1", "9000 load section=x kw=100"),
+        ("n2", "9000 load section=x kw=100; 14000 load section=x kw=500"),
+    ] {
+        for run in play_beside_dead_spur(from, 500, then) {
+            assert!(!run.moves_since(0).contains(&"closes T".into()), "{from}");
+        }
+    }
+}
