@@ -54,6 +54,9 @@ pub struct Links {
     pub operator_secret: Secret,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operator_spare: Option<Spare>,
+    /// The revision of the last folder with no stamp that had this operator secret.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited_from: Option<u64>,
     /// The serials of the badges that it no longer honours.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<u64>,
@@ -101,6 +104,18 @@ pub struct Link {
     /// kept no record of a revoked computer, so only the secret's age can show that it has been replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inherited_from: Option<u64>,
+    /// For a secret that was made later, but for a neighbour's computer of that time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub made_for: Option<OldComputer>,
+}
+
+/// A computer whose operator secret is from a folder with no stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OldComputer {
+    pub inherited_from: u64,
+    /// Stands for that secret.
+    pub serial: u64,
 }
 
 /// A folder's provisioned files as bytes, to be written here or on another host.
@@ -145,6 +160,7 @@ impl Folder {
             secret: keyring.pair(own.key, neighbour.key),
             spare: None,
             inherited_from: None,
+            made_for: None,
         };
         let links = Links {
             format: FORMAT,
@@ -153,6 +169,7 @@ impl Folder {
             listen,
             operator_secret: keyring.operator(own.key),
             operator_spare: None,
+            inherited_from: None,
             revoked: BTreeSet::new(),
             neighbours: slice.contacts().map(link).collect(),
             new_parts: Vec::new(),
@@ -236,9 +253,12 @@ impl Links {
     /// For a folder that follows `earlier`, which had that `revision`.
     pub fn note_inherited_secrets(&mut self, earlier: &Links, revision: u64) {
         let unstamped = earlier.stamp.is_none().then_some(revision);
+        let is_same_computer = self.operator_secret == earlier.operator_secret;
+        self.inherited_from = earlier.inherited_from.or(unstamped).filter(|_| is_same_computer);
         for link in &mut self.neighbours {
             let kept = earlier.to(&link.id).filter(|old| old.secret == link.secret);
             link.inherited_from = kept.and_then(|old| old.inherited_from.or(unstamped));
+            link.made_for = kept.and_then(|old| old.made_for);
         }
     }
 

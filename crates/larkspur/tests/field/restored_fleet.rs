@@ -1,8 +1,9 @@
 //! What a backup of the fleet's directory can and can't do to controllers that have gone on without it.
 
+use crate::changes_are_checked::bypass;
 use crate::keys::{hand_out, hears, is_shut_out, keys, says, secrets};
 use crate::old_secrets::{back_up, restore};
-use crate::pushes::{ALL, NOBODY, PUSH, all_up, install, push, start, up};
+use crate::pushes::{ALL, NOBODY, PUSH, all_up, install, pole, push, start, up};
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Switch};
 use larkspur_node::folder::{Folder, Keyring};
@@ -19,8 +20,9 @@ fn write_as_0_6_0(rack: &Rack, revision: u64, renewed: &[[&str; 2]]) {
     let keyring = Keyring::random();
     for id in ALL {
         let Folder { mut slice, mut links } = Folder::read(&rack.folder(id)).unwrap();
-        (Arc::make_mut(&mut slice).revision, links.stamp) = (revision, None);
+        (Arc::make_mut(&mut slice).revision, links.stamp, links.inherited_from) = (revision, None, None);
         for (link, neighbour) in links.neighbours.iter_mut().zip(slice.contacts()) {
+            (link.inherited_from, link.made_for) = (None, None);
             if renewed.iter().any(|pair| pair.contains(&id) && pair.contains(&link.id.as_str())) {
                 link.secret = keyring.pair(slice.edge().key, neighbour.key);
             }
@@ -59,6 +61,53 @@ fn a_computer_that_was_revoked_before_the_upgrade_stays_shut_out() {
     assert_eq!(push(&rack, " --revision 50"), ["N1 silent"]);
     let (stolen, in_use) = (secrets(&rack, "N1"), ["BN", "T", "BS"].map(|id| secrets(&rack, id)).concat());
     assert!(in_use.iter().all(|secret| !stolen.contains(secret)));
+}
+
+/// Pushes a backup from before N1's bypass, which made BN and T neighbours. 0.6.0 wrote both it and the later fleet.
+/// If that `has_revoked` the computer at BN in between, the revoked one is there again. Returns who is left behind.
+fn push_from_before_a_bypass(has_revoked: bool) -> (Rack, Vec<String>) {
+    let mut rack = Rack::provisioned();
+    write_as_0_6_0(&rack, 1, &[]);
+    back_up(&rack);
+    let first_computer = Folder::read(&rack.folder("BN")).unwrap().files();
+    if has_revoked {
+        fs::remove_dir_all(rack.folder("BN")).unwrap();
+        rack.provision(&two_feeders());
+    }
+    write_as_0_6_0(&rack, 2, &[]);
+    ALL.iter().for_each(|id| install(&mut rack, id));
+    ALL.iter().for_each(|id| rack.await_ready(id));
+    eventually(|| rack.ask("agree T")["agrees"] == true);
+    bypass(&mut rack, "N1");
+    if has_revoked {
+        rack.kill("BN");
+        first_computer.write(&pole(&rack, "BN")).unwrap();
+        start(&mut rack, "BN");
+    }
+    restore(&rack);
+    says(&rack, "ask fleet switch BN --wait-ms 30000", 0, "BN");
+    let mut bypassed = two_feeders();
+    bypassed.switches.iter_mut().for_each(|switch| switch.manual = switch.id == "N1");
+    rack.write_inputs(&bypassed, |id| id);
+    let behind = push(&rack, " --revision 50");
+    (rack, behind)
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn such_a_computer_stays_shut_out_though_its_only_neighbour_has_been_bypassed_since() {
+    let (rack, behind) = push_from_before_a_bypass(true);
+    let (stolen, in_use) = (secrets(&rack, "BN"), ["T", "BS"].map(|id| secrets(&rack, id)).concat());
+    assert!(in_use.iter().all(|secret| !stolen.contains(secret)));
+    assert_eq!(behind, ["BN silent"]);
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_computer_that_was_never_revoked_takes_a_new_neighbour_from_such_a_copy() {
+    let (rack, behind) = push_from_before_a_bypass(false);
+    assert_eq!(behind, NOBODY);
+    eventually(|| hears(&rack, "T", "BN"));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! that the copy can end them too.
 
 use super::ledger::serial_from;
-use larkspur_files::folder::{Folder, Link, Links, Spare};
+use larkspur_files::folder::{Folder, Link, Links, OldComputer, Spare};
 use larkspur_mesh::Secret;
 use larkspur_operator::wire::push::{Receipt, SERIALS_IN_A_RECEIPT};
 use std::collections::BTreeSet;
@@ -59,12 +59,27 @@ fn revived(held: &Folder, pushed: &Links) -> Vec<u64> {
             && own.accepts(new)
         {
             serials.extend((!own.accepts(old)).then(|| serial(&link.id, old)));
-        } else if !own.accepts(link.secret) && link.inherited_from.is_some_and(|it| it < held.slice.revision)
-        {
+        } else if !own.accepts(link.secret) && is_from_before(link, own, held.slice.revision) {
             serials.push(serial(&link.id, link.secret));
         }
     }
     serials
+}
+
+/// Whether a pushed secret is older than the one that is held, or is meant for a computer that has been replaced.
+fn is_from_before(pushed: &Link, held: &Link, held_revision: u64) -> bool {
+    let is_replaced = |(pushed, held): (OldComputer, OldComputer)| {
+        pushed.serial != held.serial && pushed.inherited_from < held.inherited_from
+    };
+    pushed.inherited_from.is_some_and(|it| it < held_revision)
+        || pushed.made_for.zip(held.made_for).is_some_and(is_replaced)
+}
+
+/// The computer that has these links, in a folder of that revision. In a rotation it has two secrets, so neither stands for it.
+pub(crate) fn old_computer(own: &Links, revision: u64) -> Option<OldComputer> {
+    let inherited_from = own.inherited_from.or(own.stamp.is_none().then_some(revision))?;
+    let serial = serial_from(&(own.operator_secret.0, "computer"));
+    own.operator_spare.is_none().then_some(OldComputer { inherited_from, serial })
 }
 
 /// Whether a pushed folder is from before a rotation that is under way, and begins no other in its place.

@@ -280,7 +280,7 @@ impl Writer<'_> {
         let is_new = self.is_new(&links.id);
         if let Some(earlier) = &self.earlier[switch] {
             links.rejoined_at = is_new.then_some(revision).or(earlier.rejoined_at);
-            links.stamp = earlier.stamp;
+            (links.stamp, links.inherited_from) = (earlier.stamp, earlier.inherited_from);
             let fresh = std::mem::replace(&mut links.operator_secret, earlier.operator_secret);
             // The old secret still has to carry this folder to it.
             let is_stale = self.stale.contains(&links.id);

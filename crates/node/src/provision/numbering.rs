@@ -2,6 +2,7 @@
 
 use super::{Writer, folder_of};
 use crate::Error;
+use crate::keys::old_computer;
 use larkspur_files::codec::{digest, encode_onto};
 use larkspur_files::folder::{Folder, read_slice};
 use larkspur_grid::{Slice, number_slices};
@@ -32,6 +33,9 @@ impl Writer<'_> {
         number_slices(&mut slices, &earlier, revision, self.has_unfinished_shapes);
         let revisions: HashMap<_, _> =
             earlier.iter().map(|slice| (&slice.edge().id, slice.revision)).collect();
+        let computer_at = |id: &String| {
+            old_computer(self.earlier[self.grid.switch_index(id)?].as_ref()?, *revisions.get(id)?)
+        };
         let folder = |(switch, slice): (usize, Slice)| {
             let mut folder = self.folder(switch, slice, revision);
             if chosen.is_some() || self.earlier[switch].as_ref() != Some(&folder.links) {
@@ -41,6 +45,11 @@ impl Writer<'_> {
                 && let (Some(links), Some(&last)) = (&self.earlier[switch], revisions.get(&folder.links.id))
             {
                 folder.links.note_inherited_secrets(links, last);
+            }
+            for link in &mut folder.links.neighbours {
+                if self.earlier_link(switch, &link.id).is_none_or(|old| old.secret != link.secret) {
+                    link.made_for = computer_at(&link.id);
+                }
             }
             folder
         };

@@ -20,6 +20,7 @@ pub fn push(site: &Site, Revised { switch, slice, first_tags, links }: Revised) 
         secret,
         spare: None,
         inherited_from: None,
+        made_for: None,
     });
     let mut links = Links::read(&site.folders.of(switch))?;
     (links.neighbours, links.first_tags) = (neighbours.collect(), first_tags);
