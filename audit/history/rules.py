@@ -178,8 +178,9 @@ class Judge:
                 worst = next(
                     (it for it in reports if it["outcome"] != "done"), reports[0] if reports else {"outcome": "done"}
                 )
+                # An unknown outcome that gives a reason must have a true one, as a refusal must.
                 order.outcome, order.reason, order.detail, order.by = (
-                    worst["outcome"],
+                    "refused" if worst.get("reason") else worst["outcome"],
                     worst.get("reason"),
                     worst.get("detail") or "",
                     worst.get("by"),
@@ -250,7 +251,7 @@ class Judge:
             return
         for report in reports:
             was = first[report["by"]]
-            restarted = report["outcome"] == "interrupted" and world.troubled(
+            restarted = (report["outcome"], report["reason"]) == ("interrupted", None) and world.troubled(
                 [report["by"]], order.sent, call["got"], "kill"
             )
             self.case(
