@@ -263,7 +263,7 @@ fn an_old_disk_confirms_no_later_tag() {
     let why = rack.ask("why n2");
     assert_eq!([&why["tagged_at"], &why["unconfirmed_at"]], [&json!([]); 2]);
     rack.kill("N1");
-    assert_eq!(rack.order("tag n2 --at T"), "refused unreachable");
+    assert_eq!(rack.order("tag n2 --at T"), "interrupted unreachable");
     assert!(!is_confirmed(&rack));
     restore_disk(&mut rack);
     assert!(!is_confirmed(&rack));
@@ -359,7 +359,7 @@ fn hold_an_old_image(is_n1_up: bool, disk: DiskFault) -> Rack {
     let mut rack = Rack::up();
     let image = take_image(&mut rack, "T");
     rack.kill("N1");
-    assert_eq!(rack.order("tag n2 --at T"), "refused unreachable");
+    assert_eq!(rack.order("tag n2 --at T"), "interrupted unreachable");
     await_notes(&rack, &["BS"]);
     rack.kill("BS");
     restore_image(&mut rack, "T", &image);

@@ -21,7 +21,7 @@ fn an_open_and_a_tag_that_a_full_disk_could_not_log_do_not_act_again_after_a_res
     let mut rack = Rack::up();
     rack.set_disk("N1", FULL);
     eventually(|| rack.order("release N1") == "refused switch_failed");
-    assert_eq!(rack.order("open N1 --id 1"), "refused unreachable");
+    assert_eq!(rack.order("open N1 --id 1"), "interrupted unreachable");
     // It is done only once T has heard all that N1 had to say by then.
     assert_eq!(rack.order("tag n2 --at N1 --id 2"), "done");
     restart_with_room(&mut rack, "N1");
@@ -68,7 +68,7 @@ fn a_repeat_that_no_controller_knows_ends_nothing_newer_than_its_first_asking() 
     assert_eq!(rack.order("untag n2"), "done");
     assert_eq!(rack.order(&close), "refused held_open");
     // This is from before the machine was started, and its order's id is 5.
-    assert_eq!(rack.order("release N1 --id 100000000000000000000005"), "refused unreachable");
+    assert_eq!(rack.order("release N1 --id 100000000000000000000005"), "interrupted unreachable");
     assert_eq!(rack.ask("switch N1")["held"], true);
 }
 
@@ -78,7 +78,7 @@ fn a_repeat_from_before_a_start_moves_nothing_and_a_new_order_waits_for_that_sta
     let (open, normalize) =
         (order_unheard(&mut rack, "T", "open T"), order_unheard(&mut rack, "BN", "normalize BN"));
     ["T", "BN"].into_iter().for_each(|id| rack.restart(id));
-    assert_eq!([rack.order(&normalize), rack.order(&open)], ["refused unreachable", "done"]);
+    assert_eq!([rack.order(&normalize), rack.order(&open)], ["interrupted unreachable", "done"]);
     rack.kill("N1");
     let mut release = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"));
     let release = release.arg("ask").arg(rack.fleet()).args(["release", "N1", "--wait-ms", "60000"]);

@@ -55,7 +55,7 @@ fn after_a_restart_an_unconfirmed_tag_is_shown_as_such_and_one_that_was_done_is_
     let mut rack = Rack::up();
     assert_eq!(rack.order("tag n1 --at N1"), "done");
     rack.kill("T");
-    assert_eq!(rack.order("tag n2 --at N1"), "refused unreachable");
+    assert_eq!(rack.order("tag n2 --at N1"), "interrupted unreachable");
     eventually(|| rack.ask("switch N1")["sides"][1]["hot_line_tag"] == true);
     rack.kill("BN");
     rack.restart("N1");

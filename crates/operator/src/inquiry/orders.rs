@@ -8,6 +8,8 @@ use larkspur_mesh::{Order, OrderId};
 use serde::Serialize;
 use std::fmt;
 
+const UNKNOWN: &str = "interrupted";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct OrdersReport {
     /// Every one of them was carried out.
@@ -22,7 +24,7 @@ pub struct OrdersReport {
 pub struct OrderReport {
     pub id: u64,
     pub by: String,
-    /// `done`, `refused` or `interrupted`.
+    /// `done`, `refused`, or `interrupted` if it is unknown.
     pub outcome: &'static str,
     pub reason: Option<Reason>,
     pub detail: Option<String>,
@@ -52,11 +54,14 @@ impl OrderReport {
     pub(super) fn new(id: OrderId, by: &str, outcome: Outcome) -> Self {
         let (outcome, reason, detail) = match outcome {
             Outcome::Done => ("done", None, None),
-            Outcome::Refused(refusal) => ("refused", Some(refusal.reason), Some(refusal.detail)),
+            Outcome::Refused(refusal) => {
+                let outcome = if refusal.is_outcome_unknown() { UNKNOWN } else { "refused" };
+                (outcome, Some(refusal.reason), Some(refusal.detail))
+            }
             Outcome::Interrupted => {
                 let detail = "Outcome unknown: it restarted after taking the order. Look at the switch before you give a \
                               new one.";
-                ("interrupted", None, Some(detail.to_owned()))
+                (UNKNOWN, None, Some(detail.to_owned()))
             }
         };
         Self { id: id.0, by: by.to_owned(), outcome, reason, detail }
@@ -67,6 +72,7 @@ impl OrderReport {
         if !self.is_done() && !lifted_at.is_empty() {
             let (others, said) = (text::list(lifted_at), self.detail.take().unwrap_or_default());
             let by = &self.by;
+            self.outcome = UNKNOWN;
             self.detail =
                 Some(format!("Outcome unknown: the tag was lifted at {others}, but {by} answered: {said}"));
         }

@@ -81,27 +81,7 @@ impl Console {
         reference: Option<Label>,
     ) -> Result<OrdersReport, Error> {
         self.client.write_on_tags(Writing { name: holder.name(), reference });
-        let report =
-            self.order_for_section(section, at, id, |side| Order::for_tag(side, true, holder.key()))?;
-        let Some(reference) = reference.filter(|_| report.done && holder == Holder::Unnamed) else {
-            return Ok(report);
-        };
-        // A switch compares only its own tags. The one with the other permit was down, or was not the one named.
-        let round = self.glance(section)?;
-        let has_other = |witness: &Witness| unnamed_permit(witness).is_some_and(|hung| hung != reference);
-        let Some(other) = round.testimony(section).witnesses.into_iter().find(has_other) else {
-            return Ok(report);
-        };
-        let detail = format!(
-            "A tag with no holder hangs at {} under another reference. This one hangs too, but one `untag` lifts \
-             both, so don't rely on it. Hang it in its holder's name.",
-            other.id
-        );
-        Ok(OrdersReport::of(vec![OrderReport::new(
-            id,
-            &report.orders[0].by,
-            refused(Reason::HeldOpen, &detail),
-        )]))
+        self.order_for_section(section, at, id, |side| Order::for_tag(side, true, holder.key()))
     }
 
     /// Lifts one holder's tag, and says whose remain.
@@ -119,6 +99,24 @@ impl Console {
             report.remaining = self.glance(section).ok().map(|it| remaining(section, &it));
         }
         Ok(report)
+    }
+
+    /// Lifts one holder's tag at each of these switches in turn.
+    pub fn untag_at_each(
+        &mut self,
+        section: &str,
+        switches: &[String],
+        id: OrderId,
+        holder: Holder,
+    ) -> Vec<Result<OrdersReport, Error>> {
+        if holder == Holder::Unnamed
+            && switches.len() > 1
+            && let Ok(round) = self.glance(section)
+            && let Some(refusal) = refuse_two_permits(section, id, &round)
+        {
+            return vec![Ok(refusal)];
+        }
+        switches.iter().map(|at| self.untag(section, Some(at), id, holder)).collect()
     }
 
     /// A dead member must not hold up the answer to an order that has been carried out.
@@ -231,6 +229,13 @@ impl Console {
                 "{error}; it may hold a tag, so say with --at which to lift"
             )));
         }
+        let is_repeat = |witness: &Witness| canvass.is_repeat_at(witness) == Some(true);
+        if holder == Holder::Unnamed
+            && !before.witnesses.iter().any(is_repeat)
+            && let Some(refusal) = refuse_two_permits(section, id, &canvass.round)
+        {
+            return Ok(refusal);
+        }
         let has_holders = |witness: &Witness| !witness.says().holders.is_empty();
         let has_holder = |witness: &Witness| witness.says().holders.iter().any(|card| card.holder == holder);
         // A relay's own tag has no holders, and its controller says why it stays.
@@ -243,7 +248,6 @@ impl Console {
             // Its refusal would pass for that of the whole order.
             false => !has_only_relays(it),
         });
-        let is_repeat = |witness: &Witness| canvass.is_repeat_at(witness) == Some(true);
         let is_awaited = |it: &Witness| is_concerned(it) || has_only_others || is_repeat(it);
         let reclosers = self.blocked_in_local(section);
         // Otherwise a member with no tag only has to remember the id.
@@ -409,6 +413,22 @@ fn remaining(section: &str, round: &Round) -> TagsReport {
 /// The reference of its tag with no holder.
 fn unnamed_permit(witness: &Witness) -> Option<Label> {
     witness.says().holders.iter().find(|card| card.holder == Holder::Unnamed)?.writing.reference
+}
+
+/// Each switch compares only its own tags, so two crews with no name may have a permit each. One lift must not end both.
+fn refuse_two_permits(section: &str, id: OrderId, round: &Round) -> Option<OrdersReport> {
+    let witnesses = round.testimony(section).witnesses;
+    let mut permits = witnesses.iter().filter_map(|witness| Some((witness.id, unnamed_permit(witness)?)));
+    let (at, permit) = permits.next()?;
+    let (other_at, other) = permits.find(|&(_, other)| other != permit)?;
+    let detail = format!(
+        "Tags with no holder hang under the references {:?} at {at} and {:?} at {other_at}, so they may be two crews'. \
+         Lift each with `untag --at` once its crew is clear.",
+        permit.as_str(),
+        other.as_str()
+    );
+    let report = OrdersReport::of(vec![OrderReport::new(id, at, refused(Reason::HeldOpen, &detail))]);
+    Some(OrdersReport { remaining: Some(remaining(section, round)), ..report })
 }
 
 fn has_only_copies(testimony: &Testimony) -> bool {

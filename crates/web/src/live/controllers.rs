@@ -140,12 +140,12 @@ pub fn order(cluster: &Cluster, press: Press, user: OperatorName, request: &Orde
         };
         if request.at.is_empty() {
             vec![give(None)]
-        } else {
-            let mut reports = Vec::from_iter(request.at.iter().map(|at| give(Some(at))));
-            if matches!(request.r#do, Request::Untag) {
-                weigh_refusals(&mut reports, holder);
-            }
+        } else if matches!(request.r#do, Request::Untag) {
+            let mut reports = console.untag_at_each(name, &request.at, id, holder);
+            weigh_refusals(&mut reports, holder);
             reports
+        } else {
+            Vec::from_iter(request.at.iter().map(|at| give(Some(at))))
         }
     } else {
         let name = request.switch.as_deref().unwrap_or_default();
