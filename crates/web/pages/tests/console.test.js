@@ -119,6 +119,17 @@ test("a selected lift knows of other holders, and lapses when a tag is renewed",
   await shows(page, "#facts", /since \d+ \w+ \d{4}(,| at) [\d:]{8} \w+/);
 });
 
+test("a selection lapses when its tag or mode is given again word for word", async () => {
+  await select("s1", "Lift the tag");
+  tagFor("Bo");
+  await shows(page, "#confirm", "Select again");
+  await operate("BN", "Automation off");
+  await select("BN", "Automation on");
+  lab.ask("automation", "off", "BN");
+  await shows(page, "#confirm", "Select again");
+  await operate("BN", "Automation on");
+});
+
 test("a lift whose answer is lost is not told as having lifted nothing", async () => {
   await select("s1", "Lift the tag");
   await page.type("#holder", "Ana");

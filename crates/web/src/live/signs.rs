@@ -2,8 +2,9 @@
 
 use crate::chart::Item;
 use crate::sequence::{Change, Line, State};
-use larkspur_grid::{Grid, Position};
+use larkspur_grid::{Grid, Position, Side};
 use larkspur_mesh::{Automation, HoldCause};
+use larkspur_operator::GuardsGiven;
 use larkspur_operator::fleet::{Condition, Event, Kind, Look, Picture, Subject, Survey, Turn};
 use larkspur_operator::inquiry::TagRow;
 use std::collections::HashMap;
@@ -18,6 +19,8 @@ pub struct Signs {
     told: HashMap<Item, (States, Vec<Condition>)>,
     /// What was shown before the last provisioning, until the new page has been told of that item.
     inherited: HashMap<Item, States>,
+    /// Each switch's last word.
+    guards_given: HashMap<usize, GuardsGiven>,
 }
 
 impl Signs {
@@ -25,7 +28,7 @@ impl Signs {
     pub fn successor(self, old: &Grid, new: &Grid) -> Signs {
         let shown = self.told.into_iter().map(|(item, (states, _))| (item, states)).chain(self.inherited);
         let inherited = shown.filter_map(|(item, states)| Some((item.carried(old, new)?, states))).collect();
-        Signs { told: HashMap::new(), inherited }
+        Signs { inherited, ..Signs::default() }
     }
 
     pub fn tell(&mut self, survey: &Survey, picture: &Picture, look: Look) -> (Vec<Change>, Vec<Line>) {
@@ -33,6 +36,10 @@ impl Signs {
         let mut changes = Vec::new();
         for subject in look.subjects {
             let item = item_of(grid, subject);
+            if let Subject::Switch(switch) = subject {
+                let guarded = self.newly_guarded(survey, switch).into_iter();
+                changes.extend(guarded.map(|item| Change::new(t, State::Protected, item, true)));
+            }
             let inherited = self.inherited.remove(&item);
             let (shown, noted) = self.told.entry(item).or_insert_with(|| (normal(grid, item), Vec::new()));
             let (states, conditions) = match item {
@@ -61,6 +68,19 @@ impl Signs {
             (*shown, *noted) = (states, conditions);
         }
         (changes, look.events.iter().filter_map(|event| line(grid, event)).collect())
+    }
+
+    /// What has been given a tag or a mode at this switch since its last word, even one that it had already.
+    fn newly_guarded(&mut self, survey: &Survey, switch: usize) -> Vec<Item> {
+        let Some(status) = survey.statuses[switch] else { return Vec::new() };
+        let now = status.guards_given;
+        let before = self.guards_given.insert(switch, now).unwrap_or(now);
+        // A restart begins the counts again.
+        let has_risen = |now: u32, before: u32| now != before && now != 0;
+        let tagged = Side::BOTH.into_iter().filter(|&side| has_risen(now.tags[side], before.tags[side]));
+        let sections = tagged.filter_map(|side| survey.grid.section_index(&status.sides[side].id));
+        let feeder = has_risen(now.modes, before.modes).then_some(Item::Switch(switch));
+        sections.map(|section| Item::section(survey.grid, section)).chain(feeder).collect()
     }
 }
 
