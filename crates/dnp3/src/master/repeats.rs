@@ -1,7 +1,8 @@
 //! An outstation sends an event again if its confirm was lost. This tells such a repeat from a new event.
 //!
 //! A repeat has the point, value, flags and stamp of an event that may still be unconfirmed. Two changes can share a
-//! stamp, so that is not enough. But one point's events keep their order: once one is new, so are those after it.
+//! stamp, so that is not enough. But one point's events keep their order: once one is new, so are those after it. And
+//! if one is sent again, so are all that followed it.
 
 use crate::{Measurement, PointId, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,23 +32,33 @@ impl Repeats {
     /// Gives the new ones among a fragment's events. `is_all` says that the outstation holds no others.
     pub fn sift(&mut self, events: &[Measurement], is_all: bool) -> Vec<Measurement> {
         let mut expected = self.expected_among(events);
-        let mut moved_on = BTreeSet::new();
-        let mut is_new = |event: &&Measurement| {
+        let (mut moved_on, mut last_alike) = (BTreeSet::new(), BTreeMap::new());
+        let mut is_alike = |event: &Measurement| {
             if expected.is_empty() {
-                return true;
+                return false;
             }
             match likeness(event).and_then(|likeness| expected.get_mut(&likeness)) {
                 Some(count @ 1..) if !moved_on.contains(&event.point()) => {
                     *count -= 1;
-                    false
+                    last_alike.insert(event.point(), likeness(event));
+                    true
                 }
                 _ => {
                     moved_on.insert(event.point());
-                    true
+                    false
                 }
             }
         };
-        let new: Vec<_> = events.iter().filter(&mut is_new).copied().collect();
+        let alike = Vec::from_iter(events.iter().map(&mut is_alike));
+        // A point's repeats end with its last known event, unless the rest are yet to come.
+        last_alike.retain(|&point, last| {
+            let known = self.maybe_unconfirmed.iter().rfind(|event| event.point() == point);
+            known.and_then(likeness) == *last || !(is_all || moved_on.contains(&point))
+        });
+        let is_new = |&(event, is_alike): &(&Measurement, bool)| {
+            !(is_alike && last_alike.contains_key(&event.point()))
+        };
+        let new = Vec::from_iter(events.iter().zip(alike).filter(is_new).map(|(&event, _)| event));
         if is_all {
             // Forgetting matters: a clock that stands still gives every event the same stamp.
             self.maybe_unconfirmed.clear();

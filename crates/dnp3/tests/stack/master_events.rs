@@ -101,6 +101,19 @@ fn changes_that_share_a_stamp_are_not_taken_for_repeats() {
 }
 
 #[test]
+fn a_change_like_an_earlier_one_is_no_repeat_if_what_followed_that_is_not_sent_again() {
+    let (on, off) = (event(0, true, 5), event(0, false, 5));
+    let bounce = on.clone() + &off;
+    for (next, new) in
+        [(on.clone(), vec![true]), (on + &event(0, false, 9), vec![true, false]), (off, vec![])]
+    {
+        let mut master = Scripted::started();
+        poll(&mut master, &bounce);
+        assert_eq!(states(&poll(&mut master, &next)), new);
+    }
+}
+
+#[test]
 fn an_overflow_is_a_gap_until_an_integrity_poll_meets_none() {
     let mut master = Scripted::started();
     for _ in 0..2 {
