@@ -71,7 +71,7 @@ fn a_controller_whose_writes_really_fail_acknowledges_nothing() {
     );
     ["BN", "T", "BS"].into_iter().for_each(|id| rack.start(id));
     eventually(|| rack.ask("switch N1")["log_failed"] == true);
-    assert!(rack.order("open N1").starts_with("refused"));
+    assert!(rack.order("open N1").starts_with("interrupted"));
     assert!(rack.position("N1").is_null() && rack.ask("view T")["switches"][2]["position"].is_null());
 }
 
@@ -200,4 +200,22 @@ fn a_record_that_has_rotted_is_a_gap_in_the_events() {
     log.write_all_at(&[0xFF, 0xFE], 100).unwrap();
     assert_eq!(logged_orders(&rack, "N1"), 1);
     assert!(rack.ask("events")["gaps"].to_string().contains("its operations.log has lost records"));
+}
+
+#[test]
+fn a_record_that_has_rotted_is_still_a_gap_after_restarts() {
+    for (file, is_read_first) in [("operations.log", true), ("operations.log", false), ("events.log", false)]
+    {
+        let mut rack = Rack::up();
+        assert_eq!([rack.order("open N1"), rack.order("close N1")], ["done"; 2]);
+        let log = fs::File::options().write(true).open(rack.folder("N1").join("disk").join(file)).unwrap();
+        log.write_all_at(&[0xFF, 0xFE], 100).unwrap();
+        if is_read_first {
+            rack.ask("events");
+        }
+        for _ in 0..2 {
+            rack.restart("N1");
+            eventually(|| rack.ask("events")["gaps"].to_string().contains("records had rotted"));
+        }
+    }
 }

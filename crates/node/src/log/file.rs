@@ -21,13 +21,23 @@ pub struct LogFile<R> {
     /// With the number of the next record. None until all that the file holds is known to be on the disk.
     open: Option<(File, u64)>,
     pub warnings: Vec<String>,
+    /// It has gone on without records that were damaged.
+    pub has_dropped_records: bool,
     records: PhantomData<R>,
 }
 
 impl<R: Record> LogFile<R> {
     pub fn new(directory: &Directory, owner: Key) -> Self {
         let (path, directory) = (directory.path().join(R::FILE), directory.clone());
-        Self { directory, path, owner, open: None, warnings: Vec::new(), records: PhantomData }
+        Self {
+            directory,
+            path,
+            owner,
+            open: None,
+            warnings: Vec::new(),
+            has_dropped_records: false,
+            records: PhantomData,
+        }
     }
 
     /// What earlier lives left. It needs no writable disk, and makes no sync.
@@ -52,6 +62,7 @@ impl<R: Record> LogFile<R> {
             || open_to_write(&self.path).is_err_and(|cause| cause.kind() == ErrorKind::PermissionDenied);
         if contents.damage.is_some() || is_former || is_forbidden() {
             self.rewrite(self.recover(usize::MAX)?)?;
+            self.has_dropped_records |= contents.damage.is_some();
             contents = self.recover(1)?;
         }
         let file = open_to_write(&self.path)?;
@@ -76,6 +87,7 @@ impl<R: Record> LogFile<R> {
         let is_corrupt = matches!(contents.damage, Some(Damage::Corrupt(_)));
         if is_corrupt {
             self.rewrite(contents)?;
+            self.has_dropped_records = true;
         }
         self.settle().map(|_| is_corrupt)
     }

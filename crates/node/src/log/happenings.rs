@@ -87,6 +87,10 @@ impl HappeningLog {
         )
     }
 
+    pub fn take_dropped_records(&mut self) -> bool {
+        self.log.take_dropped_records()
+    }
+
     pub fn has_unwritten(&self) -> bool {
         !self.unwritten.is_empty()
     }
