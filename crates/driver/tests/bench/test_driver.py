@@ -300,7 +300,7 @@ async def a_tag_counts_only_while_the_relay_really_blocks_reclosing(site: Site) 
     await site.up()
     relay = site.relays["BN"]
     relay.local = relay.ignores_controls = True
-    assert await site.order("tag n1 --at BN") == "refused"
+    assert await site.order("tag n1 --at BN") == "interrupted"
     relay.local = relay.ignores_controls = False
     assert await site.order("tag n1 --at BN") == "done" and relay.blocked
     await asyncio.sleep(2)
