@@ -3,7 +3,7 @@
 use super::outages::{Spell, spells};
 use super::{Event, Gap, Kind, Period, Record};
 use crate::inquiry::text;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::Grid;
 use larkspur_reliability::Interruptions;
 use serde::Serialize;
@@ -24,7 +24,7 @@ pub struct OutageReport<'a> {
     pub outages: Vec<Outage<'a>>,
     /// Their interruption began before the period, so it is not counted.
     pub dark_at_start: Vec<&'a str>,
-    pub gaps: &'a [Gap],
+    pub gaps: Vec<Gap>,
 }
 
 /// SAIDI and CAIDI are in minutes.
@@ -64,8 +64,10 @@ impl Record {
         let (all, limit) = (self.interruptions(grid, momentary_s), momentary_s / 60.0);
         let mut steps: BTreeMap<usize, BTreeMap<usize, Step>> = BTreeMap::new();
         let mut feeders: BTreeMap<usize, Interruptions> = BTreeMap::new();
+        let mut last_end = None;
         for spell in &all {
             let Some(began) = spell.began.filter(|&it| self.period.has(self.events[it].at)) else { continue };
+            last_end = last_end.max(Some(self.end_of(spell)));
             let minutes = seconds(self.events[began].at, self.end_of(spell)) / 60.0;
             let section = &grid.sections()[spell.section];
             let step = steps.entry(began).or_default().entry(spell.ended.unwrap_or(usize::MAX)).or_default();
@@ -102,8 +104,21 @@ impl Record {
             feeders: feeders.iter().map(of_feeder).collect(),
             outages: steps.into_iter().map(outage).collect(),
             dark_at_start: standing.map(|spell| &*grid.sections()[spell.section].id).collect(),
-            gaps: &self.gaps,
+            gaps: self.gaps_until(last_end),
         }
+    }
+
+    /// An interruption is counted until its supply has held, so a lapse after the period may have changed its length.
+    fn gaps_until(&self, last_end: Option<Timestamp>) -> Vec<Gap> {
+        let held = last_end.map(|end| end + SignedDuration::from_secs_f64(SUPPLY_HOLDS_AFTER_S));
+        let mut gaps = self.gaps.clone();
+        let Some(to) = held.filter(|&held| held > self.period.to) else { return gaps };
+        for (switch, lapses) in BTreeMap::from_iter(&self.lapses) {
+            let later = lapses.iter().filter(|lapse| lapse.from >= self.period.to);
+            let causes = later.filter_map(|lapse| lapse.gap(Period { to, ..self.period }));
+            gaps.extend(causes.map(|why| Gap { switch: switch.clone(), why }));
+        }
+        gaps
     }
 
     /// Spells with only failed closes between them are one interruption, if together they outlast `momentary_s`.

@@ -275,3 +275,14 @@ fn a_find_that_undoes_what_was_not_fetched_leaves_no_dead_bus_sensor_with_the_la
     let lines = &[(60, "BS", bus(true), What::Changed), (71, "BN", bus(false), What::Found)];
     assert_eq!(Story { moves, lines, restarts: &[70], ..Story::default() }.on_one_bus(80), [120.0, 1200.0]);
 }
+
+#[test]
+fn a_lapse_after_the_period_is_a_gap_in_its_report_while_an_outage_of_the_period_stands() {
+    let gaps = |back_s| {
+        let woke = What::Unwatched { since_us: at(200).as_microsecond() as u64 };
+        let lines = &[(700, "BS", bus(false), woke)];
+        let story = Story { north: &[(60, true), (back_s, false)], lines, ..Story::default() };
+        story.record(1, 100).outage_report(&grid(), 300.0).gaps.len()
+    };
+    assert_eq!([gaps(150), gaps(700)], [0, 1]);
+}

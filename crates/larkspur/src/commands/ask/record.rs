@@ -2,7 +2,7 @@
 
 use crate::output::{print, text_or_json};
 use larkspur_operator::Roster;
-use larkspur_operator::record::{Instant, MOMENTARY_MINUTES, Period, Record};
+use larkspur_operator::record::{Gap, Instant, MOMENTARY_MINUTES, Period, Record};
 use miette::IntoDiagnostic;
 use std::io::Write;
 use std::path::Path;
@@ -50,8 +50,8 @@ impl Between {
     }
 }
 
-fn status(record: &Record) -> ExitCode {
-    ExitCode::from(u8::from(!record.gaps().is_empty()))
+fn status(gaps: &[Gap]) -> ExitCode {
+    ExitCode::from(u8::from(!gaps.is_empty()))
 }
 
 impl Events {
@@ -67,7 +67,7 @@ impl Events {
         } else {
             print(text_or_json(&record.sequence(), json))?;
         }
-        Ok(status(&record))
+        Ok(status(record.gaps()))
     }
 }
 
@@ -75,7 +75,8 @@ impl Report {
     pub fn run(&self, dir: &Path, patience: Duration, json: bool) -> miette::Result<ExitCode> {
         let grid = Roster::read_grid(dir).into_diagnostic()?;
         let record = self.period.gather(dir, patience)?;
-        print(text_or_json(&record.outage_report(&grid, self.momentary_s.into()), json))?;
-        Ok(status(&record))
+        let report = record.outage_report(&grid, self.momentary_s.into());
+        print(text_or_json(&report, json))?;
+        Ok(status(&report.gaps))
     }
 }
