@@ -1,10 +1,14 @@
 //! How old the statuses may be. Silence means that nothing has changed only while the link is known to work.
 
 use super::{Field, Poll};
+use larkspur_grid::Key;
 use larkspur_mesh::Time;
+use std::mem::take;
 use std::time::Duration;
 
 const TEST_LINK_EVERY: Duration = Duration::from_millis(200);
+/// A group goes unasked for twice this at most.
+const TEST_GROUPS_EVERY: Duration = Duration::from_millis(600);
 /// A notice may be repeated for under 3 s, and its last few copies may be lost.
 const NOTICES_OUTLAST: Duration = Duration::from_secs(2);
 
@@ -18,6 +22,7 @@ impl Field {
 
     /// Asks one controller out of its turn if none has been heard lately, as between a small fleet's roll calls.
     pub fn test_link(&mut self, now: Time) {
+        self.test_groups(now);
         let tested = *self.link_tested.get_or_insert(self.heard_up_to);
         if now < self.heard_up_to.max(tested) + TEST_LINK_EVERY {
             return;
@@ -26,6 +31,33 @@ impl Field {
         let idle = self.watches.iter_mut().filter(|watch| matches!(watch.poll, Poll::Due(_)));
         if let Some(watch) = idle.min_by_key(|watch| (watch.status.is_none(), watch.asked)) {
             watch.poll_by(now);
+        }
+    }
+
+    /// A controller that restarts forgets its watchers, and only a neighbour that has kept running tells of that. So in
+    /// each group that links join, one is asked out of its turn unless another has been lately.
+    fn test_groups(&mut self, now: Time) {
+        if now < self.groups_tested + TEST_GROUPS_EVERY {
+            return;
+        }
+        self.groups_tested = now;
+        let mut is_ungrouped = Vec::from_iter(self.watches.iter().map(|watch| watch.status.is_some()));
+        for first in 0..self.watches.len() {
+            let (mut group, mut walked) =
+                (Vec::from_iter(take(&mut is_ungrouped[first]).then_some(first)), 0);
+            while let Some(&member) = group.get(walked) {
+                let links = self.watches[member].status.iter().flat_map(|status| &status.neighbours);
+                let others =
+                    links.filter(|link| link.is_up()).filter_map(|link| self.by_key.get(&Key::of(&link.id)));
+                group.extend(others.filter(|&&other| take(&mut is_ungrouped[other])));
+                walked += 1;
+            }
+            let asked = |&member: &usize| self.watches[member].asked;
+            if group.iter().all(|member| asked(member) + TEST_GROUPS_EVERY <= now)
+                && let Some(member) = group.into_iter().min_by_key(asked)
+            {
+                self.watches[member].poll_by(now);
+            }
         }
     }
 

@@ -80,6 +80,7 @@ pub struct Field {
     heard_up_to: Time,
     /// When a controller was last asked only to test the link. None unless the link is being tested.
     link_tested: Option<Time>,
+    groups_tested: Time,
     /// The points that were last told as not known.
     unknown: HashSet<Point>,
     pub news: Vec<News>,
@@ -218,6 +219,7 @@ impl Field {
             last_tick: now,
             heard_up_to: now,
             link_tested: None,
+            groups_tested: now,
             unknown: HashSet::new(),
             news,
         }
