@@ -134,13 +134,15 @@ export function showOffNormal(parent, map) {
   const badges = BADGES.filter(({ state }) => state !== "manual" && state !== "advising");
   const flagged = badges.flatMap(({ state }) => network.all(state));
   const moved = [...network.switches.keys()].filter((at) => network.isOffNormal(at));
+  const inDoubt = network.notes().filter(({ kind, item }) => kind === "unknown" && item.kind === "switch");
+  const switches = new Set([...flagged, ...inDoubt.map(({ item }) => item.at), ...moved]);
   const rows = [
     ...network.all("tagged").map((at) => () => entry("node", at, tagChip(network, at))),
     ...network
       .breakers()
       .filter((at) => network.automation(at) !== "on")
       .map((at) => () => entry("switch", at, el("span.warn", `automation ${network.automation(at)}`))),
-    ...[...new Set([...flagged, ...moved])].map((at) => () => entry("switch", at, ...conditions(network, at, badges))),
+    ...[...switches].map((at) => () => entry("switch", at, ...conditions(network, at, badges))),
   ];
   list(parent, rows, (make) => make(), "Everything is normal.");
 }
