@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 fn acknowledged_open(rack: &mut Rack, id: &str) -> bool {
     rack.reports(id)
@@ -59,6 +59,19 @@ fn a_controller_believes_the_contacts_over_its_log() {
     rack.start_all();
     assert_eq!(rack.position("N1"), "open");
     assert_eq!(rack.ask("log N1")["operations"][0]["position"], "closed");
+}
+
+#[test]
+fn a_program_that_is_slow_to_load_is_ready_in_five_seconds_with_its_neighbours_down() {
+    let mut rack = Rack::up();
+    ["BN", "N1", "T", "BS"].into_iter().for_each(|id| rack.kill(id));
+    let (launch, started) = (rack.launch("N1"), Instant::now());
+    rack.start_as(
+        "N1",
+        Command::new("sh").args(["-c", "sleep 2; exec \"$@\"", "sh", NODE]).args(launch.to_arguments()),
+    );
+    rack.await_ready("N1");
+    assert!(started.elapsed() < Duration::from_secs(5), "{:?}", started.elapsed());
 }
 
 #[test]
