@@ -56,6 +56,7 @@ impl Plant<'_> {
             .into_iter()
             .for_each(|section| self.burn_clear(section));
         let world = &mut self.world;
+        temporary::note_reclose(&mut world.circuit, device);
         let is_dark_above = |&side: &usize| !world.is_live(side) && world.circuit.supply[side].feed != device;
         let above = world.sections_at(device).find(is_dark_above).and_then(|side| world.causes.index(side));
         let has_supply = world.grid.ends(device).into_iter().any(|end| world.circuit.is_live(end));

@@ -23,6 +23,11 @@ pub fn spent(circuit: &Circuit, device: usize) -> Vec<usize> {
     sections
 }
 
+/// That trip did not lock out, so only another can make its faults lasting.
+pub fn note_reclose(circuit: &mut Circuit, device: usize) {
+    circuit.faults.values_mut().for_each(|fault| _ = fault.tripped.take_if(|by| *by == device));
+}
+
 /// Where the lockout may have come after the trip, a spent fault may be gone, which its next close will show.
 pub fn make_lasting(circuit: &mut Circuit, device: usize, is_at_the_trip: bool) {
     for fault in circuit.faults.values_mut().filter(|fault| fault.tripped == Some(device)) {

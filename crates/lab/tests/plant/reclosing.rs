@@ -41,6 +41,22 @@ fn a_temporary_fault_that_reaches_lockout_stays_until_its_repair() {
 }
 
 #[test]
+fn an_open_after_the_reclose_is_no_lockout_and_leaves_a_fault_temporary() {
+    let grid = grid();
+    let mut bench = Bench::new(&grid);
+    bench.strike(Strike::TemporaryFault { section: grid.section_index("n4").unwrap(), trips: 2 });
+    bench.wait(100);
+    bench.strike(Strike::Supply { source: 0, on: false });
+    assert_eq!(bench.wait(1000).last().map(|&(_, _, cause)| cause), Some(Reclose));
+    bench.command("R", Command::Move(Open));
+    bench.wait(1000);
+    bench.strike(Strike::Supply { source: 0, on: true });
+    bench.command("R", Command::Move(Closed));
+    bench.wait(10_000);
+    assert_eq!(bench.live("N3"), [true; 2]);
+}
+
+#[test]
 fn a_hold_a_hot_line_tag_or_an_open_locks_it_out() {
     for command in [
         Command::Hold,
