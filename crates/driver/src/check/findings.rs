@@ -293,7 +293,10 @@ impl Subject<'_> {
         }
         let lacks = Vec::from_iter(self.model.unaccepted().map(Lack::terms));
         match lacks.is_empty() {
-            true => (Passed, "The map has all that closing needs, or accepts its lack.".into()),
+            true => match self.unfollowed_log().filter(|_| self.seen.fault_takes.is_none()) {
+                Some((_, why)) => (Untested, format!("Its speed is timed by reading its log. {why}")),
+                None => (Passed, "The map has all that closing needs, or accepts its lack.".into()),
+            },
             false => {
                 (Failed, format!("It closes only on an order or an approval, {}.", lacks.join("; and ")))
             }

@@ -58,6 +58,8 @@ async def a_slow_relays_old_position_is_not_shown(site: Site) -> None:
 async def a_relay_is_unfit_for_as_long_as_it_is_too_slow(site: Site) -> None:
     await site.install()
     slow_down(site, "N1", 0.04)
+    status, verdicts = await check(site, *check_words(site, "N1"))
+    assert verdicts["fitness"] == "untested", verdicts
     status, verdicts = await check(site, *check_words(site, "N1"), "--read-log")
     assert (status, verdicts["fitness"]) == (1, "failed"), verdicts
     await site.start_advising()
