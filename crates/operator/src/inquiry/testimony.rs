@@ -18,12 +18,12 @@ impl<'a> Witness<'a> {
         &self.status.sides[self.side]
     }
 
-    /// None if its sensor has failed or is in doubt, or reads dark while the switch carries load.
+    /// None if its sensor has failed or is in doubt, or reads dark while the switch carries load, or its reading is old.
     pub fn voltage(&self) -> Option<bool> {
         let reading = &self.status.reading;
         let side = reading.sides[self.side];
         let is_belied = !side.live && reading.load_amps > 0 && !reading.amps_unknown;
-        (!side.voltage_failed && !self.says().is_unproven && !is_belied).then_some(side.live)
+        (!side.voltage_failed && !self.says().is_unproven && !is_belied && !reading.is_old()).then_some(side.live)
     }
 
     /// Its switch is closed and measures no current, and both its voltage sensors read dead and report no failure.
