@@ -41,9 +41,19 @@ PROMISES = {
 LOSSES = {"empty_disk", "old_disk", "new_store", "new_computer", "old_image"}
 DISK_LOSSES, STORE_LOSSES = LOSSES - {"new_store"}, {"new_store", "new_computer", "old_image"}
 FAILURES = {"full_disk", "failing_disk"}
-DRIVER_TROUBLE = {"kill_driver", "power", "pause_driver", "pause_both", "wire", "relay_restart", "slow_store", "slow_both", *STORE_LOSSES}
+DRIVER_TROUBLE = {
+    "kill_driver",
+    "power",
+    "pause_driver",
+    "pause_both",
+    "wire",
+    "relay_restart",
+    "slow_store",
+    "slow_both",
+    *STORE_LOSSES,
+}
 MODES = ("automation on", "automation off", "automation advise")
-ORDERS = {"open", "close", "release", "tag", "untag", "normalize", "repaired", *MODES}
+ORDERS = {"open", "close", "release", "tag", "untag", "normalize", "repaired", "approve", *MODES}
 # A client dates its order within this of being started, and a command reaches its relay within this of being given.
 DATING_S, COMMAND_S = 0.5, 1.25
 
@@ -52,7 +62,7 @@ def outcome(call):
     reply = call["reply"]
     if reply and reply["done"]:
         return "done"
-    parts = reply["orders"] if reply else []
+    parts = reply.get("orders") if reply else []
     is_refused = parts and all(it["outcome"] == "refused" and "Outcome unknown" not in it["detail"] for it in parts)
     return "refused" if is_refused else "unknown"
 
@@ -74,20 +84,43 @@ class Judge:
         self.feeders = {it: {paths[end][-1] for end in self.ends(it) if paths[end]} for it in self.switches}
         self.mishaps = []
         for line in self.of["mishap"]:
-            end = next((it["t"] for it in self.of["mended"] if (it["at"], it["what"]) == (line["at"], line["what"]) and it["t"] > line["t"]), inf)
+            end = next(
+                (
+                    it["t"]
+                    for it in self.of["mended"]
+                    if (it["at"], it["what"]) == (line["at"], line["what"]) and it["t"] > line["t"]
+                ),
+                inf,
+            )
             self.mishaps.append((line["at"], line["what"], line["t"], end))
         self.orders, firsts = [it for it in self.of["call"] if it["verb"] in ORDERS], {}
+        for order in [it for it in self.orders if it["at"] == "--all"]:
+            self.orders.remove(order)
+            reply = order["reply"] and {"done": order["status"] == 0}
+            for at in ("BN", "BS"):
+                self.orders.append(order | {"at": at, "id": (at, order["sent"]), "reply": reply, "is_all": True})
         for order in sorted(self.orders, key=lambda it: it["sent"]):
             order["outcome"], order["first"] = outcome(order), firsts.setdefault(order["id"], order)
             order["spent"] = order["t"] + 10 * (order["outcome"] == "unknown")
         # An id begins with the time at which it was drawn.
-        self.epoch = max((int(it["id"][:-20]) / 1000 - it["sent"] for it in self.orders), default=0)
+        self.epoch = max((int(it["id"][:-20]) / 1000 - it["sent"] for it in self.of["call"] if it["id"]), default=0)
         self.guards = list(self.find_guards())
-        for check in (self.moves, self.commands, self.answers, self.questions, self.logs, self.at_rest, self.blocks, self.ends_well):
+        for check in (
+            self.moves,
+            self.commands,
+            self.answers,
+            self.questions,
+            self.logs,
+            self.at_rest,
+            self.blocks,
+            self.ends_well,
+        ):
             check()
 
     def check(self, promise, holds, t, words, excused=False):
-        excused = excused or any(it["since"] - 0.2 < t < it["t"] + 3 and it["t"] - it["since"] > 0.15 for it in self.of["stall"])
+        excused = excused or any(
+            it["since"] - 0.2 < t < it["t"] + 3 and it["t"] - it["since"] > 0.15 for it in self.of["stall"]
+        )
         self.counts[promise]["held" if holds else "excused" if excused else "broken"] += 1
         if not holds and not excused:
             self.breaks.append((promise, t, words))
@@ -149,6 +182,8 @@ class Judge:
         for kind, at, holder, asked, start in sets:
             verbs = {"open": {"close", "release"}, "tag": {"untag"}}.get(kind) or set(MODES) - {kind}
             lifts = self.acting(verbs, [at], asked, inf, holder and (holder, "?"))
+            # With `--all`, `on` and `off` leave a feeder that only advises as it is.
+            lifts = [it for it in lifts if kind != MODES[2] or "is_all" not in it]
             ends = [it["sent"] for it in lifts if it["first"]["sent"] + DATING_S > asked or it["verb"] in MODES[1:]]
             # docs/deploy.md: one that no neighbour has heard of goes with its computer. A new store forgets an opening.
             near = self.round(*self.ends(at)) if at in self.switches else self.round(at)
@@ -174,7 +209,9 @@ class Judge:
             self.check("S6", not over, t, f"{by} {what}, and {over} pass their rating")
             if what == "closes":
                 self.check("S3", not fed & drawn, t, f"{by} closes onto {fed & drawn}")
-                told = max(it["t"] for it in self.of["plant"] if it["t"] < t and it["at"] == by and "told" in it["what"])
+                told = max(
+                    it["t"] for it in self.of["plant"] if it["t"] < t and it["at"] == by and "told" in it["what"]
+                )
                 tags = self.standing(["tag"], fed | set(self.ends(by)), told, t)
                 self.check("H7", not tags, t, f"{by} closes into {tags}")
                 if not self.acting(["close"], [by], told - COMMAND_S, t):
@@ -189,7 +226,15 @@ class Judge:
             is_ordered = what == "opens" and [it for it in self.acting(["open"], [by], t, t) if it["outcome"] == "done"]
             # An operator who feeds a part ends what the hold binds there.
             darkened = [(at, since, sections - fed) for at, since, sections in darkened]
-            if lost and (is_person or is_ordered) and not any(it["faults"] for it in self.during(t - 0.3, t + 1) if is_current or set(it["faults"]) & set(it["paths"])):
+            if (
+                lost
+                and (is_person or is_ordered)
+                and not any(
+                    it["faults"]
+                    for it in self.during(t - 0.3, t + 1)
+                    if is_current or set(it["faults"]) & set(it["paths"])
+                )
+            ):
                 darkened.append((by, t, lost))
             darkened = [it for it in darkened if t < it[1] + 3 or self.standing(["open"], [it[0]], it[1] + 3, t)]
             flowing = [it for it in state["faults"] if it in paths]
@@ -219,16 +264,20 @@ class Judge:
             if not self.acting([move], [at], t - COMMAND_S, t) and not is_owed:
                 is_ordered = self.acting(["normalize"], ["BN", "BS"], t - COMMAND_S, t)
                 modes = self.standing(MODES[2:], self.feeders[at], t, t)
+                modes = [it for it in modes if not self.acting(["approve"], [it[1]], max(it[3], t - 60), t)]
                 self.check("H11", not modes, t, f"{at} is told to {move} under {modes}", is_ordered)
                 if move == "close":
                     modes = self.standing(MODES[1:2], self.feeders[at], t, t)
+                    modes = [it for it in modes if not self.acting(["approve"], [it[1]], max(it[3], t - 60), t)]
                     self.check("H8", not modes, t, f"{at} is told to close under {modes}", is_ordered)
 
     def answers(self):
         for order in self.orders:
             verb, at, sent, t, first = (order[it] for it in ("verb", "at", "sent", "t", "first"))
             name = f"`{verb} {at} {order['holder'] or ''}` of {sent}"
-            is_in_time = order["reply"] and t - sent < (30.5 if verb == "normalize" else 5.5)
+            is_in_time = order["reply"] and t - sent < (
+                30.5 if verb in ("normalize", "approve") or "is_all" in order else 5.5
+            )
             is_crowded = len([it for it in self.orders if it["sent"] < t and it["t"] > sent]) > 1 and order["reply"]
             self.check("O1", is_in_time, t, f"{name} is late", is_crowded or self.troubled(self.switches, sent - 5, t))
             if first is not order:
@@ -256,7 +305,13 @@ class Judge:
                 shown = highest.setdefault((at, switch), [])
                 most = max((it for when, it in shown if when < sent), default=0)
                 is_sound = version >= most and meanings.setdefault((switch, version), position) == position
-                self.check("L3", is_sound, t, f"{at} shows {switch} {position} at {version}, after {most}", is_new and self.troubled(set(self.switches) - {switch}, t - 15, t))
+                self.check(
+                    "L3",
+                    is_sound,
+                    t,
+                    f"{at} shows {switch} {position} at {version}, after {most}",
+                    is_new and self.troubled(set(self.switches) - {switch}, t - 15, t),
+                )
                 shown[:] = [*shown[-8:], (t, version)]
                 if switch == at and reply.get("ready", True):
                     is_true = position in self.positions(at, sent - 0.6, t) or reply.get("travelling")
@@ -264,7 +319,9 @@ class Judge:
             if verb == "switch" and reply["ready"]:
                 is_restoring = self.troubled([at], sent - 8, t, STORE_LOSSES)
                 if self.standing(["open"], [at], sent - 1, t):
-                    self.check("H16", reply["held"], t, f"{at} is not held", is_restoring or self.troubled([at], sent - 2, t))
+                    self.check(
+                        "H16", reply["held"], t, f"{at} is not held", is_restoring or self.troubled([at], sent - 2, t)
+                    )
                 for kind, *_ in self.standing(MODES[1:], self.feeders[at], sent, t):
                     is_shown = reply["advise_only"] or (reply["automation_off"] and kind == MODES[1])
                     self.check("H16", is_shown, t, f"{at} has lost `{kind}`", is_restoring)
@@ -290,7 +347,12 @@ class Judge:
             is_lost = self.troubled([at], since, t, DISK_LOSSES)
             kept = [it for it in older if rows and it["version"] >= rows[0]["version"]]
             self.check("L1", all(it in rows for it in kept), t, f"{at}'s log has lost a move", is_lost)
-            self.check("L1", rows and rows[-1]["position"] in self.positions(at, call["sent"] - 1, t), t, f"{at}'s log ends wrongly")
+            self.check(
+                "L1",
+                rows and rows[-1]["position"] in self.positions(at, call["sent"] - 1, t),
+                t,
+                f"{at}'s log ends wrongly",
+            )
             for row in (it for it in rows if it not in older and it["timed"] and it["why"] != "found_so"):
                 self.was_made(at, row)
             ids = Counter(it["order"] for it in rows if it["why"] == "order")
@@ -321,14 +383,20 @@ class Judge:
         """Returns when the last lift was sent, if it was done and nothing may have set the protection since."""
         holders = holder and [holder]
         done = [it for it in self.acting(lifts, [at], 0, t, holders) if it["outcome"] == "done" and it["first"] is it]
-        since = max((it["sent"] for it in done), default=0)
+        since = max((it["sent"] for it in done if "is_all" not in it), default=0)
         is_set = [it for it in self.acting(sets, [at], since, t, holders)]
         return None if is_set or any(since - 1 < it["t"] < t for it in self.persons(at)) else since
+
+    def has_unsent_move(self, start, end):
+        """docs/relays.md: a move that the relay never got becomes overdue, and waits for the handle."""
+        replies = [it["reply"] for it in self.of["call"] if it["verb"] == "status" and start <= it["sent"] < end]
+        stuck = [it["id"] for reply in replies if reply for it in reply["conditions"] if it["kind"] == "switch_stuck"]
+        return self.troubled(stuck, 0, end, DRIVER_TROUBLE)
 
     def at_rest(self):
         for settled, looked in zip(self.of["settled"], self.of["looked"], strict=False):
             state = self.during(settled["t"], looked["t"])[-1]
-            if state["t"] > settled["t"] - 2.5:
+            if state["t"] > settled["t"] - 2.5 or self.has_unsent_move(settled["t"], looked["t"]):
                 continue
             for call in (it for it in self.of["call"] if settled["t"] <= it["sent"] < looked["t"]):
                 verb, at, t, reply = (call[it] for it in ("verb", "at", "t", "reply"))
@@ -348,9 +416,25 @@ class Judge:
                 elif reply and verb == "status":
                     listed = {(it["kind"], it["id"]) for it in reply["conditions"]}
                     true = {("dark", it) for it in self.load if it not in state["paths"]}
-                    true |= {("off_normal", it) for it, spec in self.switches.items() if {spec["normal"]} != self.positions(it, t, t)}
+                    true |= {
+                        ("off_normal", it)
+                        for it, spec in self.switches.items()
+                        if {spec["normal"]} != self.positions(it, t, t)
+                    }
                     true |= {("held", it) for it in self.switches if self.standing(["open"], [it], t, t)}
-                    unfounded = {"dark", "off_normal", "silent", "unknown", "parallel", "loop", "line_open", "sensor_failed", "switch_stuck", "tag_unconfirmed", "reclose_blocked"}
+                    unfounded = {
+                        "dark",
+                        "off_normal",
+                        "silent",
+                        "unknown",
+                        "parallel",
+                        "loop",
+                        "line_open",
+                        "sensor_failed",
+                        "switch_stuck",
+                        "tag_unconfirmed",
+                        "reclose_blocked",
+                    }
                     wrong = (true - listed) | {it for it in listed - true if it[0] in unfounded}
                     self.check("A1", not wrong, t, f"`status` is wrong about {sorted(wrong)}")
                 elif reply and verb == "switch":
@@ -369,7 +453,9 @@ class Judge:
         elif named := re.match(r"A hot-line tag hangs on (\w+)", detail):
             tags = [tag["section"] for it in calls if it["verb"] == "tags" for tag in it["reply"]["tags"]]
             self.check("D10", named[1] in tags, t, words)
-        elif named := re.match(r"The feeder of (\w+) is on advise only|Automation is off on the feeder of (\w+)", detail):
+        elif named := re.match(
+            r"The feeder of (\w+) is on advise only|Automation is off on the feeder of (\w+)", detail
+        ):
             mode = "advise_only" if named[1] else "automation_off"
             self.check("D10", shown.get(named[1] or named[2], {}).get(mode, True), t, words)
         if reply["state"] == "live":
@@ -388,8 +474,12 @@ class Judge:
     def stays_lifted(self, at, t, reply):
         since = self.is_lifted(["close", "release"], ["open"], at, t)
         if since is not None:
-            is_excused = self.troubled([at], since - 1, t, DRIVER_TROUBLE | LOSSES) or self.troubled([at], since - 30, t, STORE_LOSSES)
-            self.check("O5", not reply["held"], t, f"{at} is held by {reply['held_by']}, though lifted at {since}", is_excused)
+            is_excused = self.troubled([at], since - 1, t, DRIVER_TROUBLE | LOSSES) or self.troubled(
+                [at], since - 30, t, STORE_LOSSES
+            )
+            self.check(
+                "O5", not reply["held"], t, f"{at} is held by {reply['held_by']}, though lifted at {since}", is_excused
+            )
         times = [self.is_lifted(MODES[:1], MODES[1:], it, t) for it in self.feeders[at]]
         if None not in times:
             is_on = not reply["advise_only"] and not reply["automation_off"]
@@ -401,14 +491,24 @@ class Judge:
             is_known = self.troubled([line["at"]], 0, line["t"], {"old_image"})
             self.check("D14", False, line["t"], f"the sound relay of {line['at']} is called unfit", is_known)
         for line in self.of["put_back"]:
-            self.check("D14", not line["left"], line["t"], f"left: {[(it['kind'], it['id'], it['detail']) for it in line['left']]}")
+            self.check(
+                "D14",
+                not line["left"],
+                line["t"],
+                f"left: {[(it['kind'], it['id'], it['detail']) for it in line['left']]}",
+            )
         for line in self.of["probed"]:
             state, fault = self.during(line["t"], line["t"])[-1], line["at"]
             usable = [it for it in self.switches if fault not in self.ends(it)]
             owed = set(self.paths(usable, state["sources"])[0]) - set(state["paths"])
-            is_full = sum(self.load[it] for it in state["paths"] if "BS" in state["paths"][it]) + 700 > self.switches["BS"]["rating_kw"]
+            is_full = (
+                sum(self.load[it] for it in state["paths"] if "BS" in state["paths"][it]) + 700
+                > self.switches["BS"]["rating_kw"]
+            )
             is_healed = line["why"].get("state") == "faulted" and (not owed or is_full)
-            self.check("D6", is_healed, line["t"], f"after a fault on {fault}, {owed} stay dark: {line['why'].get('detail')}")
+            self.check(
+                "D6", is_healed, line["t"], f"after a fault on {fault}, {owed} stay dark: {line['why'].get('detail')}"
+            )
         for line in self.of["done"]:
             for name, exits in line["exits"].items():
                 self.check("L11", set(exits) <= {-9, 2}, line["t"], f"{name} exited with {exits}")

@@ -21,7 +21,7 @@ from random import Random
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "known-issues"))
-from harness.case import REPO
+from harness.case import BIN, REPO
 from harness.grids import grid_of
 from harness.relays import Plant
 from harness.site import Site
@@ -40,6 +40,7 @@ STYLES = {
     "relays": ["local", "local", "relay_restart", "wire", "kill_driver", "kill", "pause_driver"],
     "pauses": ["pause", "pause_driver", "pause_both", "cut", "link", "deaf", "mute"],
 }
+OWN_CLOCKS = ["unshare", "--map-current-user", "--time"]
 TROUBLE_S, REST_S = 16, 7
 
 
@@ -87,7 +88,7 @@ class Disk:
 
 
 class Radios:
-    """Each controller is provisioned with an address here, and listens on another. Clients are never cut off."""
+    """Each controller is provisioned with an address here, and listens on another."""
 
     def __init__(self, dice):
         self.dice, self.loop, self.cuts = dice, asyncio.get_running_loop(), Counter()
@@ -119,11 +120,14 @@ class Radios:
             self.clients[origin] = self.bind(("127.0.0.1", 0))
             self.loop.add_reader(self.clients[origin], self.outward, self.clients[origin], origin)
             self.loop.call_later(40, self.forget, origin)
-        self.send(self.clients[origin], data, self.backs[switch])
+        # Some calls come again much later.
+        for delay in [0, self.dice.uniform(0, 9)][: 1 + (self.dice.random() < 0.1)]:
+            if delay or not self.cuts["room", switch]:
+                self.loop.call_later(delay, self.send, self.clients[origin], data, self.backs[switch])
 
     def outward(self, port, client):
         data, origin = port.recvfrom(65536)
-        if origin in self.names:
+        if origin in self.names and not self.cuts[self.names[origin], "room"]:
             self.send(self.fronts[self.names[origin]], data, client)
 
     def forget(self, origin):
@@ -228,7 +232,7 @@ class Poles(Site):
         self.busy.add(switch)
         self.keep("mishap", at=switch, what=what)
         node, driver = self.nodes[switch], self.drivers[switch]
-        others = [it for it in self.ends if it != switch]
+        others = [it for it in self.ends if it != switch] + ["room"] * (self.dice.random() < 0.4)
         if what in ("cut", "deaf", "mute", "link"):
             if what == "link":
                 others = [self.dice.choice([it for it in self.round(*self.ends[switch]) if it != switch])]
@@ -303,6 +307,14 @@ class Poles(Site):
                 await self.must(self.kind(switch), "commission", home, "--state", store)
         if what in ("power", *STORES):
             (self.folder / f"{switch}.page").unlink(missing_ok=True)
+            self.reset_uptime(switch)
+
+    def reset_uptime(self, switch):
+        """After a real loss of power the computer's clocks begin again. A time namespace gives that."""
+        offset = str(2 - int(time.monotonic()))
+        for service in (self.nodes[switch], self.drivers[switch]) if self.resets_uptime else ():
+            first = next(place for place, word in enumerate(service.words) if word.startswith(str(BIN)))
+            service.words[:first] = [*OWN_CLOCKS, "--boottime", offset, "--monotonic", offset]
 
     async def take_images(self):
         for switch in self.ends:
@@ -348,8 +360,11 @@ class Poles(Site):
     async def dispatcher(self):
         await self.nap(1, 3, 6)
         breaker = self.dice.choice(["BN", "BS"])
-        verb = self.dice.choice([*["automation on"] * 3, "automation off", "automation advise", "normalize"])
-        await self.own(("mode", breaker), self.give(verb, breaker))
+        verb = self.dice.choice([*["automation on"] * 3, "automation off", "automation advise", "normalize", "approve"])
+        if verb.startswith("automation") and self.dice.random() < 0.4:
+            await self.own("modes", self.call(verb, "--all"))
+        else:
+            await self.own("modes", self.give(verb, breaker))
 
     async def weather(self):
         await self.nap(1, 3, 6)
@@ -407,7 +422,9 @@ class Poles(Site):
 
     async def asker(self):
         verb = self.dice.choice(["switch"] * 4 + ["view", "view", "why", "why", "tags"])
-        await self.call(verb, "" if verb == "tags" else self.dice.choice(self.sections if verb == "why" else [*self.ends]))
+        await self.call(
+            verb, "" if verb == "tags" else self.dice.choice(self.sections if verb == "why" else [*self.ends])
+        )
         await self.nap(0.3)
 
     async def gremlin(self):
@@ -449,6 +466,10 @@ class Poles(Site):
                 break
             for switch in self.ends if any("not fit" in it["detail"] for it in conditions) else []:
                 await self.trust_log(switch)
+            for relay in (self.relays[it["id"]] for it in conditions if it["kind"] == "switch_stuck"):
+                relay.pull_handle()
+                await sleep(0.5)
+                relay.raise_handle()
             tags = {(tag["section"], tag["holder"] or "?") for it in conditions for tag in it.get("tags", [])}
             await gather(
                 *(self.give("untag", *it) for it in tags), *(self.give("automation on", it) for it in ("BN", "BS"))
@@ -472,8 +493,8 @@ class Poles(Site):
         self.mishaps, self.has_lost_store, self.aim = STYLES[style], False, self.dice.choice([0.2, 0.5, 0.8])
         self.hot, self.until_s = self.dice.choice([*self.ends]), self.now() + TROUBLE_S
         kinds = self.dice.sample(["switcher", "switcher", "crew", "crew", "dispatcher", "weather", "weather"], 3)
-        if self.dice.random() < 0.4:
-            kinds, self.aim = ["crew", "crew", "gremlin", "gremlin"], 0.5
+        if self.dice.random() < 0.5:
+            kinds = [*self.dice.choice([["crew", "crew"], ["dispatcher"] * 3 + ["weather"]]), "gremlin", "gremlin"]
         kinds += self.dice.sample(["person", "supply", "repeater", "gremlin", "gremlin", "weather"], 2)
         self.keep("episode", style=style, kinds=kinds, hot=self.hot)
 
@@ -508,18 +529,22 @@ class Poles(Site):
 
     async def play(self, seconds):
         self.hung = set()
+        probe = await asyncio.create_subprocess_exec(*OWN_CLOCKS, "true")
+        self.resets_uptime = await probe.wait() == 0
         self.build()
         library = self.folder / "disk.so"
         words = ["cc", "-shared", "-fPIC", "-o", library, REPO / "known-issues/harness/disk.c", "-ldl"]
         await asyncio.to_thread(subprocess.run, words, check=True)
         for switch, relay in self.relays.items():
             relay.shows_travel = self.dice.random() < 0.3
-            for disks, (name, under) in zip((self.node_disks, self.driver_disks), self.files(switch).items(), strict=True):
+            for disks, (name, under) in zip(
+                (self.node_disks, self.driver_disks), self.files(switch).items(), strict=True
+            ):
                 disks[switch] = Disk(library, under, self.folder / f"{switch}.{name}.health")
         await self.up()
         await self.order("untag n4 --unknown-holders")
         self.plant.keep = self.keep
-        self.keep("begin", seed=self.seed, protocols=self.protocols, loss=self.radios.loss)
+        self.keep("begin", seed=self.seed, protocols=self.protocols, loss=self.radios.loss, reboots=self.resets_uptime)
         self.plant.settle()
         watch = asyncio.create_task(self.watch_stalls())
         await self.take_images()
@@ -541,3 +566,5 @@ async def main(folder, seed, seconds, first_port):
 
 if __name__ == "__main__":
     asyncio.new_event_loop().run_until_complete(main(*sys.argv[2:]))
+    # The relays' tasks would fail noisily in an orderly exit.
+    os._exit(0)

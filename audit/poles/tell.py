@@ -19,6 +19,8 @@ for line in map(json.loads, (folder / "record.jsonl").read_text().splitlines()):
     reply, words = line["reply"] or {}, f"{line['t']} ({line['sent']}) {line['verb']} {line['at']}"
     if line["verb"] in ORDERS:
         details = {it["detail"] for it in reply.get("orders", [])} - {None}
-        print(words, line["holder"] or "", line["id"][-4:], outcome(line).upper(), *details, line["error"] or "")
+        print(
+            words, line["holder"] or "", (line["id"] or "")[-4:], outcome(line).upper(), *details, line["error"] or ""
+        )
     elif line["verb"] in questions or f"{line['verb']}:{line['at']}" in questions:
         print(words, json.dumps({key: it for key, it in reply.items() if it}).replace('"', "")[:700])
