@@ -38,7 +38,7 @@ PROMISES = {
     "D14": "all can be put back by the manual's steps",
     "L11": "no program crashes",
 }
-LOSSES = {"empty_disk", "old_disk", "new_store", "new_computer", "old_image"}
+LOSSES = {"empty_disk", "old_disk", "corrupt_disk", "new_store", "new_computer", "old_image"}
 DISK_LOSSES, STORE_LOSSES = LOSSES - {"new_store"}, {"new_store", "new_computer", "old_image"}
 FAILURES = {"full_disk", "failing_disk"}
 DRIVER_TROUBLE = {
@@ -214,10 +214,10 @@ class Judge:
                 )
                 tags = self.standing(["tag"], fed | set(self.ends(by)), told, t)
                 self.check("H7", not tags, t, f"{by} closes into {tags}")
-                if not self.acting(["close"], [by], told - COMMAND_S, t):
-                    for at, since, sections in darkened:
-                        if self.standing(["open"], [at], min(told, since + 3), t) and since < told:
-                            self.check("H2", not fed & sections, t, f"{by} feeds {fed & sections}, behind {at}")
+                is_own = not self.acting(["close"], [by], told - COMMAND_S, t)
+                for at, since, sections in darkened:
+                    if is_own and self.standing(["open"], [at], min(told, since + 3), t) and since < told:
+                        self.check("H2", not fed & sections, t, f"{by} feeds {fed & sections}, behind {at}")
             if what == "recloses":
                 tags = self.standing(["tag"], fed, t - 0.3, t)
                 self.check("H7", not tags, t, f"{by} recloses into {tags}")
@@ -442,7 +442,11 @@ class Judge:
                 elif reply and verb == "tags":
                     for tag in (it for it in reply["tags"] if it["holder"]):
                         since = self.is_lifted(["untag"], ["tag"], tag["section"], t, tag["holder"])
-                        is_old = since is not None and self.troubled(self.round(tag["section"]), since - 1, t, LOSSES)
+                        is_doubted = any(
+                            it["whose"] == "unknown" for it in reply["tags"] if it["switch"] == tag["switch"]
+                        )
+                        losses = LOSSES | FAILURES if is_doubted else STORE_LOSSES
+                        is_old = since is not None and self.troubled([tag["switch"]], since - 1, t, losses)
                         self.check("O5", since is None, t, f"{tag} is back, though lifted at {since}", is_old)
 
     def reason(self, at, t, reply, since, until, words):

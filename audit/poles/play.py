@@ -33,7 +33,7 @@ AILING = ["slow_disk", "slow_store", "slow_both", "full_disk", "failing_disk"]
 STYLES = {
     "restarts": ["kill", "kill_driver", "power", "power", "blackout"],
     "brief": BRIEF,
-    "disks": [*DISKS, *DISKS, "kill", "power", "cut", "link", "pause"],
+    "disks": [*DISKS, *DISKS, "corrupt_disk", "kill", "power", "cut", "link", "pause"],
     "stores": [*STORES, "kill", "cut", "link", "pause"],
     "all": [*BRIEF, *DISKS, *DISKS, *STORES, *AILING, "blackout"],
     "ailing": [*AILING, *AILING, "power", "link"],
@@ -261,7 +261,13 @@ class Poles(Site):
                     it.signal(number)
                 await sleep(for_s * (number == signal.SIGSTOP))
         else:
-            victims = [node] if what in ("kill", *DISKS) else [driver] if what == "kill_driver" else [node, driver]
+            victims = (
+                [node]
+                if what in ("kill", "corrupt_disk", *DISKS)
+                else [driver]
+                if what == "kill_driver"
+                else [node, driver]
+            )
             for it in victims:
                 it.stop()
             await self.until(lambda: all(it.process.poll() is not None for it in victims), 5)
@@ -295,6 +301,12 @@ class Poles(Site):
         if what in (*DISKS, "new_computer", "old_image"):
             shutil.rmtree(home / "disk")
             (home / "disk").mkdir()
+        for file in sorted((home / "disk").iterdir()) if what == "corrupt_disk" else ():
+            data = bytearray(file.read_bytes())
+            used = len(data.rstrip(b"\0"))
+            for _ in range(self.dice.choice([0, 1, 20]) if used else 0):
+                data[self.dice.randrange(used)] ^= self.dice.randrange(1, 256)
+            file.write_bytes(data)
         if what in ("old_disk", "old_image"):
             shutil.copytree(image / "disk", home / "disk", dirs_exist_ok=True)
             self.keep("image", at=switch, name=image.name)
@@ -316,16 +328,22 @@ class Poles(Site):
             first = next(place for place, word in enumerate(service.words) if word.startswith(str(BIN)))
             service.words[:first] = [*OWN_CLOCKS, "--boottime", offset, "--monotonic", offset]
 
+    async def archivist(self):
+        await self.nap(4, 8)
+        await self.take_images()
+
     async def take_images(self):
-        for switch in self.ends:
+        for switch in set(self.ends) - self.busy:
+            self.busy.add(switch)
             home, store = self.files(switch).values()
-            image = self.folder / "images" / switch / f"{self.now():07.1f}"
-            for old in sorted(image.parent.glob("*"))[:-2]:
+            image = self.folder / "images" / switch / f"{self.now():09.3f}"
+            for old in sorted(image.parent.glob("*"))[:-3]:
                 shutil.rmtree(old)
             with contextlib.suppress(shutil.Error):
                 await asyncio.to_thread(shutil.copytree, home / "disk", image / "disk")
             with contextlib.suppress(shutil.Error):
                 await asyncio.to_thread(shutil.copytree, store, image / "store")
+            self.busy.remove(switch)
 
     # Clients. One at a time works each protection, so the record shows what must stand.
 
@@ -502,7 +520,7 @@ class Poles(Site):
             while self.now() < self.until_s:
                 await getattr(self, kind)()
 
-        await gather(*map(work, [*kinds, "asker", "asker"]))
+        await gather(*map(work, [*kinds, "asker", "asker", "archivist"]))
         await gather(*self.tasks)
         self.keep("calm")
         await sleep(REST_S)
