@@ -68,6 +68,8 @@ def outcome(call):
 
 
 class Judge:
+    until = inf
+
     def __init__(self, folder):
         grid = json.loads((folder / "grid.json").read_text())
         self.switches = {it["id"]: it for it in grid["switches"]}
@@ -75,6 +77,9 @@ class Judge:
         self.of, self.counts, self.breaks = defaultdict(list), defaultdict(Counter), []
         for line in map(json.loads, (folder / "record.jsonl").read_text().splitlines()):
             self.of[line["ev"]].append(line)
+        if not self.of["done"]:
+            # An order that was under way when the record stopped is not in it.
+            self.until = self.of["calm"][-1]["t"] if self.of["calm"] else 0
         self.states = self.of["state"]
         self.times = [it["t"] for it in self.states]
         for state in self.states:
@@ -118,6 +123,8 @@ class Judge:
             check()
 
     def check(self, promise, holds, t, words, excused=False):
+        if t > self.until:
+            return
         excused = excused or any(
             it["since"] - 0.2 < t < it["t"] + 3 and it["t"] - it["since"] > 0.15 for it in self.of["stall"]
         )
@@ -188,9 +195,9 @@ class Judge:
             # docs/deploy.md: one that no neighbour has heard of goes with its computer. A new store forgets an opening.
             near = self.round(*self.ends(at)) if at in self.switches else self.round(at)
             for place, what, began, _ in self.mishaps:
-                if what in STORE_LOSSES and place in near and began > asked - 8:
-                    if began < start + 8 and self.troubled(near, asked - 3, min(began + 0.01, start + 1)):
-                        ends.append(began)
+                is_lost = what in STORE_LOSSES and place in near and asked - 8 < began < start + 8
+                if is_lost and self.troubled(near, asked - 3, min(began + 0.01, start + 1)):
+                    ends.append(began)
             yield kind, at, holder, start, min(ends, default=inf)
 
     def standing(self, kinds, places, start, end):

@@ -60,7 +60,7 @@ def make_grid(dice):
         ("T", "n3", "s2", dice.choice(["switch", "recloser"])),
     ]
     rows += dice.choice([[], [("T2", "n2", "s1", "switch")], [("N3", "n2", "n4", "switch")]])
-    grid = grid_of(*rows)
+    grid = grid_of(*rows) | {"reach": dice.choice([1, 1, 2])}
     for switch in grid["switches"]:
         if switch["kind"] == "switch":
             switch["operate_ms"] = dice.choice([150, 400, 1000])
