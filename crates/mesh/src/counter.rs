@@ -11,7 +11,7 @@ const START_SKIP: u64 = 4 * RESERVE;
 /// How far the saved watermark may lag the one in use.
 pub const WATERMARK_MAY_LAG: u64 = 2 * START_SKIP;
 /// These leave room to count upward from the wildest watermark or disk, and from the wildest neighbour.
-const HIGHEST_AT_START: u64 = 1 << 60;
+pub const HIGHEST_AT_START: u64 = 1 << 60;
 pub const HIGHEST_HEARD: u64 = 1 << 62;
 
 #[derive(Clone, Debug)]
