@@ -2,10 +2,6 @@
 
 These were traced in the simulator. No fix was built for any of them.
 
-**A repair report in a freeze.** The record is reset before the freeze, and `cleared` is written 1 µs after waking, ahead of the first new reading. That reading blocks the section again.
-A process can freeze between any last check and its write, so the run with a new fault and the run without are the same to it. The trace needs the time of the decision.
-To date every word at a waking from before the freeze would also pass a controller that acts on a stale report, so the checker was left as it is.
-
 **Generation and a dead sensor at the breaker.** The breaker can't tell how long the island lasted. A second fault just below it, late in the shot, would give nearly the same records, so its section stays a suspect.
 `ask why` now [says so](bugs/fault-records/a-sensor-that-flickers-in-an-island-gets-a-healthy-section-located.md).
 

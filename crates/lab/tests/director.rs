@@ -78,7 +78,7 @@ fn the_crew_repeats_a_repair_to_running_controllers_until_it_is_cleared() {
     let grid = common::grid();
     let events = r#"{"at_ms": 0, "do": "fault", "section": "n2"}, {"at_ms": 0, "do": "kill", "switch": "N1"},
         {"at_ms": 0, "do": "pause", "switch": "R"}, {"at_ms": 1000, "do": "repair", "section": "n2"}"#;
-    let cleared = Ev::Cleared { by: L, section: grid.section_index("n2").unwrap() };
+    let cleared = Ev::Cleared { by: L, section: grid.section_index("n2").unwrap(), age_ms: 0.0 };
     let repaired = Order::Repaired(larkspur_grid::Side::A);
     assert_eq!(
         orders(cues(&grid, events, &[(1600, cleared)])),

@@ -77,9 +77,11 @@ pub enum Ev {
         by: usize,
         section: usize,
     },
+    /// The controller decided so `age_ms` ago, and has been frozen since.
     Cleared {
         by: usize,
         section: usize,
+        age_ms: f64,
     },
     /// A client's word that the section is repaired, first given `age_ms` ago. It may be false.
     RepairReport {
@@ -248,8 +250,7 @@ pub(crate) const RECORDS: &[(&str, ReadEv)] = &[
         Ok(Some(Ev::View { by, switch, position, version: version(o)? }))
     }),
     ("repair_report", |o, _| {
-        let (section, age_ms) =
-            (o.need("section")?.section()?, o.optional("age_ms", Item::ms)?.unwrap_or(0.0));
+        let (section, age_ms) = (section(o)?, age_ms(o)?);
         Ok(Some(Ev::RepairReport { by: by(o)?, section, age_ms }))
     }),
     ("event", |o, t| Ok(event(o, t)?.map(Ev::Event))),
@@ -280,7 +281,7 @@ pub(crate) const RECORDS: &[(&str, ReadEv)] = &[
     }),
     ("recovered", |o, _| Ok(Some(Ev::Recovered { by: by(o)?, version: version(o)? }))),
     ("located", |o, _| Ok(Some(Ev::Located { by: by(o)?, section: section(o)? }))),
-    ("cleared", |o, _| Ok(Some(Ev::Cleared { by: by(o)?, section: section(o)? }))),
+    ("cleared", |o, _| Ok(Some(Ev::Cleared { by: by(o)?, section: section(o)?, age_ms: age_ms(o)? }))),
     ("refused", |o, _| refusal(o).map(|refusal| Some(Ev::Refused(Box::new(refusal))))),
     ("served", |o, _| {
         let (by, request) = (by(o)?, o.need("do")?.word()?);
@@ -315,6 +316,10 @@ fn switch(object: &mut Object<'_>) -> Result<usize, InputError> {
 
 fn section(object: &mut Object<'_>) -> Result<usize, InputError> {
     object.need("section")?.section()
+}
+
+fn age_ms(object: &mut Object<'_>) -> Result<f64, InputError> {
+    Ok(object.optional("age_ms", Item::ms)?.unwrap_or(0.0))
 }
 
 fn version(object: &mut Object<'_>) -> Result<u64, InputError> {
@@ -452,7 +457,13 @@ impl RecordFields for Record {
                 visit(Field::Position(position));
                 visit(Field::Version(version));
             }
-            Ev::Located { section, .. } | Ev::Cleared { section, .. } => visit(Field::Section(section)),
+            Ev::Located { section, .. } => visit(Field::Section(section)),
+            Ev::Cleared { section, age_ms, .. } => {
+                visit(Field::Section(section));
+                if age_ms > 0.0 {
+                    visit(Field::AgeMs(age_ms));
+                }
+            }
             Ev::Refused(ref refusal) => {
                 visit(Field::Sections(Cow::Borrowed(&refusal.sections)));
                 visit(Field::Reason(refusal.reason));

@@ -24,6 +24,18 @@ fn only_a_repaired_section_may_be_cleared() {
 }
 
 #[test]
+fn a_clearing_is_judged_when_it_was_decided() {
+    let again = format!(
+        "{ISOLATED}; 3000 repair n1; 3500 closes BN; 5000 fault n1; 5080 trips BN; 5110 located BN n1"
+    );
+    bench().keeps(RightVerdicts, &format!("{again}; 6000 cleared BN n1 age_ms=1001"));
+    for age_ms in [0, 1000] {
+        let script = format!("{again}; 6000 cleared BN n1 age_ms={age_ms}");
+        bench().breaks(RightVerdicts, &script, "not been repaired");
+    }
+}
+
+#[test]
 fn an_earlier_repair_does_not_clear_a_new_fault() {
     let again = "3000 repair n1; 3100 cleared BN n1; 3500 closes BN; 5000 fault n1; 5080 trips BN; 5110 located BN n1";
     bench().breaks(RightVerdicts, &format!("{ISOLATED}; {again}; 6000 cleared BN n1"), "not been repaired");

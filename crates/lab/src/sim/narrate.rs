@@ -7,8 +7,13 @@ use larkspur_mesh::Event;
 use larkspur_scenario::{Ev, SensorReport};
 
 /// None for what the trace leaves out: marks, warnings, and the ends of orders that no scenario's operator gave.
-/// There is no director before time 0.
-pub fn narrate(grid: &Grid, folder: &Folder, event: Event, director: Option<&Director>) -> Option<Ev> {
+/// `age_ms` is the time since the poll that gave the event. There is no director before time 0.
+pub fn narrate(
+    grid: &Grid,
+    folder: &Folder,
+    (event, age_ms): (Event, f64),
+    director: Option<&Director>,
+) -> Option<Ev> {
     let by = folder.switch;
     let switch = |edge: EdgeIx| folder.domain_switches.get(usize::from(edge)).map(|&switch| switch as usize);
     let section = |cell: CellIx| grid.section_index(&folder.slice.domain.cells.get(usize::from(cell))?.id);
@@ -18,7 +23,7 @@ pub fn narrate(grid: &Grid, folder: &Folder, event: Event, director: Option<&Dir
         Event::Unsure(edge) => Ev::Unsure { by, switch: switch(edge)? },
         Event::Ack(entry) => Ev::Ack { by, position: entry.position, version: entry.version },
         Event::Located(cell) => Ev::Located { by, section: section(cell)? },
-        Event::Cleared(cell) => Ev::Cleared { by, section: section(cell)? },
+        Event::Cleared(cell) => Ev::Cleared { by, section: section(cell)?, age_ms },
         Event::Refused(cells, refusal) => {
             refused(by, cells.into_iter().filter_map(section).collect(), refusal, None)
         }

@@ -171,7 +171,7 @@ impl<'a> Story<'a> {
             Report::Synced(Entry { version, .. }) => Ev::Synced { by, version },
             Report::Ack(Entry { position, version }) => Ev::Ack { by, position, version },
             Report::Located(key) => Ev::Located { by, section: section(key)? },
-            Report::Cleared(key) => Ev::Cleared { by, section: section(key)? },
+            Report::Cleared(key) => Ev::Cleared { by, section: section(key)?, age_ms: 0.0 },
             Report::Sensor(detail) => Ev::Sensor(Box::new(SensorReport { by, switch: by, detail })),
             Report::Refused(keys, refusal) => {
                 refused(by, keys.into_iter().filter_map(section).collect(), refusal, None)

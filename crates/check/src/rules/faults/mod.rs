@@ -46,8 +46,8 @@ struct Repair {
     /// When the section was first cleared or live.
     heard_at: Option<f64>,
     cleared_by: Vec<usize>,
-    /// A new fault has drawn current since.
-    overtaken: bool,
+    /// When a new fault first drew current since.
+    overtaken_at: Option<f64>,
     /// A temporary fault went by itself. Each controller sees the voltage that proves it, with no word to wait for.
     is_burnt_clear: bool,
 }
@@ -89,7 +89,7 @@ impl Faults {
         for &section in &change.drawing {
             let standing = self.0.entry(section).or_default();
             standing.is_taken_over = false;
-            standing.repair.iter_mut().for_each(|repair| repair.overtaken = true);
+            standing.repair.iter_mut().for_each(|repair| _ = repair.overtaken_at.get_or_insert(world.now));
             standing.is_falsely_reported = false;
             if world.circuit.faults[&section].first_current == Some(world.now)
                 && standing.unisolated != Some(world.now)
@@ -117,7 +117,8 @@ impl Faults {
         let heard_at = world.is_in_service(section).then_some(world.now);
         // The crew reports a repair until the section is cleared or live.
         standing.located_at.take_if(|_| heard_at.is_some());
-        standing.repair = Some(Repair { heard_at, cleared_by: Vec::new(), overtaken: false, is_burnt_clear });
+        standing.repair =
+            Some(Repair { heard_at, cleared_by: Vec::new(), overtaken_at: None, is_burnt_clear });
         standing.is_falsely_reported = false;
         standing.close_cases(docket, Excuse::Superseded);
     }
@@ -147,7 +148,15 @@ impl Faults {
         docket.record(Promise::RightVerdicts, world.now, finding);
     }
 
-    pub fn cleared(&mut self, world: &mut World, docket: &mut Docket, by: usize, section: usize) {
+    /// The controller decided so `age_ms` ago.
+    pub fn cleared(
+        &mut self,
+        world: &mut World,
+        docket: &mut Docket,
+        by: usize,
+        section: usize,
+        age_ms: f64,
+    ) {
         let standing = self.0.entry(section).or_default();
         standing.doubted_at = Some(world.now);
         let own_verdict = standing.locators.extract_if(.., |(locator, _)| *locator == by).last();
@@ -159,12 +168,14 @@ impl Faults {
                 .misjudged_until
                 .is_some_and(|until| own_verdict.map_or(world.now - HEARING_MS, |(_, at)| at) <= until);
         let finding = match &mut standing.repair {
-            Some(repair) if !repair.overtaken => {
+            Some(repair) if repair.overtaken_at.is_none() => {
                 repair.heard_at.get_or_insert(world.now);
                 repair.cleared_by.push(by);
                 standing.located_at = None;
                 Finding::Held
             }
+            // The new fault stands as it did.
+            Some(repair) if repair.overtaken_at > Some(world.now - age_ms) => Finding::Held,
             // It takes back its verdict on the earlier fault, which was repaired.
             Some(_) if own_verdict.is_some() && !is_founded => Finding::Excused(Excuse::Superseded),
             _ if standing.is_falsely_reported => {
