@@ -3,7 +3,8 @@
 //! Word of an operator's close can be cut off, so its absence shows nothing. The switch goes on barring the line until the
 //! answer has come from all of it that another supply could have reached. So does each switch that stands open
 //! inside the line, once it has its leave, since an operator may close the held switch with no roll call.
-//! If the line above it is live again by then, it also calls round through that, to the other branches.
+//! If the line above it is live again by then, it also calls round through that, to the other branches. No other answer is
+//! needed if the switches up to a source all saw that source's loss darken the line.
 //!
 //! A call can also go up the line, to date the holds that darkened it. `super::dates` has its answers.
 
@@ -20,14 +21,22 @@ pub struct RollCall {
     pub calls: Vec<Call>,
     /// The calls to which it answers that nothing has been fed, here or beyond it.
     pub answered: Vec<u32>,
-    /// The calls round the line to which it answers that a part was fed.
-    pub denied: Vec<u32>,
+    /// The calls round the line that it settles, whatever the others would answer.
+    pub settled: Vec<(u32, Finding)>,
     /// A silent controller beyond it, for which a call is waiting.
     pub awaited: Option<Key>,
     /// It stands open, and no held line runs on through it. A call needs no answer from it.
     pub ends_line: bool,
     /// Part of the last outage was fed, so a call round the line needs its answer all the same.
     pub was_part_fed: bool,
+}
+
+/// Of a section's last outage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Finding {
+    PartWasFed,
+    /// So no hold darkened it.
+    FellWithSource,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -39,6 +39,14 @@ pub fn outlasts_supply(reading: &Reading, side: Side) -> bool {
     fed_last(reading, side).is_some_and(|it| it.cause == Cause::Supply) && !fell_together(reading)
 }
 
+/// This side is live, and its last outage began as both sides fell together.
+pub fn is_back_from_loss_of_supply(reading: &Reading, side: Side) -> bool {
+    let sensed = reading.sides[side];
+    let is_last =
+        |it: Interruption| it.cause == Cause::Supply && it.counts[side].wrapping_add(1) == sensed.changes;
+    sensed.live && !sensed.voltage_failed && reading.interruption.is_some_and(is_last)
+}
+
 /// The switch's last few interruptions, the newest first. They date the fault records of earlier shots.
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Interruptions([Option<Interruption>; 3]);

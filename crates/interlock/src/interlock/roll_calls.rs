@@ -2,8 +2,8 @@
 
 use super::Interlock;
 use crate::bars::marks::Warned;
-use crate::bars::roll_call::{Call, MOST_CALLS, OwnCalls, RollCall, Way, dead_ends};
-use crate::evidence::interruption::is_darkened_by_opening;
+use crate::bars::roll_call::{Call, Finding, MOST_CALLS, OwnCalls, RollCall, Way, dead_ends};
+use crate::evidence::interruption::{is_back_from_loss_of_supply, is_darkened_by_opening, outlasts_supply};
 use crate::members::Member;
 use crate::need::Blocks;
 use crate::switch::Stance;
@@ -53,9 +53,15 @@ impl Interlock {
                 if heard.way == Way::Up {
                     continue;
                 }
+                if heard.way == Way::Round
+                    && is_back_from_loss_of_supply(reading, side)
+                    && self.fell_with_source(beyond, heard.id, reading)
+                {
+                    said[side].settled.push((heard.id, Finding::FellWithSource));
+                }
                 let is_denied_beyond = onward.is_some() && self.is_denied(beyond, heard.id);
                 if heard.way == Way::Round && (is_denied_beyond || self.was_part_fed(side)) {
-                    said[side].denied.push(heard.id);
+                    said[side].settled.push((heard.id, Finding::PartWasFed));
                 } else if onward.is_some() && !self.yet_to_answer(beyond, heard.id, heard.way).is_empty() {
                     said[side].awaited = said[side].awaited.or(self.silent_to(beyond, heard.id, heard.way));
                 } else if self.knows_of_no_feed(side, heard.way, reading) {
@@ -91,11 +97,13 @@ impl Interlock {
             None => Some(self.begin_own_calls(side, reading)),
         };
         let Some(OwnCalls { down, round }) = self.bars.own_calls[side] else { return };
+        let was_never_held = outlasts_supply(reading, side)
+            && round.is_some_and(|id| self.fell_with_source(side.other(), id, reading));
+        let is_answered = self.yet_to_answer(side, down, Way::Down).is_empty()
+            && round.is_none_or(|id| self.yet_to_answer(side.other(), id, Way::Round).is_empty());
         if round.is_some_and(|id| self.is_denied(side.other(), id)) {
             self.forgo_leave(side);
-        } else if self.yet_to_answer(side, down, Way::Down).is_empty()
-            && round.is_none_or(|id| self.yet_to_answer(side.other(), id, Way::Round).is_empty())
-        {
+        } else if was_never_held || is_answered {
             (self.bars.own_calls[side], self.bars.marks[side].owes_roll_call) = (None, false);
         }
     }
@@ -116,8 +124,22 @@ impl Interlock {
             .map_or(self.site.normal_feed().is_some() && !began_outage, |it| it.cause == Cause::Supply)
     }
 
+    /// Its last interruption came from this side, and every switch from there to a source saw that source go.
+    fn fell_with_source(&self, side: Side, id: u32, reading: &Reading) -> bool {
+        let (section, members) = (&self.sections[side], &self.sections[side].members);
+        let says_so = |it: &Member| {
+            members.is_current(it) && it.status.roll_call.settled.contains(&(id, Finding::FellWithSource))
+        };
+        is_back_from_loss_of_supply(reading, side)
+            && !reading.event_untold
+            && (section.bus.is_some() || members.others().any(|(_, it)| says_so(it)))
+    }
+
     fn is_denied(&self, side: Side, id: u32) -> bool {
-        self.sections[side].members.others().any(|(_, it)| it.status.roll_call.denied.contains(&id))
+        self.sections[side]
+            .members
+            .others()
+            .any(|(_, it)| it.status.roll_call.settled.contains(&(id, Finding::PartWasFed)))
     }
 
     /// Each call once, as the member that is nearest to its start makes it.

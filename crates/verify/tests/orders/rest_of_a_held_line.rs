@@ -172,3 +172,24 @@ fn another_branch_comes_back_once_it_hears_that_no_part_was_fed() {
         assert_eq!(story.moves_from(9000.0), ["A2 closed", "SPUR closed"], "{trouble}");
     }
 }
+
+#[test]
+fn a_spur_that_was_opened_in_a_dip_waits_for_no_dead_controller_on_live_line() {
+    for from in ["a1", "a3"] {
+        let grid = with_lateral(line(6), "spur", from, 100);
+        let dip = r#"2000 source_off SA {"for_ms":700}; 2050 open SPUR"#;
+        let story = run(&grid, &format!("1000 kill A5; {dip}; 8000 release SPUR"));
+        assert_eq!(story.moves_from(8000.0), ["SPUR closed"], "{from}");
+    }
+}
+
+#[test]
+fn no_dip_before_the_hold_or_during_it_lets_another_branch_be_fed() {
+    let grid = with_lateral(line(5), "spur", "a3", 100);
+    let cut = r#"4000 cut - {"between":["A4","A5"]}"#;
+    for dip_ms in [0, 3200] {
+        let dip = format!(r#"{dip_ms} source_off SA {{"for_ms":200}}"#);
+        let story = run(&grid, &format!("{dip}; {SPUR_IS_OPEN}; {cut}; 4500 close T; 9000 close A2"));
+        assert_eq!(story.moves_from(9000.0), ["A2 closed"], "{dip_ms}");
+    }
+}
