@@ -91,9 +91,10 @@ impl Layout<'_> {
     /// Of two members that are cut apart each gives the other up, and this controller is not the one to blame.
     pub(super) fn silence_in(&self, cell: usize) -> Option<Why> {
         let is_member = self.members(cell).any(|edge| edge == self.own);
-        let is_silent = |edge: usize| {
-            self.unheard[edge] || (is_member && self.lost_touch(cell, edge, self.own).is_some())
+        let is_apart = |edge: usize| {
+            self.lost_touch(cell, edge, self.own).is_some_and(|it| !self.is_only_out_of_step(it))
         };
+        let is_silent = |edge: usize| self.unheard[edge] || (is_member && is_apart(edge));
         let others =
             || self.members(cell).filter(|&edge| edge != self.own && is_section(&self.domain.cells[cell]));
         let silent = others()
@@ -104,6 +105,16 @@ impl Layout<'_> {
             missing.find(|&key| key != self.domain.edges[self.own].key)
         };
         silent.map(|edge| self.domain.edges[edge].key).or_else(missing).map(Why::Silent)
+    }
+
+    /// A member that is only out of step still passes records on.
+    pub(super) fn passes_word(&self, cell: usize) -> bool {
+        let answers = |edge: usize| {
+            !self.unheard[edge]
+                && self.account(edge, cell).missing.is_none()
+                && (!self.is_given_up(cell, edge) || self.is_only_out_of_step(edge))
+        };
+        self.silence_in(cell).is_none() || self.members(cell).all(answers)
     }
 
     /// A tag that an order hung is lifted at its section, and a relay's own at that relay.

@@ -3,8 +3,8 @@
 use super::layout::Layout;
 use crate::messages::record::State;
 use crate::messages::why::Why;
+use larkspur_grid::Key;
 use larkspur_grid::walk::side_at;
-use larkspur_grid::{Key, Side};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
@@ -16,15 +16,15 @@ pub enum Fate {
 
 impl Layout<'_> {
     /// By the records of the switches at that place, whatever the routes show.
-    pub fn fate_of(&self, why: Why, dark: Side) -> Fate {
-        match self.shows(why, dark) {
+    pub fn fate_of(&self, why: Why) -> Fate {
+        match self.shows(why) {
             Some(true) => Fate::Stands,
             Some(false) => Fate::Lifted,
             None => Fate::Unknown,
         }
     }
 
-    fn shows(&self, why: Why, dark: Side) -> Option<bool> {
+    fn shows(&self, why: Why) -> Option<bool> {
         let switch = |key: Key| self.domain.edges.iter().position(|edge| edge.key == key);
         let has = |key: Key, state| Some(self.has(switch(key).filter(|&edge| !self.unheard[edge])?, state));
         let cell = |key: Key| {
@@ -50,10 +50,8 @@ impl Layout<'_> {
                 self.members(cell)
                     .any(|edge| self.has(edge, State::tags(side_at(&self.domain.edges[edge], cell))))
             }),
-            // A supply seems to have room all through an outage of its own.
-            _ if why.is_lack_of_room() => {
-                self.island(dark).iter().all(|visit| !self.is_asked_for(visit.cell)).then_some(true)
-            }
+            // A supply seems to have room all through an outage of its own, and an ask for room may come to nothing.
+            _ if why.is_lack_of_room() => Some(true),
             _ => None,
         }
     }

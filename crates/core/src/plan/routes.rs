@@ -36,7 +36,7 @@ struct Routes<'a> {
     layout: &'a Layout<'a>,
     backups: Backups<'a>,
     trails: Vec<Trail>,
-    /// The sections that word can come from, past no fault and no silent controller.
+    /// The sections that word can come from, past no silent controller.
     in_touch: Vec<bool>,
 }
 
@@ -92,9 +92,7 @@ pub fn best(layout: &Layout, root: usize, also: Phases, barred: &[bool], clear: 
         layout.domain,
         Visit { cell: root, edge: layout.own, from: None },
         &mut in_touch,
-        |Visit { cell, .. }, _| {
-            !backups.is_live(cell) && !layout.is_faulted(cell) && layout.silence_in(cell).is_none()
-        },
+        |Visit { cell, .. }, _| !backups.is_live(cell) && layout.passes_word(cell),
     );
     let start = Trail {
         cell: root,
@@ -225,7 +223,7 @@ impl Routes<'_> {
         }
         trail.watts = trail.watts.saturating_add(self.layout.load(trail.cell).watts);
         let stop = match self.layout.is_faulted(trail.cell) {
-            true if self.in_touch[trail.cell] && self.layout.silence_in(trail.cell).is_none() => {
+            true if self.in_touch[trail.cell] && self.layout.passes_word(trail.cell) => {
                 Some(self.layout.why_no_path_through(trail.cell))
             }
             true => Some(Why::FaultUnheard(key)),

@@ -9,7 +9,7 @@ use crate::messages::record::State;
 use crate::messages::signal::Purpose;
 use crate::messages::why::Why;
 use crate::orders::waits::{BRANCH_PATIENCE, NEWS_PATIENCE, ON_TRUST_AFTER, RETRY_GAP, ROOM_PATIENCE};
-use crate::plan::{Goal, SwitchingOrder};
+use crate::plan::{Goal, Layout, SwitchingOrder};
 use crate::situation::Situation;
 use crate::switching::execute::Executor;
 use larkspur_grid::{FeederIx, Position, Side};
@@ -168,8 +168,7 @@ impl Opening {
         if self.home(at) == feeder_of(at, at.section(side).index) || !may_be_another_tie(why) {
             return (why != Why::Working).then_some(why);
         }
-        let may_yet_clear =
-            !at.clock.waited(self.since, ROOM_PATIENCE) && Ties::new(&at.layout()).has_any_in_the_way();
+        let may_yet_clear = !at.clock.waited(self.since, ROOM_PATIENCE) && awaits_another(&at.layout());
         (!may_yet_clear).then_some(Why::SoleBackup(at.name()))
     }
 }
@@ -178,6 +177,12 @@ impl Opening {
 fn would_open_in_doubt(at: &Situation, fed: Side) -> bool {
     let has_failed = |side: Side| at.reading.sides[side].voltage_failed;
     at.reading.flags_failed && has_failed(fed.other()) && !has_failed(fed)
+}
+
+/// A tie that has let go keeps its room until its island is home, which takes over 2 s where that has generation.
+fn awaits_another(layout: &Layout) -> bool {
+    Ties::new(layout).has_any_in_the_way()
+        || (0..layout.closed.len()).any(|edge| layout.has(edge, State::LET_GO))
 }
 
 fn may_be_another_tie(why: Why) -> bool {
