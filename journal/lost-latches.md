@@ -85,6 +85,14 @@ A stub can set a hold that nobody wants, and that is the commonest false "held o
 and all of them restart with those same images. Every byte is the same, and Restore demands the close in the second. The promises assume that the driver keeps its latches,
 and the guide forbids restoring them.
 
+| option | verdict |
+| --- | --- |
+| The safer action: a switch with no neighbours tags its section at every start of its driver | Built, and not kept. Every ordinary reboot then blocks reclosing and closes until an operator lifts a tag that nobody hung, and `stores` failed in 20 of 500 runs in place of 12. Where a section has other members, it would have to be every restart of them all. |
+| The store notes its own inode, and so knows a copy | Not built. It would catch files that are copied back, and no image of a disk. On a file system whose numbers change at each mount it would tag at every boot. |
+| Keep a mark in the relay, which no image covers | Not built. The maps have no point that a driver may write for that, and a block on reclosing shows only that something was set. |
+
+So here the product does not take the safer action. It rests on the rule that a store is never restored.
+
 **A lone breaker.** One with a new store can't be told from a first start either, and a test shows the two acting alike. We thought that advise only was the safe side, but an operator's `close` then went
 into the lost tag. A switch that shares no section with another now tags its section whenever its store is new.
 
@@ -93,6 +101,6 @@ it spoke. That start is the same as a first one.
 
 | option | verdict |
 | --- | --- |
-| Start from the wall clock | Not built. Clocks may step back, and a new computer's is the least likely to be set. It would make the break rarer, and lengthen every stamp on the radios. |
-| Show "unknown" until a neighbour remembers | Not built. The first controller of a fleet could then never acknowledge an `open`, which is what guards a crew. |
-| Wait up to 3 s for the neighbours, and jump above any later word | Kept. No close rests on a view. |
+| Start from the wall clock | [Built for a computer that shares records with nobody](bugs/swarm/a-lone-computers-versions-outrun-the-date.md). One whose clock is behind looks like a first one at that date. For any other it would lengthen every stamp on the radios. |
+| Show "unknown" until a neighbour remembers | A new computer [waits until it has met one](bugs/swarm/a-new-computer-shows-an-old-version.md). It doesn't wait for one that remembers, since the first controllers of a fleet could then never acknowledge an `open`, which is what guards a crew. |
+| Wait up to 3 s for the neighbours, and jump above any later word | Kept for a start that finds a watermark or a log. An old image whose neighbours are down looks like a plain restart among dead neighbours, which owes its position. That is all 4 falls in 1,500 seeds now. No close rests on a view. |

@@ -23,7 +23,8 @@ impl<'a> Witness<'a> {
         let reading = &self.status.reading;
         let side = reading.sides[self.side];
         let is_belied = !side.live && reading.load_amps > 0 && !reading.amps_unknown;
-        (!side.voltage_failed && !self.says().is_unproven && !is_belied && !reading.is_old()).then_some(side.live)
+        (!side.voltage_failed && !self.says().is_unproven && !is_belied && !reading.is_old())
+            .then_some(side.live)
     }
 
     /// Its switch is closed and measures no current, and both its voltage sensors read dead and report no failure.
