@@ -55,6 +55,19 @@ async def a_slow_relays_old_position_is_not_shown(site: Site) -> None:
 
 
 @modbus_case
+async def what_a_slow_relay_tells_late_is_not_timed(site: Site) -> None:
+    await site.up()
+    slow_down(site, "BN", 0.04)
+    await asyncio.sleep(2)
+    site.relays["BN"].pull_handle()
+    await site.answers("switch BN", "position", "open")
+    await asyncio.sleep(1)
+    events = [it for it in (await site.ask("events"))["events"] if it["switch"] == "BN"]
+    timed = [it["timed"] for it in events if it["position"] == "open" or it["event"] == "held"]
+    assert timed and not any(timed), events
+
+
+@modbus_case
 async def a_relay_is_unfit_for_as_long_as_it_is_too_slow(site: Site) -> None:
     await site.install()
     slow_down(site, "N1", 0.04)

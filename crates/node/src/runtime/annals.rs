@@ -16,6 +16,7 @@ const PROMPT_WITHIN_MS: u16 = 250;
 pub(super) struct Annalist {
     has_logged_start: bool,
     last_look: Option<Look>,
+    was_behind: bool,
     /// The stamp of the newest move that was seen only some time afterwards.
     pub late_move_us: Option<u64>,
     /// With the question's number, and when it was last put.
@@ -31,20 +32,21 @@ struct Look {
     source_changes: u32,
 }
 
-/// Whether a change may be dated by the reading that first shows it.
-pub(super) fn is_prompt(reading: &Reading) -> bool {
-    reading.behind_ms <= PROMPT_WITHIN_MS
+impl Annalist {
+    /// Whether a change may be dated by this reading, which is the first to show it. It came after all that the
+    /// reading before showed, so neither may be old. Until the controller is ready, its switchgear may be catching up.
+    pub fn can_date_by(&mut self, reading: &Reading, is_ready: bool) -> bool {
+        let is_behind = reading.behind_ms > PROMPT_WITHIN_MS;
+        !std::mem::replace(&mut self.was_behind, is_behind || !is_ready) && !is_behind
+    }
 }
 
 impl<P: Protocol> Node<P> {
     pub(super) fn record_standing(&mut self, signs: Signs, reading: &Reading, has_watched: bool) {
         self.annalist.answer.take_if(|(_, asked, _)| self.step_by - *asked > ANSWER_KEPT);
         for (at_us, is_late) in self.disk.moves.take_stamps() {
-            let has_watched = has_watched && !is_late;
-            if !has_watched {
+            if !has_watched || is_late {
                 self.disk.happenings.push(at_us, What::Found);
-            }
-            if !has_watched || !is_prompt(reading) {
                 self.annalist.late_move_us = Some(at_us);
             }
         }
@@ -177,4 +179,22 @@ fn since<R: Record, T>(
         troubles.push(format!("its {} no longer reaches back that far", R::FILE));
     }
     all.split_off(first.saturating_sub(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_dated_by_the_reading_after_an_old_one_or_after_one_from_before_it_was_ready() {
+        let mut annalist = Annalist::default();
+        let looks = [(0, false), (0, true), (0, true), (600, true), (0, true), (0, true)];
+        let dates = looks.map(|(behind_ms, is_ready)| {
+            annalist.can_date_by(
+                &Reading { behind_ms, ..Reading::resting(Contacts::At(Position::Closed), true) },
+                is_ready,
+            )
+        });
+        assert_eq!(dates[1..], [false, true, false, false, true]);
+    }
 }
