@@ -142,6 +142,7 @@ class RecordedPlant(Plant):
         self.cause = (name, what)
         if self.keep:
             self.keep("plant", at=name, what=what)
+            self.on_note(name)
 
     def settle(self):
         super().settle()
@@ -218,6 +219,13 @@ class Poles(Site):
         near = [at, at, *self.round(*self.ends[at])] if at in self.ends else self.round(at)
         after = self.dice.uniform(0, self.dice.choice([0.1, 0.6, 2]))
         self.tasks.append(asyncio.create_task(self.befall(self.dice.choice(near), after)))
+
+    def strike_at_move(self, name):
+        """Aims a brief mishap at the moment of a command, a trip or a reclose."""
+        if name in self.ends and self.now() < self.until_s and self.dice.random() < self.aim_at_moves:
+            victim = self.dice.choice([name, *self.round(*self.ends[name])])
+            after, for_s = self.dice.uniform(0, self.dice.choice([0.02, 0.3])), self.dice.choice([0.05, 0.3, 1.5])
+            self.tasks.append(asyncio.create_task(self.befall(victim, after, None, for_s)))
 
     async def befall(self, switch, after=0, what=None, for_s=None):
         await sleep(after)
@@ -333,7 +341,7 @@ class Poles(Site):
         await self.take_images()
 
     async def take_images(self):
-        for switch in set(self.ends) - self.busy:
+        for switch in (it for it in self.ends if it not in self.busy):
             self.busy.add(switch)
             home, store = self.files(switch).values()
             image = self.folder / "images" / switch / f"{self.now():09.3f}"
@@ -384,6 +392,10 @@ class Poles(Site):
         else:
             await self.own("modes", self.give(verb, breaker))
 
+    async def normalizer(self):
+        await self.nap(1, 3)
+        await self.give("normalize", self.dice.choice(["BN", "BS"]))
+
     async def weather(self):
         await self.nap(1, 3, 6)
         section = self.dice.choice(self.sections)
@@ -394,7 +406,7 @@ class Poles(Site):
             self.repair(section)
             await self.give("repaired", section)
         elif self.is_live(section) and not self.plant.faults - self.plant.temporary - self.drawn():
-            if self.dice.random() < 0.8:
+            if self.dice.random() < 2 * self.aim:
                 self.strike_near(section)
             await sleep(self.dice.choice([0, 0.2]))
             self.plant.fault(section, self.dice.random() < 0.25)
@@ -480,6 +492,8 @@ class Poles(Site):
         self.hung.clear()
         for attempt in range(6):
             conditions = (await self.call("status")).get("conditions", [])
+            # Only the switch's next move ends this one.
+            conditions = [it for it in conditions if not it["detail"].startswith("The last move failed")]
             if attempt == 5 or not (conditions or self.off_normal()):
                 break
             for switch in self.ends if any("not fit" in it["detail"] for it in conditions) else []:
@@ -511,7 +525,10 @@ class Poles(Site):
         self.mishaps, self.has_lost_store, self.aim = STYLES[style], False, self.dice.choice([0.2, 0.5, 0.8])
         self.hot, self.until_s = self.dice.choice([*self.ends]), self.now() + TROUBLE_S
         kinds = self.dice.sample(["switcher", "switcher", "crew", "crew", "dispatcher", "weather", "weather"], 3)
-        if self.dice.random() < 0.5:
+        self.aim_at_moves = self.dice.choice([0, 0.3, 0.7])
+        if self.aim_at_moves:
+            kinds, self.aim = ["weather", "weather", self.dice.choice(["switcher", "normalizer"])], 0.1
+        elif self.dice.random() < 0.8:
             kinds = [*self.dice.choice([["crew", "crew"], ["dispatcher"] * 3 + ["weather"]]), "gremlin", "gremlin"]
         kinds += self.dice.sample(["person", "supply", "repeater", "gremlin", "gremlin", "weather"], 2)
         self.keep("episode", style=style, kinds=kinds, hot=self.hot)
@@ -521,7 +538,8 @@ class Poles(Site):
                 await getattr(self, kind)()
 
         await gather(*map(work, [*kinds, "asker", "asker", "archivist"]))
-        await gather(*self.tasks)
+        while self.tasks:
+            await self.tasks.pop()
         self.keep("calm")
         await sleep(REST_S)
         await self.look("settled")
@@ -561,7 +579,7 @@ class Poles(Site):
                 disks[switch] = Disk(library, under, self.folder / f"{switch}.{name}.health")
         await self.up()
         await self.order("untag n4 --unknown-holders")
-        self.plant.keep = self.keep
+        self.plant.keep, self.plant.on_note = self.keep, self.strike_at_move
         self.keep("begin", seed=self.seed, protocols=self.protocols, loss=self.radios.loss, reboots=self.resets_uptime)
         self.plant.settle()
         watch = asyncio.create_task(self.watch_stalls())
