@@ -49,7 +49,7 @@ DRIVER_TROUBLE = {
     "wire",
     "relay_restart",
     "slow_store",
-    "slow_both",
+    "slow_both", "sluggish",
     *STORE_LOSSES,
 }
 MODES = ("automation on", "automation off", "automation advise")

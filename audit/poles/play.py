@@ -37,6 +37,7 @@ STYLES = {
     "stores": [*STORES, "kill", "cut", "link", "pause"],
     "all": [*BRIEF, *DISKS, *DISKS, *STORES, *AILING, "blackout"],
     "ailing": [*AILING, *AILING, "power", "link"],
+    "mechanisms": ["refuses", "refuses", "sluggish", "sluggish", "local", "kill", "power", "link"],
     "relays": ["local", "local", "relay_restart", "wire", "kill_driver", "kill", "pause_driver"],
     "pauses": ["pause", "pause_driver", "pause_both", "cut", "link", "deaf", "mute"],
 }
@@ -260,6 +261,14 @@ class Poles(Site):
             self.relays[switch].set_local(True)
             await sleep(for_s)
             self.relays[switch].set_local(False)
+        elif what == "refuses":
+            self.relays[switch].refuses = True
+            await sleep(for_s + 1)
+            self.relays[switch].refuses = False
+        elif what == "sluggish":
+            usual_ms, self.relays[switch].operate_ms = self.relays[switch].operate_ms, self.dice.choice([1500, 4000])
+            await sleep(for_s + 1)
+            self.relays[switch].operate_ms = usual_ms
         elif what in AILING:
             await self.ail(switch, what, for_s)
         elif what.startswith("pause"):
