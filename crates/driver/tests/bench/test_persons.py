@@ -200,6 +200,18 @@ async def a_refused_open_keeps_its_hold_and_no_new_connection_tries_it_again(sit
     assert tie.closed and (await site.ask("switch T"))["held"], tie.moves
 
 
+@logged_case
+async def a_refused_open_is_tried_again_at_the_next_return_to_remote(site: Site) -> None:
+    await close_passes_a_panel_open(site, local=False)
+    tie = site.relays["T"]
+    tie.set_local(True)
+    await asyncio.sleep(1)
+    assert tie.closed
+    tie.set_local(False)
+    await site.answers("switch T", "position", "open")
+    assert (await site.ask("switch T"))["held"]
+
+
 async def order_ends_the_owed_open(site: Site, order: str) -> None:
     await close_passes_a_panel_open(site, local=True)
     tie = site.relays["T"]
@@ -219,6 +231,29 @@ async def a_done_release_ends_an_owed_open(site: Site) -> None:
     await order_ends_the_owed_open(site, "release T")
 
 
+async def order_meets_the_owed_open(site: Site, order: str) -> None:
+    await close_passes_a_panel_open(site, local=True)
+    tie = site.relays["T"]
+    tie.set_local(False)
+    await site.until(lambda: "open" in tie.moves, "the tie is told to open")
+    await asyncio.sleep(0.2)
+    answer = (await site.ask(order))["orders"][0]
+    assert (answer["outcome"], answer.get("reason")) == ("refused", "held_open"), answer
+    assert not tie.closed and (await site.ask("switch T"))["held"]
+    assert await site.order(order) == "done"
+    await site.answers("switch T", "position", "closed")
+
+
+@logged_case
+async def a_close_is_not_done_during_an_owed_open(site: Site) -> None:
+    await order_meets_the_owed_open(site, "close T")
+
+
+@logged_case
+async def a_release_is_not_done_during_an_owed_open(site: Site) -> None:
+    await order_meets_the_owed_open(site, "release T")
+
+
 @logged_case
 async def an_open_in_local_mode_that_a_close_passes_is_carried_out_in_remote(site: Site) -> None:
     await close_passes_a_panel_open(site, local=True)
@@ -230,7 +265,7 @@ async def an_open_in_local_mode_that_a_close_passes_is_carried_out_in_remote(sit
     assert tie.moves == ["close", "open"] and (await site.ask("switch T"))["held"]
 
 
-async def owed_open_follows_a_lockout(site: Site, local: bool) -> None:
+async def owed_open_follows_a_lockout(site: Site, local: bool, refuses: bool = False) -> None:
     site.grid["sections"].append({"id": "n3", "load_kw": 100})
     site.grid["switches"].append(site.grid["switches"][1] | {"id": "N2", "ends": ["n2", "n3"]})
     site.grid["switches"][1]["operate_ms"] = 1000
@@ -244,8 +279,14 @@ async def owed_open_follows_a_lockout(site: Site, local: bool) -> None:
     await asyncio.sleep(0.2)
     switch.set_local(local)
     switch.open_at_panel()
+    switch.refuses = refuses
     await close
-    await asyncio.sleep(4 * local)
+    if refuses:
+        await asyncio.sleep(4)
+        assert not was_closed, "BN was told to close while the open was refused"
+        switch.set_local(True)
+        switch.refuses = False
+    await asyncio.sleep(4 * (local or refuses))
     switch.set_local(False)
     await site.until(lambda: was_closed, "BN is told to close")
     assert not any(was_closed) and (await site.ask("switch N1"))["held"]
@@ -260,6 +301,11 @@ async def an_owed_open_is_made_before_its_line_is_fed_again(site: Site) -> None:
 @logged_case
 async def an_open_that_is_owed_after_a_lockout_is_made_back_in_remote(site: Site) -> None:
     await owed_open_follows_a_lockout(site, local=True)
+
+
+@logged_case
+async def an_owed_open_that_is_refused_after_a_lockout_keeps_its_line_dark(site: Site) -> None:
+    await owed_open_follows_a_lockout(site, local=False, refuses=True)
 
 
 @logged_case
