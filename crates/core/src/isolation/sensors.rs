@@ -2,7 +2,7 @@
 
 use crate::situation::Situation;
 use larkspur_grid::Side;
-use larkspur_interlock::{CONTRADICTED_FOR, Report, SHOT_SHOWS_FOR, Stance, Verdict};
+use larkspur_interlock::{CONTRADICTED_FOR, SHOT_SHOWS_FOR, Stance, Verdict};
 use larkspur_mesh::{Contacts, Effect, Findings, Reading, SensorFault, Time};
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -70,8 +70,7 @@ impl Sensors {
     /// fed. Two faults would look the same, so the first section stays isolated.
     fn has_fault_on_both_sides(&mut self, at: &Situation) -> bool {
         let is_faulted = |side: Side| matches!(at.section(side).verdict, Verdict::Faulted { .. });
-        let fed_cleanly =
-            Side::BOTH.into_iter().find(|&side| at.section(side).report() == Report::FedCleanly);
+        let fed_cleanly = Side::BOTH.into_iter().find(|&side| at.section(side).report().is_fed_cleanly());
         let supply = fed_cleanly.map(Side::other).filter(|&supply| is_faulted(supply));
         self.alibi = supply.map(|supply| (supply, at.section(supply).changes())).or(self.alibi);
         self.alibi.take_if(|&mut (supply, changes)| {

@@ -4,7 +4,6 @@
 //! relay, the current is only a doubt.
 
 use crate::evidence::timing::load::LoadSince;
-use crate::ledger::Report;
 use crate::members::Members;
 use larkspur_switchgear::{Age, FaultRecord, Flag, Length, Reading, TIMING_POLL_EVERY};
 
@@ -59,7 +58,7 @@ impl Witnesses<'_> {
     }
 
     fn was_fed_cleanly(&self) -> bool {
-        self.before.current().any(|status| status.stake.report == Report::FedCleanly)
+        self.before.current().any(|status| status.stake.report.is_fed_cleanly())
     }
 }
 

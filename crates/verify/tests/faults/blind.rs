@@ -161,3 +161,51 @@ fn a_supply_that_goes_just_after_a_blind_switch_has_cut_a_current_leaves_both_se
         assert!(story.located().is_empty() && story.moves("BB", Open).is_empty(), "seed {seed}, {script}");
     }
 }
+
+#[test]
+fn a_blind_switch_that_opens_just_before_an_outage_with_no_fault_closes_again() {
+    let on = r#"on={"ev":"position","switch":"A1"}"#;
+    for outage in ["open switch=BA", "source_off source=N for_ms=2000"] {
+        for (seed, after_ms) in SEEDS.flat_map(|seed| [1, 60, 150].map(|ms| (seed, ms))) {
+            let script = format!(
+                "0 blind switch=A1 known=true; 3000 open switch=A1; 3000 {outage} {on} after_ms={after_ms};
+                 6000 close switch=BA; 9000 release switch=A1"
+            );
+            for gear in [Gear::Direct, Gear::Logged, Gear::Polled] {
+                let closes = story(&two_feeders("", ""), gear, seed, &script, 14_000).moves("A1", Closed);
+                assert_eq!(closes.len(), 1, "{gear:?}, seed {seed}, {script}");
+            }
+        }
+    }
+}
+
+/// The supply's last outage shows nothing of a trip that came long before it.
+#[test]
+fn a_clean_outage_of_its_supply_does_not_clear_what_a_blind_switch_had_tripped_for() {
+    for pause in ["", "2900 pause switch=A1 for_ms=4000;"] {
+        let script = format!(
+            "0 blind switch=A1 known=true; {pause} 3000 fault section=a2; 6000 open switch=BA; 9000 close switch=BA"
+        );
+        for (seed, gear) in SEEDS.flat_map(|seed| [(seed, Gear::Direct), (seed, Gear::Logged)]) {
+            let story = story(&two_feeders("kind=recloser", ""), gear, seed, &script, 15_000);
+            assert!(story.moves("A1", Closed).is_empty(), "{gear:?}, seed {seed}, {script}");
+        }
+    }
+}
+
+/// The breaker trips 80 ms after the fault, and the contacts part at 1,000 ms.
+#[test]
+fn a_supply_that_trips_as_a_blind_switch_opens_is_not_taken_for_the_side_that_it_fed() {
+    let on = r#"on={"ev":"command","switch":"A1"}"#;
+    for (gear, after_ms) in [(Gear::Logged, 915), (Gear::Polled, 800), (Gear::Polled, 890)] {
+        let script = format!(
+            "0 blind switch=A1 known=true; 0 dead_voltage_sensor switch=A1 section=a2 known=false;
+             6000 open switch=A1; 6000 fault section=a2 {on} after_ms={after_ms}"
+        );
+        for seed in SEEDS {
+            let story = story(&two_feeders("operate_ms=1000", ""), gear, seed, &script, 14_000);
+            assert_eq!(story.moves("BA", Open).len(), 1, "{gear:?}, seed {seed}, {script}");
+            assert!(story.located().is_empty(), "{gear:?}, seed {seed}, {script}");
+        }
+    }
+}
