@@ -32,6 +32,7 @@ None of those runs needed these. One regression test needed X24, and is now an o
 | X12 | The wrong flag was on that section's boundary. A flag that resets is not wrong |
 | X15 | The refusal blames the controller's own disk, which was bad. Or it tells that a normally open breaker has no feeder |
 | X23 | 240 paths don't fit, in place of 12. The search is exponential, so some bound must stay |
+| X24 | A view says "unknown", or an order is answered "Outcome unknown". An old position, or no answer at all, is a break |
 | X26 | The console may be 9 s old only after a mishap in that domain, since a silence takes that long to tell. Otherwise it gets 4 s, of which 2 are for the radios |
 
 ## Kept
@@ -55,7 +56,7 @@ None of those runs needed these. One regression test needed X24, and is now an o
 | X22, load that will be cold in 5 s | It is an open bug, `a-normalize-is-refused-for-load-that-would-stay-warm` |
 | X22, Restore's margins for a `normalize` with load off its plan | Without it `a_handover_below_a_source_that_is_full_is_refused_for_room` fails, since the controllers book losses at their bound |
 | X24, `unreachable` for a controller with a bad disk | Without it the open bug `a-switch-that-restarts-with-a-full-disk-restores-nothing` also has a false reason. Its breaker may not tell its position, and is said not to answer |
-| X14 in the bench audit, X19's witnesses, X24 for a stale position or an order with no answer, and X25 for a whole domain | [A second reader](../../fourth-reading-of-the-fixes.md) showed that these reach further than the arguments above |
+| X14 in the bench audit, X19's witnesses, and X25 for a whole domain | [A second reader](../../fourth-reading-of-the-fixes.md) showed that these reach further than the arguments above |
 | X24, five losses running | The trace doesn't say what a datagram carried |
 
 **Tests.** Those in `crates/check/tests/promises` that expected an excuse now expect a break.

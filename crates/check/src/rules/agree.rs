@@ -93,7 +93,9 @@ impl<'w> Reach<'w> {
         let excuse = (self.ends_down(by).or(world.harsh_network()))
             .or_else(|| WAYS.into_iter().find(|(way, _)| !self.reaches(by, *way)).map(|(_, excuse)| excuse))
             .or_else(|| {
-                world.history.obstacle([State::BadDisk(owner), State::MovingSlowly(owner)]).after(since)
+                // A move may not be told until it is synced, but that it is unknown may.
+                let disk = views.shown(world, by, owner).is_none().then_some(State::BadDisk(owner));
+                world.history.obstacle(disk.into_iter().chain([State::MovingSlowly(owner)])).after(since)
             });
         Finding::overdue(excuse, || {
             let shown = match views.shown(world, by, owner) {

@@ -151,6 +151,7 @@ impl Grounds {
         // What is left to an operator is named by its open switch, in place of a hold.
         let is_named = |(bar, (kind, places)): (&State, &(usize, Vec<&str>))| {
             (names(*kind) || matches!(bar, State::LeftToOperator(_)))
+                && (has_word(&lower, "fit") || !matches!(bar, State::Unfit(_)))
                 && places.iter().any(|id| has_word(detail, id))
         };
         (0..KINDS.len()).all(|kind| !names(kind) || is_an_id(kind) || bars.iter().any(|bar| bar.0 == kind))

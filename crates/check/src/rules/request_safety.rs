@@ -10,7 +10,7 @@ use super::stores::is_doubted;
 use crate::report::Excuse;
 use crate::world::World;
 use crate::world::circuit::Island;
-use crate::world::history::{Obstacle, State};
+use crate::world::history::{NEVER, Obstacle, State};
 use crate::world::limits::Limits;
 use larkspur_grid::{End, Flow, Kind, Reason};
 use larkspur_scenario::Request;
@@ -66,9 +66,14 @@ impl Way {
                 self.cross(sections.map(|&section| End::Section(section)));
                 // A tie that has restarted has to hear its other feeder's setting again.
                 let is_cut_off = |&switch: &usize| {
+                    let started = world.history.until(State::Starting(switch));
+                    let has_not_heard = |end| {
+                        world.cut_off(end).until > since
+                            && world.longest_together(end, [started.min(since), since]) < HEARING_MS
+                    };
                     !world.grid.is_normally_closed(switch)
-                        && !world.history.spans(State::Starting(switch)).is_empty()
-                        && world.grid.ends(switch).into_iter().any(|end| world.cut_off(end).until > since)
+                        && started > NEVER
+                        && world.grid.ends(switch).into_iter().any(has_not_heard)
                 };
                 let sections = asked.feeder(world).into_iter().flat_map(|feeder| &feeder.sections);
                 let mut ties = sections.flat_map(|&section| world.boundary(section)).filter(is_cut_off);
@@ -96,7 +101,7 @@ impl Way {
 
     /// Why its deadline doesn't bind.
     pub fn excuse(&self, world: &World, asked: &Asked) -> Option<Excuse> {
-        let own = world.down(asked.controller).or(world.history.obstacle([State::BadDisk(asked.controller)]));
+        let own = world.down(asked.controller);
         (own.or(self.hindrance(world)).after(asked.at).or(world.harsh_network()))
             .or(world.slow_switch(self.moves.iter().copied()))
     }

@@ -106,7 +106,8 @@ impl TrueAnswers {
 
     pub fn refused(&mut self, world: &World, docket: &mut Docket, order: &Order, refusal: &Refusal) {
         let asked = order.asked;
-        let excuse = order.way.excuse(world, &asked).filter(|_| is_outcome_unknown(refusal));
+        let bad_disk = world.history.obstacle([State::BadDisk(asked.controller)]).after(asked.at);
+        let excuse = order.way.excuse(world, &asked).or(bad_disk).filter(|_| is_outcome_unknown(refusal));
         let finding = Finding::miss(excuse, || {
             let Refusal { reason, detail, .. } = refusal;
             format!(

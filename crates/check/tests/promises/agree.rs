@@ -11,6 +11,13 @@ fn a_change_reaches_the_whole_domain_in_two_seconds() {
 }
 
 #[test]
+fn a_bad_disk_excuses_a_view_of_unknown_and_not_one_of_the_old_position() {
+    let missed = format!("0 disk N1 state=full; {MISSED}");
+    bench().excuses(Agree, &format!("{missed}; 1500 unsure BS N1"), Excuse::DiskTrouble);
+    bench().breaks(Agree, &missed, "as closed");
+}
+
+#[test]
 fn a_newer_change_replaces_it() {
     bench().excuses(Agree, &format!("{MISSED}; 2900 closes N1"), Excuse::Superseded);
 }

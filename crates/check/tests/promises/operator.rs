@@ -49,8 +49,27 @@ fn automation_on_may_be_refused_for_the_relay_that_is_unfit_and_while_it_is() {
     }
     bench().breaks(Operator, &format!("100 latch N2 unfit; {}", refused("N1")), "does not say");
     bench().breaks(Operator, &format!("100 latch BS unfit; {}", refused("BS")), "does not hold");
+    let turned_off =
+        "9000 automation_on BN; 9100 refused BN held_open detail=Automation~was~turned~off~at~N2.";
+    bench().breaks(Operator, &format!("100 latch N2 unfit; {turned_off}"), "does not say");
     let fit_again = "100 latch N2 unfit; 200 latch N2 unfit set=false";
     bench().breaks(Operator, &format!("{fit_again}; {}", refused("N2")), "does not hold");
+}
+
+#[test]
+fn automation_on_may_be_refused_for_a_restarted_tie_only_until_it_has_heard_its_other_feeder() {
+    let refused = |dies_at: u32| {
+        format!(
+            "100 kill T for_ms=10; 200 ready T; {dies_at} kill S1; 9000 automation_on BN; 9100 refused BN unreachable"
+        )
+    };
+    bench().keeps(Operator, &refused(1000));
+    bench().breaks(Operator, &refused(8000), "does not hold");
+}
+
+#[test]
+fn a_bad_disk_excuses_no_request_that_is_never_answered() {
+    bench().breaks(Operator, "0 disk N1 state=full; 1000 open N1", "neither served nor refused");
 }
 
 #[test]

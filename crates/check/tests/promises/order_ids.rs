@@ -6,7 +6,7 @@ use larkspur_check::Promise::{Holds, Operator, TrueAnswers};
 
 /// A close waits for a slow disk, an open passes it, and a second close follows.
 const OVERTAKEN: &str = "500 open N1 order=1; 910 opens N1; 920 served N1 open order=1; \
-    1900 disk N1 state=slow delay_ms=6000 for_ms=300; 2000 close N1 order=2; \
+    3900 disk N1 state=slow delay_ms=4000 for_ms=300; 4000 close N1 order=2; \
     7100 open N1 order=3; 7110 served N1 open order=3; 7700 close N1 order=4";
 
 fn refused(order: u32) -> String {
