@@ -14,7 +14,7 @@ pub struct Guards {
     pub mechanism: Mechanism,
     /// Automation off or advise only.
     pub mode: Option<Automation>,
-    /// The switchgear's, which rises after each lift. So latches that have a higher one are newer than this note.
+    /// The switchgear's, which rises after each lift, and as its own record of a fault ends. So latches that have a higher one are newer than this note.
     pub watermark: u64,
     pub kept: [Option<Kept>; 16],
     pub kept_orders: [Option<KeptOrder>; 16],
@@ -103,6 +103,12 @@ impl Latched {
 impl SideGuards {
     pub fn repaired(&self) -> Option<Outage> {
         self.outage.filter(|outage| outage.is_repaired)
+    }
+
+    /// The member that had the record of a fault which was never reported repaired.
+    pub(crate) fn locator(self) -> Option<Key> {
+        let outage = self.outage.filter(|outage| self.is_guarded && !outage.is_repaired)?;
+        Some(outage.entry.0)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A roll that lacks a holder must never pass for whole. So each new tag makes the watermark leap, and is done only once
 //! the section's members keep a deposit from after that, and have latched its stub. An older note then shows its age,
-//! against the switchgear or a neighbour, and its roll gains [`Holder::Unknown`].
+//! against the switchgear or a neighbour, and its roll gains [`Holder::Unknown`]. A holder who leaves makes it leap too.
 //!
 //! An order is done only once every note that a start could find agrees with it. A crew must be able to tag though the
 //! disk fails, so then it is enough that the switchgear has saved the leap.
@@ -103,7 +103,7 @@ pub struct Holders {
     pub(crate) is_leap_unsaved: bool,
     /// The latches are to keep the watermark of the last tag, and have yet to.
     pub(crate) is_last_tag_unlatched: bool,
-    /// How many tags have set the latch, or joined others, in this life.
+    /// How many tags have set the latch, or joined or left others, in this life.
     pub(crate) joins: u32,
     /// In the last reading.
     pub(crate) was_latched: Option<bool>,
@@ -222,6 +222,8 @@ impl Holders {
 
     /// A holder has one tag. A second order keeps its time, and may give it a new reference.
     fn renew(&mut self, new: Card) {
+        // The roll may be from an old note, and a later note that lacks this holder must not pass for whole.
+        self.joins = self.joins.max(1);
         for card in self.cards.iter_mut().filter(|card| card.holder == new.holder) {
             card.writing.name = new.writing.name.or(card.writing.name);
             card.writing.reference = new.writing.reference.or(card.writing.reference);
@@ -272,6 +274,7 @@ impl Holders {
     }
 
     fn strike_off(&mut self, holder: Holder<Key>) {
+        self.joins += u32::from(self.has(holder) && !self.has_none_but(holder));
         self.cards.retain(|card| card.holder != holder);
         self.unconfirmed.retain(|&it| it != holder);
     }

@@ -5,6 +5,7 @@ use crate::guards::{Guards, SideGuards};
 use crate::relatch::{Boundaries, Loss};
 use crate::warden::Found;
 use larkspur_grid::{Key, Side, Slice};
+use larkspur_mesh::Automation;
 
 /// A driver's gap adds a multiple of this to its counts.
 const COUNT_LEAP: u32 = 1 << 16;
@@ -33,11 +34,18 @@ pub fn suspects(slice: &Slice, boundaries: Boundaries, found: Found, losses: &[L
             on_a_new_boundary(slice, boundaries, found, side)
         } else {
             let record = found.reading.sides[side].record;
-            let had_record = boundaries.noted(side, found.noted).and_then(locator) == Some(slice.edge().key);
+            let noted = found.noted.filter(|&noted| !is_older_than_latches(noted, found));
+            let had_record =
+                boundaries.noted(side, noted).and_then(SideGuards::locator) == Some(slice.edge().key);
             (had_record && record.is_empty() && !record.is_reset).then_some(Suspect { side, is_firm: true })
         }
     };
     Side::BOTH.into_iter().filter(|&side| !found.reading.sides[side].live).filter_map(suspect).collect()
+}
+
+/// Release 0.6.0 noted no watermark with a fault, and a page may keep its watermark while its store is replaced.
+fn is_older_than_latches(noted: Guards, found: Found) -> bool {
+    (1..found.watermark).contains(&noted.watermark) && found.reading.automation != Automation::Unset
 }
 
 fn on_a_new_boundary(slice: &Slice, boundaries: Boundaries, found: Found, side: Side) -> Option<Suspect> {
@@ -45,7 +53,7 @@ fn on_a_new_boundary(slice: &Slice, boundaries: Boundaries, found: Found, side: 
         key == slice.edge().key || slice.neighbours.iter().any(|it| it.key == key && it.shares[side])
     };
     let old_lines = found.noted.into_iter().flat_map(|noted| noted.sides).filter(|old| !boundaries.has(old));
-    let has_locator_left = old_lines.filter_map(locator).any(|key| !is_member(key));
+    let has_locator_left = old_lines.filter_map(SideGuards::locator).any(|key| !is_member(key));
     if has_locator_left || has_strange_line(slice, boundaries, found, side) {
         return Some(Suspect { side, is_firm: true });
     }
@@ -64,12 +72,6 @@ fn has_strange_line(slice: &Slice, boundaries: Boundaries, found: Found, side: S
     // Release 0.6.0 did not say what a tag was for. Only beside a bypass can it be for anything else.
     let is_adopted = found.adopted_at.get(section).map_or(slice.retired.is_empty(), |at| !was_served(at));
     is_adopted && boundaries.is_listed(side, found.first_tags, found.noted)
-}
-
-/// The member that had the record of a fault which was never reported repaired.
-fn locator(noted: SideGuards) -> Option<Key> {
-    let outage = noted.outage.filter(|outage| noted.is_guarded && !outage.is_repaired)?;
-    Some(outage.entry.0)
 }
 
 /// Each line that has changed was noted as clear of faults or as repaired, in the outage that has this count.

@@ -278,6 +278,72 @@ fn an_old_disk_confirms_no_later_tag() {
     assert!(!is_confirmed(&rack));
 }
 
+fn restart_on_disk_of(rack: &mut Rack, id: &str, image: &Image) {
+    restore_disk_of(rack, id, image);
+    rack.start(id);
+    rack.await_ready(id);
+}
+
+/// The order is done, and N1 has noted that.
+fn image_after(rack: &mut Rack, order: &str) -> Image {
+    assert_eq!(rack.order(order), "done");
+    take_image(rack, "N1")
+}
+
+fn holders(rack: &Rack) -> Vec<String> {
+    let mut tags = Vec::new();
+    eventually(|| {
+        tags = rack.ask("tags")["tags"].as_array().unwrap().clone();
+        !tags.is_empty()
+    });
+    tags.iter().map(|tag| tag["holder"].as_str().or(tag["whose"].as_str()).unwrap().to_owned()).collect()
+}
+
+#[test]
+fn a_disk_from_before_one_holders_lift_does_not_pass_for_whole() {
+    let mut rack = Rack::up();
+    assert_eq!(rack.order("tag n2 --at N1 --holder Ana"), "done");
+    let both = image_after(&mut rack, "tag n2 --at N1 --holder Bo");
+    image_after(&mut rack, "untag n2 --at N1 --holder Bo");
+    assert!(!holders(&rack).contains(&"Bo".into()));
+    restart_on_disk_of(&mut rack, "N1", &both);
+    assert!(holders(&rack).contains(&"unknown".into()));
+}
+
+/// The first old disk has unknown holders already, so finding it old adds nobody to its roll.
+#[test]
+fn a_tag_that_is_hung_again_over_one_old_disk_is_not_lost_with_another() {
+    let mut rack = Rack::up();
+    let blank = take_image(&mut rack, "N1");
+    assert_eq!(rack.order("tag n2 --at N1 --holder Cy"), "done");
+    restart_on_disk_of(&mut rack, "N1", &blank);
+    assert_eq!(rack.order("tag n2 --at N1 --holder Ana"), "done");
+    let all = image_after(&mut rack, "tag n2 --at N1 --holder Bo");
+    assert_eq!(rack.order("untag n2 --at N1 --holder Bo"), "done");
+    let only_ana = image_after(&mut rack, "untag n2 --at N1 --unknown-holders");
+    restart_on_disk_of(&mut rack, "N1", &all);
+    assert_eq!(rack.order("tag n2 --at N1 --holder Bo"), "done");
+    restart_on_disk_of(&mut rack, "N1", &only_ana);
+    assert_eq!(holders(&rack), ["Ana", "unknown"]);
+}
+
+#[test]
+fn an_old_disk_brings_back_no_fault_that_was_repaired() {
+    let mut rack = Rack::up();
+    rack.fault("n2", true);
+    eventually(|| rack.ask("why n2")["state"] == "faulted");
+    await_notes(&rack, &["N1"]);
+    let in_the_outage = take_image(&mut rack, "N1");
+    rack.fault("n2", false);
+    eventually(|| rack.order("repaired n2") == "done");
+    eventually(|| rack.ask("why n2")["state"] == "live");
+    eventually(|| rack.order("normalize BN") == "done");
+    assert_eq!(rack.order("open N1"), "done");
+    restart_on_disk_of(&mut rack, "N1", &in_the_outage);
+    assert!(!rack.stderr("N1").contains("may have been lost"));
+    eventually(|| rack.order("close N1") == "done");
+}
+
 /// All that a computer holds: its disk, and the watermark in its switchgear's store. Nothing was latched.
 struct Image {
     files: Vec<(PathBuf, Vec<u8>)>,
@@ -300,11 +366,15 @@ fn take_image(rack: &mut Rack, id: &str) -> Image {
     Image { files, watermark }
 }
 
-fn restore_image(rack: &mut Rack, id: &str, image: &Image) {
+fn restore_disk_of(rack: &mut Rack, id: &str, image: &Image) {
     rack.kill(id);
     fs::remove_dir_all(rack.folder(id).join("disk")).unwrap();
     fs::create_dir(rack.folder(id).join("disk")).unwrap();
     image.files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+}
+
+fn restore_image(rack: &mut Rack, id: &str, image: &Image) {
+    restore_disk_of(rack, id, image);
     page(rack, id).write_all_at(&image.watermark, WATERMARK_AT).unwrap();
     Side::BOTH.into_iter().for_each(|side| rack.set_latch(id, Command::SetHotLine(side, false)));
     (0..4).for_each(|number| rack.set_latch(id, Command::Release(number)));
