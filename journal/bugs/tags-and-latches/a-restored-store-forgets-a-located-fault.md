@@ -11,6 +11,6 @@
 
 **Test.** `a_located_fault_outlasts_an_old_store_until_it_is_repaired`.
 
-**Cost.** An old disk that is put back while the section is dark for another cause brings an old fault back as a suspect.
+**Cost.** An old disk brought an old fault back as a suspect, until [the watermark was raised at the end of a record](../fault-records/an-old-disk-brings-back-a-repaired-fault.md).
 
 **Left.** If the disk is as old as the store, the fault is still forgotten.
