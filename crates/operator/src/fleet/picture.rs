@@ -3,15 +3,15 @@
 use super::rings::Ring;
 use super::{Condition, Kind, Passing, Subject, Survey, Turn};
 use larkspur_grid::{End, Grid};
-use larkspur_mesh::Time;
+use larkspur_mesh::{Incarnation, Time};
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Picture {
     conditions: BTreeMap<Subject, Vec<Condition>>,
-    /// For each tagged section, the switches whose last word was that they have a tag on it.
-    hung_at: BTreeMap<Subject, BTreeSet<String>>,
+    /// For each tagged section, the switches whose last word was that they have a tag on it, each with the life that said so.
+    hung_at: BTreeMap<Subject, BTreeMap<String, Option<Incarnation>>>,
     passing: Passing,
     /// The switches with a condition that was too new to show.
     unsettled: Vec<usize>,
@@ -108,9 +108,11 @@ impl Picture {
     /// Returns whether any switch's last word is of a tag. One that fell silent with none keeps no other's tag standing.
     fn follow_tags(&mut self, survey: &Survey, subject: Subject, now: &[Condition]) -> bool {
         let mut hung_at = self.hung_at.remove(&subject).unwrap_or_default();
-        hung_at.retain(|id| !survey.is_ready(id));
-        hung_at.extend(now.iter().filter(|it| is_tag(it)).flat_map(|it| it.switches.clone()));
-        if hung_at.is_empty() {
+        // A later life may have lost the tag, and get it back from a member that is silent now.
+        hung_at.retain(|id, life| !survey.status_of(id).is_some_and(|it| it.ready && Some(it.life) == *life));
+        let switches = now.iter().filter(|it| is_tag(it)).flat_map(|it| &it.switches);
+        hung_at.extend(switches.map(|id| (id.clone(), survey.status_of(id).map(|status| status.life))));
+        if hung_at.is_empty() || survey.is_untagged(subject) {
             return false;
         }
         self.hung_at.insert(subject, hung_at);

@@ -107,6 +107,18 @@ fn a_tag_does_not_end_when_the_controller_that_has_it_falls_silent() {
 }
 
 #[test]
+fn a_tag_does_not_end_when_its_computer_is_replaced_beside_a_silent_controller() {
+    let mut scene = Scene::normal();
+    scene.status(N1).sides[1].tag = Some(Tag::InForce);
+    scene.turns();
+    scene.statuses[T] = None;
+    (scene.status(N1).sides[1].tag, scene.status(N1).life) = (None, larkspur_mesh::Incarnation(2));
+    assert_eq!(scene.turns_of("Tagged"), ["unknown Tagged n2"]);
+    scene.set(T, Position::Open, [true; 2]);
+    assert_eq!(scene.turns_of("Tagged"), ["ended Tagged n2"]);
+}
+
+#[test]
 fn a_lifted_tag_ends_beside_a_silent_controller_unless_that_had_one_too() {
     for (other, turn) in [(None, "ended Tagged n2"), (Some(Tag::InForce), "unknown Tagged n2")] {
         let mut scene = Scene::normal();
