@@ -1,6 +1,6 @@
 use super::{Desk, Gate};
 use crate::log::OrderRecord;
-use larkspur_grid::{Key, Reason, Side};
+use larkspur_grid::{Key, Position, Reason, Side};
 use larkspur_mesh::{Incarnation, MAX_DATAGRAM, Order, OrderId, Refusal, Secret, Time};
 use larkspur_operator::wire::{self, CALL, REPLY};
 use larkspur_operator::{Answer, Badge, Contact, Outcome, Request, Role, Switchboard};
@@ -377,9 +377,22 @@ fn the_giver_of_an_earlier_order_is_not_named_for_a_move_with_the_same_id() {
     let (mut pair, ana) = (Pair::new(), "ana".parse().unwrap());
     pair.switchboard.sign(ana);
     pair.call(OPEN);
-    assert_eq!(pair.desk.giver(OrderId(1)), ana);
+    assert_eq!(pair.desk.giver(pair.now, OrderId(1), Position::Open), ana);
     pair.serve(1);
-    assert_eq!(pair.desk.giver(OrderId(1)), Default::default());
+    assert_eq!(pair.desk.giver(pair.now, OrderId(1), Position::Open), Default::default());
+}
+
+#[test]
+fn neither_a_waiting_close_nor_an_old_approval_gives_its_name_to_an_opening_with_the_same_id() {
+    let (mut pair, ana) = (Pair::new(), "ana".parse().unwrap());
+    pair.switchboard.sign(ana);
+    pair.call(Request::Order(OrderId(1), Order::Close));
+    pair.call(Request::Order(OrderId(2), Order::Approve));
+    pair.serve(2);
+    let is_named =
+        |id, to, later_s| pair.desk.giver(pair.now + Duration::from_secs(later_s), OrderId(id), to) == ana;
+    assert_eq!([Position::Closed, Position::Open].map(|to| is_named(1, to, 0)), [true, false]);
+    assert_eq!([59, 120].map(|later_s| is_named(2, Position::Open, later_s)), [true, false]);
 }
 
 #[test]
