@@ -68,8 +68,6 @@ pub enum What {
     },
     /// The switch has had a controller before, and this one found none of its moves on the disk.
     LogLost,
-    /// Records from before this were damaged, in either log, and have been given up.
-    Rotted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,8 +6,10 @@
 
 **Cause.** A mended log looks whole, and the loss was known only in memory. A log that was mended at a start told of none.
 
-**Fix.** Each mending of either log is itself written in the events log. It is a gap in every period that begins before it.
+**Fix.** A start looks for the damaged files of either log, which are set aside and kept. The loss is a gap in every period that begins before the last write to one.
+
+**What failed.** Writing each mending into the events log. The test then failed now and then on a busy machine, most likely because a kill came before that line was synced.
 
 **Test.** `a_record_that_has_rotted_is_still_a_gap_after_restarts`.
 
-**Cost.** A new kind of line in `events.log`.
+**Cost.** Deleting a `*.corrupt` file forgets its loss at the next start.

@@ -228,7 +228,9 @@ fn a_record_that_has_rotted_is_still_a_gap_after_restarts() {
         }
         for _ in 0..2 {
             rack.restart("N1");
-            eventually(|| rack.ask("events")["gaps"].to_string().contains("records had rotted"));
+            assert!(rack.ask("events")["gaps"].to_string().contains(&format!("its {file} has lost records")));
         }
+        let later = format!("events --from {}", larkspur_operator::record::Instant::now());
+        assert!(!rack.ask(&later)["gaps"].to_string().contains("has lost records"));
     }
 }

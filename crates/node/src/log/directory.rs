@@ -74,12 +74,15 @@ impl Directory {
 
 /// Renames a file to `*.corrupt`, or `*.2.corrupt` and so on, so that no earlier one is lost.
 pub fn set_aside(path: &Path) -> io::Result<PathBuf> {
-    let mut aside = path.with_extension("corrupt");
-    for number in 2.. {
+    for aside in names_aside(path) {
         if !aside.try_exists()? {
-            break;
+            return fs::rename(path, &aside).map(|()| aside);
         }
-        aside = path.with_extension(format!("{number}.corrupt"));
     }
-    fs::rename(path, &aside).map(|()| aside)
+    unreachable!("the names never end")
+}
+
+pub fn names_aside(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let later = (2u64..).map(|number| format!("{number}.corrupt"));
+    std::iter::once("corrupt".to_owned()).chain(later).map(|extension| path.with_extension(extension))
 }

@@ -1,6 +1,6 @@
 //! One log's file. Every call here waits for the disk.
 
-use super::directory::{Directory, set_aside};
+use super::directory::{Directory, names_aside, set_aside};
 use super::ring::{self, Contents, Damage, Record, Slot, Trouble};
 use larkspur_grid::Key;
 use std::fs::{self, File};
@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind, Read};
 use std::marker::PhantomData;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 /// Beside a log: the one that will replace it.
 const DRAFT: &str = "new";
@@ -21,23 +22,13 @@ pub struct LogFile<R> {
     /// With the number of the next record. None until all that the file holds is known to be on the disk.
     open: Option<(File, u64)>,
     pub warnings: Vec<String>,
-    /// It has gone on without records that were damaged.
-    pub has_dropped_records: bool,
     records: PhantomData<R>,
 }
 
 impl<R: Record> LogFile<R> {
     pub fn new(directory: &Directory, owner: Key) -> Self {
         let (path, directory) = (directory.path().join(R::FILE), directory.clone());
-        Self {
-            directory,
-            path,
-            owner,
-            open: None,
-            warnings: Vec::new(),
-            has_dropped_records: false,
-            records: PhantomData,
-        }
+        Self { directory, path, owner, open: None, warnings: Vec::new(), records: PhantomData }
     }
 
     /// What earlier lives left. It needs no writable disk, and makes no sync.
@@ -51,6 +42,14 @@ impl<R: Record> LogFile<R> {
         read(&self.path, self.owner, newest)
     }
 
+    /// When the newest of its damaged files was last written, so that nothing later can have been lost. The log that goes
+    /// on looks whole, and only those that were set aside show this.
+    pub fn damaged_until(&self, is_damaged_now: bool) -> Option<SystemTime> {
+        let written = |path: PathBuf| fs::metadata(path).and_then(|file| file.modified()).ok();
+        let present = is_damaged_now.then(|| written(self.path.clone())).flatten();
+        names_aside(&self.path).map_while(written).chain(present).max()
+    }
+
     /// Makes it ready for appends, if it isn't. Returns the number of the next record.
     pub fn settle(&mut self) -> Result<u64, Trouble> {
         if let Some((_, next_number)) = self.open {
@@ -62,7 +61,6 @@ impl<R: Record> LogFile<R> {
             || open_to_write(&self.path).is_err_and(|cause| cause.kind() == ErrorKind::PermissionDenied);
         if contents.damage.is_some() || is_former || is_forbidden() {
             self.rewrite(self.recover(usize::MAX)?)?;
-            self.has_dropped_records |= contents.damage.is_some();
             contents = self.recover(1)?;
         }
         let file = open_to_write(&self.path)?;
@@ -87,7 +85,6 @@ impl<R: Record> LogFile<R> {
         let is_corrupt = matches!(contents.damage, Some(Damage::Corrupt(_)));
         if is_corrupt {
             self.rewrite(contents)?;
-            self.has_dropped_records = true;
         }
         self.settle().map(|_| is_corrupt)
     }

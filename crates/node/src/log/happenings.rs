@@ -9,6 +9,7 @@ use larkspur_mesh::Time;
 use larkspur_operator::{Happening, Standing, What};
 use std::collections::VecDeque;
 use std::fs::File;
+use std::time::Duration;
 
 /// While the disk fails, this many wait in memory.
 const MOST_UNWRITTEN: usize = 256;
@@ -81,14 +82,11 @@ impl HappeningLog {
     /// Oldest first, with those that the disk has yet to take. If the file can't be read, it also says why.
     pub fn read(&mut self) -> (Vec<Happening>, Option<String>) {
         let written = self.log.read(Happening::SLOTS as usize);
-        (
-            written.iter().flatten().chain(&self.unwritten).copied().collect(),
-            written.err().or(self.log.loss()),
-        )
+        (written.iter().flatten().chain(&self.unwritten).copied().collect(), written.err())
     }
 
-    pub fn take_dropped_records(&mut self) -> bool {
-        self.log.take_dropped_records()
+    pub fn loss(&self, span: Duration) -> Option<String> {
+        self.log.loss(span)
     }
 
     pub fn has_unwritten(&self) -> bool {

@@ -152,7 +152,7 @@ impl<P: Protocol> Node<P> {
         let mut troubles = Vec::from_iter(operations.clone().err().into_iter().chain(trouble));
         troubles
             .extend(self.disk.lacks_operations().then(|| "its disk has not taken its newest moves".into()));
-        troubles.extend(self.disk.loss_of_operations());
+        troubles.extend(self.disk.losses(since_us));
         if !self.annalist.has_logged_start {
             troubles.push("it has yet to log its start".into());
         }

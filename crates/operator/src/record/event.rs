@@ -127,7 +127,7 @@ fn name(contact: &Contact, section: Key) -> String {
 fn told(contact: &Contact, happening: &Happening, event: impl Fn(Kind) -> Event) -> Option<Event> {
     let on = |key, kind| Event { section: Some(name(contact, key)), ..event(kind) };
     Some(match happening.what {
-        What::Changed | What::Found | What::LogLost | What::Rotted => return None,
+        What::Changed | What::Found | What::LogLost => return None,
         What::Located(section) => on(section, Kind::Located),
         What::Cleared(section) => on(section, Kind::Cleared),
         What::Advised(advice) => Event { detail: advice.to_string(), ..event(Kind::Advised) },

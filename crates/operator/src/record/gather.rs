@@ -57,14 +57,9 @@ impl Record {
             }
             let lost = events.iter().find(|it| it.event == Kind::Lost && it.at >= period.from);
             record.gaps.extend(lost.map(|_| gap("its disk did not keep up")));
-            for happening in &annals.happenings {
-                let loss = match happening.what {
-                    What::LogLost => "it restarted without its log",
-                    What::Rotted => "it found that earlier records had rotted",
-                    _ => continue,
-                };
-                let at = event::date(offset, happening.at_us);
-                record.gaps.extend((at >= period.from).then(|| gap(&format!("{loss} at {at:.0}"))));
+            let losses = annals.happenings.iter().filter(|it| it.what == What::LogLost);
+            for at in losses.map(|it| event::date(offset, it.at_us)).filter(|&at| at >= period.from) {
+                record.gaps.push(gap(&format!("it restarted without its log at {at:.0}")));
             }
             if let Some(late) = events.iter().find(|it| lapses::may_belong_to(period, it)) {
                 record
