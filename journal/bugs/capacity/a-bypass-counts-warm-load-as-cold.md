@@ -14,3 +14,6 @@ The checker now carries a part's cold load into the merged section, so the earli
 **Cost.** One bit in a signal, which is set only until the members agree, and a spare value in the memo.
 
 **Left.** A bypassed spur, an `unbypass`, two neighbours bypassed at once and a grid with `accept_hidden_faults` still count as cold. That remains a known issue.
+
+For a spur, two worlds look the same once its controller has been dead for `after_ms`. In one the spur's load stopped for that long, and is warm. In the other its switch was opened and closed at the panel, and it is cold.
+Counting it as cold is the safer. After a shorter silence the dead controller's last word would settle it, but the members restart for a bypass, and nothing latches that word. That was not tried.

@@ -64,6 +64,14 @@ impl Layout<'_> {
         cut.map(|visit| visit.edge).or(self.has(self.own, State::ADVISES).then_some(self.own))
     }
 
+    pub fn is_shown_jammed(&self, name: Key) -> bool {
+        self.domain
+            .edges
+            .iter()
+            .position(|edge| edge.key == name)
+            .is_some_and(|edge| self.has(edge, State::JAMMED))
+    }
+
     fn tree_beyond(&self, fed: Side) -> Vec<Visit> {
         let first = usize::from(self.domain.edges[self.own].ends[fed]);
         let (start, mut seen) =

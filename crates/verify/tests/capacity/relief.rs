@@ -61,6 +61,15 @@ fn a_slow_tie_takes_over_in_time_from_a_slow_cut_that_is_not_made() {
 }
 
 #[test]
+fn another_cut_is_made_in_place_of_a_jammed_one_and_the_tie_does_not_hunt() {
+    let switches = "BA N a1 5000; A1 a1 x0; T x0 b1; BB S b1 850; X1 x0 x1; X2 x1 x2; X3 x0 x3; X4 x3 x4";
+    let grid = grid("N; S", "a1 100; b1 200; x0 100; x1 100; x2 100; x3 100; x4 100", switches);
+    for run in play(&grid, "1500 fault section=a1; 8000 jam switch=X3; 9000 load section=x2 kw=450", 60_000) {
+        assert_eq!(run.moves_since(9000), ["opens X2"]);
+    }
+}
+
+#[test]
 fn a_cut_that_word_can_reach_is_chosen_before_one_behind_a_dead_controller() {
     let switches = "BA N a1 5000; A1 a1 a2; A2 a2 a3; A3 a3 a4; L a4 l1; T a4 b1; BB S b1 750";
     let grid = grid("N; S", "a1 100; a2 100; a3 100; a4 100; l1 300; b1 100", switches);
