@@ -14,6 +14,8 @@ pub fn is_suspect(at: &Situation, side: Side, why: Option<Why>, before: Option<b
         }
         // The key's holder has given it up.
         Condition::Suspect if matches!(why, Some(Why::Blind(_) | Why::Unsensed(_))) => Some(true),
+        // Behind a hold no outage is ever shown to stand, so nothing is given up. The doubt blocks every close all the same.
+        Condition::Suspect if section.is_held() && at.has_lasting_doubt(side) => Some(true),
         // While a verdict is awaited, no suspicion begins or ends.
         Condition::Faulted | Condition::Suspect | Condition::Lost(Why::Silent(_)) => {
             before.filter(|&was_suspect| !was_suspect)

@@ -424,6 +424,27 @@ async def a_new_computer_that_hears_only_of_a_hold_and_not_of_its_release_sets_i
     assert await site.order("release T") == "done"
 
 
+@logged_case
+async def a_fault_behind_a_new_stores_hold_is_a_suspect_until_it_is_repaired(site: Site) -> None:
+    await site.up()
+    site.circuit.fault("n2")
+    await site.answers("why n2", "state", "faulted")
+    await site.answers("why n1", "state", "live")
+    services = [*site.nodes.values(), *site.drivers.values()]
+    for service in services:
+        await service.stop()
+    shutil.rmtree(site.folder / "N1.state")
+    (site.folder / "N1.page").unlink()
+    assert (await site.run(site.protocol, "commission", *site.place("N1")))[0] == 0
+    for service in services:
+        service.wanted = True
+    await site.all_ready()
+    await site.answers("switch N1", "held", True)
+    await site.answers("why n2", "suspect", True)
+    assert await site.order("repaired n2 --yes") == "done"
+    await site.answers("why n2", "suspect", False)
+
+
 @case
 async def a_close_that_lands_after_it_is_overdue_is_logged_as_nobody_s(site: Site) -> None:
     """Somebody else may have closed it by hand."""
