@@ -10,4 +10,4 @@
 
 **Cost.** Below a device that recloses, a closed switch whose reading is over 250 ms old waits longer by the excess.
 
-**Still open.** That ended two of the three failures that were found. The test's story still fails on seed 3688, with the kill at 6188 ms. The likely cause is that the driver holds a new load back after a late poll, when the reading looks fresh again.
+That ended two of the three failures that were found. The third had [another cause](a-switch-with-dead-sensors-opens-after-a-reclose-that-held.md).

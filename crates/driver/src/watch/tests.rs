@@ -734,6 +734,21 @@ fn no_load_is_shown_before_its_voltage() {
 }
 
 #[test]
+fn a_load_that_is_held_back_for_its_voltage_is_an_untold_event() {
+    let mut bench = Bench::new(&[(0, Supply(false))]);
+    bench.run_until(1000);
+    let dark = bench.look();
+    let mut watch = bench.watch.unwrap();
+    for (after_ms, is_shown) in [(20, false), (100, false), (140, true)] {
+        let at = dark.ended + Duration::from_millis(after_ms);
+        let look = Look { polled: Polled { amps: Some(20), ..dark.polled }, began: at, ended: at };
+        watch.observe(&mut bench.latches, look).unwrap();
+        let reading = watch.reading(&bench.latches, &bench.latches);
+        assert_eq!((reading.has_load(), reading.event_untold), (is_shown, !is_shown), "{after_ms} ms");
+    }
+}
+
+#[test]
 fn currents_are_counted_in_each_live_spell_whichever_points_are_late() {
     let first = [(1000, Current(true)), (1080, Current(false))];
     let twice = [&first[..], &[(1150, Current(true)), (1230, LOCKOUT)]].concat();
