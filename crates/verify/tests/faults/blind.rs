@@ -209,3 +209,20 @@ fn a_supply_that_trips_as_a_blind_switch_opens_is_not_taken_for_the_side_that_it
         }
     }
 }
+
+#[test]
+fn a_blind_switch_that_opens_in_an_island_leaves_its_supply_only_in_doubt() {
+    let switches = "BA N a1 5000; A1 a1 a2; T a2 b1; BB S b1 5000";
+    let grid = grid("N; S", "a1 100; a2 100 der_kw=100; b1 100", switches);
+    for opening in ["3150 hand_open", "3400 hand_open", "4000 hand_open", "4900 hand_open", "3500 open"] {
+        let script = format!(
+            "0 solar section=a2 kw=100 island_ms=1900; 0 blind switch=A1 known=true; 3000 fault section=a2;
+             {opening} switch=A1; 9000 release switch=A1"
+        );
+        for (seed, gear) in SEEDS.flat_map(|seed| [(seed, Gear::Direct), (seed, Gear::Logged)]) {
+            let story = story(&grid, gear, seed, &script, 13_000);
+            assert!(story.located().is_empty(), "{gear:?}, seed {seed}, {script}");
+            assert!(story.moves("T", Closed).is_empty(), "{gear:?}, seed {seed}, {script}");
+        }
+    }
+}
