@@ -336,7 +336,8 @@ impl Loss {
             Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => {
                 P::tag_commands(side, reading.sides[side])
             }
-            Loss::Hold | Loss::Unexplained => vec![Command::Hold],
+            Loss::Hold => vec![Command::Hold],
+            Loss::Unexplained => vec![Command::HoldNewStore],
             Loss::Move(to) => vec![Command::AwaitMove(to)],
             Loss::Mode(mode) => vec![Command::SetAutomation(mode)],
         }

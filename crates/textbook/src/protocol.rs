@@ -12,8 +12,7 @@ use crate::refusal;
 use crate::words::{Detail, Draw, Hold, Reply, Standing, Word};
 use larkspur_grid::{NeighbourIx, Position, Reason, Side, Slice};
 use larkspur_mesh::{
-    Asked, Command, Effect, Flag, HoldCause, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Reading,
-    Refusal, Time,
+    Asked, Command, Effect, Flag, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Reading, Refusal, Time,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -174,7 +173,7 @@ impl<const POLLS_FIRST: bool> Poller<POLLS_FIRST> {
             }
         }
         // The commands that set the tag may still be on their way, so only a hold that is new overrules what was set.
-        let is_new = reading.hold.is_some_and(|hold| hold.cause != HoldCause::Order)
+        let is_new = reading.hold.is_some_and(|hold| hold.cause.is_uncommanded())
             && self.reading.is_some_and(|last| last.hold != reading.hold);
         let is_held = self.hold.is_some() || reading.handle_down || is_new;
         self.hold = is_held.then_some(Hold { fed: self.fed });

@@ -11,7 +11,7 @@ use crate::members::LEAP;
 use crate::section::Section;
 use larkspur_grid::{Position, Side};
 use larkspur_switchgear::{
-    Age, Cause, Command, Contacts, FaultRecord, Flag, Hold, HoldCause, Interruption, Reading, SideReading,
+    Age, Cause, Command, Contacts, FaultRecord, Flag, Hold, Interruption, Reading, SideReading,
 };
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -150,7 +150,7 @@ impl Voltages {
         let tripped_unseen =
             feeds.filter(|&fed| may_have_fed(fed) && self.has_drawn_current_unseen(raw, fed, &sections[fed]));
         let fed_unseen = feeds.filter(|&fed| self.has_fed_unseen(raw, fed, is_closing));
-        let is_held_by_hand = raw.hold.is_some_and(|it| it.cause != HoldCause::Order);
+        let is_held_by_hand = raw.hold.is_some_and(|it| it.cause.is_uncommanded());
         let was_opened_by_hand =
             is_held_by_hand && raw.hold != self.hold && raw.contacts == Contacts::At(Position::Open);
         if let Contacts::At(position) = raw.contacts {

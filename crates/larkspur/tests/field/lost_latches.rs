@@ -55,6 +55,19 @@ fn replace_computers(rack: &mut Rack, ids: &[&str]) {
     ids.iter().for_each(|id| rack.start(id));
 }
 
+#[test]
+fn the_hold_of_a_new_store_is_no_operators_order_until_one_is_given() {
+    let mut rack = Rack::up();
+    assert_eq!(rack.order("open N1"), "done");
+    replace_computers(&mut rack, &["T"]);
+    rack.await_ready("T");
+    assert_eq!(rack.ask("switch T")["held_by"], "new_store");
+    eventually(|| rack.larkspur("ask fleet status").1.contains("its driver's store was new"));
+    assert_eq!(rack.order("open T"), "done");
+    assert_eq!(rack.ask("switch T")["held_by"], "order");
+    assert_eq!(rack.order("release T"), "done");
+}
+
 /// X cuts the near end off n2, as n2a.
 fn split() -> GridFile {
     let mut file = two_feeders();

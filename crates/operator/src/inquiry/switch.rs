@@ -136,6 +136,7 @@ impl SwitchReport {
                 HoldCause::Order => "order",
                 HoldCause::Handle => "handle",
                 HoldCause::Other => "other",
+                HoldCause::NewStore => "new_store",
             }),
             handle_down: reading.handle_down,
             automation_off: reading.automation != Automation::On,
