@@ -55,9 +55,11 @@ impl Demand {
             states.iter().filter(|state| !is_load(state)).map(part).filter(|&it| it > 0.0).reduce(f64::max)
         };
         let drawn_kvar = drawn.unwrap_or_default().im;
+        // A load that can lead as well as lag gives kvar that `drawn` doesn't show.
+        let leading_kvar = drawing().map(|state| drawn_kvar.min(0.0) - state.im).fold(0.0, f64::max);
         let output = Output {
             kw: most(|state| -state.re).unwrap_or(0.0),
-            given_kvar: most(|state| -state.im).unwrap_or(0.0),
+            given_kvar: most(|state| -state.im).unwrap_or(0.0).max(leading_kvar),
             absorbed_kvar: most(|state| state.im).map_or(0.0, |kvar| (kvar - drawn_kvar).max(0.0)),
         };
         Demand { drawn, output }
@@ -77,6 +79,12 @@ pub fn at_kvar_limits(kw: f64, [least, most]: [Option<f64>; 2]) -> [Complex64; 2
         let kvar = limit.filter(|kvar| kvar.abs() < ABSURD_KW).unwrap_or(sign * kw * UNLIMITED_KVAR_PER_KW);
         -Complex64::new(kw, kvar)
     })
+}
+
+/// These states of a load that is dispatched, at each limit of the kvar that it draws.
+pub fn with_each_kvar(states: &[Complex64], limits: [Option<f64>; 2]) -> Vec<Complex64> {
+    let kvars = limits.into_iter().flatten().filter(|kvar| kvar.abs() < ABSURD_KW);
+    kvars.flat_map(|kvar| states.iter().map(move |state| Complex64::new(state.re, kvar))).collect()
 }
 
 /// The least and the most. None if there are no numbers.

@@ -134,11 +134,16 @@ fn a_reference_bus_with_its_generator_off_and_an_isolated_bus_feed_nothing() {
 
 #[test]
 fn a_dispatchable_load_draws_all_that_its_limit_allows() {
-    let gens = "1.02 100 1 10 0; 4 -0.25 -0.05 0 -1 1 100 1 0 -1; 4 0.25 0 1 0 1 100 1 1 0]";
-    let case = import_text("a.m", &text("two_feeders.m").replace("1.02 100 1 10 0]", gens)).unwrap();
-    assert_eq!((case.section("4").load_kw, case.section("4").load_kvar), (1700.0, 400.0));
-    assert_eq!(case.section("4").der_kw, 1000.0);
-    case.noted("so they are loads", "the generator at bus 4");
+    for (saved, least_mvar, kvar) in
+        [("-0.25 -0.05", 0.0, 400.0), ("-0.25 -0.05", -1.0, 1200.0), ("0 0", -0.2, 400.0)]
+    {
+        let gens =
+            format!("1.02 100 1 10 0; 4 {saved} 0 {least_mvar} 1 100 1 0 -1; 4 0.25 0 1 0 1 100 1 1 0]");
+        let case = import_text("a.m", &text("two_feeders.m").replace("1.02 100 1 10 0]", &gens)).unwrap();
+        assert_eq!((case.section("4").load_kw, case.section("4").load_kvar), (1700.0, kvar), "{gens}");
+        assert_eq!(case.section("4").der_kw, 1000.0);
+        case.noted("so they are loads", "the generator at bus 4");
+    }
 }
 
 #[test]

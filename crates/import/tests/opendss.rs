@@ -148,6 +148,13 @@ fn each_statement_changes_the_load_as_it_does_in_opendss() {
     for (more, kw) in [
         ("Solve loadmult=2", 200.0),
         ("Load.a.status=exempt; Set loadmult=2", 100.0),
+        (
+            "New LoadShape.d npts=2 mult=(0.5 1); Edit Load.a status=exempt daily=d; Set loadmult=2 mode=yearly",
+            200.0,
+        ),
+        ("Load.a.status=exempt; Set loadmult=2; Solve mode=yearly", 200.0),
+        ("Load.a.status=fixed; Set loadmult=2; Solve mode=yearly", 100.0),
+        ("Set loadmult=0.5 mode=peakday", 100.0),
         ("Set %growth=10 year=3", 121.0),
         ("Load.a.xfkva=400; Set allocationfactors=0.9; New Load.b bus1=a pf=1 xfkva=100", 410.0),
         ("Edit Load.a kwh=7200 cfactor=2; Set cfactors=8", 80.0),
@@ -315,6 +322,42 @@ fn a_shunt_reactor_is_a_load() {
     for size in ["kvar=500 kv=10", "x=200", "x=600 conn=delta"] {
         let imported = by_default(&format!("{SPUR}; New Reactor.r bus1=a {size}")).unwrap();
         assert_near(imported.section("a").load_kvar, 500.0, 1e-6);
+    }
+}
+
+#[test]
+fn a_line_is_rated_for_its_weakest_phase_wire_unless_it_states_a_rating() {
+    let wire = |name: &str, amps: u32| {
+        format!(
+            "New WireData.{name} gmrac=0.006 diam=0.016 rac=0.2 runits=km radunits=m gmrunits=m normamps={amps}"
+        )
+    };
+    let spacing = "New LineSpacing.s nconds=4 nphases=3 x=(-1 0 1 0) h=(10 10 10 8) units=m";
+    let geometry = |wires: &str| format!("New LineGeometry.g nconds=4 nphases=3 spacing=s {wires} reduce=y");
+    for (library, line, amps) in [
+        (geometry("wires=(a b a n)"), "geometry=g", 140.0),
+        (geometry("cond=1 wire=a cond=2 wire=a cond=3 wire=b cond=4 wire=n"), "geometry=g", 140.0),
+        (geometry("wires=(a a a n)"), "geometry=g", 530.0),
+        (geometry("wires=(a b a n) normamps=200"), "geometry=g", 200.0),
+        (geometry("wires=(a b a n)"), "geometry=g normamps=600", 600.0),
+        (geometry("wires=(a b a n)"), "normamps=600 geometry=g", 140.0),
+        (geometry("wires=(a b a n)") + "; New LineGeometry.h like=g", "geometry=h", 140.0),
+        (geometry("wires=(a b a n)") + "; New LineGeometry.h like=g cond=2 wire=a", "geometry=h", 530.0),
+        (
+            wire("e", 150).replace("normamps", "emergamps") + ";" + &geometry("wires=(a e a n)"),
+            "geometry=g",
+            100.0,
+        ),
+        (wire("e", 120).replace("normamps", "norm") + ";" + &geometry("wires=(a e a n)"), "geo=g", 120.0),
+        (geometry("wires=(a a a n)"), "spacing=s wires=(b a b n)", 140.0),
+        (geometry("wires=(a a a n)"), "spacing=s wires=(a b a n)", 140.0),
+    ] {
+        let wires = [wire("a", 530), wire("b", 140), wire("n", 50)].join("; ");
+        let model = format!(
+            "switch B sub a; {wires}; {spacing}; {library}; New Line.l bus1=a bus2=b length=0.1 units=km {line}; load b 100"
+        );
+        let rating_kw = by_default(&model).unwrap().switch("B").rating_kw.unwrap();
+        assert!((rating_kw - amps * 10.0 * 3_f64.sqrt()).abs() < 0.1, "{library}; {line}: {rating_kw} kW");
     }
 }
 

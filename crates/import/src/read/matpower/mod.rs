@@ -6,7 +6,7 @@ mod table;
 mod tokens;
 
 use super::files::Allowance;
-use crate::demand::{Demand, at_kvar_limits};
+use crate::demand::{Demand, at_kvar_limits, with_each_kvar};
 use crate::network::{
     ABSURD_KW, Branch, Bus, Capacitor, Generator, Impedance, Load, Network, Rating, SQRT_3, Supply, Switch,
     Transformer,
@@ -99,9 +99,14 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
             let mut states: Vec<_> =
                 limits_kw.filter(|kw| kw.abs() < ABSURD_KW).map(at).chain([saved]).collect();
             let id = format!("the generator at bus {number}");
+            let limits_kvar = [least_mvar, most_mvar].map(|mvar| Some(mvar * 1e3 * mw_scale));
+            // An optimal flow takes that factor from the limits, whatever was saved.
+            if limits_mw[1] == Some(0.0) {
+                let drawing = Vec::from_iter(states.iter().copied().filter(|state| state.re > 0.0));
+                states.extend(with_each_kvar(&drawing, limits_kvar.map(|given| given.map(|kvar| -kvar))));
+            }
             if kind(bus) == HOLDS_VOLTAGE {
                 report.free_kvar(&place, &id);
-                let limits_kvar = [least_mvar, most_mvar].map(|mvar| Some(mvar * 1e3 * mw_scale));
                 states.extend(at_kvar_limits(Demand::of_unit(&states).output.kw, limits_kvar));
             }
             let Demand { drawn, output } = Demand::of_unit(&states);

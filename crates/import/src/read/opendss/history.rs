@@ -55,6 +55,9 @@ pub struct Move {
 pub struct Options {
     pub load_multiplier: f64,
     pub generator_multiplier: f64,
+    /// The modes of solution that the script sets. A yearly one applies `loadmult` to exempt loads too, and a peak day to none.
+    pub runs_yearly: bool,
+    pub runs_peak_day: bool,
     pub year: f64,
     pub growth_percent: f64,
     pub hertz: f64,
@@ -68,6 +71,8 @@ impl Default for Options {
         Options {
             load_multiplier: 1.0,
             generator_multiplier: 1.0,
+            runs_yearly: false,
+            runs_peak_day: false,
             year: 0.0,
             growth_percent: 2.5,
             hertz: 60.0,
@@ -238,7 +243,10 @@ impl Options {
             let written = option.name.map_or("?".into(), |name| name.to_lowercase());
             let number = || number(&option.value, vars, &statement.place);
             let starts = |start: &str| option.value.text.to_lowercase().starts_with(start);
-            match in_full(&written, OPTIONS_READ) {
+            let name = in_full(&written, OPTIONS_READ);
+            self.runs_yearly |= name == "mode" && starts("y");
+            self.runs_peak_day |= name == "mode" && starts("p");
+            match name {
                 "loadmult" => self.load_multiplier = number()?,
                 "genmult" => self.generator_multiplier = number()?,
                 "object" | "element" => edits += &format!("\nselect \"{}\"", option.value.text),

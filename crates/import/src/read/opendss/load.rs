@@ -109,15 +109,13 @@ impl Reader<'_> {
                 (Settings::of(script, load, ""), power(load, script, &self.shapes));
             let (is_fixed, is_exempt) = (settings.starts("status", 'f'), settings.starts("status", 'e'));
             let snapshot = power * growth * if is_fixed || is_exempt { 1.0 } else { multiplier };
-            // OpenDSS multiplies even an exempt load in a yearly run.
-            let base = if is_exempt && load.get("yearly").is_some() {
-                snapshot * multiplier.max(1.0)
-            } else {
-                snapshot
-            };
+            // OpenDSS multiplies even an exempt load in a yearly run, for which a daily shape will do.
+            let may_run_yearly = options.runs_yearly || settings.last_of(["yearly", "daily"]).is_some();
+            let is_either_way = !is_fixed && if is_exempt { may_run_yearly } else { options.runs_peak_day };
+            let base = if is_either_way { power * growth * multiplier.max(1.0) } else { snapshot };
             let kvar_per_kw = factor.map_or(0.0, |factor| kvar_at(1.0, factor));
             let shapes = self.shapes.followed(&settings).into_iter().filter(|_| !is_fixed);
-            let shaped = shapes.flat_map(|shape| shape.states(base, kvar_per_kw)).collect();
+            let shaped = shapes.flat_map(|shape| shape.states(base, kvar_per_kw)).chain([base]).collect();
             self.add_varying_load(load, snapshot, shaped, report);
         }
         for motor in script.raw.of_class("indmach012") {

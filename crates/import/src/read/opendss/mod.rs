@@ -18,6 +18,7 @@ mod statements;
 mod switching;
 mod transformer;
 mod variables;
+mod wires;
 mod wiring;
 
 use super::files::Allowance;
@@ -36,10 +37,10 @@ use shape::Shapes;
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use switching::Switching;
+use wires::WIRES;
 
 /// `switch=yes` sets a token impedance below this, which only keeps OpenDSS's matrix regular.
 const TOKEN_OHMS: f64 = 0.005;
-const WIRES: &str = "wire wires cncable cncables tscable tscables";
 
 struct Reader<'a> {
     script: &'a Script,
@@ -205,7 +206,8 @@ impl Reader<'_> {
         branch.charging_siemens = pairs.map(|(i, j)| susceptance(i, j)).sum::<f64>() / 3.0;
         let amps = line.extras.get("normamps").and_then(|amps| amps.as_f64());
         let is_real = |&amps: &f64| amps > 0.0 && (amps != OPENDSS_AMPS || self.states_amps(object));
-        branch.ratings.extend(amps.filter(is_real).map(Rating::Amps));
+        let stated = amps.filter(is_real).into_iter().chain(wires::weakest_amps(self.script, object, &live));
+        branch.ratings.extend(stated.reduce(f64::min).map(Rating::Amps));
         branch
     }
 
@@ -219,9 +221,7 @@ impl Reader<'_> {
         let properties = holders.clone().into_iter().flat_map(|holder| &holder.props);
         for property in properties.filter(|it| it.name.as_deref().is_some_and(|name| lists(WIRES, name))) {
             for name in property.value.to_string_list(Some(&raw.vars)) {
-                holders.extend(
-                    ["wiredata", "cndata", "tsdata"].iter().filter_map(|class| raw.find(class, &name)),
-                );
+                holders.extend(wires::named(self.script, &name));
             }
         }
         holders.iter().any(|holder| holder.get("normamps").is_some())
@@ -251,11 +251,11 @@ impl Reader<'_> {
         if from.name.eq_ignore_ascii_case(&to.name) {
             return None;
         }
-        let mut branch =
-            self.branch(object, [&from.name, &to.name], &self.carried(object, self.nodes(object, "bus1")));
-        branch
-            .ratings
-            .extend(self.script.number(object, "normamps").filter(|&amps| amps > 0.0).map(Rating::Amps));
+        let nodes = self.carried(object, self.nodes(object, "bus1"));
+        let mut branch = self.branch(object, [&from.name, &to.name], &nodes);
+        let of_wires = wires::weakest_amps(self.script, object, &self.live_conductors(object, &nodes));
+        let amps = of_wires.or(self.script.number(object, "normamps").filter(|&amps| amps > 0.0));
+        branch.ratings.extend(amps.map(Rating::Amps));
         let count = branch.phases.0.count_ones() as usize;
         match impedance::of_reactor(self.script, object, count).filter(|_| object.class == "reactor") {
             Some(impedance) => branch.impedance = impedance,

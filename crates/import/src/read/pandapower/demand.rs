@@ -3,7 +3,7 @@
 use super::power_kva;
 use super::tables::{Row, Tables, numbers, unwrapped, wholes};
 use crate::Error;
-use crate::demand::{at_nameplate, span};
+use crate::demand::{at_nameplate, span, with_each_kvar};
 use crate::network::ABSURD_KW;
 use num_complex::Complex64;
 use serde_json::Value;
@@ -126,6 +126,10 @@ impl Profiles {
                 ["min_p_mw", "max_p_mw"].into_iter().filter_map(|it| Some(row.optional(it)? * 1e3));
             let kvar = states[0].im;
             states.extend(limits_kw.filter(|kw| kw.abs() < ABSURD_KW).map(|kw| Complex64::new(kw, kvar)));
+        }
+        if row.says("controllable") && &*row.table == "load" {
+            let limits_kvar = ["min_q_mvar", "max_q_mvar"].map(|it| Some(row.optional(it)? * 1e3));
+            states.extend(with_each_kvar(&states, limits_kvar));
         }
         Ok(states)
     }
