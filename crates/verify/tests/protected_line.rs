@@ -197,6 +197,20 @@ fn all_that_a_relays_own_tag_covered_waits_for_the_merged_sections_tag_to_be_lif
     }
 }
 
+#[test]
+fn a_relays_own_tag_beside_a_bypass_ends_at_its_panel_unless_the_bypassed_relay_had_one_too() {
+    for (seed, has_two) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let story =
+            Story { seed, ..Story::of("N1") }.with(PROTECTED_MS, "relay_tag", "N2").and("for_ms", 24_000);
+        let story = story.with(PROTECTED_MS + 3000, "tag", "n2").with(40_000, "fault", "n0");
+        let story = if has_two { story.with(PROTECTED_MS, "relay_tag", "N1") } else { story };
+        let played = story.play();
+        assert!(played.is_bypassed());
+        assert_eq!(played.energized().contains("n3"), !has_two, "{}", played.text);
+        assert!(played.violations.iter().all(|it| it.promise.is_deadline()), "{:?}", played.violations);
+    }
+}
+
 /// Returns whether the bypass was allowed.
 fn try_seed(seed: u64) -> Result<bool, String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);

@@ -36,11 +36,18 @@ impl Interlock {
     /// A relay's own tag covers all that its switch may have fed. Each switch below hands that on, open or closed, until
     /// the word ends or its side has another supply. Returns how many switches above this one the tag hangs.
     fn hops_to_relay_tag(&self, side: Side, reading: &Reading) -> Option<u8> {
-        if self.bars.marks[side].spared || self.sections[side].bus.is_some() {
+        let own = (reading.sides[side].panel_tag && self.may_be_covered(side)).then_some(0);
+        own.or_else(|| self.hops_to_tag_above(side, reading))
+    }
+
+    fn may_be_covered(&self, side: Side) -> bool {
+        !self.bars.marks[side].spared && self.sections[side].bus.is_none()
+    }
+
+    /// The same, without this switch's own.
+    fn hops_to_tag_above(&self, side: Side, reading: &Reading) -> Option<u8> {
+        if !self.may_be_covered(side) {
             return None;
-        }
-        if reading.sides[side].panel_tag {
-            return Some(0);
         }
         let above = || self.sections[side.other()].members.others().map(|(_, member)| member);
         // The count runs out, so that no ring of switches keeps a lifted tag alive.
@@ -52,10 +59,10 @@ impl Interlock {
         heard.or((is_one_unheard && was_covered).then_some(1)).or((may_have_left && was_covered).then_some(1))
     }
 
-    /// A restart must not end a cover while the switch above is down.
+    /// A restart must not end a cover while the switch above is down. Its own tag is read afresh, and ends at its panel.
     fn remember_covers(&mut self, reading: &Reading) {
         for side in Side::BOTH {
-            self.sections[side].memo.is_covered = self.cover(side, reading).is_some();
+            self.sections[side].memo.is_covered = self.hops_to_tag_above(side, reading).is_some();
         }
     }
 
