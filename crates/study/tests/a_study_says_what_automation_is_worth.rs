@@ -65,6 +65,25 @@ fn crews_use_the_manual_switches_that_controllers_cannot() {
 }
 
 #[test]
+fn load_that_comes_back_as_the_rest_warms_up_waits_only_for_that() {
+    // After a fault on n1, South has room for n2 only once n3 is warm.
+    let warming = |for_ms: u32| {
+        let cold = format!(r#""cold_load": {{"after_ms": 0, "factor": 2, "for_ms": {for_ms}}}, "sources""#);
+        GRID.replace(r#""sources""#, &cold).replace("4000}\n  ]", "1200}]")
+    };
+    assert_eq!(counts(&warming(8000), AN_HOUR), counts(GRID, AN_HOUR));
+    let [without, with] = counts(&warming(600_000), AN_HOUR);
+    assert_eq!([with[0], with[2]], [250.0 + 200.0, 875.0 - 200.0]);
+    for (minutes, if_warm) in [(with[1], 60_000.0), (without[1], 112_500.0)] {
+        assert!((10.0..10.1).contains(&((minutes - if_warm) / 200.0)), "{minutes}");
+    }
+    let study = study(&Grid::from_json(&warming(8000)).unwrap(), &Options::default()).unwrap();
+    let outcome = study.outcomes.iter().find(|it| it.section == "n1").unwrap();
+    assert_eq!((&outcome.dark_sections[..], outcome.restored.kw), (&["=spur".to_owned()][..], 600.0));
+    assert!(outcome.best_kw >= 600.0 && outcome.violations.is_empty(), "{outcome:?}");
+}
+
+#[test]
 fn nobody_waits_for_switching_that_is_slower_than_the_repair() {
     let slow = Assumptions { switching_minutes: 999.0, ..AN_HOUR };
     assert_eq!(counts(GRID, slow)[0], [1125.0, 1125.0 * 240.0, 0.0]);

@@ -94,12 +94,29 @@ fn fault(grid: &Grid, started: &Started<Healer>, id: &str, quiet: &Scenario) -> 
     let section = grid.section_index(id).expect("a neighbourhood holds its own feeder");
     let feeder = &grid.feeders()[grid.feeder_of(section)];
     let slowest_ms = feeder.switches.iter().map(|&switch| grid.operate_ms(switch)).fold(0.0, f64::max);
-    let scenario = Scenario {
-        duration_ms: DEADLINES_MS + grid.longest_wait_ms() + MOVES_IN_A_ROW * (slowest_ms - 400.0).max(0.0),
-        events: vec![Event::at(0.0, Action::fault(section))],
-        ..*quiet
+    let step_ms = DEADLINES_MS + grid.longest_wait_ms() + MOVES_IN_A_ROW * (slowest_ms - 400.0).max(0.0);
+    let run = |duration_ms: f64| -> Result<Outcome, Error> {
+        let scenario =
+            Scenario { duration_ms, events: vec![Event::at(0.0, Action::fault(section))], ..*quiet };
+        let report = trial::judge_with(grid, &scenario, |_| {}, |observer| started.run(&scenario, observer));
+        let report = report.map_err(|cause| Error::Sim { run: format!("the fault on {id:?}"), cause })?;
+        Ok(Outcome::new(&grid.sections()[section], &grid.switches()[feeder.breaker].id, report))
     };
-    let report = trial::judge_with(grid, &scenario, |_| {}, |observer| started.run(&scenario, observer));
-    let report = report.map_err(|cause| Error::Sim { run: format!("the fault on {id:?}"), cause })?;
-    Ok(Outcome::new(&grid.sections()[section], &grid.switches()[feeder.breaker].id, report))
+    // Load that came back cold makes room for more as it warms up.
+    let next_step_by = |outcome: &Outcome| {
+        let by_ms = outcome.restored_ms.filter(|_| outcome.lacks_room())? + step_ms;
+        let cold =
+            feeder.sections.iter().filter_map(|&it| grid.cold_load(it)).filter(|it| it.after_ms < by_ms);
+        Some(by_ms + cold.map(|it| it.for_ms).reduce(f64::max)?)
+    };
+    let mut outcome = run(step_ms)?;
+    while let Some(by_ms) = next_step_by(&outcome) {
+        let later = run(by_ms)?;
+        if later.dark_sections.len() >= outcome.dark_sections.len() {
+            outcome.violations = later.violations;
+            break;
+        }
+        outcome = later.in_steps();
+    }
+    Ok(outcome)
 }

@@ -5,6 +5,7 @@ use crate::Error;
 use crate::sheet::{self, number};
 use larkspur_check::{Darkened, Report, Violation};
 use larkspur_grid::{Position, Reason, Section, spreadsheet_text};
+use larkspur_reliability::MOMENTARY_MINUTES;
 use larkspur_scenario::Cause;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Add, Sub};
@@ -54,6 +55,8 @@ pub struct Outcome {
     pub faulted: Load,
     /// Healthy load that went dark and came back.
     pub restored: Load,
+    /// The parts of that whose interruption was more than momentary, each with its minutes.
+    pub restored_late: Vec<(Load, f64)>,
     /// Healthy load that stayed dark.
     pub dark: Load,
     /// The most that an all-knowing planner could have restored, or a bound on that.
@@ -107,6 +110,11 @@ impl Outcome {
             repair_hours: faulted.repair_hours,
             faulted: total(story.sections.iter().filter(|section| section.faulted)),
             restored: total(back.iter().copied()),
+            restored_late: back
+                .iter()
+                .filter_map(|&it| Some((total([it]), (it.back_ms? - story.at_ms) / 60_000.0)))
+                .filter(|&(_, minutes)| minutes > MOMENTARY_MINUTES)
+                .collect(),
             dark: total(dark.iter().copied()),
             best_kw: story.restorable_kw,
             best_is_exact: story.exact,
@@ -140,6 +148,15 @@ impl Outcome {
                 .collect(),
             violations: report.violations,
         }
+    }
+
+    /// The checker's planner judges only the first step, so all the healthy load is the bound.
+    pub(super) fn in_steps(self) -> Outcome {
+        Outcome { best_kw: self.restored.kw + self.dark.kw, best_is_exact: self.dark.kw == 0.0, ..self }
+    }
+
+    pub(super) fn lacks_room(&self) -> bool {
+        self.is_short() || self.reasons.contains(&Reason::LowVoltage)
     }
 
     pub fn left_dark(&self) -> Load {

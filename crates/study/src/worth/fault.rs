@@ -36,16 +36,16 @@ pub(super) struct Fault<'a> {
 
 impl Fault<'_> {
     pub fn without_automation(&self) -> Harm {
-        self.leaving(self.outcome, self.outcome.interrupted(), self.beyond_crews(|_| true))
+        self.leaving(self.outcome, self.outcome.interrupted(), self.beyond_crews(|_| true), true)
     }
 
     pub fn after(&self, outcome: &Outcome) -> Harm {
-        self.leaving(outcome, outcome.left_dark(), self.beyond_crews(|_| true))
+        self.leaving(outcome, outcome.left_dark(), self.beyond_crews(|_| true), false)
     }
 
     /// If the controllers also brought back `more`.
     pub fn relieved_of(&self, more: Load, beyond_crews: Load) -> Harm {
-        self.leaving(self.outcome, self.outcome.left_dark() - more, beyond_crews)
+        self.leaving(self.outcome, self.outcome.left_dark() - more, beyond_crews, false)
     }
 
     /// The load that waits for the repair.
@@ -54,19 +54,26 @@ impl Fault<'_> {
         stranded.fold(Load::of(self.part), |sum, it| sum + Load::of(it))
     }
 
-    /// The controllers leave `dark`, and a crew then brings back all but `beyond_crews`.
-    fn leaving(&self, outcome: &Outcome, dark: Load, beyond_crews: Load) -> Harm {
+    /// The controllers leave `dark`, and a crew then brings back all but `beyond_crews`. Load that must wait for the
+    /// rest to warm up waits as long after a crew's switching, if it is restored `by_hand`.
+    fn leaving(&self, outcome: &Outcome, dark: Load, beyond_crews: Load, by_hand: bool) -> Harm {
         let spells = |load: Load, minutes: f64, times: f64| Harm {
             interruptions: Interruptions::of(load.customers as f64, minutes) * times,
             kwh: load.kw * minutes / 60.0 * times,
         };
+        let late = outcome.restored_late.iter().fold(Load::default(), |sum, &(load, _)| sum + load);
+        let (dark, start_minutes) = if by_hand { (dark - late, self.switching_minutes) } else { (dark, 0.0) };
+        let steps = outcome.restored_late.iter().map(|&(load, minutes)| {
+            spells(load, (start_minutes + minutes).min(self.repair_minutes), self.per_year)
+        });
         let switched = dark - beyond_crews;
         [
-            spells(outcome.interrupted() - dark, 0.0, self.per_year * outcome.trips as f64),
+            spells(outcome.interrupted() - dark - late, 0.0, self.per_year * outcome.trips as f64),
             spells(switched, self.switching_minutes, self.per_year),
             spells(dark - switched, self.repair_minutes, self.per_year),
         ]
         .into_iter()
+        .chain(steps)
         .sum()
     }
 }
