@@ -29,7 +29,7 @@ def differences(grid_path: Path, truth: Truth) -> list[str]:
 
     for id, real in truth.sections.items():
         kw = max(0, *(state.real for state in real.states))
-        compare(id, "load_kw", kw - real.slack_kw, kw)
+        compare(id, "load_kw", kw, kw)
         # A shape's most kvar count even if they come while the load gives power.
         kvars = [max(0, state.imag) for state in real.states]
         compare(id, "load_kvar", max([0, *(it.imag for it in real.states if it.real >= 0)]), max(kvars))

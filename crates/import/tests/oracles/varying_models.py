@@ -27,8 +27,6 @@ class Extremes:
     states: list[complex] = field(default_factory=list)
     # A nameplate above what the run shows.
     rated_kw: float = 0.0
-    # What a store loses while it is idle, which the import leaves out.
-    slack_kw: float = 0.0
 
 
 @dataclass
@@ -74,7 +72,7 @@ def varying(dice: Random, bus: str, folder: Path) -> tuple[str, str, Extremes]:
     way = dice.choice(ways)
     kva = 2 * STORE_KW if "pf=.9" in way else STORE_KW
     text += f"kwrated={STORE_KW} kva={kva} kwhrated=1e5 %stored=50 {way}"
-    return f"Storage.{bus}", text, Extremes(rated_kw=STORE_KW, slack_kw=STORE_KW / 100)
+    return f"Storage.{bus}", text, Extremes(rated_kw=STORE_KW)
 
 
 def with_open_poles(dice: Random, line: str, bus1: str, bus2: str, spare: int) -> str:
@@ -122,13 +120,21 @@ def make_script(dice: Random, path: Path) -> Truth:
     path.write_text("\n".join([*lines, "Set voltagebases=[12.47]", "CalcVoltageBases", ""]))
 
     dss.Basic.AllowChangeDir(False)
+
+    def note(bus: str) -> None:
+        dss.Circuit.SetActiveElement(things[bus])
+        drawn = dss.CktElement.Powers()
+        truth.sections[bus].states.append(complex(sum(drawn[::2]), sum(drawn[1::2])))
+
+    # Any store is idle once it is empty.
+    dss.Text.Commands(f'Redirect "{path}"\nBatchEdit Storage..* dispmode=external state=idling\nSolve controlmode=off')
+    for bus in things:
+        note(bus)
     for mode in ("daily", "yearly", "dutycycle"):
         dss.Text.Commands(f'Redirect "{path}"\nSolve')
         for hour in range(HOURS + 1):
-            for bus, thing in things.items():
-                dss.Circuit.SetActiveElement(thing)
-                drawn = dss.CktElement.Powers()
-                truth.sections[bus].states.append(complex(sum(drawn[::2]), sum(drawn[1::2])))
+            for bus in things:
+                note(bus)
             dss.Text.Command("Solve" if hour else f"Solve mode={mode} number=1 stepsize=1h controlmode=static")
     dss.Text.Commands(f'Redirect "{path}"\nSolve\nRelCalc')
     dss.Meters.First()
