@@ -94,7 +94,7 @@ impl Report {
 
     pub(crate) fn idle_store(&mut self, place: &Place, id: &str) {
         self.assume(
-            "Nothing in the model charges these stores, so they draw nothing. Set each that can to charge:",
+            "Nothing in the model charges these stores, so they are idle. Set each that can to charge:",
         )
         .about(place, id);
     }

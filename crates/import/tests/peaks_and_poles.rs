@@ -56,6 +56,18 @@ fn a_shapes_file_is_read_and_one_that_is_missing_is_refused() {
 }
 
 #[test]
+fn a_growth_shapes_file_is_read_and_a_shape_that_is_missing_is_refused() {
+    let script = b"New Circuit.c basekv=10 bus1=sub\nNew Line.B sub a switch=yes\n\
+        New GrowthShape.g npts=2 csvfile=g.csv\nNew Load.a bus1=a kv=10 kw=100 growth=g\nSet year=3";
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("a.dss"), script).unwrap();
+    std::fs::write(folder.path().join("g.csv"), "1,2\n2,3\n").unwrap();
+    let model = common::import_with(&[folder.path().join("a.dss")], &Options::default()).unwrap();
+    assert_eq!(model.section("a").load_kw, 600.0);
+    assert_refused(feeder("Edit Load.a growth=boom; Set year=3"), "a.dss:3", "which is no growth shape");
+}
+
+#[test]
 fn a_source_is_at_the_lowest_voltage_of_its_shape() {
     let model = feeder("New Loadshape.v npts=2 mult=(1.02 .96); Edit Vsource.source daily=v").unwrap();
     assert_near(model.grid.sources()[0].voltage_pu, 0.96, 1e-4);
@@ -69,13 +81,13 @@ fn a_store_is_a_load_if_anything_in_the_script_can_charge_it_and_is_no_customer(
         ("New Loadshape.s npts=2 mult=(1 -.25); Edit Storage.s dispmode=follow daily=s", 50.0),
         ("New StorageController.c element=Line.B", 200.0),
         ("New StorageController.c element=Line.B elementlist=[other S]", 200.0),
-        ("New StorageController.c element=Line.B elementlist=[other]", 0.0),
-        ("~ state=discharging", 0.0),
+        ("New StorageController.c element=Line.B elementlist=[other]", 2.0),
+        ("~ state=discharging", 2.0),
     ] {
         let model = feeder(&format!("New Storage.s bus1=a kwrated=200; {more}")).unwrap();
         let section = model.section("a");
         assert_eq!((section.load_kw, section.der_kw, section.customers), (100.0 + kw, 200.0, 1), "{more}");
-        model.noted(if kw > 0.0 { "so they are loads" } else { "Nothing in the model charges" }, "s ");
+        model.noted(if kw > 2.0 { "so they are loads" } else { "Nothing in the model charges" }, "s ");
     }
 }
 

@@ -45,7 +45,8 @@ fn a_batch_edits_the_objects_of_any_class_that_it_names_and_that_exist_by_then()
     let batches = "BatchEdit Storage.^EAST state=charging; BatchEdit Monitor..* mode=1; New Fuse.f Line.BS; \
         BatchEdit Fuse..* ratedcurrent=40";
     let model = by_default(&format!("{RING}; {stores}; {batches}; {}", store("east3", 80))).unwrap();
-    assert_eq!(model.section("n").load_kw, 130.0);
+    // The two that don't charge draw 1%.
+    assert_eq!(model.section("n").load_kw, 131.2);
     assert!(model.switch("breaker BS").rating_kw < Some(700.0));
     assert_eq!(by_default(&format!("{RING}; {stores}; Disable Storage.*")).unwrap().section("n").der_kw, 0.0);
     assert!(by_default(&format!("{RING}; BatchEdit Laod..* kw=900")).is_err());

@@ -28,6 +28,7 @@ const HOLDS_VOLTAGE: f64 = 3.0;
 
 /// What OpenDSS takes where a script gives none.
 const STORE_KW: f64 = 25.0;
+const IDLING_PERCENT: f64 = 1.0;
 const GENERATOR_KW: f64 = 1000.0;
 const GENERATOR_KVAR: f64 = 60.0;
 const GENERATOR_FACTOR: f64 = 0.88;
@@ -137,7 +138,28 @@ impl Reader<'_> {
             report.idle_store(&self.script.place(store), &store.name);
         }
         let at = |kw: f64| inverters.states((store, settings), [kw; 2], rated_kw.max(STORE_KW));
-        Ok([at(kw)?, at(-rated_kw)?].concat())
+        let idle_kw = self.idle_kw(store, settings, [rated_kw, most_kw], report)?;
+        // Only its power factor's kvar come with that. Its other states have those that are set or controlled.
+        let lagging = |kw| Ok::<_, Error>(at(kw)?.iter().map(|state| state.im).fold(0.0, f64::max));
+        let idle = Complex64::new(idle_kw, (lagging(idle_kw)? - lagging(0.0)?).max(0.0));
+        Ok([at(kw)?, at(-rated_kw)?, vec![idle]].concat())
+    }
+
+    /// What a store loses while it is idle, and what its inverter loses in supplying that.
+    fn idle_kw(
+        &self,
+        store: &RawObject,
+        settings: &Settings,
+        [rated_kw, kva]: [f64; 2],
+        report: &mut Report,
+    ) -> Result<f64, Error> {
+        let kw = rated_kw * settings.number("%idlingkw")?.unwrap_or(IDLING_PERCENT).max(0.0) / 100.0;
+        let Some(curve) = settings.get("effcurve").filter(|_| kw > 0.0) else { return Ok(kw) };
+        let efficiency = inverter::curve_at(self.script, curve, kw / kva).filter(|&it| it > 0.0);
+        if efficiency.is_none() {
+            report.not_read(&self.script.place(store), "`effcurve`".into(), &key(store));
+        }
+        Ok(kw / efficiency.unwrap_or(1.0))
     }
 
     /// A controller may charge each of its stores at its full rating.

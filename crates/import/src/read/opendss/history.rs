@@ -29,7 +29,7 @@ pub struct History {
     pub last_edits: HashMap<String, usize>,
     pub moves: HashMap<String, Vec<Move>>,
     pub options: Options,
-    /// For each load shape, the folders that the files which it names may be in, the likeliest last.
+    /// For each load or growth shape, the folders that the files which it names may be in, the likeliest last.
     pub shape_folders: HashMap<String, Vec<Rc<Path>>>,
     /// The object that each statement edits, if any.
     pub subjects: Vec<String>,
@@ -134,7 +134,7 @@ impl History {
                     enable_copy(&mut statement.text);
                 }
             }
-            if class_of(&subject) == "loadshape" {
+            if lists("loadshape growthshape", class_of(&subject)) {
                 history.note_folder(statement, &subject, vars);
             }
             history.note_order(statement, &subject, when, vars);
@@ -154,8 +154,9 @@ impl History {
     fn note_folder(&mut self, statement: &Statement, shape: &str, vars: &VarMap) {
         let is_like = |name: &String| name.eq_ignore_ascii_case("like");
         let copied = params(&statement.text, vars).find(|word| word.name.as_ref().is_some_and(is_like));
-        let copied = copied
-            .and_then(|it| self.shape_folders.get(&format!("loadshape.{}", it.value.text.to_lowercase())));
+        let copied = copied.and_then(|it| {
+            self.shape_folders.get(&format!("{}.{}", class_of(shape), it.value.text.to_lowercase()))
+        });
         let mut folders = copied.cloned().unwrap_or_default();
         if folders.is_empty() || statement.text.to_lowercase().contains("file") {
             folders.push(statement.folder.clone());

@@ -66,14 +66,25 @@ impl<'a> Inverters<'a> {
     }
 }
 
+/// One array of a curve that is given by plain arrays alone.
+fn plain_array(script: &Script, name: &Value, array: &str) -> Option<Vec<f64>> {
+    let curve = Settings::of(script, script.raw.find("xycurve", &name.text)?, CURVE);
+    let is_plain = curve.list.iter().all(|(name, _)| crate::read::lists("npts xarray yarray", name));
+    curve.get(array).filter(|_| is_plain)?.to_vector(Some(&script.raw.vars)).ok()
+}
+
 /// A curve that is not a plain `yarray` may ask for anything.
 fn curve_span(script: &Script, name: Option<&Value>) -> [f64; 2] {
-    let plain = || {
-        let curve = Settings::of(script, script.raw.find("xycurve", &name?.text)?, CURVE);
-        let is_plain = curve.list.iter().all(|(name, _)| crate::read::lists("npts xarray yarray", name));
-        span(curve.get("yarray").filter(|_| is_plain)?.to_vector(Some(&script.raw.vars)).ok()?)
-    };
-    plain().unwrap_or([-1.0, 1.0])
+    name.and_then(|name| span(plain_array(script, name, "yarray")?)).unwrap_or([-1.0, 1.0])
+}
+
+/// A plain curve goes straight on beyond its ends.
+pub fn curve_at(script: &Script, name: &Value, x: f64) -> Option<f64> {
+    let [xs, ys] = ["xarray", "yarray"].map(|array| plain_array(script, name, array));
+    let points = Vec::from_iter(xs?.into_iter().zip(ys?));
+    let pair = points.windows(2).find(|pair| x <= pair[1].0).or(points.windows(2).next_back());
+    let Some(&[(x0, y0), (x1, y1)]) = pair else { return points.first().map(|&(_, y)| y) };
+    Some(y0 + (y1 - y0) * (x - x0) / (x1 - x0)).filter(|y| y.is_finite())
 }
 
 /// A control that lists no units takes them all, and a list that is kept in a file may name any.

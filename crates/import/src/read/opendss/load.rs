@@ -1,6 +1,7 @@
 //! Loads. `powerio-dist` reads their power only from `kW`, and utilities' models mostly give it in other ways.
 
 use super::Reader;
+use super::growth::Growth;
 use super::history::COPIED;
 use super::script::Script;
 use super::settings::Settings;
@@ -91,19 +92,23 @@ impl Reader<'_> {
     pub(super) fn read_loads(&mut self, report: &mut Report) -> Result<(), Error> {
         let (script, options) = (self.script, &self.script.history.options);
         let (multiplier, year) = (options.load_multiplier, options.year);
-        let growth = if year == 0.0 { 1.0 } else { (1.0 + options.growth_percent / 100.0).powf(year - 1.0) };
+        let mut growths = Growth::new(script);
         if multiplier != 1.0 {
             report.assume(&format!(
                 "Loads that aren't fixed or exempt were multiplied by the script's loadmult, {multiplier}."
             ));
         }
-        if growth != 1.0 {
-            report.assume(&format!("Loads were multiplied by {growth:.4}, for their growth by year {year}."));
-        }
         for load in script.raw.of_class("load") {
             report.assume("Each load counts as its numcust customers, or as one if it gives none.");
-            if year != 0.0 && load.get("growth").is_some() {
-                report.not_read(&script.place(load), "`growth`".into(), &load.name);
+            let growth = growths.of(load)?;
+            if growth != growths.usual {
+                report
+                    .assume(&format!("These loads follow their growth shapes up to year {year}:"))
+                    .about(&script.place(load), format_args!("{}: {growth:.4} times", load.name));
+            } else if growth != 1.0 {
+                report.assume(&format!(
+                    "Loads were multiplied by {growth:.4}, for their growth by year {year}."
+                ));
             }
             let (settings, (power, factor)) =
                 (Settings::of(script, load, ""), power(load, script, &self.shapes));

@@ -2,6 +2,7 @@
 
 mod batch;
 mod generation;
+mod growth;
 mod history;
 mod impedance;
 mod inverter;

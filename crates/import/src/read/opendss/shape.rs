@@ -12,7 +12,7 @@ use powerio_dist::dss::{RawObject, Value};
 use std::collections::HashMap;
 
 /// For the files of all shapes together. Only one is in memory at a time.
-const MOST_MIB: u64 = 1024;
+pub const MOST_MIB: u64 = 1024;
 /// The shape that OpenDSS comes with stays within these.
 const BUILT_IN: [f64; 2] = [0.58, 1.0];
 
@@ -178,19 +178,19 @@ impl Points {
 }
 
 /// Reads the numbers that one shape names.
-struct Files<'a> {
-    script: &'a Script,
-    shape: &'a RawObject,
-    allowance: &'a mut Allowance,
+pub struct Files<'a> {
+    pub script: &'a Script,
+    pub shape: &'a RawObject,
+    pub allowance: &'a mut Allowance,
 }
 
 impl Files<'_> {
-    fn error(&self, cause: impl std::fmt::Display) -> Error {
+    pub fn error(&self, cause: impl std::fmt::Display) -> Error {
         self.script.place(self.shape).error(format!("the peak of {} is unknown: {cause}", key(self.shape)))
     }
 
     /// A list of numbers, or `file=NAME` with its options.
-    fn array(&mut self, value: &Value, count: usize) -> Result<Vec<f64>, Error> {
+    pub fn array(&mut self, value: &Value, count: usize) -> Result<Vec<f64>, Error> {
         let vars = &self.script.raw.vars;
         let mut words = params(&value.text, vars);
         let Some((kind, file)) = words.next().and_then(|it| Some((it.name?.to_lowercase(), it.value.text)))
@@ -219,7 +219,13 @@ impl Files<'_> {
         paths.find(|path| path.is_file()).ok_or_else(|| self.error(format!("there is no file {file}")))
     }
 
-    fn column(&mut self, file: &str, column: usize, titles: usize, count: usize) -> Result<Vec<f64>, Error> {
+    pub fn column(
+        &mut self,
+        file: &str,
+        column: usize,
+        titles: usize,
+        count: usize,
+    ) -> Result<Vec<f64>, Error> {
         let text = self.allowance.text(&self.path(file)?)?;
         // Its commas would be decimal marks, and each number would lose its fraction.
         if text.contains(';') {
@@ -235,7 +241,7 @@ impl Files<'_> {
         rows.map(number).collect()
     }
 
-    fn packed(&mut self, kind: &str, file: &str) -> Result<Vec<f64>, Error> {
+    pub fn packed(&mut self, kind: &str, file: &str) -> Result<Vec<f64>, Error> {
         let path = self.path(file)?;
         let bytes = self.allowance.bytes(&path).map_err(|cause| self.error(cause))?;
         Ok(match kind {
