@@ -3,6 +3,7 @@
 mod assumed;
 mod outcome;
 mod summary;
+mod warming;
 mod warnings;
 
 pub use outcome::{Load, Outcome};
@@ -82,41 +83,69 @@ fn fault_each(
     progress: impl Fn() + Sync,
 ) -> Result<Vec<Outcome>, Error> {
     let quiet = &Scenario { seed: options.seed, network: options.network, ..Scenario::quiet(0.0) };
-    let fleet = Fleet::new(grid);
+    let warming_ms = step_ms(grid, 0..grid.switches().len());
+    let hastened = warming::hastened(grid, warming_ms);
+    let simulated = Simulated { grid: hastened.as_ref().unwrap_or(grid), warming_ms };
+    let fleet = Fleet::new(simulated.grid);
     let after_one_start_up = |ids: &[&str]| -> Vec<_> {
         let ids = ids.iter().inspect(|_| progress());
-        fleet.after_start_up(quiet, |started| ids.map(|id| fault(grid, started, id, quiet)).collect())
+        fleet.after_start_up(quiet, |started| {
+            ids.map(|id| fault(grid, simulated, started, id, quiet)).collect()
+        })
     };
     ids.par_chunks(FAULTS_PER_START_UP).flat_map_iter(after_one_start_up).collect()
 }
 
-fn fault(grid: &Grid, started: &Started<Healer>, id: &str, quiet: &Scenario) -> Result<Outcome, Error> {
+/// What stands in for the grid, and the longest that load takes to warm up there.
+#[derive(Clone, Copy)]
+struct Simulated<'a> {
+    grid: &'a Grid,
+    warming_ms: f64,
+}
+
+/// By when these switches have brought back all that they can without waiting for load to warm up.
+fn step_ms(grid: &Grid, switches: impl Iterator<Item = usize>) -> f64 {
+    let slowest_ms = switches.map(|switch| grid.operate_ms(switch)).fold(0.0, f64::max);
+    DEADLINES_MS + grid.longest_wait_ms() + MOVES_IN_A_ROW * (slowest_ms - 400.0).max(0.0)
+}
+
+fn fault(
+    grid: &Grid,
+    simulated: Simulated,
+    started: &Started<Healer>,
+    id: &str,
+    quiet: &Scenario,
+) -> Result<Outcome, Error> {
     let section = grid.section_index(id).expect("a neighbourhood holds its own feeder");
-    let feeder = &grid.feeders()[grid.feeder_of(section)];
-    let slowest_ms = feeder.switches.iter().map(|&switch| grid.operate_ms(switch)).fold(0.0, f64::max);
-    let step_ms = DEADLINES_MS + grid.longest_wait_ms() + MOVES_IN_A_ROW * (slowest_ms - 400.0).max(0.0);
-    let run = |duration_ms: f64| -> Result<Outcome, Error> {
+    let feeder = grid.feeder_of(section);
+    let step_ms = step_ms(grid, grid.feeders()[feeder].switches.iter().copied());
+    // Also gives how long to run for one more step, if there may be one.
+    let run = |duration_ms: f64| -> Result<(Outcome, Option<f64>), Error> {
         let scenario =
             Scenario { duration_ms, events: vec![Event::at(0.0, Action::fault(section))], ..*quiet };
-        let report = trial::judge_with(grid, &scenario, |_| {}, |observer| started.run(&scenario, observer));
-        let report = report.map_err(|cause| Error::Sim { run: format!("the fault on {id:?}"), cause })?;
-        Ok(Outcome::new(&grid.sections()[section], &grid.switches()[feeder.breaker].id, report))
+        let report =
+            trial::judge_with(simulated.grid, &scenario, |_| {}, |observer| started.run(&scenario, observer));
+        let mut report = report.map_err(|cause| Error::Sim { run: format!("the fault on {id:?}"), cause })?;
+        let sections = &mut report.faults.first_mut().expect("the scenario has one fault").sections;
+        let by_ms = sections.iter().filter_map(|it| it.back_ms).reduce(f64::max).map(|ms| ms + step_ms);
+        let real_ms = by_ms.and_then(|by_ms| warming::longest_ms(grid, feeder, by_ms));
+        let warming_ms = real_ms.map(|ms| ms.min(simulated.warming_ms));
+        if let Some((real_ms, warming_ms)) = real_ms.zip(warming_ms) {
+            warming::add_skipped(sections, warming_ms, real_ms - warming_ms);
+        }
+        let breaker = &grid.switches()[grid.feeders()[feeder].breaker];
+        let outcome = Outcome::new(&grid.sections()[section], &breaker.id, report);
+        let next_ms = by_ms.zip(warming_ms).filter(|_| outcome.lacks_room()).map(|(by_ms, ms)| by_ms + ms);
+        Ok((outcome, next_ms))
     };
-    // Load that came back cold makes room for more as it warms up.
-    let next_step_by = |outcome: &Outcome| {
-        let by_ms = outcome.restored_ms.filter(|_| outcome.lacks_room())? + step_ms;
-        let cold =
-            feeder.sections.iter().filter_map(|&it| grid.cold_load(it)).filter(|it| it.after_ms < by_ms);
-        Some(by_ms + cold.map(|it| it.for_ms).reduce(f64::max)?)
-    };
-    let mut outcome = run(step_ms)?;
-    while let Some(by_ms) = next_step_by(&outcome) {
-        let later = run(by_ms)?;
+    let (mut outcome, mut next_ms) = run(step_ms)?;
+    while let Some(duration_ms) = next_ms {
+        let (later, after_ms) = run(duration_ms)?;
         if later.dark_sections.len() >= outcome.dark_sections.len() {
             outcome.violations = later.violations;
             break;
         }
-        outcome = later.in_steps();
+        (outcome, next_ms) = (later.in_steps(), after_ms);
     }
     Ok(outcome)
 }
