@@ -49,7 +49,8 @@ DRIVER_TROUBLE = {
     "wire",
     "relay_restart",
     "slow_store",
-    "slow_both", "sluggish",
+    "slow_both",
+    "sluggish",
     *STORE_LOSSES,
 }
 MODES = ("automation on", "automation off", "automation advise")
@@ -332,7 +333,7 @@ class Judge:
                 for kind, *_ in self.standing(MODES[1:], self.feeders[at], sent, t):
                     is_shown = reply["advise_only"] or (reply["automation_off"] and kind == MODES[1])
                     self.check("H16", is_shown, t, f"{at} has lost `{kind}`", is_restoring)
-            if verb == "why" and reply.get("state") == "faulted" and not reply["suspect"]:
+            if verb == "why" and reply.get("state") == "faulted" and not reply.get("suspect"):
                 faults = [it["t"] for it in self.states if at in it["faults"] and it["t"] < t]
                 began = max((it["t"] for it in self.of["put_back"] if it["t"] < sent and not it["left"]), default=0)
                 self.check("S4", faults and faults[-1] > began, t, f"`why {at}`: {reply['detail']}")
@@ -471,7 +472,7 @@ class Judge:
             self.check("D10", shown.get(named[1] or named[2], {}).get(mode, True), t, words)
         if reply["state"] == "live":
             return
-        is_blocked = reply["state"] == "faulted" or reply["suspect"]
+        is_blocked = reply["state"] == "faulted" or reply.get("suspect")
         dark_at = max(it["t"] for it in self.states if it["t"] < t and at in it["paths"])
         reports = [it for it in self.acting(["repaired"], [at], dark_at, t) if it["outcome"] == "done"]
         fell_at = min(it["t"] for it in self.states if it["t"] > dark_at)
