@@ -4,7 +4,7 @@
 
 Each tells of the design of its day. [The index](../README.md) has the decisions that replaced those.
 
-## capacity (57)
+## capacity (61)
 
 - [A bypass beside a capacitor lets a close pass the voltage floor](capacity/a-bypass-beside-a-capacitor-lets-a-close-pass-the-voltage-floor.md)
 - [A bypass counts warm load as cold](capacity/a-bypass-counts-warm-load-as-cold.md)
@@ -25,6 +25,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A silence hid load above its plan](capacity/a-silence-hides-load-above-plan.md)
 - [The keeper of a source's ledger ignored its own trip](capacity/a-source-s-keeper-ignores-its-own-trip.md)
 - [A source's relief was late behind a stuck cut](capacity/a-sources-relief-is-late-behind-a-stuck-cut.md)
+- [A tie hunts above a jammed cut](capacity/a-tie-hunts-above-a-jammed-cut.md)
 - [A tie overloads a bypassed switch for good](capacity/a-tie-overloads-a-bypassed-switch-for-good.md)
 - [A tie that carried nothing opened and closed for ever](capacity/a-tie-that-hunts.md)
 - [A withdrawn ask stayed in the queues above it](capacity/a-withdrawn-ask-stays-in-the-queue.md)
@@ -33,6 +34,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tie on advise only kept its automatic backup dark](capacity/advising-tie-keeps-the-backup-dark.md)
 - [A controller woke from a freeze and closed on an old allowance](capacity/an-allowance-that-is-too-old.md)
 - [An escrow outlasts word of its trunk](capacity/an-escrow-outlasts-word-of-its-trunk.md)
+- [An excess that has ended stays beside a dead controller](capacity/an-excess-that-has-ended-stays-beside-a-dead-controller.md)
 - [Asks round a dead controller waited for an answer that could not come](capacity/an-old-borrower-calls-off-a-new-loan.md)
 - [An overdue close on a spur stopped all relief](capacity/an-overdue-close-on-a-spur-stops-all-relief.md)
 - [An overload shed load that didn't flow through it](capacity/an-overload-on-another-branch.md)
@@ -41,6 +43,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A denied ask was repeated for 5 s](capacity/denied-ask-repeats-for-five-seconds.md)
 - [An escrow denied the ask that it was held for](capacity/escrow-blocks-the-backup.md)
 - [25 kW above plan kept a repaired spur dark](capacity/extra-load-locks-the-feeder.md)
+- [Flickering readings fill the radios round a manual switch](capacity/flickering-readings-fill-the-radios-round-a-manual-switch.md)
 - [A tie kept back load that another switch had given up](capacity/given-up-load-haunts-the-tie.md)
 - [A tie gave up a grant for 97% of its island, twice](capacity/grant-dropped-for-another-tie.md)
 - [A hand-written grid passed three phases through a single-phase section](capacity/hand-written-grid-passes-three-phases.md)
@@ -62,15 +65,17 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A second close after a reboot overloads a feeder](capacity/second-close-after-a-reboot-overloads.md)
 - [An escrow that wakes from a freeze overloads its trunk](capacity/thawed-escrow-overloads-the-trunk.md)
 - [The bypass of a tie counts warm load as cold](capacity/the-bypass-of-a-tie-counts-warm-load-as-cold.md)
+- [The checker wants relief for a manual switch within its rating](capacity/the-checker-wants-relief-for-a-manual-switch-within-its-rating.md)
 - [Two normal layouts added up to an overload](capacity/two-normal-layouts-overload.md)
 
-## changes-of-grid (70)
+## changes-of-grid (72)
 
 - [A bypass nearby lets a transferred fault be forgotten](changes-of-grid/a-bypass-nearby-lets-a-transferred-fault-be-forgotten.md)
 - [A bypass pushes a grid that was only provisioned](changes-of-grid/a-bypass-pushes-a-grid-that-was-only-provisioned.md)
 - [A bypass throws away the steps that were never listed](changes-of-grid/a-bypass-throws-away-the-steps-that-were-never-listed.md)
 - [A controller is never told of its bypass if its neighbour is bypassed](changes-of-grid/a-controller-is-never-told-of-its-bypass-if-its-neighbour-is-bypassed.md)
 - [A correct source side was refused as the other end](changes-of-grid/a-corrected-source-side-is-refused-as-the-other-end.md)
+- [A deleted piece lost its tag if its open switch stayed](changes-of-grid/a-deleted-piece-loses-its-tag-if-its-open-switch-stays.md)
 - [A deleted piece still leaves its tag behind](changes-of-grid/a-deleted-piece-still-leaves-its-tag-behind.md)
 - [A fleet's own grid is refused as a guess](changes-of-grid/a-fleets-own-grid-is-refused-as-a-guess.md)
 - [A lifted tag returns at the next bypass](changes-of-grid/a-lifted-tag-returns-at-the-next-bypass.md)
@@ -81,6 +86,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A pushed manual transfer lets a tie close onto a fault](changes-of-grid/a-pushed-manual-transfer-lets-a-tie-close-onto-a-fault.md)
 - [A pushed manual transfer lets a tie feed held line](changes-of-grid/a-pushed-manual-transfer-lets-a-tie-feed-held-line.md)
 - [A refused push hides the tags that it says to note](changes-of-grid/a-refused-push-hides-the-tags-that-it-says-to-note.md)
+- [A relay's lifted tag was still listed after a bypass](changes-of-grid/a-relays-lifted-tag-is-still-listed-after-a-bypass.md)
 - [A repair report in a renumbering clears another fault](changes-of-grid/a-repair-report-in-a-renumbering-clears-another-fault.md)
 - [A push that was interrupted and repeated let a tie feed held line](changes-of-grid/a-repeated-push-of-a-transfer-lets-a-tie-feed-held-line.md)
 - [A repeated unbypass leaves controllers behind, and names none](changes-of-grid/a-repeated-unbypass-leaves-controllers-behind-unnamed.md)
@@ -137,16 +143,18 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Undoing an unpushed bypass loses a tag's holder](changes-of-grid/undoing-an-unpushed-bypass-loses-a-tags-holder.md)
 - [An upgrade forgets a verdict, and makes healthy sections unsafe](changes-of-grid/upgrade-forgets-a-verdict.md)
 
-## control-room (36)
+## control-room (42)
 
 - [A blink before planned work was left out](control-room/a-blink-before-planned-work-is-left-out.md)
 - [A broken line's alarm ended when its witness fell silent](control-room/a-broken-line-alarm-ends-when-its-witness-is-silent.md)
 - [A deleted user's login came back with the line](control-room/a-deleted-users-login-comes-back-with-the-line.md)
 - [A failed bus sensor hid a lost source from the report](control-room/a-failed-bus-sensor-hides-a-lost-source-from-the-report.md)
 - [A freeze across the period's start hid other feeders' outages](control-room/a-freeze-across-the-periods-start-hides-other-feeders-outages.md)
+- [A freeze after the period stretched its outages, with no gap](control-room/a-freeze-after-the-period-stretches-its-outages-with-no-gap.md)
 - [A frozen breaker hid a lost source from the report](control-room/a-frozen-breaker-hides-a-lost-source-from-the-report.md)
 - [A log that nobody read hung the gateway](control-room/a-log-that-nobody-reads-hangs-the-gateway.md)
 - [A login failed for ever at an address with an old token](control-room/a-login-fails-for-ever-at-an-address-with-an-old-token.md)
+- [A new store hid a fault from `status`](control-room/a-new-store-hides-a-fault-from-status.md)
 - [A push moved a stored alarm to a sound sensor](control-room/a-push-moves-a-stored-alarm-to-a-sound-sensor.md)
 - [A push wiped the console's events and last known tags](control-room/a-push-wipes-the-consoles-events-and-last-known-tags.md)
 - [A renewed tag did not lapse the console's selection](control-room/a-renewed-tag-does-not-lapse-the-consoles-selection.md)
@@ -154,6 +162,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A restart forgot a failed sensor, and live line was shown as dark](control-room/a-restart-forgets-a-failed-sensor-and-live-line-is-shown-dark.md)
 - [A restart let one dead bus sensor darken the report](control-room/a-restart-lets-one-dead-bus-sensor-darken-the-report.md)
 - [A section that awaited a patrol was no suspect](control-room/a-section-that-awaits-a-patrol-is-no-suspect.md)
+- [A selection outlasted a tag or mode that was given again](control-room/a-selection-outlasts-a-tag-that-is-given-again.md)
 - [A shot split a sustained outage into momentary ones](control-room/a-shot-splits-a-sustained-outage-into-momentaries.md)
 - [A switch that failed to open left its feeder ready](control-room/a-switch-that-failed-to-open-raises-no-alarm.md)
 - [A tag ended the suspect condition](control-room/a-tag-ends-the-suspect-condition.md)
@@ -166,17 +175,20 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`status` with a key called every controller behind](control-room/status-with-a-key-calls-every-controller-behind.md)
 - [`automation off --all` from one folder was done, and stopped one feeder](control-room/stopping-all-from-one-folder-is-done-and-stops-one-feeder.md)
 - [The console had no repair button for a patrolled section](control-room/the-console-has-no-repair-button-for-a-patrolled-section.md)
+- [The console was live over an old picture after a lone restart](control-room/the-console-is-live-over-an-old-picture-after-a-lone-restart.md)
 - [The console was live over an old picture after a short cut](control-room/the-console-is-live-over-an-old-picture-after-a-short-cut.md)
 - [The console was live over an old picture after a partial cut](control-room/the-console-is-live-over-an-old-picture-after-one-link-is-cut.md)
+- [The console listed no switch whose position was unknown](control-room/the-console-lists-no-switch-whose-position-is-unknown.md)
 - [The console said "Live" for seconds after losing the field](control-room/the-console-says-live-for-seconds-after-losing-the-field.md)
 - [The console said "Nothing was lifted" after a lift](control-room/the-console-says-nothing-was-lifted-after-a-lift.md)
 - [The console said "Refused" for a tag that it had lifted](control-room/the-console-says-refused-for-a-tag-that-it-lifted.md)
 - [The first of two approvals closed a tie that was not advised](control-room/the-first-approval-closes-a-tie-that-was-not-advised.md)
 - [`ask log` fetched every event since its oldest move](control-room/the-log-fetches-every-event-over-a-slow-link.md)
+- [`watch` ended a tag when its computer was replaced among dead ones](control-room/watch-ends-a-tag-when-its-computer-is-replaced-among-dead-ones.md)
 - [`why` leaves out a tag at a controller that a bypass missed](control-room/why-leaves-out-a-tag-at-a-controller-that-a-bypass-missed.md)
 - [Words in an id raised false advice](control-room/words-in-an-id-raise-false-advice.md)
 
-## drivers (117)
+## drivers (122)
 
 - [A block that was lost before its first read-back stayed confirmed](drivers/a-block-lost-before-its-first-read-back-stays-confirmed.md)
 - [A block that the relay already has confirms no tag](drivers/a-block-that-is-already-set-confirms-no-tag.md)
@@ -184,6 +196,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A close that the relay has blocked is taken as under way](drivers/a-blocked-close-is-taken-as-under-way.md)
 - [A blocked relay in local mode stopped isolation far below](drivers/a-blocked-relay-in-local-mode-stops-isolation-far-below.md)
 - [A breaker that was closed at its panel kept a hold that stopped healing](drivers/a-breaker-closed-at-its-panel-keeps-a-hold-that-stops-healing.md)
+- [A change with an earlier one's stamp was dropped](drivers/a-change-with-an-earlier-ones-stamp-is-dropped.md)
 - [A clock that ticks every 5 ms is taken as stepping](drivers/a-clock-that-ticks-in-quarter-cycles-is-taken-as-stepping.md)
 - [A tie closes from a faulted section during a shot](drivers/a-close-from-a-shot-whose-count-has-leapt.md)
 - [A close on its way passes a pulled handle](drivers/a-close-on-its-way-passes-a-pulled-handle.md)
@@ -215,6 +228,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A refusal in local mode left a feeder not ready](drivers/a-refusal-in-local-mode-leaves-a-feeder-not-ready.md)
 - [A refused block let a switch part under a reclose](drivers/a-refused-block-lets-a-switch-part-under-a-reclose.md)
 - [A refused close came back as overdue after a kill](drivers/a-refused-close-comes-back-as-overdue-after-a-kill.md)
+- [A refused owed open was never tried again](drivers/a-refused-owed-open-is-never-tried-again.md)
 - [A relay's restart holds a tie that never moved](drivers/a-relays-restart-holds-a-tie-that-never-moved.md)
 - [A relay's scan shortened a current, and a healthy trunk stayed dark](drivers/a-relays-scan-shortens-a-current.md)
 - [A reset in the last shot left a healthy section dark](drivers/a-reset-in-the-last-shot-leaves-a-healthy-section-dark.md)
@@ -232,11 +246,14 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A close that landed across a restart is refused](drivers/an-inherited-close-lands-and-trips-unseen.md)
 - [An old driver is told to write the version that it writes](drivers/an-old-driver-is-told-to-write-the-version-that-it-writes.md)
 - [An old position stands while the driver waits for its points](drivers/an-old-position-stands-while-an-event-is-told.md)
+- [An order was done while an owed open was under way](drivers/an-order-is-done-while-an-owed-open-is-under-way.md)
+- [An owed open that was refused let its line be fed](drivers/an-owed-open-that-is-refused-lets-its-line-be-fed.md)
 - [An owed open waited until its line was fed again](drivers/an-owed-open-waits-until-its-line-is-fed-again.md)
 - [An early stamp of a point in no map moves the log ahead](drivers/an-unmapped-alarm-moves-the-log-ahead.md)
 - [A blind breaker's trip is a hold](drivers/blind-breakers-trip-is-a-hold.md)
 - [A busy reply restarts the controller (H2)](drivers/busy-reply.md)
 - [`check` as root locks the service out](drivers/check-as-root-locks-the-service-out.md)
+- [`check` passed a Modbus relay that was too slow](drivers/check-passes-a-modbus-relay-that-is-too-slow.md)
 - [`check` with no store loses a pulled handle](drivers/check-with-no-store-loses-a-pulled-handle.md)
 - [A control at an address that the relay lacks (A11)](drivers/control-address-wrong.md)
 - [The driver dies when its log is lost](drivers/driver-dies-when-its-log-is-lost.md)
@@ -296,11 +313,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two faults at once behind polled relays are closed onto](drivers/two-faults-behind-polled-relays-are-closed-onto.md)
 - [Unconfirmed events choke a serial line](drivers/unconfirmed-events-choke-a-serial-line.md)
 
-## fault-records (71)
+## fault-records (76)
 
 - [A breaker goes blind as a lost source cuts a current short](fault-records/a-blind-breaker-and-a-current-cut-short.md)
 - [A blind breaker dates its trip too loosely](fault-records/a-blind-breaker-and-a-nearer-fault.md)
 - [A blind recloser forgets its trip](fault-records/a-blind-recloser-forgets-its-trip.md)
+- [A blind switch that opened just before an outage stranded its section](fault-records/a-blind-switch-that-opens-just-before-an-outage-strands-its-section.md)
 - [A blind tie that is opening hides a fault](fault-records/a-blind-tie-that-is-opening-hides-a-fault.md)
 - [A blink made an exit look old](fault-records/a-blink-makes-an-exit-look-old.md)
 - [A breaker that goes blind after a blip closes onto its fault](fault-records/a-breaker-goes-blind-after-a-blip.md)
@@ -330,8 +348,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A restart loses a repair report that was done](fault-records/a-restart-loses-a-repair-report.md)
 - [A sensor that flickers in an island gets a healthy section located](fault-records/a-sensor-that-flickers-in-an-island-gets-a-healthy-section-located.md)
 - [A stalled poll hides the load of a reclose](fault-records/a-stalled-poll-hides-the-load-of-a-reclose.md)
+- [A supply that tripped as a blind switch opened was located](fault-records/a-supply-that-trips-as-a-blind-switch-opens-is-located.md)
+- [A switch with dead sensors opened after a reclose that held](fault-records/a-switch-with-dead-sensors-opens-after-a-reclose-that-held.md)
 - [A switch with no sensors clears its fault](fault-records/a-switch-with-no-sensors-clears-its-fault.md)
 - [A current that had ended moves switches inside the ride-through](fault-records/an-old-current-moves-switches-in-a-dip.md)
+- [An old disk brought back a repaired fault](fault-records/an-old-disk-brings-back-a-repaired-fault.md)
+- [An open in an island, beside a blind switch, got a healthy section located](fault-records/an-open-in-an-island-beside-a-blind-switch-gets-a-healthy-section-located.md)
 - [A blind recloser's trip located the trunk](fault-records/blind-reclosers-trip-locates-the-trunk.md)
 - [With real relays a blind switch is never cleared](fault-records/blind-switch-beyond-is-not-cleared.md)
 - [A breaker with no sensors closes onto its second fault without end](fault-records/breaker-pumps-after-a-repair.md)
@@ -370,7 +392,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Word of an earlier healthy spell stopped at a switch that carried current](fault-records/word-of-an-earlier-spell-stops-at-a-current.md)
 - [A fault that has gone is located, if no word of healthy voltage comes (impossible)](fault-records/word-of-healthy-voltage-is-lost.md)
 
-## field (15)
+## field (17)
 
 - [A lifted tag came back after a restart on a full disk](field/a-lifted-tag-comes-back-after-a-restart-on-a-full-disk.md)
 - [A log question on a slow disk stopped healing](field/a-log-question-on-a-slow-disk-stops-healing.md)
@@ -379,10 +401,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A new store and a full disk let one crew lift another's tag](field/a-new-store-and-a-full-disk-let-one-crew-lift-anothers-tag.md)
 - [A question in a passing read error emptied the log](field/a-question-in-a-passing-read-error-empties-the-log.md)
 - [A read-only replacement never got its hold back](field/a-read-only-replacement-never-gets-its-hold-back.md)
+- [A restart forgot that records had rotted](field/a-restart-forgets-that-records-have-rotted.md)
 - [A second crew's tag was done before any disk had it](field/a-second-crews-tag-is-done-before-any-disk-has-it.md)
 - [A stalled sync at a tie stranded load at the next fault](field/a-stalled-sync-at-a-tie-strands-load-at-the-next-fault.md)
 - [A stalled sync showed a live line as dark](field/a-stalled-sync-shows-a-live-line-as-dark.md)
 - [A warning that nobody read hung the controller](field/a-warning-that-nobody-reads-hangs-the-controller.md)
+- [A restart took over 5 s if the program was slow to load](field/known-a-restart-takes-over-5-s-with-no-neighbours.md)
 - [The log called a move in a freeze timed](field/known-the-log-misdates-a-move-in-a-freeze.md)
 - [Moves were acknowledged into a log that had been removed](field/moves-are-acknowledged-into-a-log-that-was-removed.md)
 - [One rotted record hid the whole log until a restart](field/one-rotted-record-hides-the-whole-log-until-a-restart.md)
@@ -415,12 +439,16 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`tags` confirmed a tag that was not confirmed](history/tags-confirms-a-tag-that-was-not-confirmed.md)
 - [`untag --at` took ten seconds beside a dead controller](history/untag-at-takes-ten-seconds-beside-a-dead-controller.md)
 
-## import (81)
+## import (86)
 
 - [A capacitor hid a nearly full line](import/a-capacitor-hides-a-nearly-full-line.md)
+- [A controllable load's kvar limit was dropped](import/a-controllable-loads-kvar-limit-is-dropped.md)
 - [A fault just after the start stalled a feeder with solar](import/a-fault-just-after-the-start-stalls-a-feeder-with-solar.md)
 - [A nearly full line took load with a worse power factor](import/a-full-line-takes-worse-load.md)
 - [A generator that is set by kvar keeps no power factor](import/a-generator-set-by-kvar-keeps-no-power-factor.md)
+- [A line was rated by its first conductor alone](import/a-line-is-rated-by-its-first-conductor-alone.md)
+- [An exempt load with a daily shape was too small for a yearly run](import/an-exempt-load-with-a-daily-shape-is-too-small-for-a-yearly-run.md)
+- [An idle battery drew nothing](import/an-idle-battery-drew-nothing.md)
 - [A section fed backwards lost its lines](import/backfed-section-loses-its-lines.md)
 - [A transfer took the next feeder below the floor](import/busbar-sag-drags-the-next-feeder.md)
 - [A capacitor kept its whole feeder dark](import/capacitor-locks-the-feeder-out.md)
@@ -441,6 +469,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An earth through a plain disconnector was ignored](import/earth-through-a-disconnector-ignored.md)
 - [A filter bank became a load](import/filter-bank-becomes-a-load.md)
 - [`genmult` was ignored](import/genmult-ignored.md)
+- [Growth shapes were not read](import/growth-shapes-were-not-read.md)
 - [No import gave dead times](import/import-drops-reclosing.md)
 - [Imported limits were passed under sag](import/j6-import-passes-limits-under-sag.md)
 - [A closed line between two substations was accepted](import/joined-substations-accepted.md)
@@ -523,13 +552,14 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`status` lagged a done `automation on`](interlock/status-lags-a-done-automation-on.md)
 - [Two restarts below a dead switch stopped isolation](interlock/two-restarts-below-a-dead-switch-stop-isolation.md)
 
-## keys (16)
+## keys (17)
 
 - [A backup from before an unbypass cuts its switch off](keys/a-backup-from-before-an-unbypass-cuts-its-switch-off.md)
 - [A key that is newer than the backup outlives its revocation](keys/a-key-newer-than-the-backup-outlives-its-revocation.md)
 - [A push revokes the key that replaced a revoked one](keys/a-push-revokes-the-key-that-replaced-a-revoked-one.md)
 - [A restored fleet cuts off the keys of an open rotation](keys/a-restored-fleet-cuts-off-the-keys-of-an-open-rotation.md)
 - [A restored fleet readmits a computer that was revoked before the upgrade](keys/a-restored-fleet-readmits-a-computer-revoked-before-the-upgrade.md)
+- [A restored fleet readmitted a computer whose neighbour had been bypassed](keys/a-restored-fleet-readmits-a-computer-whose-neighbour-is-bypassed.md)
 - [A restored fleet revokes nothing after a key was issued again](keys/a-restored-fleet-revokes-nothing-after-a-key-was-issued-again.md)
 - [A restored fleet revokes the wrong key of a name](keys/a-restored-fleet-revokes-the-wrong-key-of-a-name.md)
 - [A restored fleet undoes a finished rotation](keys/a-restored-fleet-undoes-a-finished-rotation.md)
@@ -542,11 +572,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (35)
+## lab-and-checks (37)
 
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
 - [The checker blames `busy` for a hold that has only just returned](lab-and-checks/a-hold-that-returns-is-called-busy.md)
 - [A new rule hid an old one from its test](lab-and-checks/a-new-rule-hides-an-old-one-from-its-test.md)
+- [A clearing that was told after a freeze was judged as of then](lab-and-checks/a-repair-report-in-a-freeze-clears-a-later-fault.md)
 - [The checker misses a second lost store](lab-and-checks/a-second-lost-store-goes-unjudged.md)
 - [A switch moves within the ride-through](lab-and-checks/a-switch-moves-within-the-ride-through.md)
 - [The audit passed hunting, a `normalize` that drops load, and a switch that parts under fault current (A14)](lab-and-checks/a14-audit-passes-wrong-runs.md)
@@ -577,6 +608,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The demo ended in "this run proves nothing" on two cores](lab-and-checks/the-demo-does-not-fit-two-cores.md)
 - [The judges gave excuses that the promises don't (X1 to X26)](lab-and-checks/the-judges-gave-excuses-that-the-promises-do-not.md)
 - [The model made an open that a port drops](lab-and-checks/the-model-made-an-open-that-a-port-drops.md)
+- [The plant tripped for a temporary fault that had gone](lab-and-checks/the-plant-trips-for-a-fault-that-has-gone.md)
 - [The swarm and the judges missed what a tester's scripts found](lab-and-checks/the-swarm-had-no-worn-gear.md)
 - [A switch under audit borrows round its own holder](lab-and-checks/u15-audit-borrows-round-its-holder.md)
 
@@ -591,16 +623,18 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The lab never reaches time 0](links/start-never-agrees.md)
 - [A woken controller with a dead voltage sensor is called silent for good](links/woken-controller-is-called-silent-for-good.md)
 
-## manual (6)
+## manual (8)
 
+- [The manual gave `not_recorded` a false meaning](manual/a-restart-in-a-dead-time-denies-that-protection-reclosed.md)
 - [`status` hid controllers that had refused a push](manual/status-hides-controllers-that-refused-a-push.md)
 - [The storm's steps failed if the dead switch had opened](manual/storm-steps-fail-if-the-dead-switch-had-opened.md)
 - [The bench failed its own check at 4 kV](manual/the-bench-fails-its-own-check-at-4-kv.md)
 - [The bench stranded repaired line on IEEE 123](manual/the-bench-strands-repaired-line-on-ieee-123.md)
 - [The pilot's `normalize` was refused on advise only](manual/the-pilots-normalize-is-refused-on-advise.md)
 - [The tutorial showed other figures](manual/the-tutorial-shows-other-figures.md)
+- [The steps for upgrading from 0.6.0 fell short](manual/the-upgrade-steps-fell-short.md)
 
-## orders (62)
+## orders (63)
 
 - [A switch breaks away on an approval that a lift has spent](orders/a-break-away-on-a-spent-approval.md)
 - [A close acted long after its client gave up](orders/a-close-acts-long-after-its-client-gave-up.md)
@@ -622,6 +656,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two refusals advised what could not help](orders/advice-that-cannot-work.md)
 - [A close that waited in a frozen controller ended a later trip](orders/an-order-older-than-the-hold.md)
 - [An overtaken close blamed its switch](orders/an-overtaken-close-blames-its-switch.md)
+- [An unknown outcome came as `refused`](orders/an-unknown-outcome-comes-as-refused.md)
 - [An unlogged answer blocked the relief of an overload](orders/an-unlogged-answer-blocks-the-relief-of-an-overload.md)
 - [`approve` moved nothing beside a failed voltage sensor](orders/approve-does-nothing-beside-a-dead-sensor.md)
 - [An approval leaves an overload standing](orders/approve-leaves-an-overload.md)
@@ -665,7 +700,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
 
-## permits-and-holds (49)
+## permits-and-holds (51)
 
 - [A breaker's dead sensor stranded its feeder](permits-and-holds/a-breakers-dead-sensor-strands-its-feeder.md)
 - [A close fed line whose hold was renewed behind a cut](permits-and-holds/a-close-feeds-line-whose-hold-was-renewed-behind-a-cut.md)
@@ -673,6 +708,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A close of the held switch let another branch be fed](permits-and-holds/a-close-of-the-held-switch-lets-another-branch-be-fed.md)
 - [A closing switch told nobody of a fed part](permits-and-holds/a-closing-switch-tells-nobody-of-a-fed-part.md)
 - [A cut-off close fed line that was held again meanwhile](permits-and-holds/a-cut-off-close-feeds-line-held-again-meanwhile.md)
+- [A dead controller on live line kept a released spur dark](permits-and-holds/a-dead-controller-on-live-line-keeps-a-released-spur-dark.md)
 - [A dip before a trip stranded the feeder](permits-and-holds/a-dip-before-a-trip-strands-the-feeder.md)
 - [A dip beside a failed sensor stranded load](permits-and-holds/a-dip-beside-a-failed-sensor-strands-load.md)
 - [A handle beside a trip bound nothing](permits-and-holds/a-handle-beside-a-trip-binds-nothing.md)
@@ -686,6 +722,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A restart during an open in an island lost the hold above](permits-and-holds/a-restart-during-an-open-in-an-island-loses-the-hold-above.md)
 - [A restart in the dark spared the side that a hold darkened](permits-and-holds/a-restart-in-the-dark-spares-the-side-that-a-hold-darkens.md)
 - [A restarted stand-in is never lined up](permits-and-holds/a-restarted-stand-in-is-never-lined-up.md)
+- [A roll call followed an outage with no hold](permits-and-holds/a-roll-call-follows-an-outage-with-no-hold.md)
 - [A failed voltage sensor's stand-in miscounts its switch's shots](permits-and-holds/a-stand-in-miscounts-its-own-shots.md)
 - [A stand-in's old permit fed behind a handle](permits-and-holds/a-stand-ins-old-permit-feeds-behind-a-handle.md)
 - [A switch that turned in an island and fell silent hid a fault](permits-and-holds/a-switch-that-turns-in-an-island-and-falls-silent-hides-a-fault.md)
@@ -717,7 +754,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Word of a fed part kept a later outage dark](permits-and-holds/word-of-a-fed-part-keeps-a-later-outage-dark.md)
 - [A close feeds a section whose hold it can't hear of (U14)](permits-and-holds/word-of-a-late-hold-is-cut-off.md)
 
-## planning (18)
+## planning (19)
 
 - [A `BatchEdit` of batteries was refused](planning/a-batch-edit-of-batteries-is-refused.md)
 - [A copied recloser stayed on the first one's line](planning/a-copied-recloser-stays-on-the-first-ones-line.md)
@@ -737,21 +774,28 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`--manual` gave namesakes a controller](planning/manual-gives-namesakes-a-controller.md)
 - [Solar that absorbs kvar passed the floor](planning/solar-that-absorbs-kvar-passes-the-floor.md)
 - [The study forgot the manual switches](planning/study-forgets-the-manual-switches.md)
+- [`study` had load that returns in steps wait for the repair](planning/study-has-load-that-returns-in-steps-wait-for-the-repair.md)
 
-## reasons (37)
+## reasons (44)
 
 - [A controller that answers is called silent](reasons/a-controller-that-answers-is-called-silent.md)
+- [A dead breaker hid a larger shortfall](reasons/a-dead-breaker-hides-a-larger-shortfall.md)
 - [A failed voltage sensor above a section is called lost evidence](reasons/a-failed-sensor-above-is-called-a-restart.md)
+- [A fault that could be heard was blamed on a silence](reasons/a-fault-out-of-touch-is-blamed-on-a-silence.md)
 - [A shortfall's figure is overstated](reasons/a-figure-that-is-mostly-a-bound.md)
 - [A held line fell back to `busy` when a close fetched its key](reasons/a-held-line-falls-back-to-busy-when-its-key-is-fetched.md)
 - [A reason that silences hide is replaced late](reasons/a-hidden-reason-is-replaced-late.md)
 - [A hold is traced through a close in the dark](reasons/a-hold-is-traced-through-a-close-in-the-dark.md)
 - [A margin for losses is blamed on a silent controller](reasons/a-margin-for-losses-is-blamed-on-a-silence.md)
+- [A member that was only out of step was taken for a silence on the route](reasons/a-member-out-of-step-hides-no-fault.md)
 - [A denial that has passed is given as the reason](reasons/a-passing-denial-is-told.md)
 - [A passing verdict takes a reason back](reasons/a-passing-verdict-takes-a-reason-back.md)
 - [A refusal blames a sensor that has recovered](reasons/a-refusal-blames-a-sensor-that-has-recovered.md)
 - [A repaired section is fed with no word that it is cleared](reasons/a-repair-is-never-announced.md)
 - [A controller that runs is called silent](reasons/a-running-controller-is-called-silent.md)
+- [A setting that was not yet known was told as automation off](reasons/a-setting-that-is-not-yet-known-is-told-as-off.md)
+- [A shortfall fell back to `busy`](reasons/a-shortfall-falls-back-to-busy.md)
+- [A source that was lost in a dead time put the first word off](reasons/a-source-lost-in-a-dead-time-puts-the-word-off.md)
 - [A suspect in the way is called a fault](reasons/a-suspect-in-the-way-is-called-a-fault.md)
 - [A switch with no key held its supply side](reasons/a-switch-with-no-key-holds-its-supply-side.md)
 - [A tie blames the wrong breaker for its setting](reasons/a-tie-blames-the-wrong-breaker.md)
@@ -775,12 +819,14 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`topology` called a section dark that a standby breaker fed](reasons/topology-calls-a-live-section-dark.md)
 - [`why` called a source that was off busy](reasons/why-calls-a-dead-source-busy.md)
 - [`why` calls a live spur dark](reasons/why-calls-a-live-spur-dark.md)
+- [`why` fell back to `busy` at each retry](reasons/why-falls-back-to-busy-at-each-retry.md)
 - [An outage that needed another approval was called `busy`](reasons/why-hides-advise-only-after-an-approval.md)
 - [`why` printed readings that were 3 s old](reasons/why-prints-an-old-dark.md)
 
-## return-to-normal (20)
+## return-to-normal (21)
 
 - [A `normalize` darkened load for good beside a tie with failed sensors](return-to-normal/a-normalize-darkens-load-for-good-beside-a-tie-with-failed-sensors.md)
+- [A `normalize` was refused while a tie was handing over](return-to-normal/a-normalize-is-refused-while-a-tie-lets-go.md)
 - [Two ties counted on the same room](return-to-normal/a-normalize-that-drops-load.md)
 - [A tie waited for load that was waiting for it](return-to-normal/crossed-feeders-never-normalize.md)
 - [A return to normal beside automation off dropped 1,500 kW](return-to-normal/normalize-beside-automation-off.md)
@@ -801,14 +847,19 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tie with no voltage sensor let go of load that nobody could then feed](return-to-normal/normalize-with-dead-sensors.md)
 - [A return to normal past two blind sensors dropped load](return-to-normal/normalize-with-two-blind-sensors.md)
 
-## scada (26)
+## scada (31)
 
 - [A frozen gateway answered with old values as good](scada/a-frozen-gateway-answers-with-old-values-as-good.md)
 - [A frozen gateway repeated an old command](scada/a-frozen-gateway-repeats-an-old-command.md)
+- [A hold that ended in a gap got a valid time](scada/a-hold-that-ended-in-a-gap-gets-a-valid-time-in-scada.md)
+- [A hung relay kept its section live in SCADA](scada/a-hung-relay-gives-an-outage-a-valid-wrong-time-in-scada.md)
 - [A SCADA command never ended while a driver's disk stalled](scada/a-scada-command-never-ends-while-a-drivers-disk-stalls.md)
+- [A slow Modbus relay gave a move a valid time that was a second late](scada/a-slow-modbus-relay-gives-a-move-a-valid-wrong-time-in-scada.md)
+- [An old reading called live line dark](scada/an-old-reading-calls-live-line-dark.md)
 - [A close lands after its negative termination](scada/close-lands-after-its-negative-termination.md)
 - [A master's current could be nearly twice the deadband out](scada/deadband-shared-between-masters.md)
 - [A close that arrived at the last moment landed after its negative termination](scada/delayed-close-after-a-negative-termination.md)
+- [`events` called a late trip timed](scada/events-calls-a-late-trip-timed-behind-a-serial-relay.md)
 - [Events are lost if a logger joined later](scada/events-lost-if-a-logger-joined-later.md)
 - [A failover lost a termination, and a dead connection's selection blocked the standby](scada/failover-loses-a-command.md)
 - [A master that is far behind loses events at a failover](scada/far-behind-master-loses-events.md)
@@ -830,9 +881,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two gateways on one point list](scada/two-gateways-one-point-list.md)
 - [Two late moves leave the newest time tag invalid](scada/two-moves-leave-the-newest-tag-invalid.md)
 
-## stored-data (22)
+## stored-data (25)
 
 - [A new computer counts voltage changes from just below the old one](stored-data/a-new-computer-counts-just-below-the-old.md)
+- [A second move hid a stalled sync](stored-data/a-second-move-hides-a-stalled-sync.md)
+- [A switch that restarted with a full disk restored nothing](stored-data/a-switch-that-restarts-with-a-full-disk-restores-nothing.md)
+- [A waiting order gave its name to another's move](stored-data/a-waiting-order-gives-its-name-to-anothers-move.md)
 - [An upgraded fleet with a bypass beside a capacitor does not open](stored-data/an-upgraded-fleet-with-a-bypass-beside-a-capacitor-does-not-open.md)
 - [Moves that were told "done" are never logged](stored-data/done-close-is-missing-from-the-log.md)
 - [One failed sync and a restart lose the whole log](stored-data/failed-sync-then-restart-loses-the-log.md)
@@ -855,13 +909,16 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An upgrade on a full disk lets the version fall](stored-data/upgrade-on-a-full-disk-restarts-versions.md)
 - [A version is shown before its watermark is saved](stored-data/version-shown-before-its-watermark.md)
 
-## swarm (5)
+## swarm (8)
 
 - [A lone computer's versions outran the date](swarm/a-lone-computers-versions-outrun-the-date.md)
+- [A new computer took a breaker of its source for a witness](swarm/a-new-computer-hears-only-a-breaker-of-its-source.md)
 - [A new computer showed an old version](swarm/a-new-computer-shows-an-old-version.md)
 - [A `normalize` was refused though it was carried out](swarm/a-normalize-is-refused-though-it-was-carried-out.md)
+- [A start on a full disk gave a lone switch's tag unknown holders](swarm/a-start-on-a-full-disk-gives-a-lone-switchs-tag-unknown-holders.md)
 - [Dead sensors and a cut got a healthy section located](swarm/dead-sensors-and-a-cut-get-a-healthy-section-located.md)
 - [Dead sensors in a row got a healthy section located](swarm/dead-sensors-in-a-row-get-a-healthy-section-located.md)
+- [Ten runs with a false or missing reason](swarm/some-refusals-are-false-or-missing.md)
 
 ## switching (29)
 
@@ -895,7 +952,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Ties take turns at one switch, and its section stays dark](switching/ties-take-turns-at-one-switch.md)
 - [Two ties took turns at load that neither could carry](switching/two-ties-take-turns.md)
 
-## tags-and-latches (39)
+## tags-and-latches (42)
 
 - [A dead controller kept a tag confirmed under an unblocked breaker](tags-and-latches/a-dead-controller-keeps-a-tag-confirmed-under-an-unblocked-breaker.md)
 - [A device further up recloses into a tagged section (J5)](tags-and-latches/a-device-further-up-recloses-into-a-tag.md)
@@ -904,11 +961,13 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A done untag left the breaker blocked](tags-and-latches/a-done-untag-leaves-the-breaker-blocked.md)
 - [A neighbour that wakes undoes done lifts](tags-and-latches/a-neighbour-that-wakes-undoes-done-lifts.md)
 - [A neighbour's lost disk undoes done lifts](tags-and-latches/a-neighbours-lost-disk-undoes-done-lifts.md)
+- [A new store's hold was called an operator's order](tags-and-latches/a-new-stores-hold-is-called-an-operators-order.md)
 - [A recloser's copy of a lifted tag stayed under a relay's own tag](tags-and-latches/a-reclosers-copy-of-a-lifted-tag-stays-under-a-relays-own-tag.md)
 - [A relay's own tag was listed at the wrong panel](tags-and-latches/a-relays-own-tag-is-listed-at-the-wrong-panel.md)
 - [A restored store forgets a located fault](tags-and-latches/a-restored-store-forgets-a-located-fault.md)
 - [A second unnamed tag is taken after a restart](tags-and-latches/a-second-unnamed-tag-is-taken-after-a-restart.md)
 - [A tag stays in force after its recloser is unblocked](tags-and-latches/a-tag-stays-in-force-after-its-recloser-is-unblocked.md)
+- [An old disk brought back a lifted holder, and a second lost that holder's next tag](tags-and-latches/an-old-disk-brings-back-a-lifted-holder.md)
 - [An old image unblocks reclosing](tags-and-latches/an-old-image-unblocks-reclosing.md)
 - [An untag was done while a recloser stayed blocked](tags-and-latches/an-untag-is-done-while-a-recloser-stays-blocked.md)
 - [A new computer at a breaker turns its feeder's automation on](tags-and-latches/automation-comes-back-on.md)
@@ -920,6 +979,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An old image that is given a hold while alone drops a tag](tags-and-latches/old-image-outruns-its-deposit.md)
 - [An old image or a new computer that restarts without its note drops a tag](tags-and-latches/old-image-without-its-note-drops-a-tag.md)
 - [An old log confirms a new tag](tags-and-latches/old-log-confirms-a-new-tag.md)
+- [One lift took two permits with no holder](tags-and-latches/one-lift-takes-two-unnamed-permits.md)
 - [A refused `tag` lifted the reclose block of another crew's tag](tags-and-latches/refused-tag-lifts-the-reclose-block.md)
 - [A refused untag has lifted the tag](tags-and-latches/refused-untag-lifts-the-tag.md)
 - [A store that is restored from a backup drops a tag](tags-and-latches/restored-store-drops-a-tag.md)
