@@ -126,6 +126,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [A second reading of the tests that changed with the fixes to 0.6.0](second-reading-of-the-fixes.md)
 - [A third reading, of the changes that followed](third-reading-of-the-fixes.md)
 - [A fourth reading, of the judges' excuses](fourth-reading-of-the-fixes.md)
+- [A fifth reading of the changed tests and judges](fifth-reading-of-the-fixes.md)
 - [Where the contract and the manual disagreed](where-the-documents-disagreed.md)
 
 ## Results
@@ -137,5 +138,6 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The bugs of 0.4.0, and where each went](bugs-of-0.4.0.md)
 - [What the fixes of 0.5.0 cost](results-0.5.0.md)
 - [Measuring the work after 0.5.0](results-after-0.5.0.md)
+- [What became of the bugs of 0.6.0](results-0.7.0.md)
 - [Checking a whole fleet, with real power cuts](fleet-check.md)
 - [A second reading of the judges' changes for 0.6.0](second-reading-0.6.0.md)

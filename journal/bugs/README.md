@@ -313,7 +313,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two faults at once behind polled relays are closed onto](drivers/two-faults-behind-polled-relays-are-closed-onto.md)
 - [Unconfirmed events choke a serial line](drivers/unconfirmed-events-choke-a-serial-line.md)
 
-## fault-records (76)
+## fault-records (77)
 
 - [A breaker goes blind as a lost source cuts a current short](fault-records/a-blind-breaker-and-a-current-cut-short.md)
 - [A blind breaker dates its trip too loosely](fault-records/a-blind-breaker-and-a-nearer-fault.md)
@@ -337,6 +337,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A fault flag was a level, and had no date](fault-records/a-flag-that-is-lost.md)
 - [A healthy section is located beside a blind switch](fault-records/a-healthy-section-is-located-beside-a-blind-switch.md)
 - [A loan in a shot closes beside a located fault](fault-records/a-loan-in-a-shot-closes-beside-a-located-fault.md)
+- [A new store's suspect is cleared with no repair](fault-records/a-new-stores-suspect-is-cleared-with-no-repair.md)
 - [A recalled flag locates a healthy section](fault-records/a-recalled-flag.md)
 - [A recloser closes in the dark, and a close above energizes its fault](fault-records/a-reclose-with-no-supply.md)
 - [A recloser with two failed sensors closes into its own trip](fault-records/a-recloser-with-two-failed-sensors-closes-into-its-own-trip.md)
@@ -572,7 +573,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (37)
+## lab-and-checks (39)
 
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
 - [The checker blames `busy` for a hold that has only just returned](lab-and-checks/a-hold-that-returns-is-called-busy.md)
@@ -603,8 +604,10 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`cluster status` hides a dead host](lab-and-checks/status-hides-a-dead-host.md)
 - [The untimed audit failed an `open` that passed a slow `close`](lab-and-checks/the-audit-fails-an-open-that-passes-a-slow-close.md)
 - [The bench audit's relays broke their own limits on a busy machine](lab-and-checks/the-bench-audits-relays-break-their-own-limits.md)
+- [The checker blames a killed controller's ordered open](lab-and-checks/the-checker-blames-a-killed-controllers-ordered-open.md)
 - [The checker called a refusal for an unfit relay false](lab-and-checks/the-checker-calls-a-refusal-for-an-unfit-relay-false.md)
 - [The checker took any restart as grounds to refuse an approval](lab-and-checks/the-checker-excused-any-restart-for-an-approval.md)
+- [The checker misses a patrol of a merged section](lab-and-checks/the-checker-misses-a-patrol-of-a-merged-section.md)
 - [The demo ended in "this run proves nothing" on two cores](lab-and-checks/the-demo-does-not-fit-two-cores.md)
 - [The judges gave excuses that the promises don't (X1 to X26)](lab-and-checks/the-judges-gave-excuses-that-the-promises-do-not.md)
 - [The model made an open that a port drops](lab-and-checks/the-model-made-an-open-that-a-port-drops.md)
@@ -952,7 +955,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Ties take turns at one switch, and its section stays dark](switching/ties-take-turns-at-one-switch.md)
 - [Two ties took turns at load that neither could carry](switching/two-ties-take-turns.md)
 
-## tags-and-latches (42)
+## tags-and-latches (43)
 
 - [A dead controller kept a tag confirmed under an unblocked breaker](tags-and-latches/a-dead-controller-keeps-a-tag-confirmed-under-an-unblocked-breaker.md)
 - [A device further up recloses into a tagged section (J5)](tags-and-latches/a-device-further-up-recloses-into-a-tag.md)
@@ -969,6 +972,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tag stays in force after its recloser is unblocked](tags-and-latches/a-tag-stays-in-force-after-its-recloser-is-unblocked.md)
 - [An old disk brought back a lifted holder, and a second lost that holder's next tag](tags-and-latches/an-old-disk-brings-back-a-lifted-holder.md)
 - [An old image unblocks reclosing](tags-and-latches/an-old-image-unblocks-reclosing.md)
+- [An old store forgets a close that is under way](tags-and-latches/an-old-store-forgets-a-close-under-way.md)
 - [An untag was done while a recloser stayed blocked](tags-and-latches/an-untag-is-done-while-a-recloser-stays-blocked.md)
 - [A new computer at a breaker turns its feeder's automation on](tags-and-latches/automation-comes-back-on.md)
 - [A hold and a tag that were lifted come back after a replacement](tags-and-latches/lifted-hold-returns-after-a-replacement.md)
