@@ -4,12 +4,13 @@
 
 Each tells of the design of its day. [The index](../README.md) has the decisions that replaced those.
 
-## capacity (61)
+## capacity (63)
 
 - [A bypass beside a capacitor lets a close pass the voltage floor](capacity/a-bypass-beside-a-capacitor-lets-a-close-pass-the-voltage-floor.md)
 - [A bypass counts warm load as cold](capacity/a-bypass-counts-warm-load-as-cold.md)
 - [A bypass forgets cold load](capacity/a-bypass-forgets-cold-load.md)
 - [A bypass sheds live load that fits](capacity/a-bypass-sheds-live-load-that-fits.md)
+- [A cut closes again after a pause above it](capacity/a-cut-closes-again-after-a-pause-above-it.md)
 - [A dead spur's excess was forgotten beyond a manual switch](capacity/a-dead-spurs-excess-is-forgotten-beyond-a-manual-switch.md)
 - [A light branch counts in full against a bypassed switch](capacity/a-light-branch-counts-in-full-against-a-bypassed-switch.md)
 - [A light spur hides load beyond a bypassed switch](capacity/a-light-spur-hides-load-beyond-a-bypassed-switch.md)
@@ -26,6 +27,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The keeper of a source's ledger ignored its own trip](capacity/a-source-s-keeper-ignores-its-own-trip.md)
 - [A source's relief was late behind a stuck cut](capacity/a-sources-relief-is-late-behind-a-stuck-cut.md)
 - [A tie hunts above a jammed cut](capacity/a-tie-hunts-above-a-jammed-cut.md)
+- [A tie hunts above a sluggish switch](capacity/a-tie-hunts-above-a-sluggish-switch.md)
 - [A tie overloads a bypassed switch for good](capacity/a-tie-overloads-a-bypassed-switch-for-good.md)
 - [A tie that carried nothing opened and closed for ever](capacity/a-tie-that-hunts.md)
 - [A withdrawn ask stayed in the queues above it](capacity/a-withdrawn-ask-stays-in-the-queue.md)
