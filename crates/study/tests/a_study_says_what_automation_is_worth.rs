@@ -2,7 +2,7 @@
 //!
 //! North -BN- n1 -N1- n2 -N2- n3 -T(open)- s1 -BS- South, with a spur off n1. Crews switch in 60 minutes, and repair in 240.
 
-use larkspur_grid::Grid;
+use larkspur_grid::{ColdLoad, Grid};
 use larkspur_study::planning::{Options, study};
 use larkspur_study::worth::{Assumptions, Change, Worth};
 
@@ -81,6 +81,21 @@ fn load_that_comes_back_as_the_rest_warms_up_waits_only_for_that() {
     let outcome = study.outcomes.iter().find(|it| it.section == "n1").unwrap();
     assert_eq!((&outcome.dark_sections[..], outcome.restored.kw), (&["=spur".to_owned()][..], 600.0));
     assert!(outcome.best_kw >= 600.0 && outcome.violations.is_empty(), "{outcome:?}");
+}
+
+#[test]
+fn load_that_goes_cold_while_it_waits_for_the_rest_to_warm_up_stays_dark() {
+    let is_n2_dark = |after_ms: f64| {
+        let cold = r#""cold_load": {"after_ms": 0, "factor": 2, "for_ms": 600000}, "sources""#;
+        let text = GRID.replace(r#""sources""#, cold).replace("4000}\n  ]", "1200}]");
+        let mut file = Grid::from_json(&text).unwrap().into_file();
+        let cold = file.cold_load.map(|cold| ColdLoad { after_ms, factor: 4.0, ..cold });
+        let n2 = file.sections.iter_mut().find(|section| section.id == "n2").unwrap();
+        (n2.cold_load, n2.load_kw) = (cold, 500.0);
+        let study = study(&Grid::new(file).unwrap(), &Options::default()).unwrap();
+        study.outcomes.iter().find(|it| it.section == "n1").unwrap().dark_sections.contains(&"n2".to_owned())
+    };
+    assert_eq!([300_000.0, 900_000.0].map(is_n2_dark), [true, false]);
 }
 
 #[test]

@@ -151,13 +151,14 @@ fn adopters<'g>(old: &[Place], boundaries: &Boundaries, grid: &'g Grid) -> Vec<&
         let end = End::Section(grid.section_index(section).expect("it is the grid's"));
         let was_member =
             |member: usize| boundaries[before].iter().any(|old| old.id == grid.switches()[member].id);
+        let is_new = |member: usize| old.iter().all(|old| old.id != grid.switches()[member].id);
         let in_common = grid.members(end).iter().filter(|&&member| was_member(member)).count();
         let is_same_spur = grid.members(end).len() == 1 && boundaries[before].len() == 1;
         grid.members(end).iter().any(|&member| {
             let switch = real.switch_index(&grid.switches()[member].id).expect("the file has every switch");
             let side = grid.side_at(member, end);
             match [side, side.other()].map(|side| was_in.get(real.switches()[switch].ends[side].as_str())) {
-                [Some(&near), _] => near == before,
+                [Some(&near), _] => near == before && (was_member(member) || is_new(member)),
                 // The part has a new name, so the old section may be the one on the member's other side.
                 [None, Some(&far)] => was_member(member) && far != before,
                 [None, None] => was_member(member) && (in_common > 1 || is_same_spur),

@@ -211,6 +211,19 @@ fn a_deleted_piece_has_the_section_across_its_open_switch_tagged_though_that_kee
 }
 
 #[test]
+fn a_piece_that_gives_its_name_to_its_new_section_has_that_tagged_though_its_old_one_is_renamed() {
+    let (mut line, fleet) = (Line::new([[0, 2], [1, 3]]), tempfile::tempdir().unwrap());
+    line.provision(fleet.path());
+    line.0.sections.remove(2);
+    line.0.switches.remove(0);
+    let ends = line.0.switches.iter_mut().flat_map(|switch| &mut switch.ends);
+    ends.filter(|id| *id == "p2").for_each(|id| *id = "p6".into());
+    line.0.switches[0].ends[0] = "p0".into();
+    line.rename(0);
+    assert!(line.provision(fleet.path()).contains("p6"), "{line}");
+}
+
+#[test]
 fn a_spur_that_is_written_into_another_section_has_that_tagged() {
     for keeps_open_switch in [false, true] {
         let (mut line, fleet) = (Line::new([[0, 2], [1, 3]]), tempfile::tempdir().unwrap());

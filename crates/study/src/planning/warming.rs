@@ -6,12 +6,15 @@ use larkspur_grid::Grid;
 
 /// The same grid, with no section that takes longer than this to warm up. None if it has none such.
 pub(super) fn hastened(grid: &Grid, most_ms: f64) -> Option<Grid> {
-    (0..grid.sections().len())
-        .filter_map(|section| grid.cold_load(section))
-        .find(|it| it.for_ms > most_ms)?;
+    let warmings = (0..grid.sections().len()).filter_map(|section| Some(grid.cold_load(section)?.for_ms));
+    let wait_ms = warmings.reduce(f64::max).filter(|&ms| ms > most_ms)?;
     let mut file = grid.file().clone();
     let colds = file.sections.iter_mut().map(|section| &mut section.cold_load).chain([&mut file.cold_load]);
-    colds.flatten().for_each(|cold| cold.for_ms = cold.for_ms.min(most_ms));
+    for cold in colds.flatten() {
+        cold.for_ms = cold.for_ms.min(most_ms);
+        // Load goes cold in the same wait as it really would.
+        cold.after_ms = (cold.after_ms / wait_ms).floor() * most_ms + (cold.after_ms % wait_ms).min(most_ms);
+    }
     Some(Grid::new(file).expect("a quicker warming doesn't make a grid invalid"))
 }
 
