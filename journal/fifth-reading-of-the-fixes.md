@@ -40,3 +40,13 @@ The new `audit/poles` and `expected.txt` were not read through.
 | The wordings for the drivers' `cold`, `export` and `tags` swarms | They are wider, but `expected.txt` pins each finding. The earlier build fails `cold` 4 and 252 alike. |
 | CI's scripts and the mutants | The model searches from three more walks, and there are two more mutants. The others follow their code. Only the new `audit/poles` is left out of mypy. |
 | The other three objections of the fourth reading that were met at once | Each narrows an excuse, as claimed. |
+
+## What was done about it
+
+- `age_ms` now counts only while the controller was frozen, and only if the repair is older.
+- The bench audit takes a lost relay for a stall's doing only after stalls of 0.38 s within a second.
+- The test of a setting that is yet to be learned plays both workloads.
+- Seed 76 on ordinary lines is filed under late answers, by its number. Both builds take the same times on 16 other network seeds.
+- Not done: `events` still stamps a `cleared` when it is written, and a slow sync still excuses a refusal that blames the disk.
+
+Nobody has read these four changes a second time.

@@ -70,7 +70,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The checker wants relief for a manual switch within its rating](capacity/the-checker-wants-relief-for-a-manual-switch-within-its-rating.md)
 - [Two normal layouts added up to an overload](capacity/two-normal-layouts-overload.md)
 
-## changes-of-grid (72)
+## changes-of-grid (73)
 
 - [A bypass nearby lets a transferred fault be forgotten](changes-of-grid/a-bypass-nearby-lets-a-transferred-fault-be-forgotten.md)
 - [A bypass pushes a grid that was only provisioned](changes-of-grid/a-bypass-pushes-a-grid-that-was-only-provisioned.md)
@@ -82,6 +82,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A fleet's own grid is refused as a guess](changes-of-grid/a-fleets-own-grid-is-refused-as-a-guess.md)
 - [A lifted tag returns at the next bypass](changes-of-grid/a-lifted-tag-returns-at-the-next-bypass.md)
 - [With the fleet's record of its grid lost, a tag stayed behind its line](changes-of-grid/a-lost-grid-record-leaves-a-tag-behind-its-line.md)
+- [A moved piece lost its tag if its old section was renamed](changes-of-grid/a-moved-piece-loses-its-tag-if-its-old-section-is-renamed.md)
 - [A name that passes along the line turns a driver round](changes-of-grid/a-name-that-passes-along-turns-a-driver-round.md)
 - [A push with a revision cannot be given again](changes-of-grid/a-push-with-a-revision-cannot-be-given-again.md)
 - [A pushed manual transfer lets a breaker reclose into a tag](changes-of-grid/a-pushed-manual-transfer-lets-a-breaker-reclose-into-a-tag.md)
@@ -315,10 +316,11 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two faults at once behind polled relays are closed onto](drivers/two-faults-behind-polled-relays-are-closed-onto.md)
 - [Unconfirmed events choke a serial line](drivers/unconfirmed-events-choke-a-serial-line.md)
 
-## fault-records (77)
+## fault-records (78)
 
 - [A breaker goes blind as a lost source cuts a current short](fault-records/a-blind-breaker-and-a-current-cut-short.md)
 - [A blind breaker dates its trip too loosely](fault-records/a-blind-breaker-and-a-nearer-fault.md)
+- [A blind opening between two islands lost its doubt](fault-records/a-blind-opening-between-two-islands-loses-its-doubt.md)
 - [A blind recloser forgets its trip](fault-records/a-blind-recloser-forgets-its-trip.md)
 - [A blind switch that opened just before an outage stranded its section](fault-records/a-blind-switch-that-opens-just-before-an-outage-strands-its-section.md)
 - [A blind tie that is opening hides a fault](fault-records/a-blind-tie-that-is-opening-hides-a-fault.md)
@@ -759,7 +761,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Word of a fed part kept a later outage dark](permits-and-holds/word-of-a-fed-part-keeps-a-later-outage-dark.md)
 - [A close feeds a section whose hold it can't hear of (U14)](permits-and-holds/word-of-a-late-hold-is-cut-off.md)
 
-## planning (19)
+## planning (20)
 
 - [A `BatchEdit` of batteries was refused](planning/a-batch-edit-of-batteries-is-refused.md)
 - [A copied recloser stayed on the first one's line](planning/a-copied-recloser-stays-on-the-first-ones-line.md)
@@ -780,6 +782,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Solar that absorbs kvar passed the floor](planning/solar-that-absorbs-kvar-passes-the-floor.md)
 - [The study forgot the manual switches](planning/study-forgets-the-manual-switches.md)
 - [`study` had load that returns in steps wait for the repair](planning/study-has-load-that-returns-in-steps-wait-for-the-repair.md)
+- [`study` restored load that goes cold while it waits](planning/study-restores-load-that-goes-cold-while-it-waits.md)
 
 ## reasons (44)
 

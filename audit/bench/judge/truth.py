@@ -16,6 +16,8 @@ LOSES_DISK = ("disk emptied", "disk old", "disk corrupt")
 FAILS_TO_SAVE = ("disk full", "disk read_only", "disk hung")
 # A part of the bench that is held up for this long makes the product late through no fault of its own.
 LONG_STALL_S = 0.25
+# A driver gives its relay up after 0.4 s, of which an ordinary answer takes a little.
+DRIVER_WAITS_S = 0.38
 
 
 @dataclass(frozen=True)
@@ -132,15 +134,16 @@ class Truth:
 
     def _find_stalls(self) -> None:
         """Relays that are held up for longer than their drivers wait have been cut off, each as by a mishap."""
-        self.stalls, of_part = Spells[None](), Spells[str]()
+        self.stalls = Spells[None]()
+        of_relays = [(it["t"] - it["for_s"], it["t"]) for it in self.of_kind["stall"] if it["part"] == "relays"]
         for line in self.of_kind["stall"]:
             if line["for_s"] > LONG_STALL_S:
                 breaks_links = line["part"] != "relays" and line["for_s"] > 0.9
                 self.stalls.add(None, line["t"] - line["for_s"], line["t"] + RECOVERY_S * breaks_links)
-                of_part.add(line["part"], line["t"] - line["for_s"], line["t"] + LONG_STALL_S)
         for line in self.of_kind["printed"]:
             t = line["t"]
-            if line["role"] == "driver" and " is lost: " in line["text"] and of_part.touches("relays", t, t):
+            held_up_s = sum(max(0.0, min(end, t) - max(start, t - 1)) for start, end in of_relays)
+            if line["role"] == "driver" and " is lost: " in line["text"] and held_up_s >= DRIVER_WAITS_S:
                 self.mishaps.add((line["at"], "relay cut"), t - LONG_STALL_S, t)
                 self.troubles.add(line["at"], t - LONG_STALL_S, t + RECOVERY_S)
 

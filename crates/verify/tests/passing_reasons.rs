@@ -68,6 +68,12 @@ fn said(seed: usize, events: Value) -> Vec<(Duration, String)> {
 #[test]
 fn a_switch_that_has_yet_to_learn_its_setting_is_not_told_as_automation_off() {
     for seed in 0..20 {
+        let plain = said(
+            seed,
+            json!([
+            {"at_ms": 1000, "do": "source_off", "source": "North"},
+            {"at_ms": 9000, "do": "new_store", "switch": (["N1", "BS"][seed % 2])}]),
+        );
         let said = said(
             seed,
             json!([
@@ -76,8 +82,10 @@ fn a_switch_that_has_yet_to_learn_its_setting_is_not_told_as_automation_off() {
             {"at_ms": 9000, "do": "cut", "between": ["BS", "T"], "for_ms": 1000 + 100 * seed},
             {"at_ms": 9000, "do": "new_store", "switch": (["N1", "BS", "T", "BN"][seed % 4])}]),
         );
-        assert!(!said.is_empty());
-        assert_eq!(said.iter().find(|(_, it)| it.contains("Automation is off")), None);
+        for said in [plain, said] {
+            assert!(!said.is_empty());
+            assert_eq!(said.iter().find(|(_, it)| it.contains("Automation is off")), None);
+        }
     }
 }
 

@@ -11,4 +11,4 @@ That member says so with a new report, `FedWithNoRecord`, in wire format 6.
 
 **Test.** `a_blind_switch_that_opens_just_before_an_outage_with_no_fault_closes_again`, in `crates/verify/tests/faults/blind.rs`.
 
-**Left.** The doubt stands if the switch above is blind too, or if the controller restarts before it has that word.
+**Left.** The doubt stands [beside generation](a-blind-opening-between-two-islands-loses-its-doubt.md), if the switch above is blind too, or if the controller restarts before it has that word.

@@ -28,9 +28,10 @@ fn a_clearing_is_judged_when_it_was_decided() {
     let again = format!(
         "{ISOLATED}; 3000 repair n1; 3500 closes BN; 5000 fault n1; 5080 trips BN; 5110 located BN n1"
     );
-    bench().keeps(RightVerdicts, &format!("{again}; 6000 cleared BN n1 age_ms=1001"));
-    for age_ms in [0, 1000] {
-        let script = format!("{again}; 6000 cleared BN n1 age_ms={age_ms}");
+    let frozen = |from: u32| format!("{again}; {from} pause BN for_ms={}", 6000 - from);
+    bench().keeps(RightVerdicts, &format!("{}; 6000 cleared BN n1 age_ms=1001", frozen(4999)));
+    for (from, age_ms) in [(4999, 0), (4999, 1000), (5500, 1001), (2900, 3100)] {
+        let script = format!("{}; 6000 cleared BN n1 age_ms={age_ms}", frozen(from));
         bench().breaks(RightVerdicts, &script, "not been repaired");
     }
 }

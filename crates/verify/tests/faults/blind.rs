@@ -179,6 +179,25 @@ fn a_blind_switch_that_opens_just_before_an_outage_with_no_fault_closes_again() 
     }
 }
 
+#[test]
+fn a_blind_switch_that_opens_between_two_islands_keeps_its_doubt_when_they_fall() {
+    let switches = "BA N a1 5000; A1 a1 a2; A2 a2 a3; A3 a3 a4; T a4 b1; BB S b1 5000";
+    let grid = grid("N; S", "a1 100; a2 400 der_kw=300; a3 100; a4 400 der_kw=300; b1 100", switches);
+    for after_ms in [30, 200, 400] {
+        let script = format!(
+            r#"0 solar section=a2 kw=50 island_ms=800; 0 solar section=a4 kw=50 island_ms=800;
+             0 blind switch=A2 known=true; 2000 fault section=a3;
+             2000 trip switch=A2 on={{"ev":"position","switch":"BA"}} after_ms={after_ms}; 7000 release switch=A2"#
+        );
+        for (seed, gear) in SEEDS.flat_map(|seed| [(seed, Gear::Direct), (seed, Gear::Logged)]) {
+            let story = story(&grid, gear, seed, &script, 11_000);
+            assert!(story.moves("A2", Closed).is_empty(), "{gear:?}, seed {seed}, {script}");
+            let is_cut_off = !story.moves("A3", Open).is_empty();
+            assert!(is_cut_off || story.moves("T", Closed).is_empty(), "{gear:?}, seed {seed}, {script}");
+        }
+    }
+}
+
 /// The supply's last outage shows nothing of a trip that came long before it.
 #[test]
 fn a_clean_outage_of_its_supply_does_not_clear_what_a_blind_switch_had_tripped_for() {

@@ -43,6 +43,7 @@ struct Standing {
 }
 
 struct Repair {
+    made_at: f64,
     /// When the section was first cleared or live.
     heard_at: Option<f64>,
     cleared_by: Vec<usize>,
@@ -117,8 +118,13 @@ impl Faults {
         let heard_at = world.is_in_service(section).then_some(world.now);
         // The crew reports a repair until the section is cleared or live.
         standing.located_at.take_if(|_| heard_at.is_some());
-        standing.repair =
-            Some(Repair { heard_at, cleared_by: Vec::new(), overtaken_at: None, is_burnt_clear });
+        standing.repair = Some(Repair {
+            made_at: world.now,
+            heard_at,
+            cleared_by: Vec::new(),
+            overtaken_at: None,
+            is_burnt_clear,
+        });
         standing.is_falsely_reported = false;
         standing.close_cases(docket, Excuse::Superseded);
     }
@@ -148,7 +154,7 @@ impl Faults {
         docket.record(Promise::RightVerdicts, world.now, finding);
     }
 
-    /// The controller decided so `age_ms` ago.
+    /// The controller decided so `age_ms` ago, which counts only if it has been frozen since.
     pub fn cleared(
         &mut self,
         world: &mut World,
@@ -157,6 +163,9 @@ impl Faults {
         section: usize,
         age_ms: f64,
     ) {
+        let freezes = [State::Paused(by), State::Starved(by)];
+        let was_frozen = world.history.longest_free(&freezes, [world.now - age_ms, world.now]) <= SENSING_MS;
+        let decided_at = if was_frozen { world.now - age_ms } else { world.now };
         let standing = self.0.entry(section).or_default();
         standing.doubted_at = Some(world.now);
         let own_verdict = standing.locators.extract_if(.., |(locator, _)| *locator == by).last();
@@ -175,7 +184,9 @@ impl Faults {
                 Finding::Held
             }
             // The new fault stands as it did.
-            Some(repair) if repair.overtaken_at > Some(world.now - age_ms) => Finding::Held,
+            Some(repair) if repair.made_at <= decided_at && repair.overtaken_at > Some(decided_at) => {
+                Finding::Held
+            }
             // It takes back its verdict on the earlier fault, which was repaired.
             Some(_) if own_verdict.is_some() && !is_founded => Finding::Excused(Excuse::Superseded),
             _ if standing.is_falsely_reported => {
