@@ -117,6 +117,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Model-checking the interlock](model-check.md)
 - [Checking from outside](audit.md)
 - [The outside check of 0.6.0, on bench relays](outside-check-0.6.0.md)
+- [The outside check of 0.7.0](outside-check-0.7.0.md)
 - [A new user's trial of 0.6.0](new-user-0.6.0.md)
 - [The checks: build once, and share the machine](ci.md)
 - [A second reading of the tests that changed since 0.5.0](second-reading-of-tests.md)

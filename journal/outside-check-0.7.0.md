@@ -1,0 +1,47 @@
+# The outside check of 0.7.0
+
+A model that wrote none of the product ran the two checks that record clients' requests under faults, once each, on 8566c5d0, after the last fixes.
+**Both exited with 1.** No promise of safety or durability broke. Of the 18 broken cases, 17 are put down to a starved harness, and one showed a new wrong sentence. None was a known issue.
+
+The checks ran side by side, while CI kept the machine's load average between about 150 and 260.
+
+| check | played | held | excused | broken |
+| --- | --- | --- | --- | --- |
+| [`audit/poles/run`](../audit/poles/README.md), on 4 cores | 8 sites, 109 episodes, 1,578 mishaps, 10,995 calls | 43,276 | 70 | 1 |
+| [`audit/history/run`](../audit/history/README.md) `--rounds 16 --at-once 4 --doctor`, on 2 cores | 16 rounds, 43 faults, 44 kills, 20 pauses, 7,171 calls | 133,961 | 356 | 17 |
+
+The history's judge caught all 31 forgeries.
+
+## The breaks
+
+| where | cases | what broke | verdict and evidence |
+| --- | --- | --- | --- |
+| Poles, site 2 | 1 | At rest, `status` had an open switch and its dark section as unknown. | **New.** The bench had just stalled for 129 and 111 ms, under the 150 ms that the judge excuses, so "unknown" was fair. But the answer said that a switch had measured load current, and none had. [A script](../known-issues/admin/an-old-reading-is-told-as-load-current/about.txt) shows that in 3 of 3 runs, and its control doesn't. |
+| History, rounds 10 to 12 | 4 | `status` took 3.2 to 4.1 s, where 3.2 s is allowed. | Starved. The traces say that a controller waited 0.4, 8.3 and 2.2 s for a core. The judge excuses only a lab that fell behind. |
+| History, round 3 | 1 | `status` took 3.9 s, with a controller dead. | Probably starved, though the trace doesn't say so. The round's median `switch` took 906 ms, against 68 ms in round 14, where seven such `status` calls took 2.1 to 2.2 s. |
+| History, round 11 | 2 | `watch` did not name two dead controllers in 8 s. | Starved. They died in the first 1.1 s, and the harness started `watch` only at 8.5 s. Its first list, 2.3 s later, named both. |
+| History, round 12 | 10 | `events` dated moves 45 to 55 ms early, where about 40 ms is allowed. | Starved. The harness sets its clock by timing calls, and the round's shortest call took 330 ms. All nine verdicts, from four controllers, are early too, eight of them by 54 to 58 ms. |
+
+## What they judge
+
+| promise of the brief or [the manual](../docs/promises.md) | history | poles |
+| --- | --- | --- |
+| One source; no close onto a fault; no load-break switch opens under fault current | Yes | Yes |
+| Right verdicts | Yes | Not a false `cleared` |
+| Capacity | At planned load | At planned load |
+| Holds, tags and modes; true answers; Operator | Yes | Yes, but not that a refusal leaves load live |
+| Durable; Own switch; Versions | Yes | Yes |
+| No hunting; Ride-through | Yes, with 4 cases of Ride-through | No |
+| Locate; Isolate; Restore | Yes, with 26, 19 and 3 cases | Only that 26 fresh faults were healed in 5 s |
+| Agree; Refuse; Restart | Yes | Only at rest |
+
+Neither judges:
+
+- Voltage, phases and losses, or capacity with cold load, generation or load above its plan.
+- Relieve, priority, or islands that compete for a backup.
+- The brief's storm: 12,000 controllers, 40 faults in 10 s, and 30 hops. The largest grid had 36 controllers.
+- That a sync outlasts a real loss of power.
+- That a controller stores only its domain, and talks only to its neighbours.
+- Keys, logins, the console, SCADA's commands, upgrades and import.
+
+These 16 rounds of the history drew no cut link and no pulled handle, so only the poles tried those. Its rules for `approve` restoring load and for a full disk met no case.
