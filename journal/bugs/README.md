@@ -855,7 +855,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tie with no voltage sensor let go of load that nobody could then feed](return-to-normal/normalize-with-dead-sensors.md)
 - [A return to normal past two blind sensors dropped load](return-to-normal/normalize-with-two-blind-sensors.md)
 
-## scada (31)
+## scada (32)
 
 - [A frozen gateway answered with old values as good](scada/a-frozen-gateway-answers-with-old-values-as-good.md)
 - [A frozen gateway repeated an old command](scada/a-frozen-gateway-repeats-an-old-command.md)
@@ -864,6 +864,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A SCADA command never ended while a driver's disk stalled](scada/a-scada-command-never-ends-while-a-drivers-disk-stalls.md)
 - [A slow Modbus relay gave a move a valid time that was a second late](scada/a-slow-modbus-relay-gives-a-move-a-valid-wrong-time-in-scada.md)
 - [An old reading called live line dark](scada/an-old-reading-calls-live-line-dark.md)
+- [An old reading was told as load current](scada/an-old-reading-is-told-as-load-current.md)
 - [A close lands after its negative termination](scada/close-lands-after-its-negative-termination.md)
 - [A master's current could be nearly twice the deadband out](scada/deadband-shared-between-masters.md)
 - [A close that arrived at the last moment landed after its negative termination](scada/delayed-close-after-a-negative-termination.md)

@@ -158,8 +158,10 @@ impl SectionReport {
         let knows = |witness: &&Witness| {
             (witness.voltage() == Some(true), witness.says().insight(), witness.voltage().is_some())
         };
-        let has_sound_sensor =
-            |it: &Witness| !it.status.reading.sides[it.side].voltage_failed && !it.says().is_unproven;
+        let has_sound_sensor = |it: &Witness| {
+            let reading = &it.status.reading;
+            !reading.sides[it.side].voltage_failed && !it.says().is_unproven && !reading.is_old()
+        };
         let best = witnesses.iter().rev().max_by_key(knows)?;
         let (state, reason, detail) = match (testimony.live(), testimony.faulted(), &best.says().why_dark) {
             (Some(true), Some(true), _) => {
