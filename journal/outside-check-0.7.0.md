@@ -16,7 +16,7 @@ The history's judge caught all 31 forgeries.
 
 | where | cases | what broke | verdict and evidence |
 | --- | --- | --- | --- |
-| Poles, site 2 | 1 | At rest, `status` had an open switch and its dark section as unknown. | **New.** The bench had just stalled for 129 and 111 ms, under the 150 ms that the judge excuses, so "unknown" was fair. But the answer said that a switch had measured load current, and none had. [A script](bugs/scada/an-old-reading-is-told-as-load-current.md) shows that in 3 of 3 runs, and its control doesn't. |
+| Poles, site 2 | 1 | At rest, `status` had an open switch and its dark section as unknown. | **New.** The bench had just stalled for 129 and 111 ms, under the 150 ms that the judge excuses, so "unknown" was fair. But the answer said that a switch had measured load current, and none had. A script showed that in 3 of 3 runs. [It is now fixed](bugs/scada/an-old-reading-is-told-as-load-current.md). |
 | History, rounds 10 to 12 | 4 | `status` took 3.2 to 4.1 s, where 3.2 s is allowed. | Starved. The traces say that a controller waited 0.4, 8.3 and 2.2 s for a core. The judge excuses only a lab that fell behind. |
 | History, round 3 | 1 | `status` took 3.9 s, with a controller dead. | Probably starved, though the trace doesn't say so. The round's median `switch` took 906 ms, against 68 ms in round 14, where seven such `status` calls took 2.1 to 2.2 s. |
 | History, round 11 | 2 | `watch` did not name two dead controllers in 8 s. | Starved. They died in the first 1.1 s, and the harness started `watch` only at 8.5 s. Its first list, 2.3 s later, named both. |

@@ -16,6 +16,9 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 300
+ON_THE_CLOCK = ("timeout", LIMIT_S)
+# A simulation runs at idle priority in CI, where only its processor time tells whether it is stuck.
+ON_THE_PROCESSOR = ("prlimit", f"--cpu={LIMIT_S}")
 OTHER_SEEDS = 40
 SCRIPT_TRIES = 5
 CANNOT_RUN_HERE = 77
@@ -29,7 +32,7 @@ class Result:
 
 
 def run(*words: object) -> tuple[int, list[str]]:
-    command = ["timeout", str(LIMIT_S), *map(str, words)]
+    command = [*map(str, words)]
     ran = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL, check=False)
     has_crashed = "Traceback (most recent call last)" in ran.stderr
     return 2 if has_crashed else ran.returncode, (ran.stdout.strip() or ran.stderr.strip()).splitlines() or [""]
@@ -44,7 +47,7 @@ def simulate(case: Path, binaries: Path) -> tuple[int, list[str]]:
     for seed in [(), *(("--seed", number) for number in range(1, OTHER_SEEDS + 1))]:
         with tempfile.TemporaryDirectory() as out:
             files = (case / "grid.json", case / "scenario.json")
-            status, lines = run(binaries / "larkspur", "sim", *files, "--out", out, *seed)
+            status, lines = run(*ON_THE_PROCESSOR, binaries / "larkspur", "sim", *files, "--out", out, *seed)
         complaints = [line for line in lines if line.startswith("The harness broke its own rules")]
         if complaints and "Breaks the lab's own rules" in about:
             return 1, complaints
@@ -59,7 +62,7 @@ def simulate(case: Path, binaries: Path) -> tuple[int, list[str]]:
 def run_script(case: Path, binaries: Path) -> tuple[int, list[str]]:
     """A script that runs in real time may miss the moment that its bug needs. To show the bug once proves it."""
     for attempt in range(1, SCRIPT_TRIES + 1):
-        status, lines = run(case / "run", binaries)
+        status, lines = run(*ON_THE_CLOCK, case / "run", binaries)
         if status in (1, CANNOT_RUN_HERE):
             break
         print(f"{f'missed on try {attempt}':20}{case.relative_to(HERE)}: {lines[-1][:200]}", flush=True)

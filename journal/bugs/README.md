@@ -577,13 +577,14 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (39)
+## lab-and-checks (40)
 
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
 - [The checker blames `busy` for a hold that has only just returned](lab-and-checks/a-hold-that-returns-is-called-busy.md)
 - [A new rule hid an old one from its test](lab-and-checks/a-new-rule-hides-an-old-one-from-its-test.md)
 - [A clearing that was told after a freeze was judged as of then](lab-and-checks/a-repair-report-in-a-freeze-clears-a-later-fault.md)
 - [The checker misses a second lost store](lab-and-checks/a-second-lost-store-goes-unjudged.md)
+- [A starved known issue ran out of time](lab-and-checks/a-starved-known-issue-runs-out-of-time.md)
 - [A switch moves within the ride-through](lab-and-checks/a-switch-moves-within-the-ride-through.md)
 - [The audit passed hunting, a `normalize` that drops load, and a switch that parts under fault current (A14)](lab-and-checks/a14-audit-passes-wrong-runs.md)
 - [The manual said false things (A16)](lab-and-checks/a16-the-manual-said-false-things.md)
