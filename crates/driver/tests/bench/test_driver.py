@@ -429,6 +429,7 @@ async def a_fault_behind_a_new_stores_hold_is_a_suspect_until_it_is_repaired(sit
     await site.up()
     site.circuit.fault("n2")
     await site.answers("why n2", "state", "faulted")
+    await site.until(lambda: "BN" in site.moves() and site.relays["BN"].closed, "the breaker closes again")
     await site.answers("why n1", "state", "live")
     services = [*site.nodes.values(), *site.drivers.values()]
     for service in services:
