@@ -1,6 +1,6 @@
 //! One Modbus TCP connection to the relay. Its answers are what renews the page's lease.
 
-use crate::log::{self, Registers};
+use crate::log::{Reader, Registers};
 use crate::map::{Map, Run};
 use crate::point::{Image, Table};
 use larkspur_driver::{
@@ -9,6 +9,7 @@ use larkspur_driver::{
 use larkspur_files::notice;
 use larkspur_grid::{Edge, InputError, Position};
 use larkspur_port::clock::boottime;
+use std::cell::RefCell;
 use std::fmt::{self, Display};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -37,6 +38,7 @@ pub struct Link {
     /// Reading the log takes a write to its selection register.
     may_read_log: bool,
     map: Option<Rc<Map>>,
+    reader: Rc<RefCell<Reader>>,
 }
 
 impl Link {
@@ -47,7 +49,7 @@ impl Link {
         map_path: PathBuf,
         may_read_log: bool,
     ) -> Link {
-        Link { address, unit, serial, map_path, may_read_log, map: None }
+        Link { address, unit, serial, map_path, may_read_log, map: None, reader: Rc::default() }
     }
 }
 
@@ -62,6 +64,8 @@ impl Connect for Link {
 
     fn read_model(&mut self, switch: &Edge) -> Result<Model, InputError> {
         let model = self.map.insert(Rc::new(Map::read(&self.map_path, switch, self.serial)?)).model();
+        // The new map may give the records other meanings.
+        self.reader = Rc::default();
         let why = "Reading its log takes a write to the selection register, which --read-log allows.";
         Ok(Model { unread_log: (model.stamp_error.is_some() && !self.may_read_log).then_some(why), ..model })
     }
@@ -77,8 +81,17 @@ impl Connect for Link {
             Ok::<_, std::io::Error>(tcp::attach_slave(stream, Slave(self.unit)))
         })?;
         let (serial, runs, lease) = (self.serial, map.runs(), Lease::begin());
-        let mut connection =
-            Connection { map, serial, runs, context, runtime, lease: lease.clone(), bad_loads: Vec::new() };
+        let reader = self.reader.clone();
+        let mut connection = Connection {
+            map,
+            reader,
+            serial,
+            runs,
+            context,
+            runtime,
+            lease: lease.clone(),
+            bad_loads: Vec::new(),
+        };
         connection.check_moves()?;
         Ok((connection, lease))
     }
@@ -86,6 +99,7 @@ impl Connect for Link {
 
 pub struct Connection {
     map: Rc<Map>,
+    reader: Rc<RefCell<Reader>>,
     serial: Option<u32>,
     runs: Vec<Run>,
     context: Context,
@@ -234,11 +248,13 @@ impl Relay for Connection {
     }
 
     fn read_log(&mut self, after: Option<Mark>) -> Result<Excerpt, Failure> {
-        log::read(self.map.clone().log.as_ref().expect("its model has a log"), self, after)
+        let (map, reader) = (self.map.clone(), self.reader.clone());
+        reader.borrow_mut().read(map.log.as_ref().expect("its model has a log"), self, after)
     }
 
     fn salvage_log(&mut self, after: Mark) -> Result<Salvage, Failure> {
-        log::salvage(self.map.clone().log.as_ref().expect("its model has a log"), self, after)
+        let (map, reader) = (self.map.clone(), self.reader.clone());
+        reader.borrow_mut().salvage(map.log.as_ref().expect("its model has a log"), self, after)
     }
 
     fn read_back(&mut self, control: Control) -> Result<Option<bool>, Failure> {

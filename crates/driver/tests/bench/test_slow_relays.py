@@ -1,6 +1,7 @@
 """A reading that is old is not taken for the present."""
 
 import asyncio
+import itertools
 import time
 
 from cases import QUIET_S, Case, logged_case, only_for
@@ -40,6 +41,23 @@ async def a_backlog_in_the_log_hides_no_handle(site: Site) -> None:
     await site.answers("switch N1", "held", True)
     await asyncio.sleep(QUIET_S)
     assert site.moves() == {"N1": ["open"]}, site.moves()
+
+
+@modbus_case
+async def a_backlog_is_read_over_a_line_that_keeps_losing_answers(site: Site) -> None:
+    await site.up()
+    relay, answers = site.relay("N1", ModbusRelay), itertools.count(1)
+
+    def lose_some_of_the_backlog(answer: bytes) -> bytes:
+        is_behind = relay.log.selected != relay.log.records[-1]
+        return b"" if is_behind and next(answers) % 200 == 0 else answer
+
+    relay.garble = lose_some_of_the_backlog
+    for _ in range(400):
+        relay.log.add("other")
+    relay.pull_handle()
+    await site.answers("switch N1", "held", True)
+    assert "no answer" in site.drivers["N1"].log.read_text()
 
 
 @modbus_case

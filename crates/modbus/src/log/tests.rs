@@ -19,6 +19,8 @@ struct Trips {
     selected: u32,
     /// How many more come, one before each selection.
     coming: u32,
+    /// How many more selections the connection lasts for.
+    lasts_for: Option<u32>,
 }
 
 impl Registers for Trips {
@@ -32,6 +34,9 @@ impl Registers for Trips {
     }
 
     fn write(&mut self, _address: u16, word: u16) -> Result<(), Failure> {
+        if let Some(left) = &mut self.lasts_for {
+            *left = left.checked_sub(1).ok_or_else(|| Failure::Lost("it stalls".into()))?;
+        }
         if self.coming > 0 {
             (self.count, self.coming) = (self.count + 1, self.coming - 1);
         }
@@ -49,9 +54,9 @@ impl Registers for Trips {
 fn entries_after(count: u32, change: impl FnOnce(&mut Trips)) -> Option<usize> {
     let (map, mut relay) =
         (map(|log| log["last_number"] = 9999.into()).unwrap(), Trips { count, ..Trips::default() });
-    let mark = read(&map, &mut relay, None).unwrap().mark;
+    let mark = Reader::default().read(&map, &mut relay, None).unwrap().mark;
     change(&mut relay);
-    match read(&map, &mut relay, Some(mark)) {
+    match Reader::default().read(&map, &mut relay, Some(mark)) {
         Ok(excerpt) => {
             assert!(excerpt.entries.is_sorted_by(|a, b| a.stamp < b.stamp));
             Some(excerpt.entries.len())
@@ -96,11 +101,55 @@ fn all_that_a_gap_leaves_is_salvaged() {
     // An overflow, a cleared log, a bad stamp, and nothing new.
     for (count, life, kind, left) in [(700, 0, 0, 499), (3, 1, 0, 3), (42, 0, 1 << 12, 2), (40, 0, 0, 0)] {
         let (map, mut relay) = (map(|_| {}).unwrap(), Trips { count: 40, ..Trips::default() });
-        let mark = read(&map, &mut relay, None).unwrap().mark;
+        let mark = Reader::default().read(&map, &mut relay, None).unwrap().mark;
         (relay.count, relay.life, relay.kind) = (count, life, kind);
-        let salvaged = salvage(&map, &mut relay, mark).unwrap();
+        let salvaged = Reader::default().salvage(&map, &mut relay, mark).unwrap();
         assert_eq!((salvaged.changes, salvaged.mark.number), (vec![Change::Trip; left], count));
     }
+}
+
+/// Tries on one connection after another, each lost after some selections. `meanwhile` follows the first.
+fn over_a_bad_line<T>(
+    relay: &mut Trips,
+    meanwhile: fn(&mut Trips),
+    mut work: impl FnMut(&mut Trips) -> Result<T, Failure>,
+) -> Result<T, Failure> {
+    for (connection, selections) in [50, 0, 1, 2, 3].into_iter().cycle().take(100).enumerate() {
+        relay.lasts_for = Some(selections);
+        match work(relay) {
+            Err(Failure::Lost(_)) if connection == 0 => meanwhile(relay),
+            Err(Failure::Lost(_)) => {}
+            outcome => return outcome,
+        }
+    }
+    panic!("the backlog was never read");
+}
+
+/// How many entries a reading and a salvage find after a backlog of 400 has come.
+fn backlog(count: u32, meanwhile: fn(&mut Trips)) -> (Option<usize>, usize) {
+    let (map, mut reader) = (map(|log| log["last_number"] = 9999.into()).unwrap(), Reader::default());
+    let mark = reader.read(&map, &mut Trips { count, ..Trips::default() }, None).unwrap().mark;
+    let relay = || Trips { count: count + 400, ..Trips::default() };
+    let read = over_a_bad_line(&mut relay(), meanwhile, |relay| reader.read(&map, relay, Some(mark)));
+    let entries = read.ok().map(|excerpt| excerpt.entries);
+    assert!(entries.iter().all(|entries| entries.is_sorted_by(|a, b| a.stamp < b.stamp)));
+    let salvaged = over_a_bad_line(&mut relay(), meanwhile, |relay| reader.salvage(&map, relay, mark));
+    (entries.map(|entries| entries.len()), salvaged.unwrap().changes.len())
+}
+
+#[test]
+fn a_backlog_that_outlasts_every_connection_is_read_once() {
+    for count in [0, 40, 9900] {
+        assert_eq!(backlog(count, |_| {}), (Some(400), 400), "{count}");
+        assert_eq!(backlog(count, |relay| relay.count += 120), (Some(520), 520), "{count}");
+    }
+}
+
+#[test]
+fn an_overflow_or_a_cleared_log_between_two_connections_is_a_gap() {
+    assert_eq!(backlog(40, |relay| relay.count += 300), (None, 48 + 499));
+    assert_eq!(backlog(40, |relay| relay.life = 1), (None, 48 + 440));
+    assert_eq!(backlog(0, |relay| relay.count = 0), (None, 49));
 }
 
 #[test]
