@@ -35,7 +35,8 @@ describe("at a switch", async () => {
   test("an open that lands late is the operator's own", async () => {
     strike({ do: "sluggish", switch: "N4", delay_ms: 4000, for_ms: SPELL_MS });
     await operate("N4", "Open and hold", "", "Outcome unknown.");
-    await shows(page, "#lines", "N4 opens");
+    // The line of the test before reads "N4 opens by hand".
+    await shows(page, "#lines", "N4 opens, cutting off n5");
     await quiet();
     assert.doesNotMatch((await texts(page, "#off-normal")).join(), /opened elsewhere/);
   });
