@@ -8,7 +8,7 @@ import { cluster, SPELL_MS } from "./cluster.js";
 import { writeLongGrid } from "./fixture.js";
 
 describe("with orders and reports under way", async () => {
-  const { page, folder, quiet, select, operate, strike, ask } = await cluster(writeLongGrid);
+  const { page, folder, select, operate, strike, ask } = await cluster(writeLongGrid);
   const isNormal = () => shows(page, "#off-normal", "Everything is normal.");
 
   test("a preview counts an order that is still pending, whoever gave it", async () => {
@@ -40,8 +40,8 @@ describe("with orders and reports under way", async () => {
     strike({ do: "kill", switch: "N4", for_ms: 2 * SPELL_MS });
     await shows(page, "#off-normal", "controller dead");
     strike({ do: "fault", section: "n5" });
-    await shows(page, "#lines", "trips");
-    await quiet(6000);
+    // It is the last news until N4 is back.
+    await shows(page, "#lines", "leaves n4 dark: The controller of N4 does not answer.");
     await operate("n5", "Report the repair", "", /Outcome unknown\. .*may go live at any time/);
     await shows(page, "#outages .row", /^repair pendingn5/);
     await shows(page, "#outages", "Every section is live.");
