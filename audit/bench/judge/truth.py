@@ -140,10 +140,12 @@ class Truth:
             if line["for_s"] > LONG_STALL_S:
                 breaks_links = line["part"] != "relays" and line["for_s"] > 0.9
                 self.stalls.add(None, line["t"] - line["for_s"], line["t"] + RECOVERY_S * breaks_links)
-        for line in self.of_kind["printed"]:
+        for line in (it for it in self.of_kind["printed"] if it["role"] == "driver" and " is lost: " in it["text"]):
             t = line["t"]
-            held_up_s = sum(max(0.0, min(end, t) - max(start, t - 1)) for start, end in of_relays)
-            if line["role"] == "driver" and " is lost: " in line["text"] and held_up_s >= DRIVER_WAITS_S:
+            follows = any(end - start > LONG_STALL_S and start <= t < end + LONG_STALL_S for start, end in of_relays)
+            # The driver may have been held up too, and so have told of the loss late.
+            since = t - LONG_STALL_S - DRIVER_WAITS_S
+            if follows and sum(max(0.0, min(end, t) - max(start, since)) for start, end in of_relays) >= DRIVER_WAITS_S:
                 self.mishaps.add((line["at"], "relay cut"), t - LONG_STALL_S, t)
                 self.troubles.add(line["at"], t - LONG_STALL_S, t + RECOVERY_S)
 

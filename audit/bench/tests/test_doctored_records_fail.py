@@ -16,6 +16,7 @@ DEAD = line(2, "mishap", what="controller killed", at="N1")
 SMALL_BACKUP = line(3, "push", sent=2, status=0, ratings={"BS": 1000})
 BLOCK = line(3.5, "control", switch="BN", control="block_reclosing")
 STALL = line(4, "stall", part="relays", for_s=1)
+BRIEF_STALL = line(3.7, "stall", part="relays", for_s=0.2)
 RELAY_LOST = line(4, "printed", role="driver", at="N1", text="The relay is lost: the outstation didn't answer")
 GIVES_UP = line(5, "exit", role="controller", at="N1", status=2)
 NOTHING = line(1, "nothing")
@@ -128,6 +129,9 @@ CASES: list[tuple[str, list[Json], Json, Json]] = [
     ("No crash", [DEAD], NOTHING, line(5, "exit", role="controller", at="N1", status=101)),
     ("No crash", [STALL, GIVES_UP], RELAY_LOST, RELAY_LOST | {"at": "T"}),
     ("No crash", [RELAY_LOST, GIVES_UP], STALL | {"for_s": 0.4}, STALL | {"for_s": 0.1}),
+    ("No crash", [RELAY_LOST, GIVES_UP], STALL | {"t": 3.8, "for_s": 0.4}, STALL | {"t": 3.7, "for_s": 0.4}),
+    ("No crash", [RELAY_LOST, GIVES_UP, BRIEF_STALL], STALL | {"for_s": 0.26}, STALL | {"for_s": 0.24}),
+    ("No crash", [RELAY_LOST, GIVES_UP, STALL | {"for_s": 0.26}], BRIEF_STALL, BRIEF_STALL | {"t": 3.3}),
     ("Back to normal", [*HELD, line(30, "put_back", left=[])], move(20, "N1", "closed"), NOTHING),
     (
         "Locate",
