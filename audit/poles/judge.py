@@ -4,8 +4,15 @@ import json
 import re
 from bisect import bisect_right
 from collections import Counter, defaultdict
+from collections.abc import Container, Iterable, Iterator
 from datetime import datetime
 from math import inf
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+# Its kind, place and holder, and the start and end of the time in which it surely stood.
+Guard = tuple[str, str, str | None, float, float]
 
 PROMISES = {
     "S1": "one source",
@@ -59,7 +66,7 @@ ORDERS = {"open", "close", "release", "tag", "untag", "normalize", "repaired", "
 DATING_S, COMMAND_S = 0.5, 1.25
 
 
-def outcome(call):
+def outcome(call: Json) -> str:
     reply = call["reply"]
     if reply and reply["done"]:
         return "done"
@@ -71,11 +78,12 @@ def outcome(call):
 class Judge:
     until = inf
 
-    def __init__(self, folder):
+    def __init__(self, folder: Path) -> None:
         grid = json.loads((folder / "grid.json").read_text())
         self.switches = {it["id"]: it for it in grid["switches"]}
         self.load = {it["id"]: it["load_kw"] for it in grid["sections"]}
-        self.of, self.counts, self.breaks = defaultdict(list), defaultdict(Counter), []
+        self.of, self.counts = defaultdict[str, list[Json]](list), defaultdict[str, Counter[str]](Counter)
+        self.breaks: list[tuple[str, float, str]] = []
         for line in map(json.loads, (folder / "record.jsonl").read_text().splitlines()):
             self.of[line["ev"]].append(line)
         if not self.of["done"]:
@@ -99,7 +107,7 @@ class Judge:
                 inf,
             )
             self.mishaps.append((line["at"], line["what"], line["t"], end))
-        self.orders, firsts = [it for it in self.of["call"] if it["verb"] in ORDERS], {}
+        self.orders, firsts = [it for it in self.of["call"] if it["verb"] in ORDERS], dict[object, Json]()
         for order in [it for it in self.orders if it["at"] == "--all"]:
             self.orders.remove(order)
             reply = order["reply"] and {"done": order["status"] == 0}
@@ -123,7 +131,7 @@ class Judge:
         ):
             check()
 
-    def check(self, promise, holds, t, words, excused=False):
+    def check(self, promise: str, holds: object, t: float, words: str, excused: object = False) -> None:
         if t > self.until:
             return
         excused = excused or any(
@@ -135,14 +143,14 @@ class Judge:
 
     # The truth.
 
-    def ends(self, switch):
-        return self.switches[switch]["ends"]
+    def ends(self, switch: str) -> list[str]:
+        return list(self.switches[switch]["ends"])
 
-    def round(self, *nodes):
+    def round(self, *nodes: str) -> list[str]:
         return [it for it in self.switches if set(self.ends(it)) & set(nodes)]
 
-    def paths(self, closed, sources):
-        paths, unused, joins = {it: [] for it in sources}, list(closed), []
+    def paths(self, closed: Iterable[str], sources: Iterable[str]) -> tuple[dict[str, list[str]], list[str]]:
+        paths, unused, joins = {it: list[str]() for it in sources}, list(closed), []
         while switch := next((it for it in unused if set(self.ends(it)) & set(paths)), None):
             unused.remove(switch)
             near, far = sorted(self.ends(switch), key=lambda it: it not in paths)
@@ -150,19 +158,26 @@ class Judge:
             paths[far] = [switch, *paths[near]]
         return paths, joins
 
-    def during(self, start, end):
+    def during(self, start: float, end: float) -> list[Json]:
         return self.states[max(0, bisect_right(self.times, start) - 1) : bisect_right(self.times, end)]
 
-    def positions(self, switch, start, end):
+    def positions(self, switch: str, start: float, end: float) -> set[str]:
         return {"closed" if switch in it["closed"] else "open" for it in self.during(start, end)}
 
-    def troubled(self, places, start, end, kinds=None):
+    def troubled(self, places: Container[str], start: float, end: float, kinds: Container[str] | None = None) -> bool:
         return any(
             at in places and began < end and start < ended and (kinds is None or what in kinds)
             for at, what, began, ended in self.mishaps
         )
 
-    def acting(self, verbs, places, start, end, holders=None):
+    def acting(
+        self,
+        verbs: Container[str],
+        places: Container[str],
+        start: float,
+        end: float,
+        holders: Container[str] | None = None,
+    ) -> list[Json]:
         return [
             it
             for it in self.orders
@@ -171,16 +186,15 @@ class Judge:
             if it["first"] is it or it["first"]["outcome"] != "done" or self.may_forget(it)
         ]
 
-    def may_forget(self, repeat):
+    def may_forget(self, repeat: Json) -> bool:
         places = self.round(repeat["at"]) or [repeat["at"]]
         return self.troubled(places, repeat["first"]["sent"], repeat["t"], DISK_LOSSES)
 
-    def persons(self, switch=None):
+    def persons(self, switch: str | None = None) -> list[Json]:
         acts = ("is opened at its panel", "has its handle pulled")
         return [it for it in self.of["plant"] if it["what"] in acts and switch in (None, it["at"])]
 
-    def find_guards(self):
-        """Each is (kind, place, holder, start, end), for as long as it surely stood."""
+    def find_guards(self) -> Iterator[Guard]:
         sets = [("open", it["at"], None, it["t"], it["t"]) for it in self.persons()]
         sets += [
             (it["verb"], it["at"], it["holder"], it["sent"], it["t"])
@@ -189,7 +203,7 @@ class Judge:
         ]
         for kind, at, holder, asked, start in sets:
             verbs = {"open": {"close", "release"}, "tag": {"untag"}}.get(kind) or set(MODES) - {kind}
-            lifts = self.acting(verbs, [at], asked, inf, holder and (holder, "?"))
+            lifts = self.acting(verbs, [at], asked, inf, (holder, "?") if holder else None)
             # With `--all`, `on` and `off` leave a feeder that only advises as it is.
             lifts = [it for it in lifts if kind != MODES[2] or "is_all" not in it]
             ends = [it["sent"] for it in lifts if it["first"]["sent"] + DATING_S > asked or it["verb"] in MODES[1:]]
@@ -201,13 +215,13 @@ class Judge:
                     ends.append(began)
             yield kind, at, holder, start, min(ends, default=inf)
 
-    def standing(self, kinds, places, start, end):
+    def standing(self, kinds: Container[str], places: Container[str], start: float, end: float) -> list[Guard]:
         return [it for it in self.guards if it[0] in kinds and it[1] in places and it[3] < start and end < it[4]]
 
     # The checks.
 
-    def moves(self):
-        drawn, darkened = set(), []
+    def moves(self) -> None:
+        drawn, darkened = set[str](), list[tuple[str, float, set[str]]]()
         for before, state in zip(self.states, self.states[1:], strict=False):
             t, by, what, paths = state["t"], state["by"], state["what"], state["paths"]
             fed, lost = set(paths) - set(before["paths"]), set(before["paths"]) - set(paths)
@@ -249,7 +263,7 @@ class Judge:
             nearest = {it for it in flowing if not any(set(paths[o]) < set(paths[it]) for o in flowing)}
             drawn = (drawn | nearest) & set(state["faults"])
 
-    def blocks(self):
+    def blocks(self) -> None:
         """No relay that feeds a tagged section has its reclosing on, whether or not a fault comes."""
         for _, section, holder, start, end in (it for it in self.guards if it[0] == "tag" and self.of["armed"]):
             for t in [start + 0.05, *(it["t"] for it in self.of["armed"] + self.states if it["t"] > start + 0.05)]:
@@ -258,7 +272,7 @@ class Judge:
                     above = set(armed) & set(self.during(t, t)[-1]["paths"].get(section, []))
                     self.check("H7", not above, t, f"{above} may reclose into {holder}'s tag of {start} on {section}")
 
-    def commands(self):
+    def commands(self) -> None:
         for line in (it for it in self.of["plant"] if it["what"].startswith("is told to")):
             t, at, move = line["t"], line["at"], line["what"].split()[-1]
             if move == "close":
@@ -279,7 +293,7 @@ class Judge:
                     modes = [it for it in modes if not self.acting(["approve"], [it[1]], max(it[3], t - 60), t)]
                     self.check("H8", not modes, t, f"{at} is told to close under {modes}", is_ordered)
 
-    def answers(self):
+    def answers(self) -> None:
         for order in self.orders:
             verb, at, sent, t, first = (order[it] for it in ("verb", "at", "sent", "t", "first"))
             name = f"`{verb} {at} {order['holder'] or ''}` of {sent}"
@@ -300,8 +314,8 @@ class Judge:
                 off = [it for it in mine if self.switches[it]["normal"] not in self.positions(it, sent - 0.5, t)]
                 self.check("O3", not off, t, f"{name} is done, and {off} never were normal")
 
-    def questions(self):
-        highest, meanings = {}, {}
+    def questions(self) -> None:
+        highest, meanings = dict[tuple[str, str], list[tuple[float, int]]](), dict[tuple[str, int], str]()
         for call in (it for it in self.of["call"] if it["reply"] and it["verb"] in ("switch", "view", "why", "tags")):
             verb, at, sent, t, reply = (call[it] for it in ("verb", "at", "sent", "t", "reply"))
             for row in reply["switches"] if verb == "view" else [reply] * (verb == "switch"):
@@ -346,8 +360,8 @@ class Judge:
                     words = f"`tags` lacks {holder}'s on {section}"
                     self.check("H16", is_shown or is_unsure, t, words, self.troubled(near, sent - 8, t, STORE_LOSSES))
 
-    def logs(self):
-        last = {}
+    def logs(self) -> None:
+        last: dict[str, tuple[float, list[Json]]] = {}
         for call in (it for it in self.of["call"] if it["verb"] == "log" and it["reply"]):
             at, t, rows = call["at"], call["t"], call["reply"]["operations"]
             since, older = last.get(at, (0, []))
@@ -377,31 +391,33 @@ class Judge:
                     is_logged = count or any(it["position"] == wanted for it in rows if it not in older)
                     self.check("L1", is_logged, t, f"{name} is done, and not in the log", is_lost)
 
-    def was_made(self, at, row):
+    def was_made(self, at: str, row: Json) -> None:
         t = datetime.fromisoformat(row["at"]).timestamp() - self.epoch
-        verbs = {"protection": ["trips", "recloses"], "handle": ["has its handle pulled"], "other": None}
-        verbs = verbs.get(row["why"], ["opens", "closes"])
+        causes = {"protection": ["trips", "recloses"], "handle": ["has its handle pulled"], "other": None}
+        verbs = causes.get(row["why"], ["opens", "closes"])
         is_closed = row["position"] == "closed"
         made = [it for it in self.during(t - 2, t + 0.3) if it["by"] == at and (at in it["closed"]) == is_closed]
         is_true = any(not verbs or it["what"] in verbs for it in made if it["t"] > t - 2)
         words = f"{at} logs {row['position']} for {row['why']}; the plant has {[(it['t'], it['what']) for it in made]}"
         self.check("O16", is_true or t < 5, t, words)
 
-    def is_lifted(self, lifts, sets, at, t, holder=None):
+    def is_lifted(
+        self, lifts: Container[str], sets: Container[str], at: str, t: float, holder: str | None = None
+    ) -> float | None:
         """Returns when the last lift was sent, if it was done and nothing may have set the protection since."""
-        holders = holder and [holder]
+        holders = [holder] if holder else None
         done = [it for it in self.acting(lifts, [at], 0, t, holders) if it["outcome"] == "done" and it["first"] is it]
         since = max((it["sent"] for it in done if "is_all" not in it), default=0)
         is_set = [it for it in self.acting(sets, [at], since, t, holders)]
         return None if is_set or any(since - 1 < it["t"] < t for it in self.persons(at)) else since
 
-    def has_unsent_move(self, start, end):
+    def has_unsent_move(self, start: float, end: float) -> bool:
         """docs/relays.md: a move that the relay never got becomes overdue, and waits for the handle."""
         replies = [it["reply"] for it in self.of["call"] if it["verb"] == "status" and start <= it["sent"] < end]
         stuck = [it["id"] for reply in replies if reply for it in reply["conditions"] if it["kind"] == "switch_stuck"]
         return self.troubled(stuck, 0, end, DRIVER_TROUBLE)
 
-    def at_rest(self):
+    def at_rest(self) -> None:
         for settled, looked in zip(self.of["settled"], self.of["looked"], strict=False):
             state = self.during(settled["t"], looked["t"])[-1]
             if state["t"] > settled["t"] - 2.5 or self.has_unsent_move(settled["t"], looked["t"]):
@@ -443,8 +459,8 @@ class Judge:
                         "tag_unconfirmed",
                         "reclose_blocked",
                     }
-                    wrong = (true - listed) | {it for it in listed - true if it[0] in unfounded}
-                    self.check("A1", not wrong, t, f"`status` is wrong about {sorted(wrong)}")
+                    false = (true - listed) | {it for it in listed - true if it[0] in unfounded}
+                    self.check("A1", not false, t, f"`status` is wrong about {sorted(false)}")
                 elif reply and verb == "switch":
                     self.stays_lifted(at, t, reply)
                 elif reply and verb == "tags":
@@ -457,7 +473,7 @@ class Judge:
                         is_old = since is not None and self.troubled([tag["switch"]], since - 1, t, losses)
                         self.check("O5", since is None, t, f"{tag} is back, though lifted at {since}", is_old)
 
-    def reason(self, at, t, reply, since, until, words):
+    def reason(self, at: str, t: float, reply: Json, since: float, until: float, words: str) -> None:
         calls = [it for it in self.of["call"] if since <= it["sent"] < until and it["reply"]]
         shown, detail = {it["at"]: it["reply"] for it in calls if it["verb"] == "switch"}, reply["detail"] or ""
         if named := re.match(r"(\w+) is held open", detail):
@@ -483,7 +499,7 @@ class Judge:
         elif not any(at in it["faults"] for it in self.during(dark_at - 3, t)):
             self.check("D13", not is_blocked, t, words, self.troubled(self.round(at), fell_at - 10, t, gaps))
 
-    def stays_lifted(self, at, t, reply):
+    def stays_lifted(self, at: str, t: float, reply: Json) -> None:
         since = self.is_lifted(["close", "release"], ["open"], at, t)
         if since is not None:
             is_excused = self.troubled([at], since - 1, t, DRIVER_TROUBLE | LOSSES) or self.troubled(
@@ -492,13 +508,14 @@ class Judge:
             self.check(
                 "O5", not reply["held"], t, f"{at} is held by {reply['held_by']}, though lifted at {since}", is_excused
             )
-        times = [self.is_lifted(MODES[:1], MODES[1:], it, t) for it in self.feeders[at]]
-        if None not in times:
+        lifts = [self.is_lifted(MODES[:1], MODES[1:], it, t) for it in self.feeders[at]]
+        times = [it for it in lifts if it is not None]
+        if times == lifts:
             is_on = not reply["advise_only"] and not reply["automation_off"]
             is_old = self.troubled(self.switches, min(times) - 1, t, LOSSES)
             self.check("O5", is_on, t, f"automation is not on at {at}, though it was at {times}", is_old)
 
-    def ends_well(self):
+    def ends_well(self) -> None:
         for line in self.of["unfit"]:
             is_known = self.troubled([line["at"]], 0, line["t"], {"old_image"})
             self.check("D14", False, line["t"], f"the sound relay of {line['at']} is called unfit", is_known)

@@ -16,8 +16,10 @@ import sys
 import time
 from asyncio import gather, sleep
 from collections import Counter
+from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from random import Random
+from typing import Any
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "known-issues"))
@@ -26,6 +28,8 @@ from harness.grids import grid_of
 from harness.relays import Plant
 from harness.site import Site
 
+Json = dict[str, Any]
+Address = tuple[str, int]
 BRIEF = ["kill", "kill_driver", "power", "pause", "pause_driver", "pause_both", "cut", "deaf", "mute", "link", "wire"]
 DISKS = ["empty_disk", "old_disk"]
 STORES = ["new_store", "new_computer", "old_image"]
@@ -45,11 +49,11 @@ OWN_CLOCKS = ["unshare", "--map-current-user", "--time"]
 TROUBLE_S, REST_S = 16, 7
 
 
-def make_grid(dice):
-    def shots():
+def make_grid(dice: Random) -> Json:
+    def shots() -> Json:
         return {"reclose_ms": dice.choice([[], [500], [500], [300, 1000], [2000]])}
 
-    def either():
+    def either() -> tuple[str, Json]:
         return dice.choice([("switch", {}), ("switch", {}), ("recloser", shots())])
 
     rows = [
@@ -61,7 +65,7 @@ def make_grid(dice):
         ("T", "n3", "s2", dice.choice(["switch", "recloser"])),
     ]
     rows += dice.choice([[], [("T2", "n2", "s1", "switch")], [("N3", "n2", "n4", "switch")]])
-    grid = grid_of(*rows) | {"reach": dice.choice([1, 1, 2])}
+    grid: Json = grid_of(*rows) | {"reach": dice.choice([1, 1, 2])}
     for switch in grid["switches"]:
         if switch["kind"] == "switch":
             switch["operate_ms"] = dice.choice([150, 400, 1000])
@@ -71,11 +75,11 @@ def make_grid(dice):
 class Disk:
     """One program's disk, through the known issues' disk.c."""
 
-    def __init__(self, library, under, state):
+    def __init__(self, library: Path, under: Path, state: Path) -> None:
         self.settings = {"LD_PRELOAD": str(library), "DISK_UNDER": str(under), "DISK_STATE": str(state)}
         self.state = state
 
-    def spawn(self, start):
+    def spawn(self, start: Callable[[], subprocess.Popen[bytes]]) -> subprocess.Popen[bytes]:
         os.environ.update(self.settings)
         try:
             return start()
@@ -83,7 +87,7 @@ class Disk:
             for name in self.settings:
                 del os.environ[name]
 
-    def set(self, sync_ms=0, writes=0):
+    def set(self, sync_ms: int = 0, writes: int = 0) -> None:
         self.state.with_suffix(".new").write_text(f"{sync_ms} 0 {writes} 0 0")
         self.state.with_suffix(".new").replace(self.state)
 
@@ -91,26 +95,27 @@ class Disk:
 class Radios:
     """Each controller is provisioned with an address here, and listens on another."""
 
-    def __init__(self, dice):
-        self.dice, self.loop, self.cuts = dice, asyncio.get_running_loop(), Counter()
-        self.fronts, self.backs, self.names, self.clients = {}, {}, {}, {}
+    def __init__(self, dice: Random) -> None:
+        self.dice, self.loop, self.cuts = dice, asyncio.get_running_loop(), Counter[tuple[str, str]]()
+        self.fronts, self.backs = dict[str, socket.socket](), dict[str, Address]()
+        self.names, self.clients = dict[Address, str](), dict[Address, socket.socket]()
         self.loss = dice.choice([0, 0.03])
 
-    def bind(self, address):
+    def bind(self, address: Address) -> socket.socket:
         port = socket.socket(type=socket.SOCK_DGRAM)
         port.setblocking(False)
         port.bind(address)
         return port
 
-    def add(self, switch, front, back):
+    def add(self, switch: str, front: Address, back: Address) -> None:
         self.fronts[switch], self.backs[switch], self.names[back] = self.bind(front), back, switch
         self.loop.add_reader(self.fronts[switch], self.inward, switch)
 
-    def send(self, port, data, to):
+    def send(self, port: socket.socket, data: bytes, to: Address) -> None:
         with contextlib.suppress(OSError):
             port.sendto(data, to)
 
-    def inward(self, switch):
+    def inward(self, switch: str) -> None:
         data, origin = self.fronts[switch].recvfrom(65536)
         if sender := self.names.get(origin):
             if not self.cuts[sender, switch] and self.dice.random() >= self.loss:
@@ -126,26 +131,29 @@ class Radios:
             if delay or not self.cuts["room", switch]:
                 self.loop.call_later(delay, self.send, self.clients[origin], data, self.backs[switch])
 
-    def outward(self, port, client):
+    def outward(self, port: socket.socket, client: Address) -> None:
         data, origin = port.recvfrom(65536)
         if origin in self.names and not self.cuts[self.names[origin], "room"]:
             self.send(self.fronts[self.names[origin]], data, client)
 
-    def forget(self, origin):
+    def forget(self, origin: Address) -> None:
         self.loop.remove_reader(self.clients[origin])
         self.clients.pop(origin).close()
 
 
 class RecordedPlant(Plant):
-    keep, last, cause = None, None, (None, None)
+    keep: Callable[..., None] | None = None
+    on_note: Callable[[str], None]
+    last: Json | None = None
+    cause: tuple[str | None, str | None] = (None, None)
 
-    def note(self, name, what):
+    def note(self, name: str, what: str) -> None:
         self.cause = (name, what)
         if self.keep:
             self.keep("plant", at=name, what=what)
             self.on_note(name)
 
-    def settle(self):
+    def settle(self) -> None:
         super().settle()
         state = {
             "closed": sorted(it.id for it in self.relays.values() if it.closed),
@@ -159,42 +167,47 @@ class RecordedPlant(Plant):
 
 class Poles(Site):
     make_plant = RecordedPlant
+    plant: RecordedPlant
 
-    def __init__(self, folder, seed, first_port):
+    def __init__(self, folder: Path, seed: int, first_port: int) -> None:
         super().__init__(folder)
         self.seed, self.dice, self.ports = seed, Random(seed), itertools.count(first_port)
         self.grid, self.record = make_grid(self.dice), (folder / "record.jsonl").open("w", buffering=1)
         self.ends = {it["id"]: it["ends"] for it in self.grid["switches"]}
         self.sections = [it["id"] for it in self.grid["sections"]]
         self.protocols = {it: self.dice.choice(["modbus", "dnp3", "dnp3"]) for it in self.ends}
-        self.radios, self.busy, self.owned = Radios(Random(seed)), set(), set()
-        self.began, self.given, self.tasks, self.until_s = time.monotonic(), [], [], 0
+        self.radios, self.busy, self.owned = Radios(Random(seed)), set[str](), set[object]()
+        self.began, self.tasks, self.until_s = time.monotonic(), list[asyncio.Task[None]](), 0.0
+        self.given: list[tuple[str, str, str | None, str, Sequence[str]]] = []
+        self.hung = set[tuple[str, str]]()
 
-    def now(self):
+    def now(self) -> float:
         return round(time.monotonic() - self.began, 4)
 
-    def keep(self, ev, **fields):
+    def keep(self, ev: str, **fields: object) -> None:
         self.record.write(json.dumps({"t": self.now(), "ev": ev, **fields}) + "\n")
 
-    def address(self):
+    def address(self) -> Address:
         return self.host, next(self.ports)
 
-    def round(self, *nodes):
+    def round(self, *nodes: str) -> list[str]:
         return [it for it, ends in self.ends.items() if set(ends) & set(nodes)]
 
-    async def must(self, *words):
+    async def must(self, *words: object) -> None:
         if words[0] == "provision":
             for row in (self.folder / "addresses.csv").read_text().split()[1:]:
                 self.radios.add(row.split(",")[0], (self.host, int(row.split(":")[1])), self.address())
         await super().must(*words)
 
-    async def all_ready(self):
+    async def all_ready(self) -> None:
         for switch, node in self.nodes.items():
             if "--listen" not in node.words:
                 node.words += ["--listen", "{}:{}".format(*self.radios.backs[switch])]
         await super().all_ready()
 
-    async def call(self, verb, at="", holder=None, id=None, more=()):
+    async def call(
+        self, verb: str, at: str = "", holder: str | None = None, id: str | None = None, more: Sequence[str] = ()
+    ) -> Json:
         words = [*verb.split(), *[at] * bool(at), *more, "--json", *["--id", id] * bool(id)]
         words += [] if not holder else ["--unknown-holders"] if holder == "?" else ["--holder", holder]
         sent = self.now()
@@ -204,7 +217,7 @@ class Poles(Site):
         self.keep("call", sent=sent, verb=verb, at=at, holder=holder, id=id, status=status, reply=reply, error=error)
         return reply or {}
 
-    async def give(self, verb, at, holder=None, more=()):
+    async def give(self, verb: str, at: str, holder: str | None = None, more: Sequence[str] = ()) -> bool | None:
         id = f"{int(time.time() * 1000)}{self.dice.getrandbits(50):020}"
         if self.now() < self.until_s and self.dice.random() < self.aim:
             self.strike_near(at)
@@ -216,19 +229,19 @@ class Poles(Site):
 
     # Mishaps.
 
-    def strike_near(self, at):
+    def strike_near(self, at: str) -> None:
         near = [at, at, *self.round(*self.ends[at])] if at in self.ends else self.round(at)
         after = self.dice.uniform(0, self.dice.choice([0.1, 0.6, 2]))
         self.tasks.append(asyncio.create_task(self.befall(self.dice.choice(near), after)))
 
-    def strike_at_move(self, name):
+    def strike_at_move(self, name: str) -> None:
         """Aims a brief mishap at the moment of a command, a trip or a reclose."""
         if name in self.ends and self.now() < self.until_s and self.dice.random() < self.aim_at_moves:
             victim = self.dice.choice([name, *self.round(*self.ends[name])])
             after, for_s = self.dice.uniform(0, self.dice.choice([0.02, 0.3])), self.dice.choice([0.05, 0.3, 1.5])
             self.tasks.append(asyncio.create_task(self.befall(victim, after, None, for_s)))
 
-    async def befall(self, switch, after=0, what=None, for_s=None):
+    async def befall(self, switch: str, after: float = 0, what: str | None = None, for_s: float | None = None) -> None:
         await sleep(after)
         what, for_s = what or self.dice.choice(self.mishaps), for_s or self.dice.choice([0.05, 0.3, 1, 2.5, 5])
         if what == "blackout":
@@ -296,7 +309,7 @@ class Poles(Site):
         await sleep(self.dice.choice([0.1, 0.7, 1.5]))
         self.busy.remove(switch)
 
-    async def ail(self, switch, what, for_s):
+    async def ail(self, switch: str, what: str, for_s: float) -> None:
         disk, store = self.node_disks[switch], self.driver_disks[switch]
         for it in {"slow_store": [store], "slow_both": [disk, store]}.get(what, [disk]):
             writes = {"full_disk": 1, "failing_disk": 2}.get(what, 0)
@@ -312,7 +325,7 @@ class Poles(Site):
         disk.set()
         store.set()
 
-    async def damage(self, switch, what):
+    async def damage(self, switch: str, what: str) -> None:
         home, store = self.files(switch).values()
         image = self.dice.choice(sorted(self.folder.glob(f"images/{switch}/*")))
         if what in (*DISKS, "new_computer", "old_image"):
@@ -338,18 +351,18 @@ class Poles(Site):
             (self.folder / f"{switch}.page").unlink(missing_ok=True)
             self.reset_uptime(switch)
 
-    def reset_uptime(self, switch):
+    def reset_uptime(self, switch: str) -> None:
         """After a real loss of power the computer's clocks begin again. A time namespace gives that."""
         offset = str(2 - int(time.monotonic()))
         for service in (self.nodes[switch], self.drivers[switch]) if self.resets_uptime else ():
             first = next(place for place, word in enumerate(service.words) if word.startswith(str(BIN)))
             service.words[:first] = [*OWN_CLOCKS, "--boottime", offset, "--monotonic", offset]
 
-    async def archivist(self):
+    async def archivist(self) -> None:
         await self.nap(4, 8)
         await self.take_images()
 
-    async def take_images(self):
+    async def take_images(self) -> None:
         for switch in (it for it in self.ends if it not in self.busy):
             self.busy.add(switch)
             home, store = self.files(switch).values()
@@ -364,10 +377,10 @@ class Poles(Site):
 
     # Clients. One at a time works each protection, so the record shows what must stand.
 
-    async def nap(self, *choices):
+    async def nap(self, *choices: float) -> None:
         await sleep(max(0, min(self.dice.choice(choices) * self.dice.uniform(0.6, 1.4), self.until_s - self.now())))
 
-    async def own(self, name, work):
+    async def own(self, name: object, work: Coroutine[Any, Any, object]) -> None:
         if name in self.owned:
             work.close()
         else:
@@ -375,13 +388,13 @@ class Poles(Site):
             await work
             self.owned.remove(name)
 
-    async def switcher(self):
+    async def switcher(self) -> None:
         await self.nap(0.2, 1, 4)
         switch = self.dice.choice([self.hot, *self.ends, self.hot, self.hot])
         verbs = ["open", "open", "close"] if self.relays[switch].closed else ["open", "close", "close", "release"]
         await self.own(switch, self.give(self.dice.choice(verbs), switch))
 
-    async def crew(self):
+    async def crew(self) -> None:
         await self.nap(0.2, 1, 4)
         sections = [it for it in self.ends[self.hot] if it in self.sections]
         tag = self.dice.choice(self.dice.choice([sections, self.sections])), self.dice.choice("ab")
@@ -392,7 +405,7 @@ class Poles(Site):
         more = ["--at", self.dice.choice(self.round(tag[0]))] * (verb == "tag" and self.dice.random() < 0.5)
         await self.own(tag, self.give(verb, *tag, more))
 
-    async def dispatcher(self):
+    async def dispatcher(self) -> None:
         await self.nap(1, 3, 6)
         breaker = self.dice.choice(["BN", "BS"])
         verb = self.dice.choice([*["automation on"] * 3, "automation off", "automation advise", "normalize", "approve"])
@@ -401,11 +414,11 @@ class Poles(Site):
         else:
             await self.own("modes", self.give(verb, breaker))
 
-    async def normalizer(self):
+    async def normalizer(self) -> None:
         await self.nap(1, 3)
         await self.give("normalize", self.dice.choice(["BN", "BS"]))
 
-    async def weather(self):
+    async def weather(self) -> None:
         await self.nap(1, 3, 6)
         section = self.dice.choice(self.sections)
         if self.now() >= self.until_s:
@@ -420,15 +433,15 @@ class Poles(Site):
             await sleep(self.dice.choice([0, 0.2]))
             self.plant.fault(section, self.dice.random() < 0.25)
 
-    def drawn(self):
+    def drawn(self) -> set[str]:
         return {it for it in self.plant.faults if not self.is_live(it)}
 
-    def repair(self, section):
+    def repair(self, section: str) -> None:
         self.plant.note(section, "is repaired")
         self.plant.faults.discard(section)
         self.plant.settle()
 
-    async def person(self):
+    async def person(self) -> None:
         await self.nap(3, 6, 12)
         relay = self.relays[self.dice.choice([self.hot, *self.ends])]
         if self.now() >= self.until_s or relay.moving or relay.handle_down:
@@ -444,7 +457,7 @@ class Poles(Site):
             await self.nap(0.5, 2, 5)
             relay.raise_handle()
 
-    async def supply(self):
+    async def supply(self) -> None:
         await self.nap(4, 8, 16)
         source = self.dice.choice(["North", "South"])
         if self.now() < self.until_s:
@@ -454,24 +467,24 @@ class Poles(Site):
                 self.plant.settle()
                 await self.nap(0.5, 2, 8)
 
-    async def repeater(self):
+    async def repeater(self) -> None:
         await self.nap(1, 3)
         if self.given and self.now() < self.until_s:
             await self.call(*self.dice.choice(self.given[-12:]))
 
-    async def asker(self):
+    async def asker(self) -> None:
         verb = self.dice.choice(["switch"] * 4 + ["view", "view", "why", "why", "tags"])
         await self.call(
             verb, "" if verb == "tags" else self.dice.choice(self.sections if verb == "why" else [*self.ends])
         )
         await self.nap(0.3)
 
-    async def gremlin(self):
+    async def gremlin(self) -> None:
         await self.nap(1, 3)
         if self.now() < self.until_s:
             self.strike_near(self.dice.choice([self.hot, *self.ends]))
 
-    async def look(self, name):
+    async def look(self, name: str) -> None:
         self.keep(name)
         await gather(*(self.call(verb, it) for it in self.ends for verb in ("switch",)))
         await gather(*(self.call("why", it) for it in self.sections), self.call("tags"), self.call("status"))
@@ -479,10 +492,10 @@ class Poles(Site):
         await gather(*(self.call("log", it, more=["--last", "60"]) for it in self.ends))
         self.keep("looked")
 
-    def off_normal(self):
+    def off_normal(self) -> list[str]:
         return [it for it, relay in self.relays.items() if relay.closed == it.startswith("T")]
 
-    async def trust_log(self, switch):
+    async def trust_log(self, switch: str) -> None:
         if (await self.call("switch", switch)).get("unfit_to_close"):
             self.keep("mishap", at=switch, what="kill_driver")
             self.keep("unfit", at=switch)
@@ -493,7 +506,7 @@ class Poles(Site):
             self.keep("mended", at=switch, what="kill_driver")
             await sleep(3)
 
-    async def put_back(self):
+    async def put_back(self) -> bool:
         """The steps of docs/storm.md, and `close` only if they fail."""
         self.keep("putting_back")
         for section in sorted(self.plant.faults):
@@ -529,7 +542,7 @@ class Poles(Site):
         self.keep("put_back", left=conditions, off_normal=self.off_normal())
         return not conditions
 
-    async def episode(self):
+    async def episode(self) -> None:
         style = self.dice.choice(sorted(STYLES))
         self.mishaps, self.has_lost_store, self.aim = STYLES[style], False, self.dice.choice([0.2, 0.5, 0.8])
         self.hot, self.until_s = self.dice.choice([*self.ends]), self.now() + TROUBLE_S
@@ -542,7 +555,7 @@ class Poles(Site):
         kinds += self.dice.sample(["person", "supply", "repeater", "gremlin", "gremlin", "weather"], 2)
         self.keep("episode", style=style, kinds=kinds, hot=self.hot)
 
-        async def work(kind):
+        async def work(kind: str) -> None:
             while self.now() < self.until_s:
                 await getattr(self, kind)()
 
@@ -561,7 +574,7 @@ class Poles(Site):
             await sleep(6.6)
             self.keep("probed", at=section, why=await self.call("why", section))
 
-    async def watch_stalls(self):
+    async def watch_stalls(self) -> None:
         last = None
         while True:
             armed = [it.id for it in self.relays.values() if it.reclose_ms and not (it.blocked or it.tagged)]
@@ -572,8 +585,7 @@ class Poles(Site):
             if self.now() - before > 0.08:
                 self.keep("stall", since=before)
 
-    async def play(self, seconds):
-        self.hung = set()
+    async def play(self, seconds: int) -> None:
         probe = await asyncio.create_subprocess_exec(*OWN_CLOCKS, "true")
         self.resets_uptime = await probe.wait() == 0
         self.build()
@@ -599,8 +611,10 @@ class Poles(Site):
         self.keep("done", exits={it.log.stem: it.exits for it in [*self.nodes.values(), *self.drivers.values()]})
 
 
-async def main(folder, seed, seconds, first_port):
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+async def main(folder: str, seed: str, seconds: str, first_port: str) -> None:
+    task = asyncio.current_task()
+    assert task
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     site = Poles(Path(folder).resolve(), int(seed), int(first_port))
     try:
         await site.play(int(seconds))
