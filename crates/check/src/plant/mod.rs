@@ -161,7 +161,8 @@ impl<'a> Plant<'a> {
     pub fn command(&mut self, switch: usize, to: Position, sluggish_ms: f64) {
         let Plant { world, docket, operator, .. } = self;
         operator.orders.commanded(world, switch, to);
-        let is_for_an_order = || operator.orders.may_need(world, switch);
+        let is_obeying = operator.orders.obeyed(switch, Some(world.now)).is_some();
+        let is_for_an_order = || is_obeying || operator.orders.may_need(world, switch);
         if to == Position::Open {
             electrical::judge_open_command(world, docket, switch);
             if let Some(sentence) = operator.bans.judge_open(world, switch)

@@ -69,6 +69,18 @@ fn word_of_an_order_may_still_be_on_its_way_when_its_controller_is_killed() {
 }
 
 #[test]
+fn a_driver_may_send_the_open_that_its_controller_handed_over_before_a_kill() {
+    let killed =
+        |order: &str, at: u32| format!("1000 {order}; 1050 source_off North; 1100 kill N1; {at} opens N1");
+    let long = || bench().setting("ride_through_ms", 5000);
+    long().with_drivers().excuses(RideThrough, &killed("open N1", 1750), Excuse::OtherCause);
+    long().with_drivers().breaks(RideThrough, &killed("open N1", 1751), "before the loss");
+    long().with_drivers().breaks(RideThrough, &killed("release N1", 1750), "before the loss");
+    long().with_drivers().breaks(RideThrough, &killed("open N2", 1750), "before the loss");
+    long().breaks(RideThrough, &killed("open N1", 1750), "before the loss");
+}
+
+#[test]
 fn an_earlier_outage_is_cause_to_open_only_inside_its_own_island() {
     let dark = "0 open N2; 410 opens N2; 420 served N2 open; 3000 source_off South";
     let long = || bench().setting("ride_through_ms", 9000);
