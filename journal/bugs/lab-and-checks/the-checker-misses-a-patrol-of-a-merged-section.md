@@ -4,4 +4,10 @@
 
 **Cause.** The crew's report named one healthy part of a merged section, and the checker looked for it under another. The controller did right.
 
-**Still open.** No fix was tried. [Its test](../../../known-issues/core/the-checker-misses-a-patrol-of-a-merged-section/about.txt) has the trace and a way to fix it.
+**Fix.** A `cleared` is judged under any part that was reported repaired since its last outage began, if no part is faulted or located.
+
+**Rejected.** To take any part with a repair on record. A report from before the outage would then pass, and so would a `cleared` with a fault standing in another part.
+
+**Test.** `a_report_of_any_part_clears_a_healthy_merged_section_for_that_outage`, which has both of those. The shrunk run is a regression of this name.
+
+**Cost.** None.

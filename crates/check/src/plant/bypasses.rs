@@ -107,8 +107,14 @@ impl Plant<'_> {
         let located = Vec::from_iter(parts.iter().copied().filter(|&part| self.faults.is_located(part)));
         let is_repaired =
             |&part: &usize| !world.is_faulted(part) && world.history.until(State::Faulted(part)) > NEVER;
+        // A report that names any part is one for the whole, but says nothing of a later outage or a standing fault.
+        let is_patrolled = |&part: &usize| {
+            world.causes.of(part).is_some_and(|outage| self.faults.was_repaired_after(part, outage.at))
+                && !parts.iter().any(|&it| world.is_faulted(it))
+        };
         if located.is_empty() {
-            return vec![parts.into_iter().find(is_repaired).unwrap_or_else(|| self.part_named(section))];
+            let part = parts.iter().copied().find(|part| is_repaired(part) || is_patrolled(part));
+            return vec![part.unwrap_or_else(|| self.part_named(section))];
         }
         located
     }

@@ -1,6 +1,6 @@
 use crate::script::{Bench, bench};
 use larkspur_check::Excuse;
-use larkspur_check::Promise::Restore;
+use larkspur_check::Promise::{Restore, RightVerdicts};
 
 /// The fault's current has passed through a, which is left dark.
 const BEYOND: &str = "1000 fault c; 1080 trips B; 1110 located W c; 1520 opens W";
@@ -20,6 +20,18 @@ fn a_part_that_the_current_missed_excuses_its_section_until_that_is_reported_rep
 fn a_section_is_owed_if_the_current_crossed_every_part_or_the_grid_accepts_hidden_faults() {
     merged("b").breaks(Restore, BEYOND, "still dark");
     merged("a").setting("accept_hidden_faults", true).breaks(Restore, BEYOND, "still dark");
+}
+
+#[test]
+fn a_report_of_any_part_clears_a_healthy_merged_section_for_that_outage() {
+    let (merged, unrepaired) = (|| merged("a").set("M", "manual", false), "has not been repaired");
+    let cleared = |before: &str, after: &str| {
+        format!("100 kill M; 500 manual switch=M set=true; {before}{BEYOND}; {after}8100 cleared B a")
+    };
+    merged().keeps(RightVerdicts, &cleared("", "8000 repair b; "));
+    merged().breaks(RightVerdicts, &cleared("", ""), unrepaired);
+    merged().breaks(RightVerdicts, &cleared("600 repair b; ", ""), unrepaired);
+    merged().breaks(RightVerdicts, &cleared("", "7000 fault a; 8000 repair b; "), unrepaired);
 }
 
 #[test]

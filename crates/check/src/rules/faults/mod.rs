@@ -71,6 +71,10 @@ impl Faults {
         self.0.get(&section)?.located_at
     }
 
+    pub fn was_repaired_after(&self, section: usize, t: f64) -> bool {
+        self.0.get(&section).and_then(|standing| standing.repair.as_ref()).is_some_and(|it| it.made_at > t)
+    }
+
     pub fn circuit_changed(
         &mut self,
         world: &mut World,
