@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use larkspur_grid::{Holder, Key, Position, Side, Writing};
 use larkspur_mesh::Order;
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -72,7 +72,20 @@ pub(super) fn date(offset: Offset, stamp_us: u64) -> Timestamp {
     offset.date(stamp_us).map_or(Timestamp::MAX, |moment| moment.at)
 }
 
-pub(super) fn of(contact: &Contact, offset: Offset, annals: &Annals) -> Vec<Event> {
+/// The ids of all of today's sections. A switch may once have bordered any of them, across a bypassed one.
+pub(super) struct Names<'a>(HashMap<Key, &'a str>);
+
+impl<'a> Names<'a> {
+    pub fn of(contacts: impl Iterator<Item = &'a Contact>) -> Self {
+        Names(contacts.flat_map(|contact| &contact.sections).map(|id| (Key::of(id), id.as_str())).collect())
+    }
+
+    fn get(&self, section: Key) -> String {
+        self.0.get(&section).map_or("a section of an earlier grid", |id| id).to_owned()
+    }
+}
+
+pub(super) fn of(contact: &Contact, names: &Names, offset: Offset, annals: &Annals) -> Vec<Event> {
     let event = |at_us: u64, event: Kind| Event {
         at: date(offset, at_us),
         error_ms: offset.error_us() as f64 / 1000.0,
@@ -110,29 +123,24 @@ pub(super) fn of(contact: &Contact, offset: Offset, annals: &Annals) -> Vec<Even
         let before = std::mem::replace(&mut standing, happening.standing);
         events.extend(changes(before, standing).into_iter().map(|(kind, section, detail)| Event {
             timed: happening.what == What::Changed,
-            section: section.map(|key| name(contact, key)),
+            section: section.map(|key| names.get(key)),
             detail: detail.into(),
             ..event(kind)
         }));
-        events.extend(told(contact, happening, event));
+        events.extend(told(names, happening, event));
     }
     events
 }
 
-fn name(contact: &Contact, section: Key) -> String {
-    let known = contact.sections.iter().find(|id| Key::of(id) == section);
-    known.map_or("a section of an earlier grid", |id| id).to_owned()
-}
-
-fn told(contact: &Contact, happening: &Happening, event: impl Fn(Kind) -> Event) -> Option<Event> {
-    let on = |key, kind| Event { section: Some(name(contact, key)), ..event(kind) };
+fn told(names: &Names, happening: &Happening, event: impl Fn(Kind) -> Event) -> Option<Event> {
+    let on = |key, kind| Event { section: Some(names.get(key)), ..event(kind) };
     Some(match happening.what {
         What::Changed | What::Found | What::LogLost => return None,
         What::Located(section) => on(section, Kind::Located),
         What::Cleared(section) => on(section, Kind::Cleared),
         What::Advised(advice) => Event { detail: advice.to_string(), ..event(Kind::Advised) },
         What::Ordered { id, order, section, by, writing } => Event {
-            section: section.map(|key| name(contact, key)),
+            section: section.map(|key| names.get(key)),
             detail: command(order, writing),
             order: Some(id.0),
             giver: by.giver(),

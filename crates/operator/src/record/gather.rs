@@ -41,6 +41,8 @@ impl Record {
     ) -> Record {
         let (events, lapses, clocks, gaps) = Default::default();
         let mut record = Record { period, asked_at, events, lapses, clocks, gaps };
+        let told = Vec::from_iter(told);
+        let names = event::Names::of(told.iter().map(|(contact, _)| *contact));
         for (contact, told) in told {
             let gap = |why: &str| Gap { switch: contact.id.clone(), why: why.to_owned() };
             let Some((offset, annals)) = told else {
@@ -50,7 +52,7 @@ impl Record {
             let [ahead_ms, error_ms] = [-offset.best_us(), offset.error_us()].map(|us| us as f64 / 1000.0);
             record.clocks.push(Clock { switch: contact.id.clone(), ahead_ms, error_ms });
             record.gaps.extend(annals.troubles.iter().map(|why| gap(why)));
-            let events = event::of(contact, offset, &annals);
+            let events = event::of(contact, &names, offset, &annals);
             let is_to_come = |it: &Event| it.at.duration_since(asked_at).as_secs_f64() * 1000.0 > it.error_ms;
             if !annals.operations.is_sorted_by_key(|it| it.at_us) || events.iter().any(is_to_come) {
                 record.gaps.push(gap("its clock has been set back, so the times from before that are wrong"));

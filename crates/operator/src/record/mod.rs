@@ -14,7 +14,7 @@ pub use report::OutageReport;
 use crate::Error;
 use crate::inquiry::text;
 use jiff::{SignedDuration, Timestamp};
-use larkspur_grid::spreadsheet_text;
+use larkspur_grid::{Switch, spreadsheet_text};
 use serde::Serialize;
 use std::collections::HashMap;
 use std::fmt;
@@ -89,6 +89,10 @@ impl Record {
 
     pub fn gaps(&self) -> &[Gap] {
         &self.gaps
+    }
+
+    fn is_silent(&self, switch: &Switch) -> bool {
+        !self.lapses.contains_key(&switch.id)
     }
 }
 

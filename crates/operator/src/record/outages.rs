@@ -2,11 +2,11 @@
 
 use super::{Event, Kind, Record};
 use jiff::Timestamp;
-use larkspur_grid::{End, Grid, Position};
+use larkspur_grid::{End, Grid, Position, Switch};
 use std::collections::HashSet;
 
 /// One section's time without supply.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Spell {
     pub section: usize,
     /// The places among the events of those that began it and ended it. One that the logs begin in has no beginning.
@@ -72,8 +72,9 @@ impl Network<'_> {
     }
 }
 
-/// Each section's spells are together, and in order of time. A switch with no log stands in its normal position.
-pub(super) fn spells(grid: &Grid, record: &Record) -> Vec<Spell> {
+/// Each section's spells are together, and in order of time. A silent controller's switch stands in the position
+/// `silent`, or else in its normal one.
+pub(super) fn spells(grid: &Grid, record: &Record, silent: Option<Position>) -> Vec<Spell> {
     let known = || {
         record
             .events
@@ -81,7 +82,9 @@ pub(super) fn spells(grid: &Grid, record: &Record) -> Vec<Spell> {
             .enumerate()
             .filter_map(|(place, it)| Some((place, grid.switch_index(&it.switch)?, it)))
     };
-    let is_closed = (0..grid.switches().len()).map(|switch| grid.is_normally_closed(switch)).collect();
+    let is_closed =
+        |it: &Switch| silent.filter(|_| record.is_silent(it)).unwrap_or(it.normal) == Position::Closed;
+    let is_closed = grid.switches().iter().map(is_closed).collect();
     let sees_voltage = vec![true; grid.switches().len()];
     let mut network =
         Network { grid, record, is_closed, sees_voltage, is_source_on: vec![true; grid.sources().len()] };

@@ -4,10 +4,10 @@ use super::outages::{Spell, spells};
 use super::{Event, Gap, Kind, Period, Record};
 use crate::inquiry::text;
 use jiff::{SignedDuration, Timestamp};
-use larkspur_grid::Grid;
+use larkspur_grid::{Grid, Position};
 use larkspur_reliability::Interruptions;
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 /// Supply that fails again within this long was not restored. It covers a delayed trip after a close onto a fault.
@@ -51,6 +51,8 @@ pub struct Outage<'a> {
 pub struct Step<'a> {
     /// None while it lasts. Its minutes are then those so far.
     pub ended: Option<&'a Event>,
+    /// Otherwise it rests on a silent controller's switch, which is taken to have stood in its normal position.
+    pub known: bool,
     pub minutes: f64,
     pub sustained: bool,
     pub customers: u64,
@@ -61,8 +63,14 @@ pub struct Step<'a> {
 impl Record {
     /// An interruption belongs, whole, to the period in which it began. One of at most `momentary_s` is momentary.
     pub fn outage_report<'a>(&'a self, grid: &'a Grid, momentary_s: f64) -> OutageReport<'a> {
-        let (all, limit) = (self.interruptions(grid, momentary_s), momentary_s / 60.0);
-        let mut steps: BTreeMap<usize, BTreeMap<usize, Step>> = BTreeMap::new();
+        let (all, limit) = (self.interruptions(grid, momentary_s, None), momentary_s / 60.0);
+        // A close never takes supply away, so these two bound all that silent controllers may have done.
+        let is_any_silent = !all.is_empty() && grid.switches().iter().any(|switch| self.is_silent(switch));
+        let bounds = [Position::Open, Position::Closed].into_iter().filter(|_| is_any_silent);
+        let bounds: Vec<HashSet<Spell>> = bounds
+            .map(|silent| self.interruptions(grid, momentary_s, Some(silent)).into_iter().collect())
+            .collect();
+        let mut steps: BTreeMap<usize, BTreeMap<(usize, bool), Step>> = BTreeMap::new();
         let mut feeders: BTreeMap<usize, Interruptions> = BTreeMap::new();
         let mut last_end = None;
         for spell in &all {
@@ -70,9 +78,14 @@ impl Record {
             last_end = last_end.max(Some(self.end_of(spell)));
             let minutes = seconds(self.events[began].at, self.end_of(spell)) / 60.0;
             let section = &grid.sections()[spell.section];
-            let step = steps.entry(began).or_default().entry(spell.ended.unwrap_or(usize::MAX)).or_default();
-            (step.ended, step.minutes, step.sustained) =
-                (spell.ended.map(|it| &self.events[it]), minutes, minutes > limit);
+            let known = bounds.iter().all(|bound| bound.contains(spell));
+            let step = steps
+                .entry(began)
+                .or_default()
+                .entry((spell.ended.unwrap_or(usize::MAX), known))
+                .or_default();
+            (step.ended, step.known, step.minutes, step.sustained) =
+                (spell.ended.map(|it| &self.events[it]), known, minutes, minutes > limit);
             step.customers += u64::from(section.customers);
             step.kw += section.load_kw;
             step.sections.push(&section.id);
@@ -90,7 +103,7 @@ impl Record {
         let is_early = |place: usize| self.events[place].at < self.period.from;
         let standing =
             all.iter().filter(|it| it.began.is_none_or(is_early) && !it.ended.is_some_and(is_early));
-        let outage = |(began, steps): (usize, BTreeMap<usize, Step<'a>>)| Outage {
+        let outage = |(began, steps): (usize, BTreeMap<_, Step<'a>>)| Outage {
             began: &self.events[began],
             steps: steps.into_values().collect(),
         };
@@ -123,7 +136,7 @@ impl Record {
 
     /// Spells with only failed closes between them are one interruption, if together they outlast `momentary_s`.
     /// Otherwise each is a momentary one.
-    fn interruptions(&self, grid: &Grid, momentary_s: f64) -> Vec<Spell> {
+    fn interruptions(&self, grid: &Grid, momentary_s: f64, silent: Option<Position>) -> Vec<Spell> {
         let goes_on = |spell: &Spell, next: &Spell| {
             let Some(cause) = next.began.map(|it| &self.events[it]) else { return false };
             spell.section == next.section
@@ -131,7 +144,7 @@ impl Record {
                 && seconds(self.end_of(spell), cause.at) <= SUPPLY_HOLDS_AFTER_S.min(momentary_s)
         };
         let mut all = Vec::new();
-        for run in spells(grid, self).chunk_by(goes_on) {
+        for run in spells(grid, self, silent).chunk_by(goes_on) {
             let whole = Spell { ended: run[run.len() - 1].ended, ..run[0] };
             let first_known = run.iter().find_map(|spell| spell.began);
             if first_known.is_some_and(|it| seconds(self.events[it].at, self.end_of(&whole)) > momentary_s) {
@@ -182,11 +195,13 @@ impl fmt::Display for OutageReport<'_> {
         };
         for Outage { began, steps } in &self.outages {
             writeln!(f, "{}:", when(began))?;
-            for Step { ended, minutes, sustained, customers, kw, .. } in steps {
+            for Step { ended, known, minutes, sustained, customers, kw, .. } in steps {
                 let length =
                     if *sustained { format!("{minutes:.2} min") } else { format!("{:.1} s", minutes * 60.0) };
-                let end = ended.map_or("and STILL DARK".into(), |it| format!("until {}", when(it)));
-                writeln!(f, "  {customers} customers ({kw:.0} kW) for {length}, {end}")?;
+                let (doubt, lasts) =
+                    if *known { ("", "and STILL DARK") } else { ("NOT KNOWN: ", "and perhaps still dark") };
+                let end = ended.map_or(lasts.into(), |it| format!("until {}", when(it)));
+                writeln!(f, "  {doubt}{customers} customers ({kw:.0} kW) for {length}, {end}")?;
             }
         }
         let Period { from, to } = self.period;
@@ -201,8 +216,15 @@ impl fmt::Display for OutageReport<'_> {
             f,
             [header.map(String::from)].into_iter().chain(rows).chain([self.total.row("whole grid")]),
         )?;
-        if self.outages.iter().flat_map(|outage| &outage.steps).any(|step| step.ended.is_none()) {
+        let steps = || self.outages.iter().flat_map(|outage| &outage.steps);
+        if steps().any(|step| step.known && step.ended.is_none()) {
             writeln!(f, "Some are still dark, so these figures are not final.")?;
+        }
+        if steps().any(|step| !step.known) {
+            writeln!(
+                f,
+                "These figures are not final: what is NOT KNOWN is counted as if no silent controller's switch had left its normal position."
+            )?;
         }
         if !self.dark_at_start.is_empty() {
             let sections = text::plain(&self.dark_at_start.join(", "));

@@ -179,6 +179,36 @@ fn a_silent_controller_and_a_clock_that_was_set_back_are_named() {
 }
 
 #[test]
+fn a_step_that_rests_on_a_silent_switch_is_not_known() {
+    let known = |moves, silent| {
+        let (grid, record) = (grid(), Story { moves, silent, ..Story::default() }.record(1, NOW_S));
+        let report = record.outage_report(&grid, 300.0);
+        let text = report.to_string();
+        let unknown = text.lines().filter(|line| line.starts_with("  NOT KNOWN: "));
+        let json = serde_json::to_value(&report.outages.last().unwrap().steps).unwrap();
+        let steps = json.as_array().unwrap().iter();
+        (Vec::from_iter(steps.map(|it| format!("{} {}", it["sections"], it["known"]))), unknown.count())
+    };
+    let restored = &[(100, "N1", Open), (104, "T", Closed)];
+    assert_eq!(known(restored, ""), (vec![r#"["n2"] true"#.into()], 0));
+    // The tie may have closed, and the tie's supply may have been off.
+    assert_eq!(known(restored, "T"), (vec![r#"["n2"] false"#.into()], 1));
+    assert_eq!(known(restored, "BS"), (vec![r#"["n2"] false"#.into()], 1));
+    // Nothing that the tie did could feed n1.
+    let both = &[(100, "N1", Open), (101, "BN", Open)];
+    assert_eq!(known(both, "T"), (vec![r#"["n1"] true"#.into()], 1));
+}
+
+#[test]
+fn a_section_of_todays_grid_is_named_though_its_witness_no_longer_borders_it() {
+    let located = |second, id| (second, "T", Standing::default(), What::Located(Key::of(id)));
+    let record =
+        Story { lines: &[located(10, "n1"), located(20, "n0")], ..Story::default() }.record(1, NOW_S);
+    let named = Vec::from_iter(record.sequence().events.iter().filter_map(|it| it.section.as_deref()));
+    assert_eq!(named, ["n1", "a section of an earlier grid"]);
+}
+
+#[test]
 fn a_log_that_begins_late_is_named_since_its_disk_may_have_been_lost() {
     let gaps = |tie_starts_s| {
         Story { moves: &FAULT[..3], tie_starts_s, ..Story::default() }.record(-9, NOW_S).gaps.len()
