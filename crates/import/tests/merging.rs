@@ -31,6 +31,14 @@ fn a_line_that_is_already_overloaded_is_named_and_given_next_to_nothing_spare() 
 }
 
 #[test]
+fn a_floor_that_a_manual_switch_breaks_is_blamed_on_the_option_that_sets_it() {
+    let fork = "switch B sub a; line l1 a b 900; load b 3000; switch M a c; line l2 c d 900; load d 3000";
+    let options = Options { manual: vec!["M".into()], min_voltage_pu: Some(0.99), ..Options::default() };
+    let error = circuit(fork, &options).err().unwrap().to_string();
+    assert!(error.ends_with("; lower --min-voltage"), "{error}");
+}
+
+#[test]
 fn a_tie_saved_as_closed_is_refused_with_its_loop_until_it_is_named() {
     let ring = format!("{TRUNK}; switch C sub e; switch T d e");
     assert_refused(by_default(&ring), "a.dss:9", r#"["B", "S", "T", "C"]"#);

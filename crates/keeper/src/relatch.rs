@@ -351,12 +351,12 @@ impl Loss {
         match self {
             Loss::Boundary(side) => format!(
                 "the boundary of {0:?} has changed while a tag, a hold or a fault stood on that line, so a tag now hangs \
-                 on it. Untag {0:?} once it may be energized",
+                 on it. Untag {0:?} with --unknown-holders once it may be energized",
                 section(side)
             ),
             Loss::Untold(side) => format!(
                 "no controller is left that knows whether a tag or a hold stood on {0:?}, so a tag now hangs on it. Untag \
-                 {0:?} once it may be energized",
+                 {0:?} with --unknown-holders once it may be energized",
                 section(side)
             ),
             Loss::Tag(side) => again(&format!("the tag on {:?}", section(side))),

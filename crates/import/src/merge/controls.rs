@@ -92,7 +92,9 @@ pub fn mark_manual(grid: Grid, circuit: &Circuit, links: &[usize]) -> Result<Gri
     if ids.is_empty() {
         return Ok(grid);
     }
-    grid.with_manual(&ids, true).map_err(|objection| format!("with --manual {objection}"))
+    // No grid file is written, so the user has only the option to change.
+    grid.with_manual(&ids, true)
+        .map_err(|objection| format!("with --manual {objection}").replace("min_voltage_pu", "--min-voltage"))
 }
 
 /// Takes controllers away from where they can't be, and gives every feeder a breaker.

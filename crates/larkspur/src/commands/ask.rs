@@ -124,7 +124,7 @@ enum Instruction {
         #[arg(long, conflicts_with = "holder")]
         unknown_holders: bool,
     },
-    /// Report that a faulted section is repaired. It is back in service within a second
+    /// Report that a faulted section is repaired. That can put it back in service within a second
     Repaired {
         #[command(flatten)]
         of: SectionOrder,
@@ -219,6 +219,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             let mut asked = FirstAsked::now();
             let console = console(if is_long { 35_000 } else { 10_000 })?;
             if let Instruction::Repaired { of, yes } = &instruction {
+                console.boundary(&of.section).into_diagnostic()?;
                 repair::warn(&of.section, *yes)?;
                 asked = FirstAsked::now();
             }

@@ -59,8 +59,15 @@ fn a_fault_is_healed_once_automation_is_on_then_repaired_and_put_back_to_normal(
 
 #[test]
 fn a_repair_report_says_first_what_it_will_do() {
-    let (_, text) = Rack::provisioned().larkspur("ask fleet repaired n1 --wait-ms 1");
-    assert!(text.starts_with("This report puts \"n1\" back in service within a second."), "{text}");
+    let rack = Rack::provisioned();
+    let (_, text) = rack.larkspur("ask fleet repaired n1 --wait-ms 1");
+    assert!(
+        text.starts_with("Once sent, this report can put \"n1\" back in service within a second."),
+        "{text}"
+    );
+    assert!(text.contains("On advise only, it also takes an `approve`."), "{text}");
+    let (status, text) = rack.larkspur("ask fleet repaired n9 --wait-ms 1");
+    assert!(status == 2 && !text.contains("back in service"), "{text}");
 }
 
 #[test]

@@ -108,7 +108,7 @@ impl Console {
         Roster::read_grid(self.directory.as_ref()?).ok()
     }
 
-    fn boundary(&self, section: &str) -> Result<Vec<Contact>, Error> {
+    pub fn boundary(&self, section: &str) -> Result<Vec<Contact>, Error> {
         let boundary: Vec<Contact> = self.roster.around(section).cloned().collect();
         if boundary.is_empty() {
             // The nearest name may be another line's, which must not get this crew's tag.

@@ -44,11 +44,8 @@ fn a_return_to_normal_on_advise_only_does_not_ask_for_an_approval() {
     for run in play(&grid, events, 40_000) {
         let refusal = run.refusals()[0];
         assert_eq!(refusal.reason, Reason::HeldOpen);
-        assert!(
-            refusal.detail.contains("no approval covers this. Turn automation on at BN"),
-            "{}",
-            refusal.detail
-        );
+        let detail = &refusal.detail;
+        assert!(detail.contains("Turn automation on at BN") && !detail.contains("pprov"), "{detail}");
     }
 }
 

@@ -48,13 +48,13 @@ function unseenFaults(network, sections) {
  * @param {Network} network @param {number[]} starts @param {import("larkspur/reach.js").Lifted} lifted
  * @param {number[]} named those that the order energizes by itself
  */
-function mayEnergize(network, starts, lifted = {}, named = []) {
+function mayEnergize(network, starts, lifted = {}, named = [], may = "The controllers may then") {
   const { near, waiting } = afterLifting(network, starts, lifted);
   const more = near.filter((node) => !named.includes(node));
   const all = [...named, ...more, ...waiting];
   return say(
     all.length === 0 && "It energizes nothing now.",
-    more.length > 0 && `The controllers may then energize ${who(network, more)}, within a second.`,
+    more.length > 0 && `${may} energize ${who(network, more)}, within a second.`,
     mayGetRoom(network, waiting),
     counted(network, all),
     unseenFaults(
@@ -155,10 +155,13 @@ export const repair = (network, at) =>
 /** @param {Network} network @param {number} at */
 export function untag(network, at) {
   const holders = new Set(network.tags(at).map(({ whose, holder }) => `${whose} ${holder}`));
+  const lifted = network.is("located", at) && !network.is("reported", at) ? {} : { section: at };
+  // The others may lift theirs at the same moment, so it still names what the last lift may energize.
+  const may = holders.size > 1 ? "After that lift, the controllers may" : undefined;
   return say(
     `It lifts the tag at ${someOf(network.tagHolders(at), Infinity)}, of the holder that you name and no other.`,
     holders.size > 1 && `It has tags of ${holders.size} holders, and stays blocked until the last is lifted.`,
-    mayEnergize(network, [at], network.is("located", at) && !network.is("reported", at) ? {} : { section: at }),
+    mayEnergize(network, [at], lifted, [], may),
   );
 }
 

@@ -37,6 +37,37 @@ describe("behind a hold and a tag", async () => {
   });
 });
 
+describe("with two holders' tags on a dark section", async () => {
+  const lab = await cluster(writeCrowdedGrid);
+
+  test("a lift says that it takes the last one to energize it", async () => {
+    const previews = await lab.page.evaluate(async () => {
+      const [{ Network }, { untag }] = await Promise.all([
+        import("larkspur/network.js"),
+        import("larkspur/effects.js"),
+      ]);
+      const nodes = ["North", "n1"].map((id, at) => ({ id, source: at < 1, kw: 100, customers: 1 }));
+      const network = new Network({
+        edition: 0,
+        name: "",
+        nodes,
+        switches: [{ id: "BN", ends: [0, 1], kind: "breaker" }],
+      });
+      const set = (state, kind, at) => ({ t: 0, state, kind, at, on: true });
+      network.apply([set("open", "switch", 0), set("dark", "node", 1), set("tagged", "node", 1)]);
+      return [["Ana"], ["Ana", "Bo"]].map((holders) => {
+        network.tags = () => holders.map((holder) => ({ whose: "named", holder }));
+        return untag(network, 1);
+      });
+    });
+    assert.match(previews[0], /no other\. The controllers may then energize n1/);
+    assert.match(
+      previews[1],
+      /stays blocked until the last is lifted\. After that lift, the controllers may energize n1/,
+    );
+  });
+});
+
 describe("with a tag on the backup, and a hold beside the fault", async () => {
   const lab = await cluster(writeCrowdedGrid);
 

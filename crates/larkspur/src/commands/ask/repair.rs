@@ -8,7 +8,8 @@ use std::os::fd::AsFd;
 /// At a terminal it waits for a yes, unless one was given.
 pub fn warn(section: &str, agreed: bool) -> miette::Result<()> {
     let warning = format!(
-        "This report puts {section:?} back in service within a second. Everyone must be clear of it."
+        "Once sent, this report can put {section:?} back in service within a second. Everyone must be clear of it. \
+         On advise only, it also takes an `approve`."
     );
     if agreed || !stdin().is_terminal() {
         eprintln!("{warning}");
