@@ -34,7 +34,11 @@ pub struct HappeningLog {
 
 impl HappeningLog {
     pub fn open(directory: &Directory, owner: Key, bell: Option<Bell>) -> Result<Self, Error> {
-        let (log, earlier) = Log::<Happening>::open(directory, owner, 1, bell)?;
+        let (mut log, earlier) = Log::<Happening>::open(directory, owner, 1, bell)?;
+        // A start may have no event to log, and a sound log then costs it no sync.
+        if log.has_been_damaged() {
+            log.begin(None, Time(0));
+        }
         let standing = earlier.last().map(|last| last.standing).unwrap_or_default();
         Ok(Self { log, unwritten: VecDeque::new(), standing })
     }
@@ -67,7 +71,7 @@ impl HappeningLog {
             }
             let Some(ended) = self.log.advance(now, fault, warnings) else { return };
             self.log.take_read_late();
-            self.unwritten.pop_front_if(|_| ended.is_synced);
+            self.unwritten.pop_front_if(|_| ended.is_synced && ended.record.is_some());
             if self.unwritten.is_empty() {
                 self.unwritten.shrink_to_fit();
             }
@@ -101,6 +105,7 @@ impl HappeningLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::os::unix::fs::FileExt;
 
     #[test]
     fn a_full_disk_loses_only_what_memory_cannot_hold_and_says_how_much() {
@@ -117,5 +122,28 @@ mod tests {
         let (all, trouble) = open().read();
         assert!(all.iter().map(|it| it.at_us).eq((0..255).chain([299])));
         assert_eq!((all[255].what, open().standing(), trouble), (What::Lost(45), held, None));
+    }
+
+    #[test]
+    fn a_log_that_has_rotted_gives_its_sound_records_before_any_new_event() {
+        for is_rotten_at_start in [false, true] {
+            let (folder, owner) = (tempfile::tempdir().unwrap(), Key::of("T"));
+            let open = || HappeningLog::open(&Directory::new(folder.path()), owner, None).unwrap();
+            let path = folder.path().join(Happening::FILE);
+            let rot = || File::options().write(true).open(&path).unwrap().write_all_at(b"rot", 20).unwrap();
+            let mut log = open();
+            (0..3).for_each(|at_us| log.push(at_us, What::Located(owner)));
+            log.advance(Time(0), DiskFault::default(), &mut Vec::new());
+            drop(log);
+            is_rotten_at_start.then(rot);
+            let mut log = open();
+            log.advance(Time(0), DiskFault::default(), &mut Vec::new());
+            assert_eq!(path.with_extension("corrupt").exists(), is_rotten_at_start);
+            (!is_rotten_at_start).then(rot);
+            assert!(log.is_at_hand() || log.is_at_hand());
+            let (sound, trouble) = log.read();
+            assert_eq!((Vec::from_iter(sound.iter().map(|it| it.at_us)), trouble), (vec![1, 2], None));
+            assert!(log.loss(Duration::from_secs(60)).is_some());
+        }
     }
 }
