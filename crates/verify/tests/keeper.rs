@@ -581,3 +581,18 @@ fn the_handle_ends_a_close_that_a_new_store_was_told_of() {
     let (handle, release) = (event(8000, "T", r#""do": "hand_open""#), HOLD.lift(9000));
     assert_one_close_lands("A3", &[HOLD.replace(4000, "new", "empty"), handle, release]);
 }
+
+/// The seed says whether the relay shows the travel.
+#[test]
+fn a_new_store_holds_a_switch_whose_open_was_on_its_way() {
+    let guard = Guard { switch: "A3", ..HOLD };
+    for (seed, stamp_ms) in (0..20).flat_map(|seed| [(seed, None), (seed, Some(4.0))]) {
+        let slow = event(0, "A3", r#""do": "sluggish", "delay_ms": 5000"#);
+        let mut trial = trial(&[slow, guard.set(1000), guard.replace(1400, "new", "empty")]);
+        (trial.scenario.seed, trial.scenario.stamp_ms) = (seed, stamp_ms);
+        let records = trial.run(engine::<Healer>()).records;
+        let is_unfit = records.iter().any(|it| matches!(it.ev, Ev::Latch { latch: Latch::Unfit, .. }));
+        assert!(!is_unfit || stamp_ms.is_none(), "seed {seed}: its log is set aside");
+        assert!(guard.stands_at_end_of(trial), "seed {seed}, {stamp_ms:?}");
+    }
+}

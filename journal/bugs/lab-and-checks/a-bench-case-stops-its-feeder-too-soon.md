@@ -8,4 +8,4 @@
 
 **Fix.** The case also waits for the breaker's own close. Its assertions are the same.
 
-**Left.** Why that new store set no hold has not been traced, and is among the known issues.
+**Since.** [The simulator shows](../drivers/a-new-store-that-starts-in-travel-sets-no-hold.md) why such a store sets no hold.
