@@ -2,7 +2,7 @@
 
 Usage: upgrade_steps.py OLD_BINARIES NEW_BINARIES CASE [--control]
 
-CASE is shared-source, going-back, dnp3-check or open-rotation. It exits with 1 if the harm shows.
+CASE is shared-source, going-back, dnp3-check, open-rotation or half-done. It exits with 1 if the harm shows.
 """
 
 import shutil
@@ -101,5 +101,24 @@ async def open_rotation(site, control):
     return status == 0, f"after step 5, an `open` with the copy that was given out exits with {status}"
 
 
-CASES = {it.__name__.replace("_", "-"): it for it in (shared_source, going_back, dnp3_check, open_rotation)}
+async def half_done(site, control):
+    """A key is revoked while BX's group is on 0.6.0, with both releases' clients. Control: the old one goes first."""
+    rows = [("BN", "North", "n1", "breaker"), ("N1", "n1", "n2", "switch")]
+    site.grid = grid_of(*rows, ("BX", "South", "x1", "breaker"), ("X1", "x1", "x2", "switch"))
+    await site.up()
+    shutil.copytree(site.folder / "fleet", site.folder / "admin")
+    await site.must("keys", "admin", "issue", "Ada", "--role", "operator")
+    shutil.copytree(site.folder / "admin/operators/Ada", site.folder / "Ada")
+    await change_to(site, NEW, ["BN", "N1"])
+    first, second = (OLD, NEW) if control else (NEW, OLD)
+    sites.BIN = first
+    await site.run("keys", "admin", "revoke", "Ada")
+    sites.BIN = second
+    pushed, _ = await site.run("keys", "admin", "push")
+    sites.BIN = OLD
+    status, _ = await site.run("ask", "Ada", "open", "X1", "--wait-ms", 3000)
+    return status == 0, f"the other release's `keys push` exits with {pushed}, and Ada's `open X1` with {status}"
+
+
+CASES = {it.__name__.replace("_", "-"): it for it in (shared_source, going_back, dnp3_check, open_rotation, half_done)}
 sites.on_site(CASES[sys.argv[3]])
