@@ -9,10 +9,22 @@ use std::time::Duration;
 
 const RETRY_GAP: Duration = Duration::from_millis(250);
 
+/// A note as it is written. Unpacked, it has room for every card and neighbour: over a page, which each controller
+/// would keep from its first fault on.
+type Packed = Arc<[u8]>;
+
+fn pack(guards: &Guards) -> Packed {
+    postcard::to_stdvec(guards).expect("plain data always encodes").into()
+}
+
+fn unpack(note: &[u8]) -> Guards {
+    postcard::from_bytes(note).expect("a note reads as it was written")
+}
+
 #[derive(Clone)]
 pub struct Notes {
-    newest: Option<Arc<Guards>>,
-    synced: Option<Arc<Guards>>,
+    newest: Option<Packed>,
+    synced: Option<Packed>,
     pen: Pen,
     /// By side.
     pub(crate) copies: [Copies; 2],
@@ -21,7 +33,7 @@ pub struct Notes {
 #[derive(Clone)]
 enum Pen {
     Idle,
-    Writing(Arc<Guards>),
+    Writing(Packed),
     /// The write may have left either note on the disk, so the newest is written even if it was synced before.
     Failed {
         retry_at: Time,
@@ -38,18 +50,18 @@ impl Notes {
         // The switch's ends may have been swapped since.
         let found = on_disk.iter().flat_map(|guards| Side::BOTH.map(|side| cards(guards, side))).flatten();
         let found = Copies::found(found.collect());
-        let newest = on_disk.map(Arc::new);
+        let newest = on_disk.as_ref().map(pack);
         Self { synced: newest.clone(), newest, pen: Pen::Idle, copies: [found.clone(), found] }
     }
 
-    pub fn newest(&self) -> Option<&Guards> {
-        self.newest.as_deref()
+    pub fn newest(&self) -> Option<Guards> {
+        self.newest.as_deref().map(unpack)
     }
 
     pub(crate) fn set(&mut self, guards: Guards) {
         // Most controllers never have any, and need no file.
-        if self.newest().map_or_else(|| !guards.is_empty(), |newest| *newest != guards) {
-            self.newest = Some(Arc::new(guards));
+        if self.newest().map_or_else(|| !guards.is_empty(), |newest| newest != guards) {
+            self.newest = Some(pack(&guards));
         }
     }
 
@@ -68,10 +80,11 @@ impl Notes {
     }
 
     /// The note to write and sync now, if any. Call [`Notes::end_write`] when that is over.
-    pub fn begin_write(&mut self, now: Time) -> Option<Arc<Guards>> {
+    pub fn begin_write(&mut self, now: Time) -> Option<Guards> {
         self.next_wake().filter(|&due| due <= now)?;
-        let guards = self.newest.clone()?;
-        self.pen = Pen::Writing(guards.clone());
+        let note = self.newest.clone()?;
+        let guards = unpack(&note);
+        self.pen = Pen::Writing(note);
         for side in Side::BOTH {
             self.copies[side].begin_write(cards(&guards, side));
         }
@@ -79,12 +92,12 @@ impl Notes {
     }
 
     pub fn end_write(&mut self, now: Time, is_synced: bool) {
-        let Pen::Writing(guards) = std::mem::replace(&mut self.pen, Pen::Idle) else {
+        let Pen::Writing(note) = std::mem::replace(&mut self.pen, Pen::Idle) else {
             panic!("only a write that has begun can end");
         };
         if is_synced {
-            self.copies = Side::BOTH.map(|side| Copies::synced(cards(&guards, side)));
-            self.synced = Some(guards);
+            self.copies = Side::BOTH.map(|side| Copies::synced(cards(&unpack(&note), side)));
+            self.synced = Some(note);
         } else {
             self.copies.iter_mut().for_each(Copies::fail_write);
             self.pen = Pen::Failed { retry_at: now + RETRY_GAP };
@@ -93,7 +106,22 @@ impl Notes {
 
     /// The newest note has a repair report on this side, and so has the disk.
     pub fn is_repair_synced(&self, side: Side) -> bool {
-        let repaired = |guards: &Option<Arc<Guards>>| guards.as_ref()?.sides[side].repaired();
+        let repaired = |note: &Option<Packed>| unpack(note.as_ref()?).sides[side].repaired();
         repaired(&self.newest).is_some() && repaired(&self.newest) == repaired(&self.synced)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_note_of_a_fault_takes_a_small_part_of_a_page() {
+        let mut guards: Guards = postcard::from_bytes(&[0; 4096]).unwrap();
+        guards.sides[0].is_guarded = true;
+        let mut notes = Notes::new(None);
+        notes.set(guards);
+        assert!(size_of_val(&*notes.newest.clone().unwrap()) < 256);
+        assert!(notes.begin_write(Time(0)).is_some_and(|written| written.sides == guards.sides));
     }
 }
