@@ -2,7 +2,7 @@
 
 use crate::changes_are_checked::{bypass, put_back};
 use crate::keys::{hand_out, hears, is_shut_out, keys, says, secrets};
-use crate::pushes::{ALL, NOBODY, PUSH, push, start, up, with_load_on_s1};
+use crate::pushes::{ALL, NOBODY, PUSH, install, pole, push, start, up, with_load_on_s1};
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_node::folder::Links;
 use larkspur_node::port::DiskFault;
@@ -93,6 +93,25 @@ fn an_old_copy_of_the_fleet_learns_of_a_revoked_key_from_the_controllers() {
     ["Ada", "Bo"].into_iter().for_each(|key| is_shut_out(&rack, key));
     says(&rack, "keys fleet list", 0, "Ada: operator, revoked");
     assert!(!rack.fleet().join("operators/Ada").exists());
+}
+
+#[test]
+fn a_folder_from_an_old_copy_that_is_copied_in_by_hand_undoes_no_revocation() {
+    let mut rack = up(two_feeders());
+    hand_out(&rack, "Ada", "operator");
+    back_up(&rack);
+    assert_eq!(keys(&rack, "revoke Ada"), NOBODY);
+    eventually(|| ALL.iter().all(|id| pole(&rack, id).join("disk/revoked").exists()));
+    restore(&rack);
+    says(&rack, &PUSH.replace("--push", "--revision 50"), 0, "");
+    for id in ALL {
+        rack.kill(id);
+        install(&mut rack, id);
+    }
+    ALL.iter().for_each(|id| rack.await_ready(id));
+    is_shut_out(&rack, "Ada");
+    assert_eq!(push(&rack, " --revision 51"), NOBODY);
+    says(&rack, "keys fleet list", 0, "Ada: operator, revoked");
 }
 
 #[test]

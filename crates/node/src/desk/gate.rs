@@ -17,6 +17,11 @@ impl Gate {
         Self { secrets: links.operator_secrets().collect(), revoked: links.revoked.clone() }
     }
 
+    pub fn also_shut_to(mut self, revoked: &BTreeSet<u64>) -> Self {
+        self.revoked.extend(revoked);
+        self
+    }
+
     #[cfg(test)]
     pub fn with(secret: Secret) -> Self {
         Self { secrets: vec![secret], revoked: BTreeSet::new() }
