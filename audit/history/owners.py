@@ -17,6 +17,7 @@ from collections import Counter
 from pathlib import Path
 
 TROUBLES = ["kill", "empty", "corrupt", "copy", "copy", "pause", "cut", "slow", "full", "source", "fault"]
+TROUBLES += ["kill", "twice", "twice", "late"]
 ROWS = [("BA", "N", "a1"), ("A1", "a1", "a2"), ("A2", "a2", "a3"), ("X", "a2", "x"), ("T", "a3", "b2")]
 ROWS += [("B1", "b1", "b2"), ("BB", "S", "b1")]
 FEEDERS = {"BA": ["BA", "A1", "A2", "X"], "BB": ["BB", "B1"]}
@@ -152,6 +153,14 @@ class Round:
                 elif disk.exists():
                     copies.setdefault(id, []).append(shutil.copytree(disk, self.folder / f"{id}-{self.now()}"))
                 free[id] = self.now() + 1.5
+            elif kind == "twice":
+                for victim in (id, dice.choice([id, *near]), id):
+                    self.event("kill", switch=victim, for_ms=1)
+                    time.sleep(dice.random() * 0.3)
+            elif kind == "late":
+                self.event(
+                    "slow", between=[id, dice.choice(near)], for_ms=spell + 2000, delay_ms=dice.choice([100, 700])
+                )
             elif kind == "pause":
                 self.event(kind, switch=id, for_ms=spell + 100)
             elif kind == "cut":
@@ -172,7 +181,7 @@ class Round:
         self.began, troubles = time.monotonic(), dice.sample(TROUBLES, dice.randint(1, 4))
         jobs = [(self.crews, it) for it in dice.sample(["a1", "a2", "a2", "a3", "x"], 1) + ["b2"] * dice.randint(0, 1)]
         jobs += [(self.dispatcher, it) for it in FEEDERS] + [(self.trouble, troubles)]
-        jobs += [(self.switcher, it[0]) for it in dice.sample(ROWS, 2)]
+        jobs += [(self.switcher, it[0]) for it in [ROWS[1], dice.choice(ROWS[2:])]]
         try:
             together((job, random.Random(dice.random()), it) for job, it in jobs)
         finally:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""programs.py FOLDER_OF_BINARIES OUT FIRST_SEED SECONDS [FEATURE | PROMISE | no-FEATURE | no-PROMISE]...
+"""programs.py FOLDER_OF_BINARIES OUT FIRST_SEED SECONDS [FEATURE | PROMISE | no-FEATURE | no-PROMISE | tidy]...
 
 Like bursts.py, but each story is an operator's switching program on a small meshed grid: loops within a feeder, two
 switches between the same sections, and spare breakers. Load is first moved by hand, so that flows run backwards.
@@ -176,7 +176,7 @@ def ways_in(grid, closed):
     return ways
 
 
-def lapses(grid, lines):
+def lapses(grid, lines, is_tidied):
     """Judges the latches themselves, so a lapse shows even if no fault comes during it."""
     closed = {it["id"] for it in grid["switches"] if it["normal"] == "closed"}
     feeders = {id: way[0]["id"] for id, way in ways_in(grid, closed).items() if way}
@@ -188,6 +188,10 @@ def lapses(grid, lines):
             (closed.add if it["to"] == "closed" else closed.discard)(it["switch"])
         elif ev in ("latch", "hot_line"):
             (latched.add if it["set"] else latched.discard)((it["switch"], it.get("latch") or it["section"]))
+        elif ev == "command" and it["to"] == "closed":
+            ends = next(switch["ends"] for switch in grid["switches"] if switch["id"] == it["switch"])
+            if any(do == "tag" and subject[2] in ends for subject, do in standing.items()):
+                found.setdefault("BesideTag", f"{it['t']} {it['switch']} is closed beside a tag")
         elif ev == "manual" or do == "new_store" or it.get("all"):
             return found
         elif ev == "event" and "order" in it and do in SUBJECTS:
@@ -220,17 +224,38 @@ def lapses(grid, lines):
     for id, latch in latched if not tags else []:
         if latch == "reclose_block" and id in closed and (id, "hold") not in latched:
             found["BlockLeft"] = f"{id} ends blocked, with no tag"
+    if is_tidied and closed != {it["id"] for it in grid["switches"] if it["normal"] == "closed"}:
+        reasons = [it["detail"] for it in records if it.get("do") == "normalize" and it["ev"] == "refused"]
+        found["Stuck"] = f"{sorted(closed)} {reasons[-1:]}"
     return found
 
 
-def failures(program, folder, grid, scenario):
+def tidying(grid, story):
+    """Lifts everything, closes by hand what the controllers leave, and returns to normal."""
+    events = [it for group in story for it in group]
+    t = max([0] + [it["at_ms"] + it.get("for_ms", 0) for it in events]) + 6000
+    ids = [it["id"] for it in grid["switches"]]
+    breakers = [it for it in ids if it in ("BA", "BB", "BC")]
+    steps = [
+        [{"do": "release", "switch": it} for it in ids] + [{"do": "automation_on", "switch": it} for it in breakers]
+    ]
+    for tag in [it for it in events if it["do"] == "tag"]:
+        steps[0] += [tag | {"do": "untag"}]
+    steps += [[{"do": "repair", "section": it["id"]} for it in grid["sections"]]]
+    steps += [[{"do": "close", "switch": it["id"]}] for it in grid["switches"] if it["normal"] == "closed"]
+    steps += [[{"do": "normalize", "switch": it}] for it in 3 * breakers]
+    return [[it | {"at_ms": t + 8000 * n} for it in step] for n, step in enumerate(steps)]
+
+
+def failures(program, folder, grid, scenario, is_tidied):
     (folder / "out/trace.jsonl").unlink(missing_ok=True)
     found, trace = bursts.failures(program, folder, grid, scenario), folder / "out/trace.jsonl"
-    return found | (lapses(grid, trace.read_text().splitlines()) if trace.exists() else {})
+    return found | (lapses(grid, trace.read_text().splitlines(), is_tidied) if trace.exists() else {})
 
 
 def main(binaries, out, first_seed, seconds, *features):
     bursts.LATE = [it for it in bursts.LATE if it not in features]
+    is_tidied = "tidy" in features
     program, end, seed = str(Path(binaries).resolve() / "larkspur"), time.time() + float(seconds), int(first_seed)
     with tempfile.TemporaryDirectory() as scratch:
         while time.time() < end:
@@ -242,9 +267,10 @@ def main(binaries, out, first_seed, seconds, *features):
             story, settings = make_story(dice, grid, has), {"seed": seed}
             settings |= {"skew_ms": 40, "stamp_ms": 2} if "driver" in has else {}
             settings |= {"network": {"loss": 0.05, "late_share": 0.1, "duplicate": 0.05}} if "lossy" in has else {}
-            play = lambda story, grid=grid, settings=settings: failures(
-                program, Path(scratch), grid, scenario_of(story, settings)
+            whole = lambda story, grid=grid, settings=settings: scenario_of(
+                story + tidying(grid, story) * is_tidied, settings
             )
+            play = lambda story, grid=grid, whole=whole: failures(program, Path(scratch), grid, whole(story), is_tidied)
             for promise in [it for it in play(story) if f"no-{it}" not in features][-2:]:
                 short = story
                 for group in 2 * story[::-1]:
@@ -253,7 +279,7 @@ def main(binaries, out, first_seed, seconds, *features):
                 kept = Path(out, f"{seed}-{promise}")
                 kept.mkdir(parents=True, exist_ok=True)
                 (kept / "grid.json").write_text(json.dumps(grid))
-                (kept / "scenario.json").write_text(json.dumps(scenario_of(short, settings)))
+                (kept / "scenario.json").write_text(json.dumps(whole(short)))
                 needs = [group[len(group) // 2]["do"] for group in short] + [it.upper() for it in has if it in OF_GRID]
                 print(f"{promise} | {seed} | {' '.join(needs)} | {play(short)[promise]}", flush=True)
         print(f"played {seed - int(first_seed)} stories")
