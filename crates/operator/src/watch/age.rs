@@ -1,7 +1,9 @@
 //! How old the statuses may be. Silence means that nothing has changed only while the link is known to work.
 
 use super::{Field, Poll};
-use larkspur_grid::Key;
+use crate::Status;
+use crate::inquiry::Witness;
+use larkspur_grid::{Key, Side};
 use larkspur_mesh::Time;
 use std::mem::take;
 use std::time::Duration;
@@ -11,8 +13,25 @@ const TEST_LINK_EVERY: Duration = Duration::from_millis(200);
 const TEST_GROUPS_EVERY: Duration = Duration::from_millis(600);
 /// A notice may be repeated for under 3 s, and its last few copies may be lost.
 const NOTICES_OUTLAST: Duration = Duration::from_secs(2);
+/// A fit relay's reading is up to 600 ms old when the next comes: its skew, and two polls of a serial line.
+const NEXT_READING_WITHIN: Duration = Duration::from_millis(750);
 
 impl Field {
+    /// A reading that has aged only while it waits for the next is no news, unless anything hints at a change.
+    pub(super) fn bridge_readings(&self, watch: usize, status: &mut Status) {
+        let Some(last) = self.status(watch).filter(|last| last.life == status.life) else { return };
+        let reading = status.reading;
+        let is_waiting = reading.is_old() && reading.behind() < NEXT_READING_WITHIN;
+        let is_disputed = |side: Side| {
+            let differs = |witness: &Witness| witness.voltage() == Some(!reading.sides[side].live);
+            self.testimony(&status.sides[side].id).witnesses.iter().any(differs)
+        };
+        let is_quiet = !reading.event_untold && reading.basis() == last.reading.basis();
+        if is_waiting && is_quiet && !Side::BOTH.into_iter().any(is_disputed) {
+            status.reading.behind_ms = last.reading.behind_ms;
+        }
+    }
+
     /// Each change that is older than this has been fetched, or its controller is silent.
     pub fn age(&self, now: Time) -> Duration {
         let unfetched =

@@ -347,7 +347,7 @@ impl Field {
             (None, None) => (None, polled.is_none()),
             (answer, _) => (answer, true),
         };
-        let update = match (purpose, answer) {
+        let mut update = match (purpose, answer) {
             (Purpose::Order(errand, id, repeat_until), answer) => {
                 *ending = Some(Ending::of(errand, id, answer, now + ORDER_PATIENCE, repeat_until));
                 // A poll under way may have been answered before the move.
@@ -380,7 +380,8 @@ impl Field {
             }
             _ => None,
         };
-        if let Some((update, offset)) = &update {
+        if let Some((update, offset)) = &mut update {
+            self.bridge_readings(watch, &mut update.status);
             self.tell_changes(now, watch, update, *offset);
             self.note_accounts_whole(watch, &update.status, *offset);
             self.follow_outage(now, watch, &update.status);
