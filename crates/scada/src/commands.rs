@@ -1,10 +1,12 @@
 //! Select before operate. A control has one selection or one command at a time, whichever master's it is.
 
+use crate::freezes::Freezes;
 use crate::kind::Verb;
 use crate::station::Master;
 use larkspur_grid::Key;
 use larkspur_mesh::Time;
 use larkspur_operator::FirstAsked;
+use larkspur_port::clock::steady;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -53,7 +55,10 @@ pub struct Instruction {
 }
 
 #[derive(Default)]
-pub struct Commands(BTreeMap<Control, Stage>);
+pub struct Commands {
+    stages: BTreeMap<Control, Stage>,
+    freezes: Freezes,
+}
 
 enum Stage {
     /// `heirs` have started since. The selector's connection may have died unnoticed, so any of them may take over.
@@ -70,23 +75,29 @@ enum Stage {
 }
 
 impl Commands {
+    /// To be called at every turn of the gateway. Returns the date of a select that is read now: a master may operate
+    /// as soon as that is confirmed, on a decision as old as the select.
+    pub fn note_running(&mut self) -> FirstAsked {
+        self.freezes.note_running(FirstAsked::now(), steady())
+    }
+
     pub fn handle(&mut self, now: Time, command: Command) -> Result<Option<Instruction>, Rejection> {
         let Command { from, control, step, state } = command;
         // Whatever a master sends next uses up its selection.
         let selected = self.deselect(now, from, control);
         let on = state?;
-        match self.0.get(&control) {
+        match self.stages.get(&control) {
             Some(Stage::Selected { heirs, .. }) if heirs.contains(&from) => {}
             Some(_) => return Err(Rejection::Busy),
             None => {}
         }
         if step == Step::Select {
-            let (at, until) = (FirstAsked::now(), now + SELECTION_LASTS);
-            self.0.insert(control, Stage::Selected { by: from, on, at, until, heirs: vec![] });
+            let (at, until) = (self.note_running(), now + SELECTION_LASTS);
+            self.stages.insert(control, Stage::Selected { by: from, on, at, until, heirs: vec![] });
             return Ok(None);
         }
         let (_, selected_at) = selected.filter(|&(state, _)| state == on).ok_or(Rejection::NotSelected)?;
-        self.0.insert(control, Stage::Executing { on });
+        self.stages.insert(control, Stage::Executing { on });
         // A command may end only what stood at its select. One that protects outranks all until now.
         let asked = match (control.1, on) {
             (Verb::Command, false) | (Verb::Tag, true) => FirstAsked::now(),
@@ -99,10 +110,10 @@ impl Commands {
 
     /// Ends this master's selection. Returns its state, and when it was made.
     pub fn deselect(&mut self, now: Time, from: Master, control: Control) -> Option<(bool, FirstAsked)> {
-        self.0.retain(|_, stage| !matches!(stage, Stage::Selected { until, .. } if *until <= now));
-        match self.0.get(&control) {
+        self.stages.retain(|_, stage| !matches!(stage, Stage::Selected { until, .. } if *until <= now));
+        match self.stages.get(&control) {
             Some(&Stage::Selected { by, on, at, .. }) if by == from => {
-                self.0.remove(&control).and(Some((on, at)))
+                self.stages.remove(&control).and(Some((on, at)))
             }
             _ => None,
         }
@@ -110,15 +121,15 @@ impl Commands {
 
     /// The state that a command under way has asked for.
     pub fn under_way(&self, control: Control) -> Option<bool> {
-        if let Stage::Executing { on } = self.0.get(&control)? { Some(*on) } else { None }
+        if let Stage::Executing { on } = self.stages.get(&control)? { Some(*on) } else { None }
     }
 
     pub fn finish(&mut self, control: Control) {
-        self.0.remove(&control);
+        self.stages.remove(&control);
     }
 
     pub fn start(&mut self, master: Master) {
-        for stage in self.0.values_mut() {
+        for stage in self.stages.values_mut() {
             if let Stage::Selected { heirs, .. } = stage {
                 heirs.push(master);
             }
@@ -126,7 +137,7 @@ impl Commands {
     }
 
     pub fn forget(&mut self, master: Master) {
-        self.0.retain(|_, stage| match stage {
+        self.stages.retain(|_, stage| match stage {
             Stage::Selected { by, heirs, .. } => {
                 heirs.retain(|&heir| heir != master);
                 *by != master
@@ -161,6 +172,22 @@ mod tests {
             let asked = send(Step::Operate).unwrap().asked;
             assert!(asked < between);
             assert_eq!(asked == asked.selected(), protects);
+        }
+    }
+
+    #[test]
+    fn a_close_whose_select_waited_in_a_freeze_is_older_than_all_that_came_meanwhile_and_an_open_is_not() {
+        for on in [true, false] {
+            let mut commands = Commands::default();
+            commands.note_running();
+            std::thread::sleep(Duration::from_millis(300));
+            let meanwhile = FirstAsked::ago(Duration::from_millis(150));
+            commands.note_running();
+            let (from, control) = (crate::tests::master(1), (Key::of("N1"), Verb::Command));
+            let [_, operated] = [Step::Select, Step::Operate].map(|step| {
+                commands.handle(Time(0), Command { from, control, step, state: Ok(on) }).unwrap()
+            });
+            assert_eq!(operated.unwrap().asked < meanwhile, on);
         }
     }
 }

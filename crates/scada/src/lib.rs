@@ -6,6 +6,7 @@ mod commands;
 mod conditions;
 mod database;
 mod dnp3;
+mod freezes;
 mod gateway;
 mod iec104;
 mod kind;

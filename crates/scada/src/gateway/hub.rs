@@ -55,6 +55,7 @@ impl<S: Station> Hub<S> {
     }
 
     pub fn spread_news(&mut self) {
+        self.station.database().commands.note_running();
         self.field.drop_old_statuses(monotonic());
         for news in std::mem::take(&mut self.field.news) {
             match news {
