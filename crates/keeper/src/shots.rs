@@ -1,5 +1,5 @@
 //! Keeps protection's shots for the log. One can be over before a driver has told of it, or come while the controller is
-//! down, but the relay counts its trip.
+//! down, but the relay counts its trip. A reclose that an open has undone leaves that open's interruption.
 
 use larkspur_grid::Position;
 use larkspur_mesh::{Automation, Command, Contacts, Effect, Reading};
@@ -8,6 +8,8 @@ use larkspur_mesh::{Automation, Command, Contacts, Effect, Reading};
 pub struct Shots {
     /// Where the contacts last rested, and the count of trips then.
     rest: Option<(Position, u8)>,
+    /// The last reading with the contacts at rest.
+    rest_reading: Option<Reading>,
     /// A close has been commanded, and nothing has shown what came of it.
     is_closing: bool,
     /// The count has shown that close, before the protocol has.
@@ -44,9 +46,11 @@ impl Shots {
 
     fn count_unseen(&mut self, reading: &Reading) -> u8 {
         let Contacts::At(position) = reading.contacts else { return 0 };
+        let before = self.rest_reading.replace(*reading);
         let Some((was_at, trips)) = self.rest.replace((position, reading.trips)) else { return 0 };
         let is_one_shown = (was_at, position) == (Position::Closed, Position::Open);
-        reading.trips.wrapping_sub(trips).saturating_sub(is_one_shown.into())
+        let is_one_undone = before.is_some_and(|before| reading.has_undone_a_reclose(&before));
+        reading.trips.wrapping_sub(trips).saturating_sub(is_one_shown.into()).max(is_one_undone.into())
     }
 }
 
@@ -54,6 +58,7 @@ impl Shots {
 mod tests {
     use super::*;
     use Position::{Closed, Open};
+    use larkspur_mesh::{Cause, Interruption};
 
     const CLOSE: Effect = Effect::Command(Command::Move(Closed));
 
@@ -99,5 +104,21 @@ mod tests {
         let found = || Some(Effect::ClosedUnseen);
         assert_eq!(pairs([(Open, 0, Some(CLOSE)), (Open, 2, found())]), [0, 2]);
         assert_eq!(pairs([(Open, 0, Some(CLOSE)), (Open, 1, None), (Open, 1, found())]), [0, 1, 0]);
+    }
+
+    #[test]
+    fn a_reclose_that_an_open_undid_is_a_pair_of_moves_and_a_lockout_is_none() {
+        let opened_by = |cause| {
+            let it = Interruption { cause, fed: None, counts: [0, 1], after_fault: false, repeated: false };
+            Reading { interruption: Some(it), ..Reading::resting(Contacts::At(Open), false) }
+        };
+        let dead_time = Reading { reclosing: true, ..opened_by(Cause::Protection) };
+        for (cause, pairs) in [(Cause::Command, 1), (Cause::Protection, 0)] {
+            let (mut shots, mut effects, end) = (Shots::default(), Vec::new(), opened_by(cause));
+            for reading in [dead_time, Reading { contacts: Contacts::Travelling, ..dead_time }, end, end] {
+                shots.follow(&reading, &mut effects);
+            }
+            assert_eq!(effects.len(), pairs);
+        }
     }
 }

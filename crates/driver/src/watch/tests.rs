@@ -520,6 +520,21 @@ fn an_open_in_a_dead_time_is_under_way_until_the_relay_has_locked_out() {
 }
 
 #[test]
+fn an_open_that_meets_a_reclose_leaves_the_position_in_doubt_and_then_shows_the_reclose() {
+    for opens_at in [1930, 2000, 2400] {
+        with_every_lag(&[&FIRST_TRIP[..], &[(1890, Reclose), (opens_at, Panel)]].concat(), |bench| {
+            let dead_time = bench.run_until(1880);
+            bench.command(Open);
+            let meanwhile = bench.run_until(2300);
+            (opens_at < 2300 || meanwhile.contacts_in_doubt) && {
+                let end = bench.run_until(3500);
+                end.has_undone_a_reclose(&dead_time) && !end.contacts_in_doubt
+            }
+        });
+    }
+}
+
+#[test]
 fn a_trip_just_after_a_dip_is_protection_s() {
     let steps = [(1000, Supply(false)), (1100, Supply(true)), (1100, Current(true)), (1180, LOCKOUT)];
     with_every_lag(&steps, |bench| cause(&bench.run_until(2000)) == Some(Cause::Protection));
