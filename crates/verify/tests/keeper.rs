@@ -596,3 +596,21 @@ fn a_new_store_holds_a_switch_whose_open_was_on_its_way() {
         assert!(guard.stands_at_end_of(trial), "seed {seed}, {stamp_ms:?}");
     }
 }
+
+#[test]
+fn a_suspect_for_a_lost_record_is_cleared_only_by_a_repair() {
+    let lost = [kill([1400, 4400], "BA", "kept"), event(1400, "BA", r#""do": "new_store""#)];
+    let grid = lone_breaker();
+    let (source, section) = (&grid.sources()[0].id, &grid.sections()[0].id);
+    let outage = format!(r#"{{"at_ms": 3600, "do": "source_off", "source": "{source}", "for_ms": 6000}}"#);
+    let repair = format!(r#"{{"at_ms": 8000, "do": "repair", "section": "{section}"}}"#);
+    let restart = kill([9000, 11_000], "BA", "kept");
+    for (meanwhile, is_cleared) in [(None, false), (Some(restart), false), (Some(repair), true)] {
+        let events = Vec::from_iter(lost.iter().chain([&outage]).chain(&meanwhile).cloned());
+        let outcome = trial_on(grid.clone(), &events).run(engine::<Healer>());
+        assert_eq!(outcome.failure, None, "{meanwhile:?}");
+        let has = |is_it: fn(&Ev) -> bool| outcome.records.iter().any(|record| is_it(&record.ev));
+        assert!(has(|ev| matches!(ev, Ev::Refused(it) if it.detail.starts_with("A fault is suspected"))));
+        assert_eq!(has(|ev| matches!(ev, Ev::Cleared { .. })), is_cleared, "{meanwhile:?}");
+    }
+}

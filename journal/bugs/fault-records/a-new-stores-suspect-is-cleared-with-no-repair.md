@@ -1,7 +1,15 @@
-# A new store's suspect is cleared with no repair
+# A new store's suspect was cleared with no repair
 
 **Found by** the swarm: `stores` 8100872.
 
-**Cause.** The suspect that stands for a lost record is latched as a verdict is. When the source comes back through the closed breaker, the latch ends with a `cleared`.
+**How it showed.** A breaker with a new store started while its source was off, and named its section as a suspect. When the source came back it said `cleared`, though nobody had reported a repair.
 
-**Still open.** No fix was tried. [Its test](../../../known-issues/provisioning/a-new-stores-suspect-is-cleared-with-no-repair/about.txt) has the trace and a way to fix it.
+**Cause.** The suspect that stands for a lost record is latched as a verdict is, and the end of that latch was always announced.
+
+**Fix.** The section knows when the latch stands only for a lost record, and its end is then told only after a repair report. A start reads that from the memo. Nothing that blocks a close has changed.
+
+**Not done.** The memo has no bit left for this. A restart just after the voltage has come back, and after the memo has been written again, can still say `cleared`.
+
+**Test.** `a_suspect_for_a_lost_record_is_cleared_only_by_a_repair` failed before.
+
+**Cost.** None.
