@@ -18,6 +18,17 @@ impl Slice {
         Side::BOTH.into_iter().all(|side| self.shape(side) == other.shape(side))
     }
 
+    /// In `later`, a switch round one of its two sections recloses that doesn't in this slice, as after an `unbypass`.
+    pub fn lacks_a_recloser_of(&self, later: &Slice) -> bool {
+        later.reclosers().any(|new| self.reclosers().all(|known| known != new))
+    }
+
+    fn reclosers(&self) -> impl Iterator<Item = Key> {
+        let edges = self.neighbours.iter().filter_map(|other| other.edge).chain([self.own]);
+        let edges = edges.map(|edge| &self.domain.edges[usize::from(edge)]);
+        edges.filter(|edge| !edge.reclose_ms.is_empty()).map(|edge| edge.key)
+    }
+
     fn normal_feeder(&self, side: Side) -> Option<Key> {
         let feeder = normal_feeders(&self.domain)[usize::from(self.edge().ends[side])]?;
         Some(self.domain.edges[usize::from(feeder)].key)

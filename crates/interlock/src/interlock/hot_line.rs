@@ -195,7 +195,8 @@ impl Interlock {
     }
 
     pub(super) fn tags(&self) -> Tags<'_> {
-        let at_rest = !matches!(self.stance(), Stance::Closing | Stance::Moving);
+        let at_rest =
+            !matches!(self.stance(), Stance::Closing | Stance::Moving) && !self.has_unknown_recloser;
         Tags {
             sections: &self.sections,
             feeds: self.feeds(),
