@@ -789,7 +789,7 @@ class Judge:
         is_his = lambda row, holder: (
             row["whose"] == "unknown"
             if holder == UNKNOWN
-            else row["whose"] not in ("unknown", "relay") and row["holder"] == holder
+            else row["whose"] in ("named", "unnamed") and row["holder"] == holder
         )
         for order in self.orders:
             if (
