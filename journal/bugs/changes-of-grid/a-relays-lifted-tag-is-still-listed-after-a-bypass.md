@@ -10,4 +10,4 @@
 
 **Cost.** None. Its own tag now also ends at the panel while a controller above is unheard since a restart.
 
-**Left.** A cover from a relay above the bypassed switch still lasts until the inherited tag is lifted, and is told as a relay's: `known-issues/admin/a-tag-from-further-up-is-still-listed-after-a-bypass`.
+**Left.** A cover from a relay above the bypassed switch still lasts until the inherited tag is lifted, and is [told as that tag](../tags-and-latches/a-tag-from-further-up-is-still-listed-after-a-bypass.md).

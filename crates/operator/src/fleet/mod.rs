@@ -2,6 +2,7 @@
 
 mod condition;
 mod groups;
+mod kept_covers;
 mod lost_blocks;
 mod monitor;
 mod passing;

@@ -164,6 +164,26 @@ fn a_tag_is_shown_at_a_controller_that_a_bypass_has_not_reached() {
 }
 
 #[test]
+fn a_cover_that_no_panel_has_is_told_as_the_tag_of_unknown_holders_that_keeps_it() {
+    let kept = "n2 is tagged by the unknown holders of n1, whose tag is handed on at N1.";
+    let relays = "n2 is tagged by a relay further up, whose own tag is handed on at N1.";
+    for (panel_above, told) in [(Some(false), kept), (Some(true), relays), (None, relays)] {
+        let mut scene = Scene::normal();
+        scene.status(N1).sides.iter_mut().for_each(|side| side.tag = Some(Tag::InForce));
+        scene.status(N1).sides[0].holders = vec![Card::blank(Holder::Unknown)];
+        match panel_above {
+            Some(is_set) => scene.status(BN).reading.sides[1].panel_tag = is_set,
+            None => scene.statuses[BN] = None,
+        }
+        let statuses = scene.statuses.iter().map(Option::as_ref).collect();
+        let survey = Survey { grid: &scene.grid, statuses };
+        assert!(survey.tags().to_string().contains(told), "{}", survey.tags());
+        let shown = survey.conditions(Subject::Section(1));
+        assert!(shown.iter().any(|it| it.detail.contains(&told["n2 ".len()..])), "{shown:?}");
+    }
+}
+
+#[test]
 fn a_parallel_stands_until_one_of_its_switches_is_known_to_be_open() {
     let mut scene = Scene::normal();
     scene.set(T, Position::Closed, [true; 2]);

@@ -2,7 +2,7 @@
 
 use super::{Testimony, Witness, text};
 use jiff::Timestamp;
-use larkspur_grid::{Card, Holder, Label};
+use larkspur_grid::{Card, Holder, Label, Side};
 use larkspur_mesh::Tag;
 use serde::Serialize;
 use std::fmt;
@@ -15,6 +15,8 @@ pub enum Whose {
     Unknown,
     /// A relay's own, set at its panel here or further up.
     Relay,
+    /// No relay above has one, but a tag of unknown holders stands for one that may have left the grid.
+    Kept,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -29,6 +31,9 @@ pub struct TagRow {
     pub confirmed: bool,
     /// It is the tag of a relay further up, and `switch` only hands it on.
     pub handed_on: bool,
+    /// The section whose tag of unknown holders keeps it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kept_by: Option<String>,
 }
 
 impl Testimony<'_> {
@@ -46,6 +51,11 @@ impl Witness<'_> {
         tags.map(|tag| TagRow { section: section.to_owned(), confirmed: false, ..tag }).collect()
     }
 
+    /// Its switch has a tag on that side, or hands one on.
+    pub(crate) fn binds(&self, side: Side) -> bool {
+        self.status.sides[side].tag.is_some_and(|tag| tag != Tag::Copy)
+    }
+
     pub(crate) fn tags(&self) -> Vec<TagRow> {
         let says = self.says();
         let row = |whose, card: Card| TagRow {
@@ -57,13 +67,14 @@ impl Witness<'_> {
             since: card.hung_ms.and_then(|ms| Timestamp::from_second((ms / 1000) as i64).ok()),
             confirmed: says.confirms(card.holder),
             handed_on: false,
+            kept_by: None,
         };
         let mut rows = Vec::from_iter(says.holders.iter().map(|&card| match card.holder {
             Holder::Named(_) => row(Whose::Named, card),
             Holder::Unnamed => row(Whose::Unnamed, card),
             Holder::Unknown => row(Whose::Unknown, card),
         }));
-        let binds = self.status.sides.each_ref().map(|side| side.tag.is_some_and(|tag| tag != Tag::Copy));
+        let binds = Side::BOTH.map(|side| self.binds(side));
         let is_at_panel = self.status.reading.sides[self.side].panel_tag;
         let is_listed = match is_at_panel {
             // One that covers neither side, as at a tie, is listed on both.
@@ -95,6 +106,10 @@ impl fmt::Display for TagRow {
                 f.write_str("a relay further up, whose own tag is handed on")
             }
             (Whose::Relay, _) => f.write_str("a relay's own panel"),
+            (Whose::Kept, _) => {
+                let section = text::plain(self.kept_by.as_deref().unwrap_or_default());
+                write!(f, "the unknown holders of {section}, whose tag is handed on")
+            }
         }?;
         write!(f, " at {}", text::plain(&self.switch))?;
         self.reference.iter().try_for_each(|it| write!(f, ", reference {:?}", it.as_str()))?;

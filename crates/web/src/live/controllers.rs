@@ -291,6 +291,7 @@ mod tests {
         let ending_if_n2_has = |name: &str| {
             let tag = TagRow {
                 handed_on: false,
+                kept_by: None,
                 section: "n2".into(),
                 switch: "N2".into(),
                 whose: larkspur_operator::inquiry::Whose::Named,
