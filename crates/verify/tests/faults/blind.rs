@@ -245,3 +245,23 @@ fn a_blind_switch_that_opens_in_an_island_leaves_its_supply_only_in_doubt() {
         }
     }
 }
+
+#[test]
+fn a_blind_switch_that_cuts_a_fault_off_from_an_island_does_not_close_onto_it() {
+    let switches = "BA N a1 5000; A1 a1 a2; T a2 b1; BB S b1 5000; X a2 x";
+    let grid = grid("N; S", "a1 100; a2 100 der_kw=300; x 100; b1 100", switches);
+    let openings = ["3150 hand_open", "4000 hand_open", "4800 hand_open", "3400 open"];
+    for (opening, gear) in
+        openings.iter().flat_map(|it| [(it, Gear::Direct), (it, Gear::Polled), (it, Gear::Logged)])
+    {
+        let script = format!(
+            "0 solar section=a2 kw=50 island_ms=2000; 0 blind switch=X known=true; 3000 fault section=x;
+             {opening} switch=X; 9000 release switch=X; 14000 repair section=x"
+        );
+        (0..20).into_par_iter().for_each(|seed| {
+            let closes = story(&grid, gear, seed, &script, 20_000).moves("X", Closed);
+            assert!(closes.iter().all(|&at| at > 14_000.0), "{gear:?}, seed {seed}, {script}");
+            assert!(gear != Gear::Direct || closes.len() == 1, "seed {seed}, {script}");
+        });
+    }
+}
