@@ -3,9 +3,9 @@
 //! | bits | what |
 //! | --- | --- |
 //! | 0 to 7, 8 to 15 | the marks of side A, and of side B |
-//! | 16 to 18, 19 to 21 | on watch: the first three marks that each side has in hand. Otherwise the last two of its own, which only an open switch has |
+//! | 16 to 18, 19 to 21 | on watch: the first three marks that each side has in hand. Otherwise three more of its own, which only an open switch has |
 //! | 22, 23 | it saw the last voltage; it is on watch |
-//! | 24 to 55 | on watch: a hash of the driver's counts. Otherwise, with bit 22, its count of spells of load |
+//! | 24 to 55 | on watch: a hash of the driver's counts. Otherwise, with bit 22, its count of spells of load. Without, 24 and 27 go with 16 to 21, as a fourth mark |
 //! | 56 to 63 | the format |
 
 use larkspur_grid::Side;
@@ -47,8 +47,12 @@ pub struct Marks {
     pub may_be_part_fed: bool,
     /// This side is live, and that was so of its last outage. It says nothing of the next.
     pub was_part_fed: bool,
+    /// That was so of some outage since the switch opened.
+    pub was_once_part_fed: bool,
     /// Its own opening darkened this side. The driver has no record of that, if generation held the side up.
     pub began_outage: bool,
+    /// This side's voltage has outlasted the opening by more than any island could.
+    pub was_supplied: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -108,11 +112,15 @@ impl Marks {
     }
 
     fn open_bits(self) -> u64 {
-        u64::from(self.was_part_fed) | u64::from(self.began_outage) << 1
+        let flags =
+            [self.was_part_fed, self.began_outage, self.was_supplied, self.was_once_part_fed].map(u64::from);
+        flags[0] | flags[1] << 1 | flags[2] << 2 | flags[3] << 8
     }
 
     fn with_open_bits(self, bits: u64) -> Marks {
-        Marks { was_part_fed: bits & 1 == 1, began_outage: bits >> 1 & 1 == 1, ..self }
+        let [was_part_fed, began_outage, was_supplied, was_once_part_fed] =
+            [0, 1, 2, 8].map(|at| bits >> at & 1 == 1);
+        Marks { was_part_fed, began_outage, was_supplied, was_once_part_fed, ..self }
     }
 }
 
@@ -170,6 +178,11 @@ mod tests {
         let open =
             Saved { marks: [Marks { was_part_fed: true, ..a }, Marks { began_outage: true, ..b }], ..held };
         assert_eq!((open.encode(), Saved::decode(open.encode())), (0x0100_0000_0011_2205, Some(open)));
+        let stood = Saved {
+            marks: [Marks { was_supplied: true, ..a }, Marks { was_once_part_fed: true, ..b }],
+            ..held
+        };
+        assert_eq!((stood.encode(), Saved::decode(stood.encode())), (0x0100_0000_0804_2205, Some(stood)));
     }
 
     #[test]

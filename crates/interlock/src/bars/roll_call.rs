@@ -27,16 +27,27 @@ pub struct RollCall {
     pub awaited: Option<Key>,
     /// It stands open, and no held line runs on through it. A call needs no answer from it.
     pub ends_line: bool,
-    /// Part of the last outage was fed, so a call round the line needs its answer all the same.
-    pub was_part_fed: bool,
+    pub part_fed: PartFed,
 }
 
-/// Of a section's last outage.
+/// The newest outage of which an open switch knows that part was fed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum PartFed {
+    #[default]
+    Never,
+    /// So a call round the line needs its answer, even if it ends the line.
+    LastOutage,
+    Once,
+}
+
+/// Of a section's last outage, unless it says otherwise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Finding {
     PartWasFed,
     /// So no hold darkened it.
     FellWithSource,
+    /// In any outage. That settles the call only if its line has gone dark again since the hold.
+    PartWasOnceFed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,14 +1,15 @@
 //! Its part in the roll call that follows a hold. `crate::bars::roll_call` has the rule.
 
 use super::Interlock;
+use crate::bars::OpenFor;
 use crate::bars::marks::Warned;
-use crate::bars::roll_call::{Call, Finding, MOST_CALLS, OwnCalls, RollCall, Way, dead_ends};
+use crate::bars::roll_call::{Call, Finding, MOST_CALLS, OwnCalls, PartFed, RollCall, Way, dead_ends};
 use crate::evidence::interruption::{is_back_from_loss_of_supply, is_darkened_by_opening, outlasts_supply};
-use crate::members::Member;
+use crate::members::{LEAP, Member};
 use crate::need::Blocks;
 use crate::switch::Stance;
 use larkspur_grid::{Key, Side};
-use larkspur_switchgear::{Cause, Reading};
+use larkspur_switchgear::{Cause, Interruption, Reading};
 
 impl Interlock {
     /// A hold darkened this side and has ended, and it can't yet tell that no part of that line has been fed.
@@ -35,12 +36,20 @@ impl Interlock {
             let began_outage = self.bars.marks[side].began_outage || is_darkened_by_opening(reading, side);
             self.bars.marks[side].began_outage =
                 began_outage && self.site.slice.has_generation && self.stance() == Stance::Open;
-            self.call_own_roll(side, reading);
+            let has_stood = self.bars.open_for == OpenFor::Long && self.is_unbroken(side, reading);
+            self.bars.marks[side].was_supplied = (self.bars.marks[side].was_supplied || has_stood)
+                && self.site.slice.has_generation
+                && self.stance() == Stance::Open;
         }
+        Side::BOTH.into_iter().for_each(|side| self.call_own_roll(side, reading));
         let mut said = Side::BOTH.map(|side| RollCall {
             calls: self.own_calls(side),
             ends_line: self.ends_line(side),
-            was_part_fed: self.bars.marks[side].was_part_fed,
+            part_fed: match self.bars.marks[side] {
+                marks if marks.was_part_fed => PartFed::LastOutage,
+                marks if marks.was_once_part_fed => PartFed::Once,
+                _ => PartFed::Never,
+            },
             ..RollCall::default()
         });
         for side in Side::BOTH {
@@ -58,6 +67,9 @@ impl Interlock {
                     && self.fell_with_source(beyond, heard.id, reading)
                 {
                     said[side].settled.push((heard.id, Finding::FellWithSource));
+                }
+                if heard.way == Way::Round && onward.is_some() && self.was_once_part_fed(beyond, heard.id) {
+                    said[side].settled.push((heard.id, Finding::PartWasOnceFed));
                 }
                 let is_denied_beyond = onward.is_some() && self.is_denied(beyond, heard.id);
                 if heard.way == Way::Round && (is_denied_beyond || self.was_part_fed(side)) {
@@ -101,7 +113,9 @@ impl Interlock {
             && round.is_some_and(|id| self.fell_with_source(side.other(), id, reading));
         let is_answered = self.yet_to_answer(side, down, Way::Down).is_empty()
             && round.is_none_or(|id| self.yet_to_answer(side.other(), id, Way::Round).is_empty());
-        if round.is_some_and(|id| self.is_denied(side.other(), id)) {
+        let was_fed_before =
+            |id| self.has_fallen_again(side.other(), reading) && self.was_once_part_fed(side.other(), id);
+        if round.is_some_and(|id| self.is_denied(side.other(), id) || was_fed_before(id)) {
             self.forgo_leave(side);
         } else if was_never_held || is_answered {
             (self.bars.own_calls[side], self.bars.marks[side].owes_roll_call) = (None, false);
@@ -111,17 +125,49 @@ impl Interlock {
     /// Leave that has come through dark line was given after the held switch's own call, which covered every branch.
     fn begin_own_calls(&mut self, side: Side, reading: &Reading) -> OwnCalls {
         let above = &self.sections[side.other()];
-        let has_been_lit = above.live || self.has_been_live_since_parting(side.other(), reading);
+        let has_been_lit = above.live
+            || self.has_been_live_since_parting(side.other(), reading)
+            || self.has_fallen_again(side.other(), reading);
         let calls_round = has_been_lit && above.bus.is_none() && self.was_inside_outage(reading);
         OwnCalls { down: self.fresh_id(side), round: calls_round.then(|| self.fresh_id(side)) }
     }
 
-    /// Its two sides last went dark together. The switch whose opening began an outage is the end of that line.
+    /// Its two sides last lost their supply together. The switch whose opening began an outage is the end of that line.
     fn was_inside_outage(&self, reading: &Reading) -> bool {
         let began_outage = self.bars.marks.iter().any(|marks| marks.began_outage);
-        reading
+        let fell_together = reading
             .interruption
-            .map_or(self.site.normal_feed().is_some() && !began_outage, |it| it.cause == Cause::Supply)
+            .map_or(self.site.normal_feed().is_some() && !began_outage, |it| it.cause == Cause::Supply);
+        fell_together || Side::BOTH.into_iter().any(|fed| self.may_have_opened_in_island(fed, reading))
+    }
+
+    /// Its opening darkened this side, and the voltage that it left on the other did not last.
+    fn may_have_opened_in_island(&self, fed: Side, reading: &Reading) -> bool {
+        // In an island the driver may not know which way the power went.
+        let may_have_fed = |it: Interruption| it.fed.map_or(!self.bars.marks[fed].spared, |it| it == fed);
+        let has_cut = |it: Interruption| may_have_fed(it) && it.cause != Cause::Protection;
+        self.site.slice.has_generation
+            && self.stance() == Stance::Open
+            && self.sections[fed.other()].bus.is_none()
+            && reading.interruption.map_or(self.bars.marks[fed].began_outage, has_cut)
+            && !self.bars.marks[fed.other()].was_supplied
+            && !self.is_unbroken(fed.other(), reading)
+    }
+
+    fn is_unbroken(&self, side: Side, reading: &Reading) -> bool {
+        reading.sides[side].live && self.changes_since_interruption(side, reading) == 0
+    }
+
+    /// Where the driver has none, it counts from when it first read itself open.
+    fn changes_since_interruption(&self, side: Side, reading: &Reading) -> u32 {
+        let since = |it: Interruption| reading.sides[side].changes.wrapping_sub(it.counts[side]);
+        reading.interruption.map_or(self.bars.watch.changes_since_parting(reading, side), since)
+    }
+
+    /// This side has come back since the interruption, and gone dark again. So its last outage is not the one in question.
+    fn has_fallen_again(&self, side: Side, reading: &Reading) -> bool {
+        let least = 2 + u32::from(reading.sides[side].live);
+        (least..LEAP).contains(&self.changes_since_interruption(side, reading))
     }
 
     /// Its last interruption came from this side, and every switch from there to a source saw that source go.
@@ -140,6 +186,12 @@ impl Interlock {
             .members
             .others()
             .any(|(_, it)| it.status.roll_call.settled.contains(&(id, Finding::PartWasFed)))
+    }
+
+    /// The members say so unasked, so even one whose answer is not needed has told of it.
+    fn was_once_part_fed(&self, side: Side, id: u32) -> bool {
+        let mut said = self.sections[side].members.others().map(|(_, it)| &it.status.roll_call);
+        said.any(|it| it.part_fed != PartFed::Never || it.settled.contains(&(id, Finding::PartWasOnceFed)))
     }
 
     /// Each call once, as the member that is nearest to its start makes it.
@@ -228,7 +280,7 @@ impl Interlock {
             let has_more_to_tell = match way {
                 Way::Down => false,
                 Way::Up => has_bar,
-                Way::Round => member.status.roll_call.was_part_fed,
+                Way::Round => member.status.roll_call.part_fed == PartFed::LastOutage,
             };
             let is_off_the_line = member.status.roll_call.ends_line && !has_more_to_tell;
             dead_ends.contains(&member.name) || (is_off_the_line && is_last_word)

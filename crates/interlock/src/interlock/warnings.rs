@@ -122,6 +122,8 @@ impl Interlock {
             self.bars.marks[side].was_part_fed = (marks.may_be_part_fed || marks.was_part_fed)
                 && self.sections[side].live
                 && self.stance() == Stance::Open;
+            self.bars.marks[side].was_once_part_fed = self.stance() == Stance::Open
+                && (marks.was_once_part_fed || self.bars.marks[side].was_part_fed || self.is_part_fed(side));
             self.bars.marks[side].may_be_part_fed =
                 self.is_part_fed(side) || self.bars.expects_feed_beyond[side].is_some();
         }
