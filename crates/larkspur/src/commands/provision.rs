@@ -60,6 +60,26 @@ fn beside_trouble(grid: &Grid, running: &mut Monitor, fleet: &Fleet) -> Vec<Stri
     across_open_points(grid, |id| named.contains(id))
 }
 
+/// This copy has no record of the other's bypasses, so it goes by the controllers that run without a switch.
+fn refuse_to_end_unknown_bypasses(grid: &Grid, running: &mut Monitor) -> miette::Result<()> {
+    running.report();
+    let id = |switch: usize| &grid.switches()[switch].id;
+    let is_left_out = |&switch: &usize| {
+        let around = grid.neighbours(switch).into_iter();
+        let lists = Vec::from_iter(around.filter_map(|other| running.neighbours_by_another_copy(id(other))));
+        running.roster.find(id(switch)).is_some()
+            && !lists.is_empty()
+            && !lists.iter().any(|list| list.contains(id(switch)))
+    };
+    let ended = Vec::from_iter((0..grid.switches().len()).filter(is_left_out).map(id));
+    miette::ensure!(
+        ended.is_empty(),
+        "nothing was written, because the controllers round {ended:?} run without them; push the grid that they run \
+         first, with each bypassed switch marked as manual"
+    );
+    Ok(())
+}
+
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let grid = Grid::load(&args.grid).into_diagnostic()?;
     let addresses = read_addresses(&args.addresses, &grid).into_diagnostic()?;
@@ -68,7 +88,10 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     refuse_to_end_bypasses(&grid, &fleet).into_diagnostic()?;
     let may_lose_line = args.revision.is_some() && !across_open_points(&grid, |_| true).is_empty();
     // Once the files are rewritten, they no longer reach the controllers that leave.
-    let mut running = (args.push || may_lose_line).then(|| Monitor::open(&args.out));
+    let mut running = (args.push || args.revision.is_some()).then(|| Monitor::open(&args.out));
+    if let (Some(Ok(running)), Some(_)) = (&mut running, args.revision) {
+        refuse_to_end_unknown_bypasses(&grid, running)?;
+    }
     let adopters = match &mut running {
         Some(Ok(running)) if may_lose_line => beside_trouble(&grid, running, &fleet),
         _ => Vec::new(),

@@ -96,6 +96,16 @@ fn an_old_copy_of_the_fleet_learns_of_a_revoked_key_from_the_controllers() {
 }
 
 #[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn an_old_copy_of_the_fleet_ends_no_bypass() {
+    let mut rack = up(two_feeders());
+    back_up(&rack);
+    bypass(&mut rack, "N1");
+    restore(&rack);
+    says(&rack, &format!("{PUSH} --revision 50"), 2, "round [\"N1\"] run without");
+}
+
+#[test]
 fn a_folder_from_an_old_copy_that_is_copied_in_by_hand_undoes_no_revocation() {
     let mut rack = up(two_feeders());
     hand_out(&rack, "Ada", "operator");
