@@ -598,7 +598,7 @@ fn a_new_store_holds_a_switch_whose_open_was_on_its_way() {
 }
 
 #[test]
-fn a_suspect_for_a_lost_record_is_cleared_only_by_a_repair() {
+fn a_suspect_for_a_lost_record_says_so_and_is_cleared_only_by_a_repair() {
     let lost = [kill([1400, 4400], "BA", "kept"), event(1400, "BA", r#""do": "new_store""#)];
     let grid = lone_breaker();
     let (source, section) = (&grid.sources()[0].id, &grid.sections()[0].id);
@@ -610,7 +610,26 @@ fn a_suspect_for_a_lost_record_is_cleared_only_by_a_repair() {
         let outcome = trial_on(grid.clone(), &events).run(engine::<Healer>());
         assert_eq!(outcome.failure, None, "{meanwhile:?}");
         let has = |is_it: fn(&Ev) -> bool| outcome.records.iter().any(|record| is_it(&record.ev));
-        assert!(has(|ev| matches!(ev, Ev::Refused(it) if it.detail.starts_with("A fault is suspected"))));
+        assert!(has(|ev| matches!(ev, Ev::Refused(it) if it.detail.contains("was lost"))));
         assert_eq!(has(|ev| matches!(ev, Ev::Cleared { .. })), is_cleared, "{meanwhile:?}");
+    }
+}
+
+#[test]
+fn an_old_store_that_lacks_a_deposit_confirms_no_open_while_its_close_may_land() {
+    for (seed, disk) in (0..20).flat_map(|seed| [(seed, "kept"), (seed, "old")]) {
+        let mut trial = trial(&[
+            event(0, "A3", HOLD.set),
+            event(2000, "A3", r#""do": "sluggish", "delay_ms": 8000"#),
+            event(3000, "A3", CLOSE),
+            Guard { switch: "A3", ..HOLD }.replace(3400, "old", disk),
+            event(6000, "A3", HOLD.set),
+        ]);
+        trial.scenario.seed = seed;
+        let records = trial.run(engine::<Healer>()).records;
+        let lands = records.iter().find(|it| matches!(it.ev, Ev::Position { to: Position::Closed, .. }));
+        let meanwhile = 6000.0..lands.expect("the close lands").t;
+        let mut answers = records.iter().filter(|it| meanwhile.contains(&it.t));
+        assert!(!answers.any(|it| matches!(it.ev, Ev::Served { .. })), "seed {seed}, {disk} disk");
     }
 }
