@@ -8,5 +8,6 @@ mod blind;
 mod dates;
 mod partings;
 mod repairs;
+mod restarts;
 mod slow;
 mod story;
