@@ -3,7 +3,8 @@
 
 Plays the same stories on two builds in the simulator, and shrinks those in which only the new one breaks a promise or
 ends with a section dark, on three seeds. The new build's checker judges both.
-Styles: bursts, leads, holds, sensors, room, islands. A broken safety promise is kept even if both builds break it.
+Styles: bursts, leads, holds, sensors, room, islands, outages, blind.
+A broken safety promise is kept even if both builds break it.
 """
 
 import json
@@ -122,6 +123,49 @@ def island_story(dice, grid):
     return story
 
 
+def outage_story(dice, grid, style):
+    """Openings just after an outage has begun, closes of ties, second outages, and then every lift."""
+    own = [it for it in grid["switches"] if any(end[0] in "ax" for end in it["ends"])]
+    closed = [it for it in own if it["normal"] == "closed"]
+    ties = [it["id"] for it in own if it["normal"] == "open"]
+    lines = [it for it in grid["sections"] if it["id"][0] in "ax"]
+    story, t = [], 4000
+    for section in dice.sample(lines, min(len(lines), dice.randint(style == "blind", 2))):
+        section["der_kw"] = 300
+        kw = dice.choice([50, 300])
+        story.append(at(0, "solar", section=section["id"], kw=kw, island_ms=dice.choice([600, 1900])))
+    blind = dice.choice(closed)["id"]
+    story += [at(0, "blind", switch=blind, known=True)] * (style == "blind")
+    for _ in range(dice.randint(1, 2)):
+        lifts, kinds = [], ["head", "open", "open", "source", "fault"]
+        for _ in range(dice.randint(2, 8)):
+            kind, switch = dice.choice(kinds), dice.choice(closed)
+            id = dice.choice([blind, switch["id"]]) if style == "blind" else switch["id"]
+            kinds = ["open", "open", "open", "tie", "lift", "lift", "source", "fault", "trouble"]
+            if kind in ("head", "open"):
+                id = "BA" if kind == "head" else id
+                story.append(at(t, dice.choice(["open", "open", "trip"]), switch=id))
+                lifts.append((dice.choice(["close", "release", "release"]), {"switch": id}))
+            elif kind == "source":
+                story.append(at(t, "source_off", source="N", for_ms=dice.choice([100, 600, 2500, 6000])))
+            elif kind == "fault":
+                story.append(at(t, kind, section=switch["ends"][1], **dice.choice([{}, {"trips": 1}])))
+                lifts.append(("repair", {"section": switch["ends"][1]}))
+            elif kind == "tie":
+                story.append(at(t, "close", switch=dice.choice(ties)))
+            elif kind == "trouble":
+                story.append(at(t, dice.choice(["kill", "pause"]), switch=id, for_ms=dice.choice([200, 4000, 9000])))
+            elif lifts:
+                do, more = lifts.pop(dice.choice([0, dice.randrange(len(lifts))]))
+                story.append(at(t, do, **more))
+            t += dice.randrange(dice.choice([600, 2000, 5000]))
+        for do, more in lifts:
+            t += dice.choice([1000, 4000])
+            story.append(at(t, do, **more))
+        t += 9000
+    return story
+
+
 def draw(seed, style):
     dice = random.Random(seed)
     if style in ("bursts", "leads"):
@@ -134,6 +178,8 @@ def draw(seed, style):
         grid = branched_grid(dice, has + ["tight"] * (style == "room"))
         for section in grid["sections"] * (style == "room"):
             section["priority"] = dice.choice([0, 0, 5, 9])
+        if style in ("outages", "blind"):
+            return grid, outage_story(dice, grid, style), {"skew_ms": 40, "stamp_ms": 2} if "driver" in has else {}
         story = island_story(dice, grid) if style == "islands" else make_story(dice, grid, style)
     return grid, story, {"skew_ms": 40, "stamp_ms": 2} if "driver" in has else {}
 
