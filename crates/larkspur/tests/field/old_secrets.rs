@@ -105,13 +105,14 @@ fn an_old_copy_of_the_fleet_ends_no_bypass() {
     says(&rack, &format!("{PUSH} --revision 50"), 2, "round [\"N1\"] run without");
 }
 
-#[test]
-fn a_folder_from_an_old_copy_that_is_copied_in_by_hand_undoes_no_revocation() {
+/// Ada's key is revoked after a backup, which is then restored and installed by hand.
+fn with_old_folders_copied_in(meanwhile: fn(&Rack)) -> Rack {
     let mut rack = up(two_feeders());
     hand_out(&rack, "Ada", "operator");
     back_up(&rack);
     assert_eq!(keys(&rack, "revoke Ada"), NOBODY);
     eventually(|| ALL.iter().all(|id| pole(&rack, id).join("disk/revoked").exists()));
+    meanwhile(&rack);
     restore(&rack);
     says(&rack, &PUSH.replace("--push", "--revision 50"), 0, "");
     for id in ALL {
@@ -119,6 +120,18 @@ fn a_folder_from_an_old_copy_that_is_copied_in_by_hand_undoes_no_revocation() {
         install(&mut rack, id);
     }
     ALL.iter().for_each(|id| rack.await_ready(id));
+    rack
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_folder_from_before_a_rotation_that_is_copied_in_by_hand_undoes_no_revocation() {
+    is_shut_out(&with_old_folders_copied_in(rotate), "Ada");
+}
+
+#[test]
+fn a_folder_from_an_old_copy_that_is_copied_in_by_hand_undoes_no_revocation() {
+    let rack = with_old_folders_copied_in(|_| {});
     is_shut_out(&rack, "Ada");
     assert_eq!(push(&rack, " --revision 51"), NOBODY);
     says(&rack, "keys fleet list", 0, "Ada: operator, revoked");

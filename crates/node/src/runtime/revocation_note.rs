@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::Path;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Noted {
-    fleet: String,
+    /// Each that the fleet has gone by, since a rotation gives it another.
+    fleets: BTreeSet<String>,
     revoked: BTreeSet<u64>,
 }
 
@@ -27,7 +28,7 @@ impl RevocationNote {
         let noted = note.read().ok().and_then(|text| serde_json::from_str::<Noted>(&text).ok());
         Self {
             note,
-            noted: noted.filter(|it| it.fleet == fleet_of(links)).unwrap_or_default(),
+            noted: noted.filter(|it| it.fleets.contains(&fleet_of(links))).unwrap_or_default(),
             revision: None,
         }
     }
@@ -39,10 +40,14 @@ impl RevocationNote {
     /// Returns a warning if a write has failed.
     pub fn keep(&mut self, now: Time, links: &Links, revision: u64) -> Option<String> {
         if self.revision.replace(revision) != Some(revision) {
-            let (fleet, revoked) = (fleet_of(links), &self.noted.revoked | &links.revoked);
-            if !revoked.is_empty() && (&fleet, &revoked) != (&self.noted.fleet, &self.noted.revoked) {
-                self.noted = Noted { fleet, revoked };
-                self.note.set(serde_json::to_string(&self.noted).expect("plain data always encodes"));
+            let fleets = &self.noted.fleets | &BTreeSet::from([fleet_of(links)]);
+            let noted = Noted { fleets, revoked: &self.noted.revoked | &links.revoked };
+            if noted != self.noted {
+                self.noted = noted;
+                // Most controllers never have any, and need no file.
+                if !self.noted.revoked.is_empty() {
+                    self.note.set(serde_json::to_string(&self.noted).expect("plain data always encodes"));
+                }
             }
         }
         let cause = self.note.advance(now).err()?;
