@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """owners.py FOLDER_OF_BINARIES OUT FIRST_SEED ROUNDS [SECONDS]
 
-Real processes, with trouble about every second. Each tag, hold and mode has one owner, who gives one order at a time and
-reads back after each, so every answer is known exactly. An old disk is a copy from any earlier moment of the round.
+Real processes, with trouble about every second. Each tag, hold and mode has one owner, who gives one order at a time
+and reads back after each, so every answer is known exactly. An old disk is a copy from any earlier moment of the round.
 """
 
 import json

@@ -70,7 +70,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The checker wants relief for a manual switch within its rating](capacity/the-checker-wants-relief-for-a-manual-switch-within-its-rating.md)
 - [Two normal layouts added up to an overload](capacity/two-normal-layouts-overload.md)
 
-## changes-of-grid (73)
+## changes-of-grid (74)
 
 - [A bypass nearby lets a transferred fault be forgotten](changes-of-grid/a-bypass-nearby-lets-a-transferred-fault-be-forgotten.md)
 - [A bypass pushes a grid that was only provisioned](changes-of-grid/a-bypass-pushes-a-grid-that-was-only-provisioned.md)
@@ -94,6 +94,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A push that was interrupted and repeated let a tie feed held line](changes-of-grid/a-repeated-push-of-a-transfer-lets-a-tie-feed-held-line.md)
 - [A repeated unbypass leaves controllers behind, and names none](changes-of-grid/a-repeated-unbypass-leaves-controllers-behind-unnamed.md)
 - [A repeated unbypass leaves its switch out of reach](changes-of-grid/a-repeated-unbypass-leaves-its-switch-out-of-reach.md)
+- [A restored fleet ended a bypass](changes-of-grid/a-restored-fleet-ends-a-bypass.md)
 - [A restored fleet left a tag behind its line](changes-of-grid/a-restored-fleet-leaves-a-tag-behind-its-line.md)
 - [A restored fleet still leaves a tag behind](changes-of-grid/a-restored-fleet-still-leaves-a-tag-behind.md)
 - [A second bypass drops the tag of the first](changes-of-grid/a-second-bypass-drops-the-tag-of-the-first.md)
@@ -146,7 +147,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Undoing an unpushed bypass loses a tag's holder](changes-of-grid/undoing-an-unpushed-bypass-loses-a-tags-holder.md)
 - [An upgrade forgets a verdict, and makes healthy sections unsafe](changes-of-grid/upgrade-forgets-a-verdict.md)
 
-## control-room (42)
+## control-room (45)
 
 - [A blink before planned work was left out](control-room/a-blink-before-planned-work-is-left-out.md)
 - [A broken line's alarm ended when its witness fell silent](control-room/a-broken-line-alarm-ends-when-its-witness-is-silent.md)
@@ -166,6 +167,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A restart let one dead bus sensor darken the report](control-room/a-restart-lets-one-dead-bus-sensor-darken-the-report.md)
 - [A section that awaited a patrol was no suspect](control-room/a-section-that-awaits-a-patrol-is-no-suspect.md)
 - [A selection outlasted a tag or mode that was given again](control-room/a-selection-outlasts-a-tag-that-is-given-again.md)
+- [A serial relay at rest made the console turn orders down](control-room/a-serial-relay-at-rest-makes-the-console-turn-orders-down.md)
 - [A shot split a sustained outage into momentary ones](control-room/a-shot-splits-a-sustained-outage-into-momentaries.md)
 - [A switch that failed to open left its feeder ready](control-room/a-switch-that-failed-to-open-raises-no-alarm.md)
 - [A tag ended the suspect condition](control-room/a-tag-ends-the-suspect-condition.md)
@@ -174,6 +176,8 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The console said "Live" while it waited for answers](control-room/known-the-console-says-live-while-it-waits-for-answers.md)
 - [The minutes before the last shot were dropped](control-room/minutes-before-the-last-shot-are-dropped.md)
 - [One open breaker's sensor put a live substation in the report](control-room/one-open-breakers-sensor-puts-a-live-substation-in-the-report.md)
+- [`report` took a silent switch as normal](control-room/report-takes-a-silent-switch-as-normal.md)
+- [`report` uses today's grid](control-room/report-uses-todays-grid.md)
 - [`status` showed an unknown position as normal](control-room/status-shows-an-unknown-position-as-normal.md)
 - [`status` with a key called every controller behind](control-room/status-with-a-key-calls-every-controller-behind.md)
 - [`automation off --all` from one folder was done, and stopped one feeder](control-room/stopping-all-from-one-folder-is-done-and-stops-one-feeder.md)
@@ -191,7 +195,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`why` leaves out a tag at a controller that a bypass missed](control-room/why-leaves-out-a-tag-at-a-controller-that-a-bypass-missed.md)
 - [Words in an id raised false advice](control-room/words-in-an-id-raise-false-advice.md)
 
-## drivers (122)
+## drivers (125)
 
 - [A block that was lost before its first read-back stayed confirmed](drivers/a-block-lost-before-its-first-read-back-stays-confirmed.md)
 - [A block that the relay already has confirms no tag](drivers/a-block-that-is-already-set-confirms-no-tag.md)
@@ -223,6 +227,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A nearer fault behind lagging points is closed onto](drivers/a-nearer-fault-behind-lagging-points.md)
 - [A new computer forgets an overdue close](drivers/a-new-computer-forgets-an-overdue-close.md)
 - [A new store blamed an operator's close that never was](drivers/a-new-store-blames-an-operators-close-that-never-was.md)
+- [A new store that started in travel set no hold](drivers/a-new-store-that-starts-in-travel-sets-no-hold.md)
 - [An open at the panel is forgotten if a close passes it](drivers/a-panel-open-between-select-and-operate-is-forgotten.md)
 - [An open in local mode was forgotten if a close passed it](drivers/a-panel-open-in-local-mode-is-forgotten-if-a-close-passes-it.md)
 - [A panel trip during the controllers' own open is not held](drivers/a-panel-trip-during-an-open.md)
@@ -241,6 +246,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A slow Modbus relay left a healthy section dark](drivers/a-slow-modbus-relay-leaves-a-healthy-section-dark.md)
 - [A slow relay vouches for a line that its handle darkened](drivers/a-slow-relay-vouches-for-a-line-that-its-handle-darkened.md)
 - [A slow relay's switch is shown closed long after it opened](drivers/a-slow-relays-switch-is-shown-closed-long-after-it-opened.md)
+- [A stall loses all that was read of a backlog](drivers/a-stall-loses-all-that-was-read-of-a-backlog.md)
 - [An overflow bit that stays set is polled without a pause](drivers/a-stuck-overflow-bit-is-polled-without-pause.md)
 - [A close that is answered as timed out joins two sources](drivers/a-timed-out-direct-close-joins-two-sources.md)
 - [A close that waits for the disk is sent after a new hold](drivers/a-waiting-close-is-sent-after-a-new-hold.md)
@@ -249,6 +255,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A close that landed across a restart is refused](drivers/an-inherited-close-lands-and-trips-unseen.md)
 - [An old driver is told to write the version that it writes](drivers/an-old-driver-is-told-to-write-the-version-that-it-writes.md)
 - [An old position stands while the driver waits for its points](drivers/an-old-position-stands-while-an-event-is-told.md)
+- [An open that met a reclose showed a closed switch as open](drivers/an-open-that-meets-a-reclose-shows-a-closed-switch-as-open.md)
 - [An order was done while an owed open was under way](drivers/an-order-is-done-while-an-owed-open-is-under-way.md)
 - [An owed open that was refused let its line be fed](drivers/an-owed-open-that-is-refused-lets-its-line-be-fed.md)
 - [An owed open waited until its line was fed again](drivers/an-owed-open-waits-until-its-line-is-fed-again.md)
@@ -316,12 +323,13 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two faults at once behind polled relays are closed onto](drivers/two-faults-behind-polled-relays-are-closed-onto.md)
 - [Unconfirmed events choke a serial line](drivers/unconfirmed-events-choke-a-serial-line.md)
 
-## fault-records (78)
+## fault-records (81)
 
 - [A breaker goes blind as a lost source cuts a current short](fault-records/a-blind-breaker-and-a-current-cut-short.md)
 - [A blind breaker dates its trip too loosely](fault-records/a-blind-breaker-and-a-nearer-fault.md)
 - [A blind opening between two islands lost its doubt](fault-records/a-blind-opening-between-two-islands-loses-its-doubt.md)
 - [A blind recloser forgets its trip](fault-records/a-blind-recloser-forgets-its-trip.md)
+- [A blind switch that opened in an island closed onto its fault](fault-records/a-blind-switch-that-opens-in-an-island-closes-onto-its-fault.md)
 - [A blind switch that opened just before an outage stranded its section](fault-records/a-blind-switch-that-opens-just-before-an-outage-strands-its-section.md)
 - [A blind tie that is opening hides a fault](fault-records/a-blind-tie-that-is-opening-hides-a-fault.md)
 - [A blink made an exit look old](fault-records/a-blink-makes-an-exit-look-old.md)
@@ -341,19 +349,21 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A fault flag was a level, and had no date](fault-records/a-flag-that-is-lost.md)
 - [A healthy section is located beside a blind switch](fault-records/a-healthy-section-is-located-beside-a-blind-switch.md)
 - [A loan in a shot closes beside a located fault](fault-records/a-loan-in-a-shot-closes-beside-a-located-fault.md)
-- [A new store's suspect is cleared with no repair](fault-records/a-new-stores-suspect-is-cleared-with-no-repair.md)
+- [A new store's suspect was cleared with no repair](fault-records/a-new-stores-suspect-is-cleared-with-no-repair.md)
 - [A recalled flag locates a healthy section](fault-records/a-recalled-flag.md)
 - [A recloser closes in the dark, and a close above energizes its fault](fault-records/a-reclose-with-no-supply.md)
 - [A recloser with two failed sensors closes into its own trip](fault-records/a-recloser-with-two-failed-sensors-closes-into-its-own-trip.md)
 - [A repair report outruns word of a fault below](fault-records/a-repair-outruns-word-of-a-fault-below.md)
 - [A repair report closes onto a located fault two switches down](fault-records/a-repair-report-closes-onto-a-located-fault-two-switches-down.md)
 - [A report outruns a slow indicator behind a driver](fault-records/a-report-outruns-a-slow-indicator-behind-a-driver.md)
+- [A restart after an island hid a located fault](fault-records/a-restart-after-an-island-hides-a-located-fault.md)
 - [A restart forgets a fault beyond the switch](fault-records/a-restart-forgets-a-fault-beyond.md)
 - [A restart in a dead time located a fault that had gone](fault-records/a-restart-in-a-dead-time-locates-a-fault-that-has-gone.md)
 - [A restart loses a repair report that was done](fault-records/a-restart-loses-a-repair-report.md)
 - [A sensor that flickers in an island gets a healthy section located](fault-records/a-sensor-that-flickers-in-an-island-gets-a-healthy-section-located.md)
 - [A stalled poll hides the load of a reclose](fault-records/a-stalled-poll-hides-the-load-of-a-reclose.md)
 - [A supply that tripped as a blind switch opened was located](fault-records/a-supply-that-trips-as-a-blind-switch-opens-is-located.md)
+- [A suspect that the breaker had disproved was energized (open)](fault-records/a-suspect-that-the-breaker-has-disproved-is-energized.md)
 - [A switch with dead sensors opened after a reclose that held](fault-records/a-switch-with-dead-sensors-opens-after-a-reclose-that-held.md)
 - [A switch with no sensors clears its fault](fault-records/a-switch-with-no-sensors-clears-its-fault.md)
 - [A current that had ended moves switches inside the ride-through](fault-records/an-old-current-moves-switches-in-a-dip.md)
@@ -557,7 +567,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`status` lagged a done `automation on`](interlock/status-lags-a-done-automation-on.md)
 - [Two restarts below a dead switch stopped isolation](interlock/two-restarts-below-a-dead-switch-stop-isolation.md)
 
-## keys (17)
+## keys (19)
 
 - [A backup from before an unbypass cuts its switch off](keys/a-backup-from-before-an-unbypass-cuts-its-switch-off.md)
 - [A key that is newer than the backup outlives its revocation](keys/a-key-newer-than-the-backup-outlives-its-revocation.md)
@@ -568,7 +578,9 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A restored fleet revokes nothing after a key was issued again](keys/a-restored-fleet-revokes-nothing-after-a-key-was-issued-again.md)
 - [A restored fleet revokes the wrong key of a name](keys/a-restored-fleet-revokes-the-wrong-key-of-a-name.md)
 - [A restored fleet undoes a finished rotation](keys/a-restored-fleet-undoes-a-finished-rotation.md)
+- [A restored fleet's restart steps undid a revocation](keys/a-restored-fleets-restart-steps-undo-a-revocation.md)
 - [A revoked key is answered by a bypassed controller](keys/a-revoked-key-is-answered-by-a-bypassed-controller.md)
+- [A rotation let a restored fleet undo a revocation](keys/a-rotation-lets-a-restored-fleet-undo-a-revocation.md)
 - [An unbypass that a push finishes keeps old keys alive](keys/an-unbypass-that-a-push-finishes-keeps-old-keys-alive.md)
 - [A bypassed controller that nobody can tell stops every revocation](keys/an-untold-bypassed-controller-stops-every-revocation.md)
 - [An old key works again after an unbypass](keys/old-key-works-again-after-an-unbypass.md)
@@ -577,12 +589,14 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (41)
+## lab-and-checks (46)
 
 - [A bench case stopped its feeder too soon](lab-and-checks/a-bench-case-stops-its-feeder-too-soon.md)
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
 - [The checker blames `busy` for a hold that has only just returned](lab-and-checks/a-hold-that-returns-is-called-busy.md)
 - [A new rule hid an old one from its test](lab-and-checks/a-new-rule-hides-an-old-one-from-its-test.md)
+- [A page test outwaits its dead controller](lab-and-checks/a-page-test-outwaits-its-dead-controller.md)
+- [A page test takes an earlier opening for its own](lab-and-checks/a-page-test-takes-an-earlier-opening-for-its-own.md)
 - [A clearing that was told after a freeze was judged as of then](lab-and-checks/a-repair-report-in-a-freeze-clears-a-later-fault.md)
 - [The checker misses a second lost store](lab-and-checks/a-second-lost-store-goes-unjudged.md)
 - [A starved known issue ran out of time](lab-and-checks/a-starved-known-issue-runs-out-of-time.md)
@@ -591,6 +605,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The manual said false things (A16)](lab-and-checks/a16-the-manual-said-false-things.md)
 - [`agree` said that no answer came from controllers that it never asked](lab-and-checks/agree-blames-controllers-never-asked.md)
 - [A background cluster on a full disk died with no cause given](lab-and-checks/background-cluster-dies-in-silence.md)
+- [Brief or old stalls excused a lost relay](lab-and-checks/brief-or-old-stalls-excused-a-lost-relay.md)
 - [The checker blamed a `normalize` for an operator's open](lab-and-checks/checker-blames-normalize-for-an-open.md)
 - [`cluster up` kills a paused controller](lab-and-checks/cluster-up-kills-a-paused-controller.md)
 - [The growth test fails by chance (J28, H6)](lab-and-checks/growth-test-fails-by-chance.md)
@@ -600,6 +615,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The checker's excuses, taken out one at a time (J39 to J41, K1 to K8)](lab-and-checks/j39-the-checkers-excuses.md)
 - [J4, J7, J11 and J14, checked again](lab-and-checks/j4-j7-j11-j14-checked-again.md)
 - [J9, J14 and J16: what stays](lab-and-checks/j9-j14-j16-what-stays.md)
+- [Memory crept up with each first fault, and its test failed](lab-and-checks/memory-crept-up-with-each-first-fault.md)
 - [The storms on real processes starve beside other work](lab-and-checks/real-storms-starve-beside-other-work.md)
 - [A refused run deletes a fleet's roster](lab-and-checks/refused-run-deletes-roster.md)
 - [A client's repair report was not in the trace, so the controllers were blamed for a false one](lab-and-checks/repair-report-not-in-the-trace.md)
@@ -609,6 +625,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The lab blames controllers that were starved of a core](lab-and-checks/starved-controllers-are-blamed.md)
 - [`cluster status` hides a dead host](lab-and-checks/status-hides-a-dead-host.md)
 - [The untimed audit failed an `open` that passed a slow `close`](lab-and-checks/the-audit-fails-an-open-that-passes-a-slow-close.md)
+- [The audit of poles was not type-checked](lab-and-checks/the-audit-of-poles-was-not-type-checked.md)
 - [The bench audit's relays broke their own limits on a busy machine](lab-and-checks/the-bench-audits-relays-break-their-own-limits.md)
 - [The checker blames a killed controller's ordered open](lab-and-checks/the-checker-blames-a-killed-controllers-ordered-open.md)
 - [The checker called a refusal for an unfit relay false](lab-and-checks/the-checker-calls-a-refusal-for-an-unfit-relay-false.md)
@@ -632,9 +649,11 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The lab never reaches time 0](links/start-never-agrees.md)
 - [A woken controller with a dead voltage sensor is called silent for good](links/woken-controller-is-called-silent-for-good.md)
 
-## manual (8)
+## manual (11)
 
 - [The manual gave `not_recorded` a false meaning](manual/a-restart-in-a-dead-time-denies-that-protection-reclosed.md)
+- [Four steps that the pages lacked](manual/four-steps-that-the-pages-lacked.md)
+- [Messages that advised what would not work](manual/messages-that-advised-what-would-not-work.md)
 - [`status` hid controllers that had refused a push](manual/status-hides-controllers-that-refused-a-push.md)
 - [The storm's steps failed if the dead switch had opened](manual/storm-steps-fail-if-the-dead-switch-had-opened.md)
 - [The bench failed its own check at 4 kV](manual/the-bench-fails-its-own-check-at-4-kv.md)
@@ -642,6 +661,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The pilot's `normalize` was refused on advise only](manual/the-pilots-normalize-is-refused-on-advise.md)
 - [The tutorial showed other figures](manual/the-tutorial-shows-other-figures.md)
 - [The steps for upgrading from 0.6.0 fell short](manual/the-upgrade-steps-fell-short.md)
+- [The way back to 0.6.0 lost what had changed since the upgrade](manual/the-way-back-lost-what-had-changed-since.md)
 
 ## orders (63)
 
@@ -709,7 +729,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
 
-## permits-and-holds (51)
+## permits-and-holds (53)
 
 - [A breaker's dead sensor stranded its feeder](permits-and-holds/a-breakers-dead-sensor-strands-its-feeder.md)
 - [A close fed line whose hold was renewed behind a cut](permits-and-holds/a-close-feeds-line-whose-hold-was-renewed-behind-a-cut.md)
@@ -732,8 +752,10 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A restart in the dark spared the side that a hold darkened](permits-and-holds/a-restart-in-the-dark-spares-the-side-that-a-hold-darkens.md)
 - [A restarted stand-in is never lined up](permits-and-holds/a-restarted-stand-in-is-never-lined-up.md)
 - [A roll call followed an outage with no hold](permits-and-holds/a-roll-call-follows-an-outage-with-no-hold.md)
+- [A second outage forgot that held line was part fed](permits-and-holds/a-second-outage-forgets-that-held-line-was-part-fed.md)
 - [A failed voltage sensor's stand-in miscounts its switch's shots](permits-and-holds/a-stand-in-miscounts-its-own-shots.md)
 - [A stand-in's old permit fed behind a handle](permits-and-holds/a-stand-ins-old-permit-feeds-behind-a-handle.md)
+- [A switch that was opened in a held island skipped the call round](permits-and-holds/a-switch-opened-in-a-held-island-skips-the-call-round.md)
 - [A switch that turned in an island and fell silent hid a fault](permits-and-holds/a-switch-that-turns-in-an-island-and-falls-silent-hides-a-fault.md)
 - [A switch that turned in an island and fell silent lost the hold](permits-and-holds/a-switch-that-turns-in-an-island-and-falls-silent-loses-the-hold.md)
 - [A tie's dead voltage sensor strands a repaired line](permits-and-holds/a-ties-dead-sensor-strands-a-repair.md)
@@ -857,13 +879,14 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tie with no voltage sensor let go of load that nobody could then feed](return-to-normal/normalize-with-dead-sensors.md)
 - [A return to normal past two blind sensors dropped load](return-to-normal/normalize-with-two-blind-sensors.md)
 
-## scada (32)
+## scada (33)
 
 - [A frozen gateway answered with old values as good](scada/a-frozen-gateway-answers-with-old-values-as-good.md)
 - [A frozen gateway repeated an old command](scada/a-frozen-gateway-repeats-an-old-command.md)
 - [A hold that ended in a gap got a valid time](scada/a-hold-that-ended-in-a-gap-gets-a-valid-time-in-scada.md)
 - [A hung relay kept its section live in SCADA](scada/a-hung-relay-gives-an-outage-a-valid-wrong-time-in-scada.md)
 - [A SCADA command never ended while a driver's disk stalled](scada/a-scada-command-never-ends-while-a-drivers-disk-stalls.md)
+- [A select that waited in a frozen gateway ended a later hold](scada/a-select-that-waits-in-a-frozen-gateway-ends-a-later-hold.md)
 - [A slow Modbus relay gave a move a valid time that was a second late](scada/a-slow-modbus-relay-gives-a-move-a-valid-wrong-time-in-scada.md)
 - [An old reading called live line dark](scada/an-old-reading-calls-live-line-dark.md)
 - [An old reading was told as load current](scada/an-old-reading-is-told-as-load-current.md)
@@ -892,10 +915,11 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two gateways on one point list](scada/two-gateways-one-point-list.md)
 - [Two late moves leave the newest time tag invalid](scada/two-moves-leave-the-newest-tag-invalid.md)
 
-## stored-data (25)
+## stored-data (26)
 
 - [A new computer counts voltage changes from just below the old one](stored-data/a-new-computer-counts-just-below-the-old.md)
 - [A second move hid a stalled sync](stored-data/a-second-move-hides-a-stalled-sync.md)
+- [A start did not mend a rotted events log](stored-data/a-start-does-not-mend-a-rotted-events-log.md)
 - [A switch that restarted with a full disk restored nothing](stored-data/a-switch-that-restarts-with-a-full-disk-restores-nothing.md)
 - [A waiting order gave its name to another's move](stored-data/a-waiting-order-gives-its-name-to-anothers-move.md)
 - [An upgraded fleet with a bypass beside a capacitor does not open](stored-data/an-upgraded-fleet-with-a-bypass-beside-a-capacitor-does-not-open.md)
@@ -920,8 +944,9 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An upgrade on a full disk lets the version fall](stored-data/upgrade-on-a-full-disk-restarts-versions.md)
 - [A version is shown before its watermark is saved](stored-data/version-shown-before-its-watermark.md)
 
-## swarm (8)
+## swarm (9)
 
+- [A breaker opens for a lost source as automation goes off](swarm/a-breaker-opens-for-a-lost-source-as-automation-goes-off.md)
 - [A lone computer's versions outran the date](swarm/a-lone-computers-versions-outrun-the-date.md)
 - [A new computer took a breaker of its source for a witness](swarm/a-new-computer-hears-only-a-breaker-of-its-source.md)
 - [A new computer showed an old version](swarm/a-new-computer-shows-an-old-version.md)
@@ -963,7 +988,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Ties take turns at one switch, and its section stays dark](switching/ties-take-turns-at-one-switch.md)
 - [Two ties took turns at load that neither could carry](switching/two-ties-take-turns.md)
 
-## tags-and-latches (43)
+## tags-and-latches (45)
 
 - [A dead controller kept a tag confirmed under an unblocked breaker](tags-and-latches/a-dead-controller-keeps-a-tag-confirmed-under-an-unblocked-breaker.md)
 - [A device further up recloses into a tagged section (J5)](tags-and-latches/a-device-further-up-recloses-into-a-tag.md)
@@ -977,6 +1002,8 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A relay's own tag was listed at the wrong panel](tags-and-latches/a-relays-own-tag-is-listed-at-the-wrong-panel.md)
 - [A restored store forgets a located fault](tags-and-latches/a-restored-store-forgets-a-located-fault.md)
 - [A second unnamed tag is taken after a restart](tags-and-latches/a-second-unnamed-tag-is-taken-after-a-restart.md)
+- [A tag from further up was still listed after a bypass](tags-and-latches/a-tag-from-further-up-is-still-listed-after-a-bypass.md)
+- [A tag just after an unbypass blocked no reclose](tags-and-latches/a-tag-just-after-an-unbypass-blocks-no-reclose.md)
 - [A tag stays in force after its recloser is unblocked](tags-and-latches/a-tag-stays-in-force-after-its-recloser-is-unblocked.md)
 - [An old disk brought back a lifted holder, and a second lost that holder's next tag](tags-and-latches/an-old-disk-brings-back-a-lifted-holder.md)
 - [An old image unblocks reclosing](tags-and-latches/an-old-image-unblocks-reclosing.md)
