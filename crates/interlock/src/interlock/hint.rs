@@ -60,7 +60,7 @@ impl Interlock {
         due.is_some()
     }
 
-    /// Nothing will feed a section whose key is free, unless the controllers do.
+    /// Nothing will feed a section whose key is free, or whose supply has come back without it, unless the controllers do.
     fn heads_unbarred_island(&self, side: Side, reading: &Reading) -> bool {
         let (section, supply) = (&self.sections[side], &self.sections[side.other()]);
         let (marks, own) = (self.bars.marks[side], section.members.own());
@@ -76,7 +76,9 @@ impl Interlock {
         // Any bar is then further on, and a plan can cut it off.
         let can_feed_it_again =
             !marks.spared && marks.has_leave && supply.live && self.bars.open_for == OpenFor::Long;
-        section.has_free_key()
+        // A close in the dark may have taken the key to a switch that can't tell where its bar comes from.
+        let is_left_behind = can_feed_it_again && outlasts_supply(reading, side);
+        (section.has_free_key() || is_left_behind)
             && !may_be_in_dead_time
             && !self.is_unsure()
             && !self.switch.is_busy(reading)
