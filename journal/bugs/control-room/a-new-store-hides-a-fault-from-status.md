@@ -8,7 +8,7 @@
 
 **Fix.** The key's holder also tells of a suspect if a hold on the boundary binds the section, and the doubt has lasted as long as it would have been waited for. Only operators are told, so no move changes.
 
-**What is left.** By the code, a hold further up still hides such a doubt until it ends.
+**What was left.** [A hold further up](a-hold-further-up-hides-a-new-stores-suspects.md) still hid such a doubt.
 
 **Test.** `a_fault_behind_a_new_stores_hold_is_a_suspect_until_it_is_repaired`, on the bench. The tester's script now passes. In 16 trials of a plain `open` beside a failed fault sensor, no suspect was listed.
 

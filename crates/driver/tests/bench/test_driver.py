@@ -24,6 +24,19 @@ def cut_for_a_second(site: Site, switch: str) -> None:
     later(1, lambda: setattr(site.relays[switch], "cut", False))
 
 
+async def replace_store(site: Site, switch: str) -> None:
+    """Its neighbours restart too, so none can hand anything back."""
+    services = [*site.nodes.values(), *site.drivers.values()]
+    for service in services:
+        await service.stop()
+    shutil.rmtree(site.folder / f"{switch}.state")
+    (site.folder / f"{switch}.page").unlink()
+    assert (await site.run(site.protocol, "commission", *site.place(switch)))[0] == 0
+    for service in services:
+        service.wanted = True
+    await site.all_ready()
+
+
 @case
 async def a_fault_is_healed_then_repaired_and_put_back_to_normal(site: Site) -> None:
     await site.up()
@@ -431,16 +444,19 @@ async def a_fault_behind_a_new_stores_hold_is_a_suspect_until_it_is_repaired(sit
     await site.answers("why n2", "state", "faulted")
     await site.until(lambda: "BN" in site.moves() and site.relays["BN"].closed, "the breaker closes again")
     await site.answers("why n1", "state", "live")
-    services = [*site.nodes.values(), *site.drivers.values()]
-    for service in services:
-        await service.stop()
-    shutil.rmtree(site.folder / "N1.state")
-    (site.folder / "N1.page").unlink()
-    assert (await site.run(site.protocol, "commission", *site.place("N1")))[0] == 0
-    for service in services:
-        service.wanted = True
-    await site.all_ready()
+    await replace_store(site, "N1")
     await site.answers("switch N1", "held", True)
+    await site.answers("why n2", "suspect", True)
+    assert await site.order("repaired n2 --yes") == "done"
+    await site.answers("why n2", "suspect", False)
+
+
+@logged_case
+async def a_new_stores_suspect_is_told_under_a_hold_further_up(site: Site) -> None:
+    await site.up()
+    assert await site.order("open BN") == "done"
+    await site.answers("why n2", "suspect", False)
+    await replace_store(site, "N1")
     await site.answers("why n2", "suspect", True)
     assert await site.order("repaired n2 --yes") == "done"
     await site.answers("why n2", "suspect", False)
