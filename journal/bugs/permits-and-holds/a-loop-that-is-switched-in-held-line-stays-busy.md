@@ -11,3 +11,5 @@
 **Test.** The regression `a-loop-is-switched-in-held-line`.
 
 **Cost.** None seen.
+
+**What is left.** Of 500 runs of such orders on random loops, 238 failed before and 12 do now. Each of those failed before too. The three that were read are `busy` while the second hold stands: `known-issues/core/a-loop-behind-a-later-hold-is-called-busy`.
