@@ -98,3 +98,23 @@ fn no_answer_that_waits_for_a_stalled_disk_holds_up_the_relief_of_an_overload() 
         assert_eq!((story.moves_from(5000.0), story.moves_from(10_000.0).len()), (vec!["T open"], 0));
     }
 }
+
+/// A `close` of T makes a ring behind the hold at A2.
+fn close_a_dark_ring(trouble: &str) -> super::Story {
+    let grid = with(line(4), "T", "ends", json!(["a2", "a4"]));
+    run(&grid, &format!("0 {trouble} T; 0 automation_off A1; 1000 open A2; 5000 close T"))
+}
+
+#[test]
+fn no_ring_is_cut_for_a_switch_in_local_mode() {
+    let story = close_a_dark_ring("local");
+    assert_eq!(story.answers[2], "T close: switch_failed");
+    assert!(story.moves_from(5000.0).is_empty(), "{story:?}");
+}
+
+#[test]
+fn a_close_that_fails_after_its_ring_was_cut_names_the_cut() {
+    let story = close_a_dark_ring("jam");
+    assert_eq!(story.moves_from(5000.0), ["A3 open"]);
+    assert!(story.has_said("A3 was first asked to open"), "{story:?}");
+}
