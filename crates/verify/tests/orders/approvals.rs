@@ -1,6 +1,6 @@
 //! An approval covers what was advised, for a minute, whatever restarts or is refused meanwhile.
 
-use super::{NONE, line, run, with, with_lateral};
+use super::{NONE, line, run, run_with, with, with_lateral};
 use serde_json::json;
 
 const BOTH_ADVISE: &str = "0 advise_only A1; 0 advise_only B1; 1000 fault a1; 3000 approve A1";
@@ -196,4 +196,22 @@ fn one_approval_covers_a_close_whose_supply_another_advised_close_brings_back() 
     let events =
         "0 advise_only A1; 0 open T; 1000 fault a2; 3000 approve A1; 8000 repair a2; 12000 approve A1";
     assert_eq!(run(&line(3), events).moves_from(8000.0), ["A2 closed", "A3 closed"]);
+}
+
+#[test]
+fn held_line_is_not_put_down_to_the_mode_after_a_computer_in_it_is_replaced() {
+    for mode in ["advise_only", "automation_off"] {
+        let replaced = r#"4000 kill A3 {"disk":"empty","for_ms":500}; 4000 new_store A3"#;
+        for seed in 0..20 {
+            let settings = json!({"seed": seed, "skew_ms": 0, "stamp_ms": 4});
+            let story = run_with(settings, &line(4), &format!("0 {mode} A1; 1000 open A2; {replaced}"));
+            assert!(story.has_said("A2 is held") && !story.has_said("utomation"), "{story:?}");
+        }
+    }
+}
+
+#[test]
+fn the_advice_for_a_fault_feeds_nothing_behind_a_hold() {
+    let story = run(&line(4), "0 advise_only A1; 1000 open A3; 4000 fault a1");
+    assert!(story.has_said("would open A2") && !story.has_said("close T"), "{story:?}");
 }

@@ -72,6 +72,11 @@ impl Story {
 
 /// Each event is "MS ACTION ID", and then any more fields as a JSON object with no spaces.
 fn run(grid: &Value, events: &str) -> Story {
+    run_with(json!({"seed": 1}), grid, events)
+}
+
+/// `scenario` has its fields but for the duration and the events.
+fn run_with(mut scenario: Value, grid: &Value, events: &str) -> Story {
     let grid = Arc::new(Grid::from_json(&grid.to_string()).unwrap());
     let event = |text: &str| {
         let words: Vec<&str> = text.split_whitespace().collect();
@@ -88,7 +93,7 @@ fn run(grid: &Value, events: &str) -> Story {
         event
     };
     let events: Vec<Value> = events.split(';').map(event).collect();
-    let scenario = json!({"format": 1, "seed": 1, "duration_ms": 60_000, "events": events});
+    (scenario["duration_ms"], scenario["events"]) = (60_000.into(), events.into());
     let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
     let outcome = Trial { grid: grid.clone(), scenario }.run(engine::<Healer>());
     assert_eq!(outcome.failure.map(|failure| failure.sentence), None);

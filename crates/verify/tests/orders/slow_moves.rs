@@ -76,3 +76,14 @@ fn a_controller_that_has_never_seen_its_switch_at_rest_answers_orders() {
     assert_eq!(story.answers, ["T release: done"]);
     assert!(story.answered_at[0] < 15_000.0, "{story:?}");
 }
+
+#[test]
+fn an_overdue_close_is_still_the_reason_after_its_whole_feeder_has_restarted() {
+    let kills = ["A1", "A2", "A3", "A4", "T", "B1"].map(|id| format!(r#"5000 kill {id} {{"for_ms":500}}"#));
+    let events =
+        format!(r#"0 sluggish T {{"delay_ms":60000}}; 1000 fault a1; {}; 13000 repair a1"#, kills.join(";"));
+    for seed in 0..20 {
+        let story = run_with(json!({"seed": seed, "skew_ms": 0, "stamp_ms": 4}), &line(4), &events);
+        assert!(story.has_said("T did not move") && !story.has_said("does not answer"), "{story:?}");
+    }
+}
