@@ -296,7 +296,7 @@ impl Holders {
                 Errand::Hung if it.is_overtaken || self.is_safe(it.holder) => Some(Ok(())),
                 Errand::Hung => is_late.then(|| Err(unsaved_tag())),
                 Errand::Lifted { is_in_vain } if it.is_overtaken || self.copies.none_has(it.holder) => {
-                    Some(if is_in_vain { Err(nothing_lifted(switch)) } else { Ok(()) })
+                    Some(if is_in_vain { Err(Refusal::nothing_lifted(switch)) } else { Ok(()) })
                 }
                 Errand::Lifted { .. } => is_late.then(|| Err(unsaved_lift())),
                 _ => None,
@@ -349,12 +349,6 @@ fn unsaved_lift() -> Refusal {
     let detail = "Outcome unknown: that holder's tag is still on the disk, so a restart may bring it back. Lift it again \
                   if it is listed once the disk works.";
     Refusal { reason: Reason::Unreachable, detail: detail.to_owned() }
-}
-
-/// A misspelt or forgotten name must not pass for a lift.
-fn nothing_lifted(switch: &str) -> Refusal {
-    let detail = format!("Nothing was lifted, since that holder has none of the tags at {switch}.");
-    Refusal { reason: Reason::HeldOpen, detail }
 }
 
 fn no_room(holder: Holder<Key>) -> Refusal {

@@ -276,7 +276,10 @@ impl Console {
             let now = now.ok_or_else(|| self.lost_at(&canvass, witness))?;
             let answer =
                 recipients.iter().position(|it| it.id == witness.id).map(|place| outcomes[place].clone());
+            // A repeat fetches an old answer, and the holder may have tagged there since.
+            let had_only_others = answer == Some(Some(Outcome::Refused(Refusal::nothing_lifted(witness.id))));
             let has_had_own = match is_done_anywhere {
+                true if had_only_others => false,
                 true => has_holder(witness) || has_holder(now),
                 false => is_concerned(witness) || is_concerned(now),
             };
