@@ -11,3 +11,5 @@
 **Test.** `a_repeat_of_a_done_untag_is_done_though_its_holder_has_since_joined_anothers_tag`.
 
 **Cost.** None.
+
+**Still open.** A round of audit/history/owners.py got the same answer after the switch that had lifted the tag came back on an old disk. Only the other switch then knew the id, and `was_turned_down` took its refusal for that of the whole order. That has no test.
