@@ -133,7 +133,7 @@ fn a_folder_from_before_a_rotation_that_is_copied_in_by_hand_undoes_no_revocatio
 fn a_folder_from_an_old_copy_that_is_copied_in_by_hand_undoes_no_revocation() {
     let rack = with_old_folders_copied_in(|_| {});
     is_shut_out(&rack, "Ada");
-    assert_eq!(push(&rack, " --revision 51"), NOBODY);
+    assert_eq!(keys(&rack, "push"), NOBODY);
     says(&rack, "keys fleet list", 0, "Ada: operator, revoked");
 }
 

@@ -9,12 +9,15 @@ use larkspur_mesh::Secret;
 use larkspur_operator::wire::push::{Receipt, SERIALS_IN_A_RECEIPT};
 use std::collections::BTreeSet;
 
+pub(crate) fn lacked_revocations(revoked: &BTreeSet<u64>, links: &Links) -> Option<Receipt> {
+    let lacked = Vec::from_iter(revoked.difference(&links.revoked).copied().take(SERIALS_IN_A_RECEIPT));
+    (!lacked.is_empty()).then_some(Receipt::LacksRevocations(lacked))
+}
+
 /// A higher revision lets an old copy of the fleet overrule the grid, but no revocation and no secret.
 pub(crate) fn refuse_going_back(held: &Folder, pushed: &Folder) -> Result<(), Receipt> {
-    let dropped = held.links.revoked.difference(&pushed.links.revoked);
-    let dropped = Vec::from_iter(dropped.copied().take(SERIALS_IN_A_RECEIPT));
-    if !dropped.is_empty() {
-        return Err(Receipt::LacksRevocations(dropped));
+    if let Some(receipt) = lacked_revocations(&held.links.revoked, &pushed.links) {
+        return Err(receipt);
     }
     let mut revived = revived(held, &pushed.links);
     revived.truncate(SERIALS_IN_A_RECEIPT);

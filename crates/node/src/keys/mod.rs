@@ -4,7 +4,7 @@ mod ended;
 mod ledger;
 mod rotation;
 
-pub(crate) use ended::{old_computer, refuse_going_back};
+pub(crate) use ended::{lacked_revocations, old_computer, refuse_going_back};
 pub use ledger::Ledger;
 pub use rotation::Goal;
 

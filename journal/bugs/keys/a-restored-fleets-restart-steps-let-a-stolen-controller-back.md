@@ -1,0 +1,9 @@
+# A restored fleet's restart steps let a stolen controller back
+
+**Found by** a tester of the newest fixes, on real processes. 0.6.0 has it too.
+
+**How it showed.** A computer was revoked after a backup. Once the backup's folders were installed by hand its neighbours heard it again, and `keys push` gave it a new folder.
+
+**Cause and fix.** As for [a dead key](a-restored-fleet-issues-a-dead-key-after-its-restart-steps.md). `keys push` now learns of the revocation and shuts that computer out. The tester's script passed, and is not kept.
+
+**What is left.** A start still takes its links' secrets from its folder. So the computer is heard from those restarts until the next push.
