@@ -128,6 +128,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [A third reading, of the changes that followed](third-reading-of-the-fixes.md)
 - [A fourth reading, of the judges' excuses](fourth-reading-of-the-fixes.md)
 - [A fifth reading of the changed tests and judges](fifth-reading-of-the-fixes.md)
+- [A sixth reading, of the last changes to tests and judges](sixth-reading-of-the-fixes.md)
 - [Where the contract and the manual disagreed](where-the-documents-disagreed.md)
 
 ## Results

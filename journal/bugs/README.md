@@ -147,7 +147,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Undoing an unpushed bypass loses a tag's holder](changes-of-grid/undoing-an-unpushed-bypass-loses-a-tags-holder.md)
 - [An upgrade forgets a verdict, and makes healthy sections unsafe](changes-of-grid/upgrade-forgets-a-verdict.md)
 
-## control-room (45)
+## control-room (46)
 
 - [A blink before planned work was left out](control-room/a-blink-before-planned-work-is-left-out.md)
 - [A broken line's alarm ended when its witness fell silent](control-room/a-broken-line-alarm-ends-when-its-witness-is-silent.md)
@@ -156,6 +156,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A freeze across the period's start hid other feeders' outages](control-room/a-freeze-across-the-periods-start-hides-other-feeders-outages.md)
 - [A freeze after the period stretched its outages, with no gap](control-room/a-freeze-after-the-period-stretches-its-outages-with-no-gap.md)
 - [A frozen breaker hid a lost source from the report](control-room/a-frozen-breaker-hides-a-lost-source-from-the-report.md)
+- [A hold further up hid a new store's suspects](control-room/a-hold-further-up-hides-a-new-stores-suspects.md)
 - [A log that nobody read hung the gateway](control-room/a-log-that-nobody-reads-hangs-the-gateway.md)
 - [A login failed for ever at an address with an old token](control-room/a-login-fails-for-ever-at-an-address-with-an-old-token.md)
 - [A new store hid a fault from `status`](control-room/a-new-store-hides-a-fault-from-status.md)
@@ -567,17 +568,19 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`status` lagged a done `automation on`](interlock/status-lags-a-done-automation-on.md)
 - [Two restarts below a dead switch stopped isolation](interlock/two-restarts-below-a-dead-switch-stop-isolation.md)
 
-## keys (19)
+## keys (21)
 
 - [A backup from before an unbypass cuts its switch off](keys/a-backup-from-before-an-unbypass-cuts-its-switch-off.md)
 - [A key that is newer than the backup outlives its revocation](keys/a-key-newer-than-the-backup-outlives-its-revocation.md)
 - [A push revokes the key that replaced a revoked one](keys/a-push-revokes-the-key-that-replaced-a-revoked-one.md)
 - [A restored fleet cuts off the keys of an open rotation](keys/a-restored-fleet-cuts-off-the-keys-of-an-open-rotation.md)
+- [A restored fleet issued a dead key after its restart steps](keys/a-restored-fleet-issues-a-dead-key-after-its-restart-steps.md)
 - [A restored fleet readmits a computer that was revoked before the upgrade](keys/a-restored-fleet-readmits-a-computer-revoked-before-the-upgrade.md)
 - [A restored fleet readmitted a computer whose neighbour had been bypassed](keys/a-restored-fleet-readmits-a-computer-whose-neighbour-is-bypassed.md)
 - [A restored fleet revokes nothing after a key was issued again](keys/a-restored-fleet-revokes-nothing-after-a-key-was-issued-again.md)
 - [A restored fleet revokes the wrong key of a name](keys/a-restored-fleet-revokes-the-wrong-key-of-a-name.md)
 - [A restored fleet undoes a finished rotation](keys/a-restored-fleet-undoes-a-finished-rotation.md)
+- [A restored fleet's restart steps let a stolen controller back](keys/a-restored-fleets-restart-steps-let-a-stolen-controller-back.md)
 - [A restored fleet's restart steps undid a revocation](keys/a-restored-fleets-restart-steps-undo-a-revocation.md)
 - [A revoked key is answered by a bypassed controller](keys/a-revoked-key-is-answered-by-a-bypassed-controller.md)
 - [A rotation let a restored fleet undo a revocation](keys/a-rotation-lets-a-restored-fleet-undo-a-revocation.md)
@@ -663,7 +666,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The steps for upgrading from 0.6.0 fell short](manual/the-upgrade-steps-fell-short.md)
 - [The way back to 0.6.0 lost what had changed since the upgrade](manual/the-way-back-lost-what-had-changed-since.md)
 
-## orders (63)
+## orders (64)
 
 - [A switch breaks away on an approval that a lift has spent](orders/a-break-away-on-a-spent-approval.md)
 - [A close acted long after its client gave up](orders/a-close-acts-long-after-its-client-gave-up.md)
@@ -678,6 +681,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that had acted before a kill was told as `interrupted`](orders/a-kill-hides-a-done-order.md)
 - [`automation on` was done, though a restarted tie never took it](orders/a-mode-is-done-though-a-restarted-tie-never-takes-it.md)
 - [A new order was told done with an old order's answer](orders/a-new-order-is-told-done-with-an-old-orders-answer.md)
+- [A refused close left another switch open](orders/a-refused-close-leaves-another-switch-open.md)
 - [A refused close looked carried out](orders/a-refused-close-looks-carried-out.md)
 - [A selected close was refused for an older hold](orders/a-selected-close-is-refused-for-an-older-hold.md)
 - [A refused `automation off` stayed set on part of the feeder](orders/a4-refused-automation-off-stays-set.md)
@@ -729,7 +733,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
 
-## permits-and-holds (53)
+## permits-and-holds (54)
 
 - [A breaker's dead sensor stranded its feeder](permits-and-holds/a-breakers-dead-sensor-strands-its-feeder.md)
 - [A close fed line whose hold was renewed behind a cut](permits-and-holds/a-close-feeds-line-whose-hold-was-renewed-behind-a-cut.md)
@@ -744,6 +748,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A pulled handle binds nothing](permits-and-holds/a-handle-binds-nothing.md)
 - [A late close fed line behind a newer handle](permits-and-holds/a-late-close-feeds-line-behind-a-newer-handle.md)
 - [A late close fed line that was held after it was asked](permits-and-holds/a-late-close-feeds-line-held-after-it-was-asked.md)
+- [A loop that was switched in held line stayed busy](permits-and-holds/a-loop-that-is-switched-in-held-line-stays-busy.md)
 - [A release behind a cut link fed the rest of a held line](permits-and-holds/a-release-behind-a-cut-link-feeds-the-rest-of-a-held-line.md)
 - [A release behind a dead controller fed the rest of a held line](permits-and-holds/a-release-behind-a-dead-controller-feeds-the-rest-of-a-held-line.md)
 - [A restart after a release fed the rest of a held line](permits-and-holds/a-restart-after-a-release-feeds-the-rest-of-a-held-line.md)
@@ -808,7 +813,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`study` had load that returns in steps wait for the repair](planning/study-has-load-that-returns-in-steps-wait-for-the-repair.md)
 - [`study` restored load that goes cold while it waits](planning/study-restores-load-that-goes-cold-while-it-waits.md)
 
-## reasons (44)
+## reasons (47)
 
 - [A controller that answers is called silent](reasons/a-controller-that-answers-is-called-silent.md)
 - [A dead breaker hid a larger shortfall](reasons/a-dead-breaker-hides-a-larger-shortfall.md)
@@ -820,10 +825,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A hold is traced through a close in the dark](reasons/a-hold-is-traced-through-a-close-in-the-dark.md)
 - [A margin for losses is blamed on a silent controller](reasons/a-margin-for-losses-is-blamed-on-a-silence.md)
 - [A member that was only out of step was taken for a silence on the route](reasons/a-member-out-of-step-hides-no-fault.md)
+- [The feeding of held line was advised after a computer in it was replaced](reasons/a-new-computer-in-held-line-has-its-feeding-advised.md)
 - [A denial that has passed is given as the reason](reasons/a-passing-denial-is-told.md)
 - [A passing verdict takes a reason back](reasons/a-passing-verdict-takes-a-reason-back.md)
 - [A refusal blames a sensor that has recovered](reasons/a-refusal-blames-a-sensor-that-has-recovered.md)
 - [A repaired section is fed with no word that it is cleared](reasons/a-repair-is-never-announced.md)
+- [A restart with an overdue close left its island busy](reasons/a-restart-with-an-overdue-close-leaves-its-island-busy.md)
 - [A controller that runs is called silent](reasons/a-running-controller-is-called-silent.md)
 - [A setting that was not yet known was told as automation off](reasons/a-setting-that-is-not-yet-known-is-told-as-off.md)
 - [A shortfall fell back to `busy`](reasons/a-shortfall-falls-back-to-busy.md)
@@ -848,6 +855,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A refusal blamed restarts for a failed voltage sensor](reasons/refusal-blames-restarts-for-a-sensor.md)
 - [Three refusals said more than was known](reasons/refusals-that-said-too-much.md)
 - [A close was refused as 4,290,968 kW short](reasons/shortfall-of-4-gigawatts.md)
+- [The advice for a fault fed line behind a hold](reasons/the-advice-for-a-fault-feeds-line-behind-a-hold.md)
 - [`topology` called a section dark that a standby breaker fed](reasons/topology-calls-a-live-section-dark.md)
 - [`why` called a source that was off busy](reasons/why-calls-a-dead-source-busy.md)
 - [`why` calls a live spur dark](reasons/why-calls-a-live-spur-dark.md)
@@ -988,7 +996,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Ties take turns at one switch, and its section stays dark](switching/ties-take-turns-at-one-switch.md)
 - [Two ties took turns at load that neither could carry](switching/two-ties-take-turns.md)
 
-## tags-and-latches (45)
+## tags-and-latches (46)
 
 - [A dead controller kept a tag confirmed under an unblocked breaker](tags-and-latches/a-dead-controller-keeps-a-tag-confirmed-under-an-unblocked-breaker.md)
 - [A device further up recloses into a tagged section (J5)](tags-and-latches/a-device-further-up-recloses-into-a-tag.md)
@@ -1000,6 +1008,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A new store's hold was called an operator's order](tags-and-latches/a-new-stores-hold-is-called-an-operators-order.md)
 - [A recloser's copy of a lifted tag stayed under a relay's own tag](tags-and-latches/a-reclosers-copy-of-a-lifted-tag-stays-under-a-relays-own-tag.md)
 - [A relay's own tag was listed at the wrong panel](tags-and-latches/a-relays-own-tag-is-listed-at-the-wrong-panel.md)
+- [The repeat of a done untag was refused](tags-and-latches/a-repeat-of-a-done-untag-is-refused.md)
 - [A restored store forgets a located fault](tags-and-latches/a-restored-store-forgets-a-located-fault.md)
 - [A second unnamed tag is taken after a restart](tags-and-latches/a-second-unnamed-tag-is-taken-after-a-restart.md)
 - [A tag from further up was still listed after a bypass](tags-and-latches/a-tag-from-further-up-is-still-listed-after-a-bypass.md)
