@@ -27,8 +27,8 @@ pub struct Retirement {
     /// In the same order, or empty.
     pub spares: Box<[Option<Secret>]>,
     woken: Vec<Woken>,
-    /// This controller has been told that it is bypassed.
-    pub is_retired: bool,
+    /// The latest revision in which this controller is known to be bypassed, or 0. Any older slice is out of service.
+    bypassed_in: u64,
 }
 
 #[derive(Clone)]
@@ -40,7 +40,21 @@ struct Woken {
 
 impl Retirement {
     pub fn new(secrets: &[Secret]) -> Self {
-        Retirement { secrets: secrets.into(), spares: Box::default(), woken: Vec::new(), is_retired: false }
+        Retirement { secrets: secrets.into(), spares: Box::default(), woken: Vec::new(), bypassed_in: 0 }
+    }
+
+    pub fn is_retired(&self, slice: &Slice) -> bool {
+        self.bypassed_in > slice.revision
+    }
+
+    /// An earlier incarnation on this slice was told of its bypass.
+    pub fn recall(&mut self, slice: &Slice) {
+        self.bypassed_in = slice.revision.saturating_add(1);
+    }
+
+    /// A slice that was pushed before the bypass may be taken after the notice, and does not end it.
+    pub fn revise(&mut self, secrets: &[Secret]) {
+        *self = Retirement { bypassed_in: self.bypassed_in, ..Retirement::new(secrets) };
     }
 
     /// Takes a notice, or anything from a bypassed controller. Returns false for any other datagram.
@@ -64,9 +78,10 @@ impl Retirement {
                 self.spares.get(contact).copied().flatten(),
             )?;
             let (revision, _) = wire::take::<u64>(&bytes[REVISION_AT..])?;
-            if revision > slice.revision && !std::mem::replace(&mut self.is_retired, true) {
+            if revision > slice.revision && !self.is_retired(slice) {
                 warnings.push(Warning::Bypassed);
             }
+            self.bypassed_in = self.bypassed_in.max(revision);
         } else if let Some(woken) = self.woken.iter_mut().find(|woken| woken.contact == contact) {
             woken.is_owed = woken.told_at.is_none_or(|at| now >= at + NOTICE_GAP);
         } else {
