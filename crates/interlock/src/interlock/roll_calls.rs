@@ -133,7 +133,7 @@ impl Interlock {
     }
 
     /// Its two sides last lost their supply together. The switch whose opening began an outage is the end of that line.
-    fn was_inside_outage(&self, reading: &Reading) -> bool {
+    pub(super) fn was_inside_outage(&self, reading: &Reading) -> bool {
         let began_outage = self.bars.marks.iter().any(|marks| marks.began_outage);
         let fell_together = reading
             .interruption

@@ -122,11 +122,22 @@ impl Interlock {
             self.bars.marks[side].was_part_fed = (marks.may_be_part_fed || marks.was_part_fed)
                 && self.sections[side].live
                 && self.stance() == Stance::Open;
+            let is_remembered = marks.was_once_part_fed && !self.is_tie_at_new_hold(side, reading);
             self.bars.marks[side].was_once_part_fed = self.stance() == Stance::Open
-                && (marks.was_once_part_fed || self.bars.marks[side].was_part_fed || self.is_part_fed(side));
+                && (is_remembered || self.bars.marks[side].was_part_fed || self.is_part_fed(side));
             self.bars.marks[side].may_be_part_fed =
                 self.is_part_fed(side) || self.bars.expects_feed_beyond[side].is_some();
         }
+    }
+
+    /// A tie may not close for years, so its word of a part feed lasts only until the next hold darkens that side.
+    fn is_tie_at_new_hold(&self, side: Side, reading: &Reading) -> bool {
+        let (section, members) = (&self.sections[side], &self.sections[side].members);
+        self.site.normal_feed().is_none()
+            && !section.live
+            && !self.bars.marks[side].may_be_part_fed
+            && !self.was_inside_outage(reading)
+            && members.others().any(|(_, it)| members.is_current(it) && it.status.warning.was_held.is_some())
     }
 
     /// The close that gave warning has lit the other side alone. Its own close may be on its way, and yet land in the dark.
