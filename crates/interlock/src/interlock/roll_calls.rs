@@ -68,10 +68,12 @@ impl Interlock {
                 {
                     said[side].settled.push((heard.id, Finding::FellWithSource));
                 }
-                if heard.way == Way::Round && onward.is_some() && self.was_once_part_fed(beyond, heard.id) {
+                let was_once_fed = onward.is_some() && self.was_once_part_fed(beyond, heard.id);
+                if heard.way == Way::Round && was_once_fed {
                     said[side].settled.push((heard.id, Finding::PartWasOnceFed));
                 }
-                let is_denied_beyond = onward.is_some() && self.is_denied(beyond, heard.id);
+                let is_denied_beyond = (onward.is_some() && self.is_denied(beyond, heard.id))
+                    || (was_once_fed && self.has_reclosed_onto(beyond, reading));
                 if heard.way == Way::Round && (is_denied_beyond || self.was_part_fed(side)) {
                     said[side].settled.push((heard.id, Finding::PartWasFed));
                 } else if onward.is_some() && !self.yet_to_answer(beyond, heard.id, heard.way).is_empty() {
@@ -139,6 +141,12 @@ impl Interlock {
             .interruption
             .map_or(self.site.normal_feed().is_some() && !began_outage, |it| it.cause == Cause::Supply);
         fell_together || Side::BOTH.into_iter().any(|fed| self.may_have_opened_in_island(fed, reading))
+    }
+
+    /// Its own trip gave this side a second outage, and took the place of its record of the first.
+    fn has_reclosed_onto(&self, side: Side, reading: &Reading) -> bool {
+        self.stance() == Stance::Closed
+            && reading.interruption.is_some_and(|it| it.cause == Cause::Protection && it.fed == Some(side))
     }
 
     /// Its opening darkened this side, and the voltage that it left on the other did not last.
@@ -222,7 +230,7 @@ impl Interlock {
             Way::Up => self.may_have_hold_above(beyond.other()),
             Way::Round => {
                 let is_joined = self.stance() != Stance::Open && self.sections[beyond].bus.is_none();
-                self.was_inside_outage(reading)
+                (self.was_inside_outage(reading) || self.has_reclosed_onto(beyond, reading))
                     && (is_joined || self.held_line_runs_on_to(beyond) || self.awaits_roll_call(beyond))
             }
         };
