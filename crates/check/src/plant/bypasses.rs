@@ -10,6 +10,12 @@ use larkspur_scenario::{Ev, Request};
 impl Plant<'_> {
     pub fn make_manual(&mut self, switch: usize, is_manual: bool, is_locked: bool) {
         let world = &mut self.world;
+        if is_manual && !world.is_manual(switch) {
+            for end in world.sections_at(switch) {
+                let parts = world.grid.joined(end, |it| world.is_manual(it));
+                parts.into_iter().for_each(|part| self.faults.merged(part));
+            }
+        }
         world.bypasses.manual_until.insert(switch, if is_manual { STILL } else { world.now });
         let parts =
             world.sections_at(switch).flat_map(|end| world.grid.joined(end, |it| world.is_manual(it)));

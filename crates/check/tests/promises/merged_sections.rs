@@ -35,6 +35,18 @@ fn a_report_of_any_part_clears_a_healthy_merged_section_for_that_outage() {
 }
 
 #[test]
+fn a_report_that_was_cleared_before_the_bypass_says_nothing_of_the_other_parts() {
+    let merged = || merged("a").set("M", "manual", false);
+    let cleared = |heard: &str| {
+        format!(
+            "{BEYOND}; 3000 repair b; {heard}4000 kill M; 4500 manual switch=M set=true; 8100 cleared B a"
+        )
+    };
+    merged().keeps(RightVerdicts, &cleared(""));
+    merged().breaks(RightVerdicts, &cleared("3100 cleared M b; "), "\"a\", which has not been repaired");
+}
+
+#[test]
 fn so_is_one_that_no_fault_current_entered() {
     bench().set("N2", "manual", true).breaks(Restore, crate::script::ISOLATED, "still dark");
 }

@@ -51,6 +51,8 @@ struct Repair {
     overtaken_at: Option<f64>,
     /// A temporary fault went by itself. Each controller sees the voltage that proves it, with no word to wait for.
     is_burnt_clear: bool,
+    /// It was heard before a bypass gave the section more parts, so it says nothing of those.
+    predates_merge: bool,
 }
 
 #[derive(Default)]
@@ -71,8 +73,16 @@ impl Faults {
         self.0.get(&section)?.located_at
     }
 
+    /// Whether a report of this part, made after `t`, counts for its whole merged section.
     pub fn was_repaired_after(&self, section: usize, t: f64) -> bool {
-        self.0.get(&section).and_then(|standing| standing.repair.as_ref()).is_some_and(|it| it.made_at > t)
+        let repair = self.0.get(&section).and_then(|standing| standing.repair.as_ref());
+        repair.is_some_and(|it| it.made_at > t && !it.predates_merge)
+    }
+
+    pub fn merged(&mut self, part: usize) {
+        if let Some(repair) = self.0.get_mut(&part).and_then(|standing| standing.repair.as_mut()) {
+            repair.predates_merge = repair.heard_at.is_some();
+        }
     }
 
     pub fn circuit_changed(
@@ -128,6 +138,7 @@ impl Faults {
             cleared_by: Vec::new(),
             overtaken_at: None,
             is_burnt_clear,
+            predates_merge: false,
         });
         standing.is_falsely_reported = false;
         standing.close_cases(docket, Excuse::Superseded);
