@@ -120,6 +120,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The outside check of 0.7.0](outside-check-0.7.0.md)
 - [A new user's trial of 0.6.0](new-user-0.6.0.md)
 - [The checks: build once, and share the machine](ci.md)
+- [Names from an old disk](names-from-an-old-disk.md)
 - [A second reading of the tests that changed since 0.5.0](second-reading-of-tests.md)
 - [A second reading of ten changes to the checker](second-reading-of-the-reasons.md)
 - [A second reading of the checker's rules for holds and tags](second-reading-of-holds-and-tags.md)

@@ -70,7 +70,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The checker wants relief for a manual switch within its rating](capacity/the-checker-wants-relief-for-a-manual-switch-within-its-rating.md)
 - [Two normal layouts added up to an overload](capacity/two-normal-layouts-overload.md)
 
-## changes-of-grid (74)
+## changes-of-grid (75)
 
 - [A bypass nearby lets a transferred fault be forgotten](changes-of-grid/a-bypass-nearby-lets-a-transferred-fault-be-forgotten.md)
 - [A bypass pushes a grid that was only provisioned](changes-of-grid/a-bypass-pushes-a-grid-that-was-only-provisioned.md)
@@ -107,6 +107,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tie that was bypassed together with a transfer counted cold load as warm](changes-of-grid/a-tie-bypassed-with-a-transfer-counts-cold-load-as-warm.md)
 - [An address list's error names the wrong line](changes-of-grid/address-line-number-with-crlf.md)
 - [An old copy of the fleet undoes a pushed rating](changes-of-grid/an-old-fleet-undoes-a-pushed-rating-by-a-revocation.md)
+- [An older push ends a bypass](changes-of-grid/an-older-push-ends-a-bypass.md)
 - [A bypass drops a relay's own tag on a spur](changes-of-grid/bypass-drops-a-relays-own-tag.md)
 - [A bypass forgets a confirmed fault](changes-of-grid/bypass-forgets-a-confirmed-fault.md)
 - [A bypass frees the line below a relay's own tag](changes-of-grid/bypass-frees-the-line-below-a-relays-tag.md)
@@ -324,11 +325,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two faults at once behind polled relays are closed onto](drivers/two-faults-behind-polled-relays-are-closed-onto.md)
 - [Unconfirmed events choke a serial line](drivers/unconfirmed-events-choke-a-serial-line.md)
 
-## fault-records (81)
+## fault-records (82)
 
 - [A breaker goes blind as a lost source cuts a current short](fault-records/a-blind-breaker-and-a-current-cut-short.md)
 - [A blind breaker dates its trip too loosely](fault-records/a-blind-breaker-and-a-nearer-fault.md)
 - [A blind opening between two islands lost its doubt](fault-records/a-blind-opening-between-two-islands-loses-its-doubt.md)
+- [A blind opening in an island stranded the line above](fault-records/a-blind-opening-in-an-island-strands-the-line-above.md)
 - [A blind recloser forgets its trip](fault-records/a-blind-recloser-forgets-its-trip.md)
 - [A blind switch that opened in an island closed onto its fault](fault-records/a-blind-switch-that-opens-in-an-island-closes-onto-its-fault.md)
 - [A blind switch that opened just before an outage stranded its section](fault-records/a-blind-switch-that-opens-just-before-an-outage-strands-its-section.md)
@@ -428,12 +430,14 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [One rotted record hid the whole log until a restart](field/one-rotted-record-hides-the-whole-log-until-a-restart.md)
 - [A controller's own switch was stale behind a slow disk](field/own-switch-is-stale-behind-a-slow-disk.md)
 
-## history (24)
+## history (26)
 
+- [A bypass in a lost source opens a switch with automation off](history/a-bypass-in-a-lost-source-opens-a-switch-with-automation-off.md)
 - [A done tag lost its holder in a restart](history/a-done-tag-loses-its-holder-in-a-restart.md)
 - [A done untag came back after a restart](history/a-done-untag-comes-back-after-a-restart.md)
 - [A feeder that a relay's tag stopped was counted as ready](history/a-feeder-that-a-relays-tag-stops-is-counted-ready.md)
 - [A neighbour's old copy ended advise only](history/a-neighbours-old-copy-ends-advise-only.md)
+- [A new computer on a slow link starts its versions again](history/a-new-computer-on-a-slow-link-starts-its-versions-again.md)
 - [A stop of all automation kept advise only from a returning switch](history/a-stop-of-all-keeps-advise-only-from-a-returning-switch.md)
 - [A stopped feeder's tie was turned on by the other feeder](history/a-stopped-feeders-tie-is-turned-on-by-the-other-feeder.md)
 - [A trip beside generation was logged as `other`](history/a-trip-beside-generation-is-logged-as-other.md)
@@ -733,7 +737,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
 
-## permits-and-holds (54)
+## permits-and-holds (56)
 
 - [A breaker's dead sensor stranded its feeder](permits-and-holds/a-breakers-dead-sensor-strands-its-feeder.md)
 - [A close fed line whose hold was renewed behind a cut](permits-and-holds/a-close-feeds-line-whose-hold-was-renewed-behind-a-cut.md)
@@ -749,6 +753,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A late close fed line behind a newer handle](permits-and-holds/a-late-close-feeds-line-behind-a-newer-handle.md)
 - [A late close fed line that was held after it was asked](permits-and-holds/a-late-close-feeds-line-held-after-it-was-asked.md)
 - [A loop that was switched in held line stayed busy](permits-and-holds/a-loop-that-is-switched-in-held-line-stays-busy.md)
+- [A reclose further down forgot a part feed](permits-and-holds/a-reclose-further-down-forgets-a-part-feed.md)
 - [A release behind a cut link fed the rest of a held line](permits-and-holds/a-release-behind-a-cut-link-feeds-the-rest-of-a-held-line.md)
 - [A release behind a dead controller fed the rest of a held line](permits-and-holds/a-release-behind-a-dead-controller-feeds-the-rest-of-a-held-line.md)
 - [A restart after a release fed the rest of a held line](permits-and-holds/a-restart-after-a-release-feeds-the-rest-of-a-held-line.md)
@@ -765,6 +770,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A switch that turned in an island and fell silent lost the hold](permits-and-holds/a-switch-that-turns-in-an-island-and-falls-silent-loses-the-hold.md)
 - [A tie's dead voltage sensor strands a repaired line](permits-and-holds/a-ties-dead-sensor-strands-a-repair.md)
 - [A warning outlived a join in the dark](permits-and-holds/a-warning-outlives-a-join-in-the-dark.md)
+- [An old part feed kept a later release dark](permits-and-holds/an-old-part-feed-keeps-a-later-release-dark.md)
 - [An old part feed kept a later released line dark](permits-and-holds/an-old-part-feed-keeps-a-later-released-line-dark.md)
 - [An old permit behind a dead voltage sensor](permits-and-holds/an-old-permit-behind-a-dead-sensor.md)
 - [An old permit is believed (U14)](permits-and-holds/an-old-permit-is-believed.md)
