@@ -31,6 +31,22 @@ New tests and searches were not read through.
 | The annotations of `audit/poles` | Its conditions and its draws are the same, and mypy now reads it. |
 | The reworded messages | The tests follow the words. Those of `repaired` and of a refused `normalize` ask for more. A suspect must now say that its record was lost. |
 | The test of a refused close that leaves a switch open | A jam replaces local mode, which is fixed. The rest of the script is the same. |
-| Shared helpers in the tests of Modbus logs, stores, old secrets and orders | The old cases keep their steps, seeds and assertions. |
+| Shared functions in the tests of Modbus logs, stores, old secrets and orders | The old cases keep their steps, seeds and assertions. |
 | The mutant `hint-after-dip` | It changes the same call as before. |
 | The rest of CI | A `sync` follows the builds. `modbus` was given four cores, and has its two again. The lab's plant is unchanged. |
+
+## From 77f7f96a to 606b6c92
+
+Another reader, who wrote none of these, judged them by reading alone.
+
+| change | verdict | why |
+| --- | --- | --- |
+| Seed 40 of `swarm-driver-export` is now expected to fail | Weaker | It breaks Restore, and was not on the list before these fixes. It is filed by its wording alone. Trace it, and find which change brought it. |
+| The script of a stolen computer after an install by hand is gone | Weaker | No test replaces it. The nearest ones revoke a key, or push the old copy. What is left of that bug has no test either. |
+| The test of old folders gives `keys push`, for a push with `--revision 51` | Stricter, but drops a case | It shows that a plain push teaches the copy. No test now brings a new folder to a controller whose revocation is only in its note. Keep both. |
+| A report counts for a merged section only if it was unheard at the bypass | Stricter | It only narrows the new excuse, and its test has the objection's case and a control. That objection is met. As before, a part that once had a real fault, since repaired, passes a `cleared` of the whole. |
+| The known issue of a second outage further down opens A1, for a fault | As strict | Its verdict is the same, and the old steps are now a regression. |
+| Four scripts became regressions | As strict | They keep their events, and the checker judges every promise. They now run only in the simulator. |
+| The script of a dead key is gone | Nearly as strict | The field test asks that the copy has learned the revocation, but issues no key afterwards. |
+| `stores` 928 is a known issue | Stricter | That meets the objection above. |
+| Four expected failures of `swarm-bypass` have new words | As strict | Their seeds, times and promises are the same. |

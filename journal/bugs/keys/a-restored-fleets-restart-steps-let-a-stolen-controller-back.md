@@ -6,4 +6,6 @@
 
 **Cause and fix.** As for [a dead key](a-restored-fleet-issues-a-dead-key-after-its-restart-steps.md). `keys push` now learns of the revocation and shuts that computer out. The tester's script passed, and is not kept.
 
+**Test.** None of its own. `a_folder_from_an_old_copy_that_is_copied_in_by_hand_undoes_no_revocation` shows the same fix for a key.
+
 **What is left.** A start still takes its links' secrets from its folder. So the computer is heard from those restarts until the next push.
