@@ -958,7 +958,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An upgrade on a full disk lets the version fall](stored-data/upgrade-on-a-full-disk-restarts-versions.md)
 - [A version is shown before its watermark is saved](stored-data/version-shown-before-its-watermark.md)
 
-## swarm (9)
+## swarm (10)
 
 - [A breaker opens for a lost source as automation goes off](swarm/a-breaker-opens-for-a-lost-source-as-automation-goes-off.md)
 - [A lone computer's versions outran the date](swarm/a-lone-computers-versions-outrun-the-date.md)
@@ -969,6 +969,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Dead sensors and a cut got a healthy section located](swarm/dead-sensors-and-a-cut-get-a-healthy-section-located.md)
 - [Dead sensors in a row got a healthy section located](swarm/dead-sensors-in-a-row-get-a-healthy-section-located.md)
 - [Ten runs with a false or missing reason](swarm/some-refusals-are-false-or-missing.md)
+- [Two seeds that failed after the last fixes to 0.7.0](swarm/two-seeds-that-failed-after-the-last-fixes.md)
 
 ## switching (29)
 

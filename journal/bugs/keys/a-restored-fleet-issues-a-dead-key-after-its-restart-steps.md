@@ -8,6 +8,6 @@
 
 **Fix.** It also tells of them when it is asked about the folder that it runs.
 
-**Test.** `a_folder_from_an_old_copy_that_is_copied_in_by_hand_undoes_no_revocation`, which now has the copy learn by `keys push`.
+**Test.** `an_old_copy_whose_folders_were_copied_in_by_hand_issues_a_key_that_works`.
 
 **Cost.** None was seen.

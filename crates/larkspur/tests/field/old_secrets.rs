@@ -111,16 +111,40 @@ fn with_old_folders_copied_in(meanwhile: fn(&Rack)) -> Rack {
     hand_out(&rack, "Ada", "operator");
     back_up(&rack);
     assert_eq!(keys(&rack, "revoke Ada"), NOBODY);
-    eventually(|| ALL.iter().all(|id| pole(&rack, id).join("disk/revoked").exists()));
     meanwhile(&rack);
-    restore(&rack);
-    says(&rack, &PUSH.replace("--push", "--revision 50"), 0, "");
-    for id in ALL {
-        rack.kill(id);
-        install(&mut rack, id);
-    }
-    ALL.iter().for_each(|id| rack.await_ready(id));
+    copy_old_folders_in(&mut rack, &ALL);
     rack
+}
+
+fn copy_old_folders_in(rack: &mut Rack, ids: &[&str]) {
+    eventually(|| ids.iter().all(|id| pole(rack, id).join("disk/revoked").exists()));
+    restore(rack);
+    says(rack, &PUSH.replace("--push", "--revision 50"), 0, "");
+    for id in ids {
+        rack.kill(id);
+        install(rack, id);
+    }
+    ids.iter().for_each(|id| rack.await_ready(id));
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_push_shuts_out_the_stolen_controller_that_old_folders_let_back_in() {
+    let (mut rack, others) = (up(two_feeders()), ["BN", "T", "BS"]);
+    let stolen = secrets(&rack, "N1");
+    back_up(&rack);
+    assert_eq!(keys(&rack, "revoke-controller N1"), NOBODY);
+    copy_old_folders_in(&mut rack, &others);
+    assert_eq!(keys(&rack, "push"), ["N1 silent"]);
+    assert!(others.iter().flat_map(|id| secrets(&rack, id)).all(|secret| !stolen.contains(&secret)));
+}
+
+#[test]
+fn an_old_copy_whose_folders_were_copied_in_by_hand_issues_a_key_that_works() {
+    let rack = with_old_folders_copied_in(|_| {});
+    assert_eq!(keys(&rack, "push"), NOBODY);
+    hand_out(&rack, "Ada", "operator");
+    says(&rack, "ask Ada open N1 --wait-ms 30000", 0, "done");
 }
 
 #[test]
@@ -133,7 +157,7 @@ fn a_folder_from_before_a_rotation_that_is_copied_in_by_hand_undoes_no_revocatio
 fn a_folder_from_an_old_copy_that_is_copied_in_by_hand_undoes_no_revocation() {
     let rack = with_old_folders_copied_in(|_| {});
     is_shut_out(&rack, "Ada");
-    assert_eq!(keys(&rack, "push"), NOBODY);
+    assert_eq!(push(&rack, " --revision 51"), NOBODY);
     says(&rack, "keys fleet list", 0, "Ada: operator, revoked");
 }
 
