@@ -4,10 +4,8 @@
 
 **Cause.** [An earlier fix](a-blind-switch-that-opens-in-an-island-closes-onto-its-fault.md) has the recorder doubt whichever side such an opening darkens. It can't tell that this side was the switch's supply.
 
-**Fix.** The interlock can, and no fault current goes towards the supply. It drops that doubt if both its key and its memo say that the side was its supply, the voltage sensor is sound, and the record holds nothing else.
+**What failed.** The interlock dropped that doubt where its key and its memo both said that the side was its supply. The case then passed on 20 seeds of 20.
+But the emptied record passed for a reset, so a neighbour wiped its own record of the fault's current. A tester of the last fixes restarted the breaker just then, and it located a healthy section.
+That is worse than dark load, so the change was taken out.
 
-**Test.** The regression `a-blind-opening-in-an-island-strands-the-line-above` failed on 20 seeds of 20 before, and on none now.
-
-**Cost.** None measured.
-
-**Left.** A controller that restarts before the line above is fed has the doubt again. If a blind switch is tripped at its panel during a passing fault above it, the line below still waits for a repair report.
+**[Still open](../../../known-issues/interlock/a-blind-opening-in-an-island-strands-the-line-above/about.txt).** The patch is in its folder. If a blind switch is tripped at its panel during a passing fault above it, the line below waits for a repair report too.
