@@ -1,11 +1,24 @@
 # What became of the bugs of 0.6.0
 
-The bugs of 0.6.0 were listed in six parts before the work on 0.7.0 began. Of the list's 361 entries, 185 are fixed and 176 are not.
+The bugs of 0.6.0 were listed in six parts before the work on 0.7.0 began. Of the list's 361 entries, 194 are fixed and 167 are not.
 The verdicts are model-labelled, from a reading of [the bugs' entries](bugs/README.md), `known-issues/`, [the limits](../docs/limits.md) and [the cases of dark line](../docs/dark-line.md).
 Only one case was played again for this page. Bugs that were found since are not counted: [the README](../README.md#known-issues) has all that are open.
 
 [Testing](../docs/testing.md#results) and [performance](../docs/performance.md#simulated-storms) compare the two releases on fresh seeds.
 The two slow seeds of `worn` that were found, 8120073 and 8121309, are no hang: each controller of a feeder that only advises plans its advice again five times a second. The second ends after five minutes.
+
+## What the last fixes cost
+
+Commit 4e2223d3 and commit 606b6c92 ran alternately on an idle machine with 32 cores, three times each. Each time had 30 fresh storms, from seed 9410000, and 9,000 fresh seeds of nine swarms, from 9200000.
+
+| | 4e2223d3 | 606b6c92 |
+| --- | --- | --- |
+| Core-seconds, median (worst) | 1,781 (1,827) | 1,867 (1,906) |
+| Runs of the swarms that failed, of 27,000 | 123 | 121 |
+| Storms of `whole` and of `mixed` that missed a deadline, of 30 each | 2 and 16 | 2 and 16 |
+
+Both builds broke "always" promises alike: ten cases of Versions in `stores`, two of Right verdicts in `bypass`, and one close onto a located section in `all`. Only the last has been looked at.
+The packed note is the likeliest cause of the 5% in processor time, which was not profiled.
 
 ## The tally
 
@@ -20,13 +33,13 @@ The two slow seeds of `worn` that were found, 8120073 and 8121309, are no hang: 
 |  | Rows | 5 | 2 | 0 | 1 | 2 |
 | D. Wrong answers | Named cases | 55 | 48 | 0 | 6 | 1 |
 |  | Known issues | 9 | 2 | 1 | 4 | 2 |
-|  | Rows | 32 | 8 | 0 | 4 | 20 |
+|  | Rows | 32 | 17 | 0 | 4 | 11 |
 | E. Dark load and deadlines | Named cases | 9 | 4 | 1 | 2 | 2 |
 |  | Known issues | 34 | 1 | 4 | 4 | 25 |
 |  | Rows | 12 | 0 | 0 | 4 | 8 |
 | F. The judges and CI | Named cases | 1 | 1 | 0 | 0 | 0 |
 |  | Rows | 46 | 12 | 3 | 16 | 15 |
-| **All** | | **361** | **185** | **21** | **62** | **93** |
+| **All** | | **361** | **194** | **21** | **62** | **84** |
 
 A named case had a script or scenario that failed on 0.6.0. The known issues are that release's 49. The rows mostly came from reading, and had not been run:
 J from the journal, L from the manual's limits, X from the judges' excuses and T from the tests. P are faults of the console, and U of working by the manual.
@@ -146,7 +159,7 @@ Each is partly fixed, unless it says "No gain".
 - **C, rows:** J3 (its leads are fixed, but nothing was run at that size), L21.
 - **D, named cases:** `a-close-in-the-dark-hides-a-hold-from-why` (it only stopped showing).
 - **D, known issues:** `a-hold-binds-a-side-that-it-never-fed`, `a-release-to-a-frozen-controller-is-refused`.
-- **D, rows:** J20, J21, J23, J24, J25, J26, J29, L22 (a fix is in, but nothing was run at that size), L25, L26, U1, U2, U3, U4, U5, U6, U7, U9, U11, U12.
+- **D, rows:** J20, J21, J23, J24, J25, J26, J29, L22 (a fix is in, but nothing was run at that size), L25, L26, U9.
 - **E, named cases:** `an-overload-just-after-a-close-strands-load-that-fits` (it only stopped showing), `radios-congest-on-the-largest-sections`.
 - **E, known issues:** `a-fall-at-a-trip-is-not-borne-out`, `a-relays-own-tag-reaches-too-far`, `a-suspect-outlasts-a-flicker`, `a-suspect-outlasts-its-fault`, `low-voltage-beside-capacitors`, `normalize-loses-its-room-in-a-restart`, `a-compensated-model-is-refused`, `merged-section-reads-too-low`, `ties-pay-twice-for-a-compensators-lift`, `a-sensor-that-dies-at-a-trip-hides-the-next-fault`, `a-close-between-two-faulted-islands-is-refused`, `a-new-stores-hold-bars-the-line-that-fed-it`, `a-split-leaves-a-needless-suspect`, `a-bypass-in-the-dark-keeps-the-line-beyond-dark`, `a-restart-beside-a-dead-tie-fills-a-source`, `the-normal-layout-is-a-kw-short`, `a-flicker-is-only-a-suspect` (the flicker has two worlds, and the late verdict after a lost count has none), `a-view-is-late-after-a-restart`, `late-on-oberrhein`, `views-are-late-on-case533`, `a-dark-section-gets-no-refusal` (it only stopped showing), `a-reclose-with-no-supply-is-located-late`, `busy-while-pieces-come-back`, `cut-off-pieces-come-back-one-by-one`, `opens-in-the-dark-starve-a-close`.
 - **E, rows:** J30, J31, J32, J33, J34, J35, J36, L30.
