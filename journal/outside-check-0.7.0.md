@@ -45,3 +45,36 @@ Neither judges:
 - Keys, logins, the console, SCADA's commands, upgrades and import.
 
 These 16 rounds of the history drew no cut link and no pulled handle, so only the poles tried those. Its rules for `approve` restoring load and for a full disk met no case.
+
+## Again, on 606b6c92
+
+Another model that wrote none of the product ran each check once, with fresh seeds and unchanged limits. **Both exited with 1.** No promise of safety or durability broke.
+The machine was shared, and the host stole 39% of these cores' time in the last four minutes. The lab fell behind in 10 rounds, whose deadlines were excused.
+
+| check | played | held | excused | broken | exit |
+| --- | --- | --- | --- | --- | --- |
+| `audit/poles/run --seed 860601`, on 6 cores | 8 sites, 109 episodes, 1,566 mishaps, 10,972 calls | 41,548 | 112 | 3 | 1 |
+| `audit/history/run --seed 860701 --rounds 42 --at-once 6 --doctor`, on 6 cores | 42 rounds, 120 faults, 40 kills, 8 pauses, 27 cuts, 17 handles, 34,820 calls | 856,399 | 1,243 | 137 | 1 |
+
+The history's judge caught all 31 forgeries. Its rule H17 met no case. `audit/history/owners.py` found nothing wrong in 14 rounds, from seeds 860801 and 860811.
+
+| where | cases | what broke | verdict |
+| --- | --- | --- | --- |
+| Site 860608 | 1 | A repeated `tag` hung again after its `untag`. | **New**, and [shown by a script](../known-issues/orders/a-repeated-tag-hangs-again-at-another-switch/about.txt). |
+| Round 860702 | 1 | Automation went off again when a link healed. | **New**, and [shown by a script](../known-issues/orders/automation-goes-off-again-when-a-link-heals/about.txt). The manual foretells it, but the answer says the opposite. |
+| Round 860708 | 72 | `why` and SCADA showed a relay's tag for over 5 s after it came off. | **New**, and [shown by a script](../known-issues/interlock/a-relays-tag-lingers-in-a-dark-ring/about.txt). |
+| Round 860733 | 32 | A healthy section was a suspect, beside solar and a dead voltage sensor at its breaker. | Looks like [a known issue](../known-issues/history/generation-and-one-dead-sensor-strand-a-healthy-section/about.txt). Not replayed. |
+| Round 860726 | 25 | `report` lacked the outages of a lost source. | Probably the judge. The report has them, but 2.07 s later, and solar there holds an island for 2 s. Not replayed. |
+| Site 860603 | 1 | At rest, `status` had a switch as unknown, since its relay's word was old. | Probably starved. The bench had just stalled five times for 100 to 130 ms. |
+| Site 860605 | 1 | A breaker's trip became a hold. | Probably the bench, which stalled for 148 ms from that trip, and then cut one of that pole's links. Not replayed. |
+| Round 860724 | 3 | An `approve` was done, and restored nothing. | **Not traced.** The section's voltage sensors were dead then, so nothing may have been advised. Neither the simulator nor a small script showed it. |
+| Round 860721 | 3 | A refusal for advise only fell back to `busy`, and became `no_capacity` within 3 s. | **Not traced.** In the simulator the checker passes the same events. |
+| Round 860740 | 1 | `watch` had a dark section's alarm as ended. | **Not traced.** Both breakers had a dead voltage sensor, and it raised `unknown` 0.8 s after it ended the alarm. |
+
+Of 2,551 variations on the five newest regressions, the simulator broke Holds in 22, Restore in 12, Refuse in 9 and Locate in 8. The breaks of Holds all vary the story of
+[a known issue](../known-issues/interlock/a-second-outage-further-down-forgets-a-part-feed/about.txt). One, with a source lost in the recloser's dead time, was also shown on real processes.
+Two others became scripts on real processes, and in both a released spur stays dark: [after a refused close](../known-issues/interlock/a-refused-close-is-told-as-a-part-feed/about.txt),
+and [beside a frozen tie](../known-issues/interlock/a-frozen-tie-tells-of-an-old-part-feed/about.txt). The rest were not traced.
+
+The list above has every row of docs/promises.md, and the brief's five promises. Neither check judges the brief's rule that a change of layout is coordinated, except by its results.
+The largest grid had 38 controllers.
