@@ -17,7 +17,7 @@ Commit 4e2223d3 and commit 606b6c92 ran alternately on an idle machine with 32 c
 | Runs of the swarms that failed, of 27,000 | 123 | 121 |
 | Storms of `whole` and of `mixed` that missed a deadline, of 30 each | 2 and 16 | 2 and 16 |
 
-Both builds broke "always" promises alike: ten cases of Versions in `stores`, two of Right verdicts in `bypass`, and one close onto a located section in `all`. Only the last has been looked at.
+Both builds broke "always" promises alike: ten cases of Versions in `stores`, two of Right verdicts in `bypass`, and one close onto a located section in `all`. Only the last has been looked at. The earlier build also broke True answers once in `solar`.
 The packed note is the likeliest cause of the 5% in processor time, which was not profiled.
 
 ## The tally
