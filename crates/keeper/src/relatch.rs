@@ -321,7 +321,11 @@ pub fn is_unexplained(reading: &Reading) -> bool {
 pub fn is_restrictive(mode: Automation) -> bool {
     matches!(
         mode,
-        Automation::Off | Automation::OffUntold(_) | Automation::AdviseOnly | Automation::AdviseUntold(_)
+        Automation::Off
+            | Automation::OffUntold(_)
+            | Automation::OffWithFleet
+            | Automation::AdviseOnly
+            | Automation::AdviseUntold(_)
     )
 }
 

@@ -56,7 +56,9 @@ impl Restorer {
         Latched {
             tags: Side::BOTH.map(tag),
             mechanism: self.mechanism.after(reading),
-            mode: Some(reading.automation).filter(|&mode| self.heads_feeder && is_restrictive(mode)),
+            mode: Some(reading.automation)
+                .filter(|&mode| self.heads_feeder && is_restrictive(mode))
+                .map(Automation::in_effect),
         }
     }
 
