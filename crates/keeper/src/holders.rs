@@ -8,7 +8,7 @@
 //! disk fails, so then it is enough that the switchgear has saved the leap.
 
 use crate::copies::Copies;
-use larkspur_grid::{Card, Holder, Key, Reason, Side};
+use larkspur_grid::{Card, Holder, Key, Label, Reason, Side};
 use larkspur_mesh::{Asked, Order, OrderId, Refusal, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -95,7 +95,7 @@ pub struct Holders {
     under_way: Vec<UnderWay>,
     /// For the order that comes next.
     offered: Option<Card>,
-    turned_away: Vec<(OrderId, Holder<Key>)>,
+    turned_away: Vec<(OrderId, Refusal)>,
     /// Those on the roll whose tags could not yet be told as done.
     unconfirmed: Vec<Holder<Key>>,
     pub(crate) copies: Copies,
@@ -188,8 +188,8 @@ impl Holders {
         let is_named = |holder| matches!(holder, Holder::Named(_));
         let is_full = self.cards.iter().filter(|card| is_named(card.holder)).count() >= MAX_NAMED;
         let (errand, order) = match hang {
-            true if offered.is_some_and(|card| self.is_another_unnamed_permit(card)) => {
-                self.turned_away.push((id, holder));
+            true if let Some(first) = offered.and_then(|card| self.other_permit(card)) => {
+                self.turned_away.push((id, second_permit(holder, first)));
                 return None;
             }
             true if self.has(holder) => {
@@ -197,7 +197,7 @@ impl Holders {
                 (Errand::Hang { is_first: false }, Order::HotLine(side, true))
             }
             true if is_full && is_named(holder) => {
-                self.turned_away.push((id, holder));
+                self.turned_away.push((id, no_room()));
                 return None;
             }
             true => {
@@ -213,14 +213,13 @@ impl Holders {
         Some(order)
     }
 
-    /// With no name, only the reference tells two crews apart, and one lift would free the section of both.
-    fn is_another_unnamed_permit(&self, new: Card) -> bool {
-        let unnamed = self.cards.iter().find(|card| card.holder == Holder::Unnamed);
-        let references = unnamed.and_then(|card| card.writing.reference).zip(new.writing.reference);
-        new.holder == Holder::Unnamed && references.is_some_and(|(hung, new)| hung != new)
+    /// The reference under which its holder has a tag already, if that is another. One lift would end both permits.
+    fn other_permit(&self, new: Card) -> Option<Label> {
+        let hung = self.cards.iter().find(|card| card.holder == new.holder)?.writing.reference?;
+        (new.writing.reference? != hung).then_some(hung)
     }
 
-    /// A holder has one tag. A second order keeps its time, and may give it a new reference.
+    /// A holder has one tag. A second order keeps its time, and may give it a reference if it had none.
     fn renew(&mut self, new: Card) {
         // The roll may be from an old note, and a later note that lacks this holder must not pass for whole.
         self.joins = self.joins.max(1);
@@ -306,7 +305,7 @@ impl Holders {
                 None => self.under_way.push(it),
             }
         }
-        answers.extend(self.turned_away.drain(..).map(|(id, holder)| (id, Err(no_room(holder)))));
+        answers.extend(self.turned_away.drain(..).map(|(id, refusal)| (id, Err(refusal))));
         answers
     }
 
@@ -351,12 +350,20 @@ fn unsaved_lift() -> Refusal {
     Refusal { reason: Reason::Unreachable, detail: detail.to_owned() }
 }
 
-fn no_room(holder: Holder<Key>) -> Refusal {
-    if holder == Holder::Unnamed {
-        let detail = "A tag with no holder hangs here under another reference, so this one was not hung. Hang it in its \
-                      holder's name.";
-        return Refusal { reason: Reason::HeldOpen, detail: detail.to_owned() };
-    }
+fn second_permit(holder: Holder<Key>, first: Label) -> Refusal {
+    let (whose, name) = match holder {
+        Holder::Named(_) => ("That holder's tag", "another"),
+        _ => ("A tag with no holder", "its holder's"),
+    };
+    let detail = format!(
+        "{whose} hangs here under the reference {:?}, and one lift would end both, so this one was not hung. Hang it in \
+         {name} name.",
+        first.as_str()
+    );
+    Refusal { reason: Reason::HeldOpen, detail }
+}
+
+fn no_room() -> Refusal {
     let detail = format!(
         "{MAX_NAMED} named holders have tags on the section at this switch already, so this one was not hung. Hang it \
          at another switch of the section."
