@@ -985,7 +985,8 @@ class Judge:
                 if verb == "automation on":
                     self.case(
                         "H15",
-                        world.latch[switch, "automation_off"].ever(a, b, False),
+                        world.latch[switch, "automation_off"].ever(a, b, False)
+                        or any(breaker in reply["left_off"] for breaker in grid.feeders[switch]),
                         a,
                         f"{text} doesn't name {switch}, which is off",
                     )

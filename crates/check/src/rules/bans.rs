@@ -48,11 +48,14 @@ impl Ban {
         self.set_at.is_some_and(|at| lift.is_older_than(at))
     }
 
-    fn follow_lift(&self, world: &mut World, ban: State) {
-        if let State::AutomationOff(feeder) = ban {
-            let is_under_way = (self.claims > 0 || self.is_unasked) && self.lift_asked > self.set_asked;
-            world.history.set(State::TurningOn(feeder), is_under_way, world.now);
-        }
+    fn is_being_lifted(&self) -> bool {
+        (self.claims > 0 || self.is_unasked) && self.lift_asked > self.set_asked
+    }
+}
+
+fn follow_lifts<'a>(world: &mut World, ban: State, mut states: impl Iterator<Item = &'a Ban>) {
+    if let State::AutomationOff(feeder) = ban {
+        world.history.set(State::TurningOn(feeder), states.any(Ban::is_being_lifted), world.now);
     }
 }
 
@@ -116,6 +119,25 @@ fn effects(world: &World, asked: &Asked) -> Vec<(State, bool)> {
     }
 }
 
+/// Whose ban a request sets or lifts. An order to the whole fleet has its own, and ends no other.
+fn holder_of(asked: &Asked) -> Holder<Key> {
+    if asked.is_for_all { Holder::Named(Key::of("the whole fleet")) } else { asked.holder }
+}
+
+/// The holders whose bans a request sets, or lifts. A feeder's own order lifts the fleet's too.
+fn holders_of(asked: &Asked, ban: State, sets: bool) -> Vec<Holder<Key>> {
+    let lifts_both = matches!(ban, State::AutomationOff(_)) && !sets && !asked.is_for_all;
+    let fleets = holder_of(&Asked { is_for_all: true, ..*asked });
+    [holder_of(asked)].into_iter().chain(lifts_both.then_some(fleets)).collect()
+}
+
+/// Each of the bans that a request is about, with its holder and whether the request sets it.
+fn effects_by_holder(world: &World, asked: &Asked) -> Vec<(State, Holder<Key>, bool)> {
+    let by_holder =
+        |(ban, sets)| holders_of(asked, ban, sets).into_iter().map(move |holder| (ban, holder, sets));
+    effects(world, asked).into_iter().flat_map(by_holder).collect()
+}
+
 impl Bans {
     pub fn asked(&mut self, world: &mut World, asked: &Asked) {
         self.changed_at.extend(asked.section.map(|_| (asked.controller, world.now)));
@@ -131,7 +153,14 @@ impl Bans {
         if asked.kind == Request::AutomationOff && asked.is_for_all && asked.feeder(world).is_none() {
             // The switch tells its breakers, once it can.
             for &feeder in world.grid.feeders_of(asked.controller) {
-                self.may_stand(world, State::AutomationOff(feeder), world.grid.feeders()[feeder].breaker);
+                let (ban, breaker) = (State::AutomationOff(feeder), world.grid.feeders()[feeder].breaker);
+                self.bans
+                    .entry(ban)
+                    .or_default()
+                    .entry((breaker, holder_of(asked)))
+                    .or_default()
+                    .is_unasked = true;
+                world.history.set(ban, true, world.now);
             }
         }
         if let (Holder::Unknown, Some(section)) = (asked.holder, asked.section) {
@@ -141,9 +170,8 @@ impl Bans {
                 (tag.lift_asked, tag.binding) = (asked.number, false);
             }
         }
-        for (ban, set) in effects(world, asked) {
-            let state =
-                self.bans.entry(ban).or_default().entry((asked.controller, asked.holder)).or_default();
+        for (ban, holder, set) in effects_by_holder(world, asked) {
+            let state = self.bans.entry(ban).or_default().entry((asked.controller, holder)).or_default();
             if set {
                 (state.set_asked, state.claims) = (asked.number, state.claims + 1);
                 state.date(asked);
@@ -152,7 +180,7 @@ impl Bans {
                 state.lifts_since_served.iter_mut().for_each(|lifts| *lifts += 1);
                 (state.lift_asked, state.binding) = (asked.number, false);
             }
-            state.follow_lift(world, ban);
+            follow_lifts(world, ban, self.bans[&ban].values());
         }
     }
 
@@ -166,9 +194,9 @@ impl Bans {
         if done && matches!(asked.kind, Request::AutomationOff | Request::AdviseOnly) {
             self.void_approvals(world, asked);
         }
-        for (ban, set) in effects(world, asked) {
+        for (ban, holder, set) in effects_by_holder(world, asked) {
             let states = self.bans.entry(ban).or_default();
-            let (state, number) = (states.entry((asked.controller, asked.holder)).or_default(), asked.number);
+            let (state, number) = (states.entry((asked.controller, holder)).or_default(), asked.number);
             match (set, done) {
                 (true, true) => {
                     state.binding |= number > state.lift_asked;
@@ -186,7 +214,7 @@ impl Bans {
                 }
                 (false, _) => {}
             }
-            state.follow_lift(world, ban);
+            follow_lifts(world, ban, states.values());
             if done && !set && !matches!(ban, State::Tagged(_)) {
                 states.retain(|&(_, holder), _| holder != Holder::Unknown);
             }
@@ -242,6 +270,13 @@ impl Bans {
             .is_none_or(|&at| world.history.longest_free(&hindrances, [at, world.now]) >= HEARING_MS);
         if !is_intact {
             self.changed_at.insert(controller, world.now);
+        }
+        let feeder = world.circuit.feeder(controller);
+        let is_off = world.history.holds(State::AutomationOff(feeder));
+        if !is_intact && is_off && world.grid.feeders()[feeder].breaker == controller {
+            // With its latches, a breaker loses whose off that was, and takes it for its feeder's own.
+            let bans = self.bans.entry(State::AutomationOff(feeder)).or_default();
+            bans.entry((controller, Holder::Unnamed)).or_default().is_unasked = true;
         }
         if is_intact && has_had_time {
             return;
