@@ -190,12 +190,12 @@ impl Id {
         self.id.map_or_else(Client::fresh_order_id, |given| given.id)
     }
 
-    /// A repeat keeps its first asking, unless it can end nothing. Each automation setting ends the others.
-    fn date(&self, console: Console, order: Order) -> Console {
+    /// A repeat keeps its first asking.
+    fn date(&self, console: Console) -> Console {
         let console = console.repeating(self.id.is_some());
         match self.id.and_then(|given| given.asked) {
-            Some(asked) if !matches!(order, Order::Open | Order::HotLine(_, true)) => console.dated(asked),
-            _ => console,
+            Some(asked) => console.dated(asked),
+            None => console,
         }
     }
 }
@@ -275,14 +275,14 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(S
         Instruction::Approve(of) => of.give(console, Order::Approve),
         Instruction::Tag { of, holder, reference } => {
             let (mut console, holder) = (
-                of.id.date(console, Order::HotLine(Side::A, true)),
+                of.id.date(console),
                 holder.map_or(Holder::Unnamed, Holder::Named),
             );
             console.tag(&of.section, of.at.as_deref(), of.id.or_fresh(), holder, reference)
         }
         Instruction::Untag { of, holder, unknown_holders } => {
             let holder = Holder::chosen(holder, unknown_holders).expect("the two options exclude each other");
-            let mut console = of.id.date(console, Order::HotLine(Side::A, false));
+            let mut console = of.id.date(console);
             console.untag(&of.section, of.at.as_deref(), of.id.or_fresh(), holder)
         }
         Instruction::Repaired { of, .. } => of.give(console, Order::Repaired),
@@ -293,13 +293,13 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(S
 impl SwitchOrder {
     fn give(&self, console: Console, order: Order) -> Result<OrdersReport, Error> {
         let contact = self.to.contact(&console)?;
-        self.id.date(console, order).order(&contact, self.id.or_fresh(), order)
+        self.id.date(console).order(&contact, self.id.or_fresh(), order)
     }
 }
 
 impl SectionOrder {
     fn give(&self, console: Console, order: fn(Side) -> Order) -> Result<OrdersReport, Error> {
-        self.id.date(console, order(Side::A)).order_for_section(
+        self.id.date(console).order_for_section(
             &self.section,
             self.at.as_deref(),
             self.id.or_fresh(),
