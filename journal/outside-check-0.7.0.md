@@ -60,7 +60,7 @@ The history's judge caught all 31 forgeries. Its rule H17 met no case. `audit/hi
 
 | where | cases | what broke | verdict |
 | --- | --- | --- | --- |
-| Site 860608 | 1 | A repeated `tag` hung again after its `untag`. | **New**, and [shown by a script](../known-issues/orders/a-repeated-tag-hangs-again-at-another-switch/about.txt). |
+| Site 860608 | 1 | A repeated `tag` hung again after its `untag`. | **New**, and [since fixed](answers-to-orders.md). |
 | Round 860702 | 1 | Automation went off again when a link healed. | **New**, and [shown by a script](../known-issues/orders/automation-goes-off-again-when-a-link-heals/about.txt). The manual foretells it, but the answer says the opposite. |
 | Round 860708 | 72 | `why` and SCADA showed a relay's tag for over 5 s after it came off. | **New**, and [shown by a script](../known-issues/interlock/a-relays-tag-lingers-in-a-dark-ring/about.txt). |
 | Round 860733 | 32 | A healthy section was a suspect, beside solar and a dead voltage sensor at its breaker. | Looks like [a known issue](../known-issues/history/generation-and-one-dead-sensor-strand-a-healthy-section/about.txt). The simulator shows it too, and never locates the fault further down. |

@@ -78,7 +78,8 @@ fn a_repeat_from_before_a_start_moves_nothing_and_a_new_order_waits_for_that_sta
     let (open, normalize) =
         (order_unheard(&mut rack, "T", "open T"), order_unheard(&mut rack, "BN", "normalize BN"));
     ["T", "BN"].into_iter().for_each(|id| rack.restart(id));
-    assert_eq!([rack.order(&normalize), rack.order(&open)], ["interrupted unreachable", "done"]);
+    assert_eq!([rack.order(&normalize), rack.order(&open)], ["interrupted unreachable"; 2]);
+    assert_eq!([&rack.ask("switch T")["held"], &rack.ask("open T")["done"]], [false, true]);
     rack.kill("N1");
     let mut release = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"));
     let release = release.arg("ask").arg(rack.fleet()).args(["release", "N1", "--wait-ms", "60000"]);
@@ -101,8 +102,9 @@ fn a_repeated_setting_that_no_controller_knows_ends_no_later_one() {
 #[test]
 fn a_setting_that_a_repeat_has_made_is_newer_than_an_order_asked_in_between() {
     let rack = Rack::up();
-    let [off, on] = [("off", 1, 7200), ("on", 2, 0)].map(|(mode, id, age_s)| {
-        let asked = Some(FirstAsked::ago(Duration::from_secs(age_s)));
+    let [off, on] = [("off", 1), ("on", 2)].map(|(mode, id)| {
+        std::thread::sleep(Duration::from_secs(1));
+        let asked = Some(FirstAsked::now());
         format!("automation {mode} BN --id {}", GivenId { id: OrderId(id), asked })
     });
     std::thread::sleep(Duration::from_millis(200));
@@ -118,6 +120,27 @@ fn a_repeat_that_no_controller_knows_sets_its_protection() {
     let open = order_unheard(&mut rack, "N1", "open N1");
     assert_eq!(rack.order(&open), "done");
     assert_eq!(rack.ask("switch N1")["held"], true);
+}
+
+#[test]
+fn a_hold_that_a_repeat_has_set_is_newer_than_a_close_asked_in_between() {
+    let mut rack = Rack::up();
+    let (open, close) = (order_unheard(&mut rack, "N1", "open N1"), order_unheard(&mut rack, "N1", "close N1"));
+    assert_eq!([rack.order(&open), rack.order(&close)], ["done", "refused held_open"]);
+}
+
+#[test]
+fn the_repeat_of_a_lifted_tag_does_not_hang_it_at_a_switch_that_was_down() {
+    let mut rack = Rack::up();
+    let id = GivenId { id: OrderId(7), asked: Some(FirstAsked::now()) };
+    let tag = format!("tag n1 --holder Ana --id {id}");
+    assert_eq!(rack.order(&format!("{tag} --at BN")), "done");
+    assert_eq!(rack.order("untag n1 --holder Ana"), "done");
+    rack.kill("N1");
+    rack.start_all();
+    rack.kill("BN");
+    assert_eq!(rack.order(&tag), "interrupted unreachable");
+    assert_eq!(rack.ask("why n1")["tags"], serde_json::json!([]));
 }
 
 /// Leaves its log as a kill does that comes between acting on its second order and answering it.

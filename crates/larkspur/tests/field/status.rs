@@ -109,3 +109,15 @@ fn a_stop_of_all_automation_from_one_controllers_folder_is_not_done() {
     assert!(text.contains("NOT ASKED, among others: N1."), "{text}");
     assert_eq!(rack.ask("switch N1")["automation_off"], true);
 }
+
+#[test]
+fn on_for_all_leaves_a_feeder_off_that_was_turned_off_by_itself_and_says_so() {
+    let rack = Rack::up();
+    assert_eq!(rack.order("automation off BN"), "done");
+    assert_eq!(rack.ask("automation off --all")["done"], true);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    let report = rack.ask("automation on --all");
+    let is_off = |id: &str| rack.ask(&format!("switch {id}"))["automation_off"] == true;
+    assert_eq!(["BN", "N1", "T", "BS"].map(is_off), [true, true, true, false]);
+    assert_eq!((&report["done"], &report["left_off"]), (&json!(true), &json!(["BN"])), "{report}");
+}

@@ -185,14 +185,13 @@ fn an_order_that_was_too_old_to_act_does_not_act_when_it_is_repeated_with_a_newe
 }
 
 #[test]
-fn after_a_lost_disk_only_a_protection_acts_again() {
-    for (order, acted_on) in [(Order::Normalize, vec![1]), (Order::Close, vec![1]), (Order::Open, vec![1, 1])]
-    {
+fn after_a_lost_disk_no_order_acts_again() {
+    for order in [Order::Normalize, Order::Close, Order::Open, Order::Stop] {
         let mut pair = Pair::new();
         pair.call(Request::Order(OrderId(1), order));
         pair.restart(Vec::new());
         (0..5).for_each(|_| pair.settle());
-        assert_eq!((pair.acted_on(), is_told_unknown(&pair)), (acted_on, !order.is_guard()));
+        assert_eq!((pair.acted_on(), is_told_unknown(&pair)), (vec![1], true));
     }
 }
 
@@ -331,15 +330,13 @@ fn an_order_past_the_queue_is_busy_at_once_and_a_late_copy_of_it_does_not_act() 
 }
 
 #[test]
-fn an_order_keeps_its_date_through_a_restart_and_a_delay_on_the_way() {
+fn an_order_keeps_its_date_through_lost_calls_and_a_delay_on_the_way() {
     let mut pair = Pair::new();
     pair.now = Time(5_000_000);
     pair.call(Request::Ping);
     let asked_at = pair.now;
-    pair.switchboard.call(&pair.contact, OPEN);
+    pair.switchboard.call(&pair.contact, Request::Order(OrderId(1), Order::Close));
     (0..10).for_each(|_| pair.exchange(|| false, &Answer::Ping));
-    pair.restart(Vec::new());
-    pair.exchange(|| true, &Answer::Ping);
     let mut held = Vec::new();
     pair.switchboard.transmit(pair.now, |_, bytes| held.push(bytes.to_vec()));
     pair.now = pair.now + Duration::from_secs(3);

@@ -24,6 +24,8 @@ pub struct EverywhereReport {
     pub unasked: Vec<String>,
     /// The breakers whose feeders only advised, and were left so.
     pub left_advising: Vec<String>,
+    /// After an `on`: the breakers whose feeders had been turned off by themselves, and were left so.
+    pub left_off: Vec<String>,
     /// The answers that were not "done".
     pub orders: Vec<OrderReport>,
     #[serde(skip)]
@@ -46,7 +48,8 @@ impl Failures {
 }
 
 impl Console {
-    /// A feeder that only advises is left so, since either other setting would let it move by itself.
+    /// A feeder that only advises is left so, since either other setting would let it move by itself. `on` undoes only
+    /// an earlier `off` of the whole fleet.
     pub fn set_automation_everywhere(&mut self, id: OrderId, order: Order) -> EverywhereReport {
         let (order, wanted) = match order {
             Order::Automation(true) => (Order::Resume, Automation::On),
@@ -74,8 +77,23 @@ impl Console {
         let named = statuses.iter().flatten().flat_map(|status| &status.sides).flat_map(|side| &side.members);
         let unasked = BTreeSet::from_iter(named.filter(|id| roster.find(id).is_none()).cloned());
         let is_whole_fleet = unasked.is_empty() && !roster.is_one_folder;
-        for (&contact, status) in all.iter().zip(statuses) {
-            let (id, mode) = (contact.id.clone(), status.map(|status| status.reading.automation));
+        let stays_off = |&(contact, status): &(&&Contact, &Option<Box<Status>>)| {
+            let is_off = status.as_ref().is_some_and(|status| status.reading.automation == Automation::Off);
+            order == Order::Resume
+                && is_off
+                && breakers.iter().any(|it| it.id == contact.id)
+                && !failures.has(contact)
+        };
+        let left_off = Vec::from_iter(all.iter().zip(&statuses).filter(stays_off).map(|(&it, _)| it));
+        // A roster names no feeders, but a breaker that turned its own on has heard that from each of its switches.
+        let is_left_off = |switch: &Contact| {
+            let shares_source =
+                |breaker: &&Contact| breaker.sources.iter().any(|it| switch.sources.contains(it));
+            left_off.iter().any(shares_source)
+                && !breakers.iter().any(|breaker| shares_source(breaker) && failures.has(breaker))
+        };
+        for (&contact, status) in all.iter().zip(&statuses) {
+            let (id, mode) = (contact.id.clone(), status.as_ref().map(|status| status.reading.automation));
             match mode.filter(|_| !failures.silent.contains(&id)).map(Automation::in_effect) {
                 None => silent.push(id),
                 Some(mode) if mode == wanted => {}
@@ -83,6 +101,7 @@ impl Console {
                     left_advising.push(id)
                 }
                 Some(Automation::AdviseOnly) => {}
+                Some(Automation::Off) if is_left_off(contact) => {}
                 Some(_) => unchanged.push(id),
             }
         }
@@ -97,6 +116,7 @@ impl Console {
             silent,
             unasked,
             left_advising,
+            left_off: left_off.iter().map(|breaker| breaker.id.clone()).collect(),
             orders,
             was_allowed,
             is_whole_fleet,
@@ -168,6 +188,7 @@ impl fmt::Display for EverywhereReport {
             ("NOT CONFIRMED, and still as they were", &self.unchanged),
             ("NOT CONFIRMED, and silent", &self.silent),
             ("These feeders still only advise", &self.left_advising),
+            ("These feeders stay off until `automation on BREAKER`", &self.left_off),
         ];
         for (heading, ids) in lists.into_iter().filter(|(_, ids)| !ids.is_empty()) {
             writeln!(f, "{heading}: {}.", text::list(ids))?;

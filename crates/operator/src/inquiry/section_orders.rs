@@ -109,10 +109,9 @@ impl Console {
         id: OrderId,
         holder: Holder,
     ) -> Vec<Result<OrdersReport, Error>> {
-        if holder == Holder::Unnamed
-            && switches.len() > 1
+        if switches.len() > 1
             && let Ok(round) = self.glance(section)
-            && let Some(refusal) = refuse_two_permits(section, id, &round)
+            && let Some(refusal) = refuse_two_permits(section, id, holder.key(), &round)
         {
             return vec![Ok(refusal)];
         }
@@ -165,9 +164,11 @@ impl Console {
     ) -> Result<OrdersReport, Error> {
         let canvass = self.canvass(section, id, order, false)?;
         let testimony = canvass.round.testimony(section);
-        // Only the switch that has a permit with no holder can refuse a second.
-        let is_unnamed_tag = matches!(order(Side::A).tag(), Some((_, true, Holder::Unnamed)));
-        let is_judge = |witness: &Witness| is_unnamed_tag && unnamed_permit(witness).is_some();
+        // Only the switch that has a holder's permit can refuse that holder a second.
+        let is_judge = |witness: &Witness| match order(witness.side).tag() {
+            Some((_, true, holder)) => permit_of(holder, witness).is_some(),
+            _ => false,
+        };
         let first = *testimony
             .witnesses
             .iter()
@@ -230,9 +231,8 @@ impl Console {
             )));
         }
         let is_repeat = |witness: &Witness| canvass.is_repeat_at(witness) == Some(true);
-        if holder == Holder::Unnamed
-            && !before.witnesses.iter().any(is_repeat)
-            && let Some(refusal) = refuse_two_permits(section, id, &canvass.round)
+        if !before.witnesses.iter().any(is_repeat)
+            && let Some(refusal) = refuse_two_permits(section, id, holder, &canvass.round)
         {
             return Ok(refusal);
         }
@@ -413,19 +413,24 @@ fn remaining(section: &str, round: &Round) -> TagsReport {
     report
 }
 
-/// The reference of its tag with no holder.
-fn unnamed_permit(witness: &Witness) -> Option<Label> {
-    witness.says().holders.iter().find(|card| card.holder == Holder::Unnamed)?.writing.reference
+/// The reference of that holder's tag at this switch.
+fn permit_of(holder: Holder<Key>, witness: &Witness) -> Option<Label> {
+    witness.says().holders.iter().find(|card| card.holder == holder)?.writing.reference
 }
 
-/// Each switch compares only its own tags, so two crews with no name may have a permit each. One lift must not end both.
-fn refuse_two_permits(section: &str, id: OrderId, round: &Round) -> Option<OrdersReport> {
+/// Each switch compares only its own tags, so one holder may have a permit at each of two. One lift must not end both.
+fn refuse_two_permits(
+    section: &str,
+    id: OrderId,
+    holder: Holder<Key>,
+    round: &Round,
+) -> Option<OrdersReport> {
     let witnesses = round.testimony(section).witnesses;
-    let mut permits = witnesses.iter().filter_map(|witness| Some((witness.id, unnamed_permit(witness)?)));
+    let mut permits = witnesses.iter().filter_map(|witness| Some((witness.id, permit_of(holder, witness)?)));
     let (at, permit) = permits.next()?;
     let (other_at, other) = permits.find(|&(_, other)| other != permit)?;
     let detail = format!(
-        "Tags with no holder hang under the references {:?} at {at} and {:?} at {other_at}, so they may be two crews'. \
+        "That holder's tags hang under the references {:?} at {at} and {:?} at {other_at}, so they may be two crews'. \
          Lift each with `untag --at` once its crew is clear.",
         permit.as_str(),
         other.as_str()

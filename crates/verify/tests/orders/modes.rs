@@ -150,3 +150,28 @@ fn an_on_is_not_done_while_a_restarted_tie_cannot_hear_its_other_feeder() {
     assert_eq!(story.answers[1], "A1 automation_on: unreachable");
     assert!(story.has_said("Outcome unknown") && story.has_said("B1"), "{story:?}");
 }
+
+#[test]
+fn on_for_all_undoes_only_off_for_all() {
+    let (own, fleets) = ("automation_off A1".to_owned(), format!("automation_off A1 {ALL}"));
+    for (first, second) in [(&own, &own), (&own, &fleets), (&fleets, &own)] {
+        for restart in ["", r#"6000 kill A1 {"disk":"empty","for_ms":500};"#] {
+            let events = format!(
+                "1000 {first}; 3000 {second}; {restart} 12000 automation_on A1 {ALL}; 15000 fault a1"
+            );
+            assert_eq!(run(&line(3), &events).moves_from(0.0), ["A2 open"], "{events}");
+            let story = run(&line(3), &format!("{events}; 30000 automation_on A1"));
+            assert_eq!(story.moves_from(30_000.0), ["T closed"], "{events}");
+        }
+    }
+}
+
+#[test]
+fn on_for_all_undoes_off_for_all_after_a_restart_or_a_stop_that_came_from_below() {
+    let restart = format!(r#"1000 automation_off A1 {ALL}; 4000 kill A1 {{"disk":"empty","for_ms":500}}"#);
+    let from_below = format!(r#"1000 kill A1 {{"for_ms":5000}}; 2000 automation_off A2 {ALL}"#);
+    for stop in [restart, from_below] {
+        let story = run(&line(3), &format!("{stop}; 12000 fault a1; 20000 automation_on A1 {ALL}"));
+        assert_eq!(story.moves_from(20_000.0), ["T closed"], "{stop}");
+    }
+}

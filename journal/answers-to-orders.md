@@ -1,0 +1,1 @@
+# An answer says what the order was seen to change
