@@ -3,7 +3,7 @@
 Work on 0.5.0 began with a list of every known way in which 0.4.0 broke a promise. Models made it, by testing the programs and reading the journal. Files in [bugs/](bugs) cite its
 ids. U is an unsafe move, A a wrong answer, H a hang, T a missed deadline, P the live page or report, K a promise that had been weakened, and J something that the journal had left open.
 
-A link is the bug's file. A name in `code` is a [known issue](../README.md#known-issues). The testers' cases each have a file or a known issue of their own name, or are named in one. P1 to P19 are `bugs/p1-*` and so on.
+A link is the bug's file. A name in `code` is a [known issue](../known-issues/README.md). The testers' cases each have a file or a known issue of their own name, or are named in one. P1 to P19 are `bugs/p1-*` and so on.
 
 ## Unsafe moves
 

@@ -14,7 +14,7 @@ This was settled by reading, and nothing was played for it.
 
 ## The weaker text describes an open bug
 
-Each is in the [known issues](../README.md#known-issues), with a test or under "With no test yet".
+Each is in the [known issues](../known-issues/README.md), with a test or under "With no test yet".
 
 | rows | the bug |
 | --- | --- |

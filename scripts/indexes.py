@@ -12,11 +12,12 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 MADE_HERE = "<!-- scripts/indexes.py writes this page. -->"
+REST_MADE_HERE = "<!-- scripts/indexes.py writes the rest of this page, from known-issues/. -->"
+KNOWN = ROOT / "known-issues"
 # Worst first.
+DANGERS = ("A line that should stay dark is fed", "Sources in parallel", "A close onto a fault", "A protection is lost")
 HARMS = (
-    "A line that should stay dark is fed",
-    "Sources in parallel",
-    "A close onto a fault",
+    *DANGERS,
     "A switch parts under fault current",
     "A line passes its rating",
     "Low voltage",
@@ -47,28 +48,38 @@ def past_bugs() -> Iterator[str]:
         yield from (f"- [{headings(page)[0]}]({folder.name}/{page.name})" for page in pages)
 
 
-def readme() -> Iterator[str]:
-    """Its last section is the known issues. A folder's summary.txt has one of the harms, and then what happens.
+def open_bugs(harm: str, page_folder: Path) -> Iterator[str]:
+    """A folder's summary.txt has one of the harms, and then what happens.
 
     Folders with the same summary are tests of one bug, and share a line.
     """
-    sections = re.split(r"^(?=## )", read(ROOT / "README.md"), flags=re.MULTILINE)
-    yield from (section.rstrip() + "\n" for section in sections if not section.startswith("## Known issues\n"))
-    yield "## Known issues\n"
-    yield "<!-- scripts/indexes.py writes the rest of this page, from known-issues/. -->\n"
-    yield "The worst come first. Each links to its cause, beside [a test](docs/testing.md#known-issues) that shows it."
-    yield "[Testing](docs/testing.md#results) says how often random runs fail."
-    yield "[The limits](docs/limits.md) has what Larkspur assumes."
-    links: dict[str, dict[str, list[str]]] = {harm: {} for harm in HARMS}
-    for about in sorted(ROOT.glob("known-issues/*/*/about.txt")):
-        harm, summary = read(about.with_name("summary.txt")).splitlines()
-        links[harm].setdefault(summary, []).append(f"[cause]({about.relative_to(ROOT)})")
-    for harm, bugs in links.items():
-        if bugs:
-            yield f"\n### {harm}\n"
-            yield from (f"- {summary} ({', '.join(causes)})" for summary, causes in bugs.items())
-    yield "\n### With no test yet\n"
-    yield read(ROOT / "known-issues/untested.txt").rstrip()
+    causes: dict[str, list[str]] = {}
+    for about in sorted(KNOWN.glob("*/*/about.txt")):
+        its_harm, summary = read(about.with_name("summary.txt")).splitlines()
+        if its_harm not in HARMS:
+            sys.exit(f"The summary.txt in {about.parent.relative_to(ROOT)} starts with no known harm.")
+        if its_harm == harm:
+            causes.setdefault(summary, []).append(f"[cause]({about.relative_to(page_folder)})")
+    yield from (f"- {summary} ({', '.join(links)})" for summary, links in causes.items())
+
+
+def known_issues() -> Iterator[str]:
+    yield f"# Known issues\n\n{MADE_HERE}\n"
+    yield "The worst come first. Each links to its cause, beside [a test](../docs/testing.md#known-issues) that shows it."
+    yield "[The limits](../docs/limits.md) has what Larkspur assumes."
+    for harm in HARMS:
+        if bugs := list(open_bugs(harm, KNOWN)):
+            yield f"\n## {harm}\n"
+            yield from bugs
+    yield "\n## With no test yet\n"
+    yield read(KNOWN / "untested.txt").rstrip()
+
+
+def readme() -> Iterator[str]:
+    """It ends with the open bugs that can endanger a crew."""
+    yield read(ROOT / "README.md").partition(REST_MADE_HERE)[0] + REST_MADE_HERE + "\n"
+    for harm in DANGERS:
+        yield from open_bugs(harm, ROOT)
 
 
 def broken_links(page: Path) -> Iterator[str]:
@@ -85,13 +96,14 @@ def main() -> int:
     parser.add_argument("--check", action="store_true", help="write nothing")
     only_checks = parser.parse_args().check
     faults = []
-    for name, lines in {"journal/bugs/README.md": past_bugs(), "README.md": readme()}.items():
+    pages = {"journal/bugs/README.md": past_bugs(), "known-issues/README.md": known_issues(), "README.md": readme()}
+    for name, lines in pages.items():
         text = "\n".join(lines) + "\n"
         if not only_checks:
             (ROOT / name).write_text(text, encoding="utf-8")
         elif read(ROOT / name) != text:
             faults.append(f"{name} is out of date. Run scripts/indexes.py.")
-    for pattern in ("*.md", "docs/**/*.md", "journal/**/*.md"):
+    for pattern in ("*.md", "docs/**/*.md", "journal/**/*.md", "known-issues/*.md"):
         faults += [fault for page in sorted(ROOT.glob(pattern)) for fault in broken_links(page)]
     index = ROOT / "journal/README.md"
     entries = sorted(set(index.parent.glob("*.md")) - {index})
