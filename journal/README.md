@@ -38,6 +38,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 ## Restoring in time
 
 - [The roofline, and divisors that no controller can move](roofline.md)
+- [Where a whole storm's time goes](where-the-time-goes.md)
 - [The planner](planner.md)
 - [Allowances: when to ask, and what a need holds](allowances.md)
 - [Escrow at the fork](escrow.md)
