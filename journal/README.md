@@ -14,6 +14,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Keys, and how a lost one is replaced](keys-and-restarts.md)
 - [The layout of the code](layout.md)
 - [Safe defaults](safe-defaults.md)
+- [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
 
 ## Keeping a line dark
 
