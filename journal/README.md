@@ -14,6 +14,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Keys, and how a lost one is replaced](keys-and-restarts.md)
 - [The layout of the code](layout.md)
 - [Safe defaults](safe-defaults.md)
+- [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
 
 ## Keeping a line dark
 
@@ -38,6 +39,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 ## Restoring in time
 
 - [The roofline, and divisors that no controller can move](roofline.md)
+- [Where a whole storm's time goes](where-the-time-goes.md)
 - [The planner](planner.md)
 - [Allowances: when to ask, and what a need holds](allowances.md)
 - [Escrow at the fork](escrow.md)
