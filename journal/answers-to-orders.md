@@ -1,1 +1,43 @@
 # An answer says what the order was seen to change
+
+## The problem
+
+Release 0.7.0 had ten known wrong moves or false answers about orders, and a year of a utility's work showed three more. They had two causes.
+
+**Each kind of order had its own ending.** `Pending::answer` chose a last sentence by the kind of order, and two other places added more. So a `close` that had opened another switch was "refused", which the manual defines as
+"nothing has changed". A `normalize` that blinked a feeder and put it back was refused too. One ending foretold: "the others follow once they hear", just before the feeder went off again.
+
+**An order could end more than it was meant to.** `automation on --all` ended an `off` that somebody else had given. A second `tag` in one name replaced the first permit's reference, and one lift ended both.
+The repeat of a `tag` that had been lifted hung it again.
+
+## The rule
+
+One function, in `crates/core/src/orders/answer.rs`, lists what the order was seen to change: a latch, a command that has not come to rest, a cut that it asked for, or a version in the view that has moved.
+An order that is not done is refused if that list is empty. Otherwise its outcome is unknown, and the answer gives the list. The cause keeps its own `reason`, unless a latch awaits others' word.
+
+"Done" needs the effect read back, which changed three things:
+
+| order | what it took for done | now |
+| --- | --- | --- |
+| `close`, just after an earlier close had tripped | The switch stood open beside a fault with no trip on record, so the controller must have opened it. A dead voltage sensor hides a trip in just that way. | The controller must be seen to open it. |
+| `approve` | Every switch had heard it. | A switch whose close is advised, and that could not tell this outage from the next, refuses. |
+| The repeat of an `untag` that nobody remembers | It was refused if the holder had no tag. | Its outcome is unknown. |
+
+## Options that were weighed
+
+**Whose `off` is it?** The breaker's latch has one new value, "off with the fleet", and only that is ended by `on --all`. The other way round, with a new value for a feeder's own `off`, would have left 0.7.0's stores resumable after an upgrade.
+But every copy of the setting that a neighbour keeps is plain "off", so a lost store would then have turned a feeder's own `off` into one that the next `on --all` ends. A doubt must fall on the side that lasts longer.
+The value is in effect a holder named "the fleet", so named holders can take its place.
+
+**Two permits in one name** could have been two tags, with `untag --ref`. That changes the stored roll and every client. Refusing the second needs neither, and an unnamed holder's second permit was refused already.
+
+**A repeat that is older than the controller's memory** used to set its protection, since a crew might be waiting. But no crew was told "done" by it, and its giver is at the keyboard reading the answer. It now moves nothing.
+The first attempt changed only the controller, and the test still failed: `ask` gave each repeated `open` and `tag` a fresh date. Now it keeps the date, and the controller dates the protection itself from the arrival, so that no order asked in between ends it.
+
+**For a `normalize`, positions or versions?** Comparing positions misses a tie that opened and closed again, whose customers did blink. Versions show that. They also move at a restart, which errs towards "unknown".
+
+**An order that moves only its own switch** would delete the cut of a dark ring. It was tried before, and refused closes that Operator promises in nine regressions and 6 of 1,500 runs, so it stays out. The cut is now told, and can still leave load dark.
+
+## What did not show
+
+An opening for a fault was thought to race with the refusal of a `normalize`. Twenty faults, 60 ms apart across the refusal, made no answer false. The attempt is kept as a test.

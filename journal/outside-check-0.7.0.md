@@ -61,13 +61,13 @@ The history's judge caught all 31 forgeries. Its rule H17 met no case. `audit/hi
 | where | cases | what broke | verdict |
 | --- | --- | --- | --- |
 | Site 860608 | 1 | A repeated `tag` hung again after its `untag`. | **New**, and [since fixed](answers-to-orders.md). |
-| Round 860702 | 1 | Automation went off again when a link healed. | **New**, and [shown by a script](../known-issues/orders/automation-goes-off-again-when-a-link-heals/about.txt). The manual foretells it, but the answer says the opposite. |
+| Round 860702 | 1 | Automation went off again when a link healed. | **New**, and [its answer has since been put right](answers-to-orders.md). The manual foretells it, but the answer says the opposite. |
 | Round 860708 | 72 | `why` and SCADA showed a relay's tag for over 5 s after it came off. | **New**, and [shown by a script](../known-issues/interlock/a-relays-tag-lingers-in-a-dark-ring/about.txt). |
 | Round 860733 | 32 | A healthy section was a suspect, beside solar and a dead voltage sensor at its breaker. | Looks like [a known issue](../known-issues/history/generation-and-one-dead-sensor-strand-a-healthy-section/about.txt). The simulator shows it too, and never locates the fault further down. |
 | Round 860726 | 25 | `report` lacked the outages of a lost source. | Probably the judge. The report has them, but 2.07 s later, and solar there holds an island for 2 s. On a small grid, `source_off` was logged 2.00 s late with such solar, and on time without. docs/record.md doesn't mention generation. |
 | Site 860603 | 1 | At rest, `status` had a switch as unknown, since its relay's word was old. | Probably starved. The bench had just stalled five times for 100 to 130 ms. |
 | Site 860605 | 1 | A breaker's trip became a hold. | Probably the bench, which stalled for 148 ms from that trip, and then cut one of that pole's links. Not replayed. |
-| Round 860724 | 3 | An `approve` was done, and restored nothing. | **New**, and [shown by a script](../known-issues/orders/an-approve-is-done-in-vain-after-dead-voltage-sensors/about.txt). Its cause in the code was not traced. |
+| Round 860724 | 3 | An `approve` was done, and restored nothing. | **New**, and [shown by a script](../known-issues/orders/an-approve-is-refused-after-dead-voltage-sensors/about.txt). Its cause in the code was not traced. |
 | Round 860721 | 3 | A refusal for advise only fell back to `busy`, and became `no_capacity` within 3 s. | **Not traced.** `larkspur check` passes a replay of its events. |
 | Round 860740 | 1 | `watch` had a dark section's alarm as ended. | **Not traced.** Both breakers had a dead voltage sensor, and it raised `unknown` 0.8 s after it ended the alarm. |
 

@@ -363,11 +363,25 @@ impl Readied {
 
     /// A failed sensor's count follows that of a member whose sensor is sound, so long as neither restarts.
     fn is_counted_by_another(&self, at: &Situation, side: Side) -> bool {
-        let members = &at.section(side).members;
-        let is_witness = |member| members.is_current(member) && members.in_epoch(member);
-        members.epoch() == self.epochs[side]
-            && members.others().any(|(_, member)| !member.status.sensor_failed && is_witness(member))
+        at.section(side).members.epoch() == self.epochs[side] && has_sound_witness(at, side)
     }
+}
+
+fn has_sound_witness(at: &Situation, side: Side) -> bool {
+    let members = &at.section(side).members;
+    let is_witness = |member| members.is_current(member) && members.in_epoch(member);
+    members.others().any(|(_, member)| !member.status.sensor_failed && is_witness(member))
+}
+
+/// This switch's close is advised, and it could not claim it: nobody can tell this outage from a later one.
+pub(super) fn cannot_claim_close(at: &Situation) -> bool {
+    let dark = || Side::BOTH.into_iter().filter(|&side| !at.is_live(side) && at.section(side).bus.is_none());
+    let is_uncounted = |side: Side| at.reading.sides[side].voltage_failed && !has_sound_witness(at, side);
+    let is_advised = |side: Side| {
+        let layout = at.layout();
+        layout.advise(side).closes.contains(&layout.own)
+    };
+    at.stance() == Stance::Open && dark().any(is_uncounted) && dark().any(is_advised)
 }
 
 fn giver(at: &Situation, from: Side) -> Option<u64> {

@@ -1,5 +1,6 @@
 //! Orders for a whole feeder. A wave runs down the normal layout from the breaker, and the replies run back up.
 
+use super::approval::cannot_claim_close;
 use super::mode::{self, LastWords, normal_feeder};
 use super::normal::{Closing, Opening, Recall, Swap};
 use crate::messages::automation::strictness;
@@ -195,6 +196,7 @@ impl Waves {
                 (WaveKind::Approve(_), _) if followed.is_from_before_start && is_in_outage(at) => {
                     Err(Why::Restarted(at.name()))
                 }
+                (WaveKind::Approve(_), _) if cannot_claim_close(at) => Err(Why::UnseenOutage(at.name())),
                 (WaveKind::Approve(_), _) => Ok(true),
                 (WaveKind::Automation(Automation::On), _) => mode::has_taken_on(at, last_words),
                 (WaveKind::Automation(setting), _) => {

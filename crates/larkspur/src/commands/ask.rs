@@ -274,10 +274,7 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(S
         Instruction::Automation { mode, of, .. } => of.give(console, mode.order()),
         Instruction::Approve(of) => of.give(console, Order::Approve),
         Instruction::Tag { of, holder, reference } => {
-            let (mut console, holder) = (
-                of.id.date(console),
-                holder.map_or(Holder::Unnamed, Holder::Named),
-            );
+            let (mut console, holder) = (of.id.date(console), holder.map_or(Holder::Unnamed, Holder::Named));
             console.tag(&of.section, of.at.as_deref(), of.id.or_fresh(), holder, reference)
         }
         Instruction::Untag { of, holder, unknown_holders } => {
@@ -299,11 +296,6 @@ impl SwitchOrder {
 
 impl SectionOrder {
     fn give(&self, console: Console, order: fn(Side) -> Order) -> Result<OrdersReport, Error> {
-        self.id.date(console).order_for_section(
-            &self.section,
-            self.at.as_deref(),
-            self.id.or_fresh(),
-            order,
-        )
+        self.id.date(console).order_for_section(&self.section, self.at.as_deref(), self.id.or_fresh(), order)
     }
 }

@@ -125,7 +125,8 @@ fn a_repeat_that_no_controller_knows_sets_its_protection() {
 #[test]
 fn a_hold_that_a_repeat_has_set_is_newer_than_a_close_asked_in_between() {
     let mut rack = Rack::up();
-    let (open, close) = (order_unheard(&mut rack, "N1", "open N1"), order_unheard(&mut rack, "N1", "close N1"));
+    let (open, close) =
+        (order_unheard(&mut rack, "N1", "open N1"), order_unheard(&mut rack, "N1", "close N1"));
     assert_eq!([rack.order(&open), rack.order(&close)], ["done", "refused held_open"]);
 }
 

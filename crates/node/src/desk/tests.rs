@@ -337,6 +337,8 @@ fn an_order_keeps_its_date_through_lost_calls_and_a_delay_on_the_way() {
     let asked_at = pair.now;
     pair.switchboard.call(&pair.contact, Request::Order(OrderId(1), Order::Close));
     (0..10).for_each(|_| pair.exchange(|| false, &Answer::Ping));
+    pair.now = pair.now + Duration::from_secs(2);
+    OPERATORS_CLOCK.set(pair.now + AHEAD);
     let mut held = Vec::new();
     pair.switchboard.transmit(pair.now, |_, bytes| held.push(bytes.to_vec()));
     pair.now = pair.now + Duration::from_secs(3);

@@ -243,6 +243,13 @@ impl Console {
         let is_concerned = |it: &Witness| has_holder(it) || has_only_relays(it);
         // A member with no tag would say "done", and a repeat would take that for a lift.
         let has_only_others = !before.tags().is_empty() && !before.witnesses.iter().any(has_holder);
+        if has_only_others && self.client.is_dated_repeat() && !before.witnesses.iter().any(is_repeat) {
+            let detail = "Outcome unknown: that holder has no tag on the section now. No controller remembers this order, so \
+                          its first try may have lifted one. Check the name against the tags that remain.";
+            let report = canvass.report(&before.witnesses[0], refused(Reason::Unreachable, detail));
+            let remaining = Some(remaining(section, &canvass.round));
+            return Ok(OrdersReport { remaining, ..OrdersReport::of(vec![report]) });
+        }
         let recipients = canvass.recipients(&before, |it| match has_only_others {
             true => !it.tags().is_empty(),
             // Its refusal would pass for that of the whole order.

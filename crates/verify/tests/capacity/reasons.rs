@@ -62,7 +62,7 @@ fn a_return_to_normal_that_is_refused_half_way_says_what_has_moved() {
         assert_eq!(run.moves_since(12_000), ["opens T1", "closes A1"]);
         let detail = &run.refusals()[0].detail;
         assert!(
-            detail.ends_with("Part of the feeder is back to normal: A1 has closed, T1 has opened."),
+            detail.contains("Outcome unknown: A1 has moved and is closed; T1 has moved and is open."),
             "{detail}"
         );
     }

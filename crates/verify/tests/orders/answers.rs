@@ -17,7 +17,7 @@ fn a_close_of_a_dead_switch_that_the_handle_ends_early_is_not_said_to_have_moved
     let handle = r#"3000 hand_open A3 {"after_ms":200,"on":{"ev":"command","switch":"A3","to":"closed"}}"#;
     let story = run(&line(3), &format!("500 open A3; 1500 open A2; 3000 close A3; {handle}"));
     assert_eq!(story.answers[2], "A3 close: held_open");
-    assert!(story.has_said("It may have closed for an instant"));
+    assert!(story.has_said("Outcome unknown: it may have closed for an instant"));
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn a_close_that_may_have_landed_in_the_dark_is_not_refused_because_supply_has_co
         r#"0 hand_open A3; 500 open A2; 3000 close A3; 3200 pause A3 {"for_ms":3500}; 4600 hand_open A3; 5300 close A2"#,
     );
     assert!(story.answers.contains(&"A3 close: unreachable".into()), "{story:?}");
-    assert!(story.has_said("Outcome unknown: the switch was open again"), "{story:?}");
+    assert!(story.has_said("before its close could be logged. Outcome unknown"), "{story:?}");
 }
 
 #[test]
@@ -117,4 +117,56 @@ fn a_close_that_fails_after_its_ring_was_cut_names_the_cut() {
     let story = close_a_dark_ring("jam");
     assert_eq!(story.moves_from(5000.0), ["A3 open"]);
     assert!(story.has_said("A3 was first asked to open"), "{story:?}");
+}
+
+#[test]
+fn a_close_that_fails_after_it_has_cut_a_ring_is_not_told_as_refused() {
+    let grid = with(line(4), "T", "ends", json!(["a2", "a4"]));
+    let story = run(&grid, "0 jam T; 0 automation_off A1; 1000 open A2; 4000 close T");
+    assert_eq!(story.moves_from(4000.0), ["A3 open"]);
+    assert!(story.has_said("Outcome unknown: A3 was first asked to open"), "{story:?}");
+}
+
+#[test]
+fn a_setting_that_is_not_confirmed_is_told_as_it_stands_and_foretells_nothing() {
+    let all = r#"{"all":true}"#;
+    let story = run(
+        &line(2),
+        &format!(
+            r#"0 cut - {{"between":["T","B1"],"for_ms":25000}}; 1000 automation_off B1 {all}; 6000 automation_off T {all};
+               12000 automation_on B1 {all}"#
+        ),
+    );
+    let answer = "The controller of T does not answer. Outcome unknown: automation is now on at this switch, but the whole \
+                  feeder has not confirmed that. Don't rely on it until a new order is done.";
+    assert_eq!(story.sentences.last().unwrap(), answer);
+}
+
+#[test]
+fn a_fault_that_opens_a_tie_as_a_return_to_normal_is_refused_makes_no_answer_false() {
+    for fault_ms in (12_200..13_400).step_by(60) {
+        let events =
+            format!("0 fault a2; 5000 repair a2; 9000 tag a3; 10000 normalize A1; {fault_ms} fault a4");
+        let story = run(&line(4), &events);
+        assert!(
+            story.answers.iter().any(|it| it.starts_with("A1 normalize") && !it.ends_with("done")),
+            "{story:?}"
+        );
+    }
+}
+
+#[test]
+fn an_approve_is_not_done_if_an_advised_switch_cannot_take_it() {
+    let dead = |at_ms: u32, switch: &str, for_ms: u32| {
+        format!(r#"{at_ms} dead_voltage_sensor {switch} {{"section":"a1","known":true,"for_ms":{for_ms}}}"#)
+    };
+    let sensors = [dead(1000, "A2", 6000), dead(1500, "A1", 10_000), dead(3600, "T", 700)].join(";");
+    let grid = with(line(2), "T", "ends", json!(["a1", "a2"]));
+    let events = format!(
+        "300 advise_only A1; {sensors}; 3000 fault a1; 8000 repair a1; 13000 approve A1; 20000 close A1"
+    );
+    // The sensors have recovered, so the refusal breaks Operator. That is a known issue.
+    let (story, _) = super::play(json!({"seed": 1}), &grid, &events);
+    assert_eq!(story.answers[1..], ["A1 approve: switch_failed", "A1 close: done"]);
+    assert!(story.has_said("Close A1 yourself."), "{story:?}");
 }

@@ -76,7 +76,14 @@ fn run(grid: &Value, events: &str) -> Story {
 }
 
 /// `scenario` has its fields but for the duration and the events.
-fn run_with(mut scenario: Value, grid: &Value, events: &str) -> Story {
+fn run_with(scenario: Value, grid: &Value, events: &str) -> Story {
+    let (story, failure) = play(scenario, grid, events);
+    assert_eq!(failure, None);
+    story
+}
+
+/// With the checker's complaint, if it has one.
+fn play(mut scenario: Value, grid: &Value, events: &str) -> (Story, Option<String>) {
     let grid = Arc::new(Grid::from_json(&grid.to_string()).unwrap());
     let event = |text: &str| {
         let words: Vec<&str> = text.split_whitespace().collect();
@@ -96,7 +103,6 @@ fn run_with(mut scenario: Value, grid: &Value, events: &str) -> Story {
     (scenario["duration_ms"], scenario["events"]) = (60_000.into(), events.into());
     let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
     let outcome = Trial { grid: grid.clone(), scenario }.run(engine::<Healer>());
-    assert_eq!(outcome.failure.map(|failure| failure.sentence), None);
     let (mut story, id) = (Story::default(), |switch: usize| &grid.switches()[switch].id);
     for record in outcome.records {
         match record.ev {
@@ -120,7 +126,7 @@ fn run_with(mut scenario: Value, grid: &Value, events: &str) -> Story {
         }
         story.answered_at.resize(story.answers.len(), record.t);
     }
-    story
+    (story, outcome.failure.map(|failure| failure.sentence))
 }
 
 const NONE: [&str; 0] = [];
@@ -227,6 +233,7 @@ const HEALED_AND_REPAIRED: &str = "0 fault a2; 5000 repair a2";
 fn a_return_to_normal_that_meets_a_tag_is_refused_before_anything_opens() {
     let story = run(&line(6), &format!("{HEALED_AND_REPAIRED}; 9000 tag a5; 10000 normalize A1"));
     assert_eq!(story.answers[1..], ["A1 normalize: held_open"]);
+    assert!(!story.has_said("Outcome unknown"), "{story:?}");
     assert_eq!(story.moves_from(9000.0), NONE);
 }
 
@@ -235,6 +242,7 @@ fn a_return_to_normal_blinks_its_island_once_for_a_jammed_switch() {
     let story = run(&line(6), &format!("{HEALED_AND_REPAIRED}; 9000 jam A3; 10000 normalize A1"));
     assert_eq!(story.answers, ["A1 normalize: switch_failed"]);
     assert_eq!(story.moves_from(9000.0), ["T open", "T closed"]);
+    assert!(story.has_said("Outcome unknown: T has moved and is closed."), "{story:?}");
 }
 
 #[test]

@@ -10,15 +10,14 @@ pub use opening::Opening;
 pub use recall::Recall;
 pub use swap::Swap;
 
-use crate::messages::record::Room;
+use super::answer::Change;
+use crate::messages::record::{Detail, Room};
 use crate::messages::why::Why;
 use crate::orders::waits::BRANCH_PATIENCE;
 use crate::situation::Situation;
-use larkspur_grid::{CellIx, CellKind, FeederIx, Key, Position, Reason, Side};
+use larkspur_grid::{CellIx, CellKind, Edge, FeederIx, Key, Position, Reason, Side};
 use larkspur_interlock::Stance;
-use larkspur_mesh::{Contacts, Time};
-
-const MOST_MOVES_TOLD: usize = 4;
+use larkspur_mesh::{Contacts, Known, Time};
 
 /// At a breaker: whether the view shows every switch of its feeder in its normal position.
 pub fn is_normal(at: &Situation) -> bool {
@@ -30,33 +29,30 @@ pub fn is_normal(at: &Situation) -> bool {
     })
 }
 
-/// By their keys, since a new grid may give them other places.
-pub fn off_normal(at: &Situation) -> Vec<Key> {
-    let layout = at.layout();
-    let switches = layout.domain.edges.iter().zip(layout.closed);
-    switches
-        .filter(|(edge, closed)| *closed != (edge.normal == Position::Closed))
-        .map(|(edge, _)| edge.key)
-        .collect()
+/// The version of each switch that a breaker's return to normal may move. Another feeder's load goes home by a tie.
+#[derive(Clone, Debug, Hash)]
+pub struct Versions(Vec<(Key, u64)>);
+
+impl Versions {
+    pub fn of(at: &Situation) -> Versions {
+        Versions(movable(at).map(|(edge, known)| (edge.key, known.version)).collect())
+    }
+
+    /// A switch that has gone there and back counts too, since its load has blinked.
+    pub fn moves_since<'a>(&self, at: &'a Situation) -> Vec<Change<'a>> {
+        let has_moved =
+            |edge: &Edge, version| self.0.iter().any(|&(key, then)| key == edge.key && then != version);
+        let moved = movable(at).filter(|(edge, known)| has_moved(edge, known.version));
+        moved.map(|(edge, known)| Change::Moved(&edge.id, known.position)).collect()
+    }
 }
 
-/// At a breaker, for a refusal: the part of its feeder that has been returned all the same.
-pub fn tell_moves(at: &Situation, off_normal_before: &[Key]) -> String {
-    let (layout, feeders) = (at.layout(), &at.slice().edge().feeders);
-    let mut moves = Vec::new();
-    for (ix, edge) in layout.domain.edges.iter().enumerate() {
-        let is_closed = layout.closed[ix];
-        let is_returned =
-            off_normal_before.contains(&edge.key) && is_closed == (edge.normal == Position::Closed);
-        if is_returned && !layout.unheard[ix] && edge.feeders.iter().any(|feeder| feeders.contains(feeder)) {
-            moves.push(format!("{} has {}", edge.id, if is_closed { "closed" } else { "opened" }));
-        }
-    }
-    match moves.len() {
-        0 => String::new(),
-        1..=MOST_MOVES_TOLD => format!(" Part of the feeder is back to normal: {}.", moves.join(", ")),
-        count => format!(" Part of the feeder is back to normal: {count} switches have moved."),
-    }
+fn movable<'a>(at: &'a Situation) -> impl Iterator<Item = (&'a Edge, Known<'a, Detail>)> {
+    let feeders = &at.slice().edge().feeders;
+    let may_move =
+        |edge: &Edge| edge.normal == Position::Open || edge.feeders.iter().any(|it| feeders.contains(it));
+    let edges = at.slice().domain.edges.iter().zip(0..).filter(move |(edge, _)| may_move(edge));
+    edges.filter_map(|(edge, ix)| Some((edge, at.view.get(ix)?)))
 }
 
 /// At a breaker. A silent controller stops the order anyway, and what others last heard through it may be stale.
@@ -85,7 +81,7 @@ pub fn root_cause(at: &Situation, why: Why) -> Why {
 }
 
 /// At a breaker, for a refusal whose cause may be a limit of the controllers and not of the line.
-pub fn caveat(at: &Situation, why: Why) -> &'static str {
+pub fn way_round(at: &Situation, why: Why) -> &'static str {
     match why {
         Why::AutomationOff(breaker) | Why::NotAutomatic(breaker) if breaker != at.name() => {
             " A tie joins that feeder to this one, and the controllers need automation on both to part them."
