@@ -23,3 +23,8 @@ pub fn checked(bytes: &[u8]) -> Option<&[u8]> {
     let (content, checksum) = bytes.split_last_chunk()?;
     (digest(content) == *checksum).then_some(content)
 }
+
+/// It is small enough for any JSON reader to keep exactly.
+pub fn serial_from(origin: &impl Serialize) -> u64 {
+    u64::from_le_bytes(digest(&encode_onto(Vec::new(), origin))) >> 11
+}

@@ -9,7 +9,7 @@ mod spare;
 
 pub use parcel::MAX_PARCEL_BYTES;
 pub use pushed::{PUSHED_FILE, finish_install};
-pub use spare::Spare;
+pub use spare::{Spare, in_rotation, secret_serial};
 
 use crate::codec::{checked, encode_onto, with_checksum};
 use crate::contact::Contact;

@@ -7,6 +7,12 @@ pub struct Error(pub(crate) String);
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
+impl From<larkspur_admin::Error> for Error {
+    fn from(cause: larkspur_admin::Error) -> Self {
+        Error(cause.to_string())
+    }
+}
+
 impl From<larkspur_node::Error> for Error {
     fn from(cause: larkspur_node::Error) -> Self {
         Error(cause.to_string())

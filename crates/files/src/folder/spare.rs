@@ -1,6 +1,7 @@
 //! While a secret is being replaced, a controller accepts a second one beside it.
 
 use super::{Link, Links};
+use crate::codec::serial_from;
 use crate::private_file::hex_secret;
 use larkspur_mesh::Secret;
 use serde::{Deserialize, Serialize};
@@ -36,4 +37,17 @@ impl Links {
     pub fn spares(&self) -> Vec<Option<Secret>> {
         self.neighbours.iter().map(|link| link.spare.map(Spare::secret)).collect()
     }
+}
+
+/// Stands for a secret that is shared with this peer. A controller's operator secret goes by its own id.
+pub fn secret_serial(peer: &str, secret: Secret) -> u64 {
+    serial_from(&(peer, secret.0))
+}
+
+/// The old secret and the new, while a rotation has both count.
+pub fn in_rotation(secret: Secret, spare: Option<Spare>) -> Option<(Secret, Secret)> {
+    spare.map(|spare| match spare {
+        Spare::Next(next) => (secret, next),
+        Spare::Former(former) => (former, secret),
+    })
 }

@@ -1,8 +1,8 @@
 use crate::output::{print, print_line, text_or_json};
+use larkspur_admin::Fleet;
+use larkspur_admin::keys::{Goal, Keys};
+use larkspur_admin::push::Pushed;
 use larkspur_grid::Label;
-use larkspur_node::Fleet;
-use larkspur_node::keys::{Goal, Keys};
-use larkspur_node::push::Pushed;
 use larkspur_operator::Role;
 use miette::IntoDiagnostic;
 use serde::Serialize;

@@ -1,12 +1,12 @@
 use crate::output::{print, print_if_read, text_or_json};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use larkspur_grid::Grid;
-use larkspur_node::Fleet;
-use larkspur_node::provision::{
+use larkspur_admin::Fleet;
+use larkspur_admin::provision::{
     Guess, Inspected, Rollout, across_open_points, has_unlisted_steps, provision_knowing, read_addresses,
     refuse_guesses, refuse_to_end_bypasses,
 };
-use larkspur_node::push::push;
+use larkspur_admin::push::push;
+use larkspur_grid::Grid;
 use larkspur_operator::fleet::{Kind, Monitor};
 use miette::{IntoDiagnostic, WrapErr};
 use std::collections::BTreeSet;

@@ -4,11 +4,11 @@ use crate::changes_are_checked::{bypass, put_back};
 use crate::lost_latches::await_notes;
 use crate::pushes::{NOBODY, all_up, fed_from, install, pole, push, start};
 use crate::rack::{Rack, eventually, two_feeders};
+use larkspur_admin::Fleet;
+use larkspur_admin::provision::{provision_as, read_addresses};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Switch};
 use larkspur_lab::Strike;
-use larkspur_node::Fleet;
 use larkspur_node::folder::Folder;
-use larkspur_node::provision::{provision_as, read_addresses};
 
 fn await_silence_of_n1(rack: &Rack) {
     // A dry run: with no --yes, or for as long as N1 is heard, nothing changes.

@@ -1,12 +1,12 @@
 //! A small fleet of real processes, provisioned and questioned through the command line.
 
 use crate::switchgear::{Mishap, Switchgear};
+use larkspur_admin::provision::folder_of;
 use larkspur_grid::{Grid, GridFile, Key, Position};
 use larkspur_lab::Strike;
 use larkspur_node::Launch;
 use larkspur_node::events::{EventReader, Report};
 use larkspur_node::port::DiskFault;
-use larkspur_node::provision::folder_of;
 use larkspur_operator::Client;
 use larkspur_scenario::Ev;
 use serde_json::Value;

@@ -1,6 +1,6 @@
 use crate::support::*;
+use larkspur_admin::push::push_folders;
 use larkspur_grid::Grid;
-use larkspur_node::push::push_folders;
 use larkspur_operator::Roster;
 use larkspur_rig::{AccessKey, Handle, Hosts, Lab, Settings, Stop, Summary};
 use larkspur_scenario::{Event, Scenario};

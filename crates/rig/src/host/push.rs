@@ -3,8 +3,8 @@
 use super::site::Site;
 use crate::error::Result;
 use crate::messages::Revised;
+use larkspur_admin::push::{Cause, push_folder};
 use larkspur_files::folder::{Folder, Link, Links};
-use larkspur_node::push::{Cause, push_folder};
 
 /// Returns once the controller has this revision or a later one, or the run is over.
 pub fn push(site: &Site, Revised { switch, slice, first_tags, links }: Revised) -> Result<()> {

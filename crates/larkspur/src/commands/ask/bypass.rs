@@ -1,16 +1,16 @@
 //! Makes a dead controller's switch manual, or ends that, and pushes the change.
 
 use crate::output::{print, print_if_read, text_or_json};
+use larkspur_admin::Fleet;
+use larkspur_admin::keys::Keys;
+use larkspur_admin::provision::{
+    Action, Inspected, Rollout, folder_of, has_unlisted_steps, known_addresses, provision_knowing,
+};
+use larkspur_admin::push::{Pushed, push};
 use larkspur_files::Revisions;
 use larkspur_files::folder::Folder;
 use larkspur_grid::Grid;
 use larkspur_grid::bypassing::Objection;
-use larkspur_node::Fleet;
-use larkspur_node::keys::Keys;
-use larkspur_node::provision::{
-    Action, Inspected, Rollout, folder_of, has_unlisted_steps, known_addresses, provision_knowing,
-};
-use larkspur_node::push::{Pushed, push};
 use larkspur_operator::Roster;
 use larkspur_operator::inquiry::{Console, Inspection, Legacy};
 use larkspur_rig::cluster;

@@ -1,9 +1,9 @@
 //! Whatever is done to the grid file, each piece of line keeps a controller that knew of its protections, or is tagged.
 
 use crate::address;
+use larkspur_admin::Fleet;
+use larkspur_admin::provision::{across_open_points, provision_as};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Source, Switch};
-use larkspur_node::Fleet;
-use larkspur_node::provision::{across_open_points, provision_as};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeSet;
@@ -103,7 +103,7 @@ impl Line {
         self.try_provision(fleet).unwrap()
     }
 
-    fn try_provision(&self, fleet: &Path) -> Result<BTreeSet<String>, larkspur_node::Error> {
+    fn try_provision(&self, fleet: &Path) -> Result<BTreeSet<String>, larkspur_admin::Error> {
         let poles =
             self.0.switches.iter().rev().enumerate().filter(|(_, it)| !it.manual).map(|(pole, _)| pole);
         let (addresses, fleet) = (Vec::from_iter(poles.map(address)), Fleet::make_and_lock(fleet).unwrap());

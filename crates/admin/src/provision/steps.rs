@@ -3,7 +3,7 @@
 use super::folder_of;
 use super::orphans::Place;
 use crate::Error;
-use crate::error::InFile;
+use larkspur_files::InFile;
 use larkspur_files::private_file::{FORMAT, read_json, to_json};
 use larkspur_files::{Readers, replace};
 use serde::{Deserialize, Serialize};
@@ -126,7 +126,7 @@ impl Pending {
 
     pub fn forget(fleet: &Path) -> Result<(), Error> {
         let path = fleet.join(PENDING_FILE);
-        fs::remove_file(&path).in_file(&path)
+        Ok(fs::remove_file(&path).in_file(&path)?)
     }
 
     /// `place` is a switch's place in the grid.

@@ -1,6 +1,5 @@
 use crate::{address, grid};
 use larkspur_files::folder::{Folder, Keyring, LINKS_FILE, SLICE_FILE};
-use larkspur_node::Launch;
 use proptest::prelude::*;
 use std::fs;
 use tempfile::{TempDir, tempdir};
@@ -36,20 +35,6 @@ fn no_message_holds_a_secret() {
     let message = Folder::read(path.path()).unwrap_err().to_string();
     assert!(message.contains("line 1") && !message.contains(&secret[..13]), "{message}");
     assert!(!format!("{folder:?}").contains(&format!("{:?}", folder.links.operator_secret.0)));
-}
-
-#[test]
-fn a_launch_survives_the_command_line() {
-    let launch = Launch {
-        listen: Some(address(0)),
-        events: Some("a b".into()),
-        clock_offset_ms: -5,
-        ..Launch::new("folder".into())
-    };
-    assert_eq!(Launch::parse(launch.to_arguments()).unwrap(), launch);
-    for bad in ["", "a b", "a --listen", "a --listen x", "a --what"] {
-        assert!(Launch::parse(bad.split_whitespace().map(Into::into)).is_err(), "{bad}");
-    }
 }
 
 proptest! {

@@ -3,19 +3,17 @@
 //! It keeps no list of those that have ended. It tells them from its own folder and the pushed one, and names them, so
 //! that the copy can end them too.
 
-use super::ledger::serial_from;
-use larkspur_files::folder::{Folder, Link, Links, OldComputer, Spare};
-use larkspur_mesh::Secret;
+use larkspur_files::folder::{Folder, Link, Links, OldComputer, Spare, in_rotation, secret_serial};
 use larkspur_operator::wire::push::{Receipt, SERIALS_IN_A_RECEIPT};
 use std::collections::BTreeSet;
 
-pub(crate) fn lacked_revocations(revoked: &BTreeSet<u64>, links: &Links) -> Option<Receipt> {
+pub fn lacked_revocations(revoked: &BTreeSet<u64>, links: &Links) -> Option<Receipt> {
     let lacked = Vec::from_iter(revoked.difference(&links.revoked).copied().take(SERIALS_IN_A_RECEIPT));
     (!lacked.is_empty()).then_some(Receipt::LacksRevocations(lacked))
 }
 
 /// A higher revision lets an old copy of the fleet overrule the grid, but no revocation and no secret.
-pub(crate) fn refuse_going_back(held: &Folder, pushed: &Folder) -> Result<(), Receipt> {
+pub fn refuse_going_back(held: &Folder, pushed: &Folder) -> Result<(), Receipt> {
     if let Some(receipt) = lacked_revocations(&held.links.revoked, &pushed.links) {
         return Err(receipt);
     }
@@ -33,19 +31,6 @@ pub(crate) fn refuse_going_back(held: &Folder, pushed: &Folder) -> Result<(), Re
     Ok(())
 }
 
-/// Stands for a secret that is shared with this peer. A controller's operator secret goes by its own id.
-fn serial(peer: &str, secret: Secret) -> u64 {
-    serial_from(&(peer, secret.0))
-}
-
-/// The old secret and the new, while a rotation has both count.
-fn in_rotation(secret: Secret, spare: Option<Spare>) -> Option<(Secret, Secret)> {
-    spare.map(|spare| match spare {
-        Spare::Next(next) => (secret, next),
-        Spare::Former(former) => (former, secret),
-    })
-}
-
 /// The serials of the secrets that have ended at a controller, and that a pushed folder would bring back.
 fn revived(held: &Folder, pushed: &Links) -> Vec<u64> {
     let mut serials = Vec::new();
@@ -54,16 +39,16 @@ fn revived(held: &Folder, pushed: &Links) -> Vec<u64> {
         && is_held(new)
         && !is_held(old)
     {
-        serials.push(serial(&pushed.id, old));
+        serials.push(secret_serial(&pushed.id, old));
     }
     for link in &pushed.neighbours {
         let Some(own) = held.links.to(&link.id) else { continue };
         if let Some((old, new)) = in_rotation(link.secret, link.spare)
             && own.accepts(new)
         {
-            serials.extend((!own.accepts(old)).then(|| serial(&link.id, old)));
+            serials.extend((!own.accepts(old)).then(|| secret_serial(&link.id, old)));
         } else if !own.accepts(link.secret) && is_from_before(link, own, held.slice.revision) {
-            serials.push(serial(&link.id, link.secret));
+            serials.push(secret_serial(&link.id, link.secret));
         }
     }
     serials
@@ -78,36 +63,8 @@ fn is_from_before(pushed: &Link, held: &Link, held_revision: u64) -> bool {
         || pushed.made_for.zip(held.made_for).is_some_and(is_replaced)
 }
 
-/// The computer that has these links, in a folder of that revision. In a rotation it has two secrets, so neither stands for it.
-pub(crate) fn old_computer(own: &Links, revision: u64) -> Option<OldComputer> {
-    let inherited_from = own.inherited_from.or(own.stamp.is_none().then_some(revision))?;
-    let serial = serial_from(&(own.operator_secret.0, "computer"));
-    own.operator_spare.is_none().then_some(OldComputer { inherited_from, serial })
-}
-
 /// Whether a pushed folder is from before a rotation that is under way, and begins no other in its place.
 fn undoes_a_rotation(held: &Links, pushed: &Links) -> bool {
     held.operator_spare == Some(Spare::Former(pushed.operator_secret))
         && !matches!(pushed.operator_spare, Some(Spare::Next(_)))
-}
-
-/// Finishes the rotation of each secret that has ended.
-pub(super) fn forget(own: &mut Links, ended: &BTreeSet<u64>) {
-    let finish = |peer: &str, secret: &mut Secret, spare: &mut Option<Spare>| {
-        if let Some((old, new)) = in_rotation(*secret, *spare)
-            && ended.contains(&serial(peer, old))
-        {
-            (*secret, *spare) = (new, None);
-        }
-    };
-    finish(&own.id, &mut own.operator_secret, &mut own.operator_spare);
-    own.neighbours.iter_mut().for_each(|link| finish(&link.id, &mut link.secret, &mut link.spare));
-}
-
-/// Whether a neighbour has ended the secret that it shared with this computer, and the computer has not.
-/// Where both say so, nothing shows which to shut out, and that is left to the administrator.
-pub(super) fn is_disowned(computer: &str, neighbour: &Links, ended: &BTreeSet<u64>) -> bool {
-    neighbour.to(computer).is_some_and(|&Link { secret, .. }| {
-        ended.contains(&serial(computer, secret)) && !ended.contains(&serial(&neighbour.id, secret))
-    })
 }

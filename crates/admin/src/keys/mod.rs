@@ -4,19 +4,20 @@ mod ended;
 mod ledger;
 mod rotation;
 
-pub(crate) use ended::{lacked_revocations, old_computer, refuse_going_back};
+pub(crate) use ended::old_computer;
 pub use ledger::Ledger;
 pub use rotation::Goal;
 
-use crate::error::InFile;
 use crate::provision::{folder_of, has_unlisted_steps};
 use crate::push::{Pushed, leavers, push_to};
 use crate::{Error, Fleet};
+use larkspur_files::InFile;
+use larkspur_files::codec::serial_from;
 use larkspur_files::folder::{Folder, Keyring, Links, Spare};
 use larkspur_files::{Contact, Revisions, Role, random};
 use larkspur_grid::{Grid, Label};
 use larkspur_operator::Roster;
-use ledger::{folder_of_key, next_serial, serial_from};
+use ledger::{folder_of_key, next_serial};
 use rayon::prelude::*;
 use rotation::AllLinks;
 use std::collections::BTreeSet;

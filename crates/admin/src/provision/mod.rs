@@ -13,9 +13,9 @@ pub use guesses::{Guess, refuse_guesses};
 pub use orphans::across_open_points;
 pub use steps::{Action, Rollout, Step, has_unlisted_steps};
 
-use crate::error::InFile;
 use crate::keys::{Ledger, refuse_a_key};
 use crate::{Error, Fleet};
+use larkspur_files::InFile;
 use larkspur_files::Revisions;
 use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Link, Links, Notice, SLICE_FILE, Spare};
 use larkspur_files::private_file::read_limited;

@@ -1,7 +1,7 @@
 //! A fleet's directory, which one command at a time reads, changes and pushes.
 
 use crate::Error;
-use crate::error::InFile;
+use larkspur_files::InFile;
 use larkspur_files::make_private_folder;
 use std::fs::File;
 use std::path::{Path, PathBuf};

@@ -1,7 +1,8 @@
 //! A push in virtual time, through one narrow and lossy way to the whole fleet.
 
-use super::{Assembly, Cause, Courier, Parcel, Pushed};
+use super::Assembly;
 use crate::desk::{Desk, Gate};
+use larkspur_admin::push::{Cause, Courier, Parcel, Pushed};
 use larkspur_grid::Key;
 use larkspur_mesh::{Incarnation, MAX_DATAGRAM, Secret, Time};
 use larkspur_operator::wire::push::{Consignment, Receipt};
@@ -122,20 +123,4 @@ fn a_push_uses_much_of_any_way_and_leaves_no_long_queue_on_it() {
 #[test]
 fn twelve_thousand_lossy_radios_have_their_parcels_within_a_minute() {
     assert!(push(12_000, 50_000, 0.05).0 < 60.0);
-}
-
-#[test]
-fn a_fleet_that_is_out_of_reach_is_given_up_soon_and_one_with_a_district_in_reach_is_not() {
-    let fleet = Vec::from_iter((0..12_000).map(|place| parcel(place).contact));
-    let sound = |in_reach: std::ops::Range<u16>| {
-        let mut waited = Duration::ZERO;
-        let found = super::refuse_silent_fleet(fleet.iter().collect(), |some| {
-            waited += super::ROLL_CALL;
-            some.iter().any(|contact| in_reach.contains(&contact.address.port()))
-        });
-        assert!(waited < Duration::from_secs(30));
-        found.is_ok()
-    };
-    assert!(!sound(0..0));
-    assert!((0..10).all(|district| sound(district * 1200..(district + 1) * 1200)));
 }

@@ -1,9 +1,9 @@
 //! The administrator's list of the keys that have been issued, and each key's folder.
 
 use crate::Error;
-use crate::error::InFile;
 use crate::provision::file_name;
-use larkspur_files::codec::{digest, encode_onto};
+use larkspur_files::InFile;
+use larkspur_files::codec::serial_from;
 use larkspur_files::folder::Links;
 use larkspur_files::private_file::{FORMAT, read_json, to_json};
 use larkspur_files::{Badge, Readers, Revisions, Role, make_private_folder, replace};
@@ -41,11 +41,6 @@ pub struct Ledger {
 
 pub(super) fn folder_of_key(fleet: &Path, name: Label) -> PathBuf {
     fleet.join("operators").join(file_name(name.as_str()))
-}
-
-/// It is small enough for any JSON reader to keep exactly.
-pub(super) fn serial_from(origin: &impl Serialize) -> u64 {
-    u64::from_le_bytes(digest(&encode_onto(Vec::new(), origin))) >> 11
 }
 
 /// Every copy of the fleet that knows of these revocations gives the name's key this serial.

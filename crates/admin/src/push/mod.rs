@@ -1,27 +1,23 @@
 //! Gives a provisioned fleet's folders to its running controllers.
 
-mod assembly;
 mod courier;
 pub(crate) mod leavers;
 mod outcome;
-#[cfg(test)]
-mod tests;
 mod throttle;
 
-pub(crate) use assembly::Assembly;
+pub use courier::{Courier, Parcel};
 pub use outcome::{Behind, Cause, Pushed};
 
-use crate::error::Doing;
 use crate::keys::Keys;
 use crate::provision::{folder_of, has_unlisted_steps};
-use crate::{Error, Fleet, clock, random};
-use courier::{Courier, Parcel};
-use larkspur_files::Revisions;
+use crate::{Error, Fleet};
 use larkspur_files::folder::Folder;
+use larkspur_files::{Revisions, random};
 use larkspur_grid::Grid;
 use larkspur_mesh::MAX_DATAGRAM;
 use larkspur_operator::wire::push::Consignment;
 use larkspur_operator::{Client, Contact, Outlets, Roster, caller_address};
+use larkspur_port::clock;
 use rayon::prelude::*;
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -108,7 +104,8 @@ fn deliver(
     parcels: Vec<(u64, Parcel)>,
     lineage: Option<Revisions>,
 ) -> Result<Pushed, Error> {
-    let mut outlets = Outlets::open(caller_address(contacts)).doing("open a socket")?;
+    let mut outlets = Outlets::open(caller_address(contacts))
+        .map_err(|cause| Error::Invalid(format!("can't open a socket: {cause}")))?;
     let mut courier = Courier::new(parcels.into_iter().map(|(_, parcel)| parcel).collect(), clock::steady());
     courier.lineage = lineage;
     let mut datagram = [0; MAX_DATAGRAM];
@@ -156,4 +153,33 @@ fn refuse_silent_fleet(
          fleet, and push again",
         calls * each
     )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use larkspur_grid::Key;
+    use larkspur_mesh::Secret;
+
+    fn contact(place: u16) -> Contact {
+        let (id, address) = (place.to_string(), ([127, 0, 0, 1], place).into());
+        let (sections, sources) = Default::default();
+        Contact { key: Key::of(&id), id, address, secret: Secret([0; 32]), badge: None, sections, sources }
+    }
+
+    #[test]
+    fn a_fleet_that_is_out_of_reach_is_given_up_soon_and_one_with_a_district_in_reach_is_not() {
+        let fleet = Vec::from_iter((0..12_000).map(|place| contact(place)));
+        let sound = |in_reach: std::ops::Range<u16>| {
+            let mut waited = Duration::ZERO;
+            let found = refuse_silent_fleet(fleet.iter().collect(), |some| {
+                waited += ROLL_CALL;
+                some.iter().any(|contact| in_reach.contains(&contact.address.port()))
+            });
+            assert!(waited < Duration::from_secs(30));
+            found.is_ok()
+        };
+        assert!(!sound(0..0));
+        assert!((0..10).all(|district| sound(district * 1200..(district + 1) * 1200)));
+    }
 }

@@ -71,7 +71,7 @@ impl Pushed {
         self.behind.sort_by(|one, other| one.switch.cmp(&other.switch));
     }
 
-    pub(super) fn of(receipts: impl Iterator<Item = (Contact, Option<Receipt>)>) -> Self {
+    pub fn of(receipts: impl Iterator<Item = (Contact, Option<Receipt>)>) -> Self {
         let mut pushed = Self::default();
         for (Contact { id: switch, address, .. }, receipt) in receipts {
             let (cause, detail) = match receipt {

@@ -1,8 +1,8 @@
 use crate::{address, row_of_feeders};
+use larkspur_admin::Fleet;
+use larkspur_admin::provision::{Action, Rollout, folder_of, provision_as};
 use larkspur_files::folder::{Folder, LINKS_FILE, Links};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Switch};
-use larkspur_node::Fleet;
-use larkspur_node::provision::{Action, Rollout, folder_of, provision_as};
 use larkspur_operator::{ROSTER_FILE, Roster};
 use std::collections::BTreeSet;
 use std::fs;

@@ -2,8 +2,8 @@
 
 use super::client;
 use crate::Error;
-use crate::error::InFile;
 use crate::provision::{CONTROLLERS, folder_of};
+use larkspur_files::InFile;
 use larkspur_files::folder::Folder;
 use larkspur_grid::{Grid, Key, Position, Side};
 use larkspur_operator::{Answer, Contact, Request, Roster, Status};

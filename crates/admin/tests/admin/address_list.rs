@@ -1,5 +1,5 @@
 use crate::grid;
-use larkspur_node::provision::parse_addresses;
+use larkspur_admin::provision::parse_addresses;
 use proptest::prelude::*;
 
 #[test]
