@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from .case import need
-from .grids import TWO, ring
+from .grids import TWO, for_bench, ring
 from .plant import MAP, Plant
 from .ports import free_port
 
@@ -36,7 +36,7 @@ class Bench:
             True,
             threading.Lock(),
         )
-        Path(self.path("grid.json")).write_text(json.dumps(self.grid))
+        Path(self.path("grid.json")).write_text(json.dumps(for_bench(self.grid)))
         ports = [free_port() for _ in self.relay]
         with open(self.path("addresses.csv"), "w") as f:
             f.write("switch,address\n" + "".join('"{}",127.0.0.1:{:.0f}\n'.format(*x) for x in zip(self.relay, ports)))
@@ -217,7 +217,7 @@ def write_inputs(folder, grid, addresses):
     """Writes grid.json and addresses.csv."""
     paths = [os.path.join(folder, name) for name in ("grid.json", "addresses.csv")]
     with open(paths[0], "w") as f:
-        json.dump(grid, f)
+        json.dump(for_bench(grid), f)
     with open(paths[1], "w") as f:
         f.write("switch,address\n")
         f.writelines('"{}",{}\n'.format(switch["id"], addresses[switch["id"]]) for switch in grid["switches"])

@@ -39,8 +39,8 @@ def two_feeders(length=3, sections=(), settings=None, **changes):
 
 
 def for_bench(g):
-    """Provisioning needs each switch's `flag_ms` stated."""
-    return g | {"switches": [{"flag_ms": 0} | s for s in g["switches"]]}
+    """Provisioning needs each switch's `flag_ms` and `reclose_ms` stated."""
+    return g | {"switches": [{"flag_ms": 0, "reclose_ms": []} | s for s in g["switches"]]}
 
 
 TWO = {

@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 from .case import HERE, REPO, right_if
+from .grids import for_bench
 from .ports import free_port
 
 
@@ -67,7 +68,7 @@ class Case:
         """Relays, drivers and controllers for a grid, provisioned in `fleet`."""
         self.protocol, self.map = protocol, self.repo / f"examples/recloser.{protocol}.json"
         script = self.repo / "crates/driver/tests/bench/bench.py"
-        command = sys.executable, script, protocol, self.write("grid.json", grid), "--out", "."
+        command = sys.executable, script, protocol, self.write("grid.json", for_bench(grid)), "--out", "."
         relays = self.start("relays", *command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert "relays are up" in relays.stdout.readline(), (self.scratch / "relays.log").read_text()
         self.ids = [it["id"] for it in grid["switches"] if not it.get("manual")]

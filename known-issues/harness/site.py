@@ -19,7 +19,7 @@ import modbus_relay
 from circuit import EXAMPLES
 
 from .case import BIN, CONTROL, Harness, judge
-from .grids import feeders
+from .grids import feeders, for_bench
 from .ports import free_port
 from .relays import Dnp3, Modbus, Plant, PlantWithSensors, now
 
@@ -106,7 +106,7 @@ class Site:
         folder = self.folder
         rows = ["{},{}:{}\n".format(switch, *self.address()) for switch in self.relays]
         (folder / "addresses.csv").write_text("switch,address\n" + "".join(rows))
-        (folder / "grid.json").write_text(json.dumps(self.grid))
+        (folder / "grid.json").write_text(json.dumps(for_bench(self.grid)))
         await self.must("provision", "grid.json", "addresses.csv", "--out", "fleet")
         for switch, relay in self.relays.items():
             await relay.serve(self.address())

@@ -34,6 +34,9 @@ pub struct Revisions {
     overrules_below: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     grid_digest: Option<String>,
+    /// The newest that the administrator has asked to push.
+    #[serde(default)]
+    released: u64,
 }
 
 fn digest_of(grid: &Grid) -> String {
@@ -54,6 +57,7 @@ impl Revisions {
                 stamps: BTreeMap::new(),
                 overrules_below: 0,
                 grid_digest: None,
+                released: 0,
             })
         }
     }
@@ -108,6 +112,16 @@ impl Revisions {
             self.controllers.insert(id, next);
             self.reach(next);
         }
+    }
+
+    /// The administrator has asked to push every folder as it is now.
+    pub fn release(&mut self) {
+        self.released = self.newest;
+    }
+
+    /// The newest that has been let into the field. The first is installed by hand.
+    pub fn released(&self) -> u64 {
+        self.released.max(1)
     }
 
     pub fn write(&self, fleet: &Path) -> Result<(), InputError> {

@@ -6,7 +6,7 @@ use larkspur_files::InFile;
 use larkspur_files::codec::serial_from;
 use larkspur_files::folder::Links;
 use larkspur_files::private_file::{FORMAT, read_json, to_json};
-use larkspur_files::{Badge, Readers, Revisions, Role, make_private_folder, replace};
+use larkspur_files::{Badge, PastGrid, Readers, Revisions, Role, make_private_folder, replace};
 use larkspur_grid::{Grid, Label, json};
 use larkspur_operator::Roster;
 use rayon::prelude::*;
@@ -122,6 +122,7 @@ impl Ledger {
             let folder = folder_of_key(fleet, badge.name);
             make_private_folder(&folder)?;
             revisions.write(&folder)?;
+            PastGrid::share(fleet, &folder)?;
             Roster::write_grid(grid, &folder)?;
             let contacts = roster.contacts().iter().map(|contact| contact.for_bearer(badge));
             Ok(Roster::new(contacts.collect()).write(&folder)?)

@@ -9,7 +9,7 @@ pub use ledger::Ledger;
 pub use rotation::Goal;
 
 use crate::provision::{folder_of, has_unlisted_steps};
-use crate::push::{Pushed, leavers, push_to};
+use crate::push::{Pushed, leavers, push_to, refuse_waiting_change};
 use crate::{Error, Fleet};
 use larkspur_files::InFile;
 use larkspur_files::codec::serial_from;
@@ -210,6 +210,7 @@ impl<'a> Keys<'a> {
 
     /// Takes each secret as far toward the goal as the controllers that answer allow.
     pub fn rotate(mut self, goal: Goal) -> Result<Pushed, Error> {
+        refuse_waiting_change(self.fleet, None)?;
         // Finishing would leave some secrets as they were, and seem to have replaced them all.
         if goal == Goal::ForgetOld && self.links.values().any(|own| rotation::is_half_begun(own, &self.links))
         {

@@ -16,9 +16,9 @@ pub use steps::{Action, Rollout, Step, has_unlisted_steps};
 use crate::keys::{Ledger, refuse_a_key};
 use crate::{Error, Fleet};
 use larkspur_files::InFile;
-use larkspur_files::Revisions;
 use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Link, Links, Notice, SLICE_FILE, Spare};
 use larkspur_files::private_file::read_limited;
+use larkspur_files::{PastGrid, Revisions};
 use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
 use larkspur_operator::{GRID_FILE, ROSTER_FILE, Roster};
 use orphans::Place;
@@ -27,6 +27,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 use steps::{Change, Pending, Urgency};
 
 pub(crate) const CONTROLLERS: &str = "controllers";
@@ -94,6 +95,9 @@ pub fn provision_knowing(
     roster.iter().try_for_each(|roster| refuse_a_key(roster, fleet))?;
     let revisions = Revisions::read(fleet)?;
     let last_grid = last_grid(fleet, &revisions)?;
+    if let Some(last) = &last_grid {
+        keep_first_known_grid(fleet, last, revisions.newest)?;
+    }
     pending.grids.extend(roster.as_ref().map(|roster| Place::all(roster, last_grid.as_ref())));
     pending.grids.dedup();
     let (earlier, ledger) = (earlier.collect::<Result<Vec<_>, _>>()?, Ledger::read(fleet)?);
@@ -135,6 +139,7 @@ pub fn provision_knowing(
     // A provisioning that was cut short may have left a folder that reads right, and is not yet on the disk.
     let changed = folders.par_iter().filter(|folder| pending.changes.contains_key(&folder.links.id));
     changed.try_for_each(|folder| folder.files().write(&folder_of(fleet, &folder.links.id)))?;
+    PastGrid::keep(fleet, grid, revisions.newest, ms_since_1970(SystemTime::now()))?;
     Roster::write_grid(grid, fleet)?;
     let revisions = revisions.beside(Some(grid));
     revisions.write(fleet)?;
@@ -156,6 +161,20 @@ pub fn provision_knowing(
         Pending::forget(fleet)?;
     }
     Ok(rollout)
+}
+
+/// Release 0.7.0 kept only the last grid. It has been the fleet's at least since its file was written.
+fn keep_first_known_grid(fleet: &Path, last: &Grid, revision: u64) -> Result<(), Error> {
+    if PastGrid::all(fleet)?.is_empty() {
+        let path = fleet.join(GRID_FILE);
+        let written = path.metadata().and_then(|file| file.modified()).in_file(&path)?;
+        PastGrid::keep(fleet, last, revision, ms_since_1970(written))?;
+    }
+    Ok(())
+}
+
+fn ms_since_1970(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
 }
 
 /// None only if the fleet is new, or is of a release that kept no grid.

@@ -4,9 +4,11 @@ mod courier;
 pub(crate) mod leavers;
 mod outcome;
 mod throttle;
+mod waiting;
 
 pub use courier::{Courier, Parcel};
 pub use outcome::{Behind, Cause, Pushed};
+pub use waiting::refuse_waiting_change;
 
 use crate::keys::Keys;
 use crate::provision::{folder_of, has_unlisted_steps};
@@ -53,7 +55,9 @@ pub(crate) fn push_to(
     let roster = Roster::read(fleet)?;
     leavers::check(grid, &roster, fleet, made_safe)?;
     let due = roster.contacts().par_iter().filter(|contact| is_due(&contact.id));
-    let revisions = Revisions::read(fleet)?;
+    let mut revisions = Revisions::read(fleet)?;
+    revisions.release();
+    revisions.write(fleet)?;
     let parcel = |contact: &Contact| {
         let mut folder = Folder::read(&folder_of(fleet, &contact.id))?;
         // A command that was cut short may have written its slice alone.
@@ -169,7 +173,7 @@ mod tests {
 
     #[test]
     fn a_fleet_that_is_out_of_reach_is_given_up_soon_and_one_with_a_district_in_reach_is_not() {
-        let fleet = Vec::from_iter((0..12_000).map(|place| contact(place)));
+        let fleet = Vec::from_iter((0..12_000).map(contact));
         let sound = |in_reach: std::ops::Range<u16>| {
             let mut waited = Duration::ZERO;
             let found = refuse_silent_fleet(fleet.iter().collect(), |some| {

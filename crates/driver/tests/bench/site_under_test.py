@@ -90,6 +90,8 @@ class Site:
         self.relays = self.circuit.relays
         rows = [f"{switch},{self.network}.{host}:7400\n" for host, switch in enumerate(self.relays, 1)]
         (self.folder / "addresses.csv").write_text("switch,address\n" + "".join(rows))
+        for switch in self.grid["switches"]:
+            switch.setdefault("reclose_ms", [])
         (self.folder / "grid.json").write_text(json.dumps(self.grid))
         (self.folder / "map.json").write_text(json.dumps(self.map))
         assert (await self.run("provision", "grid.json", "addresses.csv", "--out", "fleet"))[0] == 0

@@ -216,19 +216,18 @@ fn a_dark_section_beside_a_bypass_is_a_suspect_once_it_is_given_faulted_line() {
 
 #[test]
 #[ignore = "slow: .ci/checks/field.sh"]
-fn a_bypass_lists_the_steps_that_a_provisioning_could_not() {
+fn a_bypass_does_not_finish_a_provisioning_that_was_cut_short() {
     let mut rack = all_up(long_spur(), &two_feeders());
     let grid = Grid::new(long_spur()).unwrap();
     rack.write_inputs(grid.file(), |id| id);
     let addresses = read_addresses(&rack.directory.path().join("addresses.csv"), &grid).unwrap();
     provision_as(None, &grid, &addresses, &Fleet::lock(&rack.fleet()).unwrap(), |_| false).unwrap();
     rack.kill("N1");
-    let mut text = String::new();
-    eventually(|| {
-        text = rack.larkspur("ask fleet bypass N1 --yes --wait-ms 2000").1;
-        text.contains("is bypassed")
-    });
-    assert!(text.contains("start   L") && text.contains("start   P") && !text.contains("stop "), "{text}");
+    let (status, text) = rack.larkspur("ask fleet bypass N1 --yes --wait-ms 2000");
+    assert!(status == 2 && text.contains("provisioned and not pushed"), "{text}");
+    let started =
+        Vec::from_iter(rack.provision(grid.file()).into_iter().filter(|it| it["action"] == "start"));
+    assert_eq!(started.len(), 2);
 }
 
 #[test]

@@ -163,13 +163,17 @@ fn no_order_about_a_section_goes_by_a_name_that_has_passed_to_the_next() {
 
 #[test]
 #[ignore = "slow: .ci/checks/field.sh"]
-fn a_bypass_asks_before_it_pushes_a_grid_that_was_only_provisioned() {
+fn no_bypass_or_rotation_pushes_a_grid_that_was_only_provisioned() {
     let mut rack = up(two_feeders());
     rack.provision(&with_load_on_s1(800.0));
     rack.kill("N1");
     eventually(|| !hears(&rack, "T", "N1") && !hears(&rack, "BN", "N1"));
-    says(&rack, "ask fleet bypass N1 --wait-ms 3000", 1, "would put that in force too");
+    for command in ["ask fleet bypass N1 --yes --wait-ms 3000", "keys fleet rotate"] {
+        says(&rack, command, 2, "provisioned and not pushed");
+    }
     assert_eq!(rack.ask("switch T")["revision"], 1);
+    says(&rack, PUSH, 1, "N1");
+    says(&rack, "ask fleet bypass N1 --yes --wait-ms 3000", 0, "is bypassed");
 }
 
 #[test]
@@ -198,7 +202,8 @@ fn two_neighbours_that_are_made_manual_at_once_are_both_checked() {
     file.switches[2].manual = true;
     rack.provision(&file);
     eventually(|| !hears(&rack, "BN", "N1"));
-    says(&rack, "ask fleet bypass N1 --yes --made-safe --wait-ms 3000", 2, "was last heard closed");
+    says(&rack, "ask fleet bypass N1 --yes --made-safe --wait-ms 3000", 2, "provisioned and not pushed");
+    says(&rack, PUSH, 2, "was last heard closed");
 }
 
 #[test]

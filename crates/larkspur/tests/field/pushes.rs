@@ -13,7 +13,8 @@ use std::path::PathBuf;
 use std::process::Command;
 
 pub const ALL: [&str; 4] = ["BN", "N1", "T", "BS"];
-pub const PUSH: &str = "provision grid.json addresses.csv --out fleet --accept unstated-flag-ms --push";
+pub const PUSH: &str =
+    "provision grid.json addresses.csv --out fleet --accept unstated-flag-ms,unstated-reclose-ms --push";
 pub const NOBODY: [&str; 0] = [];
 
 pub fn pole(rack: &Rack, id: &str) -> PathBuf {

@@ -125,7 +125,7 @@ impl Rack {
     pub fn provision_at(&self, file: &GridFile, installed: fn(&str) -> &str) -> Vec<Value> {
         self.write_inputs(file, installed);
         let (status, text) =
-            self.larkspur("provision grid.json addresses.csv --out fleet --json --accept unstated-flag-ms");
+            self.larkspur("provision grid.json addresses.csv --out fleet --json --accept unstated-flag-ms,unstated-reclose-ms");
         assert_eq!(status, 0, "{text}");
         serde_json::from_str::<Value>(&text).unwrap()["steps"].as_array().unwrap().clone()
     }

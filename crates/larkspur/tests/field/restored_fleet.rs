@@ -3,6 +3,7 @@
 use crate::changes_are_checked::bypass;
 use crate::keys::{hand_out, hears, is_shut_out, keys, says, secrets};
 use crate::old_secrets::{back_up, restore};
+use crate::pushes::with_load_on_s1;
 use crate::pushes::{ALL, NOBODY, PUSH, all_up, install, pole, push, start, up};
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Switch};
@@ -181,8 +182,7 @@ fn restored_after_a_second_key() -> Rack {
 fn a_names_later_key_is_revoked_though_the_copy_was_never_refused_for_it() {
     for option in [" --push", ""] {
         let rack = restored_after_a_second_key();
-        let provision =
-            "provision grid.json addresses.csv --out fleet --accept unstated-flag-ms --revision 50";
+        let provision = "provision grid.json addresses.csv --out fleet --accept unstated-flag-ms,unstated-reclose-ms --revision 50";
         says(&rack, &format!("{provision}{option}"), 0, "");
         assert_eq!(keys(&rack, "revoke Ada"), NOBODY);
         is_shut_out(&rack, "Ada");
@@ -279,4 +279,19 @@ fn a_copy_that_overrules_another_tags_the_section_that_tagged_line_may_have_pass
     says(&rack, &format!("{PUSH} --revision 50"), 2, "nothing was pushed");
     assert_eq!(push(&rack, ""), NOBODY);
     eventually(|| rack.larkspur("ask fleet tags").1.contains("s1"));
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_push_from_a_copy_that_knows_of_no_bypass_does_not_wake_the_bypassed_controller() {
+    let mut rack = up(two_feeders());
+    back_up(&rack);
+    bypass(&mut rack, "N1");
+    start(&mut rack, "N1");
+    eventually(|| rack.stderr("N1").contains("has been bypassed"));
+    restore(&rack);
+    rack.write_inputs(&with_load_on_s1(701.0), |id| id);
+    assert!(push(&rack, "").contains(&"N1 refused".to_owned()));
+    says(&rack, "ask poles/N1 open N1", 1, "has been bypassed");
+    assert_eq!(rack.commands(), []);
 }

@@ -3,7 +3,7 @@
 use super::Console;
 use crate::{Answer, Contact, Error, Hail, Request, Status};
 use larkspur_files::folder::Folder;
-use larkspur_files::{Revisions, random};
+use larkspur_files::random;
 use larkspur_grid::bypassing::{Findings, Objection, Site};
 use larkspur_grid::{Grid, Key, Reason, Side};
 use larkspur_mesh::Contacts;
@@ -48,13 +48,6 @@ impl Inspection<'_> {
             self.witness(member).is_some_and(|(_, status)| status.has_neighbour(&self.site.switch.id))
         };
         self.findings.is_heard && self.site.members.iter().flatten().all(has_it)
-    }
-
-    /// The members that run an older folder than the fleet has for them.
-    pub fn behind(&self, revisions: &Revisions) -> Vec<&str> {
-        let behind =
-            self.witnesses.iter().filter(|(_, contact, status)| status.revision < revisions.of(&contact.id));
-        behind.map(|(_, contact, _)| contact.id.as_str()).collect()
     }
 
     /// A sentence for each tag, hold and fault that the members have on the switch's sections, or that it has itself.

@@ -6,7 +6,7 @@ use larkspur_admin::keys::Keys;
 use larkspur_admin::provision::{
     Action, Inspected, Rollout, folder_of, has_unlisted_steps, known_addresses, provision_knowing,
 };
-use larkspur_admin::push::{Pushed, push};
+use larkspur_admin::push::{Pushed, push, refuse_waiting_change};
 use larkspur_files::Revisions;
 use larkspur_files::folder::Folder;
 use larkspur_grid::Grid;
@@ -136,6 +136,7 @@ impl Args {
         if is_manual && !folder.exists() {
             return Ok(refused("it has never had a controller"));
         }
+        refuse_waiting_change(fleet, Some(&self.switch)).into_diagnostic()?;
         // The fleet's files may be ahead of the field, and then a repeat is as good as a first try.
         let (is_written, mut unwritten) = (is_manual == is_bypass, None);
         if is_written {
@@ -166,15 +167,6 @@ impl Args {
         guards.extend(
             ends.iter().map(|end| format!("A tag or a hold may stand on {end:?} at {:?}.", self.switch)),
         );
-        // On a repeat they lack this very change.
-        let behind = found.behind(&Revisions::read(dir).into_diagnostic()?);
-        if !behind.is_empty() && !is_written && !self.yes {
-            let cause = format!(
-                "{behind:?} lack a grid that has been provisioned, and this would put that in force too, and make tags \
-                 of any holds and tags shown. Give --yes to go on, or first provision the grid that is true now"
-            );
-            return Ok(Report { guards, ..refused(cause) });
-        }
         if !guards.is_empty() && !self.yes {
             let cause = "these would become tags on the new sections, to be lifted with untag --unknown-holders. Give --yes to go on";
             return Ok(Report { guards, ..refused(cause) });
