@@ -203,7 +203,16 @@ fn two_neighbours_that_are_made_manual_at_once_are_both_checked() {
     rack.provision(&file);
     eventually(|| !hears(&rack, "BN", "N1"));
     says(&rack, "ask fleet bypass N1 --yes --made-safe --wait-ms 3000", 2, "provisioned and not pushed");
-    says(&rack, PUSH, 2, "was last heard closed");
+    says(&rack, PUSH, 2, "was last heard open");
+    file.switches[1].normal = larkspur_grid::Position::Open;
+    file.switches.push(Switch {
+        id: "jumper".into(),
+        normal: larkspur_grid::Position::Closed,
+        ..file.switches[1].clone()
+    });
+    file.switches[4].ends = ["n2", "s1"].map(Into::into);
+    rack.provision(&file);
+    says(&rack, PUSH, 2, "\"T\" as manual and open, and it was last heard closed");
 }
 
 #[test]

@@ -24,10 +24,8 @@ pub fn hand_out(rack: &Rack, name: &str, role: &str) {
     let (status, folder) = rack.larkspur(&format!("keys fleet issue {name} --role {role}"));
     assert_eq!(status, 0, "{folder}");
     let (from, to) = (rack.directory.path().join(folder.trim()), rack.directory.path().join(name));
-    fs::create_dir_all(&to).unwrap();
-    for file in from.read_dir().unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), to.join(file.file_name())).unwrap();
-    }
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-aT").arg(from).arg(to).status().unwrap().success());
 }
 
 #[track_caller]
@@ -123,6 +121,7 @@ fn a_controller_that_was_down_through_a_rotation_heals_with_its_neighbours_and_t
     rack.kill("N1");
     assert_eq!(keys(&rack, "rotate"), ["N1 silent"]);
     rack.provision(&with_load_on_s1(701.0));
+    assert_eq!(push(&rack, ""), ["N1 silent"]);
     assert_eq!(keys(&rack, "rotate --finish"), ["N1 silent"]);
     rack.kill("T");
     ["N1", "T"].into_iter().for_each(|id| start(&mut rack, id));

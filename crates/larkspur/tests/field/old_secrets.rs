@@ -76,6 +76,7 @@ fn a_switch_that_was_out_of_the_grid_through_a_rotation_returns_with_a_new_secre
     without_tie.switches.remove(2);
     rack.kill("T");
     rack.provision(&without_tie);
+    assert_eq!(push(&rack, ""), NOBODY);
     rotate(&rack);
     rack.provision(&two_feeders());
     assert!(Links::read(&rack.folder("T")).unwrap().operator_secrets().all(|secret| !old.contains(&secret)));

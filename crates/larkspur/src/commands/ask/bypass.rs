@@ -131,7 +131,7 @@ impl Args {
         is_bypass: bool,
         json: bool,
     ) -> miette::Result<Report> {
-        let (dir, folder) = (fleet.path(), folder_of(fleet.path(), &self.switch));
+        let folder = folder_of(fleet.path(), &self.switch);
         let is_manual = grid.manual_switch(&self.switch).is_some();
         if is_manual && !folder.exists() {
             return Ok(refused("it has never had a controller"));
