@@ -1,12 +1,12 @@
 //! A small fleet of real processes, provisioned and questioned through the command line.
 
 use crate::switchgear::{Mishap, Switchgear};
+use larkspur_admin::provision::folder_of;
 use larkspur_grid::{Grid, GridFile, Key, Position};
 use larkspur_lab::Strike;
 use larkspur_node::Launch;
 use larkspur_node::events::{EventReader, Report};
 use larkspur_node::port::DiskFault;
-use larkspur_node::provision::folder_of;
 use larkspur_operator::Client;
 use larkspur_scenario::Ev;
 use serde_json::Value;
@@ -125,7 +125,7 @@ impl Rack {
     pub fn provision_at(&self, file: &GridFile, installed: fn(&str) -> &str) -> Vec<Value> {
         self.write_inputs(file, installed);
         let (status, text) =
-            self.larkspur("provision grid.json addresses.csv --out fleet --json --accept unstated-flag-ms");
+            self.larkspur("provision grid.json addresses.csv --out fleet --json --accept unstated-flag-ms,unstated-reclose-ms");
         assert_eq!(status, 0, "{text}");
         serde_json::from_str::<Value>(&text).unwrap()["steps"].as_array().unwrap().clone()
     }
