@@ -243,13 +243,6 @@ impl Console {
         let is_concerned = |it: &Witness| has_holder(it) || has_only_relays(it);
         // A member with no tag would say "done", and a repeat would take that for a lift.
         let has_only_others = !before.tags().is_empty() && !before.witnesses.iter().any(has_holder);
-        if has_only_others && self.client.is_dated_repeat() && !before.witnesses.iter().any(is_repeat) {
-            let detail = "Outcome unknown: that holder has no tag on the section now. No controller remembers this order, so \
-                          its first try may have lifted one. Check the name against the tags that remain.";
-            let report = canvass.report(&before.witnesses[0], refused(Reason::Unreachable, detail));
-            let remaining = Some(remaining(section, &canvass.round));
-            return Ok(OrdersReport { remaining, ..OrdersReport::of(vec![report]) });
-        }
         let recipients = canvass.recipients(&before, |it| match has_only_others {
             true => !it.tags().is_empty(),
             // Its refusal would pass for that of the whole order.
@@ -278,6 +271,15 @@ impl Console {
         let is_in_vain = !before.witnesses.iter().any(|it| has_holder(it) || is_repeat(it));
         let (mut reports, mut lifted_at) = (Vec::new(), Vec::new());
         let is_done_anywhere = outcomes.contains(&Some(Outcome::Done));
+        // A member that has no memory of it may have lifted the tag, and come back on an old disk.
+        let forgetful = before.witnesses.iter().find(|it| !is_repeat(it) && self.client.is_dated_repeat());
+        if let Some(forgetful) = forgetful.filter(|_| has_only_others && !is_done_anywhere) {
+            let detail = "Outcome unknown: that holder has no tag on the section now, and this controller doesn't remember \
+                          the order's first try. Check the name against the tags that remain.";
+            let report =
+                OrdersReport::of(vec![canvass.report(forgetful, refused(Reason::Unreachable, detail))]);
+            return Ok(OrdersReport { remaining: Some(remaining(section, &round)), ..report });
+        }
         for witness in &before.witnesses {
             let now = after.witnesses.iter().find(|now| now.id == witness.id);
             let now = now.ok_or_else(|| self.lost_at(&canvass, witness))?;
