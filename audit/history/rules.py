@@ -1365,7 +1365,8 @@ class Judge:
                 f"{order.text} is refused, but changed the mode: {order.detail}",
                 self.pending(breaker, MODES, order.sent, order.got, order),
             )
-        for t in range(int(order.got) + 3000, int(min(until, world.end)), 1000) if "in force" in order.detail else ():
+        is_set = "automation is now" in order.detail
+        for t in range(int(order.got) + 3000, int(min(until, world.end)), 1000) if is_set else ():
             if not world.troubled(self.grid.domain(breaker), t - 3000, t):
                 left = sorted(
                     it
@@ -1379,7 +1380,7 @@ class Judge:
 
     def check_automation_on(self, order, a, b):
         world, members = self.world, self.grid.members[order.target]
-        if order.outcome == "done" or "in force" in order.detail:
+        if order.outcome == "done":
             for t in range(int(a) + 3000, int(min(b, world.end)), 1000):
                 if not world.troubled(self.grid.domain(order.target), t - 3000, t):
                     is_due = lambda it, t=t: all(
