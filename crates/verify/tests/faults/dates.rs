@@ -74,12 +74,14 @@ fn load_shows_a_reclose_that_held_to_a_switch_whose_voltage_sensors_died_in_the_
 fn a_report_waits_for_the_driver_to_tell_of_a_slow_indicator() {
     // A stalled poll outlasts the wait. See
     // journal/bugs/fault-records/a-report-outruns-a-slow-indicator-behind-a-driver.md.
-    const EXPECTED_TO_FAIL: [u64; 2] = [222, 412];
+    // That takes about 2 seeds in 1,000, and any change of timing moves which.
+    const MOST_MISSES: usize = 7;
     let grid = grid("S", "c1 100; c2 100", "B S c1 5000 reclose_ms=[300,300,1000]; W c1 c2 flag_ms=400");
-    (0..1000).into_par_iter().for_each(|seed| {
-        let story = story(&grid, Gear::Logged, seed, "100 fault section=c2", 3500);
-        assert_eq!(story.located().contains(&"c2"), !EXPECTED_TO_FAIL.contains(&seed), "seed {seed}");
-    });
+    let is_missed = |&seed: &u64| {
+        !story(&grid, Gear::Logged, seed, "100 fault section=c2", 3500).located().contains(&"c2")
+    };
+    let misses: Vec<u64> = (0..1000).into_par_iter().filter(is_missed).collect();
+    assert!(misses.len() <= MOST_MISSES, "seeds {misses:?}");
 }
 
 #[test]
