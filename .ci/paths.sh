@@ -7,7 +7,7 @@ release=$target/release
 venv=$target/venv
 export PYTHONDONTWRITEBYTECODE=1
 # Each build is made once, and nobody steps through it.
-export CARGO_INCREMENTAL=0 CARGO_PROFILE_DEV_DEBUG=false
+export CARGO_INCREMENTAL=${CARGO_INCREMENTAL:-0} CARGO_PROFILE_DEV_DEBUG=false
 if [ -z "${LARKSPUR_GRIDS:-}" ] && [ -d ../shared/grids ]; then
   LARKSPUR_GRIDS=$(realpath ../shared/grids)
   export LARKSPUR_GRIDS
@@ -22,6 +22,3 @@ take_the_machine() {
   sync
   renice --priority -19 --pid $$ >/dev/null || true
 }
-
-# Compares the findings of one search, on standard input, with those that are known.
-expect() { python3 known-issues/expected.py "$@"; }

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs and builds all that the checks use, so that none of them does. Usage: prepare.sh rust|tools|release|tests
+# Installs and builds all that the checks use, so that none of them does. Usage: prepare.sh rust|tools|release|tests|landing
 . "$(dirname "$0")/paths.sh"
 
 # Each program, and the Debian package that has it.
@@ -18,6 +18,24 @@ install_packages() {
   DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}"
 }
 
+# Builds the last landing's `larkspur` from the history, once. Its results are kept beside it.
+build_landing() {
+  local commit folder=$target/landing
+  commit=$(python3 -c 'import tomllib; print(tomllib.load(open(".ci/landing.toml", "rb"))["commit"])')
+  [ -x "$folder/larkspur" ] && grep -qsx "$commit" "$folder/commit" && return
+  if ! git cat-file -e "$commit^{commit}"; then
+    echo "The last landing, $commit, is not in this clone's history. Fetch it, with git fetch --unshallow." >&2
+    return 1
+  fi
+  rm -rf "$folder"
+  mkdir -p "$folder/source"
+  git archive "$commit" | tar -x -C "$folder/source"
+  (cd "$folder/source" && cargo build --release --locked --target-dir target --package larkspur --bin larkspur)
+  mv "$folder/source/target/release/larkspur" "$folder"
+  rm -rf "$folder/source"
+  echo "$commit" >"$folder/commit"
+}
+
 case $1 in
 rust)
   cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
@@ -33,4 +51,5 @@ tools)
   ;;
 release) cargo build --release --locked --workspace --exclude larkspur-model --bins --examples ;;
 tests) cargo test --workspace --locked --no-run ;;
+landing) build_landing ;;
 esac

@@ -45,10 +45,10 @@ That is 11,900 core-seconds, a floor of 6.2 minutes on 32 cores. The checks for 
   It now runs with no deviation, and seeds 7 to 9 were added at the full bound. [It was only large](moves-at-a-wrong-time.md#the-search-from-seed-5), as far as any later search reached.
 - Idle priority starves beside any other work. With other builds and swarms on the machine, the virtual-time checks had not finished after 27 minutes. The run wants a machine to itself.
 
-## What is still a lottery
+## What was still a lottery
 
 Several checks play one seeded storm and demand every deadline of it. Storms miss a deadline often enough that any change to the controller's timing can fail one.
-They have found real regressions that way, so they stay. The cure is a controller that misses fewer.
+They have found real regressions that way, so they stay. The cure is a controller that misses fewer. [They are now compared with the last landing](comparing-with-the-last-landing.md).
 
 ## The audit on real processes needs the machine
 

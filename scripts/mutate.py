@@ -7,15 +7,15 @@ A rule that only backs another up is taken out `along_with` it, or else `redunda
 `untested` is for a rule that matters, and whose removal no check reaches yet.
 
 A copy of the source is built once, with every removal behind a switch that an environment variable turns on.
-Exits with 1 if a removal goes uncaught, and with 2 if a pattern no longer applies. What fails on the untouched
-source is other checks' to report, and catches nothing here.
+scripts/mutants/caught-by.tsv names the test that catches each. Only if that one no longer does are all the others tried.
+Exits with 1 if a removal goes uncaught, which means that a test is missing or that the rule can be deleted, and with 2
+if a pattern no longer applies. What fails on the untouched source is other checks' to report, and catches nothing here.
 """
 
 import argparse
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -23,14 +23,15 @@ import threading
 import tomllib
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, replace
+from itertools import chain
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-# What caught each mutant last, which is tried first. LARKSPUR_RECORD rewrites it. A stale line costs only time.
-HINTS = ROOT / "scripts" / "mutants" / "caught-by.tsv"
-# Of CPU, so that a busy machine changes nothing. No check needs a quarter of it.
-PATIENCE_S = 600
+NAMED_TESTS = ROOT / "scripts" / "mutants" / "caught-by.tsv"
+# Of CPU, so that a busy machine changes nothing. The regressions, which take longest, need under half of it.
+PATIENCE_S = 1500
 SWITCH = """
 fn mutant(name: &str) -> bool {
     static ON: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("MUTANT").unwrap_or_default());
@@ -45,75 +46,26 @@ class SetupError(Exception):
 
 @dataclass(frozen=True)
 class Check:
-    title: str
+    """One program of tests, or one test in it."""
+
     crate: str
+    # Its name in Cargo. A crate's unit tests have its library's.
     target: str
-    # The crates whose rules it can see.
-    sees: tuple[str, ...]
-    arguments: str = ""
+    test: str = ""
 
     @property
-    def package(self) -> str:
-        return self.crate if self.crate == "larkspur" else f"larkspur-{self.crate}"
-
-    @property
-    def is_tests(self) -> bool:
-        return self.target != self.package
-
-    @property
-    def key(self) -> str:
-        return self.target if self.is_tests else self.arguments
+    def arguments(self) -> list[str]:
+        return ["--exact", self.test] if self.test and self.target != REGRESSIONS else []
 
 
-SOUND_WALK = "walk --brief --without blind,flag_reset,dead_voltage_sensor"
-SWARM = "verify swarm --profile switchgear --seeds 100 --keep 0"
-MODEL_GRIDS = (
-    "one-tie",
-    "junction",
-    "two-ties",
-    "ring",
-    "parallel",
-    "recloser",
-    "three-islands",
-    "one-of-three",
-    "chain",
-    "small-source",
-    "weak-lines",
-    "long-backup",
-    "thin-backup",
-    "exports",
-    "random",
-)
-# The quickest come first.
-CHECKS = [
-    Check("direct tests", "interlock", "rules", ("interlock", "switchgear")),
-    Check("recorder tests", "switchgear", "recorder", ("switchgear",)),
-    Check("model", "model", "larkspur-model", ("interlock",), f"{SOUND_WALK} --seeds 200"),
-    Check("link tests", "mesh", "suite", ("mesh",)),
-    Check("DNP3 tests", "dnp3", "stack", ("dnp3",)),
-    Check("hard cases", "verify", "hard_cases", ("core",)),
-    Check("order tests", "verify", "orders", ("core", "interlock")),
-    Check("capacity tests", "verify", "capacity", ("core", "interlock")),
-    Check("fault tests", "verify", "faults", ("core", "interlock", "driver")),
-    Check("keeper tests", "verify", "keeper", ("keeper", "core")),
-    Check("holder tests", "verify", "holders", ("keeper",)),
-    Check("move tests", "verify", "moves", ("core", "interlock")),
-    Check("sensor tests", "verify", "unsensed", ("interlock",)),
-    Check("driver tests", "verify", "drivers", ("keeper", "core", "interlock")),
-    Check("deposit tests", "keeper", "deposits", ("keeper",)),
-    Check("protected line tests", "verify", "protected_line", ("keeper", "interlock")),
-    Check("group tests", "verify", "groups", ("core", "interlock")),
-    # A grid at a time, so that a walk which is known to break on one hides nothing on the others.
-    *(
-        Check("model", "model", "larkspur-model", ("interlock",), f"{SOUND_WALK} --seed 200 --seeds 2500 --grid {grid}")
-        for grid in MODEL_GRIDS
-    ),
-    # In pieces, so that it stops at the first new failure.
-    *(Check("swarm", "larkspur", "larkspur", ("core",), f"{SWARM} --from {first}") for first in range(0, 1500, 100)),
-    Check("regressions", "verify", "regressions", ("core", "interlock")),
-]
-# A failed test, a finding of the model, and a row of the swarm's table with a count under "broken".
-FAILURE = re.compile(r"^test (\S+) \.\.\. FAILED|^(.+) is broken in|^(\w[\w -]+?) +\d+ +[1-9]\d* +\d+$", re.MULTILINE)
+# Its one test plays hundreds of folders, so there a folder is named in place of a test.
+REGRESSIONS = "regressions"
+# Their tests run the controller in virtual time.
+SIMULATING = ("model", "verify")
+# These play random runs, or take minutes, so they are tried last.
+SLOW = ("no_promise_is_broken", "garbled", "swarm", "storm", REGRESSIONS)
+FAILED_TEST = re.compile(r"^test (\S+) \.\.\. FAILED", re.MULTILINE)
+FAILED_REGRESSION = re.compile(r"/regressions/(\S+) --seed ")
 
 
 @dataclass(frozen=True)
@@ -171,57 +123,116 @@ def patch(mutants: list[Mutant]) -> dict[str, str]:
     return texts
 
 
+class Workspace:
+    """Which tests there are, and which crates each can reach."""
+
+    def __init__(self) -> None:
+        printed = subprocess.check_output(["cargo", "metadata", "--no-deps", "--format-version=1"], cwd=ROOT)
+        self.packages = {Path(it["manifest_path"]).parent.name: it for it in json.loads(printed)["packages"]}
+
+    def reach(self, crate: str, with_tests: bool = True) -> set[str]:
+        used = [it for it in self.packages[crate]["dependencies"] if "path" in it and (with_tests or not it["kind"])]
+        return {crate}.union(*(self.reach(Path(it["path"]).name, with_tests=False) for it in used))
+
+    def checks(self, crate: str) -> list[Check]:
+        targets = [it for it in self.packages[crate]["targets"] if it["kind"] in (["test"], ["lib"])]
+        return [Check(crate, target["name"]) for target in targets]
+
+    def seeing(self, mutant: Mutant) -> list[Check]:
+        """The nearest and the quickest first."""
+        others = [crate for crate in SIMULATING if mutant.crate in self.reach(crate) - {crate}]
+        checks = [check for crate in [mutant.crate, *others] for check in self.checks(crate)]
+        return sorted(checks, key=lambda check: SLOW.index(check.target) if check.target in SLOW else -1)
+
+    def named(self, mutant: Mutant, target: str, test: str) -> list[Check]:
+        """It may be in any crate, but the nearest with that target is meant."""
+        everywhere = [check for crate in self.packages for check in self.checks(crate)]
+        return [replace(it, test=test) for it in self.seeing(mutant) + everywhere if it.target == target][:1]
+
+
 class Copy:
     """The patched source, built."""
 
-    def __init__(self, folder: Path, texts: dict[str, str], checks: list[Check], cores: int) -> None:
+    def __init__(self, folder: Path, texts: dict[str, str], packages: set[str], cores: int) -> None:
         self.folder = folder
+        self.command = ["cargo", "build", f"--jobs={cores}", "--message-format=json"]
+        self.command += [f"--package={package}" for package in sorted(packages)]
+        self.programs: dict[Check, str] = {}
         self.untouched: dict[Check, set[str]] = {}
         self.turns: dict[Check, threading.Lock] = {}
-        # Fresh times make Cargo forget the last run's patches.
-        for name in ("crates", "examples"):
-            shutil.rmtree(folder / name, ignore_errors=True)
-            ignore = shutil.ignore_patterns("node_modules")
-            shutil.copytree(ROOT / name, folder / name, ignore=ignore, copy_function=shutil.copy)
-        for name in ("Cargo.toml", "Cargo.lock"):
-            shutil.copy2(ROOT / name, folder)
-        for file, text in texts.items():
-            (folder / "crates" / file).write_text(text)
-        command = ["cargo", "build", f"--jobs={cores}", "--message-format=json", "--bins"]
-        command += {"--package=" + check.package for check in checks}
-        command += {f"--test={check.target}" for check in checks if check.is_tests}
-        env = os.environ | {"CARGO_TARGET_DIR": str(folder / "target"), "CARGO_PROFILE_DEV_DEBUG": "false"}
-        built = subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, check=False)
+        wanted = {Path(name): (ROOT / name).read_bytes() for name in ("Cargo.toml", "Cargo.lock")}
+        wanted |= {file: (ROOT / file).read_bytes() for file in source_files(ROOT)}
+        wanted |= {Path("crates", file): text.encode() for file, text in texts.items()}
+        # Only what differs is written, so that Cargo builds only that again.
+        for file in source_files(folder) - set(wanted):
+            (folder / file).unlink()
+            with suppress(OSError):
+                os.removedirs((folder / file).parent)
+        for file, content in wanted.items():
+            if not (folder / file).is_file() or (folder / file).read_bytes() != content:
+                (folder / file).parent.mkdir(parents=True, exist_ok=True)
+                (folder / file).write_bytes(content)
+
+    def build(self, checks: set[Check]) -> None:
+        targets = {check.target for check in checks}
+        if not targets:
+            return
+        has_unit_tests = any(target.startswith("larkspur_") for target in targets)
+        command = self.command + (["--tests"] if has_unit_tests else [f"--test={name}" for name in sorted(targets)])
+        env = os.environ | {"CARGO_TARGET_DIR": str(self.folder / "target"), "CARGO_PROFILE_DEV_DEBUG": "false"}
+        built = subprocess.run(command, cwd=self.folder, env=env, capture_output=True, text=True, check=False)
         lines = [json.loads(line) for line in built.stdout.splitlines()]
         if built.returncode != 0:
             errors = [line["message"]["rendered"] for line in lines if line.get("message", {}).get("level") == "error"]
             raise SetupError("the build failed:\n" + ("".join(errors) or built.stderr))
-        self.programs = {line["target"]["name"]: line["executable"] for line in lines if line.get("executable")}
+        for line in lines:
+            if line.get("executable") and line["profile"]["test"]:
+                self.programs[Check(Path(line["manifest_path"]).parent.name, line["target"]["name"])] = line[
+                    "executable"
+                ]
 
-    def failures(self, check: Check, mutant: str, threads: int) -> set[str]:
-        """The tests that fail, or the promises that the model finds broken. A run that never ends catches nothing."""
-        env = os.environ | {"MUTANT": mutant, "RAYON_NUM_THREADS": str(threads), "RUST_TEST_THREADS": str(threads)}
-        command = ["prlimit", f"--cpu={PATIENCE_S}", self.programs[check.target], *check.arguments.split()]
+    def failures(self, check: Check, mutant: str) -> set[str]:
+        """The tests that fail. A run that never ends catches nothing."""
+        env = {name: value for name, value in os.environ.items() if name != "LARKSPUR_ASIDE"}
+        env |= {"MUTANT": mutant, "LARKSPUR_REGRESSION": check.test, "RAYON_NUM_THREADS": "4", "RUST_TEST_THREADS": "4"}
+        command = ["prlimit", f"--cpu={PATIENCE_S}", self.programs[replace(check, test="")], *check.arguments]
         cwd = self.folder / "crates" / check.crate
         ran = subprocess.run(command, cwd=cwd, env=env, capture_output=True, text=True, check=False)
         if ran.returncode == -signal.SIGKILL:
             if not mutant:
-                raise SetupError(f"{check.title} stopped after {PATIENCE_S} s on the untouched code")
-            print(f"warning: {mutant}: {check.title} stopped after {PATIENCE_S} s", file=sys.stderr)
+                raise SetupError(f"{check.target} stopped after {PATIENCE_S} s on the untouched code")
+            print(f"warning: {mutant}: {check.target} stopped after {PATIENCE_S} s", file=sys.stderr)
             return set()
-        found = {"".join(groups) for groups in FAILURE.findall(ran.stdout)}
-        if ran.returncode != 0 and not found:
-            raise SetupError(f"{mutant}: {check.title} failed to run:\n{ran.stderr}")
-        return found
+        if ran.returncode != 0 and not FAILED_TEST.search(ran.stdout):
+            raise SetupError(f"{mutant}: {check.target} failed to run:\n{ran.stderr}")
+        return set((FAILED_REGRESSION if check.target == REGRESSIONS else FAILED_TEST).findall(ran.stdout))
 
     def fails_anyway(self, check: Check) -> set[str]:
-        # Any change of timing can move an open bug from one piece of the swarm to another.
-        pieces = [it for it in CHECKS if it.title == "swarm"] if check.title == "swarm" else [check]
-        for piece in pieces:
-            with self.turns.setdefault(piece, threading.Lock()):
-                if piece not in self.untouched:
-                    self.untouched[piece] = self.failures(piece, "", 4)
-        return {failure for piece in pieces for failure in self.untouched[piece]}
+        with self.turns.setdefault(check, threading.Lock()):
+            if check not in self.untouched:
+                self.untouched[check] = self.failures(check, "")
+        return self.untouched[check]
+
+    def first_to_catch(self, mutant: Mutant, checks: list[Check]) -> Check | None:
+        for check in checks:
+            for test in sorted(self.failures(check, mutant.name)):
+                if not self.fails_anyway(replace(check, test=test)):
+                    return replace(check, test=test)
+        return None
+
+    def catch(self, checks: dict[Mutant, list[Check]], cores: int) -> dict[Mutant, Check]:
+        self.build({check for some in checks.values() for check in some})
+        with ThreadPoolExecutor(cores) as pool:
+            caught = pool.map(self.first_to_catch, checks.keys(), checks.values())
+        return {mutant: check for mutant, check in zip(checks, caught, strict=True) if check}
+
+
+def source_files(root: Path) -> set[Path]:
+    found = set()
+    for folder, inner, names in chain(os.walk(root / "crates"), os.walk(root / "examples")):
+        inner[:] = [name for name in inner if name not in ("node_modules", "__pycache__")]
+        found |= {Path(folder, name).relative_to(root) for name in names}
+    return found
 
 
 def load(names: list[str]) -> list[Mutant]:
@@ -232,40 +243,36 @@ def load(names: list[str]) -> list[Mutant]:
     return [mutant for mutant in mutants if not names or (mutant.along_with or mutant.name) in names]
 
 
-def in_order(mutant: Mutant, hint: list[str]) -> list[Check]:
-    """The checks that can see it, after the one that caught it last."""
-    checks = [check for check in CHECKS if mutant.crate in check.sees]
-    first = [check for check in checks if [check.key] == hint[:1]]
-    return [replace(it, arguments=f"--exact {hint[1]}") if it.is_tests else it for it in first] + checks
-
-
-def try_all(mutants: list[Mutant], cores: int, folder: Path) -> int:
+def try_all(mutants: list[Mutant], cores: int, folder: Path, record: bool) -> int:
     """Returns the exit status."""
-    checks = [check for check in CHECKS if any(mutant.crate in check.sees for mutant in mutants)]
-    copy = Copy(folder, patch(mutants), checks, cores)
-    hints = {name: hint for name, *hint in (line.split("\t") for line in HINTS.read_text().splitlines())}
-
-    def catch(mutant: Mutant) -> str:
-        for check in in_order(mutant, hints.get(mutant.name, [])):
-            if (failed := copy.failures(check, mutant.name, 4)) and (new := failed - copy.fails_anyway(check)):
-                hints[mutant.name] = [check.key, min(new)]
-                return f"{check.title}: {min(new)}"
-        return ""
-
-    status = 0
+    workspace = Workspace()
+    names = {name: rest for name, *rest in (line.split("\t") for line in NAMED_TESTS.read_text().splitlines())}
     tried = [mutant for mutant in mutants if not (mutant.redundant or mutant.untested or mutant.along_with)]
-    print("| name | rule removed | caught by |\n| --- | --- | --- |", flush=True)
-    with ThreadPoolExecutor(cores) as pool:
-        for mutant, caught in zip(tried, pool.map(catch, tried), strict=True):
-            print(f"| `{mutant.name}` | {mutant.rule} | {caught or '**survived**'} |", flush=True)
-            status = max(status, int(not caught))
+    named = {mutant: workspace.named(mutant, *names[mutant.name]) for mutant in tried if mutant.name in names}
+    crates = {mutant.crate for mutant in load([])} | {check.crate for some in named.values() for check in some}
+    packages = {workspace.packages[crate]["name"] for crate in (*crates, *SIMULATING)}
+    # With every patch, or a run of a few mutants would build it all again.
+    copy = Copy(folder, patch(load([])), packages, cores)
+    caught = copy.catch(named, cores)
+    searched = copy.catch({mutant: workspace.seeing(mutant) for mutant in tried if mutant not in caught}, cores)
+    caught |= searched
+
+    print("| name | rule removed | caught by |\n| --- | --- | --- |")
     for mutant in mutants:
-        if mutant.redundant or mutant.untested:
+        if check := caught.get(mutant):
+            print(f"| `{mutant.name}` | {mutant.rule} | {check.target}: {check.test} |")
+        elif mutant.redundant or mutant.untested:
             print(f"| `{mutant.name}` | {mutant.rule} | {'redundant' if mutant.redundant else '**untested**'} |")
-    if os.environ.get("LARKSPUR_RECORD"):
-        known = {mutant.name for mutant in load([])}
-        HINTS.write_text("".join("\t".join([name, *hints[name]]) + "\n" for name in sorted(known & set(hints))))
-    return status
+    if record:
+        names |= {mutant.name: [check.target, check.test] for mutant, check in searched.items()}
+        kept = sorted({mutant.name for mutant in load([])} & set(names))
+        NAMED_TESTS.write_text("".join("\t".join([name, *names[name]]) + "\n" for name in kept))
+    elif searched:
+        print(f"\nIt took a search to catch these. --record names their tests: {' '.join(it.name for it in searched)}")
+    survivors = [mutant for mutant in tried if mutant not in caught]
+    for mutant in survivors:
+        print(f"SURVIVED: {mutant.name}, in crates/{mutant.file}: {mutant.rule}")
+    return int(bool(survivors))
 
 
 def main() -> int:
@@ -273,6 +280,7 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="mutants of scripts/mutants/ (default: all)")
     parser.add_argument("--cores", type=int, default=os.cpu_count(), help="how many to use (default: all)")
     parser.add_argument("--apply-only", action="store_true", help="only check that every pattern still applies")
+    parser.add_argument("--record", action="store_true", help="name the tests that it took a search to find")
     args = parser.parse_args()
     try:
         mutants = load(args.names)
@@ -280,7 +288,7 @@ def main() -> int:
             patch(mutants)
             return 0
         target = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
-        return try_all(mutants, max(1, args.cores), target / "mutants")
+        return try_all(mutants, max(1, args.cores), target / "mutants", args.record)
     except SetupError as error:
         print(f"error: {error}", file=sys.stderr)
         return 2

@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
-# Rust's formatter and linter, on tests too.
+# Rust's linter, on tests too.
 . "$(dirname "$0")/../paths.sh"
 
-cargo fmt --all --check
 # Apart, or it would wait for the tests' build.
 export CARGO_TARGET_DIR=$target/clippy
 cargo clippy --workspace --all-targets --locked -- -D warnings

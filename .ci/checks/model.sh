@@ -23,7 +23,7 @@ walk() {
   shift
   # `set -e` is off where the caller tests the status.
   "$model" walk "$@" | tee "$told" || { test $? -eq 1 && grep -q ' is broken in ' "$told"; } || return
-  awk '/^[a-z-]+: [0-9]+ runs/ { grid = $1 } / is broken in / { print grid, $0 }' "$told" | expect "walk-$name"
+  .ci/compare.py walk "$name" <"$told"
 }
 
 searches &

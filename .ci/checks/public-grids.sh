@@ -8,4 +8,3 @@ if [ -z "${LARKSPUR_GRIDS:-}" ]; then
 fi
 export OMP_NUM_THREADS=1
 "$venv/bin/python" crates/import/tests/public/check.py "$release" "$LARKSPUR_GRIDS" "$target/public-grids"
-expect public-grids <"$target/public-grids/broken.txt"

@@ -2,6 +2,7 @@
 
 pub mod cases;
 mod findings;
+mod luck;
 mod shrink;
 pub mod swarm;
 pub mod sweep;

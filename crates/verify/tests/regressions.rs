@@ -1,5 +1,5 @@
 use larkspur_core::Healer;
-use larkspur_lab::engine_approving_all;
+use larkspur_lab::{engine, engine_approving_all};
 use larkspur_verify::Trial;
 use rayon::prelude::*;
 use std::path::Path;
@@ -7,23 +7,28 @@ use std::path::Path;
 /// A change to the controller moves the timing that a failure was found with, so other seeds are tried too.
 const SEEDS: u64 = 5;
 
-fn failures(dir: &Path) -> Vec<String> {
-    let mut trial = Trial::read(&dir.join(Trial::GRID_FILE), &dir.join(Trial::SCENARIO_FILE)).unwrap();
-    let first = trial.scenario.seed;
-    let try_seed = |seed| {
-        trial.scenario.seed = seed;
-        // Otherwise nothing would move behind relays with no log.
-        let failure = trial.run(engine_approving_all::<Healer>()).failure?;
-        Some(format!("{} --seed {seed}: {failure}", dir.display()))
+fn failure(dir: &Path) -> Option<String> {
+    let trial = Trial::read(&dir.join(Trial::GRID_FILE), &dir.join(Trial::SCENARIO_FILE)).unwrap();
+    // Otherwise nothing would move behind relays with no log.
+    let unlucky = match trial.holds_but_for_luck(engine_approving_all::<Healer>(), SEEDS) {
+        Ok(unlucky) => unlucky?,
+        Err(failure) => return Some(format!("{} {failure}", dir.display())),
     };
-    (first..first + SEEDS).filter_map(try_seed).collect()
+    // CI replays it with `sim`, which approves nothing.
+    if unlucky.run(engine::<Healer>()).failure.is_some() {
+        unlucky.set_aside(&dir.file_name().unwrap().to_string_lossy()).unwrap();
+    }
+    None
 }
 
 #[test]
 fn no_failure_that_the_swarm_once_found_comes_back() {
     let folders = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/regressions")).unwrap();
-    let folders: Vec<_> = folders.map(|entry| entry.unwrap().path()).collect();
+    // This variable names one folder to play alone.
+    let only = std::env::var("LARKSPUR_REGRESSION").unwrap_or_default();
+    let folders: Vec<_> =
+        folders.map(|entry| entry.unwrap().path()).filter(|dir| dir.ends_with(&only)).collect();
     assert!(!folders.is_empty());
-    let failures: Vec<_> = folders.par_iter().flat_map(|dir| failures(dir)).collect();
+    let failures: Vec<_> = folders.par_iter().filter_map(|dir| failure(dir)).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

@@ -5,9 +5,9 @@ use larkspur_lab::engine;
 use larkspur_mesh::{
     Asked, Command, Contacts, Effect, Incarnation, Inputs, Order, OrderId, Pace, Protocol, Refusal, Time,
 };
-use larkspur_scenario::Scenario;
+use larkspur_scenario::{Action, Event, Scenario};
 use larkspur_verify::swarm::{Profile, Swarm};
-use larkspur_verify::{Findings, Flaw, Trial, with_threads};
+use larkspur_verify::{Findings, Flaw, Gravity, Trial, cases, with_threads};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -42,10 +42,13 @@ impl Protocol for Reckless {
     }
 }
 
+/// About one seed in 2,000 is late or gives a false reason, and any change of timing moves which. CI compares these
+/// seeds, and 19,000 more, with the last landing.
 #[test]
-fn the_first_thousand_seeds_break_no_promise() {
+fn the_first_thousand_seeds_break_no_always_promise_and_hardly_any_other() {
     let findings = Swarm::new(engine::<Healer>()).run(8, 0..1000, || ());
-    assert_eq!(findings.failed(), 0, "{findings}");
+    assert_eq!(findings.failed_by(Gravity::Always), 0, "{findings}");
+    assert!(findings.failed() <= 4, "{findings}");
     for promise in [Promise::Locate, Promise::Isolate, Promise::Restore, Promise::Operator, Promise::Restart]
     {
         assert!(findings.report.verdict(promise).held > 200, "{promise:?} was hardly tested\n{findings}");
@@ -80,6 +83,19 @@ fn a_reckless_protocol_is_caught_and_its_failures_shrink_to_files_that_replay() 
             Trial::read(&dir.path().join(Trial::GRID_FILE), &dir.path().join(Trial::SCENARIO_FILE)).unwrap();
         assert_eq!(read.run(engine).failure, Some(example.failure));
     }
+}
+
+#[test]
+fn neither_a_wrong_move_nor_a_steady_miss_passes_for_luck() {
+    let (reckless, mut trial) = (engine::<Reckless>(), cases::named("one-fault").unwrap().trial);
+    assert!(trial.holds_but_for_luck(engine::<Healer>(), 2).unwrap().is_none());
+    let wrong = trial.holds_but_for_luck(reckless, 1).unwrap_err();
+    assert!(wrong.contains("No close onto a fault") && !wrong.contains("other seeds"), "{wrong}");
+    // With every motor jammed it can do no harm, and it still locates nothing.
+    let jams = (0..trial.grid.switches().len()).map(|switch| Event::at(0.0, Action::Jam { switch }));
+    trial.scenario.events.splice(0..0, jams);
+    let late = trial.holds_but_for_luck(reckless, 1).unwrap_err();
+    assert!(late.contains("40 of 40 other seeds"), "{late}");
 }
 
 #[test]

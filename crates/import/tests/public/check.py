@@ -1,7 +1,7 @@
 """Imports the public models, faults every section, and compares the power flows with other programs'.
 
 Usage: check.py TARGET_FOLDER GRIDS_FOLDER OUT_FOLDER
-The faults that break a promise go to OUT_FOLDER/broken.txt, to be compared with the known issues.
+In CI, a fault that breaks a promise is set aside in $LARKSPUR_ASIDE, and `.ci/compare.py retry` judges it.
 """
 
 import csv
@@ -19,7 +19,7 @@ from pathlib import Path
 from references import Changes, Matpower, OpenDss, Pandapower, Solution
 
 TARGET, GRIDS, OUT = map(Path, sys.argv[1:])
-BROKEN = OUT / "broken.txt"
+ASIDE = os.environ.get("LARKSPUR_ASIDE")
 STORM_NETWORK = {"loss": 0.05, "late_share": 0.02, "late_ms": 800}
 MOST_LOSS_ERROR = 0.001
 MOST_VOLTAGE_ERROR_PU = 0.0005
@@ -106,10 +106,12 @@ def fault(model: Model, number: int, section: str) -> tuple[dict[str, bool], lis
     moved = {move["switch"]: move["to"] == "closed" for move in moves if move["ev"] == "position"}
     broken = re.findall(r"^(\S.*?)  +BROKEN", run.stdout, re.MULTILINE)
     if run.returncode == 1:
-        slowest = "".join(re.findall(r"Time to restore .*( max \d+ ms)", run.stdout))
-        with BROKEN.open("a") as file:
-            print(f"{model.name}, fault {number}: {', '.join(broken)};{slowest}", file=file)
-        print(f"{replay}  # {', '.join(broken)}", flush=True)
+        if not ASIDE:
+            return moved, [f"{replay}  # {', '.join(broken)}"]
+        aside = Path(ASIDE) / f"{model.folder.name}-fault-{number}"
+        aside.mkdir(parents=True)
+        shutil.copy(model.grid, aside / "grid.json")
+        shutil.copy(scenario, aside / "scenario.json")
         return moved, []
     shutil.rmtree(out)
     scenario.unlink()
@@ -181,7 +183,6 @@ def main() -> int:
     merged = ["| model | losses | lowest | restorations | losses | lowest | true lowest | blind | fullest line |"]
     failures = []
     OUT.mkdir(parents=True, exist_ok=True)
-    BROKEN.write_text("")
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for name, published_kw in MODELS.items():
             model = Model(GRIDS / name)

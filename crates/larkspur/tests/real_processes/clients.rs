@@ -5,7 +5,6 @@ use crate::support::*;
 use serde_json::{Value, json};
 use std::fs::{self, File};
 use std::process::{Output, Stdio};
-use tempfile::tempdir;
 
 fn batch(cluster: &Cluster, calls: &[Value], output: Stdio) -> Output {
     let path = cluster.0.path().join("calls");

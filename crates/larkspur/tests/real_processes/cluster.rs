@@ -5,10 +5,9 @@ use larkspur_scenario::Scenario;
 use serde_json::{Value, json};
 use std::fs;
 use std::path::PathBuf;
-use tempfile::{TempDir, tempdir};
 
 /// The two-feeder example, left running by `cluster up`.
-pub struct Cluster(pub TempDir);
+pub struct Cluster(pub Workspace);
 
 impl Cluster {
     pub fn up(options: &[&str]) -> Cluster {

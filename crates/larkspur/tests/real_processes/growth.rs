@@ -4,7 +4,6 @@ use larkspur_scenario::{Action, Event, Scenario};
 use serde_json::json;
 use std::fs;
 use std::time::{Duration, Instant};
-use tempfile::tempdir;
 
 const STORMS: usize = 100;
 const STORM_EVERY_MS: f64 = 2000.0;
@@ -51,7 +50,7 @@ fn a_hundred_storms_do_not_grow_the_controllers() {
     let after = |storms: u32| started + Duration::from_secs_f64(f64::from(storms) * STORM_EVERY_MS / 1e3);
     let mean_kib = [25, 50, 75, 100].map(|storms| {
         std::thread::sleep(after(storms - 2).saturating_duration_since(Instant::now()));
-        let fleet = controllers(dir);
+        let fleet = launched(&dir.join("c"));
         assert_eq!(fleet.len(), grid.switches().len(), "every controller is measured");
         let mut kept: Vec<f64> = fleet.iter().map(own_kib).collect();
         while Instant::now() < after(storms) {

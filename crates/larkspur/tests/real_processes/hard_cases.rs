@@ -3,7 +3,6 @@ use larkspur_scenario::Record;
 use larkspur_verify::cases::{self, Case};
 use serde_json::Value;
 use std::fs;
-use tempfile::tempdir;
 
 /// Puts the case's name before each of its ids, so that all the cases can share one grid.
 fn relabelled(case: &Case, mut text: String) -> Value {
@@ -39,7 +38,7 @@ fn every_hard_case_ends_rightly_in_the_middle_of_a_storm() {
     fs::write(dir.join("grid.json"), grid.to_string()).unwrap();
     fs::write(dir.join("scenario.json"), scenario.to_string()).unwrap();
 
-    run_soundly(dir);
+    run_storm(dir, "hard-cases");
 
     let trace = fs::read_to_string(dir.join("out/trace.jsonl")).unwrap();
     let wrong = cases.iter().filter_map(|case| {

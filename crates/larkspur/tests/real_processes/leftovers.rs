@@ -1,10 +1,9 @@
 use crate::support::*;
 use std::fs;
 use std::process::{Command, Stdio};
-use tempfile::{TempDir, tempdir};
 
 /// A run that would last an hour, once one of its four controllers is paused.
-fn long_run() -> (TempDir, Running) {
+fn long_run() -> (Workspace, Running) {
     let dir = tempdir().unwrap();
     let scenario = r#"{"duration_ms": 3600000, "events": [{"at_ms": 0, "do": "pause", "switch": "T"}]}"#;
     fs::write(dir.path().join("s.json"), scenario).unwrap();

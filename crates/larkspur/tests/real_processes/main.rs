@@ -1,6 +1,6 @@
 //! `run`, `cluster` and `host`, on real processes. The tests wait for outcomes and assert no deadline, so a slow
-//! machine only makes them slow. `.ci/checks/field.sh` runs the slow ones, and `storms.sh` and `growth.sh` those that
-//! need a machine that keeps up.
+//! machine only makes them slow. `.ci/checks/field.sh` runs the slow ones, and `storms.sh`, `large-storm.sh` and
+//! `growth.sh` those that need a machine that keeps up.
 
 mod answers;
 mod clients;

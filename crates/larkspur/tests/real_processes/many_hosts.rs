@@ -12,7 +12,6 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Stdio;
-use tempfile::{TempDir, tempdir};
 
 /// A `larkspur host` and its controllers, in a process group of their own.
 struct Machine {
@@ -34,7 +33,7 @@ impl Machine {
     }
 }
 
-fn folder_with_key() -> TempDir {
+fn folder_with_key() -> Workspace {
     let dir = tempdir().unwrap();
     succeed(dir.path(), &["host", "--new-key", "key"]);
     dir
@@ -66,7 +65,7 @@ impl Rack<'_> {
 }
 
 /// Runs the two-feeder example with a host for each controller, until `test` returns.
-fn on_four_hosts(test: impl FnOnce(&mut Rack)) -> (TempDir, Summary) {
+fn on_four_hosts(test: impl FnOnce(&mut Rack)) -> (Workspace, Summary) {
     let (dir, grid) = (folder_with_key(), Grid::load(TWO_FEEDERS).unwrap());
     let machine =
         |number| Machine::start(dir.path(), &format!("disks{number}"), &format!("127.0.0.{}:0", 10 + number));

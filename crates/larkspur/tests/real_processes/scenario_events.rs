@@ -4,7 +4,6 @@ use larkspur_grid::{Grid, Position};
 use larkspur_scenario::Ev;
 use serde_json::json;
 use std::fs;
-use tempfile::tempdir;
 
 #[test]
 fn a_restart_finds_the_disk_that_the_event_names() {

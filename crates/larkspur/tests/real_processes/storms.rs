@@ -1,11 +1,10 @@
 use crate::support::*;
 use serde_json::json;
 use std::path::{Path, PathBuf};
-use tempfile::tempdir;
 
-fn storm(dir: &Path, options: &[&str]) -> larkspur_check::Report {
+fn storm(dir: &Path, name: &str, options: &[&str]) -> larkspur_check::Report {
     succeed(dir, &[&["generate", "storm", "grid.json", "--out", "scenario.json"], options].concat());
-    run_soundly(dir)
+    run_storm(dir, name)
 }
 
 #[test]
@@ -13,7 +12,7 @@ fn storm(dir: &Path, options: &[&str]) -> larkspur_check::Report {
 fn six_hundred_controllers_heal_a_storm_with_reboots_of_every_kind() {
     let dir = tempdir().unwrap();
     succeed(dir.path(), &["generate", "utility", "--controllers", "600", "--out", "grid.json"]);
-    let figures = storm(dir.path(), &["--faults", "12"]).figures;
+    let figures = storm(dir.path(), "six-hundred", &["--faults", "12"]).figures;
     assert!(figures.faults >= 10 && 2 * figures.faults_restored_through_a_tie >= figures.faults);
     for disk in ["kept", "old", "empty"] {
         assert!(
@@ -46,7 +45,7 @@ fn imported_grids_heal_twenty_faults_through_their_ties() {
     for name in ["case136ma.m", "case533mt_hi.m"] {
         let (dir, model) = (tempdir().unwrap(), grids.join("matpower").join(name).canonicalize().unwrap());
         succeed(dir.path(), &["import", model.to_str().unwrap(), "--out", "grid.json"]);
-        let figures = storm(dir.path(), &["--faults", "20"]).figures;
+        let figures = storm(dir.path(), name, &["--faults", "20"]).figures;
         // Counted in the trace: on so small a grid some strike sections that are dark already, and draw no current.
         assert!(count(&dir.path().join("out"), json!({"ev": "event", "do": "fault"})) >= 20, "{name}");
         assert!(figures.faults_restored_through_a_tie > 0, "{name}");

@@ -117,7 +117,9 @@ impl<'a> Launcher<'a> {
             child.pid = Some(process.id());
             (berth.process, berth.killed) = (Some(process), false);
         }
-        Ok(())
+        // The write may wait for the disk, and a signal must not wait for that.
+        drop(berth);
+        child.pid.map_or(Ok(()), |pid| site.folders.note_process(switch, pid))
     }
 
     fn report_exits(&mut self) {

@@ -1,0 +1,1 @@
+"""Compares what the searches find in this tree with what they find in the last landing."""

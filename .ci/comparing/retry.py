@@ -1,0 +1,55 @@
+"""Tells bad luck from a change for the worse, for a fixed scenario that failed on one network seed.
+
+A check sets such a run aside in a folder, with its `grid.json` and `scenario.json`. A run on real processes has its
+`trace.jsonl` too.
+"""
+
+from pathlib import Path
+
+from .builds import Failure, Kind, Pair, Trial, Unusable, failures_in, side_by_side
+from .policy import COMPARED, NETWORK_SEEDS, Policy, Tally
+from .swarms import Runs, seeds_with
+
+# Seven new failures and none cured.
+BEYOND_CHANCE = 0.01
+
+
+def false_answers_of_real_run(pair: Pair, trial: Trial) -> set[Failure]:
+    if not (trial.folder / "trace.jsonl").exists():
+        return set()
+    report = pair.tree.report(trial, trial.folder)
+    if report is None:
+        raise Unusable(f"the trace in {trial.folder} can't be judged")
+    return {failure for failure in failures_in(report) if failure.kind == Kind.FALSE}
+
+
+def retry(pair: Pair, policy: Policy, name: str, folder: Path) -> list[str]:
+    failed = Trial(folder)
+    real = false_answers_of_real_run(pair, failed)
+    failures = real or pair.tree.play(failed)
+    if not failures:
+        return [f"{name} was set aside in {folder}, and the checker finds nothing wrong with it."]
+    objections = policy.objections(pair, name, failed, failures)
+
+    trials = [Trial(folder, seed) for seed in NETWORK_SEEDS]
+    tree: Runs = {}
+    landing: Runs = {}
+    for trial, (in_tree, in_landing) in zip(trials, side_by_side(pair.play_both, trials), strict=True):
+        tree[str(trial.seed)], landing[str(trial.seed)] = in_tree or set(), in_landing or set()
+        objections = objections or policy.objections(pair, name, trial, in_tree or set())
+    for failure in sorted(real.difference(*landing.values())):
+        objections.append(f"{name} gave a false answer that the last landing never gives there, {failure.sentence}")
+
+    cells = []
+    for kind in COMPARED:
+        tally = Tally.of(seeds_with(tree, kind), seeds_with(landing, kind), policy.allowed(name, kind, len(trials)))
+        cells.append(f"{kind} {tally}")
+        if tally.chance() < BEYOND_CHANCE:
+            objections.append(f"{name}: `{kind}` rose from {tally} of {len(trials)} network seeds. It is in {folder}.")
+    print(f"{name} failed {min(failures).sentence}\n  On {len(trials)} network seeds: {', '.join(cells)}.", flush=True)
+    return objections
+
+
+def compare(pair: Pair, policy: Policy, aside: Path) -> list[str]:
+    folders = sorted(scenario.parent for scenario in aside.glob("*/scenario.json"))
+    return [line for folder in folders for line in retry(pair, policy, f"{aside.name}/{folder.name}", folder)]

@@ -1,0 +1,79 @@
+"""The rules of the comparison, on made-up findings."""
+
+import shutil
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+from unittest.mock import patch
+
+from . import policy, swarms, walks
+from .builds import Failure, Kind, Trial, Unusable, failures_in
+from .policy import ROOT, Policy, Tally
+
+STRICT = Policy(refuses_false_answers=False, costs=[], expected=set())
+FALL = Failure(Kind.ALWAYS, "versions", "a version fell")
+LIE = Failure(Kind.FALSE, "refuse", "a reason did not hold")
+
+
+def objections(rules, failure, times_in_landing):
+    with patch.object(policy, "times_shown_by_landing", return_value=times_in_landing):
+        return rules.objections(None, "swarm-stores/seed-1", Trial(Path("run")), {failure})
+
+
+class Rules(unittest.TestCase):
+    def test_the_projects_own_files_can_be_read(self):
+        Policy.read(ROOT)
+        names = [swarm.name for swarm in swarms.read_table(ROOT / ".ci/swarms.txt")]
+        self.assertEqual(len(names), len(set(names)))
+
+    def test_an_always_promise_may_break_only_if_it_is_listed_and_inherited(self):
+        listed = replace(STRICT, expected={("versions", "inherited")})
+        self.assertFalse(objections(listed, FALL, 1))
+        self.assertTrue(objections(listed, FALL, 0))
+        self.assertTrue(objections(STRICT, FALL, 41))
+        self.assertTrue(objections(listed, replace(FALL, promise="holds"), 41))
+
+    def test_a_run_that_is_filed_may_break_only_its_own_promise(self):
+        filed = replace(STRICT, expected={("versions", "swarm-stores/seed-1"), ("holds", "swarm-stores/seed-2")})
+        self.assertFalse(objections(filed, FALL, 0))
+        self.assertTrue(objections(filed, replace(FALL, promise="holds"), 0))
+
+    def test_one_switch_refuses_false_answers(self):
+        self.assertFalse(objections(STRICT, LIE, 0))
+        self.assertTrue(objections(replace(STRICT, refuses_false_answers=True), LIE, 41))
+
+    def test_failures_that_only_move_to_other_seeds_are_no_rise(self):
+        self.assertFalse(swarms.rises("swarm", 300, {Kind.LATE: Tally(both=74, new=29, cured=17)}))
+        self.assertTrue(swarms.rises("swarm", 300, {Kind.LATE: Tally(both=74, new=10, cured=0)}))
+
+    def test_a_cost_allows_its_own_rise_and_no_other(self):
+        rules = replace(STRICT, costs=[{"runs": {"swarm-driver-*": {"dark": 20}}}])
+        allowed = rules.allowed("swarm-driver-all", Kind.DARK, 500)
+        self.assertFalse(swarms.rises("swarm", 500, {Kind.DARK: Tally(new=12, allowed=allowed)}))
+        self.assertTrue(swarms.rises("swarm", 500, {Kind.DARK: Tally(new=40, allowed=allowed)}))
+        self.assertEqual(rules.allowed("swarm-driver-all", Kind.LATE, 500), 0)
+        self.assertEqual(rules.allowed("swarm-all", Kind.DARK, 500), 0)
+
+    def test_a_fixed_bug_and_an_older_landings_cost_excuse_nothing(self):
+        root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (root / ".ci/costs").mkdir(parents=True)
+        (root / "known-issues").mkdir()
+        shutil.copy(ROOT / ".ci/landing.toml", root / ".ci")
+        (root / "known-issues/expected.txt").write_text("gone.txt | Holds | inherited\n.ci | Ride-through | inherited")
+        self.assertEqual(Policy.read(root).expected, {("ride_through", "inherited")})
+        (root / ".ci/costs/old.toml").write_text('landing = "00000000"\nrule = "A rule."\njournal = ".ci/landing.toml"')
+        self.assertRaisesRegex(Unusable, "not measured against the last landing", Policy.read, root)
+
+    def test_lateness_excuses_no_always_promise(self):
+        cases = [("own_switch", True), ("refuse", False), ("restore", True), ("refuse", True)]
+        for (promise, late), kind in zip(cases, Kind, strict=True):
+            violation = {"promise": promise, "late": late, "t_ms": 0, "sentence": ""}
+            self.assertEqual(failures_in({"violations": [violation]}), {Failure(kind, promise, "")})
+
+    def test_a_walk_may_break_only_what_is_listed_for_its_grid_and_seldom(self):
+        rules = replace(STRICT, expected={("no_close_onto_fault", "walk-sound/ring")})
+        told = "{}: 20000 runs, 9 states\nNo close onto a fault is broken in {} runs.".format
+        self.assertFalse(walks.compare(rules, "sound", told("ring", 2)))
+        self.assertTrue(walks.compare(rules, "sound", told("ring", 5)))
+        self.assertTrue(walks.compare(rules, "sound", told("chain", 1)))
