@@ -4,11 +4,11 @@ use crate::changes_are_checked::{bypass, put_back};
 use crate::lost_latches::await_notes;
 use crate::pushes::{NOBODY, all_up, fed_from, install, pole, push, start};
 use crate::rack::{Rack, eventually, two_feeders};
+use larkspur_admin::Fleet;
+use larkspur_admin::provision::{provision_as, read_addresses};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Switch};
 use larkspur_lab::Strike;
-use larkspur_node::Fleet;
 use larkspur_node::folder::Folder;
-use larkspur_node::provision::{provision_as, read_addresses};
 
 fn await_silence_of_n1(rack: &Rack) {
     // A dry run: with no --yes, or for as long as N1 is heard, nothing changes.
@@ -216,19 +216,18 @@ fn a_dark_section_beside_a_bypass_is_a_suspect_once_it_is_given_faulted_line() {
 
 #[test]
 #[ignore = "slow: .ci/checks/field.sh"]
-fn a_bypass_lists_the_steps_that_a_provisioning_could_not() {
+fn a_bypass_does_not_finish_a_provisioning_that_was_cut_short() {
     let mut rack = all_up(long_spur(), &two_feeders());
     let grid = Grid::new(long_spur()).unwrap();
     rack.write_inputs(grid.file(), |id| id);
     let addresses = read_addresses(&rack.directory.path().join("addresses.csv"), &grid).unwrap();
     provision_as(None, &grid, &addresses, &Fleet::lock(&rack.fleet()).unwrap(), |_| false).unwrap();
     rack.kill("N1");
-    let mut text = String::new();
-    eventually(|| {
-        text = rack.larkspur("ask fleet bypass N1 --yes --wait-ms 2000").1;
-        text.contains("is bypassed")
-    });
-    assert!(text.contains("start   L") && text.contains("start   P") && !text.contains("stop "), "{text}");
+    let (status, text) = rack.larkspur("ask fleet bypass N1 --yes --wait-ms 2000");
+    assert!(status == 2 && text.contains("provisioned and not pushed"), "{text}");
+    let started =
+        Vec::from_iter(rack.provision(grid.file()).into_iter().filter(|it| it["action"] == "start"));
+    assert_eq!(started.len(), 2);
 }
 
 #[test]

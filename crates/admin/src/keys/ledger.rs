@@ -1,12 +1,12 @@
 //! The administrator's list of the keys that have been issued, and each key's folder.
 
 use crate::Error;
-use crate::error::InFile;
 use crate::provision::file_name;
-use larkspur_files::codec::{digest, encode_onto};
+use larkspur_files::InFile;
+use larkspur_files::codec::serial_from;
 use larkspur_files::folder::Links;
 use larkspur_files::private_file::{FORMAT, read_json, to_json};
-use larkspur_files::{Badge, Readers, Revisions, Role, make_private_folder, replace};
+use larkspur_files::{Badge, PastGrid, Readers, Revisions, Role, make_private_folder, replace};
 use larkspur_grid::{Grid, Label, json};
 use larkspur_operator::Roster;
 use rayon::prelude::*;
@@ -41,11 +41,6 @@ pub struct Ledger {
 
 pub(super) fn folder_of_key(fleet: &Path, name: Label) -> PathBuf {
     fleet.join("operators").join(file_name(name.as_str()))
-}
-
-/// It is small enough for any JSON reader to keep exactly.
-pub(super) fn serial_from(origin: &impl Serialize) -> u64 {
-    u64::from_le_bytes(digest(&encode_onto(Vec::new(), origin))) >> 11
 }
 
 /// Every copy of the fleet that knows of these revocations gives the name's key this serial.
@@ -127,6 +122,7 @@ impl Ledger {
             let folder = folder_of_key(fleet, badge.name);
             make_private_folder(&folder)?;
             revisions.write(&folder)?;
+            PastGrid::share(fleet, &folder)?;
             Roster::write_grid(grid, &folder)?;
             let contacts = roster.contacts().iter().map(|contact| contact.for_bearer(badge));
             Ok(Roster::new(contacts.collect()).write(&folder)?)

@@ -4,19 +4,20 @@ mod ended;
 mod ledger;
 mod rotation;
 
-pub(crate) use ended::{lacked_revocations, old_computer, refuse_going_back};
+pub(crate) use ended::old_computer;
 pub use ledger::Ledger;
 pub use rotation::Goal;
 
-use crate::error::InFile;
 use crate::provision::{folder_of, has_unlisted_steps};
-use crate::push::{Pushed, leavers, push_to};
+use crate::push::{Pushed, leavers, push_to, refuse_waiting_change};
 use crate::{Error, Fleet};
+use larkspur_files::InFile;
+use larkspur_files::codec::serial_from;
 use larkspur_files::folder::{Folder, Keyring, Links, Spare};
 use larkspur_files::{Contact, Revisions, Role, random};
 use larkspur_grid::{Grid, Label};
 use larkspur_operator::Roster;
-use ledger::{folder_of_key, next_serial, serial_from};
+use ledger::{folder_of_key, next_serial};
 use rayon::prelude::*;
 use rotation::AllLinks;
 use std::collections::BTreeSet;
@@ -209,6 +210,7 @@ impl<'a> Keys<'a> {
 
     /// Takes each secret as far toward the goal as the controllers that answer allow.
     pub fn rotate(mut self, goal: Goal) -> Result<Pushed, Error> {
+        refuse_waiting_change(self.fleet, None)?;
         // Finishing would leave some secrets as they were, and seem to have replaced them all.
         if goal == Goal::ForgetOld && self.links.values().any(|own| rotation::is_half_begun(own, &self.links))
         {
