@@ -3,6 +3,7 @@
 use crate::docket::{Docket, Finding};
 use crate::report::Promise;
 use crate::world::World;
+use crate::world::history::State;
 use larkspur_grid::End;
 use larkspur_scenario::Action;
 use rustc_hash::FxHashMap;
@@ -51,4 +52,11 @@ impl Hunting {
         });
         docket.record(Promise::NoHunting, world.now, Finding::broken_by(wrong));
     }
+}
+
+/// A move of the switch was overdue within a minute of `since`, or later. That is a true reason to leave it open, and
+/// excuses no deadline.
+pub fn was_lately_overdue(world: &World, switch: usize, since: f64) -> bool {
+    let mut moves = world.history.within(State::MovingSlowly(switch), [since - WITHIN_MS, world.now]);
+    moves.any(|[set_off_at, landed_at]| landed_at.min(world.now) - set_off_at > world.due_in_ms(switch))
 }
