@@ -20,4 +20,4 @@ By then the jam was forgotten, so the same cut was chosen. The rule against hunt
 **Cost.** Of 2,400 stories, 95 broke No hunting and now 5 do, each with a sluggish switch. Restore broke in 66 and now 49.
 Refuse broke in 154 and now 186. Those that were read are mostly the known `a-jammed-cut-is-told-as-lack-of-room`, which shows once the load stays dark.
 
-**Left.** `a-tie-hunts-above-a-sluggish-switch` is a known issue.
+**Left.** `a-tie-hunts-above-a-sluggish-switch` was left, and is fixed since.

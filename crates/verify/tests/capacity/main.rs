@@ -3,6 +3,7 @@
 mod cold;
 mod export;
 mod generation;
+mod lateness;
 mod manual;
 mod nested;
 mod normalize;

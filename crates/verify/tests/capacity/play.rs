@@ -153,6 +153,12 @@ impl Run {
         &last.expect("no refusal names the section").detail
     }
 
+    pub fn has_given_reason(&self, words: &str) -> bool {
+        self.records
+            .iter()
+            .any(|record| matches!(&record.ev, Ev::Refused(refusal) if refusal.detail.contains(words)))
+    }
+
     /// Those of orders, and not of dark sections.
     pub fn refusals(&self) -> Vec<&Refusal> {
         let refusals = self.records.iter().filter_map(|record| match &record.ev {
