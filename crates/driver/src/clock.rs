@@ -1,6 +1,5 @@
 //! Whether a relay's clock runs true against the driver's. Only then can its log be played.
 
-use crate::fitness::MOST_STAMP_ERROR;
 use crate::log::Excerpt;
 use larkspur_mesh::Time;
 use std::time::Duration;
@@ -8,6 +7,8 @@ use std::time::Duration;
 /// The relay's clock has been stepped if it moves by more than this against the driver's, and by more than two
 /// of its stamps may differ. It counts whole ms, or coarser ticks.
 const STEP: Duration = Duration::from_millis(3);
+/// The rest of a stamp's error is its element's delay, which is no part of the clock.
+const COARSEST_TICK: Duration = Duration::from_millis(4);
 /// Two sound clocks drift apart by less than one part in this many.
 const DRIFT_ONE_IN: u32 = 1000;
 /// A clock that is set steps once. One that steps this often, and never runs true in between, has failed.
@@ -44,7 +45,7 @@ struct Sighting {
 
 impl Clock {
     pub fn new(health: ClockHealth, stamp_error: Duration) -> Clock {
-        Clock { health, step: STEP.max(2 * stamp_error.min(MOST_STAMP_ERROR)), last: None }
+        Clock { health, step: STEP.max(2 * stamp_error.min(COARSEST_TICK)), last: None }
     }
 
     pub fn is_unread(&self) -> bool {
@@ -82,7 +83,7 @@ mod tests {
 
     #[test]
     fn a_clock_that_ticks_in_quarter_cycles_runs_true() {
-        let mut clock = Clock::new(ClockHealth::default(), MOST_STAMP_ERROR);
+        let mut clock = Clock::new(ClockHealth::default(), COARSEST_TICK);
         let mut runs_true = |shown_ms: u64, ms: u64| {
             let (entries, mark) = Default::default();
             clock.follow(&Excerpt {

@@ -8,6 +8,7 @@ use crate::relay::{Control, MOST_SKEW, Model, Polled};
 use crate::sample::{Counters, Sample};
 use larkspur_files::notice;
 use larkspur_grid::{Edge, InputError, Kind, json};
+use larkspur_switchgear::ELEMENTS_LAG;
 use serde::de::{self, DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use std::collections::BTreeMap;
@@ -156,6 +157,9 @@ pub struct PointMap<P, L> {
     #[serde(deserialize_with = "each_point_once", bound(deserialize = "P: Deserialize<'de>"))]
     pub points: BTreeMap<String, P>,
     pub log: Option<L>,
+    /// A test set has shown that the stamps err by no more than the log's `stamp_ms`.
+    #[serde(default)]
+    stamps_proved: bool,
     groups: Option<Groups>,
     /// What it may lack, and still close with nobody's say.
     #[serde(default)]
@@ -224,7 +228,7 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
         Model {
             name: self.model.clone(),
             skew: self.skew(),
-            stamp_error: self.log.as_ref().map(|log| Duration::from_millis(log.stamp_ms().into())),
+            stamp_error: self.stamp_error(),
             unread_log: None,
             inputs: self.inputs().map(|(name, _)| name).collect(),
             has_serial: self.points.contains_key("serial"),
@@ -234,6 +238,12 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
             counters_outlast_restart: self.counters_outlast_restart,
             can_block_reclosing: self.control(Control::BlockReclosing(true)).is_some(),
         }
+    }
+
+    /// Too small a figure gets a healthy section located, so one below the ordinary relay's needs proof.
+    fn stamp_error(&self) -> Option<Duration> {
+        let given = Duration::from_millis(self.log.as_ref()?.stamp_ms().into());
+        Some(if self.stamps_proved { given } else { given.max(ELEMENTS_LAG) })
     }
 
     fn skew(&self) -> Duration {

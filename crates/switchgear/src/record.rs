@@ -1,6 +1,6 @@
 //! What is known of the fault current through a switch, and how two switches' records compare.
 
-use crate::{Flag, SHORTEST_SHOT};
+use crate::{ELEMENTS_LAG, Flag};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -78,9 +78,10 @@ impl Age {
         self.is_fresh() && self.is_dated()
     }
 
-    /// Its bounds are so far apart that a whole shot of another current fits between them.
+    /// Its bounds are further apart than a relay's elements alone can put them. Each is rounded by up to 1 ms.
     pub fn is_vague(self) -> bool {
-        Duration::from_millis(self.most_ms.saturating_sub(self.least_ms).into()) > SHORTEST_SHOT
+        let apart_ms = self.most_ms.saturating_sub(self.least_ms).saturating_sub(2);
+        Duration::from_millis(apart_ms.into()) > 2 * ELEMENTS_LAG
     }
 
     /// The newer of two currents has the lower rank.

@@ -282,7 +282,7 @@ impl Operator {
         let freezes = [State::Paused(by), State::Starved(by)].into_iter();
         let froze_at =
             freezes.flat_map(|freeze| world.history.within(freeze, [since, asked.at])).map(|span| span[0]);
-        let undated_ms = SENSING_MS + if world.has_dated_logs { 0.0 } else { world.skew_ms };
+        let undated_ms = SENSING_MS + world.stamp_ms.unwrap_or(world.skew_ms);
         let is_forced = self.holds.is_forced_since(by, froze_at.fold(asked.first_at, f64::min) - undated_ms);
         let is_in_doubt = (bar == State::Held(by) && (is_forced || self.holds.is_newer_than(by, asked)))
             || self.orders.finished.iter().any(|(_, other)| is_later_guard(other));

@@ -3,6 +3,7 @@
 use super::HEARING_MS;
 use super::bans::Bans;
 use super::faults::Faults;
+use super::flags::unordered_ms;
 use crate::docket::{Finding, ROUNDING_MS};
 use crate::report::Excuse;
 use crate::world::World;
@@ -33,8 +34,9 @@ pub fn judge_command(
         let outage = world.causes.of(beside);
         let is_a_fault = faults.is_located(beside)
             || outage.is_some_and(|outage| {
+                let has_just_gone = outage.since_burnt_out_ms.is_some_and(|ms| ms <= unordered_ms(world));
                 matches!(outage.origin, Origin::Source(_))
-                    && (!outage.faults.is_empty() || world.has_shown_fault(beside))
+                    && (!outage.faults.is_empty() || has_just_gone || world.has_shown_fault(beside))
             });
         // A device that has reclosed into the outage above it has ended its own, earlier, sequence.
         let has_ended_sequence = outage.is_some_and(|outage| outage.follows.is_some());

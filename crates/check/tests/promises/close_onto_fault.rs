@@ -1,5 +1,6 @@
 use crate::script::{ISOLATED, bench};
-use larkspur_check::{Excuse, Promise::NoCloseOntoFault};
+use larkspur_check::Excuse;
+use larkspur_check::Promise::{NoCloseOntoFault, RightVerdicts};
 
 #[test]
 fn a_located_section_may_not_be_energized_until_it_is_cleared() {
@@ -72,4 +73,31 @@ fn voltage_from_a_reclose_excuses_no_close_beside_a_located_section() {
         "100 opens N1; 1000 fault n1; 1080 trips BN; 1110 located BN n1; 2080 recloses BN; 2160 trips BN";
     let bench = bench().set("BN", "reclose_ms", vec![1000]);
     bench.breaks(NoCloseOntoFault, &format!("{retried}; 2500 closes N1"), "at one end");
+}
+
+#[test]
+fn a_nearer_fault_that_struck_within_twice_stamp_ms_of_the_trip_excuses_one_close() {
+    let once = |at: u32| {
+        format!("1000 fault n3; {at} fault n1; 1120 trips BN; 1600 opens N2; 2000 closes BN; 2080 trips BN")
+    };
+    bench().with_stamps(35.0).excuses(NoCloseOntoFault, &once(1050), Excuse::WrongFlag);
+    bench().with_stamps(35.0).breaks(NoCloseOntoFault, &once(1049), "had drawn current");
+    bench().with_stamps(4.0).excuses(NoCloseOntoFault, &once(1100), Excuse::WrongFlag);
+    bench().with_stamps(4.0).breaks(NoCloseOntoFault, &once(1099), "had drawn current");
+    let twice = format!("{}; 3000 closes BN; 3080 trips BN", once(1050));
+    bench().with_stamps(35.0).breaks(NoCloseOntoFault, &twice, "had drawn current");
+    let located = format!("{}; 1200 located BN n1", once(1050));
+    bench().with_stamps(35.0).breaks(NoCloseOntoFault, &located, "located as faulted");
+}
+
+#[test]
+fn late_stamps_excuse_no_close_onto_the_further_fault_and_no_wrong_verdict() {
+    let both = "1000 fault n3; 1060 fault n1; 1120 trips BN";
+    let late = || bench().with_stamps(35.0);
+    late().breaks(
+        NoCloseOntoFault,
+        &format!("{both}; 1600 opens N2; 2100 closes T; 2180 trips BS"),
+        "had drawn current",
+    );
+    late().breaks(RightVerdicts, &format!("{both}; 1300 located N1 n2"), "healthy");
 }

@@ -260,14 +260,16 @@ fn an_approval_may_be_refused_for_a_restart_on_its_own_feeder_alone() {
 }
 
 #[test]
-fn a_close_just_after_a_trip_may_be_refused_for_the_lag_of_a_relay_with_no_dated_log() {
+fn a_close_just_after_a_trip_may_be_refused_for_the_lag_of_its_relay() {
     let close = |at: u32| {
         format!("1000 trip N2; 1000 yields N2; {at} close N2; 1500 refused N2 held_open detail=N2~is~held.")
     };
     bench().with_drivers().keeps(Operator, &close(1120));
     bench().with_drivers().breaks(Operator, &close(1121), "does not hold");
-    bench().with_dated_logs().keeps(Operator, &close(1020));
-    bench().with_dated_logs().breaks(Operator, &close(1021), "does not hold");
+    bench().with_dated_logs().keeps(Operator, &close(1024));
+    bench().with_dated_logs().breaks(Operator, &close(1025), "does not hold");
+    bench().with_stamps(35.0).keeps(Operator, &close(1055));
+    bench().with_stamps(35.0).breaks(Operator, &close(1056), "does not hold");
 }
 
 #[test]

@@ -88,3 +88,10 @@ fn an_earlier_outage_is_cause_to_open_only_inside_its_own_island() {
     long().excuses(RideThrough, &joined, Excuse::OtherCause);
     long().breaks(RideThrough, &format!("{dark}; 9000 opens BS"), "had lasted the ride-through");
 }
+
+#[test]
+fn a_fault_that_went_within_twice_stamp_ms_before_the_loss_counts_as_a_fault() {
+    let gone = |at: u32| format!("900 fault n1; {at} repair n1; 1000 source_off North; 1510 opens N1");
+    bench().with_stamps(35.0).excuses(RideThrough, &gone(930), Excuse::OtherCause);
+    bench().with_stamps(35.0).breaks(RideThrough, &gone(929), "had lasted the ride-through");
+}

@@ -95,6 +95,10 @@ impl Bench {
         Bench { stamp_ms: Some(4.0), ..self.with_drivers() }
     }
 
+    pub fn with_stamps(self, stamp_ms: f64) -> Bench {
+        Bench { stamp_ms: Some(stamp_ms), ..self.with_drivers() }
+    }
+
     pub fn scheduled(mut self, event: Value) -> Bench {
         self.scheduled.push(event);
         self

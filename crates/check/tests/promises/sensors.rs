@@ -35,8 +35,8 @@ fn a_fault_that_took_over_less_than_a_poll_of_anothers_current_excuses_one_close
     let script = |at: u32| {
         format!("1000 fault n2; {at} fault n1; 1080 trips BN; 1600 opens N1; 2000 closes BN; 2080 trips BN")
     };
-    bench().excuses(NoCloseOntoFault, &script(1066), Excuse::WrongFlag);
-    bench().breaks(NoCloseOntoFault, &script(1065), "had drawn current");
+    bench().excuses(NoCloseOntoFault, &script(1060), Excuse::WrongFlag);
+    bench().breaks(NoCloseOntoFault, &script(1059), "had drawn current");
     bench().breaks(
         NoCloseOntoFault,
         &format!("{}; 3000 closes BN; 3080 trips BN", script(1066)),

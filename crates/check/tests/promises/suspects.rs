@@ -58,3 +58,14 @@ fn a_nearer_fault_also_takes_the_current_of_a_later_shot() {
     reclosing().keeps(Locate, &format!("{shots}; 1200 fault n1; 1490 located BN n1"));
     reclosing().breaks(Locate, &shots, "\"n3\"");
 }
+
+#[test]
+fn a_named_suspect_meets_locate_if_it_took_the_current_within_four_times_stamp_ms_of_the_trip() {
+    let nearer = |at: u32| {
+        let named = SUSPECTED.replace("n3", "n1").replace("N2", "BN");
+        format!("1000 fault n3; {at} fault n1; 1120 trips BN; 1200 located N2 n3; {named}")
+    };
+    bench().with_stamps(20.0).keeps(Locate, &nearer(1040));
+    bench().with_stamps(20.0).breaks(Locate, &nearer(1039), "\"n1\"");
+    bench().with_stamps(20.0).breaks(Locate, &format!("1040 fault n3; 1120 trips BN; {SUSPECTED}"), "\"n3\"");
+}

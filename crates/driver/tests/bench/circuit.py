@@ -82,6 +82,9 @@ class Relay(ABC):
         # Neither auxiliary contact is made from a command until the move has landed.
         self.shows_travel = self.is_between = False
         self.group, self.ignores_groups = GROUPS["towards_load"], False
+        # How long its voltage and overcurrent elements take to pick up and to drop out.
+        self.voltage_lag_s = self.current_lag_s = 0.0
+        self.carries_fault = False
 
     @abstractmethod
     async def serve(self, port: int = 0) -> None:
@@ -111,6 +114,35 @@ class Relay(ABC):
     def show_contacts(self, closed: bool) -> None:
         self.shows_closed, self.is_between = closed, self.shows_travel and self.moving
         self.log.follow(self.statuses())
+
+    def sense(self, live: list[bool], sagged: list[bool], current_towards: int | None) -> None:
+        """The line has changed. Its elements show that, each after its own delay."""
+        self.carries_fault = current_towards is not None
+        self.after(self.voltage_lag_s, lambda: self.show_voltage(live, sagged))
+        self.after(self.current_lag_s, lambda: self.show_current(current_towards))
+        self.log.follow(self.statuses())
+
+    def after(self, lag_s: float, show: Callable[[], None]) -> None:
+        def show_and_log() -> None:
+            show()
+            self.log.follow(self.statuses())
+
+        if lag_s:
+            later(lag_s, show_and_log)
+        else:
+            show()
+
+    def show_voltage(self, live: list[bool], sagged: list[bool]) -> None:
+        for terminal, is_live in enumerate(live):
+            if self.live[terminal] and not is_live:
+                self.fault_at_loss = self.current_towards is not None
+            self.changes[terminal] += self.live[terminal] != is_live
+        self.live, self.sagged = live, sagged
+
+    def show_current(self, towards: int | None) -> None:
+        self.current_towards = towards
+        if towards is not None:
+            self.indicator[towards] = True
 
     def measure_kw(self) -> int:
         feeds = {node: fed for node, path in self.circuit.paths.items() for relay, fed in path if relay is self}
@@ -159,7 +191,7 @@ class Relay(ABC):
     def command(self, move: str) -> None:
         self.moves.append(move)
         self.lock_out()
-        if move == "open" and self.kind == "switch" and self.current_towards is not None:
+        if move == "open" and self.kind == "switch" and self.carries_fault:
             self.circuit.hazards.append(f"{self.id} was told to open under fault current")
         if not self.moving and self.closed != (move == "close"):
             self.moving, self.is_between = True, self.shows_travel
@@ -171,7 +203,7 @@ class Relay(ABC):
         self.circuit.dropped += [f"{self.id} darkened {section}" for section in was_live - set(self.circuit.paths)]
         feeds = [path[0] for section, path in self.circuit.paths.items() if section not in was_live]
         self.circuit.in_wrong_group += [relay.id for relay, fed in feeds if relay.group != group_for(fed)]
-        if self.current_towards is not None:
+        if self.carries_fault:
             self.circuit.hazards.append(f"{self.id} closed onto a fault")
 
     def open_at_panel(self) -> None:
@@ -256,17 +288,9 @@ class Circuit:
         # A fault takes all the current from those beyond it.
         currents = [path for path in currents if not any(it.ends[fed] in self.faults for it, fed in path[1:])]
         for relay in self.relays.values():
-            if any(was_live and end not in self.paths for was_live, end in zip(relay.live, relay.ends, strict=True)):
-                relay.fault_at_loss = relay.current_towards is not None
-            relay.current_towards = next((fed for path in currents for on, fed in path if on is relay), None)
-            if relay.current_towards is not None:
-                relay.indicator[relay.current_towards] = True
-            for terminal, end in enumerate(relay.ends):
-                relay.sagged[terminal] = end in self.held_up and end not in self.paths
-                is_live = end in self.paths or relay.sagged[terminal]
-                relay.changes[terminal] += relay.live[terminal] != is_live
-                relay.live[terminal] = is_live
-            relay.log.follow(relay.statuses())
+            sagged = [end in self.held_up and end not in self.paths for end in relay.ends]
+            live = [end in self.paths or end in self.held_up for end in relay.ends]
+            relay.sense(live, sagged, next((fed for path in currents for on, fed in path if on is relay), None))
         for path in currents:
             protector = next(relay for relay, _ in path if relay.kind != "switch")
             protector.tripping = protector.tripping or later(TRIP_S, protector.trip)

@@ -3,7 +3,7 @@
 use super::Faults;
 use crate::docket::{Docket, Finding};
 use crate::report::{Excuse, Promise};
-use crate::rules::flags::{left_no_trace, wrong_flags};
+use crate::rules::flags::{is_still_masked, left_no_trace, wrong_flags};
 use crate::world::World;
 use crate::world::circuit::Change;
 use crate::world::history::State;
@@ -65,7 +65,8 @@ impl Faults {
         let closes = standing.misled_closes + 1;
         // Behind a nearer fault it draws no current, so this close is onto that one, and puts no wrong flag right.
         standing.misled_closes += usize::from(change.drawing.contains(&section));
-        Finding::miss((closes <= wrong).then_some(Excuse::WrongFlag), || {
+        let is_misled = closes <= wrong || is_still_masked(world, section, at);
+        Finding::miss(is_misled.then_some(Excuse::WrongFlag), || {
             format!(
                 "The close of {id:?} energized the fault in {name:?}, which had drawn current at {at:.0} ms. That makes {closes} \
                  such closes, with {wrong} wrong flags."

@@ -2,7 +2,7 @@
 
 use super::Faults;
 use crate::docket::Docket;
-use crate::rules::flags::has_wrong_flag;
+use crate::rules::flags::{has_wrong_flag, took_over_late};
 use crate::rules::grounds::has_word;
 use crate::world::World;
 use larkspur_grid::Reason;
@@ -27,6 +27,7 @@ impl Faults {
             let excuse = standing.wrongly_named(world, by, section);
             standing.doubted_at = excuse.map(|_| world.now).or(standing.doubted_at);
         } else if standing.is_taken_over
+            || took_over_late(world, section)
             || (!world.has_shown_fault(section) && has_wrong_flag(world, section))
         {
             standing.rightly_named(world, docket, by, section);
