@@ -1,11 +1,13 @@
 //! A recloser's supply seems to go dark with its own trip. Its sensor there may have died instead, so its current out
 //! clears no current in, unless the member that fed the section bears that fall out.
 
+use crate::evidence::timing::scene::Scene;
 use crate::evidence::timing::waits::DRIVER_TELLS_IN;
 use crate::members::Members;
-use larkspur_switchgear::{COUNTS_PICKUPS_FOR, Flag, LONGEST_SHOT, Reading, Time};
+use larkspur_grid::Kind;
+use larkspur_switchgear::{COUNTS_PICKUPS_FOR, Flag, LONGEST_SHOT, POLL_EVERY, Time};
 
-/// The last fault current that this controller saw flowing.
+/// The last fault current that this controller saw flowing, or whose driver had yet to tell of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum LastCurrent {
     /// A relay above that has had another since still counts both.
@@ -15,10 +17,19 @@ pub enum LastCurrent {
 }
 
 impl LastCurrent {
-    pub fn follow(&mut self, now: Time, reading: &Reading) {
+    pub fn follow(&mut self, at: &Scene) {
+        let (reading, now) = (at.reading, at.clock.now);
+        // Behind slow elements a whole shot is one event, so the reading never shows it flowing.
+        let may_be_untold = reading.event_untold
+            && at.slice.edge().kind != Kind::Switch
+            && reading.sides.iter().all(|side| side.record.seen.is_none());
+        if may_be_untold {
+            at.clock.waited(now, 2 * POLL_EVERY);
+        }
+        let may_flow = may_be_untold || reading.sides.iter().any(|side| side.record.flowing);
         let counted_for = COUNTS_PICKUPS_FOR.saturating_sub(DRIVER_TELLS_IN * u32::from(reading.is_late));
         *self = match *self {
-            _ if reading.sides.iter().any(|side| side.record.flowing) => LastCurrent::Recent { seen_at: now },
+            _ if may_flow => LastCurrent::Recent { seen_at: now },
             LastCurrent::Recent { seen_at } if now < seen_at + counted_for => *self,
             _ => LastCurrent::Old,
         };
