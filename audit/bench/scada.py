@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, cast
 
 import opendnp3 as dnp  # type: ignore[import-untyped]
-from outstation import DONE, NOT_CONFIRMED, UNDER_WAY, Room, Tap
+from outstation import DONE, REFUSED, UNDER_WAY, UNKNOWN, Room, Tap
 from scada_master import CODES, Master, Name, read_points
 
 from ..program import LARKSPUR
@@ -24,6 +24,7 @@ from .field import Field
 CONTROLS = {"open": ("command", False), "close": ("command", True), "untag": ("tag", False)}
 CONTROLS |= {"on": ("automation", True), "off": ("automation", False)}
 PATIENCE_S = 47
+ENDINGS = {UNDER_WAY: "under way", DONE: "done", REFUSED: "not confirmed", UNKNOWN: "not confirmed"}
 
 
 class Station(ABC):
@@ -130,7 +131,7 @@ class Dnp3Station(Station):
                 self._take(report.name, report.value, is_event, report.stamp_ms / 1000 if report.is_timed else None)
                 self.is_connected |= not is_event and self.tap.is_up
                 if is_event and report.name[1].endswith("_outcome") and report.value:
-                    word = {UNDER_WAY: "under way", DONE: "done", NOT_CONFIRMED: "not confirmed"}[report.value]
+                    word = ENDINGS[report.value]
                     self.replies[report.name[0], report.name[1].removesuffix("_outcome")].put_nowait(word)
             while master.indications:
                 self.field.note("told_of_loss", via=self.via, by=master.indications.pop())

@@ -14,7 +14,7 @@ MASTER, OUTSTATION = 1, 10
 CONFIRM, READ, SELECT, OPERATE = 0, 1, 3, 4
 EVENTS, STATICS = bytes([60, 2, 6]), bytes([60, 1, 6])
 LATCH_ON, LATCH_OFF = 3, 4
-ONLINE, DONE, NOT_CONFIRMED = 1, 2, 3
+ONLINE, DONE, REFUSED, UNKNOWN = 1, 2, 3, 4
 TYPES = {1: "binary_input", 2: "binary_input", 30: "analog_input", 32: "analog_input"}
 STATIC_GROUPS = (1, 30)
 SIZES = {(1, 2): 1, (2, 2): 7, (2, 3): 3, (10, 2): 1, (30, 1): 5, (32, 1): 5, (51, 1): 6, (51, 2): 6}
@@ -121,6 +121,6 @@ class Dnp3:
                     if status := (await self._request(function, block))[-1]:
                         return "unsent", f"status {status}"
                 self._values[outcome] = None
-            while self._values[outcome] not in (DONE, NOT_CONFIRMED):
+            while self._values[outcome] not in (DONE, REFUSED, UNKNOWN):
                 await asyncio.sleep(POLL_S / 10)
             return ("done", "") if self._values[outcome] == DONE else ("unknown", "not confirmed")

@@ -161,6 +161,6 @@ class Dnp3Master(Master):
             if (await self.request(3, block))[-1] or (await self.request(4, block))[-1]:
                 return False
             self.now[outcome] = None
-        while self.now[outcome] not in (2, 3):
+        while self.now[outcome] not in (2, 3, 4):
             await sleep(0.01)
         return self.now[outcome] == 2
