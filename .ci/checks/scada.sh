@@ -4,10 +4,10 @@
 
 scripts=crates/scada/tests
 # c104 reads time tags in the local time zone.
-export TZ=UTC
+export TZ=UTC PYTHONPATH=crates/driver/tests/bench:crates/dnp3/tests/interop
 arguments=("$release/larkspur" examples/two-feeders.grid.json)
 "$venv/bin/python" "$scripts/c104_master.py" "${arguments[@]}"
-PYTHONPATH=crates/driver/tests/bench:crates/dnp3/tests/interop "$venv/bin/python" "$scripts/outstation.py" "$release/larkspur"
+"$venv/bin/python" "$scripts/outstation.py" "$release/larkspur"
 
 isolated=(unshare --net --map-root-user)
 if ! "${isolated[@]}" true; then

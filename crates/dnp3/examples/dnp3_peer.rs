@@ -161,11 +161,11 @@ async fn be_outstation(options: &Options, addresses: Addresses) -> Result<(), Bo
     let mut line = match options.serial_line() {
         Some(line) => line.inspect(|_| say(json!({"ready": 0})))?,
         None => {
-            let tls = options.tls_files().map(|files| TlsServer::new(&files)).transpose()?;
+            let tls = options.tls_files().map(|files| TlsServer::new(&files, None)).transpose()?;
             let listener =
                 Listener::bind(options.address(), tls.map_or(Protection::Loopback, Protection::Tls)).await?;
             say(json!({"ready": listener.address().port()}));
-            listener.accept().await?.finish().await?.0
+            Line::over(listener.accept().await?.finish().await?.0)
         }
     };
     station.handle_connected(Rights::Command);

@@ -2,7 +2,7 @@
 
 use crate::freezes::Freezes;
 use crate::kind::Verb;
-use crate::station::Master;
+use crate::masters::Master;
 use larkspur_grid::Key;
 use larkspur_mesh::Time;
 use larkspur_operator::FirstAsked;
@@ -34,6 +34,8 @@ pub struct Command {
 pub enum Rejection {
     #[error("that master may not command")]
     NotPermitted,
+    #[error("another master has the same holder; name each with --master")]
+    SharedHolder,
     #[error("the point doesn't take that state or code")]
     Unsupported,
     #[error("no controller for it answers")]
@@ -49,6 +51,7 @@ pub enum Rejection {
 /// A command that is to be carried out.
 #[derive(Clone, Copy)]
 pub struct Instruction {
+    pub from: Master,
     pub control: Control,
     pub on: bool,
     pub asked: FirstAsked,
@@ -105,7 +108,7 @@ impl Commands {
             (Verb::Automation, false) | (Verb::Advise, _) => selected_at.selected(),
             _ => selected_at,
         };
-        Ok(Some(Instruction { control, on, asked }))
+        Ok(Some(Instruction { from, control, on, asked }))
     }
 
     /// Ends this master's selection. Returns its state, and when it was made.
@@ -159,7 +162,7 @@ mod tests {
             let mut commands = Commands::default();
             let mut send = |step| {
                 let command = Command {
-                    from: Master { id: 0, address: [127, 0, 0, 1].into(), may_command: true },
+                    from: crate::tests::master(1),
                     control: (Key::of("BN"), verb),
                     step,
                     state: Ok(on),

@@ -2,7 +2,7 @@
 
 use crate::kind::{Kind, Point};
 use crate::substation::Substation;
-use larkspur_grid::{End, Holder, Key, Position};
+use larkspur_grid::{End, Holder, Key, Label, Position};
 use larkspur_mesh::Time;
 use larkspur_operator::fleet::{self, Condition, Passing, Ring, Sighting, Subject, Survey};
 use larkspur_operator::inquiry::{Testimony, Witness};
@@ -16,7 +16,8 @@ const LOOKS_APART: Duration = Duration::from_millis(100);
 
 pub struct Conditions {
     substation: Arc<Substation>,
-    holder: Holder<Key>,
+    /// Of the masters.
+    holders: BTreeSet<Label>,
     /// The watch of each of the grid's switches.
     watches: Vec<Option<usize>>,
     /// The switches round each section, with their watches.
@@ -30,7 +31,7 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    pub fn new(substation: Arc<Substation>, holder: Holder<Key>) -> Self {
+    pub fn new(substation: Arc<Substation>, holders: BTreeSet<Label>) -> Self {
         let grid = substation.grid.as_ref();
         let mut watches = vec![None; grid.map_or(0, |grid| grid.switches().len())];
         let mut boundaries: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -44,7 +45,7 @@ impl Conditions {
         }
         Self {
             substation,
-            holder,
+            holders,
             watches,
             boundaries,
             rings: BTreeMap::new(),
@@ -75,11 +76,14 @@ impl Conditions {
         self.next_look = now + LOOKS_APART;
         let mut values =
             survey(&substation, &self.watches, field).map(|it| self.judge(now, &it)).unwrap_or_default();
-        values.extend(self.boundaries.iter().map(|(section, boundary)| {
+        for (section, boundary) in &self.boundaries {
             let testimony =
                 Testimony::new(section, boundary.iter().map(|(id, watch)| (&**id, field.status(*watch))));
-            (Point { of: Key::of(section), kind: Kind::OwnTag }, has_tag_of(self.holder, &testimony))
-        }));
+            for &holder in &self.holders {
+                let point = Point { of: Key::of(section), kind: Kind::TagOf(holder) };
+                values.push((point, has_tag_of(Holder::Named(holder).key(), &testimony)));
+            }
+        }
         values
     }
 

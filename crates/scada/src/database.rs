@@ -5,8 +5,9 @@ use crate::kind::{Kind, Point, Progress, Verb};
 use crate::points::PointList;
 use jiff::Timestamp;
 use larkspur_files::notice;
+use larkspur_grid::Position;
 use larkspur_mesh::Time;
-use larkspur_operator::watch::{self, Moment};
+use larkspur_operator::watch::{self, Moment, Termination, position_code};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A current is told again once it has moved by this share of what was last told, and by 2 A or more.
@@ -19,6 +20,8 @@ pub struct Database {
     values: BTreeMap<Point, Known>,
     /// Points that a master was given as invalid only because their first poll was not over.
     asked_early: BTreeSet<Point>,
+    /// What an earlier gateway last told of each point that has yet to be polled.
+    recalled: BTreeMap<Point, Value>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,11 +32,14 @@ pub struct Value {
 }
 
 /// What the masters must be told.
+#[derive(Clone, Copy, Debug)]
 pub struct Change {
-    pub address: u32,
+    pub point: Point,
     pub value: Value,
     /// None for a first value. Nothing has happened, so it is no event.
     pub moment: Option<Moment>,
+    /// It is the position that a command under way asked for.
+    pub is_commanded: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -53,18 +59,40 @@ impl Database {
             Kind::Outcome(_) => Some((point, Progress::NoneGiven as u32)),
             _ => None,
         }));
-        let (values, asked_early, commands) = Default::default();
-        let mut database = Self { points, values, asked_early, commands };
+        let (values, asked_early, recalled, commands) = Default::default();
+        let mut database = Self { points, values, asked_early, recalled, commands };
         for (point, code) in own {
             database.set(point, Some(code), Moment::now());
         }
         database
     }
 
+    /// Takes up an earlier gateway's events, oldest first. Returns the controls whose commands it left under way.
+    pub fn recall(&mut self, changes: impl Iterator<Item = Change>) -> Vec<Control> {
+        let last = BTreeMap::from_iter(changes.map(|change| (change.point, change.value)));
+        let mut interrupted = Vec::new();
+        for (point, value) in last {
+            match point.kind {
+                _ if !self.points.serves(point) => {}
+                Kind::Outcome(verb) => {
+                    self.set(point, Some(value.code), Moment::now());
+                    if value.code == Progress::UnderWay as u32 {
+                        interrupted.push((point.of, verb));
+                    }
+                }
+                _ => _ = self.recalled.insert(point, value),
+            }
+        }
+        interrupted
+    }
+
     /// A point that is no longer known keeps its value, marked invalid.
     pub fn set(&mut self, point: Point, code: Option<u32>, moment: Moment) -> Option<Change> {
-        let (address, old) = (self.points.address(point)?, self.values.get(&point).copied());
-        let code_kept = old.map_or(0, |old| old.present.code);
+        if !self.points.serves(point) {
+            return None;
+        }
+        let (old, recalled) = (self.values.get(&point).copied(), self.recalled.remove(&point));
+        let code_kept = old.map(|old| old.present).or(recalled).unwrap_or_default().code;
         let present = Value { code: code.unwrap_or(code_kept), valid: code.is_some() };
         let told = old.filter(|old| !old.has_drifted(point.kind, present)).and_then(|old| old.told);
         let given = [present.code; 2];
@@ -76,12 +104,21 @@ impl Database {
             _ => Known { present, told: Some(present), given, newest_tag: moment.at },
         };
         self.values.insert(point, known);
+        let was_asked = self.asked_early.remove(&point);
         let moment = match old {
-            None if self.asked_early.remove(&point) && present.valid => None,
+            // It changed while no gateway ran.
+            None if recalled.is_some_and(|last| last != present) => Some(Moment { valid: false, ..moment }),
+            None if was_asked && present.valid => None,
             Some(_) if told.is_none() => Some(moment),
             _ => return None,
         };
-        Some(Change { address, value: present, moment })
+        Some(Change { point, value: present, moment, is_commanded: self.is_commanded(point, code) })
+    }
+
+    fn is_commanded(&self, point: Point, code: Option<u32>) -> bool {
+        let asked = self.commands.under_way((point.of, Verb::Command));
+        let asked = asked.map(|on| position_code(if on { Position::Closed } else { Position::Open }));
+        point.kind == Kind::POSITION && asked.is_some() && asked == code
     }
 
     /// A point's value, for a master that has asked. None if it has never had one.
@@ -98,6 +135,7 @@ impl Database {
         let Command { from, control, step, state: asked } = command;
         let state = match asked {
             _ if !from.may_command => Err(Rejection::NotPermitted),
+            _ if control.1 == Verb::Tag && from.shares_holder => Err(Rejection::SharedHolder),
             Ok(false) if !control.1.has_off() => Err(Rejection::Unsupported),
             Ok(_) if !self.is_reachable(control) => Err(Rejection::Unreachable),
             state => state,
@@ -106,16 +144,21 @@ impl Database {
         let step = if step == Step::Select { "selects" } else { "operates" };
         let state = asked.map_or("it", |on| if on { "on" } else { "off" });
         let answer = verdict.map_or_else(|why| format!("Rejected: {why}"), |_| "Accepted".into());
-        self.log(control, &format!("{} {step} {state}. {answer}", from.address));
+        self.log(control, &format!("{from} {step} {state}. {answer}"));
         verdict
     }
 
-    pub fn finish(&mut self, control: Control, done: bool) {
+    pub fn finish(&mut self, control: Control, termination: Termination) {
         self.commands.finish(control);
-        self.log(control, if done { "done" } else { "refused, or not confirmed" });
+        let word = match termination {
+            Termination::Done => "done",
+            Termination::Refused => "refused",
+            Termination::Unknown => "outcome unknown",
+        };
+        self.log(control, word);
     }
 
-    fn log(&self, (of, verb): Control, what: &str) {
+    pub fn log(&self, (of, verb): Control, what: &str) {
         notice!(
             "{:.3} `{}` of {:?}: {what}.",
             Timestamp::now(),

@@ -1,8 +1,11 @@
 //! What a point can tell or do, whatever the protocol.
 
-use larkspur_grid::{Key, Position};
+use larkspur_grid::{Key, Label, Position};
+use larkspur_operator::watch::Termination;
 use larkspur_operator::{fleet, watch};
 use serde::Serialize;
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 /// One thing that is told of, or done to, the switch, section or source with this key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,10 +21,11 @@ pub enum Kind {
     Contact(Position),
     /// A condition of `ask status`.
     Condition(fleet::Kind),
-    /// The tag of the gateway's own holder is in force.
+    /// The tag of the master's own holder is in force. Each master is served its [`Kind::TagOf`] here.
     OwnTag,
+    TagOf(Label),
     Control(Verb),
-    /// A [`Progress`], for a protocol that has no terminations.
+    /// A [`Progress`].
     Outcome(Verb),
 }
 
@@ -44,7 +48,30 @@ pub enum Progress {
     NoneGiven,
     UnderWay,
     Done,
-    NotConfirmed,
+    Refused,
+    Unknown,
+}
+
+impl From<Termination> for Progress {
+    fn from(termination: Termination) -> Self {
+        match termination {
+            Termination::Done => Progress::Done,
+            Termination::Refused => Progress::Refused,
+            Termination::Unknown => Progress::Unknown,
+        }
+    }
+}
+
+impl Point {
+    /// The row of the point list that serves it.
+    pub fn as_listed(self) -> Point {
+        if self.kind.holder().is_some() { Point { kind: Kind::OwnTag, ..self } } else { self }
+    }
+
+    /// What a master with this holder is served at a row of the list.
+    pub fn as_served_to(self, holder: Label) -> Point {
+        if self.kind == Kind::OwnTag { Point { kind: Kind::TagOf(holder), ..self } } else { self }
+    }
 }
 
 /// The shape of a point's value.
@@ -95,6 +122,17 @@ impl Kind {
             .chain([Kind::OwnTag])
     }
 
+    pub fn named(name: &str) -> Option<Kind> {
+        static KINDS: LazyLock<BTreeMap<String, Kind>> =
+            LazyLock::new(|| Kind::all().map(|kind| (kind.name(), kind)).collect());
+        KINDS.get(name).copied()
+    }
+
+    /// Only the masters with this holder are told of it.
+    pub fn holder(self) -> Option<Label> {
+        if let Kind::TagOf(holder) = self { Some(holder) } else { None }
+    }
+
     /// As the point list has it.
     pub fn name(self) -> String {
         fn word(it: impl Serialize) -> String {
@@ -106,7 +144,7 @@ impl Kind {
             // `reclose_blocked` is the relay's state, which a tag sets too.
             Kind::Condition(fleet::Kind::RecloseBlocked) => "reclose_alarm".into(),
             Kind::Condition(kind) => word(kind),
-            Kind::OwnTag => "own_tag".into(),
+            Kind::OwnTag | Kind::TagOf(_) => "own_tag".into(),
             Kind::Control(verb) => word(verb),
             Kind::Outcome(verb) => word(verb) + "_outcome",
         }

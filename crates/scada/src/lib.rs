@@ -6,10 +6,13 @@ mod commands;
 mod conditions;
 mod database;
 mod dnp3;
+mod event_file;
+mod events;
 mod freezes;
 mod gateway;
 mod iec104;
 mod kind;
+mod masters;
 mod orders;
 mod outbox;
 mod point_file;
@@ -19,8 +22,9 @@ mod substation;
 #[cfg(test)]
 mod tests;
 
-pub use gateway::{Gateway, Identity, Protocol, Settings};
+pub use gateway::{Gateway, Protocol, Settings};
 pub use iec104::Timers;
+pub use masters::{Commander, Identity, Masters, NamedMaster};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -1,195 +1,160 @@
-//! What each connection is sent. An event is owed to each master until that master has acknowledged it.
+//! What each connection is sent. An event goes out once it has been written down.
 //!
-//! Neither protocol tells masters apart, so one is known by its address, and its place is kept however long it is away.
-//! Where a connection may be one of several masters', it gets all that any of them lacks: an event may come again,
-//! but always in order.
+//! A named master has a place, which only its own acknowledgements move. Any other client may be anybody, so it is
+//! sent every event that is kept, and takes none from another.
 
-use crate::station::Master;
+use crate::event_file::Entry;
+use crate::events::{EVENTS_KEPT, Event, EventNumber};
+use crate::masters::Master;
+use larkspur_grid::Label;
 use larkspur_mesh::Time;
-use std::collections::{HashMap, VecDeque};
-use std::net::IpAddr;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 use tokio::sync::mpsc::Sender;
 
-/// The newest events that are always kept. The older ones go when there are as many again.
-pub const EVENTS_KEPT: usize = 10_000;
-/// A connection that starts this close to the end of another may be its standby.
-const TAKE_OVER_WITHIN: Duration = Duration::from_secs(60);
-/// How long a place is kept after a new connection from its address, which may be another master's.
-const SPARE_PLACE_LASTS: Duration = Duration::from_secs(24 * 60 * 60);
-const MAX_PLACES: usize = 1024;
-
-/// Counts the events since the gateway started.
-pub type EventNumber = u64;
+/// After this an event is sent though it is not on the disk. A stalled disk must not blind the control room.
+pub const WAITS_FOR_DISK: Duration = Duration::from_secs(1);
 
 pub struct Outgoing<Unit> {
     pub unit: Unit,
+    /// The event that the master has had once it acknowledges this unit.
     pub event: Option<EventNumber>,
 }
 
+/// What tells one thing in the protocol's own terms.
+#[derive(Clone)]
+pub struct Message<Unit> {
+    pub units: Vec<Unit>,
+    /// If it has one, it is only for the masters with this holder.
+    pub holder: Option<Label>,
+}
+
 pub struct Outbox<Unit> {
-    /// Each lists the addresses of one master.
-    groups: Vec<Vec<IpAddr>>,
-    kept: VecDeque<Unit>,
+    /// Those that have been sent out, oldest first.
+    kept: VecDeque<(EventNumber, Message<Unit>)>,
+    /// Those that follow, and since when each has waited for the disk.
+    waiting: VecDeque<(EventNumber, Message<Unit>, Time)>,
     next: EventNumber,
-    /// In the order in which they were left.
-    places: Vec<Place>,
+    /// The first event that each named master lacks.
+    places: BTreeMap<Label, EventNumber>,
     started: HashMap<Master, Transfer<Unit>>,
-}
-
-/// How far a connection had got when it ended.
-struct Place {
-    host: IpAddr,
-    unacknowledged: EventNumber,
-    left_at: Time,
-    claim: Claim,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Claim {
-    /// It waits for the next connection from its host.
-    Waiting,
-    /// A connection from its host has started since, which may have been another master's.
-    SpareUntil(Time),
-    /// A connection has started since that is known to be the same master's.
-    Taken,
+    unwritten: Vec<Entry>,
 }
 
 struct Transfer<Unit> {
-    host: IpAddr,
-    since: Time,
+    holder: Label,
     /// None once it has fallen too far behind. Its link then ends, so that it never misses an event unawares.
     queue: Option<Sender<Outgoing<Unit>>>,
     unacknowledged: EventNumber,
 }
 
 impl<Unit: Clone> Outbox<Unit> {
-    pub fn new(groups: Vec<Vec<IpAddr>>) -> Self {
-        Self { groups, kept: VecDeque::new(), next: 0, places: Vec::new(), started: HashMap::new() }
+    /// From what an earlier gateway wrote down.
+    pub fn new(
+        kept: VecDeque<(EventNumber, Message<Unit>)>,
+        places: BTreeMap<Label, EventNumber>,
+        next: EventNumber,
+    ) -> Self {
+        assert!(kept.len() < 2 * EVENTS_KEPT && places.values().all(|&place| place <= next));
+        let (waiting, started, unwritten) = Default::default();
+        Self { kept, waiting, next, places, started, unwritten }
     }
 
-    /// `loss` is sent first if events that this master is owed are no longer kept. Returns how many those are.
-    pub fn start(
-        &mut self,
-        now: Time,
-        master: Master,
-        queue: Sender<Outgoing<Unit>>,
-        loss: Vec<Unit>,
-    ) -> u64 {
-        let group = self.groups.iter().find(|group| group.contains(&master.address));
-        let host = group.map_or(master.address, |group| group[0]);
-        self.places.retain(|place| place.is_owed(now) || place.is_fresh(now));
-        let (owed, oldest) = (self.owed_to(now, host), self.oldest_kept());
-        let fresh = self.places.iter().filter(|place| place.is_fresh(now)).map(|place| place.unacknowledged);
-        let running = self.started.values().map(|other| other.unacknowledged);
-        let first = fresh.chain(running).map(|first| first.max(oldest)).fold(owed, EventNumber::min);
-        let claim = self.claim_after_successor(now, host);
-        let waiting =
-            self.places.iter_mut().filter(|place| place.host == host && place.claim == Claim::Waiting);
-        waiting.for_each(|place| place.claim = claim);
-
-        let mut transfer = Transfer { host, since: now, queue: Some(queue), unacknowledged: first };
+    /// `loss` is sent first if events that this master lacks are no longer kept. Returns how many those are.
+    pub fn start(&mut self, master: Master, queue: Sender<Outgoing<Unit>>, loss: Vec<Unit>) -> u64 {
+        let first = master.name.and_then(|name| self.places.get(&name)).copied().unwrap_or(0);
+        let mut transfer = Transfer { holder: master.holder, queue: Some(queue), unacknowledged: first };
+        let oldest = self.oldest_kept();
         if first < oldest {
-            // It has been told of the loss once it acknowledges the last of these.
-            let last = loss.len().saturating_sub(1);
-            for (place, unit) in loss.into_iter().enumerate() {
-                transfer.send(unit, (place == last).then_some(oldest - 1));
-            }
+            transfer.send(&Message { units: loss, holder: None }, Some(oldest - 1));
         }
-        for (number, unit) in (oldest..).zip(&self.kept).skip_while(|&(number, _)| number < first) {
-            transfer.send(unit.clone(), Some(number));
+        for (number, message) in self.kept.iter().skip_while(|&&(number, _)| number < first) {
+            transfer.send(message, Some(*number));
         }
         self.started.insert(master, transfer);
         oldest.saturating_sub(first)
     }
 
-    /// The first event that some master on this host lacks. One that is new lacks them all.
-    fn owed_to(&self, now: Time, host: IpAddr) -> EventNumber {
-        let left = self.places.iter().filter(|place| place.host == host && place.is_owed(now));
-        let running = self.started.values().filter(|transfer| transfer.host == host);
-        let firsts = left.map(|place| place.unacknowledged).chain(running.map(|it| it.unacknowledged));
-        firsts.min().unwrap_or(0)
-    }
-
-    /// What becomes of a place once another connection from its host has started.
-    fn claim_after_successor(&self, now: Time, host: IpAddr) -> Claim {
-        match self.groups.iter().any(|group| group.contains(&host)) {
-            true => Claim::Taken,
-            false => Claim::SpareUntil(now + SPARE_PLACE_LASTS),
-        }
-    }
-
-    pub fn end(&mut self, now: Time, master: Master) {
-        let Some(Transfer { host, since, unacknowledged, .. }) = self.started.remove(&master) else { return };
-        // A master may connect again before its dead connection has timed out.
-        let is_successor = |other: &Transfer<Unit>| {
-            other.host == host && since < other.since && now - other.since < TAKE_OVER_WITHIN
-        };
-        let claim = match self.started.values().any(is_successor) {
-            true => self.claim_after_successor(now, host),
-            false => Claim::Waiting,
-        };
-        if self.places.len() >= MAX_PLACES {
-            // A host that is forgotten is new, and so is owed everything.
-            let forgotten = self.places[0].host;
-            self.places.retain(|place| place.host != forgotten);
-        }
-        self.places.push(Place { host, unacknowledged, left_at: now, claim });
+    pub fn end(&mut self, master: Master) {
+        self.started.remove(&master);
     }
 
     pub fn acknowledged(&mut self, master: Master, event: EventNumber) {
-        if let Some(transfer) = self.started.get_mut(&master) {
-            transfer.unacknowledged = event + 1;
+        let Some(transfer) = self.started.get_mut(&master) else { return };
+        transfer.unacknowledged = event + 1;
+        let Some(name) = master.name else { return };
+        let place = self.places.entry(name).or_default();
+        if *place <= event {
+            *place = event + 1;
+            self.unwritten.push(Entry::Place(name, *place));
         }
     }
 
-    pub fn reply(&mut self, master: Master, unit: Unit) {
+    /// The first event that this connection may not have had.
+    pub fn first_unacknowledged(&self, master: Master) -> EventNumber {
+        self.started.get(&master).map_or(0, |transfer| transfer.unacknowledged)
+    }
+
+    pub fn reply(&mut self, master: Master, units: Vec<Unit>) {
         if let Some(transfer) = self.started.get_mut(&master) {
-            transfer.send(unit, None);
+            transfer.send(&Message { units, holder: None }, None);
         }
     }
 
-    pub fn event(&mut self, unit: Unit) {
-        self.started.values_mut().for_each(|transfer| transfer.send(unit.clone(), Some(self.next)));
-        self.kept.push_back(unit);
+    /// For what is no event, and is not kept. A quiet day's measurements would crowd out a trip.
+    pub fn broadcast(&mut self, message: &Message<Unit>) {
+        self.started.values_mut().for_each(|transfer| transfer.send(message, None));
+    }
+
+    pub fn event(&mut self, now: Time, event: Event, message: Message<Unit>) -> EventNumber {
+        let number = self.next;
         self.next += 1;
-        // In one step, so that a master which is dropped for them has room to catch up when it returns.
-        if self.kept.len() == 2 * EVENTS_KEPT {
-            self.kept.drain(..EVENTS_KEPT);
-            let oldest = self.oldest_kept();
-            let behind = self.started.values_mut().filter(|transfer| transfer.unacknowledged < oldest);
-            behind.for_each(|transfer| transfer.queue = None);
+        self.unwritten.push(Entry::Event(number, event));
+        self.waiting.push_back((number, message, now));
+        number
+    }
+
+    pub fn take_unwritten(&mut self) -> Vec<Entry> {
+        std::mem::take(&mut self.unwritten)
+    }
+
+    /// Sends the events before this one, for which the disk has done what it can.
+    pub fn release(&mut self, next: EventNumber) {
+        while let Some((number, message, _)) = self.waiting.pop_front_if(|(number, ..)| *number < next) {
+            self.started.values_mut().for_each(|transfer| transfer.send(&message, Some(number)));
+            self.kept.push_back((number, message));
+            // In one step, so that a master which is dropped for them has room to catch up when it returns.
+            if self.kept.len() == 2 * EVENTS_KEPT {
+                self.kept.drain(..EVENTS_KEPT);
+                let oldest = self.oldest_kept();
+                let behind = self.started.values_mut().filter(|transfer| transfer.unacknowledged < oldest);
+                behind.for_each(|transfer| transfer.queue = None);
+            }
+        }
+    }
+
+    pub fn release_overdue(&mut self, now: Time) {
+        let overdue = self.waiting.iter().take_while(|&&(.., since)| since + WAITS_FOR_DISK <= now);
+        if let Some(&(number, ..)) = overdue.last() {
+            self.release(number + 1);
         }
     }
 
     fn oldest_kept(&self) -> EventNumber {
-        self.next - self.kept.len() as u64
-    }
-
-    /// Measurements are not kept, or a quiet day's would crowd out a trip.
-    pub fn measurement(&mut self, unit: Unit) {
-        self.started.values_mut().for_each(|transfer| transfer.send(unit.clone(), None));
+        let numbers = self.kept.iter().map(|it| it.0).chain(self.waiting.iter().map(|it| it.0));
+        { numbers }.next().unwrap_or(self.next)
     }
 }
 
-impl Place {
-    /// To its own host.
-    fn is_owed(&self, now: Time) -> bool {
-        match self.claim {
-            Claim::Waiting => true,
-            Claim::SpareUntil(until) => now < until,
-            Claim::Taken => false,
+impl<Unit: Clone> Transfer<Unit> {
+    fn send(&mut self, message: &Message<Unit>, event: Option<EventNumber>) {
+        if message.holder.is_some_and(|holder| holder != self.holder) {
+            return;
         }
-    }
-
-    /// Any connection that starts now may be its standby. Once it is taken, its successor stands for it.
-    fn is_fresh(&self, now: Time) -> bool {
-        self.claim != Claim::Taken && now - self.left_at < TAKE_OVER_WITHIN
-    }
-}
-
-impl<Unit> Transfer<Unit> {
-    fn send(&mut self, unit: Unit, event: Option<EventNumber>) {
-        self.queue = self.queue.take().filter(|queue| queue.try_send(Outgoing { unit, event }).is_ok());
+        for (count, unit) in (1..).zip(&message.units) {
+            let outgoing =
+                Outgoing { unit: unit.clone(), event: event.filter(|_| count == message.units.len()) };
+            self.queue = self.queue.take().filter(|queue| queue.try_send(outgoing).is_ok());
+        }
     }
 }

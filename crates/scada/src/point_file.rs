@@ -38,7 +38,6 @@ impl PointFile {
     }
 
     fn parse(text: &str, numbering: &'static Numbering) -> Result<Self, InputError> {
-        let kinds = BTreeMap::from_iter(Kind::all().map(|kind| (kind.name(), kind)));
         let Table { separator, heading, columns, rows: records } = Table::parse(text, COLUMNS)?;
         let width = heading.last().map_or(0, StringRecord::len);
         let (mut rows, mut addresses, mut points) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
@@ -47,8 +46,9 @@ impl PointFile {
             let mut cells: Vec<String> = record.iter().map(String::from).collect();
             cells.resize(cells.len().max(width), String::new());
             let [address, own_type, _, kind, _, key, _] = columns.map(|column| cells[column].trim());
-            let kind = *kinds.get(kind).ok_or_else(|| {
-                let nearest = json::nearest(kind, kinds.keys().map(String::as_str)).unwrap_or_default();
+            let kind = Kind::named(kind).ok_or_else(|| {
+                let names = Vec::from_iter(Kind::all().map(Kind::name));
+                let nearest = json::nearest(kind, names.iter().map(String::as_str)).unwrap_or_default();
                 fail(format!("there is no `point` {kind:?}; the nearest is {nearest:?}"))
             })?;
             let is_its =

@@ -6,7 +6,7 @@ use crate::kind::{Kind, Point, Verb};
 use crate::point_file::PointFile;
 use crate::substation::Substation;
 use larkspur_grid::{InputError, Key};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -29,8 +29,9 @@ pub struct PointList {
     series: fn(Kind) -> Series,
     /// With those that are no longer served.
     listed: BTreeMap<(Series, u32), Point>,
-    /// Of those that are served.
+    /// The same, the other way round.
     addresses: BTreeMap<Point, u32>,
+    served: BTreeSet<Point>,
     ids: BTreeMap<Key, String>,
     /// While this is open, no other gateway changes the list.
     _in_use: File,
@@ -60,21 +61,20 @@ impl PointList {
         lock.lock_shared().map_err(locking())?;
         // Another gateway may have written it meanwhile, so only what stands in it now is served.
         let mut file = PointFile::read(path, numbering)?;
-        let addresses = file.list(&wanted).map_err(|error| error.in_file(path))?;
+        let served = file.list(&wanted).map_err(|error| error.in_file(path))?.into_keys().collect();
         if file.has_changed() {
             let cause = "is in use by a gateway that serves other points; stop that one, or give this one its own list";
             return Err(InputError::new("", cause).in_file(path).into());
         }
         let ids = wanted.iter().map(|&(id, _)| (Key::of(id), id.to_owned())).collect();
-        Ok(Self { series: numbering.series, listed: file.listed(), addresses, ids, _in_use: lock })
+        let listed = file.listed();
+        let addresses = listed.iter().map(|(&(_, address), &point)| (point, address)).collect();
+        Ok(Self { series: numbering.series, listed, addresses, served, ids, _in_use: lock })
     }
 
     /// The point that is served at this address, in the series that has this kind.
     pub fn at(&self, among: Kind, address: u32) -> Option<Point> {
-        self.listed
-            .get(&((self.series)(among), address))
-            .copied()
-            .filter(|point| self.addresses.contains_key(point))
+        self.listed.get(&((self.series)(among), address)).copied().filter(|&point| self.serves(point))
     }
 
     pub fn control(&self, address: u32) -> Option<Control> {
@@ -82,9 +82,13 @@ impl PointList {
         if let Kind::Control(verb) = kind { Some((of, verb)) } else { None }
     }
 
-    /// None unless it is served.
+    pub fn serves(&self, point: Point) -> bool {
+        self.served.contains(&point.as_listed())
+    }
+
+    /// A point that is no longer served keeps its address, for the events that still wait.
     pub fn address(&self, point: Point) -> Option<u32> {
-        self.addresses.get(&point).copied()
+        self.addresses.get(&point.as_listed()).copied()
     }
 
     /// Of a switch, section or source that is served.
@@ -94,7 +98,7 @@ impl PointList {
 
     /// Those that are served, in order of address.
     pub fn iter(&self) -> impl Iterator<Item = (u32, Point)> {
-        self.with_retired().filter(|(_, point)| self.addresses.contains_key(point))
+        self.with_retired().filter(|&(_, point)| self.serves(point))
     }
 
     /// A master may still show a point that has left the substation, so it must be told that this has no value.

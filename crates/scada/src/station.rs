@@ -1,21 +1,14 @@
 //! What the gateway needs of a protocol's application layer. None of it does I/O.
 
-use crate::commands::{Control, Instruction};
-use crate::database::Database;
+use crate::commands::{Control, Instruction, Rejection};
+use crate::database::{Change, Database};
+use crate::events::EventNumber;
 use crate::kind::Point;
-use crate::outbox::{EventNumber, Outgoing};
+use crate::masters::Master;
+use crate::outbox::Outgoing;
 use larkspur_mesh::Time;
 use larkspur_operator::watch::Moment;
-use std::net::IpAddr;
 use tokio::sync::mpsc::Sender;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Master {
-    /// Names its connection.
-    pub id: u64,
-    pub address: IpAddr,
-    pub may_command: bool,
-}
 
 pub trait Station {
     type Request;
@@ -25,17 +18,20 @@ pub trait Station {
     fn database(&mut self) -> &mut Database;
 
     /// Returns what the masters must be told.
-    fn set(&mut self, point: Point, code: Option<u32>, moment: Moment) -> Option<Self::Unit>;
+    fn set(&mut self, point: Point, code: Option<u32>, moment: Moment) -> Vec<Change>;
+
+    /// None for a point that the list doesn't have.
+    fn unit(&self, change: Change) -> Option<Self::Unit>;
 
     fn handle(&mut self, now: Time, from: Master, request: Self::Request) -> Response<Self::Unit>;
 
     /// What tells that a control's command is over, besides its outcome's point.
     fn termination(&mut self, control: Control, done: bool) -> Option<Self::Unit>;
 
-    /// What a connection needs before its first event.
-    fn opening(&mut self) -> Option<Self::Unit>;
+    /// What a connection needs before the events that have waited for it, and again after them.
+    fn opening(&mut self, master: Master) -> Option<Self::Unit>;
 
-    /// The first event, which says that the gateway has started afresh.
+    /// What tells that the gateway has started afresh.
     fn restart(&self) -> Self::Unit;
 
     /// What tells one master that it has missed events.
@@ -44,7 +40,25 @@ pub trait Station {
 
 pub struct Response<Unit> {
     pub replies: Vec<Unit>,
+    /// The request was a select of this, and was accepted.
+    pub selected: Option<Control>,
     pub order: Option<Instruction>,
+}
+
+impl<Unit> Response<Unit> {
+    pub fn of(replies: Vec<Unit>) -> Self {
+        Self { replies, selected: None, order: None }
+    }
+
+    /// To a select or an operate.
+    pub fn to_command(
+        reply: Unit,
+        control: Control,
+        verdict: Result<Option<Instruction>, Rejection>,
+    ) -> Self {
+        let selected = matches!(verdict, Ok(None)).then_some(control);
+        Self { replies: vec![reply], selected, order: verdict.ok().flatten() }
+    }
 }
 
 /// What a connection tells the gateway.
@@ -52,6 +66,7 @@ pub enum Notice<S: Station> {
     /// What is put in this queue is sent, until the transfer ends.
     Started(Sender<Outgoing<S::Unit>>),
     Ended,
+    /// It comes after every acknowledgement that the master sent before it, and before any that it sent later.
     Request(S::Request),
     Acknowledged(EventNumber),
 }
@@ -61,4 +76,17 @@ pub struct Terms<S: Station> {
     /// Room for the events that are kept, and an interrogation or two.
     pub queue_length: usize,
     pub notices: Sender<(Master, Notice<S>)>,
+}
+
+impl<S: Station> Terms<S> {
+    pub async fn tell(&self, master: Master, notice: Notice<S>) {
+        // It fails only when the gateway itself is ending.
+        let _ = self.notices.send((master, notice)).await;
+    }
+}
+
+impl<S: Station> Clone for Terms<S> {
+    fn clone(&self) -> Self {
+        Self { queue_length: self.queue_length, notices: self.notices.clone() }
+    }
 }

@@ -65,7 +65,7 @@ impl Substation {
         watched.push((&self.source, watch::Kind::EventsLost));
         // The basic points come first, so a master that maps only those has one unbroken range.
         watched.sort_by_key(|&(_, kind)| kind > watch::Kind::Refusal);
-        [
+        let mut points = [
             watched.into_iter().map(|(id, kind)| (id, kind.into())).collect(),
             self.conditions().into_iter().map(|(id, _, kind)| (id, Kind::Condition(kind))).collect(),
             each(&sections, &[Kind::OwnTag]),
@@ -73,7 +73,13 @@ impl Substation {
             each(&breakers, &Verb::OF_BREAKER.map(Kind::Control)),
             each(&sections, &Verb::OF_SECTION.map(Kind::Control)),
         ]
-        .concat()
+        .concat();
+        let outcomes = Vec::from_iter(points.iter().filter_map(|&(id, kind)| match kind {
+            Kind::Control(verb) => Some((id, Kind::Outcome(verb))),
+            _ => None,
+        }));
+        points.extend(outcomes);
+        points
     }
 
     /// Those of one subject are together.

@@ -5,18 +5,23 @@ Usage: c104_master.py LARKSPUR GRID, where GRID is examples/two-feeders.grid.jso
 
 import csv
 import json
+import select
 import signal
+import socket
+import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
 
 import c104
+from wiring import make_certificates, revoke
 
 LARKSPUR, GRID = sys.argv[1:]
 DOUBLE_COMMANDS = (46, 59)
@@ -33,7 +38,14 @@ ALARMS = ("sensor_failed", "reclose_blocked", "battery_low")
 OF_EVERY_SWITCH = ("silent", "switch_stuck", "reclose_alarm")
 OF_SECTION = ("live", "faulted", "tagged", "own_tag", "line_open", "advice", "suspect")
 OF_SOME = (("T", "parallel"), ("T", "loop"), ("BN", "not_ready"), ("North", "source_off"), ("North", "events_lost"))
+CONTROLS = (
+    *((switch, verb) for switch in ("BN", "N1", "T") for verb in ("command", "release")),
+    *(("BN", verb) for verb in ("automation", "advise", "approve", "normalize")),
+    *((section, verb) for section in ("n1", "n2") for verb in ("tag", "repaired")),
+)
+OUTCOMES = {"done": 2, "refused": 3}
 TYPES = {
+    **{f"{verb}_outcome": (c104.Type.M_ME_NB_1, c104.Type.M_ME_TE_1) for _, verb in CONTROLS},
     "position": (c104.Type.M_DP_NA_1, c104.Type.M_DP_TB_1),
     "refusal": (c104.Type.M_ME_NB_1, c104.Type.M_ME_TE_1),
     "current": (c104.Type.M_ME_NC_1, c104.Type.M_ME_TF_1),
@@ -148,7 +160,7 @@ class Master:
         self.reports.append(Report(name, message.type, message.cot, value if valid else None, info.recorded_at))
 
     def interrogate(self) -> dict[Name, Value | None]:
-        """Every point's value, each given once and with no time tag."""
+        """Every point's value but the commands' outcomes. Each is given once, and with no time tag."""
         start = len(self.reports)
 
         def answers() -> list[Report]:
@@ -158,7 +170,7 @@ class Master:
         expect("an interrogation gives every point", lambda: len(answers()) >= len(self.names))
         assert sorted(report.name for report in answers()) == sorted(self.names.values())
         assert all(report.type == TYPES[report.name[1]][0] for report in answers()), answers()
-        return {report.name: report.value for report in answers()}
+        return {report.name: report.value for report in answers() if not report.name[1].endswith("_outcome")}
 
     def expect(self, of: str, kind: str, value: Value | None) -> datetime:
         """Waits until the point's newest event has this value, and returns that event's time tag."""
@@ -197,17 +209,41 @@ class Master:
         point.transmit(cause=c104.Cot.ACTIVATION)
         expect(f"the command to {switch} ends", lambda: bool(self.endings))
         print(f"it is {self.endings[0]}")
+        if self.endings[0] in OUTCOMES:
+            self.expect(switch, f"{verb}_outcome", OUTCOMES[self.endings[0]])
         return self.endings[0]
 
 
+def tunnel(port: int, tls: ssl.SSLContext) -> int:
+    """Carries one connection to that port through OpenSSL. c104 2.2.1's own TLS fails for want of a host name."""
+    door = socket.create_server(("127.0.0.1", 0))
+    far = tls.wrap_socket(socket.create_connection(("127.0.0.1", port)), server_hostname="station")
+    far.setblocking(False)
+
+    def carry() -> None:
+        with door, door.accept()[0] as near, far, suppress(OSError):
+            while ready := select.select([near, far], [], [])[0]:
+                source, sink = (near, far) if near in ready else (far, near)
+                with suppress(ssl.SSLWantReadError):
+                    if not (data := source.recv(65536)):
+                        return
+                    sink.sendall(data)
+
+    threading.Thread(target=carry, daemon=True).start()
+    return int(door.getsockname()[1])
+
+
 @contextmanager
-def gateway(cluster: Path, *options: str, time_tags: bool = False) -> Iterator[Master]:
+def gateway(cluster: Path, *options: str, time_tags: bool = False, tls: ssl.SSLContext | None = None) -> Iterator[Master]:
+    """Each begins with no events."""
     points = cluster / "points.csv"
+    points.with_suffix(".csv.events").unlink(missing_ok=True)
     command = [LARKSPUR, "gateway", str(cluster), "North", "--points", str(points), "--listen", "127.0.0.1:0"]
     with subprocess.Popen([*command, *options], stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout
-            master = Master(process, int(process.stdout.readline().rsplit(":", 1)[1]), points, time_tags=time_tags)
+            port = int(process.stdout.readline().rsplit(":", 1)[1])
+            master = Master(process, tunnel(port, tls) if tls else port, points, time_tags=time_tags)
             try:
                 yield master
             finally:
@@ -370,6 +406,22 @@ def a_refusal_to_restore_is_served(master: Master, cluster: Path) -> None:
     master.expect("n2", "refusal", NO_PATH)
 
 
+def a_certificate_gives_the_right_to_command_until_it_is_revoked(cluster: Path, folder: Path) -> None:
+    make_certificates(folder)
+    revoke(folder)
+    tls = ssl.create_default_context(cafile=folder / "authority.pem")
+    tls.load_cert_chain(folder / "master.pem", folder / "master.key")
+    options = ["--tls", *(str(folder / it) for it in ("authority.pem", "station.pem", "station.key"))]
+    options += ["--revoked", str(folder / "revoked.pem"), "--master", f"East={folder / 'master.pem'}"]
+    with gateway(cluster, *options, "--commands-from", "East", tls=tls) as master:
+        master.expect_normal()
+        assert master.command("T", OPEN) == "done"
+        larkspur("ask", cluster, "release", "T")
+        master.expect_normal()
+        revoke(folder, "master")
+        expect("the master is dropped", lambda: not master.connection.is_connected)
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         cluster = Path(scratch) / "cluster"
@@ -377,6 +429,7 @@ def main() -> None:
         try:
             with gateway(cluster) as master:
                 it_serves_and_takes_no_command_by_default(master)
+            a_certificate_gives_the_right_to_command_until_it_is_revoked(cluster, Path(scratch))
             with gateway(cluster, "--commands-from", "127.0.0.1", time_tags=True) as master:
                 commands_need_a_selection_and_pass_the_interlock(master, cluster)
                 a_dead_controllers_points_are_invalid(master, cluster)

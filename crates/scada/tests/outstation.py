@@ -19,9 +19,9 @@ from makes import MAKES
 from modbus_relay import BATTERY_LOW
 from scada_master import COMM_LOST, PATIENCE_S, Master, Name, Report, read_points
 from site_under_test import Site, eventually
-from wiring import Traffic, decode, frames, make_certificates
+from wiring import Traffic, decode, frames, make_certificates, revoke
 
-UNDER_WAY, DONE, NOT_CONFIRMED = 1, 2, 3
+UNDER_WAY, DONE, REFUSED, UNKNOWN = 1, 2, 3, 4
 OPERATE, RESPONSE, FUNCTION_AT, NO_SELECT = 4, 129, 12, 2
 # Each alarm of `ask status`, by its point.
 ALARMS = {it: it for it in ("parallel", "loop", "line_open", "sensor_failed", "switch_stuck", "battery_low", "source_off")}
@@ -159,8 +159,8 @@ async def a_fault_is_worked_to_its_end(room: Room) -> None:
     assert {tag["holder"] for tag in (await site.ask("tags"))["tags"]} == {"SCADA", "Crew7"}
     assert await room.order(master, "n1", "tag", "off") == DONE
     await room.shows(master, "n1", own_tag=0, tagged=1)
-    assert await room.order(master, "n1", "tag", "off") == NOT_CONFIRMED
-    assert await room.order(master, "BN", "command", "close") == NOT_CONFIRMED
+    assert await room.order(master, "n1", "tag", "off") == REFUSED
+    assert await room.order(master, "BN", "command", "close") == REFUSED
     assert {tag["holder"] for tag in (await site.ask("tags"))["tags"]} == {"Crew7"}
     room.at_relays("repair n1")
     assert await site.order("untag n1 --holder Crew7") == "done"
@@ -186,7 +186,7 @@ async def a_command_needs_a_right_and_a_select_and_acts_once(room: Room) -> None
     assert await room.order(master, "N1", "command", "trip", select=False) == "NOT_SUPPORTED"
     for of, verb, code in ("N1", "command", "pulse"), ("n1", "tag", "pulse"), ("n1", "repaired", "off"):
         assert await room.order(master, of, verb, code) == "NOT_SUPPORTED"
-    assert await room.order(master, "T", "command", "close") == NOT_CONFIRMED
+    assert await room.order(master, "T", "command", "close") == REFUSED
     assert await room.order(master, "N1", "command", "trip") == DONE
     assert master.values["N1", "open"] == master.values["N1", "held"] == 1
     assert await room.site.order("close N1") == "done"
@@ -252,7 +252,7 @@ async def the_alarms_are_those_of_status_and_unknown_without_a_witness(room: Roo
 
 
 async def a_master_that_was_away_gets_every_event_in_order(room: Room, poll_ms: int | None = 100) -> None:
-    room.start_gateway(*([] if poll_ms else ["--unsolicited-to", "127.0.0.2=102"]))
+    room.start_gateway("--master", "Away=127.0.0.2", *([] if poll_ms else ["--unsolicited-to", "127.0.0.2=102"]))
     (present, _), (away, tap) = await room.connect(1), await room.connect(2, poll_ms)
     assert await room.order(present, "N1", "command", "trip") == "NOT_AUTHORIZED"
     assert away.indications == {"DEVICE_RESTART"}
@@ -266,8 +266,8 @@ async def a_master_that_was_away_gets_every_event_in_order(room: Room, poll_ms: 
     tap.cut()
     room.at_relays("battery-good T")
     await room.shows(present, "T", battery_low=0)
-    # Another client on its address confirms them all.
-    await room.connect(2)
+    # Another client confirms them all.
+    await room.connect(3)
     tap.is_up = True
 
     def story(master: Master) -> list[Report]:
@@ -287,6 +287,59 @@ async def a_master_that_was_away_gets_every_event_in_order(room: Room, poll_ms: 
 
 async def so_does_one_that_never_polls(room: Room) -> None:
     await a_master_that_was_away_gets_every_event_in_order(room, None)
+
+
+async def events_outlast_the_gateway_and_never_pass_for_the_present(room: Room) -> None:
+    room.start_gateway("--master", "Away=127.0.0.2")
+    (present, _), (away, tap) = await room.connect(1), await room.connect(2)
+    tap.cut()
+    room.at_relays("battery-low T")
+    await room.shows(present, "T", battery_low=1)
+    assert await room.site.order("open N1") == "done"
+    await room.shows(present, "N1", open=1)
+    opened = next(it for it in present.events if it.name == ("N1", "open") and it.value)
+    room.stop_gateway()
+    room.at_relays("battery-good T")
+
+    async def is_battery_good() -> bool:
+        return all(it["kind"] != "battery_low" for it in (await room.site.ask("status"))["conditions"])
+
+    await eventually(is_battery_good, "the battery stayed low")
+    await room.site.nodes["N1"].stop()
+    away.statics.clear()
+    room.start_gateway("--master", "Away=127.0.0.2")
+    tap.is_up = True
+    await room.site.until(lambda: opened in away.events, "it is told of the opening, with the same stamp")
+    await room.shows(away, "N1", silent=1, open=None)
+    assert {it.value for it in away.statics if it.name == ("N1", "open")} == {None}
+    told = [(it.value, it.is_timed) for it in away.events if it.name == ("T", "battery_low")]
+    assert told[-2:] == [(1, True), (0, False)], told
+
+
+async def each_master_has_its_own_tag(room: Room) -> None:
+    rights = [word for host in range(1, 5) for word in ("--commands-from", f"127.0.0.{host}")]
+    room.start_gateway("--master", "East=127.0.0.1", "--master", "West=127.0.0.2", *rights)
+    (east, _), (west, _), (nameless, _) = [await room.connect(host) for host in (1, 2, 3)]
+    assert await room.order(east, "n2", "tag", "on") == DONE
+    await room.shows(east, "n2", tagged=1, own_tag=1)
+    await room.shows(west, "n2", tagged=1, own_tag=0)
+    assert await room.order(west, "n2", "tag", "off") == REFUSED
+    assert await room.order(west, "n2", "tag", "on") == DONE
+    assert await room.order(east, "n2", "tag", "off") == DONE
+    await room.shows(east, "n2", tagged=1, own_tag=0)
+    await room.shows(west, "n2", tagged=1, own_tag=1)
+    assert {tag["holder"] for tag in (await room.site.ask("tags"))["tags"]} == {"West"}
+    # It would share a holder with the fourth.
+    assert await room.order(nameless, "n2", "tag", "on") == "NOT_AUTHORIZED"
+    assert await room.order(west, "N1", "command", "trip") == DONE
+    assert "SCADA West" in json.dumps(await room.site.ask("log N1"))
+
+
+async def a_command_to_a_controller_that_dies_has_an_unknown_outcome(room: Room) -> None:
+    room.start_gateway("--commands-from", "127.0.0.1", "--poll-ms", "60000")
+    master, _ = await room.connect()
+    await room.site.nodes["N1"].stop()
+    assert await room.order(master, "N1", "command", "trip") == UNKNOWN
 
 
 async def numbers_stay_put_over_a_push_and_a_bypass(room: Room) -> None:
@@ -329,17 +382,24 @@ async def numbers_stay_put_over_a_push_and_a_bypass(room: Room) -> None:
 
 async def with_tls_a_certificate_gives_the_right_to_command(room: Room) -> None:
     make_certificates(room.site.folder)
+    revoke(room.site.folder)
 
     def files(name: str) -> tuple[str, ...]:
         return tuple(str(room.site.folder / it) for it in ("authority.pem", f"{name}.pem", f"{name}.key"))
 
-    room.start_gateway("--tls", *files("station"), "--commands-from-certificate", "master.pem")
+    room.start_gateway("--tls", *files("station"), "--commands-from-certificate", "master.pem", "--revoked", "revoked.pem")
     plain, _ = await room.call(1, 100, ())
-    (master, _), (other, _) = await room.connect(tls=files("master")), await room.connect(tls=files("station"))
+    (master, tap), (other, _) = await room.connect(tls=files("master")), await room.connect(tls=files("station"))
     assert await room.order(other, "N1", "command", "trip") == "NOT_AUTHORIZED"
     assert await room.order(master, "N1", "command", "trip") == DONE
     await room.site.until(lambda: "TLS handshake" in room.log.read_text(), "plain text is turned away")
     assert not plain.values
+    revoke(room.site.folder, "master")
+    await room.site.until(lambda: "Revoked" in room.log.read_text(), "it is dropped, and turned away when it calls again")
+    assert await room.site.order("close N1") == "done"
+    await room.shows(other, "N1", closed=1)
+    assert master.values["N1", "closed"] == 0
+    tap.cut()
     room.traffic.clear()
 
 
@@ -352,6 +412,9 @@ CASES = {
         a_command_needs_a_right_and_a_select_and_acts_once,
         a_master_that_was_away_gets_every_event_in_order,
         so_does_one_that_never_polls,
+        events_outlast_the_gateway_and_never_pass_for_the_present,
+        each_master_has_its_own_tag,
+        a_command_to_a_controller_that_dies_has_an_unknown_outcome,
         with_tls_a_certificate_gives_the_right_to_command,
     )
 }

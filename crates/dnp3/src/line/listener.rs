@@ -1,10 +1,11 @@
-//! Taking masters' connections.
+//! Taking masters' connections, for any protocol.
 
-use super::{Error, Line, TlsServer, in_time};
+use super::{Error, Stream, TlsServer, in_time};
 use socket2::{SockRef, TcpKeepalive};
 use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::rustls::pki_types::CertificateDer;
 
 /// An outstation may have nothing to send for days, so only this finds that a master's host has vanished.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
@@ -38,8 +39,15 @@ pub struct Incoming {
 #[derive(Clone, Debug)]
 pub struct Caller {
     pub address: SocketAddr,
-    /// The one that it proved to be its own, in DER.
-    pub certificate: Option<Vec<u8>>,
+    /// The certificate that it proved to be its own, and then any that link it to its authority.
+    pub(super) chain: Vec<CertificateDer<'static>>,
+}
+
+impl Caller {
+    /// In DER. None without TLS.
+    pub fn certificate(&self) -> Option<Vec<u8>> {
+        self.chain.first().map(|der| der.to_vec())
+    }
 }
 
 impl Listener {
@@ -60,6 +68,15 @@ impl Listener {
         self.address
     }
 
+    pub fn tls(&self) -> Option<&TlsServer> {
+        self.tls.as_ref()
+    }
+
+    /// See [`TlsServer::read_revocations`].
+    pub fn read_revocations(&mut self) -> Result<bool, Error> {
+        self.tls.as_mut().map_or(Ok(false), TlsServer::read_revocations)
+    }
+
     pub async fn accept(&self) -> Result<Incoming, Error> {
         let accepted = self.socket.accept().await;
         let (stream, address) = accepted.map_err(|cause| Error::Listen { address: self.address, cause })?;
@@ -68,17 +85,16 @@ impl Listener {
 }
 
 impl Incoming {
-    pub async fn finish(self) -> Result<(Line, Caller), Error> {
+    pub async fn finish(self) -> Result<(Box<dyn Stream>, Caller), Error> {
         let Incoming { address, stream, tls } = self;
         stream.set_nodelay(true)?;
         let socket = SockRef::from(&stream);
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY))?;
         socket.set_tcp_user_timeout(Some(GONE_AFTER))?;
-        let Some(tls) = tls else { return Ok((Line::over(stream), Caller { address, certificate: None })) };
+        let Some(tls) = tls else { return Ok((Box::new(stream), Caller { address, chain: Vec::new() })) };
         let stream =
             in_time(tls.accept(stream)).await.map_err(|cause| Error::Handshake { address, cause })?;
-        let certificate =
-            stream.get_ref().1.peer_certificates().and_then(<[_]>::first).map(|der| der.to_vec());
-        Ok((Line::over(stream), Caller { address, certificate }))
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        Ok((Box::new(stream), Caller { address, chain }))
     }
 }

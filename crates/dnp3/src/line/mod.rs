@@ -67,7 +67,8 @@ pub enum SerialParity {
     Odd,
 }
 
-trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+/// Carries bytes both ways.
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
 pub struct Line {

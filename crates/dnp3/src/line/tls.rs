@@ -1,14 +1,17 @@
 //! TLS 1.2 or 1.3, with a certificate at both ends.
 
-use super::Error;
+use super::{Caller, Error};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
+use tokio_rustls::rustls::pki_types::{
+    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
+};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{Accept, Connect, TlsAcceptor, TlsConnector};
 
@@ -32,7 +35,13 @@ pub struct TlsClient {
 }
 
 #[derive(Clone)]
-pub struct TlsServer(TlsAcceptor);
+pub struct TlsServer {
+    acceptor: TlsAcceptor,
+    verifier: Arc<dyn ClientCertVerifier>,
+    files: TlsFiles,
+    /// The file of revocations, and what it had when it was last read.
+    revocations: Option<Arc<(PathBuf, Option<Vec<u8>>)>>,
+}
 
 impl TlsClient {
     /// The outstation's certificate must have `name` among its subject alternative names.
@@ -53,21 +62,66 @@ impl TlsClient {
 }
 
 impl TlsServer {
-    pub fn new(files: &TlsFiles) -> Result<TlsServer, Error> {
+    /// `revocations` has the authorities' lists of revoked certificates, in PEM or, if there is one, in DER. A peer
+    /// whose authority has no list there is not trusted.
+    pub fn new(files: &TlsFiles, revocations: Option<&Path>) -> Result<TlsServer, Error> {
+        let revocations = revocations.map(|path| (path.to_owned(), std::fs::read(path).ok()));
+        TlsServer::with(files, revocations)
+    }
+
+    fn with(files: &TlsFiles, revocations: Option<(PathBuf, Option<Vec<u8>>)>) -> Result<TlsServer, Error> {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(files.roots()?.into(), provider.clone());
+        let verifier = match &revocations {
+            Some((path, None)) => return Err(in_file(path)("it can't be read")),
+            Some((path, Some(bytes))) => {
+                let lists = revocation_lists(bytes).map_err(in_file(path))?;
+                verifier.with_crls(lists).build().map_err(in_file(path))?
+            }
+            None => verifier.build().map_err(in_file(&files.trusted))?,
+        };
         let config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect(HAS_VERSIONS)
-            .with_client_cert_verifier(verifier.build().map_err(in_file(&files.trusted))?)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(certificates(&files.certificate)?, files.private_key()?)
             .map_err(in_file(&files.key))?;
-        Ok(TlsServer(Arc::new(config).into()))
+        Ok(TlsServer {
+            acceptor: Arc::new(config).into(),
+            verifier,
+            files: files.clone(),
+            revocations: revocations.map(Arc::new),
+        })
+    }
+
+    /// Whether the file of revocations has changed, and is now in force. If it can't be used, the last one stays in
+    /// force, and the error is given once.
+    pub fn read_revocations(&mut self) -> Result<bool, Error> {
+        let Some((path, last)) = self.revocations.as_deref() else { return Ok(false) };
+        let read = (path.clone(), std::fs::read(path).ok());
+        if read.1 == *last {
+            return Ok(false);
+        }
+        self.revocations = Some(Arc::new(read.clone()));
+        *self = TlsServer::with(&self.files, Some(read))?;
+        Ok(true)
+    }
+
+    /// Whether a handshake now would take this caller's certificate.
+    pub fn trusts(&self, caller: &Caller) -> bool {
+        let verify = |(own, links)| self.verifier.verify_client_cert(own, links, UnixTime::now()).is_ok();
+        caller.chain.split_first().is_some_and(verify)
     }
 
     pub(super) fn accept(&self, stream: TcpStream) -> Accept<TcpStream> {
-        self.0.accept(stream)
+        self.acceptor.accept(stream)
     }
+}
+
+/// There is at least one, since a verifier with none checks nothing.
+fn revocation_lists(bytes: &[u8]) -> Result<Vec<CertificateRevocationListDer<'static>>, pem::Error> {
+    let lists = CertificateRevocationListDer::pem_slice_iter(bytes).collect::<Result<Vec<_>, _>>()?;
+    Ok(if lists.is_empty() { vec![bytes.to_vec().into()] } else { lists })
 }
 
 impl TlsFiles {

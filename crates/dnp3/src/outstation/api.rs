@@ -102,7 +102,17 @@ pub enum Stage {
 /// Ties an answer to its command.
 #[derive(Debug)]
 #[must_use = "the master waits for the answer"]
-pub struct Ticket(pub(super) u64);
+pub struct Ticket {
+    pub(super) number: u64,
+    pub(super) first_unconfirmed: [u64; 3],
+}
+
+impl Ticket {
+    /// When it sent the command, the master had confirmed this class's events before this one.
+    pub fn first_unconfirmed(&self, class: Class) -> u64 {
+        self.first_unconfirmed[class as usize]
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {

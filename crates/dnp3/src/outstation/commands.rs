@@ -3,7 +3,7 @@
 use super::request::{Controls, Request};
 use super::{Command, Output, Outstation, Refusal, Rights, Stage, Ticket};
 use crate::wire::Sequence;
-use crate::{Action, Iin, Kind, PointId, Status, Time};
+use crate::{Action, Class, Iin, Kind, PointId, Status, Time};
 
 /// A select that was accepted.
 pub(super) struct Selected {
@@ -24,7 +24,9 @@ impl Outstation {
     /// Answers a command. If the master has moved on meanwhile, nothing is sent and nothing is selected.
     pub fn answer(&mut self, ticket: Ticket, status: Status) {
         let Some(session) = &mut self.session else { return };
-        let Some(judging) = session.judging.take_if(|judging| judging.ticket == ticket.0) else { return };
+        let Some(judging) = session.judging.take_if(|judging| judging.ticket == ticket.number) else {
+            return;
+        };
         let Judging { request, controls, heard_at, .. } = judging;
         if request.stage() == Some(Stage::Select) && status == Status::SUCCESS {
             session.selected = Some(Selected {
@@ -53,10 +55,11 @@ impl Outstation {
             Ok(action) => {
                 let ticket = self.next_ticket;
                 self.next_ticket += 1;
+                let first_unconfirmed = Class::ALL.map(|class| self.first_unconfirmed(class));
                 self.session().judging = Some(Judging { ticket, request, controls, heard_at: now });
                 self.outputs.push_back(Output::Command(
                     Command { stage, index: control.index, action },
-                    Ticket(ticket),
+                    Ticket { number: ticket, first_unconfirmed },
                 ));
             }
             Err(status) => {

@@ -81,10 +81,16 @@ impl Database {
         }
     }
 
-    pub fn record(&mut self, measurement: Measurement, is_timed: bool) -> Result<u64, NoSuchPoint> {
+    /// Returns the point's place among the entries.
+    pub fn set(&mut self, measurement: Measurement) -> Result<usize, NoSuchPoint> {
         let place = self.place_of(measurement.point()).ok_or(NoSuchPoint(measurement.point()))?;
-        let (entry, number) = (&mut self.entries[place], self.next_number);
-        entry.present = measurement;
+        self.entries[place].present = measurement;
+        Ok(place)
+    }
+
+    pub fn record(&mut self, measurement: Measurement, is_timed: bool) -> Result<u64, NoSuchPoint> {
+        let place = self.set(measurement)?;
+        let (entry, number) = (&self.entries[place], self.next_number);
         self.next_number += 1;
         let Some(class) = entry.class else { return Ok(number) };
         let queue = &mut self.queues[class as usize];
@@ -100,8 +106,8 @@ impl Database {
         Ok(number)
     }
 
-    pub fn is_through(&self, class: Class, number: u64) -> bool {
-        self.queues[class as usize].front().is_none_or(|oldest| oldest.id.number > number)
+    pub fn first_unconfirmed(&self, class: Class) -> u64 {
+        self.queues[class as usize].front().map_or(self.next_number, |oldest| oldest.id.number)
     }
 
     pub fn count_loss(&mut self) {

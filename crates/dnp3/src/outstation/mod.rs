@@ -117,9 +117,14 @@ impl Outstation {
         self.database.record(event, is_timed)
     }
 
-    /// Whether this event has left its queue, and all before it.
-    pub fn is_through(&self, class: Class, number: u64) -> bool {
-        self.database.is_through(class, number)
+    /// Sets a point, and queues no event.
+    pub fn set(&mut self, index: u16, value: Value, flags: Flags) -> Result<(), NoSuchPoint> {
+        self.database.set(Measurement { index, value, flags, stamp: None }).map(drop)
+    }
+
+    /// Every event of this class with a lower number has left its queue.
+    pub fn first_unconfirmed(&self, class: Class) -> u64 {
+        self.database.first_unconfirmed(class)
     }
 
     /// The restart bit. It starts set, until the master clears it.

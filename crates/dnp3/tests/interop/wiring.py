@@ -74,6 +74,17 @@ def make_certificates(folder: Path) -> None:
         make(name, "-CA", "authority.pem", "-CAkey", "authority.key", *extensions)
 
 
+def revoke(folder: Path, *names: str) -> None:
+    """Writes the authority's list, as revoked.pem."""
+    (folder / "index.txt").write_text("")
+    settings = "[ca]", "default_ca=own", "[own]", "database=index.txt", "default_md=sha256", "crlnumber=number.txt"
+    (folder / "authority.cnf").write_text("\n".join([*settings, "default_crl_days=1"]))
+    (folder / "number.txt").write_text("01")
+    authority = ["openssl", "ca", "-config", "authority.cnf", "-cert", "authority.pem", "-keyfile", "authority.key"]
+    for more in [*(["-revoke", f"{name}.pem"] for name in names), ["-gencrl", "-out", "revoked.pem"]]:
+        subprocess.run([*authority, *more], cwd=folder, check=True, capture_output=True)
+
+
 def carry(master: int, station: int, stop: int, traffic: Traffic) -> None:
     with suppress(OSError):
         while stop not in (ready := select.select([master, station, stop], [], [])[0]):

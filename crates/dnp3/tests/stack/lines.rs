@@ -23,8 +23,9 @@ fn files(folder: &Path, own: &str, peer: &str) -> TlsFiles {
 async fn read_through(protection: Protection, tls: Option<TlsClient>) -> Result<Option<Vec<u8>>, Error> {
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), protection).await?;
     let accepting = async { listener.accept().await?.finish().await };
-    let ((mut far, caller), mut near) =
+    let ((far, caller), mut near) =
         tokio::try_join!(accepting, Line::connect(listener.address(), tls.as_ref()))?;
+    let mut far = Line::over(far);
     let point = Point::new(0, Value::Counter(42), Flags::ONLINE, None);
     let mut outstation = Outstation::new(outstation::Config::new(addresses()), [point]).unwrap();
     let mut master = Master::new(master::Config::new(addresses()), &[]);
@@ -42,7 +43,7 @@ async fn read_through(protection: Protection, tls: Option<TlsClient>) -> Result<
             if let master::Output::Report(report, receipt) = output {
                 if report.ends_integrity {
                     assert_eq!(report.values[0].value, point.value);
-                    return Ok(caller.certificate);
+                    return Ok(caller.certificate());
                 }
                 master.saved(clock(), receipt);
             }
@@ -61,7 +62,7 @@ async fn plain_text_is_served_only_on_loopback() {
 async fn tls_needs_a_trusted_certificate_at_both_ends_and_the_right_name() {
     let folder = tempfile::tempdir().unwrap();
     let [masters, ..] = ["master", "station", "stranger"].map(|name| certify(folder.path(), name));
-    let server = |own| Protection::Tls(TlsServer::new(&files(folder.path(), own, "master")).unwrap());
+    let server = |own| Protection::Tls(TlsServer::new(&files(folder.path(), own, "master"), None).unwrap());
     let client = |own, name| Some(TlsClient::new(&files(folder.path(), own, "station"), name).unwrap());
     assert_eq!(read_through(server("station"), client("master", "station")).await.unwrap(), Some(masters));
     for (server, client) in [
@@ -83,7 +84,9 @@ fn a_bad_certificate_or_key_is_named() {
         (TlsFiles { trusted: file("master.key"), ..sound.clone() }, "master.key"),
         (TlsFiles { certificate: file("missing"), ..sound.clone() }, "missing"),
     ] {
-        assert!(matches!(TlsServer::new(&files), Err(Error::Credentials { path, .. }) if path == file(bad)));
+        assert!(
+            matches!(TlsServer::new(&files, None), Err(Error::Credentials { path, .. }) if path == file(bad))
+        );
     }
 }
 

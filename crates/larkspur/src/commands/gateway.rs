@@ -1,10 +1,10 @@
 use crate::output::print_line;
-use larkspur_dnp3::line::{Protection, TlsFiles, TlsServer, read_certificate};
+use larkspur_dnp3::line::{self, Protection, TlsFiles, TlsServer, read_certificate};
 use larkspur_grid::Label;
-use larkspur_scada::{Gateway, Identity, Protocol, Settings, Timers};
-use miette::{IntoDiagnostic, ensure};
-use std::net::{AddrParseError, IpAddr, SocketAddr};
-use std::path::PathBuf;
+use larkspur_scada::{Commander, Gateway, Identity, Masters, NamedMaster, Protocol, Settings, Timers};
+use miette::{IntoDiagnostic, WrapErr, bail, ensure};
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -20,23 +20,27 @@ pub struct Args {
     /// What the masters speak
     #[arg(long, value_enum, default_value_t = Spoken::Iec104)]
     protocol: Spoken,
-    /// The TCP address for masters to connect to [default: 127.0.0.1, with port 2404, or 20000 for DNP3, or 19999 with TLS]
+    /// The TCP address for masters to connect to [default: 127.0.0.1, with port 2404, or 19998 with TLS; for DNP3 20000, or 19999 with TLS]
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
-    /// The holder of the tags that masters hang. They can lift no other's
+    /// The file that keeps the events until the masters have had them [default: the point list's name and .events]
+    #[arg(long, value_name = "FILE")]
+    events: Option<PathBuf>,
+    /// Name a master, by the IP addresses or certificate files that only it and its standbys use. It is then sent each
+    /// event once, and hangs tags in that name. May be repeated
+    #[arg(long, alias = "same-master", value_name = "NAME=WHO,WHO")]
+    master: Vec<String>,
+    /// The holder of the tags that a master with no name hangs. It can lift no other's
     #[arg(long, default_value = "SCADA", value_name = "NAME")]
     tag_holder: Label,
-    /// Take select-before-operate commands from the master at this address. May be repeated
-    #[arg(long, value_name = "IP")]
-    commands_from: Vec<IpAddr>,
-    // It spares a master the repeats after a reconnection or a changeover. It is off because a wrong list lets another
-    // client take a master's events. Turn it on once the masters' addresses are fixed. See journal/events-that-wait.md.
-    /// Addresses that one master and its standbys use, and no other client. It is then sent fewer events twice. May be repeated
-    #[arg(long, value_name = "IP,IP", value_parser = addresses)]
-    same_master: Vec<Addresses>,
+    /// Take select-before-operate commands from the master with this name, or at this IP address. May be repeated
+    #[arg(long, value_name = "WHO")]
+    commands_from: Vec<String>,
     /// How often each controller is asked
     #[arg(long, default_value_t = 1000, value_name = "MS", value_parser = clap::value_parser!(u64).range(50..=60_000))]
     poll_ms: u64,
+    #[command(flatten)]
+    security: Security,
     #[command(flatten)]
     iec104: Iec104,
     #[command(flatten)]
@@ -78,9 +82,17 @@ struct Dnp3 {
     /// Let the master with these IP and link addresses turn on unsolicited responses. May be repeated
     #[arg(long, value_name = "IP=LINK", value_parser = both_addresses)]
     unsolicited_to: Vec<(IpAddr, u16)>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "TLS")]
+struct Security {
     /// Use TLS, with these PEM files: the authority that signs masters' certificates, and the gateway's certificate and key
     #[arg(long, num_args = 3, action = clap::ArgAction::Set, value_names = ["AUTHORITY", "CERTIFICATE", "KEY"])]
     tls: Vec<PathBuf>,
+    /// The authority's list of revoked certificates (PEM or DER). A change takes effect within a second
+    #[arg(long, value_name = "FILE", requires = "tls")]
+    revoked: Option<PathBuf>,
     /// Take commands from the master that has this certificate. May be repeated
     #[arg(long, value_name = "FILE", requires = "tls")]
     commands_from_certificate: Vec<PathBuf>,
@@ -89,13 +101,6 @@ struct Dnp3 {
     /// Listen beyond loopback with no TLS. Anyone on that network can then read and forge messages
     #[arg(long, conflicts_with = "tls")]
     plain_text: bool,
-}
-
-/// An alias, since clap would take a nested `Vec` for one value in each occurrence.
-type Addresses = Vec<IpAddr>;
-
-fn addresses(list: &str) -> Result<Addresses, AddrParseError> {
-    list.split(',').map(|address| Ok(address.trim().parse::<IpAddr>()?.to_canonical())).collect()
 }
 
 fn both_addresses(text: &str) -> Result<(IpAddr, u16), &'static str> {
@@ -113,51 +118,105 @@ impl Iec104 {
 }
 
 impl Dnp3 {
-    fn protocol(&self) -> miette::Result<Protocol> {
-        let protection = match <[PathBuf; 3]>::try_from(self.tls.clone()) {
-            Ok([trusted, certificate, key]) => {
-                Protection::Tls(TlsServer::new(&TlsFiles { trusted, certificate, key }).into_diagnostic()?)
-            }
-            Err(_) if self.plain_text => Protection::PlainTextAnywhere,
-            Err(_) => Protection::Loopback,
-        };
-        Ok(Protocol::Dnp3 {
+    fn protocol(&self) -> Protocol {
+        Protocol::Dnp3 {
             link_address: self.link_address.unwrap_or(10),
-            protection,
             unsolicited: self.unsolicited_to.clone(),
-        })
+        }
     }
 }
 
+impl Security {
+    fn protection(&self) -> miette::Result<Protection> {
+        let Ok([trusted, certificate, key]) = <[PathBuf; 3]>::try_from(self.tls.clone()) else {
+            return Ok(if self.plain_text { Protection::PlainTextAnywhere } else { Protection::Loopback });
+        };
+        let server = TlsServer::new(&TlsFiles { trusted, certificate, key }, self.revoked.as_deref());
+        server.map(Protection::Tls).into_diagnostic()
+    }
+}
+
+impl Args {
+    fn masters(&self) -> miette::Result<Masters> {
+        let mut named = Vec::new();
+        for text in &self.master {
+            named.push(self.named_master(text).wrap_err_with(|| format!("--master {text}"))?);
+        }
+        let mut commanders = Vec::new();
+        for who in &self.commands_from {
+            commanders.push(match address(who) {
+                Some(address) => Commander::Showing(address),
+                None => Commander::Named(who.parse().into_diagnostic().wrap_err("--commands-from")?),
+            });
+        }
+        for file in &self.security.commands_from_certificate {
+            commanders.push(Commander::Showing(certificate(file)?));
+        }
+        Masters::new(named, commanders, self.tag_holder).into_diagnostic()
+    }
+
+    /// Without a name, its first address keeps its place, and it has the common holder.
+    fn named_master(&self, text: &str) -> miette::Result<NamedMaster> {
+        let (name, list) = text.split_once('=').map_or((None, text), |(name, list)| (Some(name), list));
+        let list = Vec::from_iter(list.split(',').map(str::trim));
+        let mut identities = Vec::new();
+        for who in &list {
+            identities.push(match address(who) {
+                Some(address) => address,
+                None => {
+                    ensure!(
+                        !self.security.tls.is_empty(),
+                        "{who:?} is no IP address, and a certificate needs --tls"
+                    );
+                    certificate(Path::new(who))?
+                }
+            });
+        }
+        ensure!(name.is_some() || address(list[0]).is_some(), "give the master a name, as in East={text}");
+        let label: Label = name.unwrap_or(list[0]).parse().into_diagnostic()?;
+        let holder = if name.is_some() { label } else { self.tag_holder };
+        Ok(NamedMaster { name: label, holder, identities })
+    }
+}
+
+fn address(text: &str) -> Option<Identity> {
+    text.parse::<IpAddr>().ok().map(|address| Identity::Address(address.to_canonical()))
+}
+
+fn certificate(file: &Path) -> miette::Result<Identity> {
+    read_certificate(file).map(Identity::Certificate).into_diagnostic()
+}
+
 pub fn run(args: Args) -> miette::Result<ExitCode> {
+    let has_tls = !args.security.tls.is_empty();
     let (name, port, protocol) = match args.protocol {
         Spoken::Iec104 => {
             ensure!(args.dnp3 == Dnp3::default(), "DNP3's options need --protocol dnp3; see --help");
-            ("IEC 60870-5-104", 2404, args.iec104.protocol())
+            ("IEC 60870-5-104", if has_tls { 19998 } else { 2404 }, args.iec104.protocol())
         }
         Spoken::Dnp3 => {
             ensure!(
                 args.iec104 == Iec104::default(),
                 "--common-address, --t1, --t3 and --k are not for DNP3"
             );
-            ("DNP3", if args.dnp3.tls.is_empty() { 20000 } else { 19999 }, args.dnp3.protocol()?)
+            ("DNP3", if has_tls { 19999 } else { 20000 }, args.dnp3.protocol())
         }
     };
-    let mut commanders =
-        Vec::from_iter(args.commands_from.iter().map(|it| Identity::Address(it.to_canonical())));
-    for file in &args.dnp3.commands_from_certificate {
-        commanders.push(Identity::Certificate(read_certificate(file).into_diagnostic()?));
-    }
     let settings = Settings {
+        masters: args.masters()?,
+        protection: args.security.protection()?,
         source: args.source,
         listen: args.listen.unwrap_or(([127, 0, 0, 1], port).into()),
+        event_file: args.events.unwrap_or_else(|| args.points.with_added_extension("events")),
         point_list: args.points,
-        commanders,
-        same_masters: args.same_master,
-        tag_holder: args.tag_holder,
         poll_period: Duration::from_millis(args.poll_ms),
     };
-    let gateway = Gateway::new(&args.dir, protocol, settings).into_diagnostic()?;
+    let gateway = match Gateway::new(&args.dir, protocol, settings) {
+        Err(error @ larkspur_scada::Error::Line(line::Error::NeedsTls(_))) => {
+            bail!(help = "Give --tls, or --plain-text inside a VPN or on a closed network.", "{error}")
+        }
+        gateway => gateway.into_diagnostic()?,
+    };
     print_line(format_args!("Serving {name} on {}", gateway.address()))?;
     let Err(error) = gateway.run();
     Err(error).into_diagnostic()

@@ -13,6 +13,7 @@ const STOP: [u8; 4] = [0x13, 0, 0, 0];
 const STOPPED: [u8; 4] = [0x23, 0, 0, 0];
 const TEST: [u8; 4] = [0x43, 0, 0, 0];
 const TESTED: [u8; 4] = [0x83, 0, 0, 0];
+const NAMED: [&str; 2] = ["--master", "East=127.0.0.1"];
 const INTERROGATE: [u8; 10] = [100, 1, 6, 0, 1, 0, 0, 0, 0, 20];
 
 fn gateway_command(rack: &Rack, options: &[&str]) -> Command {
@@ -55,7 +56,7 @@ impl Master {
     }
 
     fn interrogate(&mut self, number: u8) {
-        self.send(&[&[number << 1, 0, 0, 0][..], &INTERROGATE].concat());
+        self.send(&[&[number << 1, 0][..], &self.1, &INTERROGATE].concat());
     }
 
     /// None once the gateway has hung up.
@@ -88,18 +89,15 @@ impl Master {
 #[test]
 fn the_window_is_kept_and_a_stopped_master_holds_up_no_other() {
     let mut rack = Rack::provisioned();
-    let address = start_gateway(&mut rack, &[]);
+    let address = start_gateway(&mut rack, &NAMED);
     let mut master = Master::connect(&address);
+    let first = master.read_until(|_| true);
+    assert_eq!(first, [[70, 1, 4, 0, 1, 0, 0, 0, 0, 0]], "a gateway's first event says that it has started");
     (0..2).for_each(|number| master.interrogate(number));
     let frames: Vec<Vec<u8>> = (0..12).map(|_| master.receive().unwrap()).collect();
-    assert!(frames.iter().zip(0..).all(|(frame, number)| frame[0] == number << 1));
+    assert!(frames.iter().zip(1..).all(|(frame, number)| frame[0] == number << 1));
     assert_eq!(
-        frames[0][4..],
-        [70, 1, 4, 0, 1, 0, 0, 0, 0, 0],
-        "a gateway's first event says that it has started"
-    );
-    assert_eq!(
-        frames[2][4..14],
+        frames[1][4..14],
         [3, 3, 20, 0, 1, 0, 1, 0, 0, 0x80],
         "a position is invalid until it is known"
     );
@@ -107,7 +105,7 @@ fn the_window_is_kept_and_a_stopped_master_holds_up_no_other() {
     master.send(&STOP);
     master.send(&TEST);
     assert_eq!(master.receive().unwrap(), TESTED, "neither the 13th frame nor the stop comes unacknowledged");
-    master.send(&[0x01, 0, 12 << 1, 0]);
+    master.send(&[0x01, 0, 13 << 1, 0]);
     assert_eq!(master.receive().unwrap(), STOPPED);
 
     let mut other = Master::connect(&address);
@@ -122,7 +120,7 @@ fn the_window_is_kept_and_a_stopped_master_holds_up_no_other() {
 #[test]
 fn a_master_that_breaks_the_protocol_is_dropped_and_the_gateway_goes_on() {
     let mut rack = Rack::provisioned();
-    let address = start_gateway(&mut rack, &[]);
+    let address = start_gateway(&mut rack, &NAMED);
     let mut first = Master::connect(&address);
     first.read_until(|unit| unit[0] == 70);
     first.send(&TEST);
@@ -267,6 +265,7 @@ fn a_point_list_in_use_is_shared_as_it_is_and_never_changed() {
     for (source, serves) in [("South", false), ("North", true)] {
         let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
         command.args(["gateway", "fleet", source, "--points", "points.csv", "--listen", "127.0.0.1:0"]);
+        command.args(["--events", source]);
         let mut other = command.current_dir(rack.directory.path()).stdout(Stdio::piped()).spawn().unwrap();
         let served = BufReader::new(other.stdout.take().unwrap()).lines().next().is_some();
         other.kill().unwrap();
@@ -288,12 +287,17 @@ fn selected(operate_ms: f64, state: u8) -> (Rack, Master) {
     let address = start_gateway(&mut rack, &["--commands-from", "127.0.0.1", "--t1", "255"]);
     await_first_polls(&address);
     let mut master = Master::connect(&address);
-    master.send(&[0, 0, 0, 0, 46, 1, 6, 0, 1, 0, 6, 0, 0, 0x80 | state]);
-    assert_eq!(master.read_until(|unit| unit[0] == 46).last().unwrap()[2], 7);
+    master.read_until(|unit| unit[0] == 70);
+    master.select(state);
     (rack, master)
 }
 
 impl Master {
+    fn select(&mut self, state: u8) {
+        self.send(&[0, 0, self.1[0], self.1[1], 46, 1, 6, 0, 1, 0, 6, 0, 0, 0x80 | state]);
+        assert_eq!(self.read_until(|unit| unit[0] == 46 && unit[2] & 0x3F == 7).last().unwrap()[2], 7);
+    }
+
     fn execute(&mut self, state: u8) {
         self.send(&[2, 0, self.1[0], self.1[1], 46, 1, 6, 0, 1, 0, 6, 0, 0, state]);
     }
@@ -329,4 +333,75 @@ fn a_command_is_not_given_up_while_its_controller_works_on_it() {
     std::thread::sleep(Duration::from_millis(6500));
     rack.signal("N1", "CONT");
     assert!(master.is_terminated_as_done());
+}
+
+/// N1's `held` has address 5.
+fn is_hold(unit: &[u8]) -> bool {
+    unit[0] == 30 && unit[6..10] == [5, 0, 0, 1]
+}
+
+#[test]
+fn a_close_ends_only_a_hold_that_its_master_had_been_told_of_when_it_selected() {
+    let mut rack = Rack::up();
+    let address = start_gateway(&mut rack, &["--commands-from", "127.0.0.1", "--t1", "255", "--k", "100"]);
+    let [mut early, mut late] = [(); 2].map(|()| Master::connect(&address));
+    early.read_until(|unit| unit[0] == 70);
+    await_first_polls(&address);
+    // Its select leaves now, and waits in the network.
+    rack.ask("open N1");
+    late.read_until(is_hold);
+    rack.ask("status");
+    early.select(CLOSE);
+    early.execute(CLOSE);
+    assert!(!early.is_terminated_as_done());
+    assert_eq!(rack.commands(), [("N1", Position::Open)]);
+    late.select(CLOSE);
+    late.execute(CLOSE);
+    assert!(late.is_terminated_as_done());
+}
+
+#[test]
+fn events_wait_for_a_master_through_a_kill_of_the_gateway_and_a_change_of_addresses() {
+    for options in [&[][..], &NAMED, &["--same-master", "127.0.0.1,127.0.0.2"]] {
+        let mut rack = Rack::up();
+        let address = start_gateway(&mut rack, options);
+        await_first_polls(&address);
+        // It acknowledges nothing.
+        let mut dead = Master::connect(&address);
+        rack.ask("open N1");
+        while !is_position(&dead.receive().unwrap()[4..], 4, 1) {}
+        rack.kill("gateway");
+        rack.ask("close N1");
+        let list = rack.directory.path().join("points.csv");
+        std::fs::write(&list, std::fs::read_to_string(&list).unwrap().replace("\n4,", "\n200,")).unwrap();
+        let mut master = Master::connect(&start_gateway(&mut rack, options));
+        master.interrogate(0);
+        let mut told = master.read_until(|unit| unit[..3] == [100, 1, 10]);
+        let opening = told.iter().position(|unit| is_position(unit, 200, 1)).expect("the opening has waited");
+        if !told.iter().any(|unit| is_position(unit, 200, 2)) {
+            told.extend(master.read_until(|unit| is_position(unit, 200, 2)));
+        }
+        assert!(told[opening..].iter().any(|unit| unit[0] == 70), "{told:?}");
+    }
+}
+
+#[test]
+fn beyond_loopback_plain_text_must_be_asked_for() {
+    let rack = Rack::provisioned();
+    for protocol in ["iec104", "dnp3"] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        command.args("gateway fleet North --points points.csv --listen 0.0.0.0:0 --protocol".split(' '));
+        command
+            .arg(protocol)
+            .current_dir(rack.directory.path())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped());
+        let mut gateway = command.spawn().unwrap();
+        let served = BufReader::new(gateway.stdout.take().unwrap()).lines().next().is_some();
+        if served {
+            gateway.kill().unwrap();
+        }
+        let said = String::from_utf8(gateway.wait_with_output().unwrap().stderr).unwrap();
+        assert!(!served && said.contains("--plain-text"), "{said}");
+    }
 }

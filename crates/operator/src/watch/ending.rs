@@ -1,7 +1,7 @@
-//! How a command ends. The standard has no "outcome unknown", so then the switch itself decides.
+//! How a command ends. If its controller can't say, it is done once the switch is seen to stand as commanded.
 
-use crate::{Answer, FirstAsked, Outcome, Status};
-use larkspur_grid::{Key, Position, Reason};
+use crate::{Answer, FirstAsked, OperatorName, Outcome, Status};
+use larkspur_grid::{Key, Position};
 use larkspur_mesh::{Contacts, Order, OrderId, Time};
 
 /// A command that is to be carried out.
@@ -10,18 +10,28 @@ pub struct Errand {
     pub switch: Key,
     pub order: Order,
     pub asked: FirstAsked,
+    pub by: OperatorName,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Termination {
+    Done,
+    /// It changed nothing.
+    Refused,
+    /// It may have acted, or may yet.
+    Unknown,
 }
 
 #[derive(Clone, Copy)]
 pub enum Ending {
     Done,
-    NotDone,
+    Refused,
     Unknown { order: Order, look_until: Time },
     Unanswered { errand: Errand, id: OrderId, repeat_until: Time },
 }
 
 pub enum Next {
-    Terminate { done: bool },
+    Terminate(Termination),
     LookAgain,
     Repeat(Errand, OrderId, Time),
 }
@@ -36,9 +46,7 @@ impl Ending {
     ) -> Self {
         match answer {
             Some(Answer::Order(Outcome::Done)) => Self::Done,
-            Some(Answer::Order(Outcome::Refused(refusal))) if refusal.reason != Reason::Unreachable => {
-                Self::NotDone
-            }
+            Some(Answer::Order(Outcome::Refused(refusal))) if !refusal.is_outcome_unknown() => Self::Refused,
             Some(_) => Self::Unknown { order: errand.order, look_until },
             None => Self::Unanswered { errand, id, repeat_until },
         }
@@ -47,7 +55,7 @@ impl Ending {
     /// `status` is from a poll that began after the order had ended.
     pub fn next(self, now: Time, status: Option<&Status>) -> Next {
         match self {
-            Self::Done => Next::Terminate { done: true },
+            Self::Done => Next::Terminate(Termination::Done),
             // It is back, and may have taken the order at the last moment.
             Self::Unanswered { errand, id, repeat_until } if status.is_some() && now <= repeat_until => {
                 Next::Repeat(errand, id, repeat_until)
@@ -55,11 +63,13 @@ impl Ending {
             Self::Unanswered { errand, .. } => {
                 Self::Unknown { order: errand.order, look_until: now }.next(now, status)
             }
-            Self::NotDone => Next::Terminate { done: false },
+            Self::Refused => Next::Terminate(Termination::Refused),
             Self::Unknown { order, look_until } => {
                 match status.and_then(|status| is_in_effect(order, status)) {
-                    Some(done) => Next::Terminate { done },
-                    None if now >= look_until => Next::Terminate { done: false },
+                    Some(true) => Next::Terminate(Termination::Done),
+                    // It may have moved and been moved back.
+                    Some(false) => Next::Terminate(Termination::Unknown),
+                    None if now >= look_until => Next::Terminate(Termination::Unknown),
                     None => Next::LookAgain,
                 }
             }

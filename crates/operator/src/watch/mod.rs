@@ -18,7 +18,7 @@ mod values;
 
 pub use clock::Moment;
 pub(crate) use clock::Offset;
-pub use ending::Errand;
+pub use ending::{Errand, Termination};
 pub use point::{Kind, Point};
 pub use sockets::Sockets;
 pub use values::position_code;
@@ -62,7 +62,7 @@ pub enum News {
     Value(Point, Option<u32>, Moment),
     OrderOver {
         switch: Key,
-        done: bool,
+        termination: Termination,
     },
 }
 
@@ -201,8 +201,7 @@ impl Field {
             clock: None,
         };
         let watches = controllers.into_iter().zip(0u32..).map(watch).collect();
-        let (mut switchboard, calls, news) = <(Switchboard, _, _)>::default();
-        switchboard.sign("SCADA".parse().expect("it is a short name"));
+        let (switchboard, calls, news) = Default::default();
         let section = |(key, boundary): (Key, Vec<usize>)| {
             (key, Section { voltage: Chronicle::new(&boundary), boundary })
         };
@@ -256,6 +255,7 @@ impl Field {
 
     fn give(&mut self, now: Time, errand: Errand, id: OrderId, repeat_until: Time) {
         let (watch, request) = (self.by_key[&errand.switch], Request::Order(id, errand.order));
+        self.switchboard.sign(errand.by);
         let call = self.switchboard.call_dated(&self.watches[watch].contact, request, errand.asked);
         let purpose = Purpose::Order(errand, id, repeat_until);
         self.calls.insert(call, Waiting { watch, until: now + ORDER_PATIENCE, purpose });
@@ -487,7 +487,9 @@ impl Field {
         let Watch { contact, status, ending, poll, .. } = &mut self.watches[watch];
         let Some(over) = ending.take() else { return };
         match over.next(now, status.as_ref()) {
-            Next::Terminate { done } => self.news.push(News::OrderOver { switch: contact.key, done }),
+            Next::Terminate(termination) => {
+                self.news.push(News::OrderOver { switch: contact.key, termination })
+            }
             Next::LookAgain => (*ending, *poll) = (Some(over), Poll::Due(now + LOOK_EVERY)),
             Next::Repeat(errand, id, until) => self.give(now, errand, id, until),
         }

@@ -2,8 +2,10 @@
 
 use super::station::{Station, Unit, stamp_of};
 use crate::commands::SELECTION_LASTS;
-use crate::outbox::{EventNumber, Outgoing};
-use crate::station::{Master, Notice, Terms};
+use crate::events::EventNumber;
+use crate::masters::Master;
+use crate::outbox::Outgoing;
+use crate::station::{Notice, Terms};
 use larkspur_dnp3::line::{self, Line};
 use larkspur_dnp3::outstation::{Command, Config, Output, Point, Refusal, Rights, Ticket};
 use larkspur_dnp3::{Class, Iin, Measurement, Outstation};
@@ -18,13 +20,13 @@ const MISTAKES_LOGGED: usize = 16;
 
 /// Runs until the master leaves or falls too far behind.
 pub async fn serve(mut line: Line, master: Master, terms: Terms<Station>, config: Config) {
-    let tell = async |notice| drop(terms.notices.send((master, notice)).await);
+    let tell = |notice| terms.tell(master, notice);
     let (sender, mut queue) = mpsc::channel(terms.queue_length);
     tell(Notice::Started(sender)).await;
     let Some(Outgoing { unit: Unit::Points(points), .. }) = queue.recv().await else {
         unreachable!("a transfer opens with the points");
     };
-    // A change makes two events at most. So it is the outbox that lets a state's event go, and never the outstation.
+    // It is the outbox that lets a state's event go, and never the outstation.
     let mut session =
         Session::new(Config { events_per_class: 2 * terms.queue_length, ..config }, points, master);
     let failure = loop {
@@ -42,11 +44,14 @@ pub async fn serve(mut line: Line, master: Master, terms: Terms<Station>, config
             },
             turn = line.turn(&mut session.outstation, monotonic) => turn,
         };
-        if let Some(event) = session.acknowledged() {
-            tell(Notice::Acknowledged(event)).await;
-        }
-        while let Some(command) = session.next_command() {
+        while let Some((command, confirmed_before)) = session.next_command() {
+            if let Some(event) = session.acknowledged(confirmed_before) {
+                tell(Notice::Acknowledged(event)).await;
+            }
             tell(Notice::Request(command)).await;
+        }
+        if let Some(event) = session.acknowledged(session.outstation.first_unconfirmed(Class::One)) {
+            tell(Notice::Acknowledged(event)).await;
         }
         match turn {
             Ok(()) => {}
@@ -55,9 +60,8 @@ pub async fn serve(mut line: Line, master: Master, terms: Terms<Station>, config
         }
     };
     if let Some(failure) = failure {
-        notice!("Dropped the master at {}: {failure}.", master.address);
+        notice!("Dropped the master {master}: {failure}.");
     }
-    tell(Notice::Ended).await;
 }
 
 struct Session {
@@ -102,7 +106,12 @@ impl Session {
     fn take(&mut self, Outgoing { unit, event }: Outgoing<Unit>) {
         let outstation = &mut self.outstation;
         let receipt = match unit {
-            Unit::Points(_) => unreachable!("the points come once"),
+            Unit::Points(points) => {
+                for Point { index, value, flags, .. } in points {
+                    outstation.set(index, value, flags).expect("it has every point of the list");
+                }
+                return;
+            }
             Unit::Answer(status) => {
                 return outstation.answer(self.tickets.pop_front().expect("it was asked"), status);
             }
@@ -114,19 +123,19 @@ impl Session {
                 outstation.report_loss();
                 Receipt::Cleared(Iin::OVERFLOW)
             }
-            Unit::Events(events) => Receipt::Confirmed(events.into_iter().fold(0, |_, (event, is_timed)| {
-                outstation.record(event, is_timed).expect("it has every point of the list")
-            })),
+            Unit::Event(event, is_timed) => Receipt::Confirmed(
+                outstation.record(event, is_timed).expect("it has every point of the list"),
+            ),
         };
         self.unacknowledged.extend(event.map(|event| (event, receipt)));
     }
 
-    /// The newest event that the master has had, if that is news.
-    fn acknowledged(&mut self) -> Option<EventNumber> {
+    /// The newest event that the master has had, if that is news. It has confirmed the outstation's before that number.
+    fn acknowledged(&mut self, confirmed_before: u64) -> Option<EventNumber> {
         let mut count = 0;
         for (place, (_, receipt)) in self.unacknowledged.iter().enumerate() {
             match *receipt {
-                Receipt::Confirmed(number) if !self.outstation.is_through(Class::One, number) => break,
+                Receipt::Confirmed(number) if number >= confirmed_before => break,
                 // A later event's response has it too, so a confirm of that will do.
                 Receipt::Cleared(bit) if self.outstation.standing_indications().has(bit) => {}
                 _ => count = place + 1,
@@ -135,13 +144,14 @@ impl Session {
         self.unacknowledged.drain(..count).next_back().map(|(event, _)| event)
     }
 
-    /// Logs whatever the outstation has turned down by itself.
-    fn next_command(&mut self) -> Option<Command> {
+    /// Logs whatever the outstation has turned down by itself. Also gives how far the master had confirmed by then.
+    fn next_command(&mut self) -> Option<(Command, u64)> {
         loop {
             let mistake = match self.outstation.poll_output()? {
                 Output::Command(command, ticket) => {
+                    let confirmed_before = ticket.first_unconfirmed(Class::One);
                     self.tickets.push_back(ticket);
-                    return Some(command);
+                    return Some((command, confirmed_before));
                 }
                 Output::Refused(refusal @ Refusal::Control { .. }) => {
                     notice!("Rejected a command from {}: {refusal}.", self.master.address);

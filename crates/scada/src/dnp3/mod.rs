@@ -3,17 +3,17 @@
 pub mod link;
 pub mod station;
 
-use crate::gateway::{Door, Rights};
+use crate::gateway::Door;
 use crate::kind::{Form, Kind};
+use crate::masters::Master;
 use crate::points::Numbering;
 use crate::station::Terms;
-use larkspur_dnp3::line::{Incoming, Listener};
+use larkspur_dnp3::line::{Line, Stream};
 use larkspur_dnp3::outstation::Config;
 use larkspur_dnp3::{AddressError, Addresses};
-use larkspur_files::notice;
 use larkspur_operator::watch;
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
 pub const NUMBERING: Numbering = Numbering {
     protocol: "DNP3",
@@ -36,7 +36,6 @@ fn served_as(kind: Kind) -> Vec<Kind> {
     match kind {
         // Level 2 has no double bits.
         Kind::POSITION => Kind::CONTACTS.into(),
-        Kind::Control(verb) => vec![kind, Kind::Outcome(verb)],
         // The overflow bit says so.
         Kind::Watched(watch::Kind::EventsLost) => Vec::new(),
         _ => vec![kind],
@@ -44,38 +43,27 @@ fn served_as(kind: Kind) -> Vec<Kind> {
 }
 
 pub struct Port {
-    listener: Listener,
     polled: Config,
     /// Such a master may connect and say nothing, so its link address must be known beforehand.
     unsolicited: BTreeMap<IpAddr, Config>,
 }
 
 impl Port {
-    pub fn new(listener: Listener, own: u16, unsolicited: &[(IpAddr, u16)]) -> Result<Self, AddressError> {
+    pub fn new(own: u16, unsolicited: &[(IpAddr, u16)]) -> Result<Self, AddressError> {
         let config = |master| Ok(Config { any_master: true, ..Config::new(Addresses::new(master, own)?) });
         let subscriber =
             |&(host, master): &(IpAddr, u16)| Ok((host, Config { unsolicited: true, ..config(master)? }));
         let unsolicited = unsolicited.iter().map(subscriber).collect::<Result<_, AddressError>>()?;
         // Any master's address will do, since the first poll replaces it.
-        Ok(Self { listener, polled: config(u16::from(own == 0))?, unsolicited })
+        Ok(Self { polled: config(u16::from(own == 0))?, unsolicited })
     }
 }
 
 impl Door for Port {
     type Station = station::Station;
-    type Call = (Incoming, Config);
 
-    async fn accept(&self) -> Option<(Self::Call, SocketAddr)> {
-        let incoming = self.listener.accept().await.ok()?;
-        let peer = incoming.address;
-        let config = self.unsolicited.get(&peer.ip().to_canonical()).unwrap_or(&self.polled);
-        Some(((incoming, config.clone()), peer))
-    }
-
-    async fn serve((incoming, config): Self::Call, rights: Rights, terms: Terms<Self::Station>) {
-        match incoming.finish().await {
-            Ok((line, caller)) => link::serve(line, rights.of(caller.certificate), terms, config).await,
-            Err(error) => notice!("Turned away a master: {error}."),
-        }
+    async fn serve(&self, stream: Box<dyn Stream>, master: Master, terms: Terms<Self::Station>) {
+        let config = self.unsolicited.get(&master.address).unwrap_or(&self.polled);
+        link::serve(Line::over(stream), master, terms, config.clone()).await;
     }
 }

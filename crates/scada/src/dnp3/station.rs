@@ -1,9 +1,10 @@
 //! The points as DNP3's objects, and its controls as commands.
 
-use crate::commands::{Command, Control, Instruction, Rejection, Step};
+use crate::commands::{Command, Control, Rejection, Step};
 use crate::database::{self, Change, Database};
 use crate::kind::{Form, Kind, Point};
-use crate::station::{self, Master, Response};
+use crate::masters::Master;
+use crate::station::{self, Response};
 use larkspur_dnp3::outstation::{self, Stage};
 use larkspur_dnp3::{Action, Class, Flags, Measurement, Stamp, Status, Value};
 use larkspur_files::notice;
@@ -17,8 +18,8 @@ pub struct Station(pub Database);
 pub enum Unit {
     /// Every point, as it is now.
     Points(Vec<outstation::Point>),
-    /// What one change makes, each with whether its stamp is true.
-    Events(Vec<(Measurement, bool)>),
+    /// With whether its stamp is true.
+    Event(Measurement, bool),
     Restart,
     Loss,
     /// To the oldest command that has had none.
@@ -33,7 +34,7 @@ impl station::Station for Station {
         &mut self.0
     }
 
-    fn set(&mut self, point: Point, code: Option<u32>, moment: Moment) -> Option<Unit> {
+    fn set(&mut self, point: Point, code: Option<u32>, moment: Moment) -> Vec<Change> {
         let contact = |at| (Kind::Contact(at), code.map(|code| u32::from(code & position_code(at) != 0)));
         let mut parts = match point.kind {
             Kind::POSITION => vec![contact(Position::Closed), contact(Position::Open)],
@@ -41,42 +42,56 @@ impl station::Station for Station {
         };
         // One contact breaks before the other makes, or a move would pass through "contradictory".
         parts.sort_by_key(|&(_, code)| code);
-        let events = Vec::from_iter(parts.into_iter().filter_map(|(kind, code)| {
-            let Change { address, value, moment: dated } =
-                self.0.set(Point { kind, ..point }, code, moment)?;
-            let outstation::Point { index, value, flags, .. } = object(address, kind, Some(value));
-            let stamp = Some(stamp_of(moment));
-            Some((Measurement { index, value, flags, stamp }, dated.is_some_and(|it| it.valid)))
-        }));
-        (!events.is_empty()).then_some(Unit::Events(events))
+        parts
+            .into_iter()
+            .filter_map(|(kind, code)| self.0.set(Point { kind, ..point }, code, moment))
+            .collect()
+    }
+
+    fn unit(&self, Change { point, value, moment, .. }: Change) -> Option<Unit> {
+        let outstation::Point { index, value, flags, .. } =
+            object(self.0.points.address(point)?, point.kind, Some(value));
+        let stamp = Some(stamp_of(moment.unwrap_or_else(Moment::now)));
+        Some(Unit::Event(Measurement { index, value, flags, stamp }, moment.is_some_and(|it| it.valid)))
     }
 
     fn handle(&mut self, now: Time, from: Master, request: outstation::Command) -> Response<Unit> {
-        let verdict = self.judge(now, from, request);
+        let outstation::Command { stage, index, action } = request;
+        let Some(control @ (_, verb)) = self.0.points.control(index.into()) else {
+            notice!("Rejected a command from {from}: output {index} is no longer served.");
+            return Response::of(vec![Unit::Answer(Status::NOT_SUPPORTED)]);
+        };
+        let state = match action {
+            Action::Close | Action::LatchOn => Ok(true),
+            Action::Trip | Action::LatchOff => Ok(false),
+            // A bare pulse doesn't say which way.
+            Action::Pulse if verb.has_off() => Err(Rejection::Unsupported),
+            Action::Pulse => Ok(true),
+        };
+        let step = if stage == Stage::Select { Step::Select } else { Step::Operate };
+        let verdict = self.0.command(now, Command { from, control, step, state });
         let status = match verdict {
             Ok(_) => Status::SUCCESS,
-            Err(Rejection::NotPermitted) => Status::NOT_AUTHORIZED,
+            Err(Rejection::NotPermitted | Rejection::SharedHolder) => Status::NOT_AUTHORIZED,
             Err(Rejection::Unsupported) => Status::NOT_SUPPORTED,
             Err(Rejection::Unreachable) => Status::HARDWARE_ERROR,
             Err(Rejection::Busy) => Status::ALREADY_ACTIVE,
             Err(Rejection::NotSelected) => Status::NO_SELECT,
             Err(Rejection::Untimely) => Status::TIMEOUT,
         };
-        Response { replies: vec![Unit::Answer(status)], order: verdict.ok().flatten() }
+        Response::to_command(Unit::Answer(status), control, verdict)
     }
 
     fn termination(&mut self, _: Control, _: bool) -> Option<Unit> {
         None
     }
 
-    fn opening(&mut self) -> Option<Unit> {
+    fn opening(&mut self, master: Master) -> Option<Unit> {
         let listed = Vec::from_iter(self.0.points.with_retired());
         let present = |(address, point): (u32, Point)| {
             let value = match point.kind {
-                Kind::Control(_) => {
-                    Some(database::Value { code: 0, valid: self.0.points.address(point).is_some() })
-                }
-                _ => self.0.give(point),
+                Kind::Control(_) => Some(database::Value { code: 0, valid: self.0.points.serves(point) }),
+                _ => self.0.give(point.as_served_to(master.holder)),
             };
             object(address, point.kind, value)
         };
@@ -89,30 +104,6 @@ impl station::Station for Station {
 
     fn loss_of_events(&self) -> Vec<Unit> {
         vec![Unit::Loss]
-    }
-}
-
-impl Station {
-    fn judge(
-        &mut self,
-        now: Time,
-        from: Master,
-        request: outstation::Command,
-    ) -> Result<Option<Instruction>, Rejection> {
-        let outstation::Command { stage, index, action } = request;
-        let Some(control @ (_, verb)) = self.0.points.control(index.into()) else {
-            notice!("Rejected a command from {}: output {index} is no longer served.", from.address);
-            return Err(Rejection::Unsupported);
-        };
-        let state = match action {
-            Action::Close | Action::LatchOn => Ok(true),
-            Action::Trip | Action::LatchOff => Ok(false),
-            // A bare pulse doesn't say which way.
-            Action::Pulse if verb.has_off() => Err(Rejection::Unsupported),
-            Action::Pulse => Ok(true),
-        };
-        let step = if stage == Stage::Select { Step::Select } else { Step::Operate };
-        self.0.command(now, Command { from, control, step, state })
     }
 }
 

@@ -1,56 +1,89 @@
 //! Joins the masters' connections, the station and the controllers.
 
+use super::holds::{Finding, Holds};
 use crate::commands::Control;
 use crate::conditions::Conditions;
+use crate::event_file::Contents;
+use crate::events::Event;
 use crate::kind::{Kind, Point, Progress, Verb};
+use crate::masters::Master;
 use crate::orders::Orders;
-use crate::outbox::{Outbox, Outgoing};
-use crate::station::{Master, Notice, Station};
+use crate::outbox::{Message, Outbox, Outgoing};
+use crate::station::{Notice, Station};
+use jiff::Timestamp;
 use larkspur_files::notice;
-use larkspur_operator::watch::{Field, Moment, News};
+use larkspur_operator::watch::{Field, Moment, News, Termination};
 use larkspur_port::clock::monotonic;
 
 pub struct Hub<S: Station> {
-    pub station: S,
+    station: S,
     pub field: Field,
     pub conditions: Conditions,
-    pub orders: Orders,
+    orders: Orders,
     pub outbox: Outbox<S::Unit>,
+    holds: Holds,
 }
 
 impl<S: Station> Hub<S> {
+    /// `past` is what earlier gateways wrote down.
+    pub fn new(
+        mut station: S,
+        field: Field,
+        conditions: Conditions,
+        orders: Orders,
+        holds: Holds,
+        past: &Contents,
+    ) -> Self {
+        let changes = past.events.iter().filter_map(|(_, event)| event.change());
+        let interrupted = station.database().recall(changes);
+        let kept = past.events.iter().map(|(number, event)| (*number, message(&station, event))).collect();
+        let outbox = Outbox::new(kept, past.places.clone(), past.next);
+        let mut hub = Self { station, field, conditions, orders, outbox, holds };
+        hub.record(Event::Restart { at: Timestamp::now() }, None);
+        for control in interrupted {
+            hub.finish(control, Termination::Unknown);
+        }
+        hub
+    }
+
     pub fn handle(&mut self, master: Master, notice: Notice<S>) {
-        let now = monotonic();
         match notice {
             Notice::Started(queue) => {
-                if let Some(unit) = self.station.opening() {
+                let opening = self.station.opening(master);
+                if let Some(unit) = opening.clone() {
                     drop(queue.try_send(Outgoing { unit, event: None }));
                 }
-                let lost = self.outbox.start(now, master, queue, self.station.loss_of_events());
-                if lost > 0 {
-                    notice!(
-                        "The master at {} has missed {lost} events that are no longer kept.",
-                        master.address
-                    );
+                let lost = self.outbox.start(master, queue, self.station.loss_of_events());
+                if lost > 0 && master.name.is_some() {
+                    notice!("The master {master} has missed {lost} events that are no longer kept.");
                 }
+                // Again, since the events of an earlier gateway need not lead to the present.
+                self.outbox.reply(master, Vec::from_iter(opening));
                 self.station.database().commands.start(master);
             }
             Notice::Acknowledged(event) => self.outbox.acknowledged(master, event),
-            Notice::Request(request) => {
-                // It may be the first thing that the gateway does after a freeze.
-                self.spread_news();
-                let response = self.station.handle(now, master, request);
-                response.replies.into_iter().for_each(|reply| self.outbox.reply(master, reply));
-                if let Some(instruction) = response.order {
-                    self.tell_progress(instruction.control, Progress::UnderWay);
-                    let id = self.station.database().points.id(instruction.control.0);
-                    self.orders.give(now, &mut self.field, id, instruction);
-                }
-            }
+            Notice::Request(request) => self.serve(master, request),
             Notice::Ended => {
-                self.outbox.end(now, master);
+                self.outbox.end(master);
                 self.station.database().commands.forget(master);
             }
+        }
+    }
+
+    fn serve(&mut self, master: Master, request: S::Request) {
+        // It may be the first thing that the gateway does after a freeze.
+        self.spread_news();
+        let now = monotonic();
+        let response = self.station.handle(now, master, request);
+        self.outbox.reply(master, response.replies);
+        if let Some(control) = response.selected {
+            self.holds.note_select(control, self.outbox.first_unacknowledged(master));
+        }
+        let Some(instruction) = response.order else { return };
+        self.tell_progress(instruction.control, Progress::UnderWay, None);
+        if let Some(instruction) = self.holds.screen(now, instruction) {
+            let id = self.station.database().points.id(instruction.control.0);
+            self.orders.give(now, &mut self.field, id, instruction);
         }
     }
 
@@ -60,36 +93,74 @@ impl<S: Station> Hub<S> {
         for news in std::mem::take(&mut self.field.news) {
             match news {
                 News::Value(point, code, moment) => {
-                    self.tell(Point { of: point.of, kind: point.kind.into() }, code, moment)
+                    self.tell(Point { of: point.of, kind: point.kind.into() }, code, moment, None)
                 }
                 News::Status(_) => self.conditions.outdate(),
-                News::OrderOver { switch, done } => self.finish((switch, Verb::Command), done),
+                News::OrderOver { switch, termination } => self.finish((switch, Verb::Command), termination),
             }
         }
         for (point, value) in self.conditions.look(monotonic(), &mut self.field) {
             let moment = self.conditions.date(point, value);
-            self.tell(point, value.map(u32::from), moment);
+            self.tell(point, value.map(u32::from), moment, None);
+        }
+        for finding in self.holds.look(&mut self.field) {
+            match finding {
+                Finding::Informed(instruction) => {
+                    let id = self.station.database().points.id(instruction.control.0);
+                    self.orders.give(monotonic(), &mut self.field, id, instruction);
+                }
+                Finding::Uninformed(control) => {
+                    let why = "the master selected before it had acknowledged the newest hold, or the gateway's start";
+                    self.station.database().log(control, why);
+                    self.finish(control, Termination::Refused);
+                }
+            }
         }
     }
 
-    pub fn finish(&mut self, control: Control, done: bool) {
-        self.station.database().finish(control, done);
-        self.tell_progress(control, if done { Progress::Done } else { Progress::NotConfirmed });
-        // As an event, since another connection may have taken over from the one that gave the command.
-        if let Some(termination) = self.station.termination(control, done) {
-            self.outbox.event(termination);
+    pub fn finish(&mut self, control: Control, termination: Termination) {
+        self.station.database().finish(control, termination);
+        // With the event, since another connection may have taken over from the one that gave the command.
+        let unit = self.station.termination(control, termination == Termination::Done);
+        self.tell_progress(control, termination.into(), unit);
+    }
+
+    fn tell_progress(&mut self, (of, verb): Control, progress: Progress, sequel: Option<S::Unit>) {
+        self.tell(Point { of, kind: Kind::Outcome(verb) }, Some(progress as u32), Moment::now(), sequel);
+    }
+
+    /// `sequel` is sent after the event, and is not written down.
+    fn tell(&mut self, point: Point, code: Option<u32>, moment: Moment, mut sequel: Option<S::Unit>) {
+        for change in self.station.set(point, code, moment) {
+            match change.moment.filter(|_| point.kind != Kind::CURRENT) {
+                Some(moment) => {
+                    let event = Event::of_change(self.station.database().points.id(point.of), change, moment);
+                    self.record(event, sequel.take());
+                }
+                None => {
+                    let units = Vec::from_iter(self.station.unit(change));
+                    self.outbox.broadcast(&Message { units, holder: point.kind.holder() });
+                }
+            }
         }
     }
 
-    fn tell_progress(&mut self, (of, verb): Control, progress: Progress) {
-        self.tell(Point { of, kind: Kind::Outcome(verb) }, Some(progress as u32), Moment::now());
-    }
-
-    fn tell(&mut self, point: Point, code: Option<u32>, moment: Moment) {
-        match self.station.set(point, code, moment) {
-            Some(unit) if point.kind == Kind::CURRENT => self.outbox.measurement(unit),
-            Some(unit) => self.outbox.event(unit),
-            None => {}
+    fn record(&mut self, event: Event, sequel: Option<S::Unit>) {
+        let (mut message, may_show_hold) = (message(&self.station, &event), Holds::may_be_shown_by(&event));
+        message.units.extend(sequel);
+        let number = self.outbox.event(monotonic(), event, message);
+        if may_show_hold {
+            self.holds.note_shown(number);
         }
     }
+}
+
+fn message<S: Station>(station: &S, event: &Event) -> Message<S::Unit> {
+    let change = event.change();
+    let units = match event {
+        Event::Restart { .. } => vec![station.restart()],
+        Event::Loss { .. } => station.loss_of_events(),
+        Event::Change(_) => Vec::from_iter(change.and_then(|change| station.unit(change))),
+    };
+    Message { units, holder: change.and_then(|change| change.point.kind.holder()) }
 }

@@ -2,15 +2,17 @@
 
 use super::asdu::Unit;
 use super::station::Station;
-use crate::outbox::{EventNumber, Outgoing};
-use crate::station::{Master, Notice, Terms};
+use crate::events::EventNumber;
+use crate::masters::Master;
+use crate::outbox::Outgoing;
+use crate::station::{Notice, Terms};
 use iec104::apdu::{Apdu, Frame, SFrame, UFrame};
+use larkspur_dnp3::line::Stream;
 use larkspur_files::notice;
 use std::collections::VecDeque;
-use std::io::{Error, Result};
+use std::io::{Error, ErrorKind, Result};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, Receiver};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -35,7 +37,7 @@ pub struct Timers {
 }
 
 pub struct Link {
-    stream: TcpStream,
+    stream: Box<dyn Stream>,
     master: Master,
     terms: Terms<Station>,
     timers: Timers,
@@ -43,11 +45,18 @@ pub struct Link {
     sent: u16,
     /// How many requests have been served, and so acknowledged.
     received: u16,
-    /// The requests that follow those, and when each is due.
-    waiting: VecDeque<(Instant, Unit)>,
+    /// The requests that follow those.
+    waiting: VecDeque<Waiting>,
     /// When each unacknowledged frame was sent, and the event in it.
     in_flight: VecDeque<(Instant, Option<EventNumber>)>,
     testing: bool,
+}
+
+struct Waiting {
+    due: Instant,
+    request: Unit,
+    /// The newest event that the master has acknowledged since it sent this. It may not have known of that then.
+    acknowledged_since: Option<EventNumber>,
 }
 
 enum Transfer {
@@ -64,8 +73,7 @@ enum Inbound {
 }
 
 impl Link {
-    /// Runs until the master leaves, breaks the protocol or falls too far behind.
-    pub async fn serve(stream: TcpStream, master: Master, terms: Terms<Station>, timers: Timers) {
+    pub async fn serve(stream: Box<dyn Stream>, master: Master, terms: Terms<Station>, timers: Timers) {
         let mut link = Self {
             stream,
             master,
@@ -78,20 +86,21 @@ impl Link {
             in_flight: VecDeque::new(),
             testing: false,
         };
-        let peer = link.stream.peer_addr().map(|peer| peer.to_string()).unwrap_or_default();
-        if let Err(cause) = link.exchange().await {
-            notice!("Dropped the master at {peer}: {cause}");
+        match link.exchange().await {
+            // Few peers end TLS properly.
+            Err(cause) if cause.kind() != ErrorKind::UnexpectedEof => {
+                notice!("Dropped the master {master}: {cause}")
+            }
+            _ => {}
         }
-        link.notify(Notice::Ended).await;
     }
 
     async fn exchange(&mut self) -> Result<()> {
-        self.stream.set_nodelay(true)?;
         let Timers { k, t1, t3 } = self.timers;
         let (mut inbound, mut idle) = (Vec::with_capacity(512), Instant::now() + t3);
         loop {
             let unacknowledged = self.in_flight.front().map(|&(sent, _)| sent + t1);
-            let request_due = self.waiting.front().map(|&(due, _)| due);
+            let request_due = self.waiting.front().map(|waiting| waiting.due);
             tokio::select! {
                 read = self.stream.read_buf(&mut inbound) => {
                     if read? == 0 {
@@ -123,10 +132,15 @@ impl Link {
 
     /// Acknowledging only now lets the master's window slow it to the rate at which it is served.
     async fn serve_request(&mut self) -> Result<()> {
-        let Some((_, request)) = self.waiting.pop_front() else { return Ok(()) };
+        let Some(Waiting { request, acknowledged_since, .. }) = self.waiting.pop_front() else {
+            return Ok(());
+        };
         self.received = (self.received + 1) & SEQUENCE_MASK;
         self.send(Frame::S(SFrame { receive_sequence_number: self.received })).await?;
         self.notify(Notice::Request(request)).await;
+        if let Some(event) = acknowledged_since {
+            self.notify(Notice::Acknowledged(event)).await;
+        }
         self.confirm_stop().await
     }
 
@@ -142,8 +156,12 @@ impl Link {
             }
             Inbound::Information { sent, received, unit } if started && sent == expected => {
                 self.acknowledged(received).await?;
-                let turn = self.waiting.back().map_or(Instant::now(), |&(due, _)| due.max(Instant::now()));
-                self.waiting.push_back((turn + PAUSE_BEFORE_ANSWER, unit));
+                let turn = self.waiting.back().map_or(Instant::now(), |last| last.due.max(Instant::now()));
+                self.waiting.push_back(Waiting {
+                    due: turn + PAUSE_BEFORE_ANSWER,
+                    request: unit,
+                    acknowledged_since: None,
+                });
             }
             Inbound::Information { .. } => {
                 return Err(Error::other("it sent a frame out of sequence, or before STARTDT"));
@@ -183,7 +201,10 @@ impl Link {
         let done = self.in_flight.len().checked_sub(outstanding);
         let done = done.ok_or_else(|| Error::other("it acknowledged a frame that was never sent"))?;
         if let Some(event) = self.in_flight.drain(..done).filter_map(|(_, event)| event).max() {
-            self.notify(Notice::Acknowledged(event)).await;
+            match self.waiting.back_mut() {
+                Some(last) => last.acknowledged_since = Some(event),
+                None => self.notify(Notice::Acknowledged(event)).await,
+            }
         }
         Ok(())
     }
@@ -202,12 +223,15 @@ impl Link {
     }
 
     async fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        timeout(self.timers.t1, self.stream.write_all(bytes)).await?
+        let writing = async {
+            self.stream.write_all(bytes).await?;
+            self.stream.flush().await
+        };
+        timeout(self.timers.t1, writing).await?
     }
 
-    async fn notify(&self, notice: Notice<Station>) {
-        // It fails only when the gateway itself is ending.
-        let _ = self.terms.notices.send((self.master, notice)).await;
+    async fn notify(&mut self, notice: Notice<Station>) {
+        self.terms.tell(self.master, notice).await;
     }
 }
 

@@ -6,12 +6,12 @@ pub mod station;
 
 pub use link::Timers;
 
-use crate::gateway::{Door, Rights};
+use crate::gateway::Door;
 use crate::kind::Kind;
+use crate::masters::Master;
 use crate::points::Numbering;
 use crate::station::Terms;
-use std::net::SocketAddr;
-use tokio::net::{TcpListener, TcpStream};
+use larkspur_dnp3::line::Stream;
 
 pub const NUMBERING: Numbering = Numbering {
     protocol: "IEC 60870-5-104",
@@ -28,19 +28,13 @@ fn type_names(kind: Kind) -> [String; 2] {
 }
 
 pub struct Port {
-    pub listener: TcpListener,
     pub timers: Timers,
 }
 
 impl Door for Port {
     type Station = station::Station;
-    type Call = (TcpStream, Timers);
 
-    async fn accept(&self) -> Option<(Self::Call, SocketAddr)> {
-        self.listener.accept().await.ok().map(|(stream, peer)| ((stream, self.timers), peer))
-    }
-
-    async fn serve((stream, timers): Self::Call, rights: Rights, terms: Terms<Self::Station>) {
-        link::Link::serve(stream, rights.of(None), terms, timers).await;
+    async fn serve(&self, stream: Box<dyn Stream>, master: Master, terms: Terms<Self::Station>) {
+        link::Link::serve(stream, master, terms, self.timers).await;
     }
 }

@@ -3,8 +3,9 @@
 use super::asdu::{self, Heading, Sample, Unit, time_of_tag};
 use crate::commands::{Command, Control, Rejection, Step};
 use crate::database::{Change, Database, Value};
-use crate::kind::{Kind, Point, Verb};
-use crate::station::{self, Master, Response};
+use crate::kind::{Kind, Point};
+use crate::masters::Master;
+use crate::station::{self, Response};
 use iec104::cot::Cot;
 use iec104::types::InformationObjects as Objects;
 use iec104::types::commands::Qoi;
@@ -13,9 +14,8 @@ use iec104::types::time::Cp56Time2a;
 use iec104::types_id::TypeId;
 use jiff::{SignedDuration, Timestamp};
 use larkspur_files::notice;
-use larkspur_grid::Position;
 use larkspur_mesh::Time;
-use larkspur_operator::watch::{self, Moment, position_code};
+use larkspur_operator::watch::{self, Moment};
 use std::collections::BTreeMap;
 
 const EVERY_STATION: u16 = 0xFFFF;
@@ -33,7 +33,7 @@ pub struct Station {
 
 impl From<Unit> for Response<Unit> {
     fn from(reply: Unit) -> Self {
-        Self { replies: vec![reply], order: None }
+        Self::of(vec![reply])
     }
 }
 
@@ -45,13 +45,17 @@ impl station::Station for Station {
         &mut self.database
     }
 
-    fn set(&mut self, point: Point, code: Option<u32>, moment: Moment) -> Option<Unit> {
-        let Change { address, value, moment } = self.database.set(point, code, moment)?;
+    fn set(&mut self, point: Point, code: Option<u32>, moment: Moment) -> Vec<Change> {
+        Vec::from_iter(self.database.set(point, code, moment))
+    }
+
+    fn unit(&self, Change { point, value, moment, is_commanded }: Change) -> Option<Unit> {
         let cause = match moment {
             None => Cot::Background,
-            Some(_) if self.was_commanded(point, code) => Cot::ReturnRemote,
+            Some(_) if is_commanded => Cot::ReturnRemote,
             Some(_) => Cot::SpontaneousData,
         };
+        let address = self.database.points.address(point)?;
         asdu::values(self.heading(cause), point.kind, moment, &[(address, value)]).pop()
     }
 
@@ -66,7 +70,7 @@ impl station::Station for Station {
         Some(self.executing.remove(&control)?.mirror(Cot::ActivationTermination, done))
     }
 
-    fn opening(&mut self) -> Option<Unit> {
+    fn opening(&mut self, _: Master) -> Option<Unit> {
         None
     }
 
@@ -100,13 +104,6 @@ impl Station {
         Heading { station: self.address, cause, originator: 0, test: false }
     }
 
-    /// Whether this is the position that a command under way asked for.
-    fn was_commanded(&self, point: Point, code: Option<u32>) -> bool {
-        let asked = self.database.commands.under_way((point.of, Verb::Command));
-        let asked = asked.map(|on| position_code(if on { Position::Closed } else { Position::Open }));
-        point.kind == Kind::POSITION && asked.is_some() && asked == code
-    }
-
     /// The error is the cause with which to reject it.
     fn serve(&mut self, now: Time, from: Master, request: &Unit) -> Result<Response<Unit>, Cot> {
         let causes: &[Cot] = match request.type_id() {
@@ -128,11 +125,12 @@ impl Station {
             Objects::CIcNa1(objects) if objects[0].object.qoi == Qoi::Global => {
                 let mut replies = vec![request.mirror(Cot::ActivationConfirmation, true)];
                 replies.extend(self.present(
+                    from,
                     heading(Cot::InterrogationGeneral),
                     self.database.points.with_retired().collect(),
                 ));
                 replies.push(request.mirror(Cot::ActivationTermination, true));
-                return Ok(Response { replies, order: None });
+                return Ok(Response::of(replies));
             }
             Objects::CRdNa1(objects) => {
                 let point = self
@@ -141,7 +139,7 @@ impl Station {
                     .at(Kind::POSITION, objects[0].address)
                     .filter(|point| point.kind.form().is_some());
                 let points = vec![(objects[0].address, point.ok_or(Cot::UnknownObjectAddress)?)];
-                return Ok(Response { replies: self.present(heading(Cot::Request), points), order: None });
+                return Ok(Response::of(self.present(from, heading(Cot::Request), points)));
             }
             Objects::CTsTa1(_) => return Ok(request.mirror(Cot::ActivationConfirmation, true).into()),
             // There are no groups; and the clock is the machine's, which the gateway doesn't set.
@@ -163,14 +161,18 @@ impl Station {
         let verdict = self.database.command(now, Command { from, control, step, state });
         let order = verdict.ok().flatten();
         self.executing.extend(order.map(|_| (control, request.clone())));
-        Ok(Response { replies: vec![request.mirror(Cot::ActivationConfirmation, verdict.is_ok())], order })
+        Ok(Response::to_command(
+            request.mirror(Cot::ActivationConfirmation, verdict.is_ok()),
+            control,
+            verdict,
+        ))
     }
 
     /// The standard gives these no time tags.
-    fn present(&mut self, heading: Heading, points: Vec<(u32, Point)>) -> Vec<Unit> {
+    fn present(&mut self, to: Master, heading: Heading, points: Vec<(u32, Point)>) -> Vec<Unit> {
         let mut by_kind: BTreeMap<Kind, Vec<Sample>> = BTreeMap::new();
         for (address, point) in points {
-            let value = self.database.give(point);
+            let value = self.database.give(point.as_served_to(to.holder));
             by_kind.entry(point.kind).or_default().push((address, value.unwrap_or_default()));
         }
         by_kind.into_iter().flat_map(|(kind, samples)| asdu::values(heading, kind, None, &samples)).collect()

@@ -1,17 +1,22 @@
+mod event_file;
 mod outbox;
 mod station;
 
-use crate::station::Master;
+use crate::masters::Master;
 use crate::substation::Substation;
 use larkspur_grid::Key;
 use larkspur_mesh::{Secret, Time};
 use larkspur_operator::{Contact, Roster};
-use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 /// Connection `id`, from a host of its own.
-pub const fn master(id: u8) -> Master {
-    Master { id: id as u64, address: IpAddr::V4(Ipv4Addr::new(127, 0, 0, id)), may_command: true }
+pub fn master(id: u8) -> Master {
+    let (address, holder) = ([127, 0, 0, id].into(), "SCADA".parse().unwrap());
+    Master { id: id.into(), address, name: None, holder, may_command: true, shares_holder: false }
+}
+
+pub fn named(id: u8, name: &str) -> Master {
+    Master { name: name.parse().ok(), holder: name.parse().unwrap(), ..master(id) }
 }
 
 pub fn substation(controllers: &[Contact]) -> Substation {

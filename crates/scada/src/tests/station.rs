@@ -4,8 +4,9 @@ use crate::iec104::NUMBERING;
 use crate::iec104::asdu::{Unit, tag_of};
 use crate::iec104::station::Station;
 use crate::kind::Point;
+use crate::masters::Master;
 use crate::points::PointList;
-use crate::station::{Master, Response, Station as _};
+use crate::station::{Response, Station as _};
 use iec104::asdu::Asdu;
 use iec104::cot::Cot;
 use jiff::{SignedDuration, Timestamp};
@@ -15,8 +16,6 @@ use larkspur_operator::watch::{Kind, Moment};
 use proptest::prelude::*;
 use std::collections::BTreeMap;
 
-const MASTER: Master = master(1);
-const OTHER: Master = master(2);
 const SELECT_OPEN: u8 = 0x81;
 const OPEN: u8 = 0x01;
 const CLOSE: u8 = 0x02;
@@ -39,8 +38,14 @@ fn station(others: usize) -> Station {
     let list = tempfile::tempdir().unwrap();
     let mut station =
         Station::new(1, Database::new(update(&list.path().join("points.csv"), &contacts).unwrap()));
-    station.set(point("B", Kind::Held), Some(0), Moment::now());
+    station.told(point("B", Kind::Held), Some(0), Moment::now());
     station
+}
+
+impl Station {
+    fn told(&mut self, point: Point, code: Option<u32>, moment: Moment) -> Option<Unit> {
+        self.set(point, code, moment).pop().and_then(|change| self.unit(change))
+    }
 }
 
 fn unit(bytes: &[u8]) -> Unit {
@@ -55,7 +60,7 @@ fn command(cause: u8, qualifier: u8) -> Unit {
 fn orders(steps: &[(u64, Master, u8, u8)]) -> Vec<Order> {
     let mut station = station(0);
     let step = |&(at, master, cause, qualifier): &(u64, Master, u8, u8)| {
-        let Response { replies, order } = station.handle(second(at), master, command(cause, qualifier));
+        let Response { replies, order, .. } = station.handle(second(at), master, command(cause, qualifier));
         assert_eq!(replies.len(), 1);
         order.map(|it| if it.on { Order::Close } else { Order::Open })
     };
@@ -64,17 +69,20 @@ fn orders(steps: &[(u64, Master, u8, u8)]) -> Vec<Order> {
 
 #[test]
 fn a_command_acts_only_on_its_own_fresh_selection() {
-    let (select, execute) = ((0, MASTER, 6, SELECT_OPEN), (1, MASTER, 6, OPEN));
+    let (select, execute) = ((0, master(1), 6, SELECT_OPEN), (1, master(1), 6, OPEN));
     assert_eq!(orders(&[select, execute, execute]), [Order::Open]);
-    assert_eq!(orders(&[select, (0, OTHER, 6, SELECT_OPEN), (0, OTHER, 6, OPEN), execute]), [Order::Open]);
+    assert_eq!(
+        orders(&[select, (0, master(2), 6, SELECT_OPEN), (0, master(2), 6, OPEN), execute]),
+        [Order::Open]
+    );
     let stranger = Master { may_command: false, ..master(3) };
     for steps in [
         &[execute][..],
-        &[select, (20, MASTER, 6, OPEN)],
-        &[select, (1, OTHER, 6, OPEN)],
-        &[select, (1, MASTER, 6, CLOSE), execute],
-        &[select, (1, MASTER, 8, SELECT_OPEN), execute],
-        &[select, (1, MASTER, 0x86, OPEN)],
+        &[select, (20, master(1), 6, OPEN)],
+        &[select, (1, master(2), 6, OPEN)],
+        &[select, (1, master(1), 6, CLOSE), execute],
+        &[select, (1, master(1), 8, SELECT_OPEN), execute],
+        &[select, (1, master(1), 0x86, OPEN)],
         &[(0, stranger, 6, SELECT_OPEN), (1, stranger, 6, OPEN)],
     ] {
         assert_eq!(orders(steps), [], "{steps:?}");
@@ -85,11 +93,11 @@ fn a_command_acts_only_on_its_own_fresh_selection() {
 fn an_event_has_the_standards_bytes_and_an_unknown_point_keeps_its_value() {
     let (mut station, position) = (station(0), point("B", Kind::Position));
     let moment = Moment { at: "2027-01-03T04:05:06.007Z".parse().unwrap(), valid: true };
-    assert_eq!(station.set(position, Some(1), moment), None, "a first value is no event");
-    let event = station.set(position, Some(2), moment).unwrap();
+    assert_eq!(station.told(position, Some(1), moment), None, "a first value is no event");
+    let event = station.told(position, Some(2), moment).unwrap();
     assert_eq!(event.bytes(), [31, 1, 3, 0, 1, 0, 1, 0, 0, 0x02, 0x77, 0x17, 5, 4, 7 << 5 | 3, 1, 27]);
-    assert_eq!(station.set(position, Some(2), moment), None);
-    assert_eq!(station.set(position, None, moment).unwrap().bytes()[9], 0x82);
+    assert_eq!(station.told(position, Some(2), moment), None);
+    assert_eq!(station.told(position, None, moment).unwrap().bytes()[9], 0x82);
 }
 
 #[test]
@@ -101,7 +109,7 @@ fn the_event_with_the_newest_time_tag_has_the_present_value() {
     let steps = [(Some(2), 0), (None, 5), (Some(1), 1), (Some(2), 2), (Some(2), 6), (Some(2), 7)];
     let told = steps
         .into_iter()
-        .filter_map(|(code, second)| Some((second, station.set(position, code, at(second))?)));
+        .filter_map(|(code, second)| Some((second, station.told(position, code, at(second))?)));
     assert_eq!(
         told.map(|(second, unit)| (second, unit.bytes()[9])).collect::<Vec<_>>(),
         [(5, 0x82), (1, 1), (2, 2), (6, 2)]
@@ -111,15 +119,15 @@ fn the_event_with_the_newest_time_tag_has_the_present_value() {
 #[test]
 fn a_master_that_asked_before_the_first_poll_gets_the_value_as_a_background_scan() {
     let mut station = station(0);
-    let read = station.handle(Time(0), MASTER, unit(&[102, 1, 5, 0, 1, 0, 1, 0, 0])).replies;
+    let read = station.handle(Time(0), master(1), unit(&[102, 1, 5, 0, 1, 0, 1, 0, 0])).replies;
     assert_eq!(read, [unit(&[3, 1, 5, 0, 1, 0, 1, 0, 0, 0x80])]);
-    let told = station.set(point("B", Kind::Position), Some(2), Moment::now());
+    let told = station.told(point("B", Kind::Position), Some(2), Moment::now());
     assert_eq!(told, Some(unit(&[3, 1, 2, 0, 1, 0, 1, 0, 0, 2])));
 }
 
 #[test]
 fn a_read_of_a_sequence_of_one_point_is_answered_like_any_read() {
-    let read = station(0).handle(Time(0), MASTER, unit(&[102, 0x81, 5, 0, 1, 0, 2, 0, 0])).replies;
+    let read = station(0).handle(Time(0), master(1), unit(&[102, 0x81, 5, 0, 1, 0, 2, 0, 0])).replies;
     assert_eq!(read, [unit(&[1, 1, 5, 0, 1, 0, 2, 0, 0, 0])]);
 }
 
@@ -128,7 +136,7 @@ fn a_current_is_told_once_it_has_drifted_by_a_twentieth_or_has_stopped() {
     let mut station = station(0);
     let told = [200, 204, 208, 210, 212, 3, 2, 1, 0]
         .into_iter()
-        .filter(|&amps| station.set(point("B", Kind::Current), Some(amps), Moment::now()).is_some());
+        .filter(|&amps| station.told(point("B", Kind::Current), Some(amps), Moment::now()).is_some());
     assert_eq!(told.collect::<Vec<_>>(), [210, 3, 1, 0]);
 }
 
@@ -136,11 +144,12 @@ fn a_current_is_told_once_it_has_drifted_by_a_twentieth_or_has_stopped() {
 fn a_current_is_told_once_it_has_drifted_from_what_any_master_was_given() {
     let (mut station, current) = (station(0), point("B", Kind::Current));
     for amps in [200, 209] {
-        assert_eq!(station.set(current, Some(amps), Moment::now()), None);
+        assert_eq!(station.told(current, Some(amps), Moment::now()), None);
     }
-    station.handle(Time(0), OTHER, unit(&[100, 1, 6, 0, 1, 0, 0, 0, 0, 20]));
-    let told =
-        [200, 199, 207].into_iter().filter(|&amps| station.set(current, Some(amps), Moment::now()).is_some());
+    station.handle(Time(0), master(2), unit(&[100, 1, 6, 0, 1, 0, 0, 0, 0, 20]));
+    let told = [200, 199, 207]
+        .into_iter()
+        .filter(|&amps| station.told(current, Some(amps), Moment::now()).is_some());
     assert_eq!(told.collect::<Vec<_>>(), [199]);
 }
 
@@ -155,7 +164,7 @@ fn a_time_tagged_command_acts_unless_its_tag_is_late_early_or_invalid() {
         let [_, executed] = [SELECT_OPEN, OPEN].map(|qualifier| {
             station.handle(
                 Time(0),
-                MASTER,
+                master(1),
                 unit(&[&[59, 1, 6, 0, 1, 0, 3, 0, 0, qualifier], &tag[..]].concat()),
             )
         });
@@ -177,18 +186,18 @@ fn what_is_not_served_is_mirrored_with_the_cause_and_a_broadcast_with_the_statio
         (&[46, 1, 6, 0, 1, 0, 3], 47, [1, 0]),
     ] {
         let expected = [&request[..2], &[0x40 | cause, 0], &address, &request[6..]].concat();
-        assert_eq!(station(0).handle(Time(0), MASTER, unit(request)).replies, [unit(&expected)]);
+        assert_eq!(station(0).handle(Time(0), master(1), unit(request)).replies, [unit(&expected)]);
     }
 }
 
 #[test]
 fn an_interrogation_gives_every_point_in_frames_that_fit() {
     let request = unit(&[100, 1, 6, 0, 0xFF, 0xFF, 0, 0, 0, 20]);
-    let replies = station(299).handle(Time(0), MASTER, request).replies;
+    let replies = station(299).handle(Time(0), master(1), request).replies;
     let data = replies.iter().filter(|reply| reply.cause() == Some(Cot::InterrogationGeneral));
     assert!(data.clone().all(|reply| [1, 3, 11, 13].contains(&reply.bytes()[0])), "no type has a time tag");
     let objects = data.map(|reply| Asdu::parse(reply.bytes()).unwrap().information_objects.len());
-    assert_eq!(objects.sum::<usize>(), 300 * 17 + 1);
+    assert_eq!(objects.sum::<usize>(), 300 * 25 + 1);
     assert!(replies.iter().all(|reply| reply.bytes().len() <= 249 && reply.station() == 1));
     assert_eq!(replies.last().unwrap().cause(), Some(Cot::ActivationTermination));
 }
@@ -203,7 +212,7 @@ fn an_address_never_comes_to_mean_another_point() {
     assert_eq!([before[&6], after[&6]], [point("C", Kind::Command); 2]);
     assert_eq!(after.get(&3), None);
     let text = std::fs::read_to_string(&path).unwrap();
-    assert!(text.contains("52,M_DP_NA_1,M_DP_TB_1,position,'=1+1,") && !text.contains(",=1"), "{text}");
+    assert!(text.contains("68,M_DP_NA_1,M_DP_TB_1,position,'=1+1,") && !text.contains(",=1"), "{text}");
     std::fs::write(&path, text.replace("\n2,", "\n1,")).unwrap();
     assert!(
         update(&path, &[contact("C")]).err().unwrap().to_string().contains("line 3: address 1 is used twice")
@@ -226,7 +235,7 @@ fn a_point_list_that_a_spreadsheet_has_saved_keeps_its_addresses_and_its_notes()
     let text = std::fs::read_to_string(&path).unwrap();
     assert_eq!(text.matches("pole 7, Süd;").count(), before.len());
     assert!(
-        text.contains("North's points") && text.contains("\n;27;M_DP_NA_1;M_DP_TB_1;position;B;"),
+        text.contains("North's points") && text.contains("\n;35;M_DP_NA_1;M_DP_TB_1;position;B;"),
         "{text}"
     );
 }
@@ -254,7 +263,7 @@ proptest! {
         for (kind, length) in (0..=255).flat_map(|kind| (0..noise.len()).map(move |length| (kind, length))) {
             for count in [0, 1, 2, 0x7F, 0x80, 0x81, 0x82, 0xFF] {
                 let request = unit(&[&[kind, count, cause, 0, 1, 0], &noise[..length]].concat());
-                let response = station.handle(Time(0), MASTER, request);
+                let response = station.handle(Time(0), master(1), request);
                 prop_assert!(response.order.is_none() && !response.replies.is_empty());
             }
         }

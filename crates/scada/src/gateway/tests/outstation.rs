@@ -11,19 +11,17 @@ type Outstation = Hub<dnp3::station::Station>;
 
 /// Each event's stamp is its number.
 fn happen(hub: &mut Outstation, numbers: Range<u64>) {
-    let held = larkspur_operator::watch::Point { of: Key::of("B"), kind: Kind::Held };
-    hub.field.news.extend(numbers.map(|number| {
+    for number in numbers {
         let at = jiff::Timestamp::from_millisecond(4_000_000_000_000 + number as i64).unwrap();
-        News::Value(held, Some((number as u32 + 1) % 2), Moment { at, valid: number % 7 != 0 })
-    }));
-    hub.spread_news();
+        hub.hear(Kind::Held, (number as u32 + 1) % 2, Moment { at, valid: number % 7 != 0 });
+    }
 }
 
 /// Connects, reads until nothing is left, and leaves. Returns the events, and whether it saw a restart and an overflow.
 async fn visit(hub: &mut Outstation, from: Master) -> (Vec<u64>, [bool; 2]) {
     let (addresses, (near, far)) = (Addresses::new(1, 10).unwrap(), tokio::io::duplex(1 << 16));
     let (notices, mut heard) = mpsc::channel(64);
-    let terms = Terms { queue_length: 3 * EVENTS_KEPT, notices };
+    let terms = Terms { queue_length: 4 * EVENTS_KEPT, notices };
     tokio::spawn(dnp3::link::serve(Line::over(far), from, terms, Config::new(addresses)));
     let reading = async move {
         let (mut line, mut master) =
@@ -52,19 +50,20 @@ async fn visit(hub: &mut Outstation, from: Master) -> (Vec<u64>, [bool; 2]) {
         while let Some((master, notice)) = heard.recv().await {
             hub.handle(master, notice);
         }
+        hub.handle(from, Notice::Ended);
     };
     tokio::join!(reading, serving).0
 }
 
 #[tokio::test]
 async fn a_master_gets_each_event_once_and_in_order_or_is_told_of_the_loss_once() {
-    let mut hub = hub_of(&dnp3::NUMBERING, dnp3::station::Station);
+    let mut hub = hub_of(&dnp3::NUMBERING, dnp3::station::Station, &Contents::default());
     let kept = EVENTS_KEPT as u64;
     happen(&mut hub, 0..3);
-    assert_eq!(visit(&mut hub, ACTIVE).await, (vec![0, 1, 2], [true, false]));
+    assert_eq!(visit(&mut hub, named(1, "East")).await, (vec![0, 1, 2], [true, false]));
     happen(&mut hub, 3..kept);
-    assert_eq!(visit(&mut hub, ACTIVE).await, ((3..kept).collect(), [false, false]));
+    assert_eq!(visit(&mut hub, named(1, "East")).await, ((3..kept).collect(), [false, false]));
     happen(&mut hub, kept..4 * kept);
-    assert_eq!(visit(&mut hub, ACTIVE).await, ((3 * kept - 1..4 * kept).collect(), [false, true]));
-    assert_eq!(visit(&mut hub, ACTIVE).await, (vec![], [false, false]));
+    assert_eq!(visit(&mut hub, named(1, "East")).await, ((3 * kept - 1..4 * kept).collect(), [false, true]));
+    assert_eq!(visit(&mut hub, named(1, "East")).await, (vec![], [false, false]));
 }

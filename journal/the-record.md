@@ -1,0 +1,56 @@
+# The record: written down when it happens
+
+The rule is that history is written down when it happens, with only the cause that is proved, and is never rebuilt from the present.
+This entry replaces the rule for failovers in [SCADA events that wait](events-that-wait.md).
+
+## The gateway
+
+Release 0.7.0 kept events in memory, and guessed from addresses which connections were one master. That took places that were waiting, spare for a day or taken, and a
+minute in which any connection might be a standby. It still lost events in two ways: at a restart, and to a second client on a master's address after a day.
+
+### Whose place is it?
+
+| option | why not |
+| --- | --- |
+| Save 0.7.0's places and claims | The second client still takes the events |
+| Treat each `--commands-from` address as a named master | No 0.7.0 user has said that nothing else runs there, and on loopback everything does. The loss would come at once, not after a day |
+| Give a client with no name only new events, and tell it of a loss each time | The default command line would then lose events |
+| Give it the last day's events | It loses events in silence after a long weekend |
+| **Only a named master has a place. Any other client gets all that is kept** | Chosen. Forgetting a name repeats events, and loses none |
+
+The cost is that a master with no name is sent up to 20,000 old events at each connection, where 0.7.0 repeated a day's. The gateway says so each time.
+
+### The file
+
+Each event is a line of JSON with a checksum, and names its point, so an edited point list sends it to the new address. A master's place is a line in the same file, so the two can't disagree.
+
+- A sync in the gateway's loop was the first plan. A slow disk would then hold up polls and an `open`. A thread writes, and events wait for it for at most 1 s:
+  a control room that sees nothing is worse than one that may lose what waited, and it is told of each restart anyway.
+- Replaying old events showed a trap. A DNP3 event also sets its point, so after a restart the last event of the old gateway passed for the present, marked online,
+  even for a controller that had died since. The points are now set again after the replay. A value that differs from the last one written is an event with an invalid time.
+- First values were going to be written too. A master that connects before the first polls would have added thousands of lines at each start, and they are not history.
+- The names of two gateways' files could have been chosen for them, by port or by the first one unlocked. Either can swap files at a restart and lose events in silence, so the second gateway is refused until it has `--events`.
+
+### Tags
+
+A named master's holder is its name, and `own_tag` has a value for each holder. A 0.7.0 command line with two commanders would still share `SCADA`. Refusing to start would blind a control room
+at the upgrade, and a made-up holder for each would orphan the tags that hang. So everything else works, and only `tag` is rejected.
+
+### A select that waits
+
+A select was dated at its arrival, so one that waited in the network ended a hold that came meanwhile.
+
+| option | why not |
+| --- | --- |
+| Date it from the switch's last poll | That poll often begins within a round trip of the hold that it shows, so a fair close would be refused until the next one |
+| Reject the select while a hold is unacknowledged | It misses a hold that the gateway has yet to hear of |
+| **Note what the master had acknowledged at its select. At the operate, poll the substation, and refuse if any hold is newer** | Chosen |
+
+Both protocols say exactly what had been acknowledged when a request left: IEC 104 in the request's own frame, and DNP3 by the order of confirms. The links now pass acknowledgements and requests on in that order.
+It costs each close one round of polls, and a close is refused if any switch of the substation is held between its select and its operate.
+A select that waits inside the master, while that master acknowledges the hold, looks like a later one. That is on the limits page.
+
+### TLS
+
+IEC 104 now uses the listener that DNP3 had. The list of revocations is read every second, and connected masters are checked against a new one, since a master may stay connected for months.
+c104 2.2.1 can't complete a handshake as a client, since it gives mbedTLS no host name (error -0x5d80, with or without validation). So the test carries its connection through OpenSSL.
