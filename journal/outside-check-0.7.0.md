@@ -72,9 +72,9 @@ The history's judge caught all 31 forgeries. Its rule H17 met no case. `audit/hi
 | Round 860740 | 1 | `watch` had a dark section's alarm as ended. | **Not traced.** Both breakers had a dead voltage sensor, and it raised `unknown` 0.8 s after it ended the alarm. |
 
 Of 2,551 variations on the five newest regressions, the simulator broke Holds in 22, Restore in 12, Refuse in 9 and Locate in 8. The breaks of Holds all vary the story of
-[a known issue](../known-issues/interlock/a-second-outage-further-down-forgets-a-part-feed/about.txt). One, with a source lost in the recloser's dead time, was also shown on real processes.
-Two others became scripts on real processes, and in both a released spur stays dark: [after a refused close](../known-issues/interlock/a-refused-close-is-told-as-a-part-feed/about.txt),
-and [beside a frozen tie](../known-issues/interlock/a-frozen-tie-tells-of-an-old-part-feed/about.txt). Four more were each shown once on real processes, and not traced: three in which line is left to an operator, and a fault that was located late after its breaker's `open` beside solar. The rest were not followed up.
+a known issue. One, with a source lost in the recloser's dead time, was also shown on real processes.
+Two others became scripts on real processes, and in both a released spur stays dark: after a refused close,
+and beside a frozen tie. Four more were each shown once on real processes, and not traced: three in which line is left to an operator, and a fault that was located late after its breaker's `open` beside solar. The rest were not followed up.
 
 The list above has every row of docs/promises.md, and the brief's five promises. Neither check judges the brief's rule that a change of layout is coordinated, except by its results.
 The largest grid had 38 controllers.

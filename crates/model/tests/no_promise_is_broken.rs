@@ -33,7 +33,7 @@ fn in_the_first_walks() {
 fn with_dead_voltage_sensors_and_islands_that_generation_holds_up() {
     let without = ["fault", "blind", "flag_reset"];
     let findings = assert_holds_without(&without, Grids::RANDOM, |grids, menu| walk(grids, menu, 0..400));
-    assert!(findings.reached(Feat::WarnedClose) >= 10, "{findings}");
+    assert!(findings.reached(Feat::CloseOverBar) >= 10, "{findings}");
 }
 
 #[test]

@@ -1,0 +1,58 @@
+# Line that a person darkened comes back only by an order
+
+## The problem
+
+Up to 0.7.0 a `release` was a standing permission: once a hold had ended, the controllers could feed what it had darkened. But they could not if an operator had fed a part of that line meanwhile, since a crew may be beyond an open switch there.
+To tell those apart took warnings, roll calls and memories of part feeds: 820 lines, and seven of the eleven marks that a side latched. Word of a part feed could be lost, and then held line was fed. It could be stale, and then line stayed dark for a false reason.
+Each fix added a case. Of 0.7.0's known issues, 27 were of this family, and three of those broke Holds.
+
+In a utility nothing comes live by itself after a person has switched it off. With that as the rule, no such word is needed.
+
+## The rules
+
+1. Every open switch bars what it may have fed until it has leave, as before.
+2. Voltage that comes back is never leave. A switch that still lacks leave then is **left** to an operator, and bars its line until that has been live.
+3. An answer gives leave only if it is about this outage. The key's holder and whoever answered must have counted the same changes of voltage, unless the controllers opened the switch a moment ago.
+4. A switch that carried the fault answers during the dead time.
+5. The end of a hold frees nothing. A `release` is a close of its own switch that overrules no other bar. A hold that darkened nothing is only lifted.
+6. A close of the held switch that lands in the dark makes its line part of the outage that it joins. The switch gives up the leave that it had, so a hold above binds that line too.
+
+Dating stays. Deleting its call up the line saved 250 more lines, but late closes then overruled renewed holds.
+
+## What was tried
+
+| option | result |
+| --- | --- |
+| A manual move makes its feeder "not ready" | 95% of the faults in `whole` strike such a feeder, or 61% with instant resets. |
+| No rule 6 | On time fell from 96.7% to 95.3% in `whole`, and from 94.4% to 91.7% in `mixed`. |
+| Rule 6, keeping the switch's leave | A dispatcher who opened a switch and then its breaker, and closed the first in the dark, saw a tie feed the line. |
+| Rule 6 for every left switch too | It won back reclosing, at 98.3%, but broke Holds in 41 of 3,000 stories. |
+| Rule 2 without rule 3 | A switch with a dead sensor misses the voltage while it is away, and takes leave from a later outage. That broke Holds in 112 of 672 aimed stories. The swarms and the model had both missed it. |
+| No rule 4 | Spurs that opened in a dead time were left when the next shot came. On time in `reclosing` fell from 98.7% to 90.9%. |
+| Rule 4, from the recloser alone | 96.3% on the storms that were used in tuning, against 97.1% from any switch that carried the fault. |
+| Rule 4, with the hint given at once | It broke Ride-through where a driver had latched no fall. The hint now waits. |
+
+Rule 3 took five tries before it held, and two more holes came with rule 4: a freeze hid an opening's age, and a stale holder vouched for another member's answer. Both are regressions now.
+The same search found that a switch which had been turned in the dark, and then restarted, dropped the hold from its worst case. 0.7.0 has that too, in 9 of 500 aimed stories.
+
+## What a `release` does
+
+The first form closed only where the controllers could have: with automation on and the supply live. It was refused otherwise, and the checker had to allow any refusal while a side was dark. That hid five known issues.
+It also broke a script that turns automation off, opens, works, releases and turns it on again. So a `release` is now an operator's close in all but one thing, and is judged as one. The interlock itself refuses it over another bar.
+
+A switch can't always tell whether its hold darkened anything, as when it was opened while its controller was down. The choices were tried on 500 runs of each profile.
+
+| in doubt, a `release` | result |
+| --- | --- |
+| Always closes, or is refused | It closed ties whose only hold came from a new store, and cut rings to do so. |
+| Is lifted, and the line left to an operator | "Done" was said with the line still dark, where the hold had darkened it. That is a false answer. |
+| Closes if the driver latched this opening as the cause, or if the controllers would be free to close. Is otherwise refused | Chosen. The hold stays, and the answer says to give `close`. The checker counts each such refusal as a miss of Operator. |
+
+## The checker
+
+Doubt is a true reason, and no excuse: a section that is left in doubt still counts against Restore. A `release` that is served must have closed its switch, if its hold darkened line.
+The excuse for a `release` that could not hear of a part feed is gone.
+
+## Stores
+
+The word of marks has a new format. One from 0.6.0 or 0.7.0 opens with its marks, and a warning or an unanswered roll call in it becomes "left". A permit from 0.5.0 is no longer read, so line that is dark at that upgrade may need a `close`.
