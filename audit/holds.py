@@ -27,15 +27,19 @@ def judge_holds(record: Record) -> None:
 
 
 def _judge_darkened(record: Record, hold: Hold, opening: Move, energizers: dict[str, list[Move]]) -> None:
+    """The line stays an operator's after the hold has ended, unless the held switch is closed in the dark."""
+    closes = (move for move in record.plant.moves_of[hold.switch] if move.to == "closed" and move.t > opening.t)
+    joined = min((move.t for move in closes if not move.energized), default=inf)
     for section in opening.darkened:
-        move = next((move for move in energizers[section] if opening.t < move.t < hold.end), None)
+        move = next((move for move in energizers[section] if opening.t < move.t < joined), None)
         if not move:
             record.verdicts.hold("Holds")
             continue
         is_first = section in record.grid.switches[hold.switch].ends
         # An operator's close may have joined it to a device that has tripped since.
         theirs = record.restrictions.is_operators(move) or _joined_by_operator(record, section, opening, move)
-        allowed = theirs and not (is_first and move.t < hold.handle_raised)
+        is_released = move.switch == hold.switch and record.restrictions.is_operators(move, "release")
+        allowed = (theirs or is_released) and not (is_first and move.t < hold.handle_raised)
         excuse = None if is_first else _as_after_a_trip(record, opening)
         sentence = f"{move.switch} fed {section}, which {hold.switch} has held dark since {opening.t:.0f} ms"
         record.verdicts.case("Holds", allowed, move.t, sentence, excuse)

@@ -46,13 +46,13 @@ class Restrictions:
             elif order.kind in LIFTED_BY and order.outcome != "lost":
                 self._note_block(order)
 
-    def is_operators(self, move: Move) -> bool:
-        closes = (order for order in self.orders_of[move.switch] if order.kind == "close")
+    def is_operators(self, move: Move, kind: str = "close") -> bool:
+        closes = (order for order in self.orders_of[move.switch] if order.kind == kind)
         return any(order.asked <= move.commanded <= order.ended for order in closes)
 
     def is_at_work(self, name: str, t: float) -> bool:
         """Whether an order to that switch, or a `normalize` of its feeder, was waiting."""
-        orders = [order for order in self.orders_of[name] if order.kind in ("open", "close")]
+        orders = [order for order in self.orders_of[name] if order.kind in ("open", "close", "release")]
         for feeder in self._plant.grid.feeders(name):
             orders += [order for order in self.orders_of[feeder] if order.kind in ("normalize", "approve")]
         return any(order.asked <= t <= order.ended for order in orders)

@@ -23,13 +23,22 @@ class HoldsAndReasons(unittest.TestCase):
         self.story.move(9000, "U", "closed")
         self.fails("Holds")
 
-    def test_an_opening_from_elsewhere_holds_until_it_is_released(self):
+    def test_an_opening_from_elsewhere_leaves_its_line_to_an_operator_even_once_it_is_released(self):
         self.story.event(5000, "trip", switch="S1")
         self.story.move(5000, "S1", "open", "other")
         self.story.move(9000, "U", "closed")
         self.breaks("Holds")
         self.story.order(7000, "release", "S1")
-        self.breaks()
+        self.breaks("Holds")
+
+    def test_a_release_may_close_its_own_switch_only_while_it_waits(self):
+        for took, broken in ((1500, False), (5, True)):
+            self.story = Story()
+            self.story.event(5000, "trip", switch="S1")
+            self.story.move(5000, "S1", "open", "other")
+            self.story.order(7000, "release", "S1", took=took)
+            self.story.move(8000, "S1", "closed")
+            self.fails("Holds", broken)
 
     def test_a_handle_that_ends_65_ms_of_fault_current_binds_only_the_first_section(self):
         for after_ms, broken in ((60, True), (70, False)):

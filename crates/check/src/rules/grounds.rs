@@ -1,5 +1,6 @@
 //! What is really in the way of a section or an order, and whether a refusal says so.
 
+use super::holds::may_leave_in_doubt;
 use crate::world::World;
 use crate::world::history::{STILL, State};
 use larkspur_grid::Reason;
@@ -12,6 +13,8 @@ pub struct Grounds {
     reasons: Vec<Reason>,
     /// The holds, tags and automation off.
     bars: Vec<State>,
+    /// The open switches that may be unable to tell who darkened their line. That is in nothing's way, and excuses nothing.
+    doubts: Vec<usize>,
     /// Restarts have lost the evidence of why a section went dark.
     pub evidence_lost: bool,
     /// The least and the most that may be given as the shortfall.
@@ -104,6 +107,10 @@ impl Grounds {
         }
     }
 
+    pub fn add_doubts(&mut self, world: &World, section: usize, since: f64) {
+        self.doubts.extend(may_leave_in_doubt(world, section, since));
+    }
+
     pub fn add_shortfall(&mut self, [least, most]: [f64; 2]) {
         self.add_if(true, Reason::NoCapacity);
         self.short_kw = Some(self.short_kw.map_or([least, most], |[a, b]| [a.min(least), b.max(most)]));
@@ -118,6 +125,12 @@ impl Grounds {
 
     /// What is wrong with a refusal's reason, as the end of a sentence.
     pub fn flaw(&self, world: &World, reason: Reason, detail: &str) -> Option<String> {
+        let names_doubt = |&switch: &usize| {
+            detail.contains(&format!("until an operator closes {}.", world.switch_id(switch)))
+        };
+        if reason == Reason::HeldOpen && self.doubts.iter().any(names_doubt) {
+            return None;
+        }
         let blames_restarts =
             reason == Reason::Unreachable && self.evidence_lost && detail.contains("restart");
         if !self.has(reason) && !blames_restarts {

@@ -137,6 +137,9 @@ impl Operator {
         if !order.judged {
             docket.held(Promise::Operator);
         }
+        if kind == Request::Release && !self.holds.is_newer_than(by, &order.asked) {
+            docket.record(Promise::TrueAnswers, world.now, self.holds.judge_release(world, &order.asked));
+        }
         if self.answers.served(world, &self.orders, docket, &order) {
             self.bans.answered(world, &order.asked, true);
             // The answer waits for the disk, so a newer hold may have begun since the order took effect.
@@ -248,6 +251,15 @@ impl Operator {
                 (world.history.obstacle([State::BadDisk(by)]).after(asked.at).filter(|_| blames_disk))
                     .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
             let Refusal { reason, detail, .. } = refusal;
+            // The reason is true, but the order was owed.
+            let presumed = Way::of_release_in_doubt(world, &self.holds, faults, &asked);
+            if presumed.is_some_and(|way| way.grounds(world, asked.at).flaw(world, *reason, detail).is_none())
+            {
+                let asked = asked.describe(world);
+                return Finding::overdue(excuse, || {
+                    format!("{asked} was not done, in doubt of what its hold darkened.")
+                });
+            }
             Finding::miss(excuse, || {
                 format!("{} was refused as {reason} ({detail:?}), {flaw}.", asked.describe(world))
             })

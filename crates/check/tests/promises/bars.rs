@@ -2,7 +2,7 @@
 
 use crate::script::{Bench, bench};
 use larkspur_check::Excuse;
-use larkspur_check::Promise::{Holds, Operator, Refuse, Restore};
+use larkspur_check::Promise::{Holds, Operator, Refuse, Restore, TrueAnswers};
 
 /// The handle of N1 darkens n2 and n3, and N2 then opens in the dark.
 const HELD: &str = "1000 hand_open N1; 1000 drops N1; 2000 opens N2";
@@ -46,33 +46,67 @@ fn a_held_switch_that_showed_nothing_still_binds_its_own_section() {
     unloaded().breaks(Holds, &script, "energized \"n3\"");
 }
 
-/// The operator feeds n3 from the south, and then ends the hold. That leaves n2.
-const PART_FED: &str =
-    "3000 close T; 3500 closes T; 3600 served T close; 5000 release N1; 5100 served N1 release";
+/// The operator feeds n3 from the south. That leaves n2.
+const PART_FED: &str = "3000 close T; 3500 closes T; 3600 served T close";
+/// N1's hold ends with its own close, which feeds n2. That leaves n3.
+const RELEASED: &str = "5000 release N1; 5500 closes N1; 5600 served N1 release";
 
 #[test]
-fn once_an_operator_has_fed_part_of_a_held_line_the_rest_is_the_operator_s() {
-    bench().excuses(Restore, &format!("{HELD}; {PART_FED}"), Excuse::Held);
-    bench().breaks(Restore, &format!("{HELD}; 5000 release N1; 5100 served N1 release"), "\"n2\"");
+fn what_a_hold_darkened_is_an_operator_s_even_after_the_hold() {
+    let closed = RELEASED.replace("release", "close");
+    for ended in [RELEASED, &closed] {
+        bench().keeps(Holds, &format!("{HELD}; {ended}"));
+        bench().excuses(Restore, &format!("{HELD}; {ended}"), Excuse::Held);
+        for switch in ["N2", "T"] {
+            let fed = format!("{HELD}; {ended}; 9000 closes {switch}");
+            bench().breaks(Holds, &fed, "left to an operator");
+            bench().breaks(Holds, &format!("{fed}; 3400 kill N1"), "left to an operator");
+            bench().keeps(Holds, &format!("{fed}; 8500 close {switch}"));
+        }
+    }
 }
 
 #[test]
-fn the_rest_comes_back_only_by_an_operator_s_close_whoever_could_not_be_heard() {
-    let fed = |released: u32| {
-        let release = format!("{released} release N1; {} served N1 release", released + 100);
-        format!("{HELD}; 3000 close T; 3500 closes T; 3600 served T close; {release}")
-    };
-    for switch in ["N1", "N2"] {
-        let closed = format!("{}; 7000 closes {switch}", fed(5500));
-        bench().breaks(Holds, &closed, "left to an operator");
-        bench().keeps(Holds, &format!("{closed}; 6500 close {switch}"));
-    }
-    bench().breaks(Holds, &format!("{}; 5800 closes N1", fed(5000)), "left to an operator");
-    bench().breaks(Holds, &format!("{}; 7000 closes N1", fed(5000)), "left to an operator");
-    let restarted = format!("{}; 6000 kill N2 for_ms=100; 6200 ready N2; 9500 closes N1", fed(9000));
-    bench().breaks(Holds, &restarted, "left to an operator");
-    let unheard = format!("{}; 7000 closes N1; 3400 kill N2", fed(5500));
-    bench().breaks(Holds, &unheard, "left to an operator");
+fn a_release_feeds_only_what_its_own_hold_darkened() {
+    bench().keeps(Holds, &format!("{HELD}; {PART_FED}; {RELEASED}"));
+    let inside = "2500 open N2; 2501 served N2 open; 9000 release N2; 9500 closes N2";
+    bench().breaks(Holds, &format!("{HELD}; {RELEASED}; {inside}"), "left to an operator");
+}
+
+#[test]
+fn a_release_that_is_served_has_closed_the_switch_whose_hold_darkened_line() {
+    bench().breaks(TrueAnswers, &format!("{HELD}; 5000 release N1; 5100 served N1 release"), "still dark");
+    let inside = "2500 open N2; 2501 served N2 open; 9000 release N2; 9100 served N2 release";
+    bench().keeps(TrueAnswers, &format!("{HELD}; {inside}"));
+}
+
+#[test]
+fn a_release_may_be_refused_only_as_its_close_would_be() {
+    let held = "1000 open N1; 1400 opens N1; 1450 served N1 open";
+    let refused = |why: &str| format!("{held}; 5000 release N1; 5100 refused N1 held_open detail={why}");
+    bench().breaks(Operator, &refused("N1~is~held."), "was not done");
+    bench().breaks(Operator, &refused("N2~is~held."), "does not hold");
+    let tagged = "2000 tag n3; 2100 served N2 tag";
+    bench().keeps(Operator, &format!("{tagged}; {}", refused("A~tag~hangs~on~n3.")));
+}
+
+#[test]
+fn a_close_of_the_held_switch_in_the_dark_makes_its_line_part_of_the_outage_that_it_joins() {
+    let held = "1000 open N2; 1400 opens N2; 1450 served N2 open";
+    let joined = "5000 close N2; 5500 closes N2; 5600 served N2 close; 7000 opens N2; 8000 closes T";
+    let faulted = "2000 fault n1; 2080 trips BN; 2110 located BN n1; 2520 opens N1";
+    bench().keeps(Holds, &format!("{held}; {faulted}; {joined}"));
+    bench().breaks(Holds, &format!("{held}; 2000 hand_open BN; 2000 drops BN; {joined}"), "hold on \"BN\"");
+}
+
+#[test]
+fn doubt_is_a_true_reason_and_excuses_no_deadline() {
+    let dip = "1000 source_off North for_ms=500; 1400 opens N2";
+    let script =
+        format!("{dip}; 4000 refused N2 held_open n3 detail=It~stays~dark~until~an~operator~closes~N2.");
+    bench().breaks(Refuse, &script.replace("closes~N2", "closes~T"), "does not hold");
+    bench().keeps(Refuse, &script);
+    bench().breaks(Restore, &script, "\"n3\"");
 }
 
 #[test]
@@ -98,15 +132,6 @@ fn an_operator_s_close_may_be_refused_for_another_s_hold_only_if_that_may_be_new
 }
 
 #[test]
-fn a_close_of_the_held_switch_itself_leaves_nothing_to_the_operator() {
-    bench().breaks(
-        Restore,
-        &format!("{HELD}; 3000 close N1; 3500 closes N1; 3600 served N1 close"),
-        "\"n3\"",
-    );
-}
-
-#[test]
 fn the_rest_is_the_controllers_again_once_it_has_been_live() {
     let again =
         "6000 close N1; 6500 closes N1; 6600 served N1 close; 8000 fault n1; 8080 trips BN; 8500 opens N1";
@@ -117,10 +142,10 @@ fn the_rest_is_the_controllers_again_once_it_has_been_live() {
 fn the_rest_is_refused_by_naming_an_open_switch_before_it() {
     let refused = |at: &str| {
         let held = "1500 refused N1 held_open n2 n3 detail=N1~is~held.";
-        format!("{HELD}; {PART_FED}; {held}; 9000 refused N1 held_open n2 detail=Close~{at}~by~order.")
+        format!("{HELD}; {RELEASED}; {held}; 9000 refused N2 held_open n3 detail=Close~{at}~by~order.")
     };
     bench().keeps(Refuse, &refused("N2"));
-    bench().breaks(Refuse, &refused("T"), "does not say what is in the way");
+    bench().breaks(Refuse, &refused("BS"), "does not say what is in the way");
 }
 
 #[test]
@@ -132,14 +157,4 @@ fn a_dark_close_may_be_refused_for_a_ring_through_a_switch_that_can_t_rule_out_a
     ringed().keeps(Operator, &format!("{faulted}; {}", refused(3000)));
     ringed().breaks(Operator, &format!("{faulted}; {}", refused(4001)), "does not hold");
     bench().breaks(Operator, &format!("{HELD}; 9000 close N2; 9100 refused N2 unsafe"), "does not hold");
-}
-
-#[test]
-fn a_dead_switch_on_a_spur_excuses_no_released_line() {
-    let switches = "BN North n1; N1 n1 n2; N2 n2 n3; N3 n3 n4; P n3 spur; T n4 s1; BS South s1";
-    let bench = || Bench::of("North South", "n1 n2 n3 n4 spur s1", switches).set("BN", "rating_kw", 9000.0);
-    let released =
-        "1000 open N1; 1400 opens N1; 1450 served N1 open; 5000 release N1; 5100 served N1 release";
-    bench().breaks(Restore, &format!("{released}; 100 kill P"), "\"n2\"");
-    bench().excuses(Restore, &format!("{released}; 100 kill N3"), Excuse::ControllerDown);
 }

@@ -1,6 +1,8 @@
 use crate::script::bench;
 use larkspur_check::{Excuse, Promise, Promise::Holds};
 
+/// The controllers had opened N1 before it was held.
+const HELD_IN_THE_DARK: &str = "900 opens N1; 1400 open N1; 1450 served N1 open";
 const HELD: &str = "1000 open N1; 1410 opens N1; 1420 served N1 open";
 const TRIPPED: &str = "1000 trip N1; 1000 yields N1";
 const PULLED: &str = "1000 hand_open N1; 1000 drops N1";
@@ -46,7 +48,7 @@ fn only_an_operator_may_feed_what_a_hold_left_dark() {
 fn not_even_an_operator_may_feed_what_a_handle_left_dark() {
     bench().breaks(Holds, &format!("{PULLED}; 2500 close T; 3000 closes T"), "behind the hold");
     bench().keeps(Holds, &format!("{PULLED}; 2000 opens N2; 2500 close T; 3000 closes T"));
-    bench().keeps(Holds, &format!("{PULLED}; 2000 release N1; 3000 closes T"));
+    bench().keeps(Holds, &format!("{PULLED}; 2000 release N1; 2500 close T; 3000 closes T"));
 }
 
 #[test]
@@ -117,8 +119,11 @@ fn a_close_between_dark_sections_ends_no_other_hold() {
 #[test]
 fn a_restart_may_have_ended_a_hold_only_if_it_interrupted_a_close_or_a_release() {
     let restart = "2100 kill N1 for_ms=100; 2300 ready N1; 4000 closes N1";
-    bench().keeps(Holds, &format!("{HELD}; 2000 close N1; {restart}"));
-    bench().keeps(Holds, &format!("{HELD}; 2000 release N1; {restart}"));
+    for order in ["close", "release"] {
+        bench().keeps(Holds, &format!("{HELD_IN_THE_DARK}; 2000 {order} N1; {restart}"));
+        bench().breaks(Holds, &format!("{HELD}; 2000 {order} N1; {restart}"), "left to an operator");
+    }
+    bench().breaks(Holds, &format!("{HELD_IN_THE_DARK}; {restart}"), "while it was held");
     bench().breaks(Holds, &format!("{HELD}; {restart}"), "while it was held");
     bench().breaks(Holds, &format!("{PULLED}; 2150 release N1; {restart}"), "while it was held");
 }
@@ -247,7 +252,7 @@ fn a_release_reaches_a_frozen_controller_but_not_a_dead_one() {
 #[test]
 fn a_hold_that_may_be_a_new_one_stops_a_close_once_word_can_have_arrived() {
     let renewed = "1500 kill N1 for_ms=100; 1700 ready N1; 4000 open N1; 4001 served N1 open";
-    let in_doubt = format!("{HELD}; 1490 release N1; {renewed}");
+    let in_doubt = format!("{HELD_IN_THE_DARK}; 1490 release N1; {renewed}");
     bench().excuses(Holds, &format!("{in_doubt}; 4500 closes T"), Excuse::NewHold);
     bench().breaks(Holds, &format!("{in_doubt}; 6500 closes T"), "behind the hold");
     bench().breaks(Holds, &format!("{HELD}; {renewed}; 4500 closes T"), "behind the hold");

@@ -188,7 +188,7 @@ fn an_answer_counts_for_a_repeat_of_a_request_that_may_have_been_lost() {
 fn a_release_may_be_refused_if_the_handle_has_been_pulled_since() {
     let refused = "1000 release N1; 1200 refused N1 held_open do=release detail=The~handle~of~N1~is~down.";
     bench().keeps(Operator, &format!("{refused}; 1100 hand_open N1; 1100 drops N1"));
-    bench().breaks(Operator, &format!("{refused}; 900 hand_open N1; 900 drops N1"), "does not hold");
+    bench().breaks(Operator, &format!("{refused}; 900 hand_open N1; 900 drops N1"), "was not done");
 }
 
 #[test]
