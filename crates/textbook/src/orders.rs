@@ -6,7 +6,7 @@ use crate::refusal::in_words;
 use crate::words::Draw;
 use crate::words::Hold;
 use larkspur_grid::{Position, Reason};
-use larkspur_mesh::{Command, Effect, Order, Reading, Refusal, Time};
+use larkspur_mesh::{Cause, Command, Effect, Order, Reading, Refusal, Time};
 use std::time::Duration;
 
 /// A close that is not yet commanded by now is refused, so that the answer comes within 5 s.
@@ -20,7 +20,7 @@ impl<const POLLS_FIRST: bool> Poller<POLLS_FIRST> {
                 _ if self.mechanism.is_moving() => None,
                 Order::Open => self.open(now, reading, effects),
                 Order::Close => self.close(now, reading, asked_at, effects),
-                Order::Release => Some(self.set_hold(None, effects)),
+                Order::Release => self.release(now, reading, asked_at, effects),
                 _ => {
                     let detail = "The textbook protocol doesn't take this order.".to_owned();
                     Some(Err(Refusal { reason: Reason::Unsafe, detail }))
@@ -41,6 +41,26 @@ impl<const POLLS_FIRST: bool> Poller<POLLS_FIRST> {
             effects.extend(hold.map(|_| Command::Hold).or(release).map(Effect::Command));
         }
         Ok(())
+    }
+
+    /// What a hold darkened comes back only by an order. A switch that opened in the dark can't tell whose hold that was.
+    fn release(
+        &mut self,
+        now: Time,
+        reading: &Reading,
+        asked_at: Time,
+        effects: &mut Vec<Effect>,
+    ) -> Option<Result<(), Refusal>> {
+        let dark = self.hold.and_then(|hold| hold.fed).filter(|&fed| !reading.sides[fed].live);
+        let Some(fed) = dark else { return Some(self.set_hold(None, effects)) };
+        let has_darkened = reading.interruption.is_some_and(|it| {
+            it.fed == Some(fed) && it.counts[fed] == reading.sides[fed].changes && it.cause != Cause::Supply
+        });
+        if has_darkened {
+            self.close(now, reading, asked_at, effects)
+        } else {
+            Some(Err(in_words(Reason::HeldOpen)))
+        }
     }
 
     fn open(

@@ -87,7 +87,7 @@ enum Instruction {
     Open(SwitchOrder),
     /// Close a switch if that is safe, which ends its hold
     Close(SwitchOrder),
-    /// End a hold, and leave the switch to the controllers
+    /// End a hold. If that darkened line, close the switch too, or change nothing
     Release(SwitchOrder),
     /// Put a breaker's feeder back in its normal layout
     Normalize(SwitchOrder),

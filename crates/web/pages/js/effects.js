@@ -78,8 +78,8 @@ export function close(network, at) {
   const [a, b] = ends.map((end) => network.isDark(end));
   if (!a && !b) return "Both sides are live, so the controllers will refuse it.";
   if (ends.some((end) => network.is("unknown", end)))
-    return `It is not known which side is live. ${release(network, at)}`;
-  if (a && b) return `Both sides are dark. ${release(network, at)}`;
+    return `It is not known which side is live. ${afterHold(network, at)}`;
+  if (a && b) return `Both sides are dark. ${afterHold(network, at)}`;
   const sections = network.energizedBy(at);
   const blocked = sections.filter((node) => network.is("located", node) || network.is("tagged", node));
   const ids = blocked.map((node) => network.nodes[node].id);
@@ -91,7 +91,22 @@ export function close(network, at) {
 }
 
 /** @param {Network} network @param {number} at */
-export const release = (network, at) => mayEnergize(network, network.switches[at].ends, { hold: at });
+const afterHold = (network, at) => mayEnergize(network, network.switches[at].ends, { hold: at });
+
+/** The console doesn't know whether the hold darkened the line. @param {Network} network @param {number} at */
+export function release(network, at) {
+  const { ends } = network.switches[at];
+  const dark = ends.filter((end) => network.isDark(end));
+  if (dark.length === 0) return afterHold(network, at);
+  const closes = "If its hold darkened the line, it closes the switch";
+  if (dark.length === 2 || ends.some((end) => network.is("unknown", end)))
+    return `${closes}. ${afterHold(network, at)}`;
+  const sections = network.energizedBy(at);
+  return say(
+    `${closes}, which may then energize ${who(network, sections)}.`,
+    mayEnergize(network, ends, { hold: at }, sections),
+  );
+}
 
 /**
  * A feeder that only advised has yet to relieve any overload, by giving up load that it or its neighbour picked up.
