@@ -22,7 +22,8 @@ fn load_behind_a_switch_that_plans_may_not_move_counts_against_a_normal_feeder_s
 fn a_breaker_s_excess_stands_against_its_source_through_its_restart() {
     let grid = grid("S capacity_kw=1200", "a1 100; b1 100; b2 500", "BA S a1 4000; BB S b1 4000; B1 b1 b2");
     let events = "500 open switch=BA; 3000 load section=b2 kw=1050; 9000 release switch=BA;
-                  16000 kill switch=BB for_ms=800; 26000 load section=b2 kw=500";
+                  16000 kill switch=BB for_ms=800; 17000 release switch=BA; 26000 load section=b2 kw=500;
+                  30000 release switch=BA";
     for run in play(&grid, events, 34_000) {
         assert_eq!((run.dark_at(26_000), run.dark_at(34_000)), (vec!["a1"], vec![]));
     }

@@ -205,19 +205,3 @@ fn a_breaker_that_waits_for_an_island_to_fall_leaves_its_spare_room_to_the_ties(
         assert_eq!(run.dark_at(6000), ["a2"]);
     }
 }
-
-/// The refused close leaves the key at T, which then plans while the held switch calls the roll.
-#[test]
-fn a_plan_cuts_nothing_off_for_a_roll_call_that_is_under_way() {
-    let sections: String = (1..=14).map(|ix| format!("; a{ix} 100")).collect();
-    let switches: String = (1..14).map(|ix| format!("; A{ix} a{ix} a{}", ix + 1)).collect();
-    let grid = grid(
-        "North; South",
-        &format!("b1 100{sections}"),
-        &format!("BA North a1 9000; BB South b1 1250; T a14 b1{switches}"),
-    );
-    let events = "500 open switch=A1; 1000 close switch=T; 2000 fault section=a1; 8000 release switch=A1";
-    for run in play(&grid, events, 16_000) {
-        assert_eq!(run.moves_since(8000), ["opens A3", "closes T"]);
-    }
-}

@@ -169,7 +169,7 @@ fn a_blind_switch_that_opens_just_before_an_outage_with_no_fault_closes_again() 
         for (seed, after_ms) in SEEDS.flat_map(|seed| [1, 60, 150].map(|ms| (seed, ms))) {
             let script = format!(
                 "0 blind switch=A1 known=true; 3000 open switch=A1; 3000 {outage} {on} after_ms={after_ms};
-                 6000 close switch=BA; 9000 release switch=A1"
+                 6000 close switch=BA; 9000 close switch=A1"
             );
             for gear in [Gear::Direct, Gear::Logged, Gear::Polled] {
                 let closes = story(&two_feeders("", ""), gear, seed, &script, 14_000).moves("A1", Closed);
@@ -256,7 +256,7 @@ fn a_blind_switch_that_cuts_a_fault_off_from_an_island_does_not_close_onto_it() 
     {
         let script = format!(
             "0 solar section=a2 kw=50 island_ms=2000; 0 blind switch=X known=true; 3000 fault section=x;
-             {opening} switch=X; 9000 release switch=X; 14000 repair section=x"
+             {opening} switch=X; 9000 release switch=X; 14000 repair section=x; 15000 close switch=X"
         );
         (0..20).into_par_iter().for_each(|seed| {
             let closes = story(&grid, gear, seed, &script, 20_000).moves("X", Closed);

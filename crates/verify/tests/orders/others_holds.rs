@@ -60,8 +60,8 @@ fn a_close_that_follows_an_open_at_once_is_done_however_far_apart_the_switches_a
 
 #[test]
 fn a_close_that_is_held_up_does_not_rely_on_the_old_word_of_a_held_switch_that_is_cut_off() {
-    let grid = with_lateral(line(5), "spur", "a5", 100);
-    let held_up = r#"0 open A2; 4900 pause SPUR {"for_ms":3400}; 5000 close T"#;
+    let grid = line(5);
+    let held_up = r#"0 open A2; 4900 pause B1 {"for_ms":3400}; 5000 close T"#;
     let story = run(&grid, &format!(r#"{held_up}; 6000 cut - {{"between":["A2","A3"]}}; 6100 open A2"#));
     assert_eq!(story.moves_from(1000.0), NONE);
 }
