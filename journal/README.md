@@ -15,6 +15,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The layout of the code](layout.md)
 - [Safe defaults](safe-defaults.md)
 - [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
+- [Line that a person darkened comes back only by an order](held-line.md)
 - [The record: written down when it happens](the-record.md)
 - [The ordinary relay](the-ordinary-relay.md)
 - [An answer says what the order was seen to change](answers-to-orders.md)
