@@ -174,11 +174,12 @@ impl TrueAnswers {
             losses.last().is_some_and(|&[from, _]| from >= asked.at)
         };
         // The section may be fed from outside the domain.
-        let is_opened_by = |switch: usize| {
-            world
-                .causes
-                .of(dark)
-                .is_some_and(|outage| matches!(outage.origin, Origin::Opening(by) if by == switch))
+        let may_have_opened = |other: &Asked| match world.causes.of(dark).map(|outage| outage.origin) {
+            Some(Origin::Opening(by)) if other.kind == Request::Normalize => {
+                world.grid.in_domain(other.controller, by)
+            }
+            Some(Origin::Opening(by)) => by == other.controller,
+            _ => false,
         };
         let was_given_up =
             |section| self.given_up_at.get(&section) == Some(&world.circuit.supply[section].since);
@@ -188,8 +189,7 @@ impl TrueAnswers {
             || feeders.iter().any(has_gone_off)
             || others.any(|other| {
                 other.number != number
-                    && (world.grid.in_domain(asked.controller, other.controller)
-                        || is_opened_by(other.controller))
+                    && (world.grid.in_domain(asked.controller, other.controller) || may_have_opened(other))
             });
         let finding = Finding::miss(has_other_cause.then_some(Excuse::OtherCause), || {
             let (id, outage) = (world.section_id(dark), world.outage_sentence(dark));
