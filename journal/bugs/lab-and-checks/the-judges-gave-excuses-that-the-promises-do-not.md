@@ -47,16 +47,28 @@ None of those runs needed these. One regression test needed X24, and is now an o
 - X11 hides nothing. Once a switch on the path has opened, the section is dark, and any close or reclose into it fails the audit.
 - X14 is the promises' own. A starved run exits 2, and only promises with no time limit bind in it.
 
+## Ended after 0.7.0
+
+All were taken out at once, for 6,600 runs of `all`, `holds`, `operators`, `failures`, `bypass` and `stores`, and the regressions. Only one run then showed anything that the checker of 0.7.0 passes, and its sentence was new too.
+So they hid no common wrong move or false answer. `crates/check/tests/promises/no_excuse.rs` has a trace for each.
+
+| excuse | now |
+| --- | --- |
+| A close that had stalled for 2 s could be refused for a hold that may have been renewed | It must have been that old when it could first be commanded, and the way must not have had 2 s free by then |
+| A merged section was all cold while any part was | Only that part's load counts. This showed a known issue, `one-cold-part-makes-a-merged-section-cold` |
+| X15, `busy` once earlier orders took 1 s | The promises' own rule: they left less than its travel, its delays and 1 s |
+| X19's witness had never been paused or cut off | It has kept running, and been in touch for the last 2 s |
+| X24, `unreachable` for a controller with a bad disk | It is false |
+| X25 for a whole domain | Only what names the bypassed switch's own feeder, or a tie of it |
+
 ## Still laxer than the promises
 
 | excuse | why |
 | --- | --- |
-| X15, `busy` once earlier orders took 1 s | The promises' own rule failed 1 run, in which a later `open` had pushed the order out. The controller must change with it |
 | X17, an `open` passes an order | On real processes that counts as lateness, also where it passes a tag or a mode that is waiting to be confirmed. Either may take its whole 5 s, so no `open` behind it could keep its own |
 | X22, load that will be cold in 5 s | It is an open bug, `a-normalize-is-refused-for-load-that-would-stay-warm` |
 | X22, Restore's margins for a `normalize` with load off its plan | Without it `a_handover_below_a_source_that_is_full_is_refused_for_room` fails, since the controllers book losses at their bound |
-| X24, `unreachable` for a controller with a bad disk | Without it the open bug `a-switch-that-restarts-with-a-full-disk-restores-nothing` also has a false reason. Its breaker may not tell its position, and is said not to answer |
-| X14 in the bench audit, X19's witnesses, and X25 for a whole domain | [A second reader](../../fourth-reading-of-the-fixes.md) showed that these reach further than the arguments above |
+| X14 in the bench audit | It pardons Own switch after a stall of 250 ms, and doesn't exit 2 for that |
 | X24, five losses running | The trace doesn't say what a datagram carried |
 
 **Tests.** Those in `crates/check/tests/promises` that expected an excuse now expect a break.

@@ -35,6 +35,8 @@ struct Era {
 struct Unsettled {
     switch: usize,
     window: [f64; 2],
+    /// The switches whose deadlines it concerns.
+    reach: Vec<usize>,
 }
 
 fn is_owed_on_merged_sections(promise: Promise) -> bool {
@@ -118,7 +120,14 @@ impl Era {
                 before.clone_from(&so_far.verdicts);
                 for &(part, warm_at) in kept.warming.get(&place).into_iter().flatten() {
                     let section = merged.section_holding(&real.sections()[part].id);
-                    checker.inherit_cold(record.t, section.expect("both grids are of one file"), warm_at);
+                    let factor = real.cold_load(part).map_or(1.0, |cold| cold.factor);
+                    let more_kw = (factor - 1.0) * real.sections()[part].load_kw;
+                    checker.inherit_cold(
+                        record.t,
+                        section.expect("both grids are of one file"),
+                        more_kw,
+                        warm_at,
+                    );
                 }
             }
             let Some(record) = reteller.retell(record) else { continue };
@@ -159,14 +168,16 @@ fn unsettled(grid: &Grid, records: &[Record]) -> Vec<Unsettled> {
                 _ = if set { manual.insert(switch) } else { manual.remove(&switch) };
                 let own = spells.iter_mut().filter(|spell| spell.switch == switch);
                 own.for_each(|spell| spell.window[1] = spell.window[1].min(t));
-                spells.push(Unsettled { switch, window: [t, t + SETTLING_MS] });
+                spells.push(Unsettled::in_domain(grid, switch, [t, t + SETTLING_MS]));
                 changed_at = t;
             }
             // A controller was down or out of touch, and has its slice only now.
             Ev::Provisioned { section, differs: false } if t > changed_at + SETTLING_MS / 2.0 => {
                 let window = [changed_at, t + SETTLING_MS];
                 spells.extend(
-                    grid.members(End::Section(section)).iter().map(|&switch| Unsettled { switch, window }),
+                    grid.members(End::Section(section))
+                        .iter()
+                        .map(|&switch| Unsettled::in_domain(grid, switch, window)),
                 );
             }
             Ev::Position { switch, to, .. }
@@ -177,7 +188,7 @@ fn unsettled(grid: &Grid, records: &[Record]) -> Vec<Unsettled> {
                 own.for_each(|spell| spell.window[1] = t + SETTLING_MS);
             }
             Ev::Position { switch, .. } if manual.contains(&switch) => {
-                spells.push(Unsettled { switch, window: [t, STILL] })
+                spells.push(Unsettled::off_normal(grid, switch, t))
             }
             _ => {}
         }
@@ -186,6 +197,17 @@ fn unsettled(grid: &Grid, records: &[Record]) -> Vec<Unsettled> {
 }
 
 impl Unsettled {
+    fn in_domain(grid: &Grid, switch: usize, window: [f64; 2]) -> Unsettled {
+        Unsettled { switch, window, reach: grid.domain_switches(switch).into_iter().collect() }
+    }
+
+    /// Only line on its own feeder, or a way through that, is other than it seems.
+    fn off_normal(grid: &Grid, switch: usize, since: f64) -> Unsettled {
+        let feeders = grid.feeders_of(switch).iter().map(|&feeder| &grid.feeders()[feeder]);
+        let reach = feeders.flat_map(|feeder| feeder.switches.iter().copied()).collect();
+        Unsettled { switch, window: [since, STILL], reach }
+    }
+
     /// A sentence quotes the ids of the switches and sections that it is about.
     fn covers(&self, grid: &Grid, t: f64, sentence: &str) -> bool {
         let is_named = |id: &str| sentence.contains(&format!("{id:?}"));
@@ -193,7 +215,6 @@ impl Unsettled {
             is_named(&grid.switches()[switch].id)
                 || grid.ends(switch).iter().any(|&end| is_named(grid.end_id(end)))
         };
-        (self.window[0]..=self.window[1]).contains(&t)
-            && grid.domain_switches(self.switch).into_iter().any(is_about)
+        (self.window[0]..=self.window[1]).contains(&t) && self.reach.iter().copied().any(is_about)
     }
 }

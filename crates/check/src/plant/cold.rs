@@ -5,11 +5,13 @@ use crate::docket::Due;
 use crate::world::history::State;
 
 impl Plant<'_> {
-    /// A merged section is cold for as long as any of its parts is.
-    pub fn inherit_cold(&mut self, section: usize, warm_at: f64) {
+    /// A part of this merged section is cold, and draws that much more.
+    pub fn inherit_cold(&mut self, section: usize, more_kw: f64, warm_at: f64) {
         let world = &mut self.world;
         let Some(cold) = world.grid.cold_load(section) else { return };
-        world.circuit.loads.cold.inherit(section, cold, world.now, warm_at);
+        let most_kw = (cold.factor - 1.0) * world.grid.sections()[section].load_kw;
+        let share = if most_kw > more_kw { more_kw / most_kw } else { 1.0 };
+        world.circuit.loads.cold.inherit(section, cold, share, world.now, warm_at);
         world.circuit.solve(world.circuit.supply[section].breaker, world.now);
         self.wake();
     }

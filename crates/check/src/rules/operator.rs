@@ -17,7 +17,7 @@ use larkspur_grid::Reason;
 use larkspur_scenario::{Action, Event, OrderNumber, Refusal, Request};
 use rustc_hash::FxHashMap;
 
-/// A restoration may take 4 s of its 5, so earlier orders have used up an order's time once they have taken the rest.
+/// Earlier orders have used up an order's time if they leave it less than this, beside its travel and its delays.
 const SPARE_MS: f64 = 1_000.0;
 
 #[derive(Default)]
@@ -296,7 +296,9 @@ impl Operator {
         let needs_ms = |other: &Order| {
             other.asked.goal(world).iter().map(|goal| world.grid.operate_ms(goal.0)).sum::<f64>()
         };
-        order.turn_at.unwrap_or(world.now) - at + ahead.map(needs_ms).sum::<f64>() >= SPARE_MS
+        let used_ms = order.turn_at.unwrap_or(world.now) - at + ahead.map(needs_ms).sum::<f64>();
+        let left_ms = order.asked.deadline_ms(world) - used_ms;
+        used_ms > 0.0 && left_ms < needs_ms(order) + order.way.there_and_back_ms() + SPARE_MS
     }
 
     pub fn killed(&mut self, world: &mut World, docket: &mut Docket, controller: usize) {

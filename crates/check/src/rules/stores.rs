@@ -54,10 +54,11 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
             // A new store's sections may wait for an operator, unless another member has been in touch throughout.
             let is_witness = |other: usize| {
                 let between = link([switch, other]);
-                let away =
-                    [State::Starting(other), State::Paused(other), State::Cut(between), State::Slow(between)];
+                let away = [State::Paused(other), State::Cut(between), State::Slow(between)];
                 let lossy = [[switch, other], [other, switch]].map(State::Lossy);
-                other != switch && world.history.obstacle(away.into_iter().chain(lossy)).until <= 0.0
+                let has_kept_running = other != switch && world.history.until(State::Starting(other)) <= 0.0;
+                let back_at = world.history.obstacle(away.into_iter().chain(lossy)).until;
+                has_kept_running && back_at <= (lost_at - HEARING_MS).max(0.0)
             };
             if !is_new || world.boundary(section).any(is_witness) {
                 judge(world, State::Tagged(section), format!("a tag on {:?}", world.section_id(section)));

@@ -14,6 +14,7 @@ mod holds;
 mod lateness;
 mod locate_and_isolate;
 mod merged_sections;
+mod no_excuse;
 mod nonsense;
 mod one_source;
 mod operator;

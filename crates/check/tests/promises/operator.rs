@@ -154,8 +154,9 @@ fn an_order_is_busy_only_if_earlier_ones_have_used_up_its_time() {
             "1000 open N1; 1000 close N1; {at} opens N1; {at} served N1 open; 5000 refused N1 busy do=close"
         )
     };
-    bench().keeps(Operator, &queued(2000));
-    bench().breaks(Operator, &queued(1999), "refused as busy");
+    // Of its 5 s it needs 400 ms to travel, 1 s to spare, and some for its delays.
+    bench().keeps(Operator, &queued(4600));
+    bench().breaks(Operator, &queued(3500), "refused as busy");
 }
 
 #[test]

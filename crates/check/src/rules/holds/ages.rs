@@ -3,15 +3,12 @@
 use super::{Hold, Holds, is_too_new};
 use crate::docket::Finding;
 use crate::report::Excuse;
-use crate::rules::HEARING_MS;
 use crate::rules::request::Asked;
+use crate::rules::{HEARING_MS, HOP_MS};
 use crate::world::World;
 use crate::world::causes::SENSING_MS;
 use crate::world::history::{NEVER, STILL};
 use larkspur_grid::End;
-
-/// The longest ordinary delay of a link.
-const HOP_MS: f64 = 100.0;
 
 impl Holds {
     /// Judges the close that was commanded for this order. Call it before [`Holds::circuit_changed`].
@@ -81,7 +78,15 @@ impl Hold {
     }
 }
 
-/// The close has waited for long enough that a later hold would bind it, and no word can cross this section above it.
+/// The close was so old, when it could first be commanded, that a later hold would bind it, and no word has had time to
+/// cross this section above it. A controller can't earn that by waiting.
 pub fn may_hide_a_renewal(world: &World, asked: &Asked, section: usize) -> bool {
-    world.now - asked.first_at >= HEARING_MS && world.hindered(End::Section(section)).until > asked.at
+    let ends = world.grid.ends(asked.controller);
+    let is_slowed = world.harsh_network().is_some();
+    let held_up_until = ends.map(|end| world.hindered(end).until).into_iter().fold(asked.at, f64::max);
+    let could_begin_at = if is_slowed { world.now } else { held_up_until.min(world.now) };
+    let apart_until = world.hindered(End::Section(section)).until;
+    could_begin_at - asked.first_at >= HEARING_MS
+        && apart_until > asked.at
+        && (is_slowed || apart_until + HEARING_MS > could_begin_at)
 }

@@ -19,16 +19,19 @@ pub enum Sight {
 pub struct Cold {
     /// The sections with a cold load that have lost their supply, until they are live and warm.
     spells: BTreeMap<usize, Spell>,
-    /// For each section, its factor and each stage with when that began.
-    history: BTreeMap<usize, (f64, Vec<(f64, Stage)>)>,
+    /// For each section, each stage with when that began.
+    history: BTreeMap<usize, Vec<(f64, Stage)>>,
 }
 
+/// What a section's load may be multiplied by.
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
-    Warm,
-    Cooling,
-    Cold,
+struct Stage {
+    now: f64,
+    /// Within 5 s.
+    soon: f64,
 }
+
+const WARM: Stage = Stage { now: 1.0, soon: 1.0 };
 
 struct Spell {
     cold: ColdLoad,
@@ -39,6 +42,8 @@ struct Spell {
     owed_ms: f64,
     /// The same, if each outage in which all its controllers restarted had been a long one.
     presumed_ms: f64,
+    /// How much of its load that goes for. It is all of it, but in a merged section whose parts differ.
+    share: f64,
     due: Option<f64>,
 }
 
@@ -47,14 +52,14 @@ impl Spell {
         self.dark_since.map(|since| since + self.cold.after_ms)
     }
 
+    fn factor(&self) -> f64 {
+        self.cold.factor - (self.cold.factor - 1.0) * (1.0 - self.share)
+    }
+
     fn stage(&self) -> Stage {
-        if self.presumed_ms > 0.0 {
-            Stage::Cold
-        } else if self.cold_at().is_some_and(|at| at - FORESIGHT_MS <= self.followed_at) {
-            Stage::Cooling
-        } else {
-            Stage::Warm
-        }
+        let now = if self.presumed_ms > 0.0 { self.factor() } else { 1.0 };
+        let is_cooling = self.cold_at().is_some_and(|at| at - FORESIGHT_MS <= self.followed_at);
+        Stage { now, soon: if is_cooling { self.cold.factor } else { now } }
     }
 
     fn follow(&mut self, now: f64, has_voltage: bool, is_forgotten: bool) {
@@ -68,7 +73,7 @@ impl Spell {
             self.owed_ms = self.cold.for_ms;
         }
         if is_cold || is_forgotten {
-            self.presumed_ms = self.cold.for_ms;
+            (self.presumed_ms, self.share) = (self.cold.for_ms, 1.0);
         }
         self.dark_since.take_if(|_| has_voltage);
         self.followed_at = now;
@@ -85,8 +90,15 @@ impl Spell {
 
 impl Cold {
     pub fn watch(&mut self, section: usize, cold: ColdLoad, now: f64) {
-        let warm =
-            Spell { cold, dark_since: None, followed_at: now, owed_ms: 0.0, presumed_ms: 0.0, due: None };
+        let warm = Spell {
+            cold,
+            dark_since: None,
+            followed_at: now,
+            owed_ms: 0.0,
+            presumed_ms: 0.0,
+            share: 1.0,
+            due: None,
+        };
         self.spells.entry(section).or_insert(warm);
     }
 
@@ -101,13 +113,15 @@ impl Cold {
         cold.map(|(&section, spell)| (section, spell.followed_at + spell.owed_ms))
     }
 
-    /// The section has gained a part that is cold until then.
-    pub fn inherit(&mut self, section: usize, cold: ColdLoad, now: f64, warm_at: f64) {
+    /// The section has gained a part, with that share of its cold load, that is cold until then.
+    pub fn inherit(&mut self, section: usize, cold: ColdLoad, share: f64, now: f64, warm_at: f64) {
         self.watch(section, cold, now);
         let spell = self.spells.get_mut(&section).expect("it is watched");
+        let cold_already = if spell.presumed_ms > 0.0 { spell.share } else { 0.0 };
+        spell.share = (cold_already + share).min(1.0);
         spell.owed_ms = spell.owed_ms.max(warm_at - spell.followed_at);
         spell.presumed_ms = spell.presumed_ms.max(spell.owed_ms);
-        self.history.entry(section).or_insert((cold.factor, Vec::new())).1.push((now, spell.stage()));
+        self.history.entry(section).or_default().push((now, spell.stage()));
     }
 
     pub fn forget_if_warm(&mut self, section: usize) {
@@ -122,40 +136,37 @@ impl Cold {
         let before = spell.stage();
         spell.follow(now, has_voltage, is_forgotten);
         if spell.stage() != before {
-            let (_, stages) = self.history.entry(section).or_insert((spell.cold.factor, Vec::new()));
-            stages.push((now, spell.stage()));
+            self.history.entry(section).or_default().push((now, spell.stage()));
         }
         let due = spell.next_change()?;
         spell.due.is_none_or(|known| known <= now || due < known).then(|| *spell.due.insert(due))
     }
 
-    fn factor_if(&self, section: usize, is_cold: impl Fn(&Spell) -> bool) -> f64 {
-        self.spells.get(&section).filter(|it| is_cold(it)).map_or(1.0, |it| it.cold.factor)
+    pub fn real_factor(&self, section: usize) -> f64 {
+        self.spells.get(&section).filter(|it| it.owed_ms > 0.0).map_or(1.0, Spell::factor)
     }
 
-    pub fn real_factor(&self, section: usize) -> f64 {
-        self.factor_if(section, |it| it.owed_ms > 0.0)
+    fn stages(&self, section: usize) -> &[(f64, Stage)] {
+        self.history.get(&section).map_or(&[], Vec::as_slice)
     }
 
     /// Whether a close that is judged at `t` must fit its cold load.
     pub fn was_cold_at(&self, section: usize, t: f64) -> bool {
-        let stages = self.history.get(&section).map_or(&[][..], |(_, stages)| stages);
-        let stage = stages.iter().rfind(|(at, _)| *at <= t);
-        self.real_factor(section) > 1.0 && stage.is_some_and(|&(_, stage)| stage == Stage::Cold)
+        let stage = self.stages(section).iter().rfind(|(at, _)| *at <= t);
+        self.real_factor(section) > 1.0 && stage.is_some_and(|(_, stage)| stage.now > 1.0)
     }
 
     pub fn booked_factor_before(&self, section: usize, t: f64, sight: Sight) -> f64 {
-        let Some((factor, stages)) = self.history.get(&section) else { return 1.0 };
+        let stages = self.stages(section);
         let (earlier, later) = stages.split_at(stages.partition_point(|(at, _)| *at < t));
-        let then = earlier.last().map_or(Stage::Warm, |&(_, stage)| stage);
-        let counts = match sight {
-            Sight::Fore => then != Stage::Warm,
-            Sight::Hind => then == Stage::Cold || later.iter().any(|&(_, stage)| stage == Stage::Cold),
-        };
-        if counts { *factor } else { 1.0 }
+        let then = earlier.last().map_or(WARM, |&(_, stage)| stage);
+        match sight {
+            Sight::Fore => then.soon,
+            Sight::Hind => later.iter().map(|(_, stage)| stage.now).fold(then.now, f64::max),
+        }
     }
 
     pub fn booked_factor(&self, section: usize) -> f64 {
-        self.factor_if(section, |it| it.stage() != Stage::Warm)
+        self.spells.get(&section).map_or(1.0, |it| it.stage().soon)
     }
 }
