@@ -189,7 +189,7 @@ fn an_answer_counts_for_a_repeat_of_a_request_that_may_have_been_lost() {
 fn a_release_may_be_refused_if_the_handle_has_been_pulled_since() {
     let refused = "1000 release N1; 1200 refused N1 held_open do=release detail=The~handle~of~N1~is~down.";
     bench().keeps(Operator, &format!("{refused}; 1100 hand_open N1; 1100 drops N1"));
-    bench().breaks(Operator, &format!("{refused}; 900 hand_open N1; 900 drops N1"), "does not hold");
+    bench().breaks(Operator, &format!("{refused}; 900 hand_open N1; 900 drops N1"), "was not done");
 }
 
 #[test]
@@ -261,14 +261,16 @@ fn an_approval_may_be_refused_for_a_restart_on_its_own_feeder_alone() {
 }
 
 #[test]
-fn a_close_just_after_a_trip_may_be_refused_for_the_lag_of_a_relay_with_no_dated_log() {
+fn a_close_just_after_a_trip_may_be_refused_for_the_lag_of_its_relay() {
     let close = |at: u32| {
         format!("1000 trip N2; 1000 yields N2; {at} close N2; 1500 refused N2 held_open detail=N2~is~held.")
     };
     bench().with_drivers().keeps(Operator, &close(1120));
     bench().with_drivers().breaks(Operator, &close(1121), "does not hold");
-    bench().with_dated_logs().keeps(Operator, &close(1020));
-    bench().with_dated_logs().breaks(Operator, &close(1021), "does not hold");
+    bench().with_dated_logs().keeps(Operator, &close(1024));
+    bench().with_dated_logs().breaks(Operator, &close(1025), "does not hold");
+    bench().with_stamps(35.0).keeps(Operator, &close(1055));
+    bench().with_stamps(35.0).breaks(Operator, &close(1056), "does not hold");
 }
 
 #[test]
