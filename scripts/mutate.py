@@ -62,8 +62,10 @@ class Check:
 REGRESSIONS = "regressions"
 # Their tests run the controller in virtual time.
 SIMULATING = ("model", "verify")
-# These play random runs, or take minutes, so they are tried last.
-SLOW = ("no_promise_is_broken", "garbled", "swarm", "storm", REGRESSIONS)
+# These take minutes, so they are tried last.
+SLOW = (REGRESSIONS, "no_promise_is_broken")
+# These play random runs, in which a rule matters only by luck.
+NEVER = ("garbled", "swarm", "storm", "sweep", "pushes", "command_line")
 FAILED_TEST = re.compile(r"^test (\S+) \.\.\. FAILED", re.MULTILINE)
 FAILED_REGRESSION = re.compile(r"/regressions/(\S+) --seed ")
 
@@ -142,6 +144,7 @@ class Workspace:
         """The nearest and the quickest first."""
         others = [crate for crate in SIMULATING if mutant.crate in self.reach(crate) - {crate}]
         checks = [check for crate in [mutant.crate, *others] for check in self.checks(crate)]
+        checks = [check for check in checks if check.target not in NEVER]
         return sorted(checks, key=lambda check: SLOW.index(check.target) if check.target in SLOW else -1)
 
     def named(self, mutant: Mutant, target: str, test: str) -> list[Check]:
@@ -217,6 +220,8 @@ class Copy:
         for check in checks:
             for test in sorted(self.failures(check, mutant.name)):
                 if not self.fails_anyway(replace(check, test=test)):
+                    if test != check.test:
+                        print(f"{mutant.name} is caught by {check.target}: {test}", flush=True)
                     return replace(check, test=test)
         return None
 
@@ -243,19 +248,36 @@ def load(names: list[str]) -> list[Mutant]:
     return [mutant for mutant in mutants if not names or (mutant.along_with or mutant.name) in names]
 
 
+def read_names(file: Path) -> dict[str, tuple[str, str]]:
+    """Each mutant's target and test. With no test, any in that target is meant."""
+    rows = [line.split("\t") for line in file.read_text().splitlines()] if file.exists() else []
+    return {name: (target, "".join(test)) for name, target, *test in rows}
+
+
+def write_names(file: Path, names: dict[str, tuple[str, str]]) -> None:
+    kept = sorted({mutant.name for mutant in load([])} & set(names))
+    file.write_text("".join("\t".join([name, *names[name]]) + "\n" for name in kept))
+
+
 def try_all(mutants: list[Mutant], cores: int, folder: Path, record: bool) -> int:
     """Returns the exit status."""
     workspace = Workspace()
-    names = {name: rest for name, *rest in (line.split("\t") for line in NAMED_TESTS.read_text().splitlines())}
+    # What the last search found saves the next one, even if nobody has recorded it.
+    found_last = folder / NAMED_TESTS.name
+    recorded, remembered = read_names(NAMED_TESTS), read_names(found_last)
     tried = [mutant for mutant in mutants if not (mutant.redundant or mutant.untested or mutant.along_with)]
-    named = {mutant: workspace.named(mutant, *names[mutant.name]) for mutant in tried if mutant.name in names}
+    named: dict[Mutant, list[Check]] = {mutant: [] for mutant in tried}
+    for names in (remembered, recorded):
+        for mutant in (mutant for mutant in tried if mutant.name in names):
+            named[mutant] += workspace.named(mutant, *names[mutant.name])
     crates = {mutant.crate for mutant in load([])} | {check.crate for some in named.values() for check in some}
     packages = {workspace.packages[crate]["name"] for crate in (*crates, *SIMULATING)}
     # With every patch, or a run of a few mutants would build it all again.
     copy = Copy(folder, patch(load([])), packages, cores)
     caught = copy.catch(named, cores)
-    searched = copy.catch({mutant: workspace.seeing(mutant) for mutant in tried if mutant not in caught}, cores)
-    caught |= searched
+    unnamed = [mutant for mutant in tried if mutant not in caught]
+    print(f"Their named tests caught {len(caught)}. Searching for: {' '.join(it.name for it in unnamed)}", flush=True)
+    caught |= copy.catch({mutant: workspace.seeing(mutant) for mutant in unnamed}, cores)
 
     print("| name | rule removed | caught by |\n| --- | --- | --- |")
     for mutant in mutants:
@@ -263,12 +285,13 @@ def try_all(mutants: list[Mutant], cores: int, folder: Path, record: bool) -> in
             print(f"| `{mutant.name}` | {mutant.rule} | {check.target}: {check.test} |")
         elif mutant.redundant or mutant.untested:
             print(f"| `{mutant.name}` | {mutant.rule} | {'redundant' if mutant.redundant else '**untested**'} |")
+    found = {mutant.name: (check.target, check.test) for mutant, check in caught.items()}
+    news = {name: test for name, test in found.items() if test != recorded.get(name)}
+    write_names(found_last, {} if record else remembered | news)
     if record:
-        names |= {mutant.name: [check.target, check.test] for mutant, check in searched.items()}
-        kept = sorted({mutant.name for mutant in load([])} & set(names))
-        NAMED_TESTS.write_text("".join("\t".join([name, *names[name]]) + "\n" for name in kept))
-    elif searched:
-        print(f"\nIt took a search to catch these. --record names their tests: {' '.join(it.name for it in searched)}")
+        write_names(NAMED_TESTS, recorded | news)
+    elif news:
+        print(f"\nThese have no named test, or another caught them. --record names it: {' '.join(news)}")
     survivors = [mutant for mutant in tried if mutant not in caught]
     for mutant in survivors:
         print(f"SURVIVED: {mutant.name}, in crates/{mutant.file}: {mutant.rule}")
