@@ -596,7 +596,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (46)
+## lab-and-checks (47)
 
 - [A bench case stopped its feeder too soon](lab-and-checks/a-bench-case-stops-its-feeder-too-soon.md)
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
@@ -634,6 +634,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The untimed audit failed an `open` that passed a slow `close`](lab-and-checks/the-audit-fails-an-open-that-passes-a-slow-close.md)
 - [The audit of poles was not type-checked](lab-and-checks/the-audit-of-poles-was-not-type-checked.md)
 - [The bench audit's relays broke their own limits on a busy machine](lab-and-checks/the-bench-audits-relays-break-their-own-limits.md)
+- [The checker blamed a `normalize` for the next one's blink](lab-and-checks/the-checker-blamed-a-normalize-for-the-next.md)
 - [The checker blames a killed controller's ordered open](lab-and-checks/the-checker-blames-a-killed-controllers-ordered-open.md)
 - [The checker called a refusal for an unfit relay false](lab-and-checks/the-checker-calls-a-refusal-for-an-unfit-relay-false.md)
 - [The checker took any restart as grounds to refuse an approval](lab-and-checks/the-checker-excused-any-restart-for-an-approval.md)
