@@ -1,6 +1,6 @@
 //! What a switch may latch by itself once its driver's store has been replaced.
 //!
-//! Holds, tags and modes go on binding whatever is lost. One that was lifted may come back, but only if the controller's
+//! An old copy counts as lost, just as a new store does. Holds, tags and modes go on binding whatever is lost. One that was lifted may come back, but only if the controller's
 //! own disk or some neighbour can have missed the lift. It then excuses deadlines, and binds nobody.
 
 use super::HEARING_MS;
@@ -19,7 +19,7 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
     }
     let (&Ev::Latch { switch, set: true, .. } | &Ev::HotLine { switch, set: true, .. }) = ev else { return };
     let Some(&[lost_at, ready_at]) = world.history.spans(State::StoreLost(switch)).last() else { return };
-    let (is_new, is_starting) = (!world.history.holds(State::OldStore(switch)), world.now <= ready_at);
+    let is_starting = world.now <= ready_at;
     let is_back = |world: &World, bar: State| world.history.until(bar) <= lost_at;
     let mut judge = |world: &World, bar: State, what: String| {
         let lifted_at = world.history.until(bar);
@@ -38,12 +38,12 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
             let has_a_past =
                 world.circuit.moved_at[switch] > 0.0 || world.history.until(State::Held(switch)) > NEVER;
             let is_from_the_log = world.history.holds(State::OldStore(switch)) && has_a_past;
-            // A new store can't tell whether a hold darkened the line beside its open switch.
+            // A lost store can't tell whether a hold darkened the line beside its open switch.
             let was_dark = |end: End| match end {
                 End::Section(section) => world.history.until(State::Dark(section)) > lost_at,
                 End::Source(source) => world.history.until(State::SourceOff(source)) > lost_at,
             };
-            let is_unexplained = is_new && world.grid.ends(switch).into_iter().any(was_dark);
+            let is_unexplained = world.grid.ends(switch).into_iter().any(was_dark);
             let has_moved = world.circuit.moved_at[switch] >= lost_at;
             if !(is_starting && (is_from_the_log || is_unexplained || has_moved)) {
                 judge(world, State::Held(switch), "its hold".into());
@@ -51,7 +51,7 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
             operator.holds.may_begin(world, switch);
         }
         Ev::HotLine { section, .. } if is_back(world, State::Tagged(section)) => {
-            // A new store's sections may wait for an operator, unless another member has been in touch throughout.
+            // A lost store's sections may wait for an operator, unless another member has been in touch throughout.
             let is_witness = |other: usize| {
                 let between = link([switch, other]);
                 let away = [State::Paused(other), State::Cut(between), State::Slow(between)];
@@ -60,7 +60,7 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
                 let back_at = world.history.obstacle(away.into_iter().chain(lossy)).until;
                 has_kept_running && back_at <= (lost_at - HEARING_MS).max(0.0)
             };
-            if !is_new || world.boundary(section).any(is_witness) {
+            if world.boundary(section).any(is_witness) {
                 judge(world, State::Tagged(section), format!("a tag on {:?}", world.section_id(section)));
             }
             operator.bans.may_stand(world, State::Tagged(section), switch);
