@@ -48,9 +48,11 @@ MAP = {
         "amps": point(IR, 6, scale=0.1),
         "kw": point(IR, 7, coding="i32", positive="towards_load"),
         "panel_opens": point(IR, 9),
+        "store_count": point(IR, 10),
         "do_open": point(CO, 0),
         "do_close": point(CO, 1),
         "reset_flags": point(CO, 2),
+        "count_store": point(CO, 3),
         "block_reclosing": point(HR, 0, value=1),
         "allow_reclosing": point(HR, 0, value=0),
     },
@@ -134,13 +136,15 @@ class Relay:
     def write(self, table, address, value):
         if (table, address) == (HR, modbus_relay.SELECTION):
             return self.log.select(value)
-        for n in ("do_open", "do_close", "reset_flags", "block_reclosing", "allow_reclosing"):
+        for n in ("do_open", "do_close", "reset_flags", "count_store", "block_reclosing", "allow_reclosing"):
             p = MAP["points"][n]
             if (p["table"], p["address"], int(p.get("value", 1))) == (table, address, value):
                 return self.control(n)
         return 2
 
     def control(self, n):
+        if n == "count_store":
+            return self.count("store_count")
         self.writes.append((self.plant.now(), n))
         if n == "reset_flags":
             self.v["fault_towards_source"] = self.v["fault_towards_load"] = 0

@@ -30,10 +30,11 @@ enum Needed {
     IfItCountsAndTrips,
     IfItRecloses,
     IfItHasGroups,
+    IfItProvesTheStore,
     Never,
 }
 
-const POINTS: [(&str, Role, Needed); 40] = [
+const POINTS: [(&str, Role, Needed); 42] = [
     ("closed", Role::Status, Needed::Always),
     ("open", Role::Status, Needed::Always),
     ("local", Role::Status, Needed::Always),
@@ -59,6 +60,7 @@ const POINTS: [(&str, Role, Needed); 40] = [
     ("openings", Role::Counter, Needed::IfItCounts),
     ("trips", Role::Counter, Needed::IfItCountsAndTrips),
     ("panel_opens", Role::Counter, Needed::Never),
+    ("store_count", Role::Counter, Needed::IfItProvesTheStore),
     ("serial", Role::Counter, Needed::Never),
     ("amps", Role::Measurement, Needed::Never),
     ("kw", Role::Measurement, Needed::Never),
@@ -70,6 +72,7 @@ const POINTS: [(&str, Role, Needed); 40] = [
     ("do_open", Role::Control, Needed::Always),
     ("do_close", Role::Control, Needed::Always),
     ("reset_flags", Role::Control, Needed::Always),
+    ("count_store", Role::Control, Needed::IfItProvesTheStore),
     ("block_reclosing", Role::Control, Needed::IfItRecloses),
     ("allow_reclosing", Role::Control, Needed::IfItRecloses),
     ("group_towards_load", Role::Control, Needed::IfItHasGroups),
@@ -289,6 +292,9 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
                 }
                 Needed::IfItRecloses if recloses => "a relay that recloses",
                 Needed::IfItHasGroups if self.groups.is_some() => "a map with `groups`",
+                Needed::IfItProvesTheStore if is_given("store_count") || is_given("count_store") => {
+                    "a map with either of `store_count` and `count_store`"
+                }
                 _ => continue,
             };
             return Err(self.error(name, format!("is missing, and {who} needs it")));
@@ -389,6 +395,7 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
         Polled {
             sample,
             heartbeat: counter("heartbeat"),
+            store_count: self.points.get("store_count").map(|point| point.counter(image)),
             amps: self.load("amps", image),
             power: self.load("kw", image).and_then(|_| self.points["kw"].power(image)),
             battery_low: self.points.get("battery_low").map(|point| point.status(image)),

@@ -104,6 +104,9 @@ pub struct Polled {
     pub battery_low: Option<bool>,
     #[serde(default)]
     pub settings_group: Option<u8>,
+    /// How often it has taken [`Control::CountStore`].
+    #[serde(default)]
+    pub store_count: Option<u16>,
     /// The relay's own settings, where the map has them.
     #[serde(default)]
     pub dead_times_ms: [Option<u32>; 4],
@@ -151,6 +154,8 @@ impl Polled {
 pub enum Control {
     Move(Position),
     ResetFlags,
+    /// Adds one to a counter that outlasts a loss of power.
+    CountStore,
     BlockReclosing(bool),
     /// The settings group for feeding this terminal.
     SelectGroup(Side),
@@ -163,6 +168,7 @@ impl Control {
             Control::Move(Position::Open) => "do_open",
             Control::Move(Position::Closed) => "do_close",
             Control::ResetFlags => "reset_flags",
+            Control::CountStore => "count_store",
             Control::BlockReclosing(true) => "block_reclosing",
             Control::BlockReclosing(false) => "allow_reclosing",
             Control::SelectGroup(Side::A) => "group_towards_source",

@@ -39,6 +39,7 @@ impl Subject<'_> {
             ("dead times", self.dead_times()),
             ("stamps", self.stamps()),
             ("events", self.events()),
+            ("store", self.store()),
             ("fitness", self.fitness()),
             ("controls", (Untested, "No control was sent. Prove each on a bench.".into())),
         ];
@@ -79,6 +80,7 @@ impl Subject<'_> {
             "openings" => Some(sample.counters.openings.to_string()),
             "trips" => Some(sample.counters.trips.to_string()),
             "panel_opens" => sample.panel_opens.map(|count| count.to_string()),
+            "store_count" => polled.store_count.map(|count| count.to_string()),
             "serial" => Some("as given".into()),
             "amps" => polled.amps.map(|amps| format!("{amps} A")),
             "kw" => polled.power.map(|power| match polled.flows_into() {
@@ -102,6 +104,22 @@ impl Subject<'_> {
             true => (Passed, "The relay has the number that --serial gives.".into()),
             false => (Untested, "The map has no `serial`, so this may be another switch's relay.".into()),
         }
+    }
+
+    fn store(&self) -> Outcome {
+        let (verdict, detail) = match self.seen.last.store_count {
+            Some(0) => (Passed, "`store_count` is 0, so no store has used this relay yet."),
+            Some(_) => (
+                Passed,
+                "`store_count` shows that a store has used this relay. If none has, reset it, or the first counts as a replacement.",
+            ),
+            None => (
+                Untested,
+                "The map has no `store_count`, so a restart can't be told from a restored image. Whenever this driver starts \
+                 and no neighbour has kept running, as in an upgrade or a loss of power, its sections get tags for an operator to lift.",
+            ),
+        };
+        (verdict, detail.into())
     }
 
     fn heartbeat(&self) -> Outcome {

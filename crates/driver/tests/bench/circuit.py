@@ -65,7 +65,7 @@ class Relay(ABC):
         self.reclose_ms: list[float] = spec.get("reclose_ms", [])
         self.closed = self.shows_closed = spec["normal"] == "closed"
         self.live, self.changes, self.indicator = [True, True], [65_535, 7], [False, False]
-        self.openings = self.trips = self.panel_opens = self.shots = 0
+        self.openings = self.trips = self.panel_opens = self.store_count = self.shots = 0
         self.local = self.refuses = self.frozen = self.cut = self.blocked = self.moving = False
         self.ignores_controls = self.tagged = self.fault_at_loss = self.hangs_up = self.battery_low = False
         self.current_towards: int | None = None
@@ -240,6 +240,8 @@ class Relay(ABC):
         elif control.startswith("group_"):
             if not self.ignores_groups:
                 later(GROUP_CHANGE_S, lambda: setattr(self, "group", GROUPS[control.removeprefix("group_")]))
+        elif control == "count_store":
+            self.store_count += 1
         elif control == "reset_flags":
             self.indicator = [False, False]
         else:

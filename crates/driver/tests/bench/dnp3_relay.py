@@ -129,13 +129,13 @@ class Dnp3Relay(Relay):
     def class_0(self) -> bytes:
         self.log.shown[BINARIES["battery_low"]] = self.battery_low
         binaries = [objects.BinaryPoint(on, int(index not in self.offline)) for index, on in enumerate(self.log.shown)]
-        counters = [objects.CounterPoint(count) for count in [self.panel_opens, self.serial]]
+        counters = [objects.CounterPoint(count) for count in [self.panel_opens, self.serial, self.store_count]]
         measured = [self.measure_deciamps(), self.measure_kw()]
         analogs = [objects.AnalogPoint(number) for number in [*measured, *self.reclose_ms, 0, 0, 0, 0][:6]]
         analogs.append(objects.AnalogPoint(self.group))
-        outputs = b"".join(encode_binary_output_status(state=on) for on in [False, False, self.blocked, False, False])
+        outputs = b"".join(encode_binary_output_status(state=on) for on in [False, False, self.blocked, *[False] * 3])
         inputs = objects.binary_range(0, binaries) + objects.counter_range(0, counters) + objects.analog_range(0, analogs)
-        return inputs + object_header(10, 2, start=0, stop=4) + outputs
+        return inputs + object_header(10, 2, start=0, stop=5) + outputs
 
     def select(self, controls: Sequence[Any]) -> list[CommandStatus]:
         (control,) = controls

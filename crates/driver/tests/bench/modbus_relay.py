@@ -31,6 +31,8 @@ ACTIVE_GROUP, SELECT_GROUP = 16, 1
 GROUP_POINTS: dict[str, Any] = {"settings_group": {"table": "input_register", "address": ACTIVE_GROUP}} | {
     f"group_{way}": {"table": "holding_register", "address": SELECT_GROUP, "value": number} for way, number in GROUPS.items()
 }
+STORE_COUNT = 17
+COILS = ["do_open", "do_close", "reset_flags", "count_store"]
 MOVES = ["open", "close"]
 
 
@@ -100,7 +102,7 @@ class ModbusRelay(Relay):
         if written and (self.local or self.refuses):
             return ExcCodes.ILLEGAL_VALUE
         if function == WRITE_COIL and written:
-            self.obey(f"do_{MOVES[address]}" if address < 2 else "reset_flags")
+            self.obey(COILS[address])
         elif function == WRITE_REGISTER and written and address == SELECT_GROUP:
             self.obey("group_towards_load" if written[0] == GROUPS["towards_load"] else "group_towards_source")
         elif function == WRITE_REGISTER and written:
@@ -119,12 +121,12 @@ class ModbusRelay(Relay):
             numbers = [self.measure_deciamps(), kw >> 16, kw, self.serial >> 16, self.serial, self.panel_opens]
             words[:12] = [word & 0xFFFF for word in [status, *counters, *numbers]]
             words[DEAD_TIMES : DEAD_TIMES + 4] = [int(ms) for ms in [*self.reclose_ms, 0, 0, 0, 0][:4]]
-            words[ACTIVE_GROUP] = self.group
+            words[ACTIVE_GROUP], words[STORE_COUNT] = self.group, self.store_count & 0xFFFF
         return None
 
     async def serve(self, port: int = 0) -> None:
         flags = [[SimData(0, values=[False] * 16, datatype=DataType.BITS)] for _ in range(2)]
-        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (CLOCK + 7, ACTIVE_GROUP + 1))
+        holding, inputs = ([SimData(0, count=count, datatype=DataType.REGISTERS)] for count in (CLOCK + 7, STORE_COUNT + 1))
         device = SimDevice(self.unit, (flags[0], flags[1], holding, inputs), action=self.access)
         self.server = ModbusTcpServer(device, address=("127.0.0.1", 0))
         await self.server.serve_forever(background=True)

@@ -24,9 +24,9 @@ def change_class_0(relay: Dnp3Relay, change: Callable[[bytes], bytes]) -> None:
 def count_heartbeats(site: Site, flags: int) -> None:
     def with_counter(values: bytes) -> bytes:
         count = int(time.monotonic() * 10) % 65_536
-        return values + bytes(object_header(20, 2, start=2, stop=2)) + struct.pack("<BH", flags, count)
+        return values + bytes(object_header(20, 2, start=3, stop=3)) + struct.pack("<BH", flags, count)
 
-    site.map["points"]["heartbeat"] = {"kind": "counter", "index": 2}
+    site.map["points"]["heartbeat"] = {"kind": "counter", "index": 3}
     for switch in site.relays:
         change_class_0(site.relay(switch, Dnp3Relay), with_counter)
 
@@ -118,7 +118,7 @@ async def outputs_that_are_offline_in_local_mode_stop_nothing(site: Site) -> Non
     await site.up()
     relay = site.relay("BN", Dnp3Relay)
     relay.local = True
-    change_class_0(relay, lambda values: values[:-5] + bytes(flags & ~1 for flags in values[-5:]))
+    change_class_0(relay, lambda values: values[:-6] + bytes(flags & ~1 for flags in values[-6:]))
     await heals_with_no_gap(site)
 
 
