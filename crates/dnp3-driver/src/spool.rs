@@ -16,9 +16,6 @@ const FORMAT: u32 = 2;
 const MAX_MIB: u64 = 1;
 /// More than one fragment holds, so that every event that the relay may repeat is known.
 const KEPT: usize = 1024;
-/// A file of format 1 drops nothing, and so keeps its format, until it has this many. A driver that reads no other may
-/// yet have to play what a `check` has saved there.
-const KEPT_IN_FORMAT_1: usize = 4 * KEPT;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -145,9 +142,6 @@ impl Spool {
         let Contents { format, newest, records, dropped } = &mut self.contents;
         *newest = newest.wrapping_add(1);
         records.push_back(record);
-        if *format == 1 && records.len() <= KEPT_IN_FORMAT_1 {
-            return;
-        }
         *format = FORMAT;
         while records.len() > KEPT {
             if let Some(Record::Event { index, is_on, .. }) = records.pop_front() {
@@ -275,7 +269,7 @@ mod tests {
     }
 
     #[test]
-    fn a_full_file_of_format_1_keeps_its_format_until_it_has_to_drop_an_event() {
+    fn a_full_file_of_format_1_notes_the_first_event_that_it_drops() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("events.json");
         let file_of = |count: usize| {
@@ -289,7 +283,6 @@ mod tests {
             assert!(spool.save(Duration::MAX).unwrap());
             std::fs::read_to_string(&path).unwrap()
         };
-        assert!(after_adding(KEPT_IN_FORMAT_1 - KEPT) == file_of(KEPT_IN_FORMAT_1));
         let raised: Contents = serde_json::from_str(&after_adding(1)).unwrap();
         assert_eq!((raised.format, raised.records.len(), raised.dropped.len()), (FORMAT, KEPT, 1));
     }
