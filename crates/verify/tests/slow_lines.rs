@@ -33,12 +33,12 @@ fn grid(reclose_ms: &[u32]) -> Grid {
 
 /// No "always" promise may break, even if every move is approved that so slow a relay would hold up.
 fn run(seed: u64, events: Value) -> Outcome {
-    run_on(grid(&[1000]), seed, events)
+    run_on(grid(&[1000]), seed, 10_000, events)
 }
 
-fn run_on(grid: Grid, seed: u64, events: Value) -> Outcome {
+fn run_on(grid: Grid, seed: u64, duration_ms: u32, events: Value) -> Outcome {
     let network = json!({"relay_lines": "slow"});
-    let scenario = json!({"seed": seed, "duration_ms": 10_000, "skew_ms": 100, "stamp_ms": 4, "network": network, "events": events});
+    let scenario = json!({"seed": seed, "duration_ms": duration_ms, "skew_ms": 100, "stamp_ms": 4, "network": network, "events": events});
     let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
     let outcome = Trial { grid: grid.into(), scenario }.run(engine_approving_all::<Healer>());
     let broken = outcome.failure.as_ref().filter(|failure| failure.flaw.gravity() == Gravity::Always);
@@ -85,12 +85,19 @@ fn a_position_that_may_be_half_a_second_old_is_not_shown() {
     (0..SEEDS).into_par_iter().for_each(|seed| drop(run(seed, json!([fault(1000, "n1")]))));
 }
 
+/// A driver that gives its relay up restarts its controller, so the close may take until 5 s after that.
 #[test]
 fn a_relay_that_lags_by_a_shot_keeps_its_sensors() {
     let stays_dark = |&seed: &u64| {
-        let outcome = run_on(grid(&[300, 1000]), seed, json!([fault(1000, "n2")]));
+        let outcome = run_on(grid(&[300, 1000]), seed, 20_000, json!([fault(1000, "n2")]));
         let recloses = |ev: &Ev| matches!(*ev, Ev::Position { switch: 0, to: Position::Closed, .. });
-        !outcome.records.iter().any(|record| record.t > 2600.0 && recloses(&record.ev))
+        let mut due_ms: f64 = 10_000.0;
+        !outcome.records.iter().any(|record| {
+            if matches!(record.ev, Ev::Recovered { .. }) && record.t <= due_ms {
+                due_ms = due_ms.max(record.t + 5000.0);
+            }
+            (2600.0..=due_ms).contains(&record.t) && recloses(&record.ev)
+        })
     };
     assert_eq!((0..SEEDS).into_par_iter().filter(stays_dark).collect::<Vec<_>>(), [0; 0]);
 }
