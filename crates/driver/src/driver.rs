@@ -11,6 +11,7 @@ use crate::session::{Memory, Session};
 use crate::setup::Setup;
 use crate::site::{Settings, Site};
 use crate::store::Store;
+use crate::tally::Proof;
 use larkspur_files::notice;
 use larkspur_port::clock::boottime;
 use larkspur_port::{Gear, Progress};
@@ -93,9 +94,19 @@ impl<C: Connect> Driver<C> {
         let mut session = Session::new(post.setup, std::mem::take(memory), respite);
         let failure = loop {
             let (was_open, was_too_slow) = (cabinet.is_open(), session.is_too_slow());
+            let was_judged = session.proof().is_some();
             if let Err(failure) = session.turn(&mut cabinet).and_then(|()| Ok(cabinet.wait(session.wait())?))
             {
                 break failure;
+            }
+            match session.proof().filter(|_| !was_judged) {
+                Some(Proof::Old) => {
+                    notice!("The relay's `store_count` shows the store to be an old copy, so it is discarded")
+                }
+                Some(Proof::None) => notice!(
+                    "The relay can't prove the store current, so a running neighbour must vouch for it"
+                ),
+                Some(Proof::Current) | None => {}
             }
             if cabinet.is_open() && !was_open {
                 notice!("Connected to the {:?} at {link}", post.model.name);

@@ -28,6 +28,7 @@ mod setup;
 mod sight;
 mod site;
 mod store;
+mod tally;
 mod watch;
 
 pub use check::{Report, check};
@@ -49,4 +50,5 @@ pub mod logic {
     pub use crate::session::{Host, Memory, Session};
     pub use crate::setup::Setup;
     pub use crate::sight::Bookmark;
+    pub use crate::tally::Proof;
 }

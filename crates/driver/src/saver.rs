@@ -4,16 +4,25 @@ use crate::latches::Latches;
 use crate::log::Mark;
 use crate::sight::Bookmark;
 use crate::store::Store;
+use larkspur_files::notice;
 use larkspur_grid::InputError;
 use larkspur_port::Progress;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
+/// A store that nothing changes is written again this often, so that a full or worn disk shows before the next fault.
+const TRY_EVERY: Duration = Duration::from_secs(60);
+
+type Work = (Latches, Option<Bookmark>);
+
 pub struct Saver {
-    to_disk: Sender<(Latches, Option<Bookmark>)>,
+    to_disk: Sender<Work>,
     from_disk: Receiver<Result<(), InputError>>,
     on_its_way: Option<Written>,
     pub saved: Written,
+    has_try_failed: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy)]
@@ -25,14 +34,22 @@ pub struct Written {
 }
 
 impl Saver {
-    pub fn start(mut store: Store) -> Saver {
+    pub fn start(store: Store) -> Saver {
+        Saver::trying_every(TRY_EVERY, store)
+    }
+
+    fn trying_every(gap: Duration, store: Store) -> Saver {
         let ((to_disk, work), (done, from_disk)) = (channel(), channel());
         let mark = store.bookmark().as_ref().map(Bookmark::mark);
         let saved = Written { latches: store.latches(), progress: Progress::default(), mark };
-        std::thread::spawn(move || {
-            work.into_iter().try_for_each(|(latches, bookmark)| done.send(store.save(latches, bookmark)))
-        });
-        Saver { to_disk, from_disk, on_its_way: None, saved }
+        let has_try_failed = Arc::new(AtomicBool::new(false));
+        let shared = has_try_failed.clone();
+        std::thread::spawn(move || keep(store, (work, done), gap, &shared));
+        Saver { to_disk, from_disk, on_its_way: None, saved, has_try_failed }
+    }
+
+    pub fn is_unwritable(&self) -> bool {
+        self.has_try_failed.load(Relaxed)
     }
 
     /// Waits for each write for no longer than `patience`. Returns whether these latches are saved.
@@ -67,6 +84,31 @@ impl Saver {
     }
 }
 
+/// A disk that has failed a try is tried more often, since that wears nothing and somebody may be mending it.
+fn keep(
+    mut store: Store,
+    (work, done): (Receiver<Work>, Sender<Result<(), InputError>>),
+    gap: Duration,
+    has_try_failed: &AtomicBool,
+) {
+    loop {
+        match work.recv_timeout(if has_try_failed.load(Relaxed) { gap / 12 } else { gap }) {
+            Ok((latches, bookmark)) => _ = done.send(store.save(latches, bookmark)),
+            Err(RecvTimeoutError::Timeout) => {
+                let outcome = store.save_again();
+                match (has_try_failed.swap(outcome.is_err(), Relaxed), outcome) {
+                    (false, Err(cause)) => notice!(
+                        "The store can't be written, so this switch can't help to heal a fault: {cause}"
+                    ),
+                    (true, Ok(())) => notice!("The store can be written again"),
+                    _ => {}
+                }
+            }
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}
+
 /// Entries that change no latch need no write, until a restart might find that the log had dropped the saved place.
 fn is_near(mark: Option<Mark>, saved: Option<Mark>) -> bool {
     const MOST_UNSAVED: u32 = 32;
@@ -79,6 +121,19 @@ fn is_near(mark: Option<Mark>, saved: Option<Mark>) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_disk_that_takes_no_writes_shows_while_nothing_changes_and_until_it_is_mended() {
+        let folder = tempfile::tempdir().unwrap();
+        let (state, away) = (folder.path().join("state"), folder.path().join("away"));
+        Store::create(&state, "N1").unwrap();
+        let saver = Saver::trying_every(Duration::from_millis(24), Store::open(&state, "N1").unwrap());
+        for (from, to, is_unwritable) in [(&state, &away, true), (&away, &state, false)] {
+            std::fs::rename(from, to).unwrap();
+            let mut naps = std::iter::repeat_with(|| std::thread::sleep(Duration::from_millis(5))).take(6000);
+            assert!(naps.any(|()| saver.is_unwritable() == is_unwritable));
+        }
+    }
 
     /// A driver saves once more as it stops, and waits for that without limit.
     #[test]

@@ -10,7 +10,7 @@ use std::fs::{File, TryLockError};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const MAX_MIB: u64 = 1;
 const FILE: &str = "latches.json";
 
@@ -92,6 +92,10 @@ impl Store {
     pub fn save(&mut self, latches: Latches, bookmark: Option<Bookmark>) -> Result<(), InputError> {
         self.saved.latches = latches;
         self.saved.bookmark = bookmark.map(|it| serde_json::to_value(it).expect("plain data always encodes"));
+        self.save_again()
+    }
+
+    pub fn save_again(&self) -> Result<(), InputError> {
         write(&self.path, &self.saved)
     }
 }

@@ -126,9 +126,8 @@ impl Holders {
     pub fn is_safe(&self, holder: Holder<Key>) -> bool {
         let mut its_cards = self.cards.iter().filter(|card| card.holder == holder);
         !self.is_last_tag_unlatched
-            && its_cards.any(|card| {
-                self.copies.all_have(card) || (self.copies.can_only_lack(card) && !self.is_leap_unsaved)
-            })
+            && !self.is_leap_unsaved
+            && its_cards.any(|card| self.copies.all_have(card) || self.copies.can_only_lack(card))
     }
 
     /// Call it just before the order to hang this tag is given.

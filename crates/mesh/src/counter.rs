@@ -14,6 +14,20 @@ pub const WATERMARK_MAY_LAG: u64 = 2 * START_SKIP;
 pub const HIGHEST_AT_START: u64 = 1 << 60;
 pub const HIGHEST_HEARD: u64 = 1 << 62;
 
+/// A store that replaces another can't know how far the counter had come. So its versions lie this much higher for each
+/// count that its relay had made by then. The stamps don't, since they would carry that to every other controller.
+pub const ERA: u64 = 1 << 34;
+
+/// The era that one of a switch's own versions is counted in, now that its store has this one.
+pub fn era_of(version: u64, own_era: u16) -> u16 {
+    u64::from(own_era).min(version / ERA) as u16
+}
+
+/// It is 0 for a version of an earlier era.
+pub fn tick_of(version: u64, era: u16) -> u64 {
+    version.saturating_sub(u64::from(era) * ERA) / 2
+}
+
 #[derive(Clone, Debug)]
 pub struct Counter {
     highest: u64,
@@ -30,8 +44,9 @@ pub struct Counter {
 
 impl Counter {
     pub fn new(boot: &Boot) -> Self {
-        let tick = |version: u64| (version / 2).min(HIGHEST_AT_START);
-        let (reserved, logged) = (tick(boot.watermark), boot.logged.map_or(0, |entry| tick(entry.version)));
+        let reserved = (boot.watermark / 2).min(HIGHEST_AT_START);
+        let tick = |version: u64| tick_of(version, era_of(version, boot.era)).min(HIGHEST_AT_START);
+        let logged = boot.logged.map_or(0, |entry| tick(entry.version));
         let recovered = reserved.max(logged);
         let highest = if recovered > 0 { recovered + START_SKIP } else { 0 };
         let has_watermark = reserved > 0 && reserved >= logged;

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Boot {
+    /// See [`crate::StoreState::era`].
+    pub era: u16,
     /// Fresh and random. It also seeds the controller's staggering.
     pub incarnation: Incarnation,
     /// What [`Action::Watermark`] last stored, or 0.

@@ -279,7 +279,7 @@ fn all_that_a_hold_darkened_stays_dark_whether_or_not_a_neighbour_hands_it_back(
 fn an_old_image_turns_no_automation_on_at_its_switch_or_below_it() {
     let events = [MODE.set(0), kill([2000, 30_000], "A1", "kept"), TAG.replace(3000, "old", "old")];
     for switch in ["A2", "A3", "T"] {
-        assert!(Guard { switch, ..MODE }.stands_after(&events), "{switch}");
+        assert!(Guard { switch, ..MODE }.stands_at_end_of(uncounted(trial(&events))), "{switch}");
     }
 }
 
@@ -306,7 +306,10 @@ fn an_old_image_that_another_has_borne_out_still_takes_the_stricter_mode_of_a_sw
     let images = ["A1", "SPUR"].map(|switch| Guard { switch, ..MODE }.replace(3000, "old", "old"));
     let events = [MODE.set(0), away.join(","), images.join(",")];
     for switch in ["A1", "A2", "SPUR"] {
-        assert!(Guard { switch, ..MODE }.stands_at_end_of(trial_on(grid.clone(), &events)), "{switch}");
+        assert!(
+            Guard { switch, ..MODE }.stands_at_end_of(uncounted(trial_on(grid.clone(), &events))),
+            "{switch}"
+        );
     }
 }
 
@@ -423,19 +426,135 @@ fn a_new_computer_with_no_neighbours_cannot_tell_what_it_has_lost_and_so_tags_it
     assert!(!lost.contains(&Ev::Command { switch: 0, to: larkspur_grid::Position::Closed }), "{lost:?}");
 }
 
-/// Restore demands the tie's close where no tag was hung. So docs/deploy.md forbids restoring a store.
+/// The relays have no `store_count`.
+fn uncounted(mut trial: Trial) -> Trial {
+    trial.scenario.network.no_store_count = true;
+    trial
+}
+
+/// Each switch that hangs a tag from 3 s on, with its section.
+fn tags_hung(trial: &Trial) -> BTreeSet<String> {
+    let records = trial.run(engine::<Healer>()).records.into_iter().filter(|record| record.t >= 3000.0);
+    let tag = |ev| match ev {
+        Ev::HotLine { switch, section, set: true } => {
+            Some(format!("{} {}", trial.grid.switches()[switch].id, trial.grid.sections()[section].id))
+        }
+        _ => None,
+    };
+    records.filter_map(|record| tag(record.ev)).collect()
+}
+
 #[test]
-fn old_images_of_a_switch_and_all_its_neighbours_cannot_tell_that_a_tag_was_hung() {
-    let images =
-        ["A1", "A2", "A3"].map(|switch| Guard { switch, ..TAG }.replace(3000, "old", "old")).join(",");
-    let [lost, never_hung] = [format!("{}, {images}", TAG.set(1000)), images].map(|events| {
-        let fault = r#"{"at_ms": 12000, "do": "fault", "section": "a2"}"#.to_owned();
-        let outcome = trial(&[events, fault]).run(engine::<Healer>());
-        let commands = outcome.records.iter().filter(|it| matches!(it.ev, Ev::Command { .. }));
-        (BTreeSet::from_iter(commands.map(|it| format!("{:?}", it.ev))), outcome.failure.is_none())
-    });
-    assert_eq!(lost.0, never_hung.0);
-    assert!(never_hung.1 && !lost.1);
+fn old_images_of_a_switch_and_all_its_neighbours_feed_no_tagged_section() {
+    let images = ["A1", "A2", "A3"].map(|switch| Guard { switch, ..TAG }.replace(3000, "old", "old"));
+    let fault = r#"{"at_ms": 12000, "do": "fault", "section": "a2"}"#.to_owned();
+    let counted = trial(&[TAG.set(1000), images.join(","), fault]);
+    for trial in [uncounted(counted.clone()), counted] {
+        assert_eq!(trial.run(engine::<Healer>()).report.verdict(Promise::Holds).broken, 0);
+        assert!(tags_hung(&trial).contains("A2 a3"));
+    }
+}
+
+/// Half the kills take the driver too, so each seed tries other drivers.
+#[test]
+fn a_loss_of_power_to_a_whole_feeder_hangs_tags_only_where_the_relays_do_not_count() {
+    let blackout = ["BA", "A1", "A2", "A3", "T"].map(|switch| kill([3000, 5000], switch, "kept")).join(",");
+    let mut trial = trial(&[TAG.set(0), HOLD.set(0), MODE.set(0), blackout, TAG.lift(12_000)]);
+    let mut without_counts = BTreeSet::new();
+    for seed in 0..8 {
+        trial.scenario.seed = seed;
+        assert_eq!(tags_hung(&trial), BTreeSet::new(), "seed {seed}");
+        assert!(!TAG.stands_at_end_of(trial.clone()), "seed {seed}: the tag has gained no holder");
+        without_counts.extend(tags_hung(&uncounted(trial.clone())));
+    }
+    assert!(without_counts.contains("A1 a1"), "{without_counts:?}");
+}
+
+fn feeder_with_a_spur() -> Arc<Grid> {
+    grid_with(&["a3"], &[("A2", ["a", "a3"], Kind::Switch, Position::Closed)])
+}
+
+#[test]
+fn a_running_neighbour_vouches_for_a_store_that_no_relay_counts_and_for_its_spur() {
+    for grid in [trial(&[]).grid, feeder_with_a_spur()] {
+        let image = TAG.replace(3000, "old", "old");
+        assert_eq!(
+            tags_hung(&uncounted(trial_on(grid.clone(), std::slice::from_ref(&image)))),
+            BTreeSet::new()
+        );
+        assert_eq!(tags_hung(&uncounted(trial_on(grid, &[TAG.set(0), image]))), ["A2 a3".to_owned()].into());
+    }
+}
+
+#[test]
+fn a_tag_on_a_spur_that_no_relay_counts_is_done_only_once_the_other_section_has_heard_of_it() {
+    let cut = r#"{"at_ms": 2000, "do": "cut", "between": ["BA", "A2"]}"#.to_owned();
+    let counted = trial_on(feeder_with_a_spur(), &[event(0, "A2", HOLD.set), cut, TAG.set(3000)]);
+    let is_done = |trial: Trial| {
+        trial
+            .run(engine::<Healer>())
+            .records
+            .iter()
+            .any(|it| it.t > 3e3 && matches!(it.ev, Ev::Served { .. }))
+    };
+    assert!(!is_done(uncounted(counted.clone())));
+    assert!(is_done(counted));
+}
+
+#[test]
+fn a_store_stays_unproved_through_a_restart_until_it_has_been_made_good() {
+    let away = TAG.wipe_neighbours([3000, 12_000]);
+    for again_ms in [5000, 5500, 6000, 6500] {
+        let again = kill([again_ms, again_ms + 100], TAG.switch, "kept");
+        let images = ["A1", "A3"].map(|switch| event(3000, switch, r#""do": "new_store""#)).join(",");
+        let events = [TAG.set(0), away.clone(), images, TAG.replace(3000, "new", "empty"), again];
+        assert!(tags_hung(&trial(&events)).contains("A2 a3"), "again at {again_ms} ms");
+    }
+}
+
+#[test]
+fn old_images_in_a_row_below_a_dead_breaker_move_nothing_on_a_feeder_that_only_advises() {
+    let images = ["A1", "A2", "A3"].map(|switch| Guard { switch, ..MODE }.replace(3000, "old", "old"));
+    let fault = r#"{"at_ms": 10000, "do": "fault", "section": "a2"}"#.to_owned();
+    let advice = event(0, "BA", r#""do": "advise_only""#);
+    let records = trial(&[advice, kill([2000, 30_000], "BA", "kept"), images.join(","), fault])
+        .run(engine::<Healer>())
+        .records;
+    assert!(records.iter().all(|it| !matches!(it.ev, Ev::Command { .. })));
+}
+
+#[test]
+fn no_version_falls_with_a_computer_whose_newest_versions_no_neighbour_heard() {
+    let cut = r#"{"at_ms": 0, "do": "cut", "between": ["BA", "A1"], "for_ms": 9000}"#.to_owned();
+    let restarts = [1000, 3000, 5000].map(|at_ms| kill([at_ms, at_ms + 100], "BA", "kept")).join(",");
+    for (store, disk) in [("new", "empty"), ("old", "old")] {
+        let events = [
+            cut.clone(),
+            restarts.clone(),
+            MODE.replace(9000, store, disk),
+            MODE.replace(14_000, store, disk),
+        ];
+        assert_eq!(
+            trial(&events).run(engine::<Healer>()).report.verdict(Promise::Versions).broken,
+            0,
+            "{store}"
+        );
+    }
+}
+
+#[test]
+fn no_version_falls_with_a_new_computer_on_a_slow_link() {
+    let slow = r#"{"at_ms": 5000, "do": "slow", "between": ["BA", "A1"], "delay_ms": 800}"#.to_owned();
+    let mut trial = trial(&[
+        event(0, "BA", HOLD.set),
+        event(1000, "BA", CLOSE),
+        slow,
+        MODE.replace(6000, "new", "empty"),
+    ]);
+    for seed in 0..8 {
+        trial.scenario.seed = seed;
+        assert_eq!(trial.run(engine::<Healer>()).report.verdict(Promise::Versions).broken, 0, "seed {seed}");
+    }
 }
 
 #[test]
@@ -493,7 +612,7 @@ fn a_restarted_switch_with_nobody_below_is_borne_out_from_above_or_from_beside()
             let dead = kill([2000, 30_000], "A1", "kept");
             let image = Guard { switch: "L", ..MODE }.replace(6000, "old", "old");
             let events = [event(0, "BA", mode), dead, above.clone(), image, fault];
-            let records = trial_on(grid.clone(), &events).run(engine::<Healer>()).records;
+            let records = uncounted(trial_on(grid.clone(), &events)).run(engine::<Healer>()).records;
             let opens = records.iter().any(|it| matches!(it.ev, Ev::Command { switch, .. } if switch == at));
             assert_eq!(opens, may_open, "{mode}, {above}");
         }
@@ -505,7 +624,7 @@ fn a_restarted_tie_relieves_an_overload_though_its_neighbour_has_not_heard_from_
     let fault = r#"{"at_ms": 0, "do": "fault", "section": "a3"}"#.to_owned();
     let rise = r#"{"at_ms": 11000, "do": "load", "section": "a4", "kw": 90000}"#.to_owned();
     let (dead, restart) = (kill([4000, 30_000], "A2", "kept"), kill([5000, 5100], "A3", "kept"));
-    let trial = trial(&[fault, dead, restart, reboot(7000, "T"), rise]);
+    let trial = uncounted(trial(&[fault, dead, restart, reboot(7000, "T"), rise]));
     let opens =
         Ev::Command { switch: trial.grid.switch_index("T").unwrap(), to: larkspur_grid::Position::Open };
     assert!(trial.run(engine::<Healer>()).records.iter().any(|it| it.t > 11e3 && it.ev == opens));

@@ -1,6 +1,6 @@
 # A new computer took a breaker of its source for a witness
 
-**Found by** reading the six falls of a version in 1,500 seeds of `stores`, which had all been put down to [an open bug](../../../known-issues/provisioning/a-new-computer-starts-its-versions-again/about.txt). Two were not that.
+**Found by** reading the six falls of a version in 1,500 seeds of `stores`, which had all been put down to [an open bug](../../../crates/verify/regressions/a-new-computer-starts-its-versions-again/scenario.json). Two were not that.
 
 **How it showed.** A breaker got a new computer while its feeder's other controllers were down or cut off. It showed version 2 after version 6.
 

@@ -11,4 +11,4 @@
 **Cost.** A restart that is taken for an old store, with a close that never reached the relay, leaves that close overdue until a person ends it. No run changed in 1,500 of `stores`.
 
 **Still open** for a copy that lacks no deposit, as at a tie that closes by itself. It looks just like a store that lost its supply before it had saved the close.
-Only a second signal after each close is saved could tell them apart. [Its test](../../../known-issues/provisioning/an-old-store-forgets-a-close-under-way/about.txt) has the trace.
+Only a second signal after each close is saved could tell them apart. [Its test](../../../crates/verify/regressions/an-old-store-forgets-a-close-under-way/scenario.json) has the trace.

@@ -1,6 +1,7 @@
 //! What an owner says of its switch, and how that travels.
 
 use crate::Entry;
+use crate::counter::tick_of;
 use larkspur_grid::{Key, Position};
 use serde::{Deserialize, Serialize};
 
@@ -15,16 +16,23 @@ pub struct Record<D> {
     /// The owner asks every other owner for a record stamped above this. 0 is no ask.
     pub ask: u64,
     pub detail: D,
+    /// How many eras the version lies above its tick.
+    pub era: u16,
 }
 
 impl<D> Record<D> {
     pub fn rank(&self) -> (u64, u64) {
-        (self.version, self.rewrite)
+        (self.version, self.stamp())
+    }
+
+    /// Its owner's counter when it took the version.
+    pub fn tick(&self) -> u64 {
+        tick_of(self.version, self.era)
     }
 
     /// Its owner's counter when it was written.
     pub fn stamp(&self) -> u64 {
-        (self.version / 2).saturating_add(self.rewrite)
+        self.tick().saturating_add(self.rewrite)
     }
 
     /// In anything that someone is waiting for.

@@ -75,7 +75,7 @@ fn well_sealed_nonsense_never_panics() {
             Controller::<Toy<false>>::start(
                 slice,
                 &secrets,
-                Boot { incarnation, watermark: 0, logged: None },
+                Boot { era: 0, incarnation, watermark: 0, logged: None },
                 Time(0),
             )
         });

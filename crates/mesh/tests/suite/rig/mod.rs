@@ -131,7 +131,7 @@ impl Rig {
         self.serial += 1;
         let (now, pole) = (self.clock(index), &mut self.poles[index]);
         let incarnation = Incarnation(self.serial << 40 | self.rng.random_range(0..1 << 40));
-        let boot = Boot { incarnation, watermark: pole.watermark, logged: pole.disk.last().copied() };
+        let boot = Boot { era: 0, incarnation, watermark: pole.watermark, logged: pole.disk.last().copied() };
         let secrets = vec![SECRET; pole.slice.peers().count()];
         let controller = Controller::start(pole.slice.clone(), &secrets, boot, now);
         pole.controller = Some(controller.with_radio_kbps(self.radio_kbps));
