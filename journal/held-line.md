@@ -48,6 +48,21 @@ A switch can't always tell whether its hold darkened anything, as when it was op
 | Is lifted, and the line left to an operator | "Done" was said with the line still dark, where the hold had darkened it. That is a false answer. |
 | Closes if the driver latched this opening as the cause, or if the controllers would be free to close. Is otherwise refused | Chosen. The hold stays, and the answer says to give `close`. The checker counts each such refusal as a miss of Operator. |
 
+## What aimed stories found next
+
+The story generators became the profiles `held-line`, `dead-times`, `missed-spells` and `turned-line`. With late closes and second restarts added, 6,000 runs broke Holds in three more ways, and another profile found a fourth.
+
+| break | cause | rule |
+| --- | --- | --- |
+| A late close fed line that had been joined to a newer hold | The line's bar was dated from its own, older outage | An answer that crosses a switch whose sides did not fall together keeps its own date |
+| A late close overruled a renewed hold beyond live line. 0.7.0 has it | The call up the line stopped at voltage, and a switch made no call for its own close | The call of a left switch follows the normal layout, and counts only holds that have been given again |
+| A turned switch restarted twice, and its bar was dropped | The second life's first status overwrote the ledger | A member that can't tell which way it feeds ends no bar |
+| A late close overruled a hold after a sensor had died | The closer dated the outage from its sensor's death | Its own sight may take off only the time that the answer was on its way |
+
+A first try counted every hold above a left switch. That refused 13 sound closes in 3,000 runs, for holds that had darkened only its supply.
+
+A wrong guess: line that stayed in doubt after a bypass was put down to lost counts, and a mark was built for that. The cause was that a switch with the key in hand could never find a holder to vouch for it. All who have spoken must now agree instead.
+
 ## The checker
 
 Doubt is a true reason, and no excuse: a section that is left in doubt still counts against Restore. A `release` that is served must have closed its switch, if its hold darkened line.
@@ -55,4 +70,4 @@ The excuse for a `release` that could not hear of a part feed is gone.
 
 ## Stores
 
-The word of marks has a new format. One from 0.6.0 or 0.7.0 opens with its marks, and a warning or an unanswered roll call in it becomes "left". A permit from 0.5.0 is no longer read, so line that is dark at that upgrade may need a `close`.
+The word of marks has a new format. One from 0.6.0 or 0.7.0 opens with its marks, and a warning or an unanswered roll call in it becomes "left". A permit from 0.5.0 becomes leave.

@@ -7,14 +7,14 @@ import { cluster, SETTLES_IN_MS } from "./cluster.js";
 import { writeCrowdedGrid } from "./fixture.js";
 import { give, goesLive } from "./give.js";
 
-describe("behind a hold and a tag", async () => {
+describe("behind a hold", async () => {
   const lab = await cluster(writeCrowdedGrid);
 
-  test("a release names what a tie will feed beyond a tag, and not the tagged section", async () => {
+  test("a release names the line that its close will feed, even with automation off", async () => {
+    lab.ask("automation", "off", "BN");
     lab.ask("open", "BN");
-    lab.ask("tag", "n1");
     const { named } = await give(lab, "BN", "Release", goesLive(lab, "n2"));
-    assert.deepEqual(named, ["n2", "n3"]);
+    assert.deepEqual(named, ["n1", "n2", "n3"]);
   });
 
   // The lab makes no parallel, so this draws its own.

@@ -24,7 +24,8 @@ impl Holds {
                 let Some(excuse) = self.excuse_for_feeding(world, held, section, false, commanded_at) else {
                     continue;
                 };
-                let excuse = excuse.or_else(|| self.holds[&held].renewal_on_its_way(asked, commanded_at));
+                let excuse =
+                    excuse.or_else(|| self.holds[&held].renewal_on_its_way(asked, section, commanded_at));
                 findings.push(Finding::miss(excuse, || {
                     let (name, held) = (world.section_id(section), world.switch_id(held));
                     format!("{closed}, and energized {name:?}, which is behind the newer hold on {held:?}.")
@@ -46,7 +47,9 @@ impl Holds {
         let is_in_doubt = |held: &&usize| {
             let Some(hold) = self.holds.get(held) else { return false };
             let delay_ms = HEARING_MS.min(HOP_MS * (island.len() + hold.behind.len()) as f64);
+            let is_joined = island.iter().any(|section| hold.joined.contains(section));
             is_newer_outage
+                || (is_joined && hold.opening.as_ref().is_some_and(|opening| opening.at > since - delay_ms))
                 || hold.set_in_the_dark_at() > since - delay_ms
                 || members.iter().chain([*held]).any(was_down)
                 || island.iter().flat_map(|&section| hold.way_up(world, section)).any(is_unheard)
@@ -71,10 +74,15 @@ impl Hold {
         served_at.into_iter().chain(forced_at).fold(if is_being_set { STILL } else { NEVER }, f64::max)
     }
 
-    /// A hold that is given again darkens nothing, so only a message can tell of it, and that takes time.
-    fn renewal_on_its_way(&self, asked: &Asked, commanded_at: f64) -> Option<Excuse> {
-        let is_renewal = self.opening.as_ref().is_none_or(|opening| opening.at < asked.first_at);
-        (is_renewal && is_too_new(self.set_in_the_dark_at(), commanded_at)).then_some(Excuse::NewHold)
+    /// A hold that is given again darkens nothing, and nor did any hold darken the line that has been joined to its own.
+    /// Only a message can tell that line of it, and that takes time.
+    fn renewal_on_its_way(&self, asked: &Asked, section: usize, commanded_at: f64) -> Option<Excuse> {
+        let set_at = match self.opening.as_ref().filter(|opening| opening.at >= asked.first_at) {
+            None => self.set_in_the_dark_at(),
+            Some(opening) if self.joined.contains(&section) => opening.at,
+            Some(_) => return None,
+        };
+        is_too_new(set_at, commanded_at).then_some(Excuse::NewHold)
     }
 }
 
