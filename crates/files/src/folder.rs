@@ -62,11 +62,10 @@ pub struct Links {
     pub revoked: BTreeSet<u64>,
     /// In the order of the slice's contacts.
     pub neighbours: Vec<Link>,
-    /// Those of its sections that may be part of the same old line as its other: it was put into that line, or all the
-    /// switches round the section were new.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub new_parts: Vec<String>,
-    /// Those of its sections that it tags when it starts with no note of them. Nobody was left to tell what had stood there.
+    /// Release 0.7.0 wrote this, and nothing reads it.
+    #[serde(default, skip_serializing)]
+    new_parts: Vec<String>,
+    /// Those of its sections that have changed. It tags each when it starts with no note of that change.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub first_tags: Vec<String>,
     /// For each of those, the revision that last asked for its tag. Release 0.5.0 gave none.
@@ -215,10 +214,15 @@ impl Folder {
         }
     }
 
+    /// The revision that last asked for a tag on that side, or 0.
+    pub fn tagged_at(&self, side: Side) -> u64 {
+        let section = &self.slice.domain.cells[usize::from(self.slice.edge().ends[side])].id;
+        self.links.tagged_at.get(section).copied().unwrap_or(0)
+    }
+
     /// The last revision with which the controller may have a tag to inherit on that side.
     pub fn inherits_at(&self, side: Side) -> u64 {
-        let section = &self.slice.domain.cells[usize::from(self.slice.edge().ends[side])].id;
-        self.links.tagged_at.get(section).copied().unwrap_or(0).max(self.slice.shaped_at[side])
+        self.tagged_at(side).max(self.slice.shaped_at[side])
     }
 
     /// How an operator reaches this controller.

@@ -48,6 +48,8 @@ pub enum Objection {
     PositionUnknown,
     #[error("it is not known to be live on both sides, so it may have been opened since it was last heard")]
     IsNotLive,
+    #[error("a move that its controller began may yet land. Wait, and have the crew look at it again")]
+    MayBeMoving,
     #[error("fault current is flowing beside it. Wait until protection has cleared that")]
     FeedsFault,
     #[error("the radios of {0:?} and {1:?} don't carry across it")]
@@ -155,13 +157,6 @@ impl Grid {
         Some(Site { grid: self, switch: &real.switches()[index], members })
     }
 
-    /// Whether that section of the file is on this side of the file's switch, with no controller between the two.
-    pub fn lies_beyond(&self, switch: &str, side: Side, part: &str) -> bool {
-        let real = self.built().map_or(self, |built| &built.grid);
-        let places = real.switch_index(switch).zip(real.section_index(part));
-        places.is_some_and(|(switch, part)| real.parts_beyond(switch, side).contains(&part))
-    }
-
     fn parts_beyond(&self, switch: usize, side: Side) -> Vec<usize> {
         let is_manual = |other: usize| other != switch && self.switches()[other].manual;
         self.ends(switch)[side].section().map(|section| self.joined(section, is_manual)).unwrap_or_default()
@@ -183,6 +178,11 @@ impl Grid {
 }
 
 impl Site<'_> {
+    /// Its controller must have been silent for this long before anybody's word on its position counts.
+    pub fn longest_move_ms(&self) -> f64 {
+        self.switch.operate_ms.unwrap_or(self.switch.kind.default_operate_ms()) + 1000.0
+    }
+
     /// Whether a member on each side shows voltage. A dead end has no member, and nothing else can feed it.
     pub fn is_live(&self, shows_voltage: impl Fn(usize, Side) -> bool) -> bool {
         let is_shown = |&(member, side): &(usize, Side)| shows_voltage(member, side);

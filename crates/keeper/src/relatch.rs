@@ -1,10 +1,9 @@
 //! Protections that the latches have lost, or that a change of grid would lose, are latched before the controller starts.
 //!
-//! A tag hangs on one side of one switch. Once a section's boundary has changed, nobody can tell which part of the old
-//! line it was for. So every switch that was on that boundary hangs a tag of its own, and the same for a hold or a fault.
-//! Its note and its latches each have the old boundary, and either is enough.
+//! Once a section has changed, nobody can tell which part of the old line a tag or a hold was for. So each of its members
+//! hangs a tag, whatever stood there. Only a bypass of live line is spared, since its folders ask for each tag that it needs.
 
-use crate::guards::{Guards, Kept, SideGuards};
+use crate::guards::{Guards, SideGuards};
 use crate::holders::Holders;
 use crate::keeper::Keeper;
 use crate::lines::{Line, Lines};
@@ -22,8 +21,9 @@ pub const KEPT_TAG_LEAP: u64 = DEPOSIT_LEAP / 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
+    /// The section has changed.
     Boundary(Side),
-    /// The switches that were round the section have left, with all that knew of their latches.
+    /// Nobody is left who knows what the latches held for the section.
     Untold(Side),
     Tag(Side),
     Hold,
@@ -167,27 +167,19 @@ impl Boundaries {
         }
     }
 
-    /// A neighbour that had a tag or a hold has left the grid, or has a new id. Its latches are gone with it.
-    pub fn left_by_neighbours(self, noted: Guards, slice: &Slice) -> Vec<Loss> {
-        let has_left = |kept: &Kept| {
-            let is_in_domain = slice.domain.edges.iter().any(|edge| edge.key == kept.owner);
-            let is_neighbour = slice.neighbours.iter().any(|neighbour| neighbour.key == kept.owner);
-            kept.deposit.latched.guards_a_line() && !is_in_domain && !is_neighbour
-        };
-        let has_changed =
-            |&side: &Side| self.digests[side].is_some() && self.noted(side, Some(noted)).is_none();
-        let changed = Side::BOTH.into_iter().filter(has_changed).map(Loss::Boundary);
-        if noted.kept.iter().flatten().any(has_left) { changed.collect() } else { Vec::new() }
-    }
-
-    /// `first_tags` are the ids of sections. Each is tagged once, since its boundary is then noted and latched.
-    pub fn untold(self, first_tags: &[String], noted: Option<Guards>, now: &Reading) -> Vec<Loss> {
+    /// Each changed section is tagged once, since its new boundary is then noted and latched.
+    pub fn changes(self, slice: &Slice, Found { reading: now, noted, first_tags, .. }: Found) -> Vec<Loss> {
         let is_due = |&side: &Side| {
-            self.is_listed(side, first_tags, noted)
-                && self.noted(side, noted).is_none()
-                && self.latched(side, now).is_none()
+            if self.digests[side].is_none() || self.latched(side, now).is_some() {
+                return false;
+            }
+            let is_new_to_note = self.noted(side, noted).is_none();
+            let is_asked = is_new_to_note && self.is_listed(side, first_tags, noted);
+            let has_changed = self.is_new_to_latches(side, now) || (is_new_to_note && noted.is_some());
+            let is_live_bypass = now.sides[side].live && !slice.retired.is_empty();
+            is_asked || (has_changed && !is_live_bypass)
         };
-        Side::BOTH.into_iter().filter(is_due).map(Loss::Untold).collect()
+        Side::BOTH.into_iter().filter(is_due).map(Loss::Boundary).collect()
     }
 
     /// New latches that share no section with anyone have no witness, nor any way to tell that they are the first.
@@ -239,50 +231,13 @@ impl Boundaries {
         }))
     }
 
-    /// What the latches show a new boundary to have lost, though the note is gone or old.
-    pub fn left_in_latches(self, noted: Option<Guards>, now: &Reading) -> Vec<Loss> {
-        let lines = Lines::read(now);
-        let left = || lines.iter().filter(|line| !self.digests.into_iter().flatten().any(|it| line.has(it)));
-        let mut deposits = noted.iter().flat_map(|noted| noted.kept).flatten();
-        let knows_depositor = deposits.any(|kept| kept.deposit.latched.guards_a_line());
-        let was_guarded = |line: Line| line.is_guarded || (line.has_depositor && !knows_depositor);
-        let loss = |side: Side| {
-            // Both boundaries may have changed. Then only its noted name tells the free side from the guarded one.
-            let mut namesakes =
-                noted.iter().flat_map(|it| it.sides).filter(|old| old.section == self.sections[side]);
-            let was_free =
-                namesakes.any(|old| lines.with(old.boundary).is_some_and(|line| !was_guarded(line)));
-            if left().any(was_guarded) && !was_free {
-                Some(Loss::Boundary(side))
-            } else {
-                (!now.sides[side].live).then_some(Loss::Untold(side))
-            }
-        };
-        Side::BOTH.into_iter().filter(|&side| self.is_new_to_latches(side, now)).filter_map(loss).collect()
-    }
-
     /// All but `noted` is what the switchgear holds now.
     pub fn losses(self, noted: Guards, now: &Reading, has_tag: [bool; 2], watermark: u64) -> Vec<Loss> {
         let may_be_old = watermark <= noted.watermark;
-        let was_guarded = |old: &SideGuards| old.is_guarded || old.has_tag;
-        let has_left_guard =
-            noted.sides.iter().any(|old| was_guarded(old) && !self.digests.contains(&Some(old.boundary)));
-        let mut losses = Vec::new();
-        // A tag that an order hung stands for no bar, so a dark section with a new boundary gets it afresh.
-        let is_enough =
-            |side: Side| has_tag[side] && (now.sides[side].live || self.noted(side, Some(noted)).is_some());
-        for side in Side::BOTH.into_iter().filter(|&side| self.digests[side].is_some() && !is_enough(side)) {
-            // Both boundaries may have changed. Then only its name tells the free side from the guarded one.
-            let was_free =
-                noted.sides.iter().any(|old| old.section == self.sections[side] && !was_guarded(old));
-            match self.noted(side, Some(noted)) {
-                None if has_left_guard && !was_free => losses.push(Loss::Boundary(side)),
-                // The fault or hold that keeps it dark may be known only to a switch that has left.
-                None if !now.sides[side].live => losses.push(Loss::Untold(side)),
-                Some(old) if old.has_tag && may_be_old => losses.push(Loss::Tag(side)),
-                _ => {}
-            }
-        }
+        let is_tag_lost = |&side: &Side| {
+            !has_tag[side] && self.noted(side, Some(noted)).is_some_and(|old| old.has_tag && may_be_old)
+        };
+        let mut losses = Vec::from_iter(Side::BOTH.into_iter().filter(is_tag_lost).map(Loss::Tag));
         let is_free = now.hold.is_none() && now.contacts != Contacts::At(Position::Closed);
         if noted.mechanism.is_held() && is_free && may_be_old {
             losses.push(Loss::Hold);
@@ -350,8 +305,8 @@ impl Loss {
         };
         match self {
             Loss::Boundary(side) => format!(
-                "the boundary of {0:?} has changed while a tag, a hold or a fault stood on that line, so a tag now hangs \
-                 on it. Untag {0:?} with --unknown-holders once it may be energized",
+                "the switches or pieces of {0:?} have changed, so a tag now hangs on it. \
+                 Untag {0:?} with --unknown-holders once it may be energized",
                 section(side)
             ),
             Loss::Untold(side) => format!(
@@ -417,33 +372,10 @@ mod tests {
     }
 
     #[test]
-    fn a_guard_follows_its_section_when_the_ends_are_swapped_and_becomes_a_tag_when_its_boundary_changes() {
-        let losses =
-            |digests, names, noted| boundaries(digests, names).losses(noted, &BLANK, [false; 2], 100);
-        assert_eq!(losses([2, 1], ["b", "a"], noted(true, true)), [Loss::Tag(Side::A)]);
-        assert_eq!(losses([2, 1], ["b", "a"], noted(true, false)), []);
-        assert_eq!(losses([1, 3], ["a", "c"], noted(true, false)), [Loss::Boundary(Side::B)]);
-        assert_eq!(losses([3, 2], ["c", "b"], noted(true, false)), []);
-        assert_eq!(losses([1, 3], ["a", "b"], noted(false, false)), []);
-        assert_eq!(losses([3, 4], ["a", "c"], noted(true, false)), [Loss::Boundary(Side::B)]);
-        assert_eq!(losses([3, 4], ["c", "d"], noted(true, false)), Side::BOTH.map(Loss::Boundary));
-    }
-
-    #[test]
-    fn the_latches_alone_show_what_a_new_boundary_has_lost() {
-        let losses = |old: Line, noted, is_live| {
-            let lines = Lines([Some(old), Some(Line::blank([1; 8]))]).encode();
-            let now = Reading { lines, ..Reading::resting(BLANK.contacts, is_live) };
-            assert_eq!(boundaries([1, 2], ["a", "b"]).left_in_latches(noted, &now), []);
-            boundaries([1, 3], ["a", "b"]).left_in_latches(noted, &now)
-        };
-        let free = Line::blank([2; 8]);
-        for note in [None, Some(noted(false, false))] {
-            assert_eq!(losses(free, note, true), []);
-            assert_eq!(losses(free, note, false), [Loss::Untold(Side::B)]);
-            assert_eq!(losses(Line { is_guarded: true, ..free }, note, true), [Loss::Boundary(Side::B)]);
-            assert_eq!(losses(Line { has_depositor: true, ..free }, note, true), [Loss::Boundary(Side::B)]);
-        }
+    fn a_noted_tag_follows_its_section_when_the_ends_are_swapped() {
+        let losses = |noted| boundaries([2, 1], ["b", "a"]).losses(noted, &BLANK, [false; 2], 100);
+        assert_eq!(losses(noted(true, true)), [Loss::Tag(Side::A)]);
+        assert_eq!(losses(noted(true, false)), []);
     }
 
     #[test]

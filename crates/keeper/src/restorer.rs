@@ -12,8 +12,6 @@ use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol,
 pub struct Restorer {
     /// For each side: the tag there was hung because a section's boundary changed.
     pub is_inherited: [bool; 2],
-    /// For each side: the section there may be part of the same old line as the other.
-    pub is_new_part: [bool; 2],
     /// For the driver to warn of.
     pub found_lacking: Vec<Loss>,
     pub(crate) lifts: Lifts,
@@ -35,7 +33,6 @@ impl Restorer {
         let sections = cells.map(|cell| (!matches!(cell.kind, CellKind::Source { .. })).then_some(cell.key));
         Self {
             is_inherited: [false; 2],
-            is_new_part: [false; 2],
             found_lacking: Vec::new(),
             lifts: Lifts::new(now),
             sections,
@@ -89,15 +86,6 @@ impl Restorer {
         }
     }
 
-    /// A neighbour has inherited a tag on this section. A new part beyond it may have been cut from the same line.
-    pub(crate) fn inherit_from(&mut self, section: Key) {
-        let Some(beyond) = self.side_at(section).map(Side::other) else { return };
-        if self.is_new_part[beyond] {
-            self.wanted.push(Loss::Boundary(beyond));
-            self.is_inherited[beyond] = true;
-        }
-    }
-
     pub(crate) fn is_section(&self, side: Side) -> bool {
         self.sections[side].is_some()
     }
@@ -107,10 +95,6 @@ impl Restorer {
         if self.is_section(side) && !self.wanted.contains(&Loss::Tag(side)) {
             self.wanted.push(Loss::Untold(side));
         }
-    }
-
-    fn side_at(&self, section: Key) -> Option<Side> {
-        Side::BOTH.into_iter().find(|&side| self.sections[side] == Some(section))
     }
 
     /// It must see every reading. A tag that is on its way off counts for nothing.

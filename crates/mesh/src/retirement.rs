@@ -29,6 +29,7 @@ pub struct Retirement {
     woken: Vec<Woken>,
     /// The latest revision in which this controller is known to be bypassed, or 0. Any older slice is out of service.
     bypassed_in: u64,
+    pub has_blocked_reclosing: bool,
 }
 
 #[derive(Clone)]
@@ -40,7 +41,13 @@ struct Woken {
 
 impl Retirement {
     pub fn new(secrets: &[Secret]) -> Self {
-        Retirement { secrets: secrets.into(), spares: Box::default(), woken: Vec::new(), bypassed_in: 0 }
+        Retirement {
+            secrets: secrets.into(),
+            spares: Box::default(),
+            woken: Vec::new(),
+            bypassed_in: 0,
+            has_blocked_reclosing: false,
+        }
     }
 
     pub fn is_retired(&self, slice: &Slice) -> bool {

@@ -20,7 +20,7 @@ fn revised(mut slice: Slice, revision: u64, at_ms: f64, load_kw: impl Fn(&str, f
             *kw = load_kw(&cell.id, *kw);
         }
     }
-    Push { at_ms, slice: Arc::new(slice), first_tags: Vec::new() }
+    Push { at_ms, slice: Arc::new(slice), tagged_at: Default::default() }
 }
 
 fn run(Trial { grid, scenario }: &Trial, pushes: Vec<Push>) -> Outcome {

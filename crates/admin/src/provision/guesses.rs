@@ -7,9 +7,6 @@ use larkspur_operator::GRID_FILE;
 use serde::Deserialize;
 use std::path::Path;
 
-/// How many of the switches a refusal names.
-const MOST_NAMED: usize = 10;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guess {
     AssumedRatings,
@@ -29,10 +26,7 @@ impl Guess {
     }
 
     fn refusal(self, ids: &[&str]) -> String {
-        let mut named = Vec::from_iter(ids.iter().take(MOST_NAMED).map(|id| format!("{id:?}"))).join(", ");
-        if ids.len() > MOST_NAMED {
-            named += &format!(" and {} more", ids.len() - MOST_NAMED);
-        }
+        let named = super::named(ids);
         let trouble = match self {
             Guess::AssumedRatings => format!(
                 "The import guessed the rating of {named}. If it is too high, a close can overload the line. Put in the \

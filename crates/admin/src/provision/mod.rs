@@ -1,16 +1,17 @@
 //! Turns a grid and an address list into a folder for each controller, or brings such folders up to date.
 
 mod addresses;
-mod first_tags;
+mod changes;
 mod guesses;
 mod notices;
 mod numbering;
-mod orphans;
+mod overruling;
 mod steps;
 
 pub use addresses::{known_addresses, parse_addresses, read_addresses};
+pub use changes::Changed;
 pub use guesses::{Guess, refuse_guesses};
-pub use orphans::across_open_points;
+pub use overruling::compare_with_the_field;
 pub use steps::{Action, Rollout, Step, has_unlisted_steps};
 
 use crate::keys::{Ledger, refuse_a_key};
@@ -19,9 +20,8 @@ use larkspur_files::InFile;
 use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Link, Links, Notice, SLICE_FILE, Spare};
 use larkspur_files::private_file::read_limited;
 use larkspur_files::{PastGrid, Revisions};
-use larkspur_grid::{CellKind, Grid, Key, Neighbour, Position, Side, Slice};
+use larkspur_grid::{Grid, Key, Neighbour, Slice};
 use larkspur_operator::{GRID_FILE, ROSTER_FILE, Roster};
-use orphans::Place;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -53,6 +53,13 @@ pub(crate) fn file_name(id: &str) -> String {
     if is_own { name } else { format!("{name}+{}", hex::encode(Key::of(id).0)) }
 }
 
+/// The first few of these ids, for a refusal.
+fn named(ids: &[&str]) -> String {
+    const MOST: usize = 10;
+    let first = Vec::from_iter(ids.iter().take(MOST).map(|id| format!("{id:?}"))).join(", ");
+    if ids.len() > MOST { format!("{first} and {} more", ids.len() - MOST) } else { first }
+}
+
 /// `addresses` are in the order of the grid's switches. Nothing is written unless all that exists can be read.
 ///
 /// `list` tells the operator the steps, and says whether it could. Until it has, every provisioning lists them again.
@@ -64,24 +71,22 @@ pub fn provision_as(
     fleet: &Fleet,
     list: impl FnOnce(&Rollout) -> bool,
 ) -> Result<Rollout, Error> {
-    provision_knowing(Inspected::default(), revision, grid, addresses, fleet, list)
+    provision_knowing(&Inspected::default(), revision, grid, addresses, fleet, list)
 }
 
 /// What the running controllers have shown, and the fleet's files can't.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Inspected<'a> {
-    /// The members of the sections with these ids are to hang a tag when they take their folders.
-    pub tagged: &'a [String],
-    /// The same for sections that may have been given line which none of their members has sensed.
-    pub adopters: &'a [String],
-    /// A leaver whose tags are among `tagged`, with the highest revision that it is known to have run.
-    pub leaver: Option<(&'a str, u64)>,
+    /// These get a tag, whatever the grids show.
+    pub changed: Changed,
+    /// The only change is a bypass, and `changed` has every tag that it needs.
+    pub is_complete: bool,
     /// A switch that the files had as manual, though its controller never left service.
     pub never_left: Option<&'a str>,
 }
 
 pub fn provision_knowing(
-    Inspected { tagged, adopters, leaver, never_left }: Inspected,
+    inspected: &Inspected,
     revision: Option<u64>,
     grid: &Grid,
     addresses: &[SocketAddr],
@@ -98,8 +103,10 @@ pub fn provision_knowing(
     if let Some(last) = &last_grid {
         keep_first_known_grid(fleet, last, revisions.newest)?;
     }
-    pending.grids.extend(roster.as_ref().map(|roster| Place::all(roster, last_grid.as_ref())));
-    pending.grids.dedup();
+    let mut changed = inspected.changed.clone();
+    if let Some(roster) = roster.as_ref().filter(|_| !inspected.is_complete) {
+        changed.add(&Changed::between(roster, last_grid.as_ref(), grid, addresses));
+    }
     let (earlier, ledger) = (earlier.collect::<Result<Vec<_>, _>>()?, Ledger::read(fleet)?);
     let was_bypassed = |id: &&String| last_grid.as_ref().is_some_and(|it| it.manual_switch(id).is_some());
     let returning = grid.switches().iter().map(|switch| &switch.id).filter(was_bypassed);
@@ -108,16 +115,9 @@ pub fn provision_knowing(
         grid,
         addresses,
         fleet,
-        heirs: pending
-            .grids
-            .iter()
-            .flat_map(|old| orphans::heirs(old, grid, addresses))
-            .chain(adopters.iter().cloned())
-            .chain(roster.iter().flat_map(|roster| first_tags::heirs_of_leavers(roster, grid, fleet, leaver)))
-            .collect(),
-        tagged,
+        changed,
         roster,
-        never_left,
+        never_left: inspected.never_left,
         has_unfinished_shapes: pending.changes.values().any(|change| change.urgency == Urgency::Membership),
         stale,
         notices: notices::notices(grid, fleet),
@@ -133,6 +133,7 @@ pub fn provision_knowing(
 
     // Once a folder is written, nothing else shows that its controller is behind.
     writer.add_to(&mut pending, &changes);
+    pending.tags.extend(writer.changed.sections.iter().cloned());
     pending.save(fleet)?;
     let revisions = revisions.beside(None);
     revisions.write(fleet)?;
@@ -147,16 +148,16 @@ pub fn provision_knowing(
     roster.write(fleet)?;
     ledger.write_keys(fleet, grid, &roster, &revisions)?;
 
+    let tags = Vec::from_iter(pending.tags.iter().filter(|id| grid.section_index(id).is_some()).cloned());
     let mut steps = pending.steps(fleet, |id| grid.switch_index(id));
-    for step in steps.iter_mut().filter(|step| step.action != Action::Stop) {
-        step.tags.clone_from(
-            &folders[grid.switch_index(&step.switch).expect("only a leaver is stopped")].links.first_tags,
-        );
-        step.tags.retain(|section| step.action == Action::Start || writer.heirs.contains(section));
+    for step in &mut steps {
+        let ends =
+            grid.switch_index(&step.switch).into_iter().flat_map(|switch| &grid.switches()[switch].ends);
+        step.tags = ends.filter(|end| tags.contains(end)).cloned().collect();
     }
     let unchanged = folders.len() - steps.iter().filter(|step| step.action != Action::Stop).count();
     let rollout =
-        Rollout { revision: revisions.newest, written: folders.len() - unchanged, unchanged, steps };
+        Rollout { revision: revisions.newest, written: folders.len() - unchanged, unchanged, steps, tags };
     if list(&rollout) {
         Pending::forget(fleet)?;
     }
@@ -225,10 +226,7 @@ struct Writer<'a> {
     has_unfinished_shapes: bool,
     /// The controllers that come back from a bypass, and may have missed a rotation.
     stale: BTreeSet<String>,
-    /// The sections that may hold a line whose tags and holds nobody is left to tell of.
-    heirs: BTreeSet<String>,
-    /// Other sections that get a tag.
-    tagged: &'a [String],
+    changed: Changed,
     notices: Vec<Vec<Notice>>,
     earlier: Vec<Option<Links>>,
     revoked: BTreeSet<u64>,
@@ -242,11 +240,7 @@ impl Writer<'_> {
         let is_running =
             self.roster.as_ref().map_or_else(|| path.exists(), |roster| roster.find(id).is_some());
         if !is_running {
-            let urgency = if self.shares_a_section_with_new_ones_alone(&folder.slice) {
-                Urgency::NewPart
-            } else {
-                Urgency::Membership
-            };
+            let urgency = Urgency::Membership;
             return Some(Change { urgency, action: Action::Start, driver: false, is_out_of_reach: false });
         }
         if is_current(&folder.files(), &path) {
@@ -291,11 +285,14 @@ impl Writer<'_> {
             }
         };
         let mut folder = Folder::new(Arc::new(slice), self.addresses[switch], &self.keyring, address_of);
-        folder.links.new_parts = self.new_parts(switch, &folder.slice);
-        self.list_first_tags(switch, &mut folder, revision);
+        let contact = self.roster.as_ref().and_then(|roster| roster.find(&folder.links.id)).cloned();
+        let contact = contact.unwrap_or_else(|| folder.contact());
+        self.changed.date(
+            &mut folder,
+            self.earlier[switch].as_ref().map(|links| (links, &contact)),
+            revision,
+        );
         let links = &mut folder.links;
-        // It has a tag of its own to start with. To inherit there too would pass every later tag through the whole change.
-        links.new_parts.retain(|part| !links.first_tags.contains(part));
         let is_new = self.is_new(&links.id);
         if let Some(earlier) = &self.earlier[switch] {
             links.rejoined_at = is_new.then_some(revision).or(earlier.rejoined_at);
@@ -323,36 +320,9 @@ impl Writer<'_> {
         folder
     }
 
-    /// Each stays listed, since the field may not have the change yet.
-    fn new_parts(&self, switch: usize, slice: &Slice) -> Vec<String> {
-        let cuts_a_line = self.is_new(&slice.edge().id) && slice.edge().normal == Position::Closed;
-        let mut parts = Vec::new();
-        for side in Side::BOTH {
-            let section = &slice.domain.cells[usize::from(slice.edge().ends[side])];
-            let was_listed =
-                self.earlier[switch].as_ref().is_some_and(|links| links.new_parts.contains(&section.id));
-            let is_part = was_listed || cuts_a_line || self.has_only_new_members(slice, side);
-            if is_part && matches!(section.kind, CellKind::Section { .. }) {
-                parts.push(section.id.clone());
-            }
-        }
-        parts
-    }
-
     /// It joins a fleet that has been provisioned before.
     fn is_new(&self, id: &str) -> bool {
         self.never_left != Some(id) && self.roster.as_ref().is_some_and(|roster| roster.find(id).is_none())
-    }
-
-    fn has_only_new_members(&self, slice: &Slice, side: Side) -> bool {
-        let mut others = slice.neighbours.iter().filter(|neighbour| neighbour.shares[side]);
-        self.is_new(&slice.edge().id) && others.all(|neighbour| self.is_new(&neighbour.id))
-    }
-
-    /// With other new switches it could feed a section before any old one has told of a tag.
-    fn shares_a_section_with_new_ones_alone(&self, slice: &Slice) -> bool {
-        let is_shared = |side: Side| slice.neighbours.iter().any(|neighbour| neighbour.shares[side]);
-        Side::BOTH.into_iter().any(|side| is_shared(side) && self.has_only_new_members(slice, side))
     }
 
     fn earlier_link(&self, switch: usize, neighbour: &str) -> Option<&Link> {

@@ -1,13 +1,12 @@
 //! What is left to do in the field, which is kept in the fleet's directory until it has been listed.
 
 use super::folder_of;
-use super::orphans::Place;
 use crate::Error;
 use larkspur_files::InFile;
 use larkspur_files::private_file::{FORMAT, read_json, to_json};
 use larkspur_files::{Readers, replace};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -27,6 +26,8 @@ pub struct Rollout {
     pub unchanged: usize,
     /// In the order to take them, one at a time.
     pub steps: Vec<Step>,
+    /// The sections whose switches or pieces have changed. Each gets a tag of unknown holders.
+    pub tags: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -37,7 +38,7 @@ pub struct Step {
     /// Neither of its ends has kept its name, so its driver can't tell which is which.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub driver: bool,
-    /// The sections that it tags as it starts, since no controller is left that knows what stood there.
+    /// The sections that it tags as it takes its folder.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tags: Vec<String>,
     /// It has a new address or operator secret, so a push can't reach it.
@@ -48,9 +49,7 @@ pub struct Step {
 impl Rollout {
     /// Leaves out the restarts that a push does away with.
     pub fn beside_a_push(mut self) -> Rollout {
-        self.steps.retain(|step| {
-            step.action != Action::Restart || step.driver || step.is_out_of_reach || !step.tags.is_empty()
-        });
+        self.steps.retain(|step| step.action != Action::Restart || step.driver || step.is_out_of_reach);
         self
     }
 }
@@ -68,9 +67,8 @@ pub enum Action {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Urgency {
+    #[serde(alias = "new_part")]
     Membership,
-    /// A switch round a new part starts once the old ones have hung the tags that it is to inherit.
-    NewPart,
     Link,
     DomainOnly,
 }
@@ -104,9 +102,9 @@ pub struct Pending {
     format: u32,
     /// By switch.
     pub changes: BTreeMap<String, Change>,
-    /// The grids that the field may be running: the last whose steps were listed, and each one since.
+    /// The sections that get a tag.
     #[serde(default)]
-    pub grids: Vec<Vec<Place>>,
+    pub tags: BTreeSet<String>,
 }
 
 impl Pending {
@@ -115,7 +113,7 @@ impl Pending {
         if path.try_exists().in_file(&path)? {
             Ok(read_json(&path, MAX_PENDING_MIB)?)
         } else {
-            Ok(Self { format: FORMAT, changes: BTreeMap::new(), grids: Vec::new() })
+            Ok(Self { format: FORMAT, changes: BTreeMap::new(), tags: BTreeSet::new() })
         }
     }
 
@@ -157,11 +155,19 @@ impl std::fmt::Display for Rollout {
         {
             return writeln!(f, "Copy each to its controller, and start them in any order.");
         }
+        if !self.tags.is_empty() {
+            writeln!(
+                f,
+                "These sections have changed, so each gets a tag: {:?}.\n\
+                 Set again any crew's tag or hold that stood on their line. Then give `untag --unknown-holders` for each.",
+                self.tags
+            )?;
+        }
         if self.steps.is_empty() {
             return Ok(());
         }
         writeln!(f, "Take these steps one at a time, and wait for each controller to be ready:")?;
-        for (number, Step { action, switch, folder, driver, tags, .. }) in (1..).zip(&self.steps) {
+        for (number, Step { action, switch, folder, driver, .. }) in (1..).zip(&self.steps) {
             let action = format!("{action:?}").to_lowercase();
             writeln!(f, "{number:>5}. {action:<7} {}  {}", switch.escape_debug(), folder.display())?;
             if *driver {
@@ -170,16 +176,6 @@ impl std::fmt::Display for Rollout {
                     "       Neither of its ends has kept its name. Correct its driver's --source-side first."
                 )?;
             }
-            for section in tags {
-                writeln!(f, "       It hangs a tag on {section:?}.")?;
-            }
-        }
-        if self.steps.iter().any(|step| !step.tags.is_empty()) {
-            writeln!(
-                f,
-                "Some line loses every switch round it, so its tags, holds and automation settings are lost.\n\
-                 Ask for those before you take these steps, and set them again. Then untag each section that may be energized."
-            )?;
         }
         writeln!(f, "Then hand out each key's folder in operators/ again, and restart each gateway.")
     }

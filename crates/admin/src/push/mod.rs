@@ -137,7 +137,7 @@ fn pack(folder: &Folder) -> (u64, Parcel) {
     (a.max(b), Parcel { bytes: files.pack(&contact.secret), contact, consignment })
 }
 
-fn client(contacts: &[Contact]) -> Result<Client, Error> {
+pub(crate) fn client(contacts: &[Contact]) -> Result<Client, Error> {
     Client::new(contacts, ROLL_CALL).map_err(|cause| Error::Invalid(cause.to_string()))
 }
 

@@ -1,8 +1,8 @@
-//! Whatever is done to the grid file, each piece of line keeps a controller that knew of its protections, or is tagged.
+//! Whatever is done to the grid file, each piece of line stays among the same switches and pieces, or is tagged.
 
 use crate::address;
 use larkspur_admin::Fleet;
-use larkspur_admin::provision::{across_open_points, provision_as};
+use larkspur_admin::provision::provision_as;
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Source, Switch};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -120,44 +120,33 @@ impl std::fmt::Display for Line {
     }
 }
 
-/// Whether a controller of the piece's new section was one of its old section, or keeps the deposit of the only one.
-fn is_remembered(piece: usize, old: &Line, new: &Line) -> bool {
-    let was_in = old.sections();
-    let (before, after) = (old.controllers(), new.controllers());
-    // A closed switch that gets its controller back hands an inherited tag on.
-    let mut uncut = new.clone();
-    for (switch, before) in uncut.0.switches.iter_mut().zip(&old.0.switches) {
-        switch.manual |= before.manual;
-    }
-    let inherits_in = uncut.sections();
-    let has_member_of = |section: &String| {
-        let mut staying = before.intersection(&after);
-        staying.any(|&(_, at)| inherits_in[at] == inherits_in[piece] && was_in[at] == *section)
-    };
-    let members = Vec::from_iter(before.iter().filter(|&&(_, at)| was_in[at] == was_in[piece]));
-    match members[..] {
-        [only] if !after.contains(only) => {
-            before.iter().any(|&(pole, at)| pole == only.0 && has_member_of(&was_in[at]))
-        }
-        _ => has_member_of(&was_in[piece]),
-    }
+/// The real pieces of this one's section, and the poles round it.
+fn surroundings(piece: usize, line: &Line) -> (Vec<usize>, Vec<usize>) {
+    let sections = line.sections();
+    let pieces = Vec::from_iter((0..sections.len()).filter(|&it| sections[it] == sections[piece]));
+    let poles = line.controllers().into_iter().filter(|(_, at)| pieces.contains(at)).map(|(pole, _)| pole);
+    (pieces.clone(), poles.collect())
+}
+
+fn ids<const N: usize>(ids: [&str; N]) -> BTreeSet<String> {
+    ids.map(String::from).into()
 }
 
 #[test]
-fn a_piece_that_is_renamed_as_it_moves_has_its_new_section_tagged_and_one_that_stays_does_not() {
+fn a_piece_that_moves_has_both_sections_tagged_and_new_figures_or_swapped_ends_tag_nothing() {
     let (mut line, fleet) = (Line::new([[0, 2], [1, 3]]), tempfile::tempdir().unwrap());
     line.provision(fleet.path());
-    line.rename(TRUNK);
-    assert_eq!(line.provision(fleet.path()), BTreeSet::new());
-    line.rename(TRUNK);
+    line.0.sections[0].load_kw += 1.0;
+    line.0.switches.iter_mut().for_each(|switch| switch.ends.reverse());
+    assert_eq!(line.provision(fleet.path()), ids([]));
     line.pass_on(0);
-    assert_eq!(line.provision(fleet.path()), BTreeSet::from(["p2".to_owned()]));
+    assert_eq!(line.provision(fleet.path()), ids(["p0", "p2"]));
 }
 
 #[test]
-fn no_edits_leave_a_piece_both_forgotten_and_untagged() {
+fn no_edits_leave_a_piece_untagged_among_other_switches_or_pieces() {
     let seeds = std::env::var("LARKSPUR_LINE_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
-    let mut forgotten = 0;
+    let mut changed = 0;
     for seed in 0..seeds {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut line = Line::new([(); BRANCHES].map(|()| {
@@ -170,16 +159,18 @@ fn no_edits_leave_a_piece_both_forgotten_and_untagged() {
             let old = line.clone();
             (0..rng.random_range(1..6)).for_each(|_| line.edit(&mut rng));
             let (tagged, sections) = (line.provision(fleet.path()), line.sections());
-            for piece in (0..sections.len()).filter(|&piece| !is_remembered(piece, &old, &line)) {
+            for piece in
+                (0..sections.len()).filter(|&piece| surroundings(piece, &old) != surroundings(piece, &line))
+            {
                 assert!(
                     tagged.contains(&sections[piece]),
                     "seed {seed}, revision {revision}, piece {piece}:\n{old}\n{line}"
                 );
-                forgotten += 1;
+                changed += 1;
             }
         }
     }
-    assert!(forgotten > seeds);
+    assert!(changed > seeds);
 }
 
 #[test]
@@ -189,10 +180,10 @@ fn a_piece_that_is_written_into_another_section_or_cut_from_one_has_its_new_sect
     without.0.sections.remove(TRUNK);
     without.0.switches.drain(..2);
     whole.provision(fleet.path());
-    assert_eq!(without.provision(fleet.path()), BTreeSet::from(["p2".to_owned()]));
+    assert_eq!(without.provision(fleet.path()), ids(["p0", "p2"]));
     let mut jumpered = whole;
     jumpered.pass_on(0);
-    assert_eq!(jumpered.provision(fleet.path()), BTreeSet::from(["p2".to_owned()]));
+    assert_eq!(jumpered.provision(fleet.path()), ids(["p0", "p2"]));
 }
 
 #[test]
@@ -206,7 +197,11 @@ fn a_deleted_piece_has_the_section_across_its_open_switch_tagged_though_that_kee
         if is_renamed {
             line.rename(0);
         }
-        assert_eq!(line.provision(fleet.path()), BTreeSet::from(["p2".to_owned()]), "{line}");
+        assert_eq!(
+            line.provision(fleet.path()),
+            ids([if is_renamed { "p0x" } else { "p0" }, "p2"]),
+            "{line}"
+        );
     }
 }
 
@@ -237,7 +232,7 @@ fn a_spur_that_is_written_into_another_section_has_that_tagged() {
         if !keeps_open_switch {
             line.0.switches.remove(0);
         }
-        assert_eq!(line.provision(fleet.path()), BTreeSet::from(["p2".to_owned()]), "{line}");
+        assert_eq!(line.provision(fleet.path()), ids(["p0", "p2"]), "{line}");
     }
 }
 
@@ -253,12 +248,4 @@ fn a_record_of_the_last_grid_that_is_lost_or_spoilt_stops_a_provisioning() {
     assert!(line.try_provision(folder.path()).unwrap_err().to_string().contains("nothing was written"));
     std::fs::write(&record, kept).unwrap();
     assert_eq!(line.provision(folder.path()), BTreeSet::new());
-}
-
-#[test]
-fn line_may_have_passed_from_a_section_across_any_of_its_open_manual_switches() {
-    let grid = Line::new([[0, 2], [1, 3]]).grid();
-    let across = |id: &str| across_open_points(&grid, |named| named == id);
-    assert_eq!([across("p2"), across("BNorth")], [["p0"], ["p2"]]);
-    assert!(across("p4").is_empty());
 }

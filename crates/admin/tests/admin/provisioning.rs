@@ -214,7 +214,7 @@ fn a_section_is_tagged_that_loses_its_switches_in_two_provisionings_before_any_s
 }
 
 #[test]
-fn a_bypass_or_its_end_asks_for_no_tag() {
+fn a_switch_that_the_grid_file_makes_manual_or_puts_back_has_its_sections_tagged() {
     let (mut file, fleet) = (row_of_feeders(2), tempdir().unwrap());
     file.sections.push(Section::new("spur", 1.0));
     file.switches.push(Switch::new("SPUR", ["a0", "spur"], Kind::Switch, Position::Closed));
@@ -230,7 +230,7 @@ fn a_bypass_or_its_end_asks_for_no_tag() {
     for switch in (0..file.switches.len()).filter(|&it| file.switches[it].kind != Kind::Breaker) {
         let mut bypassed = file.clone();
         bypassed.switches[switch].manual = true;
-        assert!(!asks_for_tag(&bypassed) && !asks_for_tag(&file), "{}", file.switches[switch].id);
+        assert!(asks_for_tag(&bypassed) && asks_for_tag(&file), "{}", file.switches[switch].id);
     }
 }
 
@@ -247,6 +247,6 @@ fn a_section_is_tagged_that_gets_a_new_name_as_a_piece_is_written_into_it() {
         steps(&before, fleet.path());
         steps(&after, fleet.path());
         assert_eq!(links(fleet.path(), "B1").first_tags, [name]);
-        assert!(links(fleet.path(), "B0").first_tags.is_empty());
+        assert_eq!(links(fleet.path(), "B0").first_tags, ["a0"]);
     }
 }

@@ -9,6 +9,7 @@ use larkspur_mesh::Time;
 use larkspur_scenario::{Action, Ev, Latch, Record};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 #[derive(Clone, Copy)]
@@ -38,13 +39,17 @@ pub struct Bypasses<'g> {
     /// When each controller that has restarted was ready again, and when each that is down stopped.
     ready_at: FxHashMap<usize, f64>,
     stopped_at: FxHashMap<usize, f64>,
-    /// The ids of the sections that a bypass has tagged.
-    first_tags: Vec<&'g str>,
+    /// The ids of the real sections that a bypass or its end has tagged, each with its revision.
+    tagged_at: Vec<(&'g str, u64)>,
+    /// The switches whose controllers last told of a relay's own tag.
+    relay_tagged: FxHashSet<usize>,
+    /// When each switch was last commanded.
+    commanded_at: FxHashMap<usize, f64>,
 }
 
 impl<'g> Bypasses<'g> {
     pub fn new(grid: &'g Grid) -> Self {
-        let (orders, slices, last_heard, manual, held, ready_at, stopped_at, first_tags) = Default::default();
+        let (orders, slices, last_heard, manual, held, ready_at, stopped_at, tagged_at) = Default::default();
         let current = Cow::Borrowed(grid);
         Bypasses {
             real: grid,
@@ -57,7 +62,9 @@ impl<'g> Bypasses<'g> {
             held,
             ready_at,
             stopped_at,
-            first_tags,
+            tagged_at,
+            relay_tagged: Default::default(),
+            commanded_at: Default::default(),
         }
     }
 
@@ -71,12 +78,22 @@ impl<'g> Bypasses<'g> {
             Ev::Event(ref event) if matches!(event.action, Action::Kill { .. } | Action::Pause { .. }) => {
                 self.stopped_at.entry(event.action.subject()).or_insert(record.t);
             }
+            Ev::Event(ref event) if matches!(event.action, Action::RelayTag { .. }) => {
+                self.relay_tagged
+                    .extend(Some(event.action.subject()).filter(|&it| conditions.is_running(it)));
+            }
+            Ev::End(ref event) if matches!(event.action, Action::RelayTag { .. }) => {
+                if conditions.is_running(event.action.subject()) {
+                    self.relay_tagged.remove(&event.action.subject());
+                }
+            }
             Ev::End(ref event) if conditions.is_running(event.action.subject()) => {
                 _ = self.stopped_at.remove(&event.action.subject())
             }
             Ev::Ack { by, position, .. } => _ = self.last_heard.insert(by, Some(position)),
             Ev::Command { switch, to } if self.last_heard(switch) != Some(to) => {
                 self.last_heard.insert(switch, None);
+                self.commanded_at.insert(switch, record.t);
             }
             _ => {}
         }
@@ -109,7 +126,13 @@ impl<'g> Bypasses<'g> {
         self.real.switch_index(&self.current.switches()[switch].id).expect("a bypass adds no switch")
     }
 
-    fn judge(&self, order: Order, circuit: &Circuit, conditions: &Conditions) -> Result<(), Objection> {
+    fn judge(
+        &self,
+        now: Time,
+        order: Order,
+        circuit: &Circuit,
+        conditions: &Conditions,
+    ) -> Result<(), Objection> {
         let Order { switch, is_made_safe, .. } = order;
         let site = self.current.site(self.id(switch)).expect("the file keeps every switch");
         let shows_voltage = |member: usize, side: Side| {
@@ -128,14 +151,27 @@ impl<'g> Bypasses<'g> {
             return findings.allow_unbypass(site.switch);
         }
         findings.allow_bypass(site.switch)?;
+        // `ask` waits this out. An event has its own time, so it is refused.
+        let lands_by_ms = self.commanded_at.get(&switch).map(|at| at + site.longest_move_ms());
+        if self.last_heard(switch).is_none() && lands_by_ms > Some(now.0 as f64 / 1000.0) {
+            return Err(Objection::MayBeMoving);
+        }
         site.check_radios(|from, to| !conditions.is_cut(self.in_the_run(from), self.in_the_run(to)))
     }
 
-    /// The ids of the real sections that its bypass is to tag.
-    fn to_tag(&self, switch: usize, circuit: &Circuit, conditions: &Conditions) -> Vec<&'g str> {
+    /// The ids of the real sections that the order is to tag.
+    fn to_tag(
+        &self,
+        Order { switch, is_bypass, .. }: Order,
+        circuit: &Circuit,
+        conditions: &Conditions,
+    ) -> Vec<&'g str> {
+        if !is_bypass {
+            return self.real.switches()[switch].ends.iter().map(String::as_str).collect();
+        }
         let site = self.current.site(self.id(switch)).expect("the file keeps every switch");
-        let is_guarded =
-            circuit.reading(switch).sides.map(|side| side.hot_line || self.held.contains(&switch));
+        let is_held = self.held.contains(&switch) || self.relay_tagged.contains(&switch);
+        let is_guarded = circuit.reading(switch).sides.map(|side| side.hot_line || is_held);
         let can_vouch = |member: usize| {
             let member = self.in_the_run(member);
             conditions.is_running(member) && self.ready_at.get(&member) < self.stopped_at.get(&switch)
@@ -144,12 +180,13 @@ impl<'g> Bypasses<'g> {
         sides.map(|side| self.real.switches()[switch].ends[side].as_str()).collect()
     }
 
-    fn first_tags(&self, slice: &Slice) -> Vec<String> {
-        let tagged = self.first_tags.iter().filter_map(|part| self.current.section_holding(part));
-        let is_tagged =
-            |id: &String| tagged.clone().any(|section| self.current.sections()[section].id == *id);
-        let own = slice.edge().ends.map(|cell| slice.domain.cells[usize::from(cell)].id.clone());
-        own.into_iter().filter(is_tagged).collect()
+    fn tagged_at(&self, slice: &Slice) -> BTreeMap<String, u64> {
+        let own = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)].id);
+        let dated = self.tagged_at.iter().filter_map(|&(part, revision)| {
+            Some((&self.current.sections()[self.current.section_holding(part)?].id, revision))
+        });
+        // A later date takes the place of an earlier one.
+        dated.filter(|(id, _)| own.contains(id)).map(|(id, revision)| (id.clone(), revision)).collect()
     }
 
     /// Changes the grid by as many of these orders, all of one kind, as leave it valid.
@@ -209,7 +246,7 @@ impl Director<'_> {
         bypasses.revise();
         let push = |(switch, slice): (usize, &Arc<Slice>)| Cue::Push {
             switch: bypasses.in_the_run(switch),
-            first_tags: bypasses.first_tags(slice),
+            tagged_at: bypasses.tagged_at(slice),
             slice: slice.clone(),
         };
         Ok(bypasses.slices.iter().enumerate().map(push).collect())
@@ -221,25 +258,26 @@ impl Director<'_> {
         for alike in orders.chunk_by(|one, other| one.is_bypass == other.is_bypass) {
             let mut allowed = Vec::new();
             for &order in alike {
-                match self.bypasses.judge(order, circuit, &self.conditions) {
+                match self.bypasses.judge(now, order, circuit, &self.conditions) {
                     Ok(()) => allowed.push(order),
                     Err(objection) => cues.push(refusal(order, objection)),
                 }
             }
             if !allowed.is_empty() {
-                let to_tag = |order: &Order| {
-                    (order.switch, self.bypasses.to_tag(order.switch, circuit, &self.conditions))
-                };
-                let mut tags = Vec::from_iter(allowed.iter().filter(|order| order.is_bypass).map(to_tag));
-                self.bypasses.apply(&allowed, cues);
-                tags.retain(|&(switch, _)| self.bypasses.is_bypassed(switch));
-                self.bypasses.first_tags.extend(tags.into_iter().flat_map(|(_, parts)| parts));
+                let bypasses = &mut self.bypasses;
+                let to_tag = |&order: &Order| (order, bypasses.to_tag(order, circuit, &self.conditions));
+                let mut tags = Vec::from_iter(allowed.iter().map(to_tag));
+                bypasses.apply(&allowed, cues);
+                tags.retain(|(order, _)| bypasses.is_bypassed(order.switch) == order.is_bypass);
+                let (parts, revision) =
+                    (tags.into_iter().flat_map(|(_, parts)| parts), bypasses.revision + 1);
+                bypasses.tagged_at.extend(parts.map(|part| (part, revision)));
                 has_changed = true;
             }
         }
         for (switch, slice) in if has_changed { self.bypasses.revise() } else { Vec::new() } {
-            let first_tags = self.bypasses.first_tags(&slice);
-            if self.courier.send(switch, slice, first_tags, cues) {
+            let tagged_at = self.bypasses.tagged_at(&slice);
+            if self.courier.send(switch, slice, tagged_at, cues) {
                 self.agenda.push(now, Due::Slice(switch));
             }
         }

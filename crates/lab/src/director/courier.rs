@@ -6,6 +6,7 @@ use larkspur_grid::{Comms, End, Grid, Slice};
 use larkspur_mesh::Time;
 use larkspur_scenario::{Ev, Scenario};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ const CALL_EVERY: Duration = Duration::from_secs(1);
 
 struct Parcel {
     slice: Arc<Slice>,
-    first_tags: Vec<String>,
+    tagged_at: BTreeMap<String, u64>,
     pieces_left: usize,
 }
 
@@ -47,12 +48,12 @@ impl<'g> Courier<'g> {
         &mut self,
         switch: usize,
         slice: Arc<Slice>,
-        first_tags: Vec<String>,
+        tagged_at: BTreeMap<String, u64>,
         cues: &mut Vec<Cue>,
     ) -> bool {
         self.tell_where_none_is_owed(switch, true, cues);
         let pieces_left = (slice.domain.edges.len() * BYTES_PER_SWITCH).div_ceil(PIECE_BYTES);
-        self.parcels.insert(switch, Parcel { slice, first_tags, pieces_left }).is_none()
+        self.parcels.insert(switch, Parcel { slice, tagged_at, pieces_left }).is_none()
     }
 
     /// Makes one attempt, and says when to make the next.
@@ -62,8 +63,8 @@ impl<'g> Courier<'g> {
             return Some(now + CALL_EVERY);
         }
         if parcel.pieces_left == 0 {
-            let Parcel { slice, first_tags, .. } = self.parcels.remove(&switch)?;
-            cues.push(Cue::Push { switch, slice, first_tags });
+            let Parcel { slice, tagged_at, .. } = self.parcels.remove(&switch)?;
+            cues.push(Cue::Push { switch, slice, tagged_at });
             self.tell_where_none_is_owed(switch, false, cues);
             return None;
         }

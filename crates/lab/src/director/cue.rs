@@ -3,6 +3,7 @@ use larkspur_grid::Slice;
 use larkspur_mesh::{Order, OrderId};
 use larkspur_scenario::{Disk, Ev};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,7 +34,7 @@ pub enum Cue {
     Push {
         switch: usize,
         slice: Arc<Slice>,
-        first_tags: Vec<String>,
+        tagged_at: BTreeMap<String, u64>,
     },
 }
 

@@ -2,6 +2,7 @@
 
 use larkspur_grid::{Comms, Domain, Grid, Neighbour, Slice};
 use larkspur_mesh::Secret;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// A numbered slice for one controller. Its switches must all be in the fleet's grid.
@@ -10,14 +11,16 @@ pub struct Push {
     /// When it is on the controller's disk, since time 0.
     pub at_ms: f64,
     pub slice: Arc<Slice>,
-    /// The sections that it tags when it starts with no note of them.
-    pub first_tags: Vec<String>,
+    /// The sections that it is to tag, each with the revision that asks for that.
+    pub tagged_at: BTreeMap<String, u64>,
 }
 
 pub struct Folder {
     /// The grid's index of its switch.
     pub switch: usize,
     pub slice: Arc<Slice>,
+    pub tagged_at: BTreeMap<String, u64>,
+    /// The same sections, as the field program lists them too.
     pub first_tags: Vec<String>,
     /// The grid's index of each of the slice's peers, and the link's medium.
     pub peers: Box<[(usize, Comms)]>,
@@ -39,15 +42,20 @@ impl Folder {
         Folder {
             switch: index(grid, &slice.edge().id),
             slice,
+            tagged_at: Default::default(),
             first_tags: Vec::new(),
             peers,
             domain_switches,
         }
     }
 
-    pub fn pushed(grid: &Grid, slice: Arc<Slice>, first_tags: Vec<String>) -> Folder {
+    pub fn pushed(grid: &Grid, slice: Arc<Slice>, tagged_at: BTreeMap<String, u64>) -> Folder {
         let switches = domain_switches(grid, &slice.domain);
-        Folder { first_tags, ..Folder::new(grid, slice, switches) }
+        Folder {
+            first_tags: tagged_at.keys().cloned().collect(),
+            tagged_at,
+            ..Folder::new(grid, slice, switches)
+        }
     }
 
     /// Nobody listens in on a simulation, so a pair's secret need only differ from the other pairs'.

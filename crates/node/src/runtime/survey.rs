@@ -1,7 +1,7 @@
 //! What an operator asks of a dead controller's neighbours before it is bypassed.
 
 use super::Node;
-use larkspur_grid::{Key, MAX_MEMBERS};
+use larkspur_grid::{Key, MAX_MEMBERS, Side};
 use larkspur_mesh::Protocol;
 use larkspur_operator::{Hail, Survey};
 use std::collections::VecDeque;
@@ -47,6 +47,7 @@ impl<P: Protocol> Node<P> {
             reached: peers.find(|(peer, _)| peer.key == neighbour).map_or(0, |(_, reached)| reached),
             hails: self.hails.0.iter().copied().collect(),
             is_bypassed: self.controller.is_bypassed(),
+            tagged_at: Side::BOTH.map(|side| self.intake.running().tagged_at(side)),
         }
     }
 }

@@ -104,20 +104,6 @@ impl Monitor {
         }
     }
 
-    /// Whether every controller has answered, and none runs a folder that this copy of the fleet knows nothing of.
-    pub fn knows_every_folder(&self) -> bool {
-        let survey = self.fleet.survey();
-        (0..survey.statuses.len())
-            .all(|switch| survey.runs_another_copy(switch, &self.revisions) == Some(false))
-    }
-
-    /// The ids of a controller's neighbours, if it runs a folder that this copy of the fleet knows nothing of.
-    pub fn neighbours_by_another_copy(&self, id: &str) -> Option<Vec<String>> {
-        let (survey, switch) = (self.fleet.survey(), self.fleet.grid.switch_index(id)?);
-        survey.runs_another_copy(switch, &self.revisions).filter(|&it| it)?;
-        Some(survey.statuses[switch].as_ref()?.neighbours.iter().map(|it| it.id.clone()).collect())
-    }
-
     /// Every tag, once each controller has answered or had its time.
     pub fn tags(&mut self) -> crate::inquiry::TagsReport {
         self.report();

@@ -5,7 +5,7 @@ use larkspur_files::{Edition, Revisions};
 
 impl Survey<'_> {
     /// Whether its folder is from a copy of the fleet that this one has not overruled. None if it is silent.
-    pub(super) fn runs_another_copy(&self, switch: usize, revisions: &Revisions) -> Option<bool> {
+    fn runs_another_copy(&self, switch: usize, revisions: &Revisions) -> Option<bool> {
         let (status, newest) = (self.statuses[switch]?, revisions.of(&self.grid.switches()[switch].id));
         Some(
             status.revision > newest

@@ -8,7 +8,7 @@ use larkspur_grid::bypassing::{Findings, Objection, Site};
 use larkspur_grid::{Grid, Key, Reason, Side};
 use larkspur_mesh::Contacts;
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A link carries if one of this many hails crosses it.
 const HAILS: usize = 8;
@@ -104,7 +104,12 @@ impl Console {
     ) -> Result<Inspection<'g>, Error> {
         let (site, members, contacts) = self.site(grid, &own.id)?;
         // Its silence takes the longest to show, so the members' voltages are read after it.
+        let asked_at = Instant::now();
         let own_status = self.client.status(own).ok();
+        if own_status.is_none() {
+            let longest_move = Duration::from_secs_f64(site.longest_move_ms() / 1000.0);
+            std::thread::sleep(longest_move.saturating_sub(asked_at.elapsed()));
+        }
         let statuses = self.client.statuses(&Vec::from_iter(&contacts));
         let answers = members.into_iter().zip(contacts).zip(statuses);
         let witnesses = Vec::from_iter(

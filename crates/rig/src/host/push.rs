@@ -7,7 +7,7 @@ use larkspur_admin::push::{Cause, push_folder};
 use larkspur_files::folder::{Folder, Link, Links};
 
 /// Returns once the controller has this revision or a later one, or the run is over.
-pub fn push(site: &Site, Revised { switch, slice, first_tags, links }: Revised) -> Result<()> {
+pub fn push(site: &Site, Revised { switch, slice, tagged_at, links }: Revised) -> Result<()> {
     let mut routes = site.post(switch)?.routes.write();
     // It uses its old links until it takes the slice.
     routes.retain(|old| links.iter().all(|(new, _)| new.key != old.key));
@@ -23,7 +23,8 @@ pub fn push(site: &Site, Revised { switch, slice, first_tags, links }: Revised) 
         made_for: None,
     });
     let mut links = Links::read(&site.folders.of(switch))?;
-    (links.neighbours, links.first_tags) = (neighbours.collect(), first_tags);
+    links.first_tags = tagged_at.keys().cloned().collect();
+    (links.neighbours, links.tagged_at) = (neighbours.collect(), tagged_at);
     let folder = Folder { slice, links };
     while !site.stop.is_raised() {
         if !push_folder(&folder)?

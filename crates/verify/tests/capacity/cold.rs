@@ -141,7 +141,7 @@ fn a_pushed_cold_load_binds_an_outage_that_has_begun() {
                 pushes.push(Push {
                     at_ms,
                     slice: Arc::new(Slice { revision, ..slice }),
-                    first_tags: Vec::new(),
+                    tagged_at: Default::default(),
                 });
             }
         }

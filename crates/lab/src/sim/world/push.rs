@@ -5,12 +5,13 @@ use crate::sim::folder::Folder;
 use larkspur_grid::Slice;
 use larkspur_mesh::{Offer, Protocol, Time};
 use larkspur_scenario::Disk;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 impl<P: Protocol> World<'_, P> {
     /// Any start from now on finds the slice, and a running controller is offered it at each poll.
-    pub(super) fn push(&mut self, slice: Arc<Slice>, first_tags: Vec<String>) {
-        let folder = Arc::new(Folder::pushed(self.fleet.grid, slice, first_tags));
+    pub(super) fn push(&mut self, slice: Arc<Slice>, tagged_at: BTreeMap<String, u64>) {
+        let folder = Arc::new(Folder::pushed(self.fleet.grid, slice, tagged_at));
         let (switch, machine) = (folder.switch, &mut self.machines[folder.switch]);
         if folder.slice.revision <= machine.folder.slice.revision {
             return;
@@ -20,7 +21,7 @@ impl<P: Protocol> World<'_, P> {
                 slice: folder.slice.clone(),
                 secrets: folder.secrets(),
                 since: Time(self.now.0 + process.skew_us),
-                needs_new_life: folder.first_tags != process.folder.first_tags,
+                needs_new_life: folder.tagged_at != process.folder.tagged_at,
             }));
         }
         machine.folder = folder;

@@ -4,7 +4,7 @@ use crate::output::{print, print_if_read, text_or_json};
 use larkspur_admin::Fleet;
 use larkspur_admin::keys::Keys;
 use larkspur_admin::provision::{
-    Action, Inspected, Rollout, folder_of, has_unlisted_steps, known_addresses, provision_knowing,
+    Action, Changed, Inspected, Rollout, folder_of, has_unlisted_steps, known_addresses, provision_knowing,
 };
 use larkspur_admin::push::{Pushed, push, refuse_waiting_change};
 use larkspur_files::Revisions;
@@ -80,7 +80,7 @@ fn refused(cause: impl fmt::Display) -> Report {
 fn write_folders(
     fleet: &Fleet,
     grid: &Grid,
-    inspected: Inspected,
+    inspected: &Inspected,
     switch: &str,
     json: bool,
 ) -> miette::Result<u64> {
@@ -143,7 +143,7 @@ impl Args {
             let runs_as_manual = console.members_take_for_manual(grid, &self.switch).into_diagnostic()?;
             if runs_as_manual.contains(&is_bypass) {
                 // The first try may have been cut short before it had written every file.
-                write_folders(fleet, grid, Inspected::default(), &self.switch, json)?;
+                write_folders(fleet, grid, &Inspected::default(), &self.switch, json)?;
                 return Ok(Report { pushed: Some(self.push(fleet, grid, 0, is_bypass)?), ..self.done(grid) });
             }
             match grid.with_manual(&[&self.switch], !is_bypass) {
@@ -171,13 +171,16 @@ impl Args {
             let cause = "these would become tags on the new sections, to be lifted with untag --unknown-holders. Give --yes to go on";
             return Ok(Report { guards, ..refused(cause) });
         }
-        let tagged = Vec::from_iter(
-            ends.iter().filter_map(|end| Some(new.sections()[new.section_holding(end)?].id.clone())),
-        );
+        let mut changed = Changed::default();
+        changed
+            .sections
+            .extend(ends.iter().filter_map(|end| Some(new.sections()[new.section_holding(end)?].id.clone())));
+        if own.links.adopted_at.values().any(|&revision| revision > reached) {
+            changed.with_strange_line.clone_from(&changed.sections);
+        }
         let never_left = (!is_bypass && found.has_stayed_in_service()).then_some(self.switch.as_str());
-        let leaver = is_bypass.then_some((self.switch.as_str(), reached));
-        let inspected = Inspected { tagged: &tagged, adopters: &[], leaver, never_left };
-        let since = write_folders(fleet, &new, inspected, &self.switch, json)?;
+        let inspected = Inspected { changed, is_complete: is_bypass, never_left };
+        let since = write_folders(fleet, &new, &inspected, &self.switch, json)?;
         let pushed = self.push(fleet, &new, if is_written { 0 } else { since }, is_bypass)?;
         Ok(Report { guards, pushed: Some(pushed), ..self.done(&new) })
     }
@@ -197,7 +200,7 @@ impl Args {
         let mut detail = match sections {
             None => {
                 format!(
-                    "{id:?} has its controller again. Hand out each key again, restart the gateways, and back up the fleet's directory."
+                    "{id:?} has its controller again, and a tag hangs on each of its sections. Lift those with untag --unknown-holders once every crew is clear. Hand out each key again, restart the gateways, and back up the fleet's directory."
                 )
             }
             Some([Some(a), b]) if b == Some(a) => format!(

@@ -7,10 +7,11 @@ use larkspur_files::folder::Folder;
 use larkspur_grid::{Grid, Neighbour, Slice};
 use larkspur_lab::Cue;
 use larkspur_operator::{Contact, Roster};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 impl World<'_> {
-    pub(super) fn push(&mut self, switch: usize, slice: Arc<Slice>, first_tags: Vec<String>) {
+    pub(super) fn push(&mut self, switch: usize, slice: Arc<Slice>, tagged_at: BTreeMap<String, u64>) {
         let link = |peer: &Neighbour| {
             let switch = self.lab.grid.switch_index(&peer.id).expect("a neighbour is in the grid");
             let route =
@@ -18,7 +19,7 @@ impl World<'_> {
             (route, self.keyring.pair(slice.edge().key, peer.key))
         };
         let links = slice.contacts().map(link).collect();
-        self.fleet.revise(Revised { switch, slice, first_tags, links });
+        self.fleet.revise(Revised { switch, slice, tagged_at, links });
     }
 
     /// Returns every controller's folder.
@@ -26,10 +27,11 @@ impl World<'_> {
         let director =
             self.story.director.as_mut().ok_or_else(|| Error("the controllers are still starting".into()))?;
         let folder = |cue| {
-            let Cue::Push { switch, slice, first_tags } = cue else { return None };
+            let Cue::Push { switch, slice, tagged_at } = cue else { return None };
             let mut folder =
                 self.addresses[&self.placement.host_of(switch)].folder(switch, slice, self.keyring);
-            folder.links.first_tags = first_tags;
+            folder.links.first_tags = tagged_at.keys().cloned().collect();
+            folder.links.tagged_at = tagged_at;
             Some(folder)
         };
         Ok(director.revise_loads(grid).map_err(Error)?.into_iter().filter_map(folder).collect())

@@ -34,7 +34,7 @@ impl World<'_> {
                     self.plant.strike(now, strike, &mut self.news);
                     self.spread_news(now);
                 }
-                Cue::Push { switch, slice, first_tags } => self.push(switch, slice, first_tags),
+                Cue::Push { switch, slice, tagged_at } => self.push(switch, slice, tagged_at),
                 cue => control = self.fleet.follow(cue, &self.plant).unwrap_or(control),
             }
         }
