@@ -19,8 +19,9 @@ pub struct Changed {
 #[derive(Default, PartialEq, Eq)]
 struct Extent<'a> {
     members: BTreeSet<&'a str>,
-    /// Each manual switch in it or beside it, with the piece at its end, and whether it is open.
-    joints: BTreeSet<(&'a str, &'a str, bool)>,
+    /// Each manual switch in it or beside it, with the pieces at its near and far ends, and whether it is open.
+    /// The far piece counts, since one that is deleted may have been written into this section.
+    joints: BTreeSet<(&'a str, [&'a str; 2], bool)>,
 }
 
 /// By the id of the section. Releases that kept no grid had no manual switches.
@@ -36,13 +37,39 @@ fn extents<'a>(
     }
     let Some(grid) = grid else { return extents };
     for switch in grid.file().switches.iter().filter(|switch| switch.manual) {
-        for piece in &switch.ends {
-            let Some(section) = grid.section_holding(piece) else { continue };
+        let [a, b] = switch.ends.each_ref().map(String::as_str);
+        for [near, far] in [[a, b], [b, a]] {
+            let Some(section) = grid.section_holding(near) else { continue };
             let extent = extents.entry(&grid.sections()[section].id).or_default();
-            extent.joints.insert((&switch.id, piece, switch.normal == Position::Open));
+            extent.joints.insert((&switch.id, [near, far], switch.normal == Position::Open));
         }
     }
     extents
+}
+
+/// The ids that may stand for another pole than they did. A controller knows only the line beside its own.
+fn moved_ids<'a>(
+    roster: &'a Roster,
+    grid: &'a Grid,
+    addresses: &[SocketAddr],
+    existed: impl Fn(&str) -> bool,
+) -> BTreeSet<&'a str> {
+    let old_ids = BTreeMap::from_iter(roster.contacts().iter().map(|it| (it.address, it.id.as_str())));
+    let mut moved = BTreeSet::new();
+    for (switch, address) in grid.switches().iter().zip(addresses) {
+        if let Some(&old_id) = old_ids.get(address).filter(|id| **id != switch.id) {
+            moved.extend([old_id, &switch.id]);
+        }
+        let Some(old) = roster.find(&switch.id) else { continue };
+        // A split or a merger does only one of these.
+        let has_left =
+            old.sections.iter().any(|it| !switch.ends.contains(it) && grid.section_index(it).is_some());
+        let has_joined = switch.ends.iter().any(|it| !old.sections.contains(it) && existed(it));
+        if has_left && has_joined {
+            moved.insert(&switch.id);
+        }
+    }
+    moved
 }
 
 impl Changed {
@@ -50,11 +77,7 @@ impl Changed {
     pub fn between(roster: &Roster, last: Option<&Grid>, grid: &Grid, addresses: &[SocketAddr]) -> Changed {
         let old = extents(roster.contacts().iter().map(|it| (&it.id, &it.sections)), last);
         let new = extents(grid.switches().iter().map(|it| (&it.id, &it.ends)), Some(grid));
-        // An address stands for a pole, and the controller at a pole knows only the line beside it.
-        let old_poles = BTreeMap::from_iter(roster.contacts().iter().map(|it| (it.address, &it.id)));
-        let poles = grid.switches().iter().zip(addresses);
-        let moved = poles.filter(|(switch, at)| old_poles.get(at).is_some_and(|id| **id != switch.id));
-        let moved = BTreeSet::from_iter(moved.map(|(switch, _)| switch.id.as_str()));
+        let moved = moved_ids(roster, grid, addresses, |section| old.contains_key(section));
         let had_joints = |section: &String| old.get(section.as_str()).is_some_and(|it| !it.joints.is_empty());
 
         let mut changed = Changed::default();

@@ -4,7 +4,7 @@ use super::{Changed, folder_of};
 use crate::push::client;
 use crate::{Error, Fleet};
 use larkspur_files::folder::Links;
-use larkspur_grid::{End, Grid, Key};
+use larkspur_grid::{End, Grid, Key, Kind};
 use larkspur_operator::{Answer, ROSTER_FILE, Request, Roster, Status};
 use std::collections::BTreeSet;
 
@@ -29,12 +29,13 @@ pub fn compare_with_the_field(grid: &Grid, fleet: &Fleet) -> Result<Changed, Err
         }
     }
 
-    // A controller may not know of its own bypass, so only a neighbour can show that there is none.
+    // A controller may not know of its own bypass, so only a neighbour can show that there is none. No breaker has one.
     let is_unwitnessed = |&switch: &usize| {
         let others = Vec::from_iter(
             sections_at(grid, switch).flat_map(|end| grid.members(end)).filter(|&&it| it != switch),
         );
-        !others.is_empty() && others.iter().all(|&&other| witnesses[other].is_none())
+        grid.switches()[switch].kind != Kind::Breaker
+            && others.iter().all(|&&other| witnesses[other].is_none())
     };
     let unwitnessed = (0..grid.switches().len()).filter(is_unwitnessed).map(|it| &grid.switches()[it].id);
     refuse(

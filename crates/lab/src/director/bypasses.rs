@@ -82,13 +82,11 @@ impl<'g> Bypasses<'g> {
                 self.relay_tagged
                     .extend(Some(event.action.subject()).filter(|&it| conditions.is_running(it)));
             }
-            Ev::End(ref event) if matches!(event.action, Action::RelayTag { .. }) => {
-                if conditions.is_running(event.action.subject()) {
-                    self.relay_tagged.remove(&event.action.subject());
-                }
-            }
             Ev::End(ref event) if conditions.is_running(event.action.subject()) => {
-                _ = self.stopped_at.remove(&event.action.subject())
+                self.stopped_at.remove(&event.action.subject());
+                if let Action::RelayTag { switch } = event.action {
+                    self.relay_tagged.remove(&switch);
+                }
             }
             Ev::Ack { by, position, .. } => _ = self.last_heard.insert(by, Some(position)),
             Ev::Command { switch, to } if self.last_heard(switch) != Some(to) => {

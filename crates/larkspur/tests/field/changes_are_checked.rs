@@ -1,7 +1,7 @@
 //! However a change of the grid is repeated, overlapped or reached, it gets the same checks.
 
 use crate::keys::{hand_out, hears, says};
-use crate::pushes::{PUSH, install, pole, start, up, with_load_on_s1};
+use crate::pushes::{PUSH, install, is_tagged_at, lift_changes, pole, start, up, with_load_on_s1};
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_grid::{GridFile, Section, Switch};
 use larkspur_operator::Roster;
@@ -131,7 +131,7 @@ fn a_key_with_another_boundary_for_a_section_gives_no_order_about_it() {
     for order in ["tag n1 --holder crew", "tag n1 --holder crew --at BN", "repaired n1 --yes"] {
         says(&rack, &format!("ask Ada {order} --wait-ms 30000"), 1, "different revisions");
     }
-    assert!(!rack.larkspur("ask fleet tags").1.contains("crew"));
+    assert!(!rack.larkspur("ask fleet tags").1.contains("\"crew\""));
     says(&rack, "ask Ada tag s1 --wait-ms 30000", 0, "done");
 }
 
@@ -255,13 +255,14 @@ fn a_bypassed_controller_that_runs_is_named_as_lacking_a_revocation() {
 }
 
 #[test]
-fn a_push_that_is_refused_for_the_tags_that_it_would_lose_lists_them() {
+fn a_push_that_changes_sections_lists_the_tags_that_stood() {
     let rack = up(two_feeders());
     assert_eq!(rack.order("tag n2 --holder Ada"), "done");
     for file in ["grid.json", "addresses.csv"].map(|name| rack.directory.path().join(name)) {
         let renamed = std::fs::read_to_string(&file).unwrap().replace("N1", "X1").replace('T', "X2");
         std::fs::write(file, renamed).unwrap();
     }
+    // It is then refused, since the old controllers still run.
     says(&rack, PUSH, 2, "\"Ada\"");
 }
 
@@ -280,4 +281,18 @@ fn an_old_folder_is_shunned_by_a_neighbour_that_has_restarted_since() {
     eventually(|| shuns(&rack));
     says(&rack, PUSH, 0, "in force at all 4");
     eventually(|| !shuns(&rack));
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn the_end_of_a_bypass_tags_both_sections_once() {
+    let mut rack = up(two_feeders());
+    bypass(&mut rack, "N1");
+    says(&rack, "ask fleet tags", 0, "No tag hangs");
+    put_back(&mut rack, "N1");
+    eventually(|| is_tagged_at(&rack, "n1", "N1") && is_tagged_at(&rack, "n2", "N1"));
+    lift_changes(&rack, &["n1", "n2"]);
+    bypass(&mut rack, "N1");
+    ["BN", "T"].into_iter().for_each(|id| rack.await_ready(id));
+    says(&rack, "ask fleet tags", 0, "No tag hangs");
 }

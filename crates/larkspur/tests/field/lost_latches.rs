@@ -137,7 +137,7 @@ fn a_tag_binds_both_parts_of_a_section_that_is_split() {
         rack.kill(id);
     }
     rack.start_all();
-    assert!(rack.stderr("T").contains("the boundary of \"n2\" has changed"));
+    assert!(rack.stderr("T").contains("pieces of \"n2\" have changed"));
     assert_tag_binds_n2(&rack, "n2a", lift_unknown);
 }
 
@@ -534,8 +534,8 @@ fn a_tag_binds_a_part_that_has_only_new_switches_round_it() {
         let why = rack.ask(&format!("why {section}"));
         why["tagged_at"] != json!([]) || why["unconfirmed_at"] != json!([])
     };
-    eventually(|| rack.ask("why n2m")["tagged_at"] == json!(["X", "Y"]));
-    assert!(!is_tagged(&rack, "s1") && !is_tagged(&rack, "n1"));
+    eventually(|| rack.ask("why n2m")["tagged_at"] == json!(["U", "X", "Y"]));
+    assert!(is_tagged(&rack, "s1") && !is_tagged(&rack, "n1"));
     lift_unknown(&rack, "n2m");
     rack.restart("N1");
     assert!(!is_tagged(&rack, "n2m") && is_tagged(&rack, "n2a") && is_tagged(&rack, "n2"));
@@ -552,7 +552,7 @@ fn a_tag_from_a_release_that_kept_no_note_binds_both_parts_of_a_section_that_is_
     }
     rack.provision(&split());
     rack.start_all();
-    eventually(|| rack.ask("why n2a")["tagged_at"] == json!(["X"]));
+    eventually(|| rack.ask("why n2a")["tagged_at"] == json!(["N1", "X"]));
     assert_eq!(rack.ask("why n1")["tagged_at"], json!([]));
 }
 
@@ -573,7 +573,8 @@ fn the_hold_of_a_tie_that_leaves_the_grid_or_gets_a_new_id_becomes_tags() {
     rack.provision(&without("T"));
     ["N1", "U", "BN", "BS"].into_iter().for_each(|id| rack.start(id));
     eventually(|| {
-        rack.ask("why n2")["tagged_at"] == json!(["N1"]) && rack.ask("why s1")["tagged_at"] == json!(["BS"])
+        rack.ask("why n2")["tagged_at"] == json!(["N1", "U"])
+            && rack.ask("why s1")["tagged_at"] == json!(["BS", "U"])
     });
 }
 

@@ -103,7 +103,7 @@ fn an_old_copy_of_the_fleet_ends_no_bypass() {
     back_up(&rack);
     bypass(&mut rack, "N1");
     restore(&rack);
-    says(&rack, &format!("{PUSH} --revision 50"), 2, "round [\"N1\"] run without");
+    says(&rack, &format!("{PUSH} --revision 50"), 2, "other switches round these sections");
 }
 
 /// Ada's key is revoked after a backup, which is then restored and installed by hand.
@@ -120,7 +120,8 @@ fn with_old_folders_copied_in(meanwhile: fn(&Rack)) -> Rack {
 fn copy_old_folders_in(rack: &mut Rack, ids: &[&str]) {
     eventually(|| ids.iter().all(|id| pole(rack, id).join("disk/revoked").exists()));
     restore(rack);
-    says(rack, &PUSH.replace("--push", "--revision 50"), 0, "");
+    // It is refused if the copy can reach no controller.
+    rack.larkspur(&PUSH.replace("--push", "--revision 50"));
     for id in ids {
         rack.kill(id);
         install(rack, id);

@@ -215,6 +215,14 @@ fn so_does_one_that_it_cuts_off_with_a_tag_on_the_section_that_is_split() {
     cut_off_a_held_line(&["tag b --at N1", "open X"]);
 }
 
+/// Lifts the tag that a change of grid has hung on each of these sections.
+pub fn lift_changes(rack: &Rack, sections: &[&str]) {
+    for section in sections {
+        eventually(|| rack.ask(&format!("why {section}"))["unconfirmed_at"] == serde_json::json!([]));
+        assert_eq!(rack.ask(&format!("untag {section} --unknown-holders"))["done"], true);
+    }
+}
+
 fn cut_off_a_held_line(orders: &[&str]) {
     let mut file = long_north();
     file.switches[6].manual = true;
@@ -224,6 +232,7 @@ fn cut_off_a_held_line(orders: &[&str]) {
     (file.switches[6].normal, file.switches[2].normal) = (Open, Closed);
     rack.provision(&file);
     assert_eq!(push(&rack, ""), NOBODY);
+    lift_changes(&rack, &["b"]);
     // Once N1 is open, the tag on c no longer stands in the way of a close into n2.
     assert_eq!([rack.order("open N1"), rack.order("release N1")], ["done"; 2]);
     std::thread::sleep(std::time::Duration::from_secs(6));
@@ -276,7 +285,7 @@ pub fn fed_from(side: usize) -> GridFile {
     file
 }
 
-fn is_tagged_at(rack: &Rack, section: &str, switch: &str) -> bool {
+pub fn is_tagged_at(rack: &Rack, section: &str, switch: &str) -> bool {
     let tags = rack.ask("tags")["tags"].take();
     tags.as_array().into_iter().flatten().any(|tag| tag["section"] == section && tag["switch"] == switch)
 }

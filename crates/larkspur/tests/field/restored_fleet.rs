@@ -4,9 +4,11 @@ use crate::changes_are_checked::bypass;
 use crate::keys::{hand_out, hears, is_shut_out, keys, says, secrets};
 use crate::old_secrets::{back_up, restore};
 use crate::pushes::with_load_on_s1;
-use crate::pushes::{ALL, NOBODY, PUSH, all_up, install, pole, push, start, up};
+use crate::pushes::{
+    ALL, NOBODY, PUSH, all_up, fed_from, install, is_tagged_at, lift_changes, pole, push, start, up,
+};
 use crate::rack::{Rack, eventually, two_feeders};
-use larkspur_grid::{Grid, GridFile, Kind, Position, Switch};
+use larkspur_grid::GridFile;
 use larkspur_node::folder::{Folder, Keyring};
 use serde_json::{Value, json};
 use std::fs;
@@ -244,41 +246,43 @@ fn a_copy_from_between_two_keys_of_a_name_revokes_the_second() {
     is_shut_out(&rack, "Ada");
 }
 
-fn with_an_open_point() -> GridFile {
-    let mut file = two_feeders();
-    let ends = ["n1", "s1"].map(String::from);
-    file.switches.push(Switch { manual: true, ..Switch::new("M", ends, Kind::Switch, Position::Open) });
+/// A piece of line hangs from n1, with no jumper to s1.
+fn with_no_jumper() -> GridFile {
+    let mut file = fed_from(0);
+    file.switches.pop();
     file
 }
 
-/// Since the backup, n1 has been pushed under that name, and tagged.
-fn restored_beside_a_tag(name: &str) -> Rack {
-    let rack = all_up(two_feeders(), &with_an_open_point());
+#[test]
+fn a_copy_that_overrules_another_tags_each_section_that_the_other_has_changed_and_no_more() {
+    let mut installed = fed_from(0);
+    installed.switches.iter_mut().for_each(|switch| switch.manual = false);
+    let rack = all_up(installed, &with_no_jumper());
     back_up(&rack);
-    let mut later = Grid::from_json(&with_an_open_point().to_json().replace("n1", name)).unwrap().into_file();
-    later.sections[2].load_kw += 1.0;
-    rack.provision(&later);
+    rack.provision(&fed_from(1));
     assert_eq!(push(&rack, ""), NOBODY);
-    eventually(|| rack.ask("status")["conditions"] == json!([]));
-    assert_eq!(rack.order(&format!("tag {name} --holder Ada")), "done");
+    lift_changes(&rack, &["n1", "s1"]);
+    assert_eq!(rack.order("tag s1 --holder Ada"), "done");
+    // The jumper comes out again, and takes Ada's piece back to n1.
     restore(&rack);
-    rack
+    rack.write_inputs(&with_no_jumper(), |id| id);
+    says(&rack, &format!("{PUSH} --revision 50"), 0, r#"each gets a tag: ["n1", "s1"]"#);
+    eventually(|| is_tagged_at(&rack, "n1", "BN"));
+    assert!(!is_tagged_at(&rack, "n2", "T"));
 }
 
 #[test]
-fn a_copy_that_overrules_before_it_pushes_follows_tagged_line_under_a_name_that_it_never_had() {
-    let rack = restored_beside_a_tag("north");
-    says(&rack, &PUSH.replace("--push", "--revision 50"), 0, r#"It hangs a tag on "s1""#);
-    assert_eq!(push(&rack, " --revision 51"), NOBODY);
-    eventually(|| rack.larkspur("ask fleet tags").1.contains("s1 is tagged"));
-}
-
-#[test]
-fn a_copy_that_overrules_another_tags_the_section_that_tagged_line_may_have_passed_to() {
-    let rack = restored_beside_a_tag("n1");
-    says(&rack, &format!("{PUSH} --revision 50"), 2, "nothing was pushed");
-    assert_eq!(push(&rack, ""), NOBODY);
-    eventually(|| rack.larkspur("ask fleet tags").1.contains("s1"));
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_copy_overrules_nothing_while_no_controller_beside_a_switch_answers() {
+    let mut rack = up(two_feeders());
+    back_up(&rack);
+    bypass(&mut rack, "N1");
+    ["BN", "T"].into_iter().for_each(|id| rack.kill(id));
+    // It has not been told of its bypass.
+    start(&mut rack, "N1");
+    restore(&rack);
+    says(&rack, &format!("{PUSH} --revision 50"), 2, "may have been bypassed");
+    assert_eq!(rack.ask("switch BS")["revision"], 2);
 }
 
 #[test]
