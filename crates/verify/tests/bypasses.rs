@@ -49,8 +49,15 @@ fn a_controller_that_wakes_moves_nothing_until_it_is_put_back() {
     for death in ["kill", "pause"].map(|verb| format!(r#"0 {verb} A2 "for_ms": 14000"#)) {
         let woken = play(&[&death, "3000 bypass A2", "30000 fault a3"]);
         assert_eq!(woken, ["close BA", "close T", "open A1", "open A3"]);
-        let back = play(&[&death, "3000 bypass A2", "18000 unbypass A2", "30000 fault a3"]);
-        assert_eq!(back, ["close BA", "close T", "open A2", "open A3"]);
+        let lifts = [("a2", "A1"), ("a2", "A2"), ("a3", "A2"), ("a3", "A3")].map(|(section, switch)| {
+            format!(r#"25000 untag {section} "switch": "{switch}", "unknown_holders": true"#)
+        });
+        let mut events = vec![&*death, "3000 bypass A2", "18000 unbypass A2", "30000 fault a3"];
+        events.extend(lifts.iter().map(String::as_str));
+        assert_eq!(
+            play(&events),
+            ["close BA", "close T", "open A2", "open A3", "tag A1", "tag A2", "tag A3"]
+        );
     }
 }
 

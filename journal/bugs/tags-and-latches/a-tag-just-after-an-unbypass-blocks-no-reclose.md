@@ -12,4 +12,4 @@
 
 **Cost.** A `tag` in those seconds waits for the restart, and may have an unknown outcome. 1,500 seeds of `bypass` broke the same promises as often as before.
 
-**Left.** A tag that was done before the new slice arrived blocks the recloser only after the restarts: `known-issues/swarm/a-standing-tag-blocks-no-recloser-just-after-its-unbypass`.
+**Left.** A tag that was done before the new slice arrived blocked the recloser only after the restarts, until [a later rule](../../every-changed-section-is-tagged.md).

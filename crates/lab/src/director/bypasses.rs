@@ -1,10 +1,11 @@
 //! The operator who bypasses dead controllers and puts them back. It decides as `ask` does, from what it could be told.
 
 use super::conditions::Conditions;
+use super::courier::Courier;
 use super::{Cue, Director, Due};
 use crate::{Circuit, Strike};
 use larkspur_grid::bypassing::{Findings, Objection};
-use larkspur_grid::{Grid, GridFile, Position, Side, Slice, number_slices};
+use larkspur_grid::{End, Grid, GridFile, Position, Side, Slice, number_slices};
 use larkspur_mesh::Time;
 use larkspur_scenario::{Action, Ev, Latch, Record};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -43,6 +44,10 @@ pub struct Bypasses<'g> {
     tagged_at: Vec<(&'g str, u64)>,
     /// The switches whose controllers last told of a relay's own tag.
     relay_tagged: FxHashSet<usize>,
+    /// The ordered tags that each controller last told of, by switch and section.
+    tags: FxHashSet<(usize, usize)>,
+    /// Of the latest record.
+    now_ms: f64,
     /// When each switch was last commanded.
     commanded_at: FxHashMap<usize, f64>,
 }
@@ -65,11 +70,21 @@ impl<'g> Bypasses<'g> {
             tagged_at,
             relay_tagged: Default::default(),
             commanded_at: Default::default(),
+            tags: Default::default(),
+            now_ms: 0.0,
         }
     }
 
     pub fn observe(&mut self, record: &Record, conditions: &Conditions) {
+        self.now_ms = record.t;
         match record.ev {
+            Ev::HotLine { switch, section, set } => {
+                _ = if set {
+                    self.tags.insert((switch, section))
+                } else {
+                    self.tags.remove(&(switch, section))
+                }
+            }
             Ev::Latch { switch, latch: Latch::Hold, set } if conditions.is_running(switch) => {
                 _ = if set { self.held.insert(switch) } else { self.held.remove(&switch) }
             }
@@ -106,9 +121,16 @@ impl<'g> Bypasses<'g> {
         self.real.joined(section, |switch| self.manual.contains(&switch))
     }
 
-    /// Call it when no slice is on its way.
-    fn settle(&mut self) {
-        self.manual.retain(|&switch| self.current.manual_switch(&self.real.switches()[switch].id).is_some());
+    /// A switch that is back in service is manual to nobody once the controllers round it have their slices.
+    fn settle(&mut self, courier: &Courier) {
+        let is_awaited = |switch: usize| {
+            let ends = self.real.ends(switch).into_iter().filter_map(End::section);
+            let mut members =
+                ends.flat_map(|end| self.parts(end)).flat_map(|it| self.real.members(End::Section(it)));
+            members.any(|&member| courier.is_awaited(member))
+        };
+        self.manual =
+            self.manual.iter().copied().filter(|&it| self.is_bypassed(it) || is_awaited(it)).collect();
     }
 
     fn id(&self, switch: usize) -> &'g str {
@@ -124,13 +146,7 @@ impl<'g> Bypasses<'g> {
         self.real.switch_index(&self.current.switches()[switch].id).expect("a bypass adds no switch")
     }
 
-    fn judge(
-        &self,
-        now: Time,
-        order: Order,
-        circuit: &Circuit,
-        conditions: &Conditions,
-    ) -> Result<(), Objection> {
+    fn judge(&self, order: Order, circuit: &Circuit, conditions: &Conditions) -> Result<(), Objection> {
         let Order { switch, is_made_safe, .. } = order;
         let site = self.current.site(self.id(switch)).expect("the file keeps every switch");
         let shows_voltage = |member: usize, side: Side| {
@@ -151,25 +167,23 @@ impl<'g> Bypasses<'g> {
         findings.allow_bypass(site.switch)?;
         // `ask` waits this out. An event has its own time, so it is refused.
         let lands_by_ms = self.commanded_at.get(&switch).map(|at| at + site.longest_move_ms());
-        if self.last_heard(switch).is_none() && lands_by_ms > Some(now.0 as f64 / 1000.0) {
+        if self.last_heard(switch).is_none() && lands_by_ms > Some(self.now_ms) {
             return Err(Objection::MayBeMoving);
         }
         site.check_radios(|from, to| !conditions.is_cut(self.in_the_run(from), self.in_the_run(to)))
     }
 
     /// The ids of the real sections that the order is to tag.
-    fn to_tag(
-        &self,
-        Order { switch, is_bypass, .. }: Order,
-        circuit: &Circuit,
-        conditions: &Conditions,
-    ) -> Vec<&'g str> {
+    fn to_tag(&self, Order { switch, is_bypass, .. }: Order, conditions: &Conditions) -> Vec<&'g str> {
         if !is_bypass {
             return self.real.switches()[switch].ends.iter().map(String::as_str).collect();
         }
         let site = self.current.site(self.id(switch)).expect("the file keeps every switch");
         let is_held = self.held.contains(&switch) || self.relay_tagged.contains(&switch);
-        let is_guarded = circuit.reading(switch).sides.map(|side| side.hot_line || is_held);
+        let is_guarded = self
+            .real
+            .ends(switch)
+            .map(|end| is_held || end.section().is_some_and(|it| self.tags.contains(&(switch, it))));
         let can_vouch = |member: usize| {
             let member = self.in_the_run(member);
             conditions.is_running(member) && self.ready_at.get(&member) < self.stopped_at.get(&switch)
@@ -256,14 +270,14 @@ impl Director<'_> {
         for alike in orders.chunk_by(|one, other| one.is_bypass == other.is_bypass) {
             let mut allowed = Vec::new();
             for &order in alike {
-                match self.bypasses.judge(now, order, circuit, &self.conditions) {
+                match self.bypasses.judge(order, circuit, &self.conditions) {
                     Ok(()) => allowed.push(order),
                     Err(objection) => cues.push(refusal(order, objection)),
                 }
             }
             if !allowed.is_empty() {
                 let bypasses = &mut self.bypasses;
-                let to_tag = |&order: &Order| (order, bypasses.to_tag(order, circuit, &self.conditions));
+                let to_tag = |&order: &Order| (order, bypasses.to_tag(order, &self.conditions));
                 let mut tags = Vec::from_iter(allowed.iter().map(to_tag));
                 bypasses.apply(&allowed, cues);
                 tags.retain(|(order, _)| bypasses.is_bypassed(order.switch) == order.is_bypass);
@@ -284,8 +298,7 @@ impl Director<'_> {
     pub(super) fn carry_slice(&mut self, now: Time, switch: usize, cues: &mut Vec<Cue>) {
         match self.courier.carry(now, switch, self.conditions.can_store(switch), cues) {
             Some(next) => self.agenda.push(next, Due::Slice(switch)),
-            None if self.courier.is_idle() => self.bypasses.settle(),
-            None => {}
+            None => self.bypasses.settle(&self.courier),
         }
     }
 }

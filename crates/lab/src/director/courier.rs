@@ -39,8 +39,8 @@ impl<'g> Courier<'g> {
         }
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.parcels.is_empty()
+    pub fn is_awaited(&self, switch: usize) -> bool {
+        self.parcels.contains_key(&switch)
     }
 
     /// Returns false if it takes the place of one that is on its way.

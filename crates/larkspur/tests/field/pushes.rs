@@ -240,6 +240,9 @@ fn cut_off_a_held_line(orders: &[&str]) {
     eventually(|| rack.larkspur("ask fleet why n2").1.contains("tag hangs on c"));
     rack.order("untag c");
     assert_eq!(rack.order("untag c --unknown-holders"), "done");
+    // It was dark as its manual switch moved, so it may have been given a fault too.
+    eventually(|| rack.ask("why c")["suspect"] == true);
+    assert_eq!(rack.order("repaired c --yes"), "done");
     eventually(|| rack.ask("why c")["state"] == "live");
 }
 

@@ -1,0 +1,57 @@
+# Every changed section is tagged
+
+## The problem
+
+A tag or a hold is about real line, and a controller knows only its two sections. When the grid changes, line can pass to switches that never heard of its protections.
+Release 0.7.0 worked out which sections might have been given such line. `orphans.rs` and `first_tags.rs` did so from the two grids, `beside_trouble` did so after a restore, and each
+controller did so from its note, its latches and its neighbours' deposits. That was about 520 lines. Each round of testing found one more edit that slipped through:
+a piece renamed as it moved, a piece deleted across an open point, a jumper that a restored `fleet` never had. Ten rows of the gate were of this family.
+
+## The rule
+
+**A section whose switches or pieces change gets a tag of unknown holders, and nothing works out whether it needs one.** `provision` compares two sets for each section: its members,
+and the manual switches in it and beside it. If they differ, its folders get the revision as the tag's date. The date is part of the boundary's digest, so a controller hangs the tag once.
+
+The one exception is a bypass of live line, where the command has asked the dead switch's neighbours what stood there. A bypass is for a fleet in trouble, and must not stop healing.
+
+Three smaller clauses keep a controller from acting while it is out of step.
+
+- A bypassed controller blocks its reclosing as soon as it is told. It takes only the folder that names its return, and not just any later one.
+- A folder that asks for a tag, or brings a switch back, no longer waits up to 8 s for healing to end. An order to close that meets it is not taken.
+- `--revision` asks the controllers. It refuses a grid with other members, or a switch with no neighbour that answers, and tags each section whose date differs from the copy's.
+
+## What was tried
+
+All figures are failed runs of `larkspur verify swarm --profile bypass --from 9580000`. Nearly all are reasons that the checker calls false, and most are the same seeds in each build.
+
+| build | failed runs | breaks of an "always" promise |
+| --- | --- | --- |
+| 0.7.0, 3,000 runs | 32, or 10.7 in 1,000 | 0 |
+| Every new shape is taken at once, 4,000 runs | 47, or 11.8 in 1,000 | 2 |
+| Only a folder with a tag or a new switch is taken at once, 4,000 runs | 47 | 2 |
+
+**A wrong guess.** On seeing the 47, we blamed restarts in the middle of a fault, and narrowed the rule. The count did not move, since 0.7.0 fails as often. The narrower rule stays for another reason:
+a member that restarts in the dark must hang a tag, and the checker counts a tag as a true reason, so these counts can't show that cost. The wider rule is commit 2f4c74f0.
+
+**Both wrong verdicts were the lab's.** One also shows on 0.7.0. A frozen controller that was bypassed while its slice was on the way kept its sections "provisioned differently" for good, so the checker read
+a repair of one section as being about the next. And the lab's crew went on reporting a repair for both halves of a split section for as long as any slice anywhere was undelivered. Both are regressions now.
+
+**The first comparison was too narrow.** It listed each manual switch with its near piece alone. A test from 0.7.0 showed a piece that is deleted while its open switch stays, which may have been written into the section
+across that switch. So the far piece counts too. Ids that exchange poles needed their own ten lines, since both sets can stay the same.
+
+**A restored `fleet` needs no digest of its pieces.** We had planned to put one in each folder. But every changed section has a date, and a copy from before the change lacks it.
+
+**A start was left as it is.** The design had each start count as out of step until a neighbour confirms its revision. It already does, where that matters: neighbours with other shapes are silent to each other, a close needs its
+sections' members, and a block on reclosing is lifted only once all are heard. To block reclosing at every start would turn each passing fault beside a dead neighbour into an outage.
+
+**A move that is under way.** `ask bypass` now waits until the controller has been silent for the switch's `operate_ms` and a second. A sluggish move can outlast that.
+
+## What it costs
+
+Each change of sections costs one `untag` for each section, and an `unbypass` costs two. A section that is dark as its manual switches change also waits for a repair report, where 0.7.0 could sometimes rule a fault out.
+A plain restart runs no new code. The checker now accepts the tags that follow an `unbypass`, so Restore is not judged through those two sections until they are lifted.
+
+## What is left
+
+An old folder is still believed if every neighbour has lost its note of the newer one and restarted. Its loads may then be too low. That looks just like a controller which was down during a push.
+A relay's own tag that is set after its controller has died is seen by nobody, so a bypass of live line can't keep it.
