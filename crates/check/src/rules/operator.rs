@@ -17,7 +17,7 @@ use larkspur_grid::Reason;
 use larkspur_scenario::{Action, Event, OrderNumber, Refusal, Request};
 use rustc_hash::FxHashMap;
 
-/// A restoration may take 4 s of its 5, so earlier orders have used up an order's time once they have taken the rest.
+/// Earlier orders have used up an order's time if they leave it less than this, beside its travel and its delays.
 const SPARE_MS: f64 = 1_000.0;
 
 #[derive(Default)]
@@ -137,6 +137,9 @@ impl Operator {
         if !order.judged {
             docket.held(Promise::Operator);
         }
+        if kind == Request::Release && !self.holds.is_newer_than(by, &order.asked) {
+            docket.record(Promise::TrueAnswers, world.now, self.holds.judge_release(world, &order.asked));
+        }
         if self.answers.served(world, &self.orders, docket, &order) {
             self.bans.answered(world, &order.asked, true);
             // The answer waits for the disk, so a newer hold may have begun since the order took effect.
@@ -248,6 +251,15 @@ impl Operator {
                 (world.history.obstacle([State::BadDisk(by)]).after(asked.at).filter(|_| blames_disk))
                     .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
             let Refusal { reason, detail, .. } = refusal;
+            // The reason is true, but the order was owed.
+            let presumed = Way::of_release_in_doubt(world, &self.holds, faults, &asked);
+            if presumed.is_some_and(|way| way.grounds(world, asked.at).flaw(world, *reason, detail).is_none())
+            {
+                let asked = asked.describe(world);
+                return Finding::overdue(excuse, || {
+                    format!("{asked} was not done, in doubt of what its hold darkened.")
+                });
+            }
             Finding::miss(excuse, || {
                 format!("{} was refused as {reason} ({detail:?}), {flaw}.", asked.describe(world))
             })
@@ -296,7 +308,9 @@ impl Operator {
         let needs_ms = |other: &Order| {
             other.asked.goal(world).iter().map(|goal| world.grid.operate_ms(goal.0)).sum::<f64>()
         };
-        order.turn_at.unwrap_or(world.now) - at + ahead.map(needs_ms).sum::<f64>() >= SPARE_MS
+        let used_ms = order.turn_at.unwrap_or(world.now) - at + ahead.map(needs_ms).sum::<f64>();
+        let left_ms = order.asked.deadline_ms(world) - used_ms;
+        used_ms > 0.0 && left_ms < needs_ms(order) + order.way.there_and_back_ms() + SPARE_MS
     }
 
     pub fn killed(&mut self, world: &mut World, docket: &mut Docket, controller: usize) {

@@ -154,8 +154,9 @@ fn an_order_is_busy_only_if_earlier_ones_have_used_up_its_time() {
             "1000 open N1; 1000 close N1; {at} opens N1; {at} served N1 open; 5000 refused N1 busy do=close"
         )
     };
-    bench().keeps(Operator, &queued(2000));
-    bench().breaks(Operator, &queued(1999), "refused as busy");
+    // Of its 5 s it needs 400 ms to travel, 1 s to spare, and some for its delays.
+    bench().keeps(Operator, &queued(4600));
+    bench().breaks(Operator, &queued(3500), "refused as busy");
 }
 
 #[test]
@@ -188,7 +189,7 @@ fn an_answer_counts_for_a_repeat_of_a_request_that_may_have_been_lost() {
 fn a_release_may_be_refused_if_the_handle_has_been_pulled_since() {
     let refused = "1000 release N1; 1200 refused N1 held_open do=release detail=The~handle~of~N1~is~down.";
     bench().keeps(Operator, &format!("{refused}; 1100 hand_open N1; 1100 drops N1"));
-    bench().breaks(Operator, &format!("{refused}; 900 hand_open N1; 900 drops N1"), "does not hold");
+    bench().breaks(Operator, &format!("{refused}; 900 hand_open N1; 900 drops N1"), "was not done");
 }
 
 #[test]
