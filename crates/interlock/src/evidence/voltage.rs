@@ -366,9 +366,16 @@ impl Voltages {
             }
             false => !self.closed && section.since_change.is_left_behind,
         };
+        // A pulled handle may lie between it and the members. Their voltage must then not end the record of a fault.
+        let may_be_cut_off = self.closed
+            && !other.live
+            && raw.sides.iter().any(|it| it.record.seen.is_some())
+            && sections.iter().any(Section::has_manual_switches);
         let has_lost_count = match is_first {
             true => has_just_failed || stored.sensor_failed,
-            false if changes == section.changes() => heard_live || has_missed_changes() || was_live_unseen,
+            false if changes == section.changes() => {
+                !may_be_cut_off && (heard_live || has_missed_changes() || was_live_unseen)
+            }
             false => has_just_failed && changes.wrapping_sub(section.changes()) >= 2,
         };
         if sensor.stand_in.is_none() && (has_just_failed || has_lost_count) {
