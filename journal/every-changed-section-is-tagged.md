@@ -33,8 +33,13 @@ All figures are failed runs of `larkspur verify swarm --profile bypass --from 95
 **A wrong guess.** On seeing the 47, we blamed restarts in the middle of a fault, and narrowed the rule. The count did not move, since 0.7.0 fails as often. The narrower rule stays for another reason:
 a member that restarts in the dark must hang a tag, and the checker counts a tag as a true reason, so these counts can't show that cost. The wider rule is commit 2f4c74f0.
 
-**Both wrong verdicts were the lab's.** One also shows on 0.7.0. A frozen controller that was bypassed while its slice was on the way kept its sections "provisioned differently" for good, so the checker read
-a repair of one section as being about the next. And the lab's crew went on reporting a repair for both halves of a split section for as long as any slice anywhere was undelivered. Both are regressions now.
+**Both wrong verdicts were the harness's.** One also shows on 0.7.0. For 10 s after an `unbypass` the checker took a section's name to mean both halves, so a true `cleared` for the sound half counted against
+the faulted one. We first blamed a slice that was never delivered, and that change did nothing. In the other, the lab's crew went on reporting a repair for both halves for as long as any slice anywhere was on its way.
+
+**The inference had hidden a blind spot of the lab.** Behind a driver, the lab's operator never saw a dead switch's tag, or a relay's own. With the inference gone, a test broke Holds. It now goes by what the controller last told, as `ask` does.
+
+**An earlier restart exposed a wrong verdict.** A crew pulled a bypassed switch's handle in a recloser's dead time. The recloser read dark while a member across the handle read live, so it blamed its own sensors, took the line
+for live and cleared its fault. Beside a manual switch, a closed switch with the record of a current now believes its own two sensors. If both really have died, the verdict stays until it is reported repaired.
 
 **The first comparison was too narrow.** It listed each manual switch with its near piece alone. A test from 0.7.0 showed a piece that is deleted while its open switch stays, which may have been written into the section
 across that switch. So the far piece counts too. Ids that exchange poles needed their own ten lines, since both sets can stay the same.
