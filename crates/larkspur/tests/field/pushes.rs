@@ -243,6 +243,10 @@ fn cut_off_a_held_line(orders: &[&str]) {
     // It was dark as its manual switch moved, so it may have been given a fault too.
     eventually(|| rack.ask("why c")["suspect"] == true);
     assert_eq!(rack.order("repaired c --yes"), "done");
+    // A person darkened it, so it comes back only by orders.
+    for switch in ["T", "N1"] {
+        eventually(|| rack.position(switch) == "closed" || rack.order(&format!("close {switch}")) == "done");
+    }
     eventually(|| rack.ask("why c")["state"] == "live");
 }
 
