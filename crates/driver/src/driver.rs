@@ -47,6 +47,7 @@ impl<C: Connect> Driver<C> {
         let watched_until = Gear::last_lease(&settings.page).map(|lease| lease.before(LEASE));
         let mut memory = Memory {
             latches: store.latches(),
+            dossier: store.dossier(),
             bookmark: store.bookmark(),
             watched_until,
             ..Memory::default()
@@ -58,8 +59,8 @@ impl<C: Connect> Driver<C> {
     pub fn run(mut self) -> Result<Infallible, Error> {
         loop {
             let Err(failure) = self.connect_and_serve();
-            let Memory { latches, bookmark, .. } = &mut self.memory;
-            self.saver.save(latches, bookmark.as_ref(), Progress::default(), Duration::MAX)?;
+            let Memory { latches, dossier, bookmark, .. } = &mut self.memory;
+            self.saver.save((latches, dossier), bookmark.as_ref(), Progress::default(), Duration::MAX)?;
             match failure {
                 Failure::Fatal(error) => return Err(error),
                 Failure::Reprovisioned => {

@@ -7,6 +7,7 @@ use crate::store::Store;
 use larkspur_files::notice;
 use larkspur_grid::InputError;
 use larkspur_port::Progress;
+use larkspur_switchgear::Dossier;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -15,7 +16,7 @@ use std::time::Duration;
 /// A store that nothing changes is written again this often, so that a full or worn disk shows before the next fault.
 const TRY_EVERY: Duration = Duration::from_secs(60);
 
-type Work = (Latches, Option<Bookmark>);
+type Work = (Latches, Dossier, Option<Bookmark>);
 
 pub struct Saver {
     to_disk: Sender<Work>,
@@ -55,7 +56,7 @@ impl Saver {
     /// Waits for each write for no longer than `patience`. Returns whether these latches are saved.
     pub fn save(
         &mut self,
-        latches: &Latches,
+        (latches, dossier): (&Latches, &Dossier),
         bookmark: Option<&Bookmark>,
         progress: Progress,
         patience: Duration,
@@ -77,7 +78,7 @@ impl Saver {
                 return Ok(true);
             }
             self.to_disk
-                .send((*latches, bookmark.cloned()))
+                .send((*latches, dossier.clone(), bookmark.cloned()))
                 .expect("the thread that saves outlasts its sender");
             self.on_its_way = Some(wanted);
         }
@@ -93,7 +94,7 @@ fn keep(
 ) {
     loop {
         match work.recv_timeout(if has_try_failed.load(Relaxed) { gap / 12 } else { gap }) {
-            Ok((latches, bookmark)) => _ = done.send(store.save(latches, bookmark)),
+            Ok((latches, dossier, bookmark)) => _ = done.send(store.save(latches, &dossier, bookmark)),
             Err(RecvTimeoutError::Timeout) => {
                 let outcome = store.save_again();
                 match (has_try_failed.swap(outcome.is_err(), Relaxed), outcome) {
@@ -144,7 +145,9 @@ mod tests {
         let mut saver = Saver::start(Store::open(&state, "N1").unwrap());
         let mut latches = saver.saved.latches;
         latches.watermark += 2;
-        let mut save = || saver.save(&latches, None, Progress::default(), Duration::from_secs(30));
+        let mut save = || {
+            saver.save((&latches, &Dossier::default()), None, Progress::default(), Duration::from_secs(30))
+        };
         std::fs::rename(&state, &away).unwrap();
         for _ in 0..2 {
             assert!(save().unwrap_err().to_string().contains("latches.json"));

@@ -48,7 +48,7 @@ fn amend(folder: &Path, state: &Path, change: impl FnOnce(&mut Latches) -> bool)
     let mut store = Store::open(state, &Folder::read(folder)?.links.id)?;
     let mut latches = store.latches();
     let has_changed = change(&mut latches);
-    store.save(latches, store.bookmark())?;
+    store.save(latches, &store.dossier(), store.bookmark())?;
     Ok(has_changed)
 }
 

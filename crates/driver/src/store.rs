@@ -4,6 +4,7 @@ use crate::latches::Latches;
 use crate::sight::Bookmark;
 use larkspur_files::{Readers, make_private_folder, replace};
 use larkspur_grid::{InputError, json};
+use larkspur_switchgear::{DOSSIER_BYTES, Dossier};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::fs::{File, TryLockError};
@@ -20,6 +21,8 @@ struct Saved {
     format: u32,
     switch: String,
     latches: Latches,
+    #[serde(default, with = "hex")]
+    dossier: Vec<u8>,
     /// A release that can't read it starts with a gap, and loses nothing else.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     bookmark: Option<serde_json::Value>,
@@ -41,7 +44,10 @@ impl Store {
             return Err(error(&path, "this switch is commissioned already"));
         }
         let latches = Latches::commissioned(larkspur_files::random::number() as u32);
-        write(&path, &Saved { format: FORMAT, switch: switch.into(), latches, bookmark: None })
+        write(
+            &path,
+            &Saved { format: FORMAT, switch: switch.into(), latches, dossier: Vec::new(), bookmark: None },
+        )
     }
 
     pub fn open(folder: &Path, switch: &str) -> Result<Store, InputError> {
@@ -58,7 +64,7 @@ impl Store {
         }
         // What a later format adds has a default.
         if (1..FORMAT).contains(&saved.format) {
-            saved.format = FORMAT;
+            (saved.format, saved.dossier) = (FORMAT, saved.latches.take_former_words().bytes.to_vec());
         }
         if saved.format != FORMAT {
             return Err(error(
@@ -67,6 +73,8 @@ impl Store {
             ));
         } else if saved.switch != switch {
             return Err(error(&path, format!("holds the latches of {:?}, not of {switch:?}", saved.switch)));
+        } else if saved.dossier.len() > DOSSIER_BYTES {
+            return Err(error(&path, format!("has a dossier of over {DOSSIER_BYTES} bytes")));
         }
         Ok(Store { _folder: folder, path, saved })
     }
@@ -85,12 +93,22 @@ impl Store {
         self.saved.latches
     }
 
+    pub fn dossier(&self) -> Dossier {
+        Dossier { edition: self.saved.latches.edition, bytes: self.saved.dossier.as_slice().into() }
+    }
+
     pub fn bookmark(&self) -> Option<Bookmark> {
         Bookmark::deserialize(self.saved.bookmark.as_ref()?).ok()
     }
 
-    pub fn save(&mut self, latches: Latches, bookmark: Option<Bookmark>) -> Result<(), InputError> {
-        self.saved.latches = latches;
+    pub fn save(
+        &mut self,
+        latches: Latches,
+        dossier: &Dossier,
+        bookmark: Option<Bookmark>,
+    ) -> Result<(), InputError> {
+        assert_eq!(latches.edition, dossier.edition, "the latches name their dossier");
+        (self.saved.latches, self.saved.dossier) = (latches, dossier.bytes.to_vec());
         self.saved.bookmark = bookmark.map(|it| serde_json::to_value(it).expect("plain data always encodes"));
         self.save_again()
     }
@@ -147,7 +165,7 @@ mod tests {
         let mut store = Store::open(folder.path(), "N1").unwrap();
         let mut latches = store.latches();
         latches.watermark += 2;
-        store.save(latches, None).unwrap();
+        store.save(latches, &store.dossier(), None).unwrap();
         drop(store);
         assert_eq!(Store::open(folder.path(), "N1").unwrap().latches(), latches);
         latches

@@ -3,10 +3,12 @@
 
 use crate::holders::Roll;
 use crate::mechanism::Mechanism;
-use crate::stored::UNKNOWN_LIFE;
 use larkspur_grid::{Key, Side};
 use larkspur_mesh::{Automation, Incarnation, Order, OrderId, Outage};
 use serde::{Deserialize, Serialize};
+
+/// The stores of release 0.7.0 don't say which life made a deposit. No life has this number.
+pub const UNKNOWN_LIFE: Incarnation = Incarnation(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Guards {
@@ -20,7 +22,7 @@ pub struct Guards {
     pub kept_orders: [Option<KeptOrder>; 16],
     /// For each neighbour, the watermark that a life may claim to it if the one that it finds is provisional.
     pub claims: [Option<(Key, u64)>; 16],
-    /// For each of `sides`, the holders of its tag. A note of format 1 ends before this, and reads as having none.
+    /// For each of `sides`, the holders of its tag, in case the store is lost. A note of format 1 ends before this, and reads as having none.
     pub rolls: [Roll; 2],
     /// For each of `sides` that is guarded, its count in an outage which no fault there began. Format 2 ends before this.
     pub cleared_at: [Option<u32>; 2],
@@ -94,10 +96,6 @@ impl Latched {
             Some((side.unwrap_or(side_then), tag))
         })
     }
-
-    pub fn guards_a_line(&self) -> bool {
-        self.mechanism.is_held() || self.tags != [None; 2]
-    }
 }
 
 impl SideGuards {
@@ -113,25 +111,9 @@ impl SideGuards {
 }
 
 impl Guards {
-    /// The note as it counts for a switch that last joined the grid at that revision. While it was away, the others took
-    /// its tags over, so their holders may have finished. And any tag of a neighbour's may be a new one, to be inherited.
-    pub(crate) fn since_joining(self, joined_at: u64) -> Guards {
-        if self.joined_at >= joined_at {
-            return self;
-        }
-        let kept = self.kept.map(|kept| Some(Kept { life: UNKNOWN_LIFE, ..kept? }));
-        Guards { kept, rolls: [Roll::unknown(); 2], ..self }
-    }
-
     /// What the switch's own latches hold.
     pub fn latched(&self) -> [bool; 4] {
         [self.sides[0].has_tag, self.sides[1].has_tag, self.mechanism != Mechanism::Free, self.mode.is_some()]
-    }
-
-    /// Each neighbour whose deposit has a tag, with that deposit's watermark.
-    pub(crate) fn kept_tags(&self) -> impl Iterator<Item = (Key, u64)> {
-        let tagged = self.kept.iter().flatten().filter(|kept| kept.deposit.latched.tags != [None; 2]);
-        tagged.map(|kept| (kept.owner, kept.deposit.watermark))
     }
 
     pub fn is_empty(&self) -> bool {

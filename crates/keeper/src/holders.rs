@@ -1,20 +1,15 @@
 //! Whose tags share one latch. The protocol knows only the latch, which is lifted with the last holder's tag.
 //!
-//! A roll that lacks a holder must never pass for whole. So each new tag makes the watermark leap, and is done only once
-//! the section's members keep a deposit from after that, and have latched its stub. An older note then shows its age,
-//! against the switchgear or a neighbour, and its roll gains [`Holder::Unknown`]. A holder who leaves makes it leap too.
-//!
-//! An order is done only once every note that a start could find agrees with it. A crew must be able to tag though the
-//! disk fails, so then it is enough that the switchgear has saved the leap.
+//! The holders are in the dossier, so they are saved with the latch, and an order is done only once that has been. A new
+//! holder's is done only once the section's members keep a later deposit too, by which an old copy of the store shows.
 
-use crate::copies::Copies;
 use larkspur_grid::{Card, Holder, Key, Label, Reason, Side};
 use larkspur_mesh::{Asked, Order, OrderId, Refusal, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const MAX_NAMED: usize = 8;
-/// How long an answer waits for the members' word and for the disk.
+/// How long an answer waits for the members' word and for the store.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A lift may have spent most of its 5 s waiting for the log of orders.
 const ANSWER_OWED_IN: Duration = Duration::from_millis(4800);
@@ -26,12 +21,57 @@ type Outcome = Result<(), Refusal>;
 pub struct Roll([Option<Card>; MAX_NAMED + 2]);
 
 impl Roll {
-    pub(crate) fn cards(&self) -> Vec<Card> {
+    fn cards(&self) -> Vec<Card> {
         self.0.iter().flatten().copied().collect()
     }
+}
 
-    pub(crate) fn unknown() -> Roll {
-        Roll(std::array::from_fn(|place| (place == 0).then(|| Card::blank(Holder::Unknown))))
+/// All that a later life is to know of one tag.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Register {
+    cards: Vec<Card>,
+    /// Those whose tags could not yet be told as done.
+    unconfirmed: Vec<Holder<Key>>,
+    /// Those who are named by a copy that may be old, and so may have finished. Only a new order confirms such a tag.
+    distrusted: Vec<Holder<Key>>,
+    /// It stays so through restarts and silences, though they keep it from being confirmed afresh.
+    pub has_been_in_force: bool,
+}
+
+impl Register {
+    /// A tag from before tags had holders has an empty roll.
+    pub fn noted(roll: Roll, unconfirmed_places: u16, has_been_in_force: bool) -> Register {
+        let mut cards = roll.cards();
+        let places = (0..cards.len()).filter(|place| unconfirmed_places >> place & 1 == 1);
+        let unconfirmed = places.map(|place| cards[place].holder).collect();
+        if cards.is_empty() {
+            cards.push(Card::blank(Holder::Unnamed));
+        }
+        Register { cards, unconfirmed, distrusted: Vec::new(), has_been_in_force }
+    }
+
+    /// It may lack some holders, and list others who have finished.
+    pub fn distrust(&mut self) {
+        self.distrusted =
+            self.cards.iter().map(|card| card.holder).filter(|&it| it != Holder::Unknown).collect();
+        self.has_been_in_force = false;
+        if self.distrusted.len() == self.cards.len() {
+            self.cards.push(Card::blank(Holder::Unknown));
+        }
+    }
+
+    #[cfg(test)]
+    pub fn fullest() -> Register {
+        let label = "x".repeat(40).parse().ok();
+        let writing = larkspur_grid::Writing { name: label, reference: label };
+        let card = Card { holder: Holder::Named(Key::of("x")), writing, hung_ms: Some(u64::MAX) };
+        let all = vec![card.holder; MAX_NAMED + 2];
+        Register {
+            cards: vec![card; all.len()],
+            unconfirmed: all.clone(),
+            distrusted: all,
+            has_been_in_force: true,
+        }
     }
 }
 
@@ -41,14 +81,14 @@ enum Errand {
     Hang {
         is_first: bool,
     },
-    /// The latch is in force. The members or the disk may still lack its holder.
+    /// The latch is in force. The members or the store may still lack its holder.
     Hung,
     /// The protocol only gives it its turn, and checks its date.
     Leave,
     /// The same, for a holder who was not on the roll.
     InVain,
     Unlatch,
-    /// Its holder is off the roll, and may still be on the disk.
+    /// Its holder is off the roll, and may still be in the store.
     Lifted {
         is_in_vain: bool,
     },
@@ -61,7 +101,7 @@ struct UnderWay {
     asked: Asked,
     given_at: Time,
     errand: Errand,
-    /// A later order about the same holder has acted, so the disk need never agree with this one.
+    /// A later order about the same holder has acted, so this one need not be on the roll.
     is_overtaken: bool,
 }
 
@@ -90,19 +130,14 @@ pub(crate) enum Sequel {
 /// Of one side.
 #[derive(Clone, Default)]
 pub struct Holders {
-    cards: Vec<Card>,
+    register: Register,
     /// Oldest first.
     under_way: Vec<UnderWay>,
     /// For the order that comes next.
     offered: Option<Card>,
     turned_away: Vec<(OrderId, Refusal)>,
-    /// Those on the roll whose tags could not yet be told as done.
-    unconfirmed: Vec<Holder<Key>>,
-    pub(crate) copies: Copies,
-    /// The switchgear has yet to save the watermark of the last deposit.
-    pub(crate) is_leap_unsaved: bool,
-    /// The latches are to keep the watermark of the last tag, and have yet to.
-    pub(crate) is_last_tag_unlatched: bool,
+    /// The store has saved the register as it stands, and the watermark of the last deposit.
+    pub(crate) is_saved: bool,
     /// How many tags have set the latch, or joined or left others, in this life.
     pub(crate) joins: u32,
     /// In the last reading.
@@ -111,23 +146,38 @@ pub struct Holders {
 
 impl Holders {
     pub fn cards(&self) -> &[Card] {
-        &self.cards
+        &self.register.cards
     }
 
     pub fn has(&self, holder: Holder<Key>) -> bool {
-        self.cards.iter().any(|card| card.holder == holder)
+        self.register.cards.iter().any(|card| card.holder == holder)
     }
 
-    pub fn unconfirmed(&self) -> &[Holder<Key>] {
-        &self.unconfirmed
+    pub fn unconfirmed(&self) -> Vec<Holder<Key>> {
+        let Register { cards, unconfirmed, distrusted, .. } = &self.register;
+        cards
+            .iter()
+            .map(|card| card.holder)
+            .filter(|it| unconfirmed.contains(it) || distrusted.contains(it))
+            .collect()
     }
 
-    /// After a power cut the roll would have this holder's card, or would show that it may lack one.
+    pub fn has_been_in_force(&self) -> bool {
+        self.register.has_been_in_force
+    }
+
+    /// After a power cut the store would have this holder's card.
     pub fn is_safe(&self, holder: Holder<Key>) -> bool {
-        let mut its_cards = self.cards.iter().filter(|card| card.holder == holder);
-        !self.is_last_tag_unlatched
-            && !self.is_leap_unsaved
-            && its_cards.any(|card| self.copies.all_have(card) || self.copies.can_only_lack(card))
+        self.is_saved && self.has(holder)
+    }
+
+    pub(crate) fn register(&self) -> &Register {
+        &self.register
+    }
+
+    /// `stands` while the tag is latched, and nothing is known that could reclose into it.
+    pub(crate) fn follow_force(&mut self, is_in_force: bool, stands: bool) {
+        self.register.has_been_in_force = stands && (is_in_force || self.register.has_been_in_force);
     }
 
     /// Call it just before the order to hang this tag is given.
@@ -136,26 +186,26 @@ impl Holders {
     }
 
     pub(crate) fn roll(&self) -> Roll {
-        assert!(self.cards.len() <= MAX_NAMED + 2, "no holder is left out of the note");
-        Roll(std::array::from_fn(|place| self.cards.get(place).copied()))
+        assert!(self.register.cards.len() <= MAX_NAMED + 2, "no holder is left out of the note");
+        Roll(std::array::from_fn(|place| self.register.cards.get(place).copied()))
     }
 
     pub(crate) fn unconfirmed_places(&self) -> u16 {
-        let places =
-            (0..self.cards.len()).filter(|&place| self.unconfirmed.contains(&self.cards[place].holder));
+        let places = (0..self.register.cards.len())
+            .filter(|&place| self.register.unconfirmed.contains(&self.register.cards[place].holder));
         places.map(|place| 1 << place).sum()
     }
 
-    /// Takes up a noted tag. One from before tags had holders has an empty roll.
-    pub(crate) fn resume(&mut self, noted: Roll, unconfirmed_places: u16) {
-        self.cards = noted.cards();
-        let unconfirmed = (0..self.cards.len()).filter(|place| unconfirmed_places >> place & 1 == 1);
-        self.unconfirmed = unconfirmed.map(|place| self.cards[place].holder).collect();
+    pub(crate) fn resume(&mut self, register: Register) {
         // They join afresh, since the members may never have heard of them.
-        self.joins += u32::from(!self.unconfirmed.is_empty());
-        if self.cards.is_empty() {
-            self.cards.push(Card::blank(Holder::Unnamed));
-        }
+        self.joins += u32::from(!register.unconfirmed.is_empty());
+        self.register = register;
+    }
+
+    /// A neighbour has shown the store to be older than this tag.
+    pub(crate) fn distrust(&mut self) {
+        self.doubt();
+        self.register.distrust();
     }
 
     /// The tag may have holders that the roll lacks.
@@ -171,8 +221,8 @@ impl Holders {
     }
 
     fn add(&mut self, card: Card) {
-        self.joins += u32::from(!self.cards.is_empty());
-        self.cards.push(card);
+        self.joins += u32::from(!self.register.cards.is_empty());
+        self.register.cards.push(card);
     }
 
     /// Returns the order that the protocol is to be given, if any.
@@ -185,7 +235,7 @@ impl Holders {
     ) -> Option<Order> {
         let offered = self.offered.take().filter(|card| card.holder == holder);
         let is_named = |holder| matches!(holder, Holder::Named(_));
-        let is_full = self.cards.iter().filter(|card| is_named(card.holder)).count() >= MAX_NAMED;
+        let is_full = self.register.cards.iter().filter(|card| is_named(card.holder)).count() >= MAX_NAMED;
         let (errand, order) = match hang {
             true if let Some(first) = offered.and_then(|card| self.other_permit(card)) => {
                 self.turned_away.push((id, second_permit(holder, first)));
@@ -201,7 +251,7 @@ impl Holders {
             }
             true => {
                 self.add(offered.unwrap_or(Card::blank(holder)));
-                self.unconfirmed.push(holder);
+                self.register.unconfirmed.push(holder);
                 (Errand::Hang { is_first: true }, Order::HotLine(side, true))
             }
             false if self.has_none_but(holder) => (Errand::Unlatch, Order::HotLine(side, false)),
@@ -214,15 +264,16 @@ impl Holders {
 
     /// The reference under which its holder has a tag already, if that is another. One lift would end both permits.
     fn other_permit(&self, new: Card) -> Option<Label> {
-        let hung = self.cards.iter().find(|card| card.holder == new.holder)?.writing.reference?;
+        let hung = self.register.cards.iter().find(|card| card.holder == new.holder)?.writing.reference?;
         (new.writing.reference? != hung).then_some(hung)
     }
 
     /// A holder has one tag. A second order keeps its time, and may give it a reference if it had none.
     fn renew(&mut self, new: Card) {
-        // The roll may be from an old note, and a later note that lacks this holder must not pass for whole.
-        self.joins = self.joins.max(1);
-        for card in self.cards.iter_mut().filter(|card| card.holder == new.holder) {
+        // It may be from an old copy, and a later copy that lacks this holder must not pass for whole.
+        let was_distrusted = self.register.distrusted.extract_if(.., |it| *it == new.holder).count() > 0;
+        self.joins = (self.joins + u32::from(was_distrusted)).max(1);
+        for card in self.register.cards.iter_mut().filter(|card| card.holder == new.holder) {
             card.writing.name = new.writing.name.or(card.writing.name);
             card.writing.reference = new.writing.reference.or(card.writing.reference);
         }
@@ -234,7 +285,7 @@ impl Holders {
     }
 
     fn has_none_but(&self, holder: Holder<Key>) -> bool {
-        self.cards.iter().all(|card| card.holder == holder)
+        self.register.cards.iter().all(|card| card.holder == holder)
     }
 
     /// The protocol has answered an order, which may be about anything.
@@ -273,19 +324,20 @@ impl Holders {
 
     fn strike_off(&mut self, holder: Holder<Key>) {
         self.joins += u32::from(self.has(holder) && !self.has_none_but(holder));
-        self.cards.retain(|card| card.holder != holder);
-        self.unconfirmed.retain(|&it| it != holder);
+        self.register.cards.retain(|card| card.holder != holder);
+        self.register.unconfirmed.retain(|&it| it != holder);
+        self.register.distrusted.retain(|&it| it != holder);
     }
 
     pub(crate) fn awaits_witnesses(&self) -> bool {
-        !self.unconfirmed.is_empty() || self.under_way.iter().any(|it| it.errand == Errand::Hung)
+        !self.register.unconfirmed.is_empty() || self.under_way.iter().any(|it| it.errand == Errand::Hung)
     }
 
     /// The answers that are its own to give. `is_witnessed` if the members keep a deposit from after the last join.
     pub(crate) fn answers(&mut self, now: Time, is_witnessed: bool, switch: &str) -> Vec<(OrderId, Outcome)> {
-        let mut unconfirmed = std::mem::take(&mut self.unconfirmed);
+        let mut unconfirmed = std::mem::take(&mut self.register.unconfirmed);
         unconfirmed.retain(|&holder| !(is_witnessed && self.is_safe(holder)));
-        self.unconfirmed = unconfirmed;
+        self.register.unconfirmed = unconfirmed;
         let mut answers = Vec::new();
         for it in std::mem::take(&mut self.under_way) {
             let is_late = it.answer_by() <= now;
@@ -293,7 +345,7 @@ impl Holders {
                 Errand::Hung if !is_witnessed => is_late.then(|| Err(unwitnessed())),
                 Errand::Hung if it.is_overtaken || self.is_safe(it.holder) => Some(Ok(())),
                 Errand::Hung => is_late.then(|| Err(unsaved_tag())),
-                Errand::Lifted { is_in_vain } if it.is_overtaken || self.copies.none_has(it.holder) => {
+                Errand::Lifted { is_in_vain } if it.is_overtaken || self.is_saved => {
                     Some(if is_in_vain { Err(Refusal::nothing_lifted(switch)) } else { Ok(()) })
                 }
                 Errand::Lifted { .. } => is_late.then(|| Err(unsaved_lift())),
@@ -318,9 +370,8 @@ impl Holders {
             return;
         }
         if !is_latched {
-            self.cards.clear();
-            self.unconfirmed.clear();
-        } else if self.cards.is_empty() {
+            self.register = Register::default();
+        } else if self.register.cards.is_empty() {
             self.doubt();
         }
     }
@@ -338,13 +389,13 @@ fn unwitnessed() -> Refusal {
 }
 
 fn unsaved_tag() -> Refusal {
-    let detail = "Outcome unknown: the tag hangs here until it is lifted, but the disk has not saved its holder. Don't \
+    let detail = "Outcome unknown: the tag hangs here until it is lifted, but the driver's disk has not saved its holder. Don't \
                   rely on it until a new order to tag is done, here or at another switch of the section.";
     Refusal { reason: Reason::Unreachable, detail: detail.to_owned() }
 }
 
 fn unsaved_lift() -> Refusal {
-    let detail = "Outcome unknown: that holder's tag is still on the disk, so a restart may bring it back. Lift it again \
+    let detail = "Outcome unknown: that holder's tag is still on the driver's disk, so a restart may bring it back. Lift it again \
                   if it is listed once the disk works.";
     Refusal { reason: Reason::Unreachable, detail: detail.to_owned() }
 }

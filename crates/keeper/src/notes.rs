@@ -1,8 +1,7 @@
 //! Which note is to be written next. One is written at a time, and only the newest counts.
 
-use crate::copies::Copies;
 use crate::guards::Guards;
-use larkspur_grid::{Card, Side};
+use larkspur_grid::Side;
 use larkspur_mesh::Time;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,8 +25,6 @@ pub struct Notes {
     newest: Option<Packed>,
     synced: Option<Packed>,
     pen: Pen,
-    /// By side.
-    pub(crate) copies: [Copies; 2],
 }
 
 #[derive(Clone)]
@@ -40,18 +37,10 @@ enum Pen {
     },
 }
 
-/// A start takes up no roll without its tag.
-fn cards(guards: &Guards, side: Side) -> Vec<Card> {
-    if guards.sides[side].has_tag { guards.rolls[side].cards() } else { Vec::new() }
-}
-
 impl Notes {
     pub fn new(on_disk: Option<Guards>) -> Self {
-        // The switch's ends may have been swapped since.
-        let found = on_disk.iter().flat_map(|guards| Side::BOTH.map(|side| cards(guards, side))).flatten();
-        let found = Copies::found(found.collect());
         let newest = on_disk.as_ref().map(pack);
-        Self { synced: newest.clone(), newest, pen: Pen::Idle, copies: [found.clone(), found] }
+        Self { synced: newest.clone(), newest, pen: Pen::Idle }
     }
 
     pub fn newest(&self) -> Option<Guards> {
@@ -85,9 +74,6 @@ impl Notes {
         let note = self.newest.clone()?;
         let guards = unpack(&note);
         self.pen = Pen::Writing(note);
-        for side in Side::BOTH {
-            self.copies[side].begin_write(cards(&guards, side));
-        }
         Some(guards)
     }
 
@@ -96,10 +82,8 @@ impl Notes {
             panic!("only a write that has begun can end");
         };
         if is_synced {
-            self.copies = Side::BOTH.map(|side| Copies::synced(cards(&unpack(&note), side)));
             self.synced = Some(note);
         } else {
-            self.copies.iter_mut().for_each(Copies::fail_write);
             self.pen = Pen::Failed { retry_at: now + RETRY_GAP };
         }
     }

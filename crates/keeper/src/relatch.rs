@@ -3,6 +3,7 @@
 //! Once a section has changed, nobody can tell which part of the old line a tag or a hold was for. So each of its members
 //! hangs a tag, whatever stood there. Only a bypass of live line is spared, since its folders ask for each tag that it needs.
 
+use crate::dossier::{Contents, Tagged};
 use crate::guards::{Guards, SideGuards};
 use crate::holders::Holders;
 use crate::keeper::Keeper;
@@ -11,13 +12,6 @@ use crate::mechanism::is_forgotten;
 use crate::warden::Found;
 use larkspur_grid::{CellKind, Key, Position, Side, Slice};
 use larkspur_mesh::{Automation, Command, Contacts, Outage, Protocol, Reading};
-
-/// How far the watermark rises with a new deposit. That is far more than a start adds, so a note from before then shows its age.
-pub const DEPOSIT_LEAP: u64 = 1 << 17;
-/// The same where its tags have changed. A note that has missed only a hold or a mode still has every holder.
-pub const TAG_LEAP: u64 = 4 * DEPOSIT_LEAP;
-/// The same where a neighbour has deposited a tag afresh. A note that has missed only that is right about its own switch.
-pub const KEPT_TAG_LEAP: u64 = DEPOSIT_LEAP / 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
@@ -41,11 +35,13 @@ pub struct Boundaries {
     sections: [Key; 2],
     joined_at: u64,
     tagged_at: [u64; 2],
+    /// Those that the latches were about when this life found them.
+    latched: Lines,
 }
 
 impl Boundaries {
     /// A section that has been given line which none of its switches had bordered counts as having a new boundary.
-    pub fn of(slice: &Slice, Found { tagged_at, joined_at, .. }: Found) -> Self {
+    pub fn of(slice: &Slice, found @ Found { tagged_at, joined_at, .. }: Found) -> Self {
         let cells = slice.edge().ends.map(|cell| &slice.domain.cells[usize::from(cell)]);
         let tagged_at = cells.map(|cell| tagged_at.get(&cell.id).copied().unwrap_or(0));
         let digests = Side::BOTH.map(|side| {
@@ -55,7 +51,13 @@ impl Boundaries {
             let is_source = matches!(cells[side].kind, CellKind::Source { .. });
             (!is_source).then(|| digest(&keys, tagged_at[side]))
         });
-        Self { digests, sections: cells.map(|cell| cell.key), joined_at, tagged_at }
+        Self {
+            digests,
+            sections: cells.map(|cell| cell.key),
+            joined_at,
+            tagged_at,
+            latched: Contents::found(slice, found).lines,
+        }
     }
 
     /// What was noted of the section that is now on this side, if it is still the same line.
@@ -85,44 +87,49 @@ impl Boundaries {
         Side::BOTH.map(|side| self.noted(side, noted)?.outage)
     }
 
-    /// For each side, whether the tag there was noted as in force. An old note may be about an earlier tag,
-    /// and a tag that has to be hung again is a new one.
-    pub fn confirmed(self, noted: Option<Guards>, has_tag: [bool; 2], watermark: u64) -> [bool; 2] {
-        let noted = noted.filter(|noted| watermark.abs_diff(noted.watermark) < DEPOSIT_LEAP);
-        Side::BOTH.map(|side| has_tag[side] && self.noted(side, noted).is_some_and(|old| old.is_confirmed))
-    }
-
-    /// For each side, the noted holders of the tag that is latched, or is about to be. A tag that the note lacks gets
-    /// unknown holders at the first step.
-    pub fn holders(self, noted: Option<Guards>, may_be_old: bool) -> [Holders; 2] {
+    /// For each side, the holders of the tag that is latched, or is about to be. A tag that has none gets unknown
+    /// holders at the first step.
+    pub fn holders(self, stored: &Contents) -> [Holders; 2] {
         Side::BOTH.map(|side| {
             let mut holders = Holders::default();
-            let Some(noted) = noted else { return holders };
+            let is_same_line = |old: &Tagged| Some(old.boundary) == self.digests[side];
+            let is_namesake = |old: &Tagged| old.section == self.sections[side];
             // Both sides have one boundary where two switches join the same two sections.
-            let mut sides =
-                Vec::from_iter(noted.sides.into_iter().zip(noted.rolls.into_iter().zip(noted.unconfirmed)));
-            sides.sort_by_key(|(old, _)| old.section != self.sections[side]);
-            let is_same_line = |old: &SideGuards| Some(old.boundary) == self.digests[side];
-            let found = sides.iter().find(|(old, _)| is_same_line(old));
-            let found = found.or(sides.iter().find(|(old, _)| old.section == self.sections[side]));
-            if let Some(&(ref old, (roll, unconfirmed))) = found.filter(|(old, _)| old.has_tag) {
-                holders.resume(roll, unconfirmed);
-                if may_be_old || !is_same_line(old) {
-                    holders.doubt();
-                }
+            let is_other_sides = |old: &Tagged| {
+                old.section == self.sections[side.other()] && Some(old.boundary) == self.digests[side.other()]
+            };
+            let fitting = stored
+                .tags
+                .iter()
+                .filter(|old| (is_same_line(old) || is_namesake(old)) && !is_other_sides(old));
+            let Some(old) = fitting.max_by_key(|old| (is_same_line(old), is_namesake(old))) else {
+                return holders;
+            };
+            // While the switch was out of the grid, the others took its tags over, so their holders may have finished.
+            if stored.joined_at >= self.joined_at {
+                holders.resume(old.register.clone());
+            }
+            if stored.joined_at < self.joined_at || !is_same_line(old) {
+                holders.doubt();
+                holders.follow_force(false, false);
             }
             holders
         })
     }
 
+    /// The dossier that a life begins with, but for its tags and deposits, and the section and boundary of each side.
+    pub fn heading(self) -> (Contents, [(Key, [u8; 8]); 2]) {
+        let lines = Lines(Side::BOTH.map(|side| {
+            let has_older_current =
+                self.latched(side).map_or(self.is_new_to_latches(side), |it| it.has_older_current);
+            Some(Line::new(self.digests[side]?, has_older_current))
+        }));
+        let sides = Side::BOTH.map(|side| (self.sections[side], self.digests[side].unwrap_or_default()));
+        (Contents { lines, joined_at: self.joined_at, ..Contents::default() }, sides)
+    }
+
     /// What to note now, with no watermark. A section keeps its `last` note while the protocol can't tell.
-    pub fn guards<P: Protocol>(
-        self,
-        keeper: &Keeper<P>,
-        reading: &Reading,
-        is_confirmed: [bool; 2],
-        last: Option<Guards>,
-    ) -> Guards {
+    pub fn guards<P: Protocol>(self, keeper: &Keeper<P>, reading: &Reading, last: Option<Guards>) -> Guards {
         let side = |side: Side| {
             let was_guarded = self.noted(side, last).is_some_and(|last| last.is_guarded);
             SideGuards {
@@ -130,7 +137,7 @@ impl Boundaries {
                 section: self.sections[side],
                 is_guarded: self.digests[side].is_some() && keeper.is_guarded(side).unwrap_or(was_guarded),
                 has_tag: P::has_tag(reading.sides[side]),
-                is_confirmed: is_confirmed[side],
+                is_confirmed: keeper.holders[side].has_been_in_force(),
                 is_inherited: keeper.restorer.is_inherited[side],
                 outage: keeper.outages[side],
             }
@@ -151,12 +158,7 @@ impl Boundaries {
             mechanism: keeper.restorer.latched::<P>(reading).mechanism,
             mode: Some(reading.automation).filter(|&mode| is_restrictive(mode)),
             watermark: 0,
-            // A neighbour's tag is inherited once, so it is noted only when that is latched.
-            kept: match last {
-                _ if keeper.restorer.has_caught_up() => keeper.kept(),
-                Some(last) => last.kept,
-                None => Default::default(),
-            },
+            kept: keeper.kept(),
             kept_orders: keeper.kept_orders(),
             claims: keeper.claims(),
             rolls: keeper.holders.each_ref().map(Holders::roll),
@@ -170,12 +172,12 @@ impl Boundaries {
     /// Each changed section is tagged once, since its new boundary is then noted and latched.
     pub fn changes(self, slice: &Slice, Found { reading: now, noted, first_tags, .. }: Found) -> Vec<Loss> {
         let is_due = |&side: &Side| {
-            if self.digests[side].is_none() || self.latched(side, now).is_some() {
+            if self.digests[side].is_none() || self.latched(side).is_some() {
                 return false;
             }
             let is_new_to_note = self.noted(side, noted).is_none();
             let is_asked = is_new_to_note && self.is_listed(side, first_tags, noted);
-            let has_changed = self.is_new_to_latches(side, now) || (is_new_to_note && noted.is_some());
+            let has_changed = self.is_new_to_latches(side) || (is_new_to_note && noted.is_some());
             let is_live_bypass = now.sides[side].live && !slice.retired.is_empty();
             is_asked || (has_changed && !is_live_bypass)
         };
@@ -190,25 +192,23 @@ impl Boundaries {
     }
 
     /// What is latched of the section that is now on this side, if it is still the same line.
-    fn latched(self, side: Side, now: &Reading) -> Option<Line> {
-        Lines::read(now).with(self.digests[side]?)
+    fn latched(self, side: Side) -> Option<Line> {
+        self.latched.with(self.digests[side]?)
     }
 
-    pub fn is_new_to_latches(self, side: Side, now: &Reading) -> bool {
-        self.digests[side].is_some()
-            && Lines::read(now) != Lines::default()
-            && self.latched(side, now).is_none()
+    pub fn is_new_to_latches(self, side: Side) -> bool {
+        self.digests[side].is_some() && self.latched != Lines::default() && self.latched(side).is_none()
     }
 
     /// A bypass has left the latched line as it was, or joined it whole to others, each of which has a member to speak for it.
-    pub fn is_witnessed_merger(self, slice: &Slice, side: Side, now: &Reading) -> bool {
+    pub fn is_witnessed_merger(self, slice: &Slice, side: Side) -> bool {
         let members = &slice.domain.cells[usize::from(slice.edge().ends[side])].members;
         let key = |member: usize| slice.domain.edges[usize::from(members[member])].key;
         let own = members.iter().position(|&member| member == slice.own).expect("it borders its own section");
         let was_boundary = |half: &[usize], bypassed: Key, tagged_at: u64| {
             let mut keys = Vec::from_iter(half.iter().copied().map(key).chain([bypassed]));
             keys.sort_unstable();
-            Lines::read(now).with(digest(&keys, tagged_at)).is_some()
+            self.latched.with(digest(&keys, tagged_at)).is_some()
         };
         let halves = slice.joints[side].halves(own).unwrap_or_default();
         let whole = Vec::from_iter(0..members.len());
@@ -221,14 +221,6 @@ impl Boundaries {
                     [0, self.tagged_at[side]].into_iter().any(|at| was_boundary(half, bypassed.key, at))
                 })
             })
-    }
-
-    /// The lines that a life begins with.
-    pub fn lines(self, now: &Reading) -> Lines {
-        Lines(Side::BOTH.map(|side| {
-            let has_older_current = self.is_new_to_latches(side, now);
-            self.latched(side, now).or(Some(Line { has_older_current, ..Line::blank(self.digests[side]?) }))
-        }))
     }
 
     /// All but `noted` is what the switchgear holds now.
@@ -251,17 +243,11 @@ impl Boundaries {
     }
 }
 
-/// `last_tag` is the watermark of the last tag, where the latches keep that.
-pub fn may_lack_a_holder(noted: Guards, watermark: u64, last_tag: Option<u64>) -> bool {
-    let has_leapt = watermark.saturating_sub(noted.watermark) >= TAG_LEAP;
-    noted.watermark == 0 || last_tag.map_or(has_leapt, |last_tag| noted.watermark < last_tag)
-}
-
 /// It is kept on disks, so it must never change.
 fn digest(switches: &[Key], tagged_at: u64) -> [u8; 8] {
     let encoded = postcard::to_stdvec(switches).expect("plain data always encodes");
     let hash = *blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash is longer than a digest");
-    // The latches keep only some of the bits, so the revision is spread over them all.
+    // Earlier latches kept only some of the bits, so the revision is spread over them all.
     (u64::from_le_bytes(hash) ^ tagged_at.wrapping_mul(0x9E37_79B9_7F4A_7C15)).to_le_bytes()
 }
 
@@ -345,6 +331,7 @@ mod tests {
             sections: names.map(Key::of),
             joined_at: 0,
             tagged_at: [0; 2],
+            latched: Lines::default(),
         }
     }
 

@@ -59,13 +59,14 @@ impl Restorer {
         }
     }
 
-    /// Whether a tag that is wanted here may have holders that this switch doesn't know of.
-    pub(crate) fn wants_strange_tag(&self, side: Side, is_note_behind: bool) -> bool {
-        self.wanted.iter().any(|&loss| match loss {
-            Loss::Boundary(at) | Loss::Untold(at) => at == side,
-            Loss::Tag(at) => at == side && is_note_behind,
-            _ => false,
-        })
+    /// A tag is wanted here in place of any that may have been lost.
+    pub(crate) fn wants_precaution(&self, side: Side) -> bool {
+        self.wanted.contains(&Loss::Untold(side))
+    }
+
+    /// A neighbour has handed a tag back for this side.
+    pub(crate) fn wants_tag_back(&self, side: Side) -> bool {
+        self.wanted.contains(&Loss::Tag(side))
     }
 
     pub fn has_caught_up(&self) -> bool {

@@ -62,7 +62,8 @@ impl Status {
         steady.ignored_datagrams = 0;
         steady.neighbours.iter_mut().for_each(|neighbour| neighbour.health.quiet_for = None);
         let reading = &mut steady.reading;
-        (reading.bars, reading.lines, reading.commands_taken, reading.load_spells) = (0, 0, 0, 0);
+        (reading.bars, reading.store.saved_edition, reading.commands_taken, reading.load_spells) =
+            (0, 0, 0, 0);
         reading.sides.iter_mut().for_each(|side| (side.memo, side.record) = Default::default());
         // Whether any current flows is evidence of voltage.
         reading.load_amps = self.reading.load_amps.min(1);

@@ -49,7 +49,7 @@ fn replace_computers(rack: &mut Rack, ids: &[&str]) {
         rack.kill(id);
         fs::remove_dir_all(rack.folder(id).join("disk")).unwrap();
         rack.set_latch(id, Command::SetAutomation(Automation::Unset));
-        rack.set_latch(id, Command::RememberLines(0));
+        lose_dossier(rack, id);
         Side::BOTH.into_iter().for_each(|side| rack.set_latch(id, Command::SetHotLine(side, false)));
     }
     ids.iter().for_each(|id| rack.start(id));
@@ -86,7 +86,7 @@ fn before_split() -> Rack {
     rack
 }
 
-/// A tag that is inherited, or whose disk is lost, outlasts an ordinary `untag`.
+/// A tag that is inherited, or whose store is lost, outlasts an ordinary `untag`.
 fn lift_unknown(rack: &Rack, section: &str) {
     assert_eq!(rack.ask(&format!("untag {section}"))["remaining"]["tags"][0]["whose"], "unknown");
     assert_eq!(rack.ask(&format!("untag {section} --unknown-holders"))["done"], true);
@@ -313,17 +313,16 @@ fn holders(rack: &Rack) -> Vec<String> {
 }
 
 #[test]
-fn a_disk_from_before_one_holders_lift_does_not_pass_for_whole() {
+fn a_disk_from_before_one_holders_lift_brings_no_holder_back() {
     let mut rack = Rack::up();
     assert_eq!(rack.order("tag n2 --at N1 --holder Ana"), "done");
     let both = image_after(&mut rack, "tag n2 --at N1 --holder Bo");
     image_after(&mut rack, "untag n2 --at N1 --holder Bo");
     assert!(!holders(&rack).contains(&"Bo".into()));
     restart_on_disk_of(&mut rack, "N1", &both);
-    assert!(holders(&rack).contains(&"unknown".into()));
+    assert_eq!(holders(&rack), ["Ana"]);
 }
 
-/// The first old disk has unknown holders already, so finding it old adds nobody to its roll.
 #[test]
 fn a_tag_that_is_hung_again_over_one_old_disk_is_not_lost_with_another() {
     let mut rack = Rack::up();
@@ -333,11 +332,11 @@ fn a_tag_that_is_hung_again_over_one_old_disk_is_not_lost_with_another() {
     assert_eq!(rack.order("tag n2 --at N1 --holder Ana"), "done");
     let all = image_after(&mut rack, "tag n2 --at N1 --holder Bo");
     assert_eq!(rack.order("untag n2 --at N1 --holder Bo"), "done");
-    let only_ana = image_after(&mut rack, "untag n2 --at N1 --unknown-holders");
+    let only_ana = image_after(&mut rack, "untag n2 --at N1 --holder Cy");
     restart_on_disk_of(&mut rack, "N1", &all);
     assert_eq!(rack.order("tag n2 --at N1 --holder Bo"), "done");
     restart_on_disk_of(&mut rack, "N1", &only_ana);
-    assert_eq!(holders(&rack), ["Ana", "unknown"]);
+    assert_eq!(holders(&rack), ["Ana", "Bo"]);
 }
 
 #[test]
@@ -357,10 +356,11 @@ fn an_old_disk_brings_back_no_fault_that_was_repaired() {
     eventually(|| rack.order("close N1") == "done");
 }
 
-/// All that a computer holds: its disk, and the watermark in its switchgear's store. Nothing was latched.
+/// All that a computer holds: its disk, and the watermark and the dossier in its switchgear's store. Nothing was latched.
 struct Image {
     files: Vec<(PathBuf, Vec<u8>)>,
     watermark: [u8; 8],
+    dossier: Vec<u8>,
 }
 
 const WATERMARK_AT: u64 = 20 * 8;
@@ -369,14 +369,24 @@ fn page(rack: &Rack, id: &str) -> fs::File {
     fs::File::options().read(true).write(true).open(rack.launch(id).switchgear).unwrap()
 }
 
+/// The page's words from the dossier's edition on. The commands among them are those of a dead controller.
+const DOSSIER_AT: u64 = 36 * 8;
+const DOSSIER_SPAN: usize = 16_384 - DOSSIER_AT as usize;
+
+fn lose_dossier(rack: &Rack, id: &str) {
+    page(rack, id).write_all_at(&[0; DOSSIER_SPAN], DOSSIER_AT).unwrap();
+}
+
 fn take_image(rack: &mut Rack, id: &str) -> Image {
     rack.kill(id);
     let paths = fs::read_dir(rack.folder(id).join("disk")).unwrap().map(|entry| entry.unwrap().path());
     let files = paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect();
     let mut watermark = [0; 8];
     page(rack, id).read_exact_at(&mut watermark, WATERMARK_AT).unwrap();
+    let mut dossier = vec![0; DOSSIER_SPAN];
+    page(rack, id).read_exact_at(&mut dossier, DOSSIER_AT).unwrap();
     rack.start_all();
-    Image { files, watermark }
+    Image { files, watermark, dossier }
 }
 
 fn restore_disk_of(rack: &mut Rack, id: &str, image: &Image) {
@@ -389,6 +399,7 @@ fn restore_disk_of(rack: &mut Rack, id: &str, image: &Image) {
 fn restore_image(rack: &mut Rack, id: &str, image: &Image) {
     restore_disk_of(rack, id, image);
     page(rack, id).write_all_at(&image.watermark, WATERMARK_AT).unwrap();
+    page(rack, id).write_all_at(&image.dossier, DOSSIER_AT).unwrap();
     Side::BOTH.into_iter().for_each(|side| rack.set_latch(id, Command::SetHotLine(side, false)));
     (0..4).for_each(|number| rack.set_latch(id, Command::Release(number)));
     rack.set_latch(id, Command::SetAutomation(Automation::On));
@@ -548,7 +559,7 @@ fn a_tag_from_a_release_that_kept_no_note_binds_both_parts_of_a_section_that_is_
     for id in ["N1", "T", "BN", "BS"] {
         rack.kill(id);
         fs::remove_dir_all(rack.folder(id).join("disk")).unwrap();
-        rack.set_latch(id, Command::RememberLines(0));
+        lose_dossier(&rack, id);
     }
     rack.provision(&split());
     rack.start_all();

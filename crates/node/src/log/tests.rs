@@ -327,7 +327,7 @@ fn the_guards_of_0_6_0_open_whole() {
                 .kept
                 .iter()
                 .flatten()
-                .any(|it| it.owner == Key::of("N2") && it.deposit.latched.guards_a_line())
+                .any(|it| it.owner == Key::of("N2") && it.deposit.latched != Default::default())
         );
         assert_eq!((newest.cleared_at, newest.joined_at), ([None; 2], 0));
     }

@@ -66,12 +66,7 @@ impl<'a> Downlink<'a> {
         let mut readings = vec![Vec::new(); self.lines.len()];
         for switch in self.stale.drain(..) {
             let reading = plant.reading(switch);
-            readings[self.placement.host_of(switch)].push((
-                switch,
-                reading,
-                self.progress[switch],
-                reading.deposits,
-            ));
+            readings[self.placement.host_of(switch)].push((switch, reading, self.progress[switch]));
         }
         for (line, readings) in self.lines.iter_mut().zip(readings) {
             if let Some(line) = line {

@@ -1,10 +1,10 @@
-//! A member's store shows a tag that its disk lacks. Two keepers run in step here, so that any copy can be kept or held back.
+//! What the dossier in a driver's store keeps. Two keepers run in step here, so that any copy can be kept or held back.
 
 use larkspur_grid::{Grid, Holder, Key, NeighbourIx, Position, Side, Slice};
 use larkspur_keeper::{Found, Guards, Keeper, Notes, Warden, relatches_at_start};
 use larkspur_mesh::{
-    Action, Asked, Automation, Boot, Command, Contacts, Controller, Effect, Event, Incarnation, Inputs,
-    Order, OrderId, Outage, Pace, Protocol, Reading, Refusal, Secret, SideReading, Time,
+    Action, Asked, Automation, Boot, Command, Contacts, Controller, Dossier, Effect, Event, Incarnation,
+    Inputs, Order, OrderId, Outage, Pace, Protocol, Reading, Refusal, Secret, SideReading, Time,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -57,8 +57,8 @@ impl Protocol for Tagger {
     }
 }
 
-/// The driver's latches and watermark.
-type Store = (Reading, u64);
+/// The driver's latches, watermark and dossier.
+type Store = (Reading, u64, Dossier);
 
 struct Computer {
     controller: Controller<Keeper<Tagger>>,
@@ -67,13 +67,19 @@ struct Computer {
     life: Incarnation,
     store: Store,
     unsaved: Vec<Command>,
+    unsaved_dossier: Option<Dossier>,
     is_saving: bool,
     is_disk_full: bool,
     orders_served: usize,
 }
 
 impl Computer {
-    fn start(switch: usize, life: u64, (reading, watermark): Store, noted: Option<Guards>) -> Computer {
+    fn start(
+        switch: usize,
+        life: u64,
+        (reading, watermark, dossier): Store,
+        noted: Option<Guards>,
+    ) -> Computer {
         let slice = Arc::new(Grid::from_json(GRID).unwrap().slices().swap_remove(switch));
         let (life, reading) = (Incarnation(life), Reading { commands_taken: 0, ..reading });
         let boot = Boot { era: 0, incarnation: life, watermark, logged: None };
@@ -81,6 +87,7 @@ impl Computer {
         let tagged_at = &BTreeMap::new();
         let found = Found {
             reading: &reading,
+            dossier: &dossier,
             watermark,
             noted,
             first_tags: &[],
@@ -89,7 +96,7 @@ impl Computer {
             joined_at: 0,
         };
         let warden = Warden::start(&mut controller, found);
-        let (notes, store) = (Notes::new(noted), (reading, watermark));
+        let (notes, store) = (Notes::new(noted), (reading, watermark, dossier));
         Computer {
             controller,
             warden,
@@ -97,6 +104,7 @@ impl Computer {
             life,
             store,
             unsaved: Vec::new(),
+            unsaved_dossier: None,
             is_saving: true,
             is_disk_full: false,
             orders_served: 0,
@@ -108,7 +116,7 @@ impl Computer {
     }
 
     fn poll(&mut self) {
-        let ((reading, watermark), mut actions) = (&mut self.store, Vec::new());
+        let ((reading, watermark, dossier), mut actions) = (&mut self.store, Vec::new());
         let polled = self.warden.poll(
             &mut self.controller,
             (NOW, *reading),
@@ -117,8 +125,11 @@ impl Computer {
             &mut actions,
         );
         *watermark = polled.watermark.unwrap_or(*watermark);
+        self.unsaved_dossier = polled.dossier.or(self.unsaved_dossier.take());
         if self.is_saving {
             self.warden.hear_saved(*watermark);
+            *dossier = self.unsaved_dossier.take().unwrap_or(dossier.clone());
+            reading.store.saved_edition = dossier.edition;
         }
         if self.notes.begin_write(NOW).is_some() {
             self.notes.end_write(NOW, !self.is_disk_full);
@@ -133,11 +144,8 @@ impl Computer {
         }
         for command in self.unsaved.extract_if(.., |_| self.is_saving) {
             reading.commands_taken += 1;
-            match command {
-                Command::SetHotLine(side, hang) => reading.sides[side].hot_line = hang,
-                Command::RememberLines(word) => reading.lines = word,
-                Command::RememberDeposit(place, word) => reading.deposits[usize::from(place)] = word,
-                _ => {}
+            if let Command::SetHotLine(side, hang) = command {
+                reading.sides[side].hot_line = hang;
             }
         }
     }
@@ -155,8 +163,8 @@ struct Pair {
 impl Pair {
     fn new() -> Pair {
         let reading = Reading::resting(Contacts::At(Position::Closed), true);
-        let first = ((Reading { automation: Automation::On, ..reading }, 100), None);
-        Pair::start(1, first, first)
+        let first = ((Reading { automation: Automation::On, ..reading }, 100, Dossier::default()), None);
+        Pair::start(1, first.clone(), first)
     }
 
     fn start(life: u64, member: (Store, Option<Guards>), tagger: (Store, Option<Guards>)) -> Pair {
@@ -190,6 +198,16 @@ impl Pair {
         self.settle();
     }
 
+    /// Each holder, and whether its tag is confirmed.
+    fn holders(&self) -> Vec<(Holder<Key>, bool)> {
+        let holders = &self.tagger.controller.protocol().holders[Side::A];
+        holders
+            .cards()
+            .iter()
+            .map(|card| (card.holder, !holders.unconfirmed().contains(&card.holder)))
+            .collect()
+    }
+
     fn has_tag(&self) -> bool {
         Tagger::has_tag(self.tagger.store.0.sides[Side::A])
     }
@@ -207,7 +225,7 @@ fn a_tag_is_not_done_until_the_members_store_has_saved_its_deposit() {
 }
 
 #[test]
-fn a_tag_that_a_full_disk_lacks_is_not_done_until_the_store_has_saved_its_leap() {
+fn a_tag_that_a_full_disk_lacks_is_done_once_the_store_has_saved_its_holder() {
     let mut pair = Pair::new();
     pair.order(true);
     (pair.tagger.is_disk_full, pair.tagger.is_saving) = (true, false);
@@ -219,12 +237,12 @@ fn a_tag_that_a_full_disk_lacks_is_not_done_until_the_store_has_saved_its_leap()
 }
 
 #[test]
-fn an_untag_is_not_done_while_its_note_cannot_be_written() {
-    for (is_disk_full, served) in [(false, 3), (true, 2)] {
+fn an_untag_is_done_once_the_store_has_saved_it_whatever_the_disk_does() {
+    for (is_saving, served) in [(true, 3), (false, 2)] {
         let mut pair = Pair::new();
         pair.order(true);
         pair.order_as_bo(true);
-        pair.tagger.is_disk_full = is_disk_full;
+        (pair.tagger.is_disk_full, pair.tagger.is_saving) = (true, is_saving);
         pair.order_as_bo(false);
         assert_eq!(pair.tagger.orders_served, served);
     }
@@ -236,40 +254,61 @@ fn an_earlier_tag_on_a_members_old_disk_does_not_hide_the_loss_of_a_later_one() 
     pair.order(true);
     let old_disk = pair.member.disk();
     pair.order(false);
-    let image = (pair.tagger.store, pair.tagger.disk());
-    assert!(!Pair::start(2, (pair.member.store, old_disk), image).has_tag());
+    let image = (pair.tagger.store.clone(), pair.tagger.disk());
+    assert!(!Pair::start(2, (pair.member.store.clone(), old_disk), image.clone()).has_tag());
     pair.order(true);
-    assert!(Pair::start(2, (pair.member.store, old_disk), image).has_tag());
+    assert!(Pair::start(2, (pair.member.store.clone(), old_disk), image).has_tag());
 }
 
 #[test]
 fn a_member_that_was_only_down_for_the_lift_takes_nothing_back() {
     let mut pair = Pair::new();
     pair.order(true);
-    let member = (pair.member.store, pair.member.disk());
+    let member = (pair.member.store.clone(), pair.member.disk());
     pair.order(false);
-    assert!(!Pair::start(2, member, (pair.tagger.store, pair.tagger.disk())).has_tag());
+    assert!(!Pair::start(2, member, (pair.tagger.store.clone(), pair.tagger.disk())).has_tag());
 }
 
 #[test]
 fn a_lift_outlasts_a_restart_whichever_of_the_members_copies_has_missed_it() {
     let mut pair = Pair::new();
     pair.order(true);
-    let (old_store, old_disk) = (pair.member.store, pair.member.disk());
+    let (old_store, old_disk) = (pair.member.store.clone(), pair.member.disk());
     pair.order(false);
-    let (store, disk) = (pair.member.store, pair.member.disk());
-    for member in [(old_store, disk), (old_store, None), (store, old_disk)] {
-        assert!(!Pair::start(2, member, (pair.tagger.store, pair.tagger.disk())).has_tag());
+    let (store, disk) = (pair.member.store.clone(), pair.member.disk());
+    for member in [(old_store.clone(), disk), (old_store, None), (store, old_disk)] {
+        assert!(!Pair::start(2, member, (pair.tagger.store.clone(), pair.tagger.disk())).has_tag());
     }
 }
 
 #[test]
-fn a_store_of_release_0_6_0_hands_back_a_tag_from_its_stub() {
-    const FIRST_MEMBERS_TAG_ON_SIDE_B: u64 = 1 << 36;
-    let pair = Pair::new();
-    let (reading, watermark) = pair.member.store;
-    let store = (Reading { lines: reading.lines | FIRST_MEMBERS_TAG_ON_SIDE_B, ..reading }, watermark);
-    assert!(Pair::start(2, (store, None), (pair.tagger.store, None)).has_tag());
+fn the_holders_are_the_stores_whatever_disk_is_found() {
+    let mut pair = Pair::new();
+    pair.order_as_bo(true);
+    let old_disk = pair.tagger.disk();
+    pair.order(true);
+    pair.order_as_bo(false);
+    for disk in [old_disk, None] {
+        let restarted = Pair::start(
+            2,
+            (pair.member.store.clone(), pair.member.disk()),
+            (pair.tagger.store.clone(), disk),
+        );
+        assert_eq!(restarted.holders(), [(Holder::Unnamed, true)]);
+    }
+}
+
+#[test]
+fn no_name_from_an_old_image_is_confirmed_until_its_tag_is_hung_again() {
+    let (mut pair, bo) = (Pair::new(), Holder::Named(Key::of("Bo")));
+    pair.order_as_bo(true);
+    let image = (pair.tagger.store.clone(), pair.tagger.disk());
+    pair.order(true);
+    pair.order_as_bo(false);
+    let mut pair = Pair::start(2, (pair.member.store.clone(), pair.member.disk()), image);
+    assert_eq!(pair.holders(), [(bo, false), (Holder::Unknown, true)]);
+    pair.order_as_bo(true);
+    assert_eq!(pair.holders(), [(bo, true), (Holder::Unknown, true)]);
 }
 
 #[test]
@@ -278,13 +317,15 @@ fn a_located_fault_outlasts_an_old_store_until_it_is_repaired() {
     pair.order(true);
     let slice = Grid::from_json(GRID).unwrap().slices().swap_remove(1);
     let latched = |is_repaired, is_reset| {
-        let ((mut reading, watermark), mut noted) = (pair.tagger.store, pair.tagger.disk().unwrap());
+        let ((mut reading, watermark, ref dossier), mut noted) =
+            (pair.tagger.store.clone(), pair.tagger.disk().unwrap());
         noted.sides[Side::B].is_guarded = true;
         noted.sides[Side::B].outage = Some(Outage { changes: 1, entry: (Key::of("W"), 1), is_repaired });
         (reading.sides[Side::B].live, reading.sides[Side::B].record.is_reset) = (false, is_reset);
         let (reading, noted, tagged_at) = (&reading, Some(noted), &BTreeMap::new());
         let found = Found {
             reading,
+            dossier,
             watermark,
             noted,
             first_tags: &[],
@@ -312,11 +353,12 @@ fn a_section_that_gains_line_as_its_tie_is_bypassed_counts_as_cold() {
     };
     let mut slices = grid(true).slices();
     grid(true).retire(&mut slices, &grid(false).slices());
-    let (reading, watermark) = Pair::new().member.store;
+    let (reading, watermark, dossier) = Pair::new().member.store;
     let is_cold = |tagged_at: &BTreeMap<String, u64>| {
         let found = Found {
             reading: &reading,
             watermark,
+            dossier: &dossier,
             noted: None,
             first_tags: &[],
             tagged_at,
