@@ -20,6 +20,7 @@ mod rack;
 mod real_switchgear;
 mod repairs;
 mod repeats;
+mod reports;
 mod restored_fleet;
 mod rolling_change;
 mod sections;

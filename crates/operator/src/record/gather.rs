@@ -10,7 +10,7 @@ use std::time::Duration;
 /// The first also fetches a ticket, and any may be slow.
 const LOOKS_AT_A_CLOCK: usize = 3;
 /// The logs of a new fleet begin within this long of each other.
-const FLEET_STARTS_IN: SignedDuration = SignedDuration::from_secs(60);
+pub(super) const FLEET_STARTS_IN: SignedDuration = SignedDuration::from_secs(60);
 
 impl Record {
     pub fn gather(roster: &Roster, period: Period, patience: Duration) -> Result<Record, Error> {

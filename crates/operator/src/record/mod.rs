@@ -2,6 +2,7 @@
 
 mod event;
 mod gather;
+mod grids;
 mod lapses;
 mod outages;
 mod report;
@@ -9,6 +10,7 @@ mod report;
 mod tests;
 
 pub use event::{Event, Kind};
+pub use grids::Grids;
 pub use report::OutageReport;
 
 use crate::Error;
@@ -89,6 +91,19 @@ impl Record {
 
     pub fn gaps(&self) -> &[Gap] {
         &self.gaps
+    }
+
+    /// When the fleet's oldest log begins, if that is after the period does.
+    pub fn late_start(&self) -> Option<Timestamp> {
+        self.events.first().map(|first| first.at).filter(|&at| at > self.period.from)
+    }
+
+    /// The same record, of only that part of its period which the fleet has run in.
+    pub fn since_its_start(mut self) -> Record {
+        if let Some(start) = self.late_start().filter(|&start| start < self.period.to) {
+            self.period.from = start;
+        }
+        self
     }
 
     fn is_silent(&self, switch: &Switch) -> bool {

@@ -1,6 +1,6 @@
 //! North -BN- n1 (180 customers) -N1- n2 (120) -T- s1 (140) -BS- South.
 
-use super::{Kind, Period, Record};
+use super::{Grids, Kind, Period, Record};
 use crate::watch::Offset;
 use crate::{Annals, Contact, Happening, Operation, OperatorName, Standing, What, Why};
 use jiff::{SignedDuration, Timestamp};
@@ -14,6 +14,10 @@ const NOW_S: i64 = 9000;
 
 fn grid() -> Grid {
     Grid::load(GRID).unwrap()
+}
+
+fn only(grid: Grid) -> Grids {
+    Grids::of(vec![(Timestamp::MIN, grid)])
 }
 
 fn at(second: i64) -> Timestamp {
@@ -101,13 +105,13 @@ impl Story<'_> {
         file.sources.pop();
         file.switches[3].ends[0] = "North".into();
         let grid = Grid::new(file).unwrap();
-        let total = self.record(from, NOW_S).outage_report(&grid, 300.0).total;
+        let total = self.record(from, NOW_S).outage_report(&only(grid), 300.0).total;
         [total.ci, total.cmi]
     }
 
     /// CI, CMI and the count of momentary interruptions.
     fn counts(&self, from: i64, to: i64) -> [f64; 3] {
-        let total = self.record(from, to).outage_report(&grid(), 300.0).total;
+        let total = self.record(from, to).outage_report(&only(grid()), 300.0).total;
         [total.ci, total.cmi, (total.maifi.unwrap() * 440.0).round()]
     }
 }
@@ -145,14 +149,14 @@ fn a_wrong_clock_changes_neither_the_order_nor_the_figures() {
 fn an_interruption_belongs_whole_to_the_period_in_which_it_began() {
     let story = Story { moves: FAULT, ..Story::default() };
     assert_eq!([story.counts(1, 200)[1], story.counts(200, NOW_S)[1]], [10_806.0, 0.0]);
-    assert_eq!(story.record(200, NOW_S).outage_report(&grid(), 300.0).dark_at_start, ["n1"]);
+    assert_eq!(story.record(200, NOW_S).outage_report(&only(grid()), 300.0).dark_at_start, ["n1"]);
 }
 
 #[test]
 fn those_still_dark_are_counted_until_now_and_the_report_says_so() {
     let story = Story { moves: &[(NOW_S - 600, "N1", Open)], ..Story::default() };
     assert_eq!(story.counts(1, NOW_S), [120.0, 1200.0, 0.0]);
-    assert!(story.record(1, NOW_S).outage_report(&grid(), 300.0).to_string().contains("not final"));
+    assert!(story.record(1, NOW_S).outage_report(&only(grid()), 300.0).to_string().contains("not final"));
 }
 
 #[test]
@@ -175,14 +179,15 @@ fn a_silent_controller_and_a_clock_that_was_set_back_are_named() {
     let record = Story { moves: &[(50, "N1", Open), (40, "N1", Closed)], silent: "T", ..Story::default() }
         .record(1, NOW_S);
     assert!(record.gaps().iter().map(|gap| &gap.switch).eq(["N1", "T"]));
-    assert!(record.outage_report(&grid(), 300.0).to_string().contains("Events of T may be MISSING"));
+    assert!(record.outage_report(&only(grid()), 300.0).to_string().contains("Events of T may be MISSING"));
 }
 
 #[test]
 fn a_step_that_rests_on_a_silent_switch_is_not_known() {
     let known = |moves, silent| {
         let (grid, record) = (grid(), Story { moves, silent, ..Story::default() }.record(1, NOW_S));
-        let report = record.outage_report(&grid, 300.0);
+        let grids = only(grid);
+        let report = record.outage_report(&grids, 300.0);
         let text = report.to_string();
         let unknown = text.lines().filter(|line| line.starts_with("  NOT KNOWN: "));
         let json = serde_json::to_value(&report.outages.last().unwrap().steps).unwrap();
@@ -235,7 +240,7 @@ fn a_sustained_interruption_is_timed_and_dated_from_its_first_trip() {
     let moves = &[(100, "BN", Open), (159, "BN", Closed), (160, "BN", Open), (700, "BN", Closed)];
     let story = Story { moves, ..Story::default() };
     assert_eq!([story.counts(1, 130), story.counts(130, NOW_S)], [[300.0, 3000.0, 0.0], [0.0; 3]]);
-    assert_eq!(story.record(160, NOW_S).outage_report(&grid(), 300.0).dark_at_start, ["n1", "n2"]);
+    assert_eq!(story.record(160, NOW_S).outage_report(&only(grid()), 300.0).dark_at_start, ["n1", "n2"]);
 }
 
 #[test]
@@ -312,7 +317,47 @@ fn a_lapse_after_the_period_is_a_gap_in_its_report_while_an_outage_of_the_period
         let woke = What::Unwatched { since_us: at(200).as_microsecond() as u64 };
         let lines = &[(700, "BS", bus(false), woke)];
         let story = Story { north: &[(60, true), (back_s, false)], lines, ..Story::default() };
-        story.record(1, 100).outage_report(&grid(), 300.0).gaps.len()
+        story.record(1, 100).outage_report(&only(grid()), 300.0).gaps.len()
     };
     assert_eq!([gaps(150), gaps(700)], [0, 1]);
+}
+
+fn with_customers_on_n2(customers: u32) -> Grid {
+    let mut file = grid().file().clone();
+    file.sections[1].customers = customers;
+    Grid::new(file).unwrap()
+}
+
+#[test]
+fn an_outage_has_the_customers_of_the_day_on_which_it_began() {
+    let moves = [(1000, "N1", Open), (1600, "N1", Closed), (3000, "N1", Open), (3600, "N1", Closed)];
+    let record = Story { moves: &moves, ..Story::default() }.record(0, NOW_S);
+    let grids = Grids::of(vec![(at(-10), grid()), (at(1300), with_customers_on_n2(500))]);
+    let report = record.outage_report(&grids, 300.0);
+    let steps = report.outages.iter().flat_map(|it| &it.steps).map(|it| (it.customers, it.known));
+    assert_eq!(Vec::from_iter(steps), [(120, true), (500, true)]);
+    assert_eq!((report.total.ci, report.total.customers, report.total.known), (620.0, 820.0, true));
+}
+
+#[test]
+fn an_outage_that_outlasts_a_change_of_switches_or_comes_before_the_oldest_grid_is_not_known() {
+    let record =
+        Story { moves: &[(1000, "BN", Open), (1600, "BN", Closed)], ..Story::default() }.record(0, NOW_S);
+    let bypassed = || grid().with_manual(&["N1"], true).unwrap();
+    for (changed_s, known) in [(1300, false), (1700, true)] {
+        let grids = Grids::of(vec![(at(-10), grid()), (at(changed_s), bypassed())]);
+        let step = &record.outage_report(&grids, 300.0).outages[0].steps[0];
+        assert_eq!((&step.sections[..], step.known), (&["n1", "n2"][..], known));
+    }
+    let grids = Grids::of(vec![(at(2000), grid())]);
+    assert!(record.outage_report(&grids, 300.0).to_string().contains("NOT KNOWN: no grid from before"));
+}
+
+#[test]
+fn a_period_from_before_the_logs_is_not_known() {
+    let (story, grids) = (Story::default(), only(grid()));
+    assert!(!story.record(-86_400, NOW_S).outage_report(&grids, 300.0).total.known);
+    let shortened = story.record(-86_400, NOW_S).since_its_start();
+    let report = shortened.outage_report(&grids, 300.0);
+    assert_eq!((report.period.from, report.total.known), (at(0), true));
 }

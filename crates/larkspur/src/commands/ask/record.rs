@@ -2,7 +2,7 @@
 
 use crate::output::{print, text_or_json};
 use larkspur_operator::Roster;
-use larkspur_operator::record::{Gap, Instant, MOMENTARY_MINUTES, Period, Record};
+use larkspur_operator::record::{Grids, Instant, MOMENTARY_MINUTES, Period, Record};
 use miette::IntoDiagnostic;
 use std::io::Write;
 use std::path::Path;
@@ -44,14 +44,17 @@ fn instant(text: &str) -> Result<Instant, &'static str> {
 }
 
 impl Between {
+    fn period(&self) -> miette::Result<Period> {
+        Period::new(self.from, self.to).into_diagnostic()
+    }
+
     fn gather(&self, dir: &Path, patience: Duration) -> miette::Result<Record> {
-        let period = Period::new(self.from, self.to).into_diagnostic()?;
-        Record::gather(&Roster::read(dir).into_diagnostic()?, period, patience).into_diagnostic()
+        Record::gather(&Roster::read(dir).into_diagnostic()?, self.period()?, patience).into_diagnostic()
     }
 }
 
-fn status(gaps: &[Gap]) -> ExitCode {
-    ExitCode::from(u8::from(!gaps.is_empty()))
+fn status(is_whole: bool) -> ExitCode {
+    ExitCode::from(u8::from(!is_whole))
 }
 
 impl Events {
@@ -67,16 +70,19 @@ impl Events {
         } else {
             print(text_or_json(&record.sequence(), json))?;
         }
-        Ok(status(record.gaps()))
+        Ok(status(record.gaps().is_empty()))
     }
 }
 
 impl Report {
     pub fn run(&self, dir: &Path, patience: Duration, json: bool) -> miette::Result<ExitCode> {
-        let grid = Roster::read_grid(dir).into_diagnostic()?;
-        let record = self.period.gather(dir, patience)?;
-        let report = record.outage_report(&grid, self.momentary_s.into());
+        let grids = Grids::read(dir, self.period.period()?).into_diagnostic()?;
+        let mut record = self.period.gather(dir, patience)?;
+        if self.period.from.is_none() {
+            record = record.since_its_start();
+        }
+        let report = record.outage_report(&grids, self.momentary_s.into());
         print(text_or_json(&report, json))?;
-        Ok(status(&report.gaps))
+        Ok(status(report.gaps.is_empty() && report.total.known))
     }
 }
