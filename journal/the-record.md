@@ -54,3 +54,25 @@ A select that waits inside the master, while that master acknowledges the hold, 
 
 IEC 104 now uses the listener that DNP3 had. The list of revocations is read every second, and connected masters are checked against a new one, since a master may stay connected for months.
 c104 2.2.1 can't complete a handshake as a client, since it gives mbedTLS no host name (error -0x5d80, with or without validation). So the test carries its connection through OpenSSL.
+
+## The console
+
+A trial as a dispatcher found that the page said "Everything is normal" after a bypass, and "0 faults" after a trip beside a dead controller. It forgot an "Outcome unknown" at the next order.
+
+- **Orders** are lines in the server's sequence of events, written when each is given and when it ends, so every page has them. An unsettled receipt stays until it is dismissed.
+  A provisioning used to drop the lines of whatever had left the grid. It now keeps them, with no link.
+- **A bypassed switch** is just a manual one in the grid file. A flag there would be lost when the engineer provisions from their own file, and reading every past grid would slow each `status`.
+  The neighbours' slices already remember a retired controller, so their statuses now name it. That also covers bypasses that 0.7.0 made. A switch that is made manual for good stays listed.
+- **A possible fault** is found by following the flags to the last stretch between controllers that answer. The first version began at a switch that protection had tripped.
+  On real processes it found nothing whenever the controllers had opened a switch lower down and closed the breaker again. It now begins at any open switch that carried the current.
+- **A parallel** is striped. The first stripes had gaps, and on the screen live line then looked like the dashes of dark line.
+- **The preview of `normalize`** leaves out load whose way home is barred. Two tests had expected a blink with the faults still standing, and now report the repairs first.
+- **Silence.** A poll that runs out while the watcher was held up is asked again, and makes the picture old. A controller that misses one poll is asked again at once, and not after 6 s.
+  One that a neighbour still hears is said to be perhaps running, and no bypass is advised. None of this has been measured on 12,000 processes, where up to 605 lines called running controllers silent.
+
+## The report
+
+Each outage is played on the grid that had been provisioned when it began. A bypassed controller's log can't be fetched, and its neighbours' voltages could only suggest its moves, so the figures are then marked as not known.
+
+A period that begins before the logs was first to be a gap at every controller. But the audits excuse a missing event wherever a gap is named, so that would have weakened them, and the default of 24 hours would have failed on every new fleet.
+It is a cause of its own, for `report` alone, and the default period now begins with the logs.

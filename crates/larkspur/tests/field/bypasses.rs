@@ -31,6 +31,7 @@ fn a_line_heals_across_a_bypassed_controller_which_is_told_when_it_wakes_and_is_
     assert!(rack.larkspur("ask fleet bypass N1").1.contains("not silent"));
     rack.kill("N1");
     eventually(|| rack.larkspur("ask fleet bypass N1").1.contains("is bypassed"));
+    eventually(|| rack.larkspur("ask fleet status").1.contains("Only a crew can see or move N1"));
     rack.start("N1");
     eventually(|| rack.stderr("N1").contains("has been bypassed") && rack.stderr("T").contains("is running"));
 
@@ -41,6 +42,7 @@ fn a_line_heals_across_a_bypassed_controller_which_is_told_when_it_wakes_and_is_
     assert_eq!(rack.ask("unbypass N1")["done"], true);
     rack.await_ready("N1");
     assert_eq!(rack.order("open N1"), "done");
+    assert!(!rack.larkspur("ask fleet status").1.contains("Bypassed"));
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub enum Kind {
     Advice,
     Faulted,
     Suspect,
+    /// Protection has tripped, and a silent controller keeps the fault from being located.
+    PossibleFault,
     Dark,
     /// Nothing shows whether it is live, or how a switch stands whose controller answers.
     Unknown,
@@ -32,6 +34,8 @@ pub enum Kind {
     OffNormal,
     /// It is fed backwards, in the settings group for that.
     Reversed,
+    /// A switch inside it or on its edge has lost its controller, so only a crew can see or move it.
+    Bypassed,
     Silent,
     NotReady,
     Behind,
@@ -56,6 +60,7 @@ impl Kind {
             Kind::Advice => "Waiting for approval",
             Kind::Faulted => "Faulted",
             Kind::Suspect => "Suspect",
+            Kind::PossibleFault => "Possible fault",
             Kind::Dark => "Dark",
             Kind::Unknown => "State unknown",
             Kind::TagUnconfirmed => "Tag not confirmed",
@@ -63,6 +68,7 @@ impl Kind {
             Kind::Held => "Held",
             Kind::OffNormal => "Off normal",
             Kind::Reversed => "Fed backwards",
+            Kind::Bypassed => "Bypassed switch",
             Kind::Silent => "Silent",
             Kind::NotReady => "Not ready to heal",
             Kind::Behind => "Behind the grid",
@@ -94,7 +100,8 @@ pub struct Condition {
     pub detail: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
-    /// The switches where a tag hangs, that make a parallel, or that keep a feeder from healing.
+    /// The switches where a tag hangs, that make a parallel, that are bypassed, that keep a feeder from healing or a fault
+    /// from being located, or that still hear a silent controller.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub switches: Vec<String>,
     /// Each holder's tag.

@@ -13,6 +13,7 @@ mod rings;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod unlocated;
 mod upkeep;
 
 pub use condition::{Condition, Event, Kind, Load, Subject, Turn};

@@ -73,7 +73,7 @@ impl Picture {
                 self.unsettled.extend((!too_new.is_empty()).then_some(switch));
             }
             now.extend(of_rings.remove(&subject));
-            if let Some(silent) = now.iter_mut().find(|it| it.kind == Kind::Silent)
+            if let Some(silent) = now.iter_mut().find(|it| it.kind == Kind::Silent && it.switches.is_empty())
                 && let Some(gain) = gains.get(&silent.id)
             {
                 silent.detail += &format!(" {gain}");

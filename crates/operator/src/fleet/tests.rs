@@ -1,7 +1,7 @@
 use super::*;
-use crate::{Status, watch};
-use larkspur_grid::{Card, Holder};
-use larkspur_mesh::{Automation, Contacts, Tag};
+use crate::{NeighbourStatus, Status, watch};
+use larkspur_grid::{Card, Holder, Side};
+use larkspur_mesh::{Automation, Cause, Contacts, Flag, Incarnation, Interruption, LinkHealth, Tag};
 
 const BN: usize = 0;
 const N1: usize = 1;
@@ -368,4 +368,66 @@ fn a_switch_whose_position_is_unknown_is_listed_so_and_a_watch_leaves_out_a_brie
     assert!(scene.turns_of(" T").is_empty());
     scene.time = Some(Time(1_000_000));
     assert_eq!(scene.turns_of(" T"), ["raised Unknown T"]);
+}
+
+impl Scene {
+    fn details(&self, kind: Kind) -> Vec<(&str, &str)> {
+        self.picture.all().filter(|it| it.kind == kind).map(|it| (&*it.id, &*it.detail)).collect()
+    }
+
+    /// BN has opened for this cause, and all beyond it is dark.
+    fn with_breaker_open(cause: Cause) -> Self {
+        let mut scene = Scene::normal();
+        scene.set(BN, Position::Open, [true, false]);
+        scene.set(N1, Position::Closed, [false; 2]);
+        scene.set(T, Position::Open, [false, true]);
+        let (fed, counts) = (Some(Side::B), [0, 1]);
+        scene.status(BN).reading.interruption =
+            Some(Interruption { cause, fed, counts, after_fault: true, repeated: false });
+        scene
+    }
+}
+
+#[test]
+fn a_trip_beside_a_silent_controller_names_each_section_that_may_have_the_fault() {
+    for (cause, silent, flag_at_n1, wanted) in [
+        (Cause::Protection, N1, None, &["n1", "n2"][..]),
+        (Cause::Command, N1, None, &[]),
+        (Cause::Protection, BN, None, &["n1"]),
+        (Cause::Protection, T, Some(Flag::OutOf), &["n2"]),
+        (Cause::Protection, T, None, &[]),
+    ] {
+        let mut scene = Scene::with_breaker_open(cause);
+        scene.status(N1).reading.sides[Side::A].flag = flag_at_n1;
+        scene.statuses[silent] = None;
+        scene.turns();
+        let found = scene.details(Kind::PossibleFault);
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.0)), wanted, "{cause:?} {silent}");
+    }
+}
+
+#[test]
+fn a_possible_fault_ends_once_a_fault_is_located() {
+    let mut scene = Scene::with_breaker_open(Cause::Protection);
+    let back = scene.statuses[N1].take();
+    scene.turns();
+    scene.statuses[N1] = back;
+    scene.status(N1).sides[Side::A].faulted = true;
+    scene.turns();
+    assert_eq!(scene.details(Kind::PossibleFault), []);
+}
+
+#[test]
+fn a_controller_that_a_neighbour_still_hears_is_not_told_as_dead() {
+    let mut scene = Scene::normal();
+    scene.statuses[N1] = None;
+    for (silent, said) in
+        [(false, "may be running: BN still heard it"), (true, "does not answer. Its position")]
+    {
+        let health =
+            LinkHealth { incarnation: Some(Incarnation(1)), silent, quiet_for: None, other_revision: false };
+        scene.status(BN).neighbours = vec![NeighbourStatus { id: "N1".into(), health }];
+        scene.turns();
+        assert!(scene.details(Kind::Silent)[0].1.contains(said));
+    }
 }

@@ -52,6 +52,9 @@ const OPERATIONS_PER_POLL: u16 = 16;
 /// While they restore a section, controllers pass through reasons why they can't. One that stands this long is real.
 const REFUSAL_STEADY_FOR: Duration = Duration::from_secs(1);
 
+/// A longer gap between two ticks shows that this program was held up.
+const HELD_UP_AFTER: Duration = Duration::from_millis(500);
+
 /// How often [`Field::tick`] is to be called.
 pub const TICK: Duration = Duration::from_millis(20);
 
@@ -76,6 +79,8 @@ pub struct Field {
     /// Names it among the controllers' subscribers.
     id: u32,
     last_tick: Time,
+    /// When this program last ran again after it had been held up.
+    woke_at: Time,
     /// When the newest answer left its controller, or about then. The notices of earlier changes have come.
     heard_up_to: Time,
     /// When a controller was last asked only to test the link. None unless the link is being tested.
@@ -216,6 +221,7 @@ impl Field {
             period,
             id,
             last_tick: now,
+            woke_at: now,
             heard_up_to: now,
             link_tested: None,
             groups_tested: now,
@@ -267,7 +273,14 @@ impl Field {
         self.calls.insert(call, Waiting { watch, until: now + POLL_PATIENCE, purpose });
     }
 
+    fn note_running(&mut self, now: Time) {
+        if now - self.last_tick > HELD_UP_AFTER {
+            self.woke_at = now;
+        }
+    }
+
     pub fn tick(&mut self, now: Time) {
+        self.note_running(now);
         for (&call, waiting) in &mut self.calls {
             if self.switchboard.take_working(self.watches[waiting.watch].contact.key, call) {
                 waiting.until = match waiting.purpose {
@@ -323,6 +336,7 @@ impl Field {
     }
 
     pub fn receive(&mut self, now: Time, datagram: &[u8]) {
+        self.note_running(now);
         self.take_notice(now, datagram);
         if let Some((call, answer)) = self.switchboard.receive(datagram)
             && let Some(waiting) = self.calls.remove(&call)
@@ -334,6 +348,11 @@ impl Field {
     }
 
     fn conclude(&mut self, now: Time, Waiting { watch, purpose, until }: Waiting, answer: Option<Answer>) {
+        if answer.is_none() && !matches!(purpose, Purpose::Order(..)) && self.was_held_up(watch) {
+            let Watch { changed_since, fresh_as_of, .. } = &mut self.watches[watch];
+            changed_since.get_or_insert(*fresh_as_of);
+            return self.poll_afresh(now, watch);
+        }
         if matches!(purpose, Purpose::Status) && answer.is_some() {
             self.note_round_trip(now, watch);
         }
@@ -391,6 +410,12 @@ impl Field {
         self.watches[watch].note(now, update.map(|(update, _)| update.status));
         self.tell_status(now, watch);
         self.settle_order(now, watch);
+    }
+
+    /// A poll that this program didn't watch throughout shows nothing against a controller that had been answering.
+    fn was_held_up(&self, watch: usize) -> bool {
+        let Watch { status, asked, .. } = &self.watches[watch];
+        status.is_some() && *asked < self.woke_at
     }
 
     /// Points that have had changes which are no longer kept are invalid for a moment, so that the gap shows.
@@ -523,13 +548,15 @@ impl Watch {
             self.refusing[side] = known.or(outage.map(|outage| (outage, now)));
         }
         self.fell = self.fell.map(|fell| fell.filter(|&fell| status.is_some() && self.asked < fell));
+        // One lost poll must not pass for a whole period of silence.
+        let has_just_fallen_silent = self.status.is_some() && status.is_none();
         (self.status, self.fresh_as_of, self.changed_since) = (status, self.asked, None);
         let was_with_all = std::mem::take(&mut self.is_polled_with_all);
         let next = now + if was_with_all { self.period - self.stagger } else { self.period };
         let steady_at = self.refusing.iter().flatten().map(|&(_, since)| since + REFUSAL_STEADY_FOR);
         let next = steady_at.filter(|&at| at > now).fold(next, Time::min);
         let next = if self.is_logging(now) { next.min(now + LOOK_FOR_LOG_EVERY) } else { next };
-        self.poll = Poll::Due(if self.fell == [None; 2] { next } else { now });
+        self.poll = Poll::Due(if self.fell == [None; 2] && !has_just_fallen_silent { next } else { now });
     }
 
     /// Another controller has shown a change in this section's voltage.

@@ -1,5 +1,6 @@
 // What an operator could do for dark load, as far as the picture and the controllers' own words show it.
 
+import { someOf } from "larkspur/dom.js";
 import { NONE } from "larkspur/network.js";
 
 /** @typedef {import("larkspur/network.js").Network} Network */
@@ -19,6 +20,21 @@ export function wayBack(network, section) {
   }
   if (!isBehindBackfed || network.isDark(source[section])) return false;
   return `Its normal supply is clear. Return to normal at ${network.switches[breaker[section]].id} to feed it from there.`;
+}
+
+/**
+ * A reason names one obstacle. Where that is a hold, its end would meet any tag on the line behind it.
+ * @param {Network} network @param {Note} note @returns {Note}
+ */
+export function withTags(network, note) {
+  if (note.kind !== "dark" || note.reason !== "held_open" || network.is("tagged", note.item.at)) return note;
+  const tagged = network.joinedTo(note.item.at).filter((node) => network.is("tagged", node));
+  if (tagged.length === 0) return note;
+  const ids = someOf(
+    tagged.map((node) => network.nodes[node].id),
+    Infinity,
+  );
+  return { ...note, detail: `${note.detail} This line is joined to a hot-line tag on ${ids}, so a crew may be on it.` };
 }
 
 /**

@@ -1,5 +1,6 @@
 // The console's lists, which show what the controllers say: alarms first, then what waits for a dispatcher.
 
+import { withTags } from "larkspur/advice.js";
 import { byId, count, el, fill, load, noun, withLocalTimes } from "larkspur/dom.js";
 import { list, row, showBackups, showOffNormal, tile, tiles } from "larkspur/panels.js";
 
@@ -9,13 +10,14 @@ import { list, row, showBackups, showOffNormal, tile, tiles } from "larkspur/pan
 const TONES = {
   faulted: "bad",
   suspect: "bad",
+  possible_fault: "bad",
   tag_unconfirmed: "bad",
   unknown: "dead",
   silent: "dead",
   dark: "plain",
 };
 /** A section has one row, for the first of these that it has. */
-const OUTAGES = ["faulted", "suspect", "unknown", "dark"];
+const OUTAGES = ["faulted", "suspect", "possible_fault", "unknown", "dark"];
 
 /** @param {Note} note */
 const tone = (note) => (note.alarm ? "bad" : (TONES[note.kind] ?? "warn"));
@@ -79,7 +81,9 @@ export function showDispatch(map) {
       .filter((note) => note.kind === kind)
       .sort((a, b) => (b.customers ?? 0) - (a.customers ?? 0) || (b.kw ?? 0) - (a.kw ?? 0) || a.item.at - b.item.at);
   const alarms = notes.filter(({ alarm }) => alarm).sort((a, b) => b.t - a.t);
-  const ofLine = OUTAGES.flatMap(all).filter(({ item }) => item.kind !== "switch");
+  const ofLine = OUTAGES.flatMap(all)
+    .filter(({ item }) => item.kind !== "switch")
+    .map((note) => withTags(map.network, note));
   const outages = [...Map.groupBy(ofLine, ({ item }) => item.at).values()].map(([first]) => first);
   const isPlain = (/** @type {Note} */ { kind }) => kind === "dark" || kind === "unknown";
   const [unready, feeders] = [all("not_ready"), map.network.breakers().length];

@@ -3,7 +3,7 @@
 import { advisedOrder } from "larkspur/advice.js";
 import { load, someOf } from "larkspur/dom.js";
 import { NONE } from "larkspur/network.js";
-import { afterLifting, afterShedding, inTheWayHome } from "larkspur/reach.js";
+import { afterLifting, afterShedding, barsHome, inTheWayHome } from "larkspur/reach.js";
 
 /** @typedef {import("larkspur/network.js").Network} Network */
 
@@ -72,6 +72,13 @@ const sheds = (network, sections) =>
 export const open = (network, at) =>
   `${sheds(network, network.fedThrough(at))} It stays open until it is closed or released.`;
 
+/** @param {Network} network @param {number[]} sections those that a close would energize @param {string} what */
+function barred(network, sections, what) {
+  const blocked = sections.filter((node) => network.is("located", node) || network.is("tagged", node));
+  const ids = blocked.map((node) => network.nodes[node].id);
+  return ids.length > 0 && `The controllers will refuse ${what}, for the fault or tag on ${someOf(ids)}.`;
+}
+
 /** @param {Network} network @param {number} at */
 export function close(network, at) {
   const { ends } = network.switches[at];
@@ -81,11 +88,9 @@ export function close(network, at) {
     return `It is not known which side is live. ${afterHold(network, at)}`;
   if (a && b) return `Both sides are dark. ${afterHold(network, at)}`;
   const sections = network.energizedBy(at);
-  const blocked = sections.filter((node) => network.is("located", node) || network.is("tagged", node));
-  const ids = blocked.map((node) => network.nodes[node].id);
   return say(
     `It energizes ${who(network, sections)}.`,
-    ids.length > 0 && `The controllers will refuse it, for the fault or tag on ${someOf(ids)}.`,
+    barred(network, sections, "it"),
     mayEnergize(network, ends, { hold: at }, sections),
   );
 }
@@ -104,6 +109,7 @@ export function release(network, at) {
   const sections = network.energizedBy(at);
   return say(
     `${closes}, which may then energize ${who(network, sections)}.`,
+    barred(network, sections, "that close, and keep the hold"),
     mayEnergize(network, ends, { hold: at }, sections),
   );
 }
@@ -144,13 +150,35 @@ export const automationOff = (network, breaker) =>
     network.inMode(breaker, "advising").length > 0 && resume(network, breaker),
   );
 
+/** A tie keeps load that has nowhere else to go. @param {Network} network @param {number} breaker @param {number[]} island */
+function mustStay(network, breaker, island) {
+  /** @param {number} node */
+  const hasOtherBackup = (node) =>
+    network.boundary[node].some((at) => network.is("open", at) && !network.isDark(network.across(at, node)));
+  const isOwn = network.normal.breaker[island[0]] === breaker;
+  return barsHome(network, island).length > 0 && (isOwn || !island.some(hasOtherBackup));
+}
+
 /** @param {Network} network @param {number} breaker */
 export function normalize(network, breaker) {
+  if (network.isWholly(breaker, "manual") || network.isWholly(breaker, "advising"))
+    return "The controllers will refuse it until automation is on.";
   const { normal, supply } = network;
-  const own = [...network.fedByTies()].filter((node) => [normal, supply].some((it) => it.breaker[node] === breaker));
-  const moved = [...new Set(own.flatMap((node) => network.fedThrough(supply.via[node])))];
-  const recalled = inTheWayHome(network, moved);
+  const isNear = (/** @type {number} */ node) => [normal, supply].some((it) => it.breaker[node] === breaker);
+  const islands = network.switches
+    .map(({ tie }, at) => (tie ? network.fedThrough(at) : []))
+    .filter((it) => it.some(isNear));
+  const [staying, going] = [true, false].map((stays) =>
+    islands.filter((it) => mustStay(network, breaker, it) === stays).flat(),
+  );
+  const moved = [...new Set(going.filter(isNear).flatMap((node) => network.fedThrough(supply.via[node])))];
+  const recalled = inTheWayHome(network, [...moved, ...staying]).filter(
+    (node) => barsHome(network, [node]).length === 0,
+  );
+  const own = [...network.nodes.keys()].filter((node) => normal.breaker[node] === breaker);
+  const bars = barsHome(network, [...own, ...staying]);
   return say(
+    bars.length > 0 && `The controllers can't finish it, for ${someOf(bars)}.`,
     mayEnergize(network, network.endsOf(breaker)),
     moved.length > 0 && `It opens before it closes, so supply blinks on ${who(network, moved)}.`,
     recalled.length > 0 && `Other feeders' load in the way may go back too, and blink: ${who(network, recalled)}.`,

@@ -12,6 +12,7 @@ const KINDS = {
   Faults: ["fault", "trip", "located", "repair", "cleared"],
   Switching: ["trip", "opened", "closed"],
   Refusals: ["refused"],
+  Orders: ["order", "unsettled"],
 };
 
 export class EventList {
@@ -31,7 +32,8 @@ export class EventList {
     this.time = time;
     Object.assign(this.#search, { type: "search", placeholder: "Filter by id or word", ariaLabel: "Filter events" });
     this.#kind.ariaLabel = "Kind of event";
-    this.#kind.append(...Object.keys(KINDS).map((name) => el("option", name)));
+    const names = Object.keys(KINDS).filter((name) => name !== "Orders" || map.network.isField);
+    this.#kind.append(...names.map((name) => el("option", name)));
     const filter = el("div.filter", this.#search, this.#kind);
     filter.addEventListener("input", () => this.show(this.#lines));
     parent.append(filter, Object.assign(el("div", this.#rows, this.#foot), { id: "lines" }));
@@ -68,6 +70,7 @@ export class EventList {
 
   /** @param {Line} line */
   #row({ t, event, text, item }) {
-    return row(this.map, item, el("span.number.time", this.time(t)), el(`span.said.${event}`, text));
+    const said = [el("span.number.time", this.time(t)), el(`span.said.${event}`, text)];
+    return item ? row(this.map, item, ...said) : el("div.row", ...said);
   }
 }

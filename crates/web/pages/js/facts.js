@@ -1,6 +1,6 @@
 // What is true of the selected item.
 
-import { wayBack } from "larkspur/advice.js";
+import { wayBack, withTags } from "larkspur/advice.js";
 import { told } from "larkspur/dispatch.js";
 import { button, el, fill, load, percent, power, someOf } from "larkspur/dom.js";
 import { NONE } from "larkspur/network.js";
@@ -26,6 +26,12 @@ function automation(network, breaker) {
   return network.automation(breaker) + (silent.length ? `; unknown at ${someOf(silent)}` : "");
 }
 
+/** @param {Network} network @param {number} source */
+function carrying(network, source) {
+  const isInParallel = network.boundary[source].some((breaker) => network.inParallelWith(breaker).length > 1);
+  return isInParallel ? "live, and in parallel" : `live, carrying ${power(network.supply.belowKw[source])}`;
+}
+
 /** @param {Network} network @param {number} at @returns {Fact[]} */
 function nodeFacts(network, at) {
   const { source, customers } = network.nodes[at];
@@ -34,10 +40,13 @@ function nodeFacts(network, at) {
       ["Load", !source && load(network.kw(at), customers ?? 0)],
       ["Supply", "unknown"],
     ];
-  if (source) return [["Supply", network.isDark(at) ? "lost" : `live, carrying ${power(network.supply.belowKw[at])}`]];
-  const { breaker, source: bus } = network.supply;
+  if (source) return [["Supply", network.isDark(at) ? "lost" : carrying(network, at)]];
+  const { breaker } = network.supply;
+  const feeds = network
+    .feedsOf(at)
+    .map((it) => `${network.switches[it].id} from ${network.nodes[network.sourceOf(it)].id}`);
   const backup = network.isBackfed(at) ? "backup feeder" : "feeder";
-  const feed = () => `${backup} ${network.switches[breaker[at]].id} from ${network.nodes[bus[at]].id}`;
+  const feed = () => (feeds.length > 1 ? `feeders ${someOf(feeds, Infinity)}, in parallel` : `${backup} ${feeds[0]}`);
   return [
     ["Load", load(network.kw(at), customers ?? 0)],
     ["Fed by", network.isDark(at) ? "nothing" : breaker[at] === NONE ? "unknown" : feed() + guess(network, at)],
@@ -88,7 +97,7 @@ export function showFacts(parent, map) {
     el("h3", network.idOf(item)),
     el("p.chips", ...chips(network, item)),
     el("dl", ...facts.flatMap(([name, value]) => (value ? [el("dt", name), el("dd", value)] : []))),
-    ...told(network.notesOf(item)),
+    ...told(network.notesOf(item).map((note) => withTags(network, note))),
     feeder !== NONE && row(map, item, el("span.link", `One-line diagram of feeder ${network.switches[feeder].id}`)),
   );
 }

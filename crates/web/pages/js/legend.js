@@ -7,11 +7,11 @@ const { INK } = symbols;
 /** On the map these take their source's colour, so here they have none of a source's. */
 const ANY = INK.faint;
 
-/** @type {(kind: keyof symbols.STROKES, colour: string) => symbols.Glyph} */
-const conductor = (kind, colour) => (pen, x, y) => {
-  symbols.setStroke(pen, kind, colour, 2);
-  pen.stroke(new Path2D(`M${x - 11} ${y}h22`));
-};
+/** @type {(kind: keyof symbols.STROKES, ...colours: string[]) => symbols.Glyph} */
+const conductor =
+  (kind, ...colours) =>
+  (pen, x, y) =>
+    symbols.stroke(pen, new Path2D(`M${x - 11} ${y}h22`), kind, colours, 2);
 
 /** @type {symbols.Glyph} */
 const offNormal = (pen, x, y) => {
@@ -57,14 +57,18 @@ export class Legend {
     ["tagged", entry(symbols.tagged, "Hot-line tag")],
   ];
 
+  #parallel = entry(conductor("parallel", ANY, INK.moved), "Striped: in parallel");
+
   element = el(
     "div.legend",
     ...ALWAYS.map(([glyph, name]) => entry(glyph, name)),
     ...this.#occasional.map(([, element]) => element),
+    this.#parallel,
   );
 
   /** @param {import("larkspur/network.js").Network} network */
   refresh(network) {
     for (const [state, element] of this.#occasional) element.hidden = network.all(state).length === 0;
+    this.#parallel.hidden = !network.hasParallel();
   }
 }

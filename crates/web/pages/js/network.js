@@ -26,6 +26,8 @@ export class Network {
   #notes = new Map();
   /** Each breaker's switches. @type {Map<number, number[]>} */
   #feeders = new Map();
+  /** For each breaker in a parallel, all that closed switches join it to, itself included. @type {Map<number, number[]>} */
+  #parallels = new Map();
 
   /** @param {Chart} chart */
   constructor(chart) {
@@ -68,6 +70,40 @@ export class Network {
     }
     this.supply = this.#walk(this.#marks("open"), this.#marks("off"), this.#marks("dark"), this.#marks("unsure"));
     this.normal = this.#walkNormal();
+    this.#findParallels();
+  }
+
+  /** The walk gives each section one feed, so any other shows as a closed switch that it didn't pass. */
+  #findParallels() {
+    const { source, breaker, via } = this.supply;
+    this.#parallels.clear();
+    for (const [at, { ends }] of this.switches.entries()) {
+      const isSpare = ends.every((end) => source[end] !== NONE && via[end] !== at);
+      if (!isSpare || this.is("open", at) || this.is("unsure", at)) continue;
+      const feeds = ends.flatMap((end) => this.inParallelWith(this.nodes[end].source ? at : breaker[end]));
+      const joined = [...new Set(feeds)].sort((a, b) => a - b);
+      for (const feed of joined) this.#parallels.set(feed, joined);
+    }
+  }
+
+  /** It is among them. @param {number} breaker */
+  inParallelWith(breaker) {
+    return this.#parallels.get(breaker) ?? [breaker];
+  }
+
+  hasParallel() {
+    return [...this.#parallels.values()].some((feeds) => feeds.length > 1);
+  }
+
+  /** Every breaker that feeds a section. @param {number} node */
+  feedsOf(node) {
+    const breaker = this.supply.breaker[node];
+    return breaker === NONE ? [] : this.inParallelWith(breaker);
+  }
+
+  /** @param {number} breaker */
+  sourceOf(breaker) {
+    return this.switches[breaker].ends.find((end) => this.nodes[end].source) ?? NONE;
   }
 
   /** @param {Change} change */
@@ -85,6 +121,11 @@ export class Network {
 
   notes() {
     return [...this.#notes.values()].flat();
+  }
+
+  /** @param {string} kind */
+  notesOfKind(kind) {
+    return this.notes().filter((note) => note.kind === kind);
   }
 
   /** @param {Item} item */
@@ -234,6 +275,11 @@ export class Network {
     return this.darkSections().filter((node) => source[node] !== NONE);
   }
 
+  /** The nodes that closed switches join to this one, itself included. @param {number} node */
+  joinedTo(node) {
+    return this.#island([node], NONE);
+  }
+
   /** The nodes that closed switches, other than this one, join to these. @param {number[]} starts @param {number} without */
   #island(starts, without) {
     const reached = new Set(starts);
@@ -261,8 +307,8 @@ export class Network {
 
   /** Live, but from another feeder than its own. @param {number} node */
   isBackfed(node) {
-    const breaker = this.supply.breaker[node];
-    return breaker !== this.normal.breaker[node] && breaker !== NONE && !this.isDark(node);
+    const feeds = this.feedsOf(node);
+    return feeds.length > 0 && !feeds.includes(this.normal.breaker[node]) && !this.isDark(node);
   }
 
   /** @param {number} at */
@@ -324,7 +370,9 @@ export class Network {
 
   /** The breakers that carry another feeder's sections, the fullest first. */
   backups() {
-    const carrying = new Set(this.supply.breaker.filter((_, node) => this.isBackfed(node)));
+    const carrying = new Set(
+      [...this.nodes.keys()].flatMap((node) => (this.isBackfed(node) ? this.feedsOf(node) : [])),
+    );
     return [...carrying].sort((a, b) => this.loading(b) - this.loading(a));
   }
 

@@ -86,7 +86,9 @@ function liftTags(network, at) {
 /** The moves among these lines on a switch's feeders. @param {Network} network @param {number} at @param {Line[]} lines */
 function moves(network, at, lines) {
   const near = network.switches[at].ends.flatMap((end) => network.switchesOf(network.normal.breaker[end]));
-  const moved = lines.filter(({ event, item }) => ["opened", "closed"].includes(event) && near.includes(item.at));
+  const moved = lines.filter(
+    ({ event, item }) => ["opened", "closed"].includes(event) && item && near.includes(item.at),
+  );
   return moved.length ? `Meanwhile: ${moved.map(({ text }) => text).join("; ")}.` : "";
 }
 

@@ -49,7 +49,7 @@ export class Orders {
     byId("reference").hidden = card !== "hang";
     byId("lost").hidden = card !== "lift";
     fill(byId("confirm"), ...this.#confirmation());
-    fill(byId("receipts"), ...this.#receipts.elements());
+    fill(byId("receipts"), ...this.#receipts.elements(() => this.refresh()));
   }
 
   #offers() {

@@ -89,10 +89,21 @@ export class Frame {
   }
 
   /** @param {number} node */
+  #coloursOfFeeds(node) {
+    const { network } = this;
+    if (this.#stroke(node) !== "parallel") return [this.#colour(node)];
+    const sources = new Set(network.feedsOf(node).map((breaker) => network.sourceOf(breaker)));
+    const colours = new Set([...sources].map((source) => this.colours.get(source) ?? INK.faint));
+    return colours.size > 1 ? [...colours] : [...colours, INK.moved];
+  }
+
+  /** @param {number} node */
   #stroke(node) {
     const { network } = this;
     if (network.is("unknown", node)) return "unknown";
-    return network.isDark(node) ? "dark" : network.isBackfed(node) ? "backfed" : "live";
+    if (network.isDark(node)) return "dark";
+    if (network.feedsOf(node).length > 1) return "parallel";
+    return network.isBackfed(node) ? "backfed" : "live";
   }
 
   /** @param {symbols.Glyph} glyph @param {Point} point @param {number} radius @param {number} dx @param {number} dy */
@@ -105,13 +116,20 @@ export class Frame {
   #conductors() {
     const { pen, camera, network } = this;
     /** @type {Record<keyof symbols.STROKES, Map<string, Path2D>>} */
-    const paths = { tie: new Map(), unknown: new Map(), live: new Map(), backfed: new Map(), dark: new Map() };
+    const paths = {
+      tie: new Map(),
+      unknown: new Map(),
+      live: new Map(),
+      backfed: new Map(),
+      parallel: new Map(),
+      dark: new Map(),
+    };
     for (const gear of this.scene.gear) {
       const idle = !this.oneLine && network.switches[gear.at].tie && network.is("open", gear.at);
       for (const { node, through } of gear.leads) {
         if (!camera.crosses(gear, through[through.length - 1])) continue;
         const kind = idle ? "tie" : this.#stroke(node);
-        const colour = idle ? INK.tie : this.#colour(node);
+        const colour = idle ? INK.tie : this.#coloursOfFeeds(node).join(" ");
         const path = paths[kind].get(colour) ?? new Path2D();
         paths[kind].set(colour, path);
         path.moveTo(...camera.toScreen(gear));
@@ -126,9 +144,8 @@ export class Frame {
       const usual = kind === "live" || kind === "tie";
       pen.globalAlpha = usual && !this.oneLine ? (this.detailed ? 0.85 : 0.7) : 1;
       pen.lineCap = kind === "backfed" ? "round" : "butt";
-      for (const [colour, path] of paths[kind]) {
-        symbols.setStroke(pen, kind, colour, usual ? width : Math.max(width, 1.3));
-        pen.stroke(path);
+      for (const [colours, path] of paths[kind]) {
+        symbols.stroke(pen, path, kind, colours.split(" "), usual ? width : Math.max(width, 1.3));
       }
     }
     pen.restore();
@@ -233,10 +250,12 @@ export class Frame {
   #stubLabel(spot) {
     const { network } = this;
     const breaker = network.supply.breaker[spot.at];
+    const load = () =>
+      network.feedsOf(spot.at).length > 1 ? "in parallel" : `${percent(network.loading(breaker))} loaded`;
     const lines =
       breaker === NONE || breaker === this.scene.feeder
         ? [`to ${network.nodes[spot.at].id}`]
-        : [`feeder ${network.switches[breaker].id}`, `${percent(network.loading(breaker))} loaded`];
+        : [`feeder ${network.switches[breaker].id}`, load()];
     this.#label(spot, this.size + 4, this.#colour(spot.at), 600, ...lines);
   }
 

@@ -1,6 +1,6 @@
 // The lists beside the map, which both pages share.
 
-import { button, byId, count, el, fill, noun, percent, power } from "larkspur/dom.js";
+import { button, byId, count, el, fill, noun, percent, power, someOf } from "larkspur/dom.js";
 import { BADGES, worded } from "larkspur/symbols.js";
 
 /** @typedef {import("larkspur/map.js").GridMap} GridMap */
@@ -28,8 +28,10 @@ export function tiles(network) {
     : [dark.length, "section"];
   const faults = network.all("faulted").length;
   const down = new Set([...network.all("dead"), ...network.all("frozen")]).size;
+  const doubts = ["suspect", "possible_fault"].flatMap((kind) => network.notesOfKind(kind)).length;
   return [
-    tile(count(faults), noun(faults, "fault"), faults ? "bad" : "plain"),
+    ...(faults || !doubts ? [tile(count(faults), noun(faults, "fault"), faults ? "bad" : "plain")] : []),
+    ...(doubts ? [tile(count(doubts), "may be faulted", "bad")] : []),
     tile(power(network.total(dark, "kw")), "dark", dark.length ? "warn" : "plain"),
     tile(count(out), `${noun(out, thing)} out`, dark.length ? "warn" : "plain"),
     ...(unknown.length ? [tile(power(network.total(unknown, "kw")), "unknown", "dead")] : []),
@@ -97,6 +99,8 @@ export function showBackups(parent, map) {
   const { network } = map;
   /** @param {number} at */
   const toRow = (at) => {
+    if (network.inParallelWith(at).length > 1)
+      return row(map, { kind: "switch", at }, el("span.grow", network.switches[at].id), "in parallel");
     const loading = el(network.loading(at) > 1 ? "span.number.bad" : "span.number", percent(network.loading(at)));
     return row(map, { kind: "switch", at }, el("span.grow", network.switches[at].id), gauge(network, at), loading);
   };
@@ -142,6 +146,11 @@ export function showOffNormal(parent, map) {
       .breakers()
       .filter((at) => network.automation(at) !== "on")
       .map((at) => () => entry("switch", at, el("span.warn", `automation ${network.automation(at)}`))),
+    ...network.notesOfKind("bypassed").map(
+      ({ item, switches = [] }) =>
+        () =>
+          entry("node", item.at, el("span.chip.warn", `${someOf(switches)} bypassed`)),
+    ),
     ...[...switches].map((at) => () => entry("switch", at, ...conditions(network, at, badges))),
   ];
   list(parent, rows, (make) => make(), "Everything is normal.");

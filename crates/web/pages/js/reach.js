@@ -60,10 +60,8 @@ const outagesOn = (network, feeders) =>
 
 /** The feeders that may gain room when load leaves these. @param {Network} network @param {Set<number>} feeders */
 function neighbourhood(network, feeders) {
-  /** @param {number} breaker */
-  const sourceOf = (breaker) => network.switches[breaker].ends.find((end) => network.nodes[end].source);
-  const sources = new Set([...feeders].map(sourceOf));
-  let near = new Set(network.breakers().filter((breaker) => sources.has(sourceOf(breaker))));
+  const sources = new Set([...feeders].map((breaker) => network.sourceOf(breaker)));
+  let near = new Set(network.breakers().filter((breaker) => sources.has(network.sourceOf(breaker))));
   for (let hop = 0; hop < TIES_AWAY; hop++) {
     const ends = [...near].flatMap((breaker) => network.endsOf(breaker));
     near = feedersOf(network, ends);
@@ -89,25 +87,46 @@ export function afterShedding(network, starts) {
   return feedable(network, {}).filter((node) => near.has(node));
 }
 
+/** A section, and those that normally feed it, up to its source. @type {(network: Network, node: number) => number[]} */
+function wayHome(network, node) {
+  const via = network.normal.via[node];
+  return via === NONE ? [node] : [node, ...wayHome(network, network.across(via, node))];
+}
+
+/** What keeps the controllers from feeding these sections in the normal way, in words. @param {Network} network @param {number[]} sections */
+export function barsHome(network, sections) {
+  const way = new Set(sections.flatMap((section) => wayHome(network, section)));
+  return [...way].flatMap((node) => {
+    const [{ id }, via] = [network.nodes[node], network.normal.via[node]];
+    const isSuspect = network.notesOf({ kind: "node", at: node }).some(({ kind }) => kind === "suspect");
+    const isHeld = network.is("held", via) && network.is("open", via) && !network.is("releasing", via);
+    const bars = [
+      (network.is("located", node) || isSuspect) && !network.is("reported", node) && `the fault on ${id}`,
+      network.is("tagged", node) && network.isDark(node) && !network.is("untagging", node) && `the tag on ${id}`,
+      isHeld && `the hold on ${network.switches[via].id}`,
+    ];
+    return bars.filter((bar) => bar !== false);
+  });
+}
+
 /**
  * The other sections on ties that may have to go home before these can: those whose tie feeds a part of their way home, or
  * draws on it. It follows `is_in_the_way` in the controllers' `ties.rs`.
  * @param {Network} network @param {number[]} sections
  */
 export function inTheWayHome(network, sections) {
-  const { nodes, normal } = network;
-  /** @type {(node: number) => number[]} */
-  const wayHome = (node) =>
-    normal.via[node] === NONE ? [node] : [node, ...wayHome(network.across(normal.via[node], node))];
+  const { nodes } = network;
   const ties = network.switches.flatMap(({ tie }, at) => {
     const island = tie ? network.fedThrough(at) : [];
     if (island.length === 0) return [];
-    const drawnOn = wayHome(network.across(at, island[0])).filter((node) => !nodes[node].source || nodes[node].limited);
+    const drawnOn = wayHome(network, network.across(at, island[0])).filter(
+      (node) => !nodes[node].source || nodes[node].limited,
+    );
     return { island, uses: new Set([...island, ...drawnOn]) };
   });
   const going = new Set(sections);
   for (const section of going) {
-    const needed = wayHome(section);
+    const needed = wayHome(network, section);
     const inTheWay = ties.filter(({ uses }) => needed.some((node) => uses.has(node)));
     for (const node of inTheWay.flatMap(({ island }) => island)) going.add(node);
   }

@@ -1,6 +1,6 @@
 // The outcomes of the latest orders. They outlast a reload, since an order does.
 
-import { el, timeOfDay } from "larkspur/dom.js";
+import { button, el, timeOfDay } from "larkspur/dom.js";
 
 /** @type {Record<Ending["outcome"] | "pending", [string, string]>} */
 const OUTCOMES = {
@@ -15,7 +15,10 @@ const OUTCOMES = {
 /** @type {Ending} */
 const RELOADED = { outcome: "unknown", detail: "The page was reloaded before the answer came." };
 
-/** Orders under way, and those that have ended since the last was given. One that is partly done stays until it is given again. */
+/** @param {Receipt} receipt */
+const isUnsettled = ({ ending }) => ending?.outcome === "unknown" || ending?.outcome === "partly";
+
+/** Orders under way, and those that have ended since the last was given. One that is unsettled stays until it is dismissed. */
 export class Receipts {
   /** Each cluster has its own token. */
   #key = `receipts ${location.hash}`;
@@ -33,8 +36,7 @@ export class Receipts {
   begin(title) {
     /** @type {Receipt} */
     const given = { at: Date.now(), title };
-    const stays = (/** @type {Receipt} */ it) => !it.ending || (it.ending.outcome === "partly" && it.title !== title);
-    this.#all = [given, ...this.#all.filter(stays)];
+    this.#all = [given, ...this.#all.filter((it) => !it.ending || isUnsettled(it))];
     this.#save();
     return (/** @type {Ending} */ ending) => {
       given.ending = ending;
@@ -42,8 +44,15 @@ export class Receipts {
     };
   }
 
-  elements() {
-    return this.#all.map(({ at, title, ending }) => {
+  /** @param {() => void} redraw */
+  elements(redraw) {
+    return this.#all.map((receipt) => {
+      const { at, title, ending } = receipt;
+      const dismiss = () => {
+        this.#all = this.#all.filter((it) => it !== receipt);
+        this.#save();
+        redraw();
+      };
       const [tone, outcome] = OUTCOMES[ending?.outcome ?? "pending"];
       const said = [
         el("span.time", timeOfDay(at)),
@@ -51,7 +60,11 @@ export class Receipts {
         el(`strong.${tone}`, outcome),
         ` ${ending?.detail ?? ""}`,
       ];
-      return el(`p.receipt.${tone}`, el("span.said", ...said));
+      return el(
+        `p.receipt.${tone}`,
+        el("span.said", ...said),
+        isUnsettled(receipt) && button("button", dismiss, "Dismiss"),
+      );
     });
   }
 

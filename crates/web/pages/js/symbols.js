@@ -23,15 +23,22 @@ export const STROKES = {
   tie: { width: 0.6, dash: [] },
   live: { width: 1, dash: [] },
   backfed: { width: 2.1, dash: [] },
+  parallel: { width: 2.1, dash: [] },
   unknown: { width: 1.5, dash: [6, 1.5] },
   dark: { width: 1.5, dash: [2, 1.8] },
 };
 
-/** @param {Pen} pen @param {keyof STROKES} kind @param {string} colour @param {number} width */
-export function setStroke(pen, kind, colour, width) {
-  pen.strokeStyle = colour;
+/** Several colours take turns along it, with no gaps that could pass for dark line. @param {Pen} pen @param {Path2D} path @param {keyof STROKES} kind @param {string[]} colours @param {number} width */
+export function stroke(pen, path, kind, colours, width) {
+  const turn = 5 * width;
+  const dash = STROKES[kind].dash.map((length) => length * width);
   pen.lineWidth = width * STROKES[kind].width;
-  pen.setLineDash(STROKES[kind].dash.map((length) => length * width));
+  pen.setLineDash(colours.length > 1 ? [turn, (colours.length - 1) * turn] : dash);
+  for (const [place, colour] of colours.entries()) {
+    pen.strokeStyle = colour;
+    pen.lineDashOffset = -place * turn;
+    pen.stroke(path);
+  }
 }
 
 /** Outlines on a square from -1 to 1. */

@@ -83,6 +83,7 @@ interface Condition {
   switches?: string[];
   tags?: { whose: string; holder: string | null; since: string | null }[];
   detail: string;
+  reason?: string;
   kw?: number;
   customers?: number;
 }
@@ -104,7 +105,8 @@ interface Line {
   t: number;
   event: string;
   text: string;
-  item: Item;
+  /** Null if it is about the whole fleet, or about something that has left the grid. */
+  item: Item | null;
   /** The ids that its "and 9 more" stands for. */
   more?: string[];
 }

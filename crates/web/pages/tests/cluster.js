@@ -1,5 +1,7 @@
 // A cluster of real processes, and its live page.
 
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { after } from "node:test";
 import { find, larkspur, open, press, scratch, shows } from "./browser.js";
 import { writeGrid } from "./fixture.js";
@@ -40,6 +42,14 @@ export function desk(page) {
     await shows(page, ".receipt:first-child", outcome);
   }
   return { quiet, select, operate };
+}
+
+/** Returns the console's address. */
+export async function serveConsole(folder, ...options) {
+  const words = ["console", folder, "--listen", "127.0.0.1:0", ...options];
+  const server = spawn(process.env.LARKSPUR, words, { stdio: ["ignore", "pipe", "ignore"] });
+  after(() => server.kill());
+  return String(await once(server.stdout, "data")).match(/http\S+/)[0];
 }
 
 export async function cluster(write = writeGrid) {

@@ -1,12 +1,11 @@
 // A dispatcher works a storm from the console, which hears only the controllers.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn, spawnSync } from "node:child_process";
-import { once } from "node:events";
+import { execFileSync, spawnSync } from "node:child_process";
 import { renameSync, utimesSync, writeFileSync } from "node:fs";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { find, lacks, open, press, scratch, shows, texts, type } from "./browser.js";
-import { cluster, desk } from "./cluster.js";
+import { cluster, desk, serveConsole } from "./cluster.js";
 
 const FAR = "<b>n3</b>";
 const section = (id) => ({ id, load_kw: 500, customers: 50 });
@@ -29,11 +28,7 @@ await lab.page.close();
 
 const nextLoad = (page) => new Promise((loaded) => page.once("load", loaded));
 
-async function serve(...options) {
-  const server = spawn(process.env.LARKSPUR, ["console", lab.folder, "--listen", "127.0.0.1:0", ...options]);
-  after(() => server.kill());
-  return String(await once(server.stdout, "data")).match(/http\S+/)[0];
-}
+const serve = (...options) => serveConsole(lab.folder, ...options);
 
 const page = await open(await serve());
 const { operate, quiet, select } = desk(page);

@@ -48,6 +48,7 @@ describe("with load on a tie within its own feeder, and another feeder's behind 
     lab.strike({ do: "fault", section: "n2" });
     await shows(lab.page, "#lines", "L closes");
     await lab.quiet(SETTLES_IN_MS);
+    for (const section of ["s1", "n2"]) await lab.operate(section, "Report the repair");
     await lab.select("BN", "Return to normal");
     await shows(lab.page, "#confirm p", "supply blinks on n3 and s2 (");
   });
@@ -61,6 +62,8 @@ describe("with a third feeder's load on the feeder that load must go back to", a
       lab.strike({ do: "fault", section });
       await shows(lab.page, "#lines", `${tie} closes`);
     }
+    await lab.quiet(SETTLES_IN_MS);
+    for (const section of ["n2", "e1"]) await lab.operate(section, "Report the repair");
     await lab.select("BS", "Return to normal");
     await shows(lab.page, "#confirm p", /blinks on n3 \(.*may go back too, and blink: e2 \(/);
   });

@@ -10,11 +10,13 @@ import { give, goesLive } from "./give.js";
 describe("behind a hold and a tag", async () => {
   const lab = await cluster(writeCrowdedGrid);
 
-  test("a release names what a tie will feed beyond a tag, and not the tagged section", async () => {
+  test("a release says that a tag forbids its close, and energizes nothing", async () => {
     lab.ask("open", "BN");
     lab.ask("tag", "n1");
-    const { named } = await give(lab, "BN", "Release", goesLive(lab, "n2"));
-    assert.deepEqual(named, ["n2", "n3"]);
+    await lab.select("BN", "Release");
+    await shows(lab.page, "#confirm p", "refuse that close, and keep the hold, for the fault or tag on n1.");
+    const { energized } = await give(lab, "BN", "Release", () => shows(lab.page, ".receipt", "Refused."));
+    assert.deepEqual(energized, []);
   });
 
   // The lab makes no parallel, so this draws its own.

@@ -23,7 +23,7 @@ pub struct Board {
     /// Only the newest change of each state of each item, by its cursor.
     changes: BTreeMap<u64, Change>,
     newest: HashMap<(State, Item), u64>,
-    lines: VecDeque<(u64, Line)>,
+    lines: VecDeque<(u64, Row)>,
     /// The trace's time 0 in milliseconds since 1970, going by the record that arrived soonest.
     zero_ms: f64,
     began: Instant,
@@ -43,7 +43,19 @@ pub struct Update {
     picture_ms: u64,
     is_live: bool,
     changes: Vec<Change>,
-    lines: Vec<Line>,
+    lines: Vec<Row>,
+}
+
+/// `Line` in pages/js/types.d.ts.
+#[derive(Clone, Serialize)]
+struct Row {
+    t: f64,
+    event: &'static str,
+    text: String,
+    /// None if it is about the whole fleet, or about something that has left the grid.
+    item: Option<Item>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    more: Vec<String>,
 }
 
 impl Board {
@@ -65,10 +77,10 @@ impl Board {
 
     /// One for a new revision of the grid, whose cursor, clock and lines go on from this one's.
     pub fn successor(&self, old: &Grid, new: &Grid) -> Board {
-        let carried = |(cursor, line): &(u64, Line)| {
-            Some((*cursor, Line { item: line.item.carried(old, new)?, ..line.clone() }))
+        let carried = |(cursor, row): &(u64, Row)| {
+            (*cursor, Row { item: row.item.and_then(|item| item.carried(old, new)), ..row.clone() })
         };
-        let (cursor, lines) = (self.cursor + 1, self.lines.iter().filter_map(carried).collect());
+        let (cursor, lines) = (self.cursor + 1, self.lines.iter().map(carried).collect());
         Board { cursor, first_cursor: cursor, lines, began: self.began, ..Board::new() }
     }
 
@@ -127,12 +139,21 @@ impl Board {
             }
             self.changes.insert(self.cursor, change);
         }
-        for line in lines {
-            self.cursor += 1;
-            self.lines.push_back((self.cursor, line));
-            if self.lines.len() > KEPT_LINES {
-                self.lines.pop_front();
-            }
+        for Line { t, event, text, item, more, .. } in lines {
+            self.add(Row { t, event, text, item: Some(item), more });
+        }
+    }
+
+    /// Adds a line that comes from neither the trace nor the picture.
+    pub fn note(&mut self, t: f64, event: &'static str, text: String, item: Option<Item>) {
+        self.add(Row { t, event, text, item, more: Vec::new() });
+    }
+
+    fn add(&mut self, row: Row) {
+        self.cursor += 1;
+        self.lines.push_back((self.cursor, row));
+        if self.lines.len() > KEPT_LINES {
+            self.lines.pop_front();
         }
     }
 

@@ -4,7 +4,7 @@ use super::Cluster;
 use super::press::Press;
 use crate::chart::{Item, end_of};
 use axum::http::StatusCode;
-use larkspur_grid::{Holder, Label};
+use larkspur_grid::{Grid, Holder, Label};
 use larkspur_grid::{Position, Reason, Side};
 use larkspur_mesh::{Order, OrderId};
 use larkspur_operator::Contact;
@@ -13,6 +13,7 @@ use larkspur_operator::OperatorName;
 use larkspur_operator::inquiry::{Console, OrderReport, OrdersReport, Owner};
 use larkspur_operator::inquiry::{TagRow, TagsReport};
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,6 +66,42 @@ enum Request {
     AutomationOn,
     AdviseOnly,
     Approve,
+}
+
+impl OrderRequest {
+    /// None for an order to the whole fleet.
+    pub fn item(&self, grid: &Grid) -> Option<Item> {
+        let section = self.section.as_ref().and_then(|id| grid.section_index(id));
+        let switch = self.switch.as_ref().and_then(|id| grid.switch_index(id));
+        match self.r#do {
+            Request::AutomationOffEverywhere => None,
+            Request::Tag | Request::Untag | Request::Repaired => section.map(|it| Item::section(grid, it)),
+            _ => switch.map(Item::Switch),
+        }
+    }
+}
+
+/// As `ask` takes it.
+impl fmt::Display for OrderRequest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (verb, subject) = match self.r#do {
+            Request::Open => ("open", &self.switch),
+            Request::Close => ("close", &self.switch),
+            Request::Release => ("release", &self.switch),
+            Request::Normalize => ("normalize", &self.switch),
+            Request::Tag => ("tag", &self.section),
+            Request::Untag => ("untag", &self.section),
+            Request::Repaired => ("repaired", &self.section),
+            Request::AutomationOff => ("automation off", &self.switch),
+            Request::AutomationOffEverywhere => return f.write_str("automation off --all"),
+            Request::AutomationOn => ("automation on", &self.switch),
+            Request::AdviseOnly => ("automation advise", &self.switch),
+            Request::Approve => ("approve", &self.switch),
+        };
+        write!(f, "{verb} {}", subject.as_deref().unwrap_or_default())?;
+        self.holder.iter().try_for_each(|holder| write!(f, " for {holder:?}"))?;
+        if self.unknown_holders { f.write_str(" for unknown holders") } else { Ok(()) }
+    }
 }
 
 #[derive(Serialize)]

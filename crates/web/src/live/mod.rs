@@ -5,6 +5,7 @@ mod console;
 mod controllers;
 mod guard;
 mod logins;
+mod order_log;
 mod press;
 mod routes;
 mod server;

@@ -4,6 +4,7 @@ use super::board::Update;
 use super::controllers::{self, OrderRequest, Reply};
 use super::guard::{self, Access, Guard};
 use super::logins::{Denial, Logins};
+use super::order_log;
 use super::press::{Press, require_live};
 use super::{Cluster, Current, Origin};
 use crate::chart::Chart;
@@ -97,18 +98,25 @@ async fn why(State(cluster): Shared, Path(node): Path<usize>) -> Response {
 }
 
 async fn order(
-    State(cluster): Shared,
+    State(current): State<Current>,
     Extension(user): Extension<OperatorName>,
     headers: HeaderMap,
     Json(request): Json<OrderRequest>,
 ) -> Response {
-    operate(cluster, headers, move |cluster, press| controllers::order(cluster, press, user, &request)).await
+    operate(current.get(), headers, move |cluster, press| {
+        order_log::keep(&current, user, &request, || {
+            require_live(cluster)?;
+            controllers::order(cluster, press, user, &request)
+        })
+    })
+    .await
 }
 
 async fn strike(State(cluster): Shared, headers: HeaderMap, body: String) -> Response {
     // The picture answers for what came before this, and the lab for what comes after.
     let arrived = monotonic();
     operate(cluster, headers, move |cluster, press| {
+        require_live(cluster)?;
         let Origin::Lab(strike) = &cluster.origin else {
             return Err((StatusCode::NOT_FOUND, "Only a lab has events.".into()));
         };
@@ -149,10 +157,7 @@ async fn operate<T: Serialize>(
 ) -> Response {
     blocking(move || {
         let press = Press::of(&cluster, &headers)?;
-        cluster.presses.once(press, || {
-            require_live(&cluster)?;
-            act(&cluster, press)
-        })
+        cluster.presses.once(press, || act(&cluster, press))
     })
     .await
 }

@@ -179,7 +179,7 @@ fn line(grid: &Grid, Event { at, turn }: &Event) -> Option<Line> {
                 // Its move has a line.
                 (Kind::OffNormal, _) => return None,
                 (_, Turn::Ended(_)) => "cleared",
-                (Kind::Faulted | Kind::Suspect, _) => "located",
+                (Kind::Faulted | Kind::Suspect | Kind::PossibleFault, _) => "located",
                 (Kind::Dark, _) if it.reason.is_some() => "refused",
                 (Kind::Dark, Turn::Changed(_)) => return None,
                 (Kind::Silent | Kind::Unknown, _) => "silent",
