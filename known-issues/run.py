@@ -3,6 +3,7 @@
 
 A case is a folder with `about.txt`, and either a script `run` or a `grid.json` and a `scenario.json` for `sim`.
 A script exits with 1 if the bug shows, 0 if not, and 77 if this machine lacks something that it needs.
+One that can try too few seeds to tell a cure from chance exits with 78 in place of 0.
 Exit status: 0, or 1 if a case no longer shows its bug or can't be played.
 """
 
@@ -97,7 +98,7 @@ def run_script(case: Path, binaries: Path) -> tuple[int, list[str]]:
     """A script that runs in real time may miss the moment that its bug needs. To show the bug once proves it."""
     for attempt in range(1, SCRIPT_TRIES + 1):
         status, lines = run(*ON_THE_CLOCK, case / "run", binaries)
-        if status in (1, CANNOT_RUN_HERE):
+        if status in (1, CANNOT_RUN_HERE, TOO_RARE):
             break
         print(f"{f'missed on try {attempt}':20}{case.relative_to(HERE)}: {lines[-1][:200]}", flush=True)
     return status, lines

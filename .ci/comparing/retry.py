@@ -4,6 +4,7 @@ A check sets such a run aside in a folder, with its `grid.json` and `scenario.js
 `trace.jsonl` too.
 """
 
+from collections.abc import Callable
 from pathlib import Path
 
 from .builds import Failure, Kind, Pair, Trial, Unusable, failures_in, side_by_side
@@ -23,6 +24,10 @@ def false_answers_of_real_run(pair: Pair, trial: Trial) -> set[Failure]:
     return {failure for failure in failures_in(report) if failure.kind == Kind.FALSE}
 
 
+def play_all(trials: list[Trial], play: Callable[[Trial], set[Failure] | None]) -> Runs:
+    return {str(trial.seed): found or set() for trial, found in zip(trials, side_by_side(play, trials), strict=True)}
+
+
 def retry(pair: Pair, policy: Policy, name: str, folder: Path) -> list[str]:
     failed = Trial(folder)
     real = false_answers_of_real_run(pair, failed)
@@ -32,11 +37,16 @@ def retry(pair: Pair, policy: Policy, name: str, folder: Path) -> list[str]:
     objections = policy.objections(pair, name, failed, failures)
 
     trials = [Trial(folder, seed) for seed in NETWORK_SEEDS]
-    tree: Runs = {}
-    landing: Runs = {}
-    for trial, (in_tree, in_landing) in zip(trials, side_by_side(pair.play_both, trials), strict=True):
-        tree[str(trial.seed)], landing[str(trial.seed)] = in_tree or set(), in_landing or set()
-        objections = objections or policy.objections(pair, name, trial, in_tree or set())
+    tree = play_all(trials, pair.tree.play)
+    for trial in trials:
+        objections = objections or policy.objections(pair, name, trial, tree[str(trial.seed)])
+    count = sum(map(bool, tree.values()))
+    print(f"{name} failed {min(failures).sentence}\n  So do {count} of {len(trials)} other network seeds.", flush=True)
+    # So few are no rise, whatever the landing does.
+    if not real and Tally(new=count).chance() >= BEYOND_CHANCE:
+        return objections
+
+    landing = play_all(trials, lambda trial: pair.landing.play(trial, judge=pair.tree))
     for failure in sorted(real.difference(*landing.values())):
         objections.append(f"{name} gave a false answer that the last landing never gives there, {failure.sentence}")
 
@@ -46,7 +56,7 @@ def retry(pair: Pair, policy: Policy, name: str, folder: Path) -> list[str]:
         cells.append(f"{kind} {tally}")
         if tally.chance() < BEYOND_CHANCE:
             objections.append(f"{name}: `{kind}` rose from {tally} of {len(trials)} network seeds. It is in {folder}.")
-    print(f"{name} failed {min(failures).sentence}\n  On {len(trials)} network seeds: {', '.join(cells)}.", flush=True)
+    print(f"  From the last landing to this tree: {', '.join(cells)}.", flush=True)
     return objections
 
 
