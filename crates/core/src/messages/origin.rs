@@ -33,6 +33,15 @@ impl Origin {
         why
     }
 
+    /// As it is put to an operator.
+    pub fn told(self) -> Why {
+        match self {
+            Origin::Presumed(Why::Held(switch), _) => Why::MayBeHeld(switch),
+            Origin::Presumed(Why::Tagged(section), _) => Why::TagStandsForHolds(section),
+            origin => origin.why(),
+        }
+    }
+
     pub fn hops(self) -> u8 {
         if let Origin::Presumed(_, hops) = self { hops } else { 0 }
     }

@@ -15,17 +15,19 @@ impl Layout<'_> {
 
     /// As it will be once the island on this side has gone dark. Load that cools quickly is booked as cold from then.
     pub fn after_blink(mut self, side: Side) -> Self {
-        let lead_ms = cold_lead(self.domain).as_secs_f64() * 1000.0;
         for cell in self.island(side).into_iter().map(|visit| visit.cell) {
-            if let CellKind::Section { cold_load: Some(cold), .. } = self.domain.cells[cell].kind
-                && cold.after_ms <= lead_ms
-            {
+            if self.cools_quickly(cell) {
                 for member in Vec::from_iter(self.members(cell)) {
                     self.details[member].state |= State::cold(side_at(&self.domain.edges[member], cell));
                 }
             }
         }
         self
+    }
+
+    pub(super) fn cools_quickly(&self, cell: usize) -> bool {
+        let is_quick = |after_ms: f64| after_ms <= cold_lead(self.domain).as_secs_f64() * 1000.0;
+        matches!(self.domain.cells[cell].kind, CellKind::Section { cold_load: Some(cold), .. } if is_quick(cold.after_ms))
     }
 
     /// The record of a member that has been given up may be from before the section warmed.
@@ -40,15 +42,5 @@ impl Layout<'_> {
     pub fn is_own_feeder_cold(&self) -> bool {
         let is_own = |cell: usize| matches!(self.domain.cells[cell].kind, CellKind::Section { feeder, .. } if self.domain.edges[self.own].feeders.contains(&feeder));
         (0..self.domain.cells.len()).any(|cell| is_own(cell) && self.is_cold(cell))
-    }
-
-    /// What a refusal for want of room adds.
-    pub fn cold_sentence(&self) -> &'static str {
-        match (0..self.domain.cells.len()).any(|cell| self.is_cold(cell)) {
-            true => {
-                " Cold load is counted. More is brought back in steps, if it fits once that load has fallen."
-            }
-            false => "",
-        }
     }
 }
