@@ -1,6 +1,6 @@
 //! The findings so far, and the deadlines still to come.
 
-use crate::report::{Excuse, Promise, Report, Violation};
+use crate::report::{Excuse, Presumed, Promise, Report, Violation};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -68,18 +68,19 @@ impl Docket {
     }
 
     pub fn broken(&mut self, promise: Promise, t_ms: f64, sentence: String) {
-        self.file(Violation { promise, t_ms, sentence, late: false });
+        self.file(Violation { promise, t_ms, sentence, late: false, presumed: None });
     }
 
     /// Counts as excused a case that was taken for broken.
     pub fn pardon(&mut self, violation: &Violation, excuse: Excuse) {
-        let verdict = &mut self.report.verdicts[violation.promise as usize];
-        verdict.broken -= 1;
-        verdict.late -= u64::from(violation.late);
-        if let Some(listed) = self.report.violations.iter().position(|listed| listed == violation) {
-            self.report.violations.remove(listed);
-        }
-        self.excuse(violation.promise, excuse);
+        self.report.pardon(violation, excuse);
+    }
+
+    /// A reason that the trace doesn't bear out, and that was given as presumed.
+    pub fn presumed(&mut self, t_ms: f64, finding: Finding, presumed: Presumed) {
+        let late = matches!(finding, Finding::Late(_));
+        let (Finding::Late(sentence) | Finding::Broken(sentence)) = finding else { return };
+        self.file(Violation { promise: Promise::Refuse, t_ms, sentence, late, presumed: Some(presumed) });
     }
 
     fn file(&mut self, violation: Violation) {
@@ -93,7 +94,9 @@ impl Docket {
         match finding {
             Finding::Held => self.held(promise),
             Finding::Excused(excuse) => self.excuse(promise, excuse),
-            Finding::Late(sentence) => self.file(Violation { promise, t_ms, sentence, late: true }),
+            Finding::Late(sentence) => {
+                self.file(Violation { promise, t_ms, sentence, late: true, presumed: None })
+            }
             Finding::Broken(sentence) => self.broken(promise, t_ms, sentence),
         }
     }

@@ -15,8 +15,8 @@ mod world;
 
 pub use checker::Checker;
 pub use report::{
-    DarkPoint, Darkened, Excuse, FaultStory, Figures, Loss, MAX_VIOLATIONS_SHOWN, Move, Promise, Report,
-    Samples, Spell, Turn, Verdict, Violation,
+    DarkPoint, Darkened, Excuse, FaultStory, Figures, Loss, MAX_VIOLATIONS_SHOWN, Move, Presumed, Promise,
+    Report, Samples, Spell, Turn, Verdict, Violation,
 };
 
 use larkspur_grid::{Grid, InputError};

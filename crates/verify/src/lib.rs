@@ -3,6 +3,7 @@
 pub mod cases;
 mod findings;
 mod luck;
+mod remedy;
 mod shrink;
 pub mod swarm;
 pub mod sweep;

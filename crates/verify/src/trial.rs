@@ -118,13 +118,14 @@ impl Trial {
 
     /// The failure is the first of the gravest.
     pub fn run(&self, engine: Engine) -> Outcome {
-        self.judge(self.rehearse(engine))
+        self.judge(self.rehearse(engine), engine)
     }
 
-    pub(crate) fn judge(&self, mut outcome: Outcome) -> Outcome {
+    pub(crate) fn judge(&self, mut outcome: Outcome, engine: Engine) -> Outcome {
         if outcome.failure.is_none() {
             match catch(|| check(&self.grid, &self.scenario, &outcome.records)) {
-                Ok(report) => {
+                Ok(mut report) => {
+                    crate::remedy::try_presumed_reasons(self, engine, &mut report);
                     let worst =
                         report.violations.iter().min_by_key(|violation| Flaw::of(violation).gravity());
                     outcome.failure = worst.map(|violation| Failure {

@@ -83,6 +83,7 @@ fn a_broken_promise_an_excuse_and_a_near_miss_are_not_hidden() {
         t_ms: 6000.0,
         sentence: "0.2 had a path.".into(),
         late: true,
+        presumed: None,
     });
     (report.figures.on_time_kw, report.figures.restorable_kw) = (9999.0, 10000.0);
     assert_tells(

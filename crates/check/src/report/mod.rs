@@ -7,7 +7,7 @@ mod verdict;
 
 pub use figures::{Figures, Loss, Samples};
 pub use story::{Darkened, FaultStory, Move, Spell, Turn};
-pub use verdict::{Excuse, Promise, Verdict, Violation};
+pub use verdict::{Excuse, Presumed, Promise, Verdict, Violation};
 
 use larkspur_scenario::Stats;
 use serde::Serialize;
@@ -112,10 +112,21 @@ impl Report {
         self.figures.pool(&other.figures);
     }
 
-    /// Late ones have room of their own, so that they can't crowd a wrong answer out of the list.
+    /// Counts as excused a case that was taken for broken.
+    pub fn pardon(&mut self, violation: &Violation, excuse: Excuse) {
+        let verdict = &mut self.verdicts[violation.promise as usize];
+        verdict.broken -= 1;
+        verdict.late -= u64::from(violation.late);
+        *verdict.excused.entry(excuse).or_default() += 1;
+        if let Some(listed) = self.violations.iter().position(|listed| listed == violation) {
+            self.violations.remove(listed);
+        }
+    }
+
+    /// Late and presumed ones have room of their own, so that they can't crowd a wrong answer out of the list.
     pub(crate) fn list(&mut self, violation: &Violation) {
-        let is_alike =
-            |listed: &&Violation| (listed.promise, listed.late) == (violation.promise, violation.late);
+        let kind = |it: &Violation| (it.promise, it.late, it.presumed.is_some());
+        let is_alike = |listed: &&Violation| kind(listed) == kind(violation);
         if self.violations.iter().filter(is_alike).nth(MAX_VIOLATIONS_SHOWN - 1).is_none() {
             self.violations.push(violation.clone());
         }

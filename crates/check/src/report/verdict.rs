@@ -1,3 +1,4 @@
+use larkspur_grid::Reason;
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -95,6 +96,7 @@ pub enum Excuse {
     LiveUnseen,
     OtherCause,
     NewsKeptAway,
+    Presumed,
 }
 
 impl Excuse {
@@ -135,6 +137,7 @@ impl Excuse {
             Excuse::LiveUnseen => "a closed switch on live line showed neither voltage nor load current",
             Excuse::OtherCause => "an order, a fault or a failure accounts for it",
             Excuse::NewsKeptAway => "the reason had held, and word of the change was slow",
+            Excuse::Presumed => "the reason was given as presumed, and its remedy ended it in a replay",
             Excuse::NoFeeder => "the breaker is normally open, and heads no feeder",
         }
     }
@@ -178,4 +181,16 @@ pub struct Violation {
     pub sentence: String,
     /// Slowness alone can explain it: a deadline was missed.
     pub late: bool,
+    /// It is a reason that was given as presumed. That holds if its remedy ends it, which no trace can show.
+    #[serde(skip)]
+    pub presumed: Option<Presumed>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Presumed {
+    /// The dark section's id.
+    pub section: String,
+    pub reason: Reason,
+    /// Without any second cause.
+    pub detail: String,
 }

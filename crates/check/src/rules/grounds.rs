@@ -7,6 +7,7 @@ use larkspur_grid::Reason;
 
 /// A sentence rounds its kW.
 const STATED_KW: f64 = 1.0;
+pub const OF_A_SECOND_CAUSE: &str = "with a second cause";
 
 #[derive(Clone, Default)]
 pub struct Grounds {
@@ -62,6 +63,17 @@ pub fn has_word(text: &str, word: &str) -> bool {
     text.match_indices(word).any(|(at, _)| {
         !is_inside(text[..at].chars().next_back()) && !is_inside(text[at + word.len()..].chars().next())
     })
+}
+
+/// A refusal's first cause, and any second one with its own reason.
+pub fn causes(detail: &str) -> (&str, Option<(Reason, &str)>) {
+    let second = |rest: &'_ str| serde_json::from_value(rest.into()).ok();
+    let Some((first, rest)) = detail.split_once(" Also in the way (") else { return (detail, None) };
+    (first, rest.split_once("): ").and_then(|(reason, detail)| Some((second(reason)?, detail))))
+}
+
+pub fn is_presumed(cause: &str) -> bool {
+    cause.contains("The controllers can't rule out")
 }
 
 /// The N of "N kW short".
@@ -123,8 +135,17 @@ impl Grounds {
         self.evidence_lost |= other.evidence_lost;
     }
 
-    /// What is wrong with a refusal's reason, as the end of a sentence.
+    /// What is wrong with a refusal's reason, as the end of a sentence. A second cause must hold too, if it is told as seen.
     pub fn flaw(&self, world: &World, reason: Reason, detail: &str) -> Option<String> {
+        let (first, second) = causes(detail);
+        let second_flaw = || {
+            let (reason, detail) = second.filter(|(_, detail)| !is_presumed(detail))?;
+            Some(format!("{OF_A_SECOND_CAUSE} {}", self.flaw_of_one(world, reason, detail)?))
+        };
+        second_flaw().or_else(|| self.flaw_of_one(world, reason, first))
+    }
+
+    fn flaw_of_one(&self, world: &World, reason: Reason, detail: &str) -> Option<String> {
         let names_doubt = |&switch: &usize| {
             detail.contains(&format!("until an operator closes {}.", world.switch_id(switch)))
         };

@@ -2,11 +2,11 @@
 
 use super::HEARING_MS;
 use super::faults::Faults;
-use super::grounds::{Grounds, has_word};
+use super::grounds::{Grounds, OF_A_SECOND_CAUSE, causes, has_word, is_presumed};
 use super::reasons::grounds;
 use super::routes;
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
-use crate::report::{Excuse, Promise};
+use crate::report::{Excuse, Presumed, Promise};
 use crate::world::World;
 use crate::world::circuit::Fault;
 use crate::world::history::{NEVER, Obstacle, State};
@@ -37,6 +37,8 @@ struct Spell {
     fell_back: Option<FellBack>,
     /// Each sentence that has been given for it, and by whom.
     said: FxHashSet<(usize, String)>,
+    /// The presumed ones that nothing has borne out.
+    presumed: FxHashSet<String>,
     /// How many of its shortfalls are still to be judged.
     suspects: u32,
 }
@@ -107,6 +109,7 @@ impl Refuse {
                 busy: None,
                 fell_back: None,
                 said: FxHashSet::default(),
+                presumed: FxHashSet::default(),
                 suspects: 0,
             };
             self.spells.insert(section, spell);
@@ -163,7 +166,7 @@ impl Refuse {
                 self.suspects.insert(self.numbered, Suspect { section, spell, at, reason, detail, finding });
                 docket.schedule(world.now + LOOK_AGAIN_MS, Due::Reason { number: self.numbered });
             } else {
-                spell.record(docket, world.now, finding);
+                spell.record_reason(docket, world.now, finding, presumed(world, section, reason, detail));
             }
         }
     }
@@ -173,8 +176,13 @@ impl Refuse {
         let Suspect { section, at, reason, ref detail, .. } = suspect;
         let Some(spell) = self.spells.get_mut(&section).filter(|spell| spell.number == suspect.spell) else {
             let is_overtaken = world.history.until(State::Faulted(section)) > at;
-            let finding = if is_overtaken { Finding::Excused(Excuse::Superseded) } else { suspect.finding };
-            return docket.record(Promise::Refuse, at, finding);
+            return match presumed(world, section, reason, detail)
+                .filter(|_| is_of_first_cause(&suspect.finding))
+            {
+                _ if is_overtaken => docket.excuse(Promise::Refuse, Excuse::Superseded),
+                Some(presumed) => docket.presumed(at, suspect.finding, presumed),
+                None => docket.record(Promise::Refuse, at, suspect.finding),
+            };
         };
         if flaw(world, faults, section, reason, detail, world.now - HEARING_MS).is_none() {
             (spell.truly_refused, spell.suspects) = (true, spell.suspects - 1);
@@ -183,7 +191,7 @@ impl Refuse {
             docket.schedule(world.now + LOOK_AGAIN_MS, Due::Reason { number });
         } else {
             spell.suspects -= 1;
-            spell.record(docket, at, suspect.finding);
+            spell.record_reason(docket, at, suspect.finding, presumed(world, section, reason, detail));
         }
     }
 
@@ -261,7 +269,8 @@ impl Refuse {
                 None => format!("{id:?} has been dark since {since:.0} ms, and no refusal names it."),
             }
         });
-        spell.record(docket, world.now, finding);
+        let presumed = given.last().and_then(|last| presumed(world, section, last.reason, &last.detail));
+        spell.record_reason(docket, world.now, finding, presumed);
     }
 
     pub fn finish(&self, docket: &mut Docket) {
@@ -273,7 +282,33 @@ impl Refuse {
     }
 }
 
+/// None if the cause that gives the reason is told as seen.
+fn presumed(world: &World, section: usize, reason: Reason, detail: &str) -> Option<Presumed> {
+    let (first, _) = causes(detail);
+    is_presumed(first).then(|| Presumed {
+        section: world.section_id(section).to_owned(),
+        reason,
+        detail: first.to_owned(),
+    })
+}
+
+/// It is a complaint, and not about a second cause.
+fn is_of_first_cause(finding: &Finding) -> bool {
+    matches!(finding, Finding::Broken(complaint) | Finding::Late(complaint) if !complaint.contains(OF_A_SECOND_CAUSE))
+}
+
 impl Spell {
+    /// A presumed reason may yet be pardoned, so it hides no other complaint. Each is filed once.
+    fn record_reason(&mut self, docket: &mut Docket, t: f64, finding: Finding, presumed: Option<Presumed>) {
+        let Some(presumed) = presumed.filter(|_| is_of_first_cause(&finding)) else {
+            return self.record(docket, t, finding);
+        };
+        self.counted = true;
+        if self.presumed.insert(presumed.detail.clone()) {
+            docket.presumed(t, finding, presumed);
+        }
+    }
+
     /// It is broken once, except that lateness hides no false reason that follows it.
     fn record(&mut self, docket: &mut Docket, t: f64, finding: Finding) {
         let is_first_falsehood = matches!(finding, Finding::Broken(_)) && !self.falsely_refused;

@@ -153,7 +153,7 @@ impl Views {
             self.wrong_reports.remove(&switch).into_iter().flatten().filter(|(at, _)| *at > since)
         {
             docket.pardon(
-                &Violation { promise: Promise::OwnSwitch, t_ms, sentence, late: false },
+                &Violation { promise: Promise::OwnSwitch, t_ms, sentence, late: false, presumed: None },
                 Excuse::ControllerDown,
             );
         }

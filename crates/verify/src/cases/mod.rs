@@ -1,6 +1,6 @@
 //! The hard cases by name. Each is a folder under `cases/` with a scenario and its right outcome.
 
-mod outcome;
+pub(crate) mod outcome;
 
 use crate::{Failure, Findings, Flaw, Trial};
 use include_dir::{Dir, include_dir};

@@ -110,7 +110,7 @@ impl Among {
 }
 
 /// The ids of the closed switches and of the dark sections.
-fn plant_at(grid: &Grid, records: &[Record], at_ms: f64) -> (BTreeSet<String>, BTreeSet<String>) {
+pub(crate) fn plant_at(grid: &Grid, records: &[Record], at_ms: f64) -> (BTreeSet<String>, BTreeSet<String>) {
     let mut closed: Vec<bool> =
         (0..grid.switches().len()).map(|switch| grid.is_normally_closed(switch)).collect();
     let mut outages = vec![0; grid.sources().len()];
