@@ -6,6 +6,7 @@ mod bypasses;
 mod changes_are_checked;
 mod disks;
 mod gateway;
+mod handed_on_tags;
 mod holders;
 mod keys;
 mod lost_latches;

@@ -2,7 +2,6 @@
 
 mod condition;
 mod groups;
-mod kept_covers;
 mod lost_blocks;
 mod monitor;
 mod passing;

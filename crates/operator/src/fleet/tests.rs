@@ -51,6 +51,11 @@ impl Scene {
         self.statuses[switch].as_mut().unwrap()
     }
 
+    fn hang_tag(&mut self, switch: usize, side: usize) {
+        let side = &mut self.status(switch).sides[side];
+        (side.tag, side.holders) = (Some(Tag::InForce), vec![Card::blank(Holder::Unnamed)]);
+    }
+
     /// Each as "raised dark n1".
     fn turns(&mut self) -> Vec<String> {
         let survey =
@@ -100,7 +105,7 @@ fn an_outage_whose_controllers_fall_silent_is_unknown_and_is_not_told_as_over() 
 #[test]
 fn a_tag_does_not_end_when_the_controller_that_has_it_falls_silent() {
     let mut scene = Scene::normal();
-    scene.status(N1).sides[1].tag = Some(Tag::InForce);
+    scene.hang_tag(N1, 1);
     assert_eq!(scene.turns(), ["raised Tagged n2", "raised NotReady BN"]);
     scene.statuses[N1] = None;
     assert_eq!(scene.turns(), ["unknown Tagged n2", "raised Silent N1", "changed NotReady BN"]);
@@ -109,7 +114,7 @@ fn a_tag_does_not_end_when_the_controller_that_has_it_falls_silent() {
 #[test]
 fn a_tag_does_not_end_when_its_computer_is_replaced_beside_a_silent_controller() {
     let mut scene = Scene::normal();
-    scene.status(N1).sides[1].tag = Some(Tag::InForce);
+    scene.hang_tag(N1, 1);
     scene.turns();
     scene.statuses[T] = None;
     (scene.status(N1).sides[1].tag, scene.status(N1).life) = (None, larkspur_mesh::Incarnation(2));
@@ -122,8 +127,8 @@ fn a_tag_does_not_end_when_its_computer_is_replaced_beside_a_silent_controller()
 fn a_lifted_tag_ends_beside_a_silent_controller_unless_that_had_one_too() {
     for (other, turn) in [(None, "ended Tagged n2"), (Some(Tag::InForce), "unknown Tagged n2")] {
         let mut scene = Scene::normal();
-        scene.status(N1).sides[1].tag = Some(Tag::InForce);
-        scene.status(T).sides[0].tag = other;
+        scene.hang_tag(N1, 1);
+        other.into_iter().for_each(|_| scene.hang_tag(T, 0));
         assert_eq!(scene.turns(), ["raised Tagged n2", "raised NotReady BN"]);
         scene.statuses[T] = None;
         scene.turns();
@@ -167,7 +172,9 @@ fn a_tag_is_shown_at_a_controller_that_a_bypass_has_not_reached() {
 fn a_cover_that_no_panel_has_is_told_as_the_tag_of_unknown_holders_that_keeps_it() {
     let kept = "n2 is tagged by the unknown holders of n1, whose tag is handed on at N1.";
     let relays = "n2 is tagged by a relay further up, whose own tag is handed on at N1.";
-    for (panel_above, told) in [(Some(false), kept), (Some(true), relays), (None, relays)] {
+    let unheard =
+        "n2 is tagged by a switch further up that has not been found, whose tag is handed on at N1.";
+    for (panel_above, told) in [(Some(false), kept), (Some(true), relays), (None, unheard)] {
         let mut scene = Scene::normal();
         scene.status(N1).sides.iter_mut().for_each(|side| side.tag = Some(Tag::InForce));
         scene.status(N1).sides[0].holders = vec![Card::blank(Holder::Unknown)];
@@ -180,6 +187,8 @@ fn a_cover_that_no_panel_has_is_told_as_the_tag_of_unknown_holders_that_keeps_it
         assert!(survey.tags().to_string().contains(told), "{}", survey.tags());
         let shown = survey.conditions(Subject::Section(1));
         assert!(shown.iter().any(|it| it.detail.contains(&told["n2 ".len()..])), "{shown:?}");
+        let why = crate::inquiry::SectionReport::new("n2", &|id| survey.testimony(id)).unwrap();
+        assert!(why.to_string().contains(&told["n2 ".len()..]), "{why}");
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod bypass;
+mod covers;
 mod everywhere;
 mod kept_blocks;
 mod log;

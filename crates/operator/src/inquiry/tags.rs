@@ -102,6 +102,9 @@ impl fmt::Display for TagRow {
             (Whose::Named, None) => f.write_str("a holder whose name was not sent"),
             (Whose::Unnamed, _) => f.write_str("an unnamed holder"),
             (Whose::Unknown, _) => f.write_str("UNKNOWN HOLDERS"),
+            (Whose::Relay, _) if self.handed_on && !self.confirmed => {
+                f.write_str("a switch further up that has not been found, whose tag is handed on")
+            }
             (Whose::Relay, _) if self.handed_on => {
                 f.write_str("a relay further up, whose own tag is handed on")
             }
