@@ -10,7 +10,7 @@
 
 **Wrong guess.** That the members had given T up as out of step. Nobody had.
 
-**Left.** `a-restart-with-an-overdue-close-is-called-a-silence` is still open. There a hold is the section's reason, so the switch tells of no jam.
+**Later.** Where a hold was the section's reason, the switch told of no jam. It now [says so itself](../../reasons-and-their-witnesses.md).
 
 **Test.** `an_overdue_close_is_still_the_reason_after_its_whole_feeder_has_restarted`, on 20 seeds.
 

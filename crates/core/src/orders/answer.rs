@@ -56,7 +56,10 @@ impl Pending {
         if newer.is_some_and(|newer| newer.is_for_restart) && !at.reading.handle_down {
             return at.refusal(Why::Restarted(at.name()));
         }
-        let mut refusal = at.refusal(why);
+        // A jam nearby need not stop a close, so it is named only once nothing else has explained a whole wait.
+        let dark = Side::BOTH.into_iter().filter(|&side| !at.is_live(side));
+        let jam = dark.filter(|_| why == Why::Unanswered && self.order == Order::Close);
+        let mut refusal = at.refusal({ jam }.find_map(|side| at.layout().jam_in_island(side)).unwrap_or(why));
         if newer.is_some() {
             refusal.detail +=
                 " That may be newer than this order, so find out who set it before you order again.";

@@ -170,12 +170,18 @@ impl Layout<'_> {
 
     /// What stops every route through a dark section, apart from a fault.
     pub(super) fn stop_in(&self, cell: usize) -> Option<Why> {
-        let held = || self.marker(cell, Mark::Held).map(|edge| Why::Held(self.domain.edges[edge].key));
         let bars = || self.members(cell).filter_map(|edge| self.account(edge, cell).bar);
+        let held = || {
+            let held = self.domain.edges[self.marker(cell, Mark::Held)?].key;
+            Some(bars().find(|&why| why == Why::MayBeHeld(held)).unwrap_or(Why::Held(held)))
+        };
         (self.silence_in(cell).or_else(|| bars().find(|why| why.is_doubt())))
             .or_else(held)
             .or_else(|| self.ban_in(cell))
             .or_else(|| bars().next())
+            .or_else(|| {
+                self.members(cell).find_map(|edge| self.account(edge, cell).unrecorded_jam).map(Why::Jammed)
+            })
     }
 
     /// What keeps the switches of a dark section from being set so that `feed` feeds it, and it feeds only `onward`.
@@ -224,6 +230,12 @@ impl Layout<'_> {
             false => self.in_the_way(cell),
         };
         island.iter().filter(is_marked).find_map(why).unwrap_or(Why::Working)
+    }
+
+    /// A switch of the island on this side that shows as jammed, or whose move is overdue.
+    pub fn jam_in_island(&self, side: Side) -> Option<Why> {
+        let mut members = self.island(side).into_iter().flat_map(|visit| self.members(visit.cell));
+        members.find(|&edge| self.has(edge, State::JAMMED)).map(|edge| self.why_stuck(edge))
     }
 
     /// What keeps an operator's order from energizing a section.

@@ -2,7 +2,9 @@
 
 pub mod account;
 pub mod explain;
+mod obstacles;
 mod search;
 mod sightings;
+mod silence;
 mod teller;
 mod waits;

@@ -1,7 +1,8 @@
 //! What the view shows to be in the way of a dark section. A search is costly, so each is kept for a while.
 
+use crate::messages::presumption::Counted;
 use crate::messages::record::{Beyond, Detail};
-use crate::messages::why::Why;
+use crate::messages::why::{Id, Why};
 use crate::plan::Clear;
 use crate::reasons::waits::{DIAGNOSE_AFTER, LOOK_BEYOND_AFTER};
 use crate::situation::{Condition, Situation};
@@ -15,8 +16,25 @@ pub struct Search {
     pub found: Option<(Why, u8)>,
     /// As a tie: what this side has to offer the other.
     pub beyond: Option<Beyond>,
+    pub shortage: Shortage,
     at: Time,
     basis: Basis,
+}
+
+/// What goes with the sentence of a shortfall.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Shortage {
+    counted: Counted,
+    pub breaker_to_normalize: Option<Id>,
+}
+
+impl Shortage {
+    pub fn sentences(&self) -> String {
+        let way_home = self.breaker_to_normalize.map(|breaker| {
+            format!(" Its own feeder is sound, but another supply still feeds part of it, so try `normalize {breaker}`.")
+        });
+        self.counted.sentences() + &way_home.unwrap_or_default()
+    }
 }
 
 /// All that a search depends on.
@@ -65,7 +83,18 @@ impl Search {
             .filter(|&(why, _)| why == Why::Working && clear == Clear::Offered)
             .map(|_| layout.diagnose(side, Clear::Offered))
             .filter(|(why, _)| why.is_of_one_route());
-        Some(Search { found: next_best.or(best), beyond, at: at.clock.now, basis })
+        let found = next_best.or(best);
+        // A route looks clear during each new try, and the last shortfall is still told meanwhile.
+        let shortage = match found {
+            Some((why, _)) if why.is_lack_of_room() => Shortage {
+                counted: layout.counted(),
+                breaker_to_normalize: layout
+                    .breaker_to_normalize(side)
+                    .and_then(|key| Id::in_slice(at.slice(), key)),
+            },
+            _ => last.map_or_else(Shortage::default, |last| last.shortage),
+        };
+        Some(Search { found, beyond, shortage, at: at.clock.now, basis })
     }
 
     pub fn is_out_of_date(&self, at: &Situation) -> bool {

@@ -3,11 +3,12 @@
 //! On poor radios the answer flickers, as one neighbour after another falls silent for a moment. So a cause earns belief
 //! by the time that it has shown in all, and keeps that through a short absence.
 
+use crate::messages::jam::Jam;
 use crate::messages::why::{Id, Why};
 use crate::reasons::waits::{RETRY_TAKES, STEADY_FOR};
-use larkspur_grid::Reason;
+use larkspur_grid::{Reason, Slice};
 use larkspur_interlock::Clock;
-use larkspur_mesh::Time;
+use larkspur_mesh::{Refusal, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -15,11 +16,24 @@ use std::time::Duration;
 pub struct Answer {
     pub why: Why,
     pub id: Option<Id>,
+    /// For a jammed switch that has said why.
+    pub jam: Option<Jam>,
     /// Word that goes round a ring of feeders is never steady, because this grows.
     pub ties: u8,
 }
 
 impl Answer {
+    pub fn of(why: Why) -> Answer {
+        Answer { why, id: None, jam: None, ties: 0 }
+    }
+
+    pub fn refusal(self, slice: &Slice) -> Refusal {
+        match self.jam.zip(self.id) {
+            Some((jam, switch)) => Refusal { reason: self.why.reason(), detail: jam.sentence(switch) },
+            None => self.why.refusal(slice, self.id),
+        }
+    }
+
     pub fn without_figure(self) -> Answer {
         Answer { why: self.why.without_figure(), ..self }
     }

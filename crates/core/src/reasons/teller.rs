@@ -123,7 +123,7 @@ impl Teller {
         };
         let steady =
             || sightings.has_shown(answer, STEADY_FOR + turn, clock).then(|| lasting(OUTLASTS_A_DELAY))?;
-        let busy = Answer { why: Why::Working, id: None, ties: 0 };
+        let busy = Answer::of(Why::Working);
         // All through a restoration room is taken and given back, and a full radio is silent for a moment.
         let (is_short, is_silence) =
             (answer.why.is_lack_of_room(), answer.why.reason() == Reason::Unreachable);

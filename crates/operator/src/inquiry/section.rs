@@ -5,7 +5,7 @@ use super::{Console, OpenPoint, Testimony, Witness, text};
 use crate::Error;
 use crate::{Contact, Status};
 use larkspur_grid::Reason;
-use larkspur_mesh::{SensorFault, Tag};
+use larkspur_mesh::{Refusal, SensorFault, Tag};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,6 +19,8 @@ pub struct SectionReport {
     pub suspect: bool,
     /// Why a healthy section is left dark, once the controllers have given up on it.
     pub reason: Option<Reason>,
+    /// The controllers have not seen that cause, and only can't rule it out.
+    pub presumed: bool,
     /// The answer in words.
     pub detail: String,
     #[serde(skip)]
@@ -130,20 +132,23 @@ impl Console {
         Ok(report)
     }
 
-    /// The section's round. Where equipment is blamed, also those of the sections that closed and dead switches lead to.
+    /// The section's round. Where equipment is blamed, also those of the sections that closed and dead switches lead to,
+    /// and where a tag is handed on, those of the sections that it comes through.
     fn region(&mut self, section: &str) -> Result<Region, Error> {
         let (mut rounds, mut unheard) = (BTreeMap::new(), vec![section.to_owned()]);
+        let mut blames_equipment = None;
         while let Some(section) = unheard.pop() {
             if rounds.contains_key(&section) {
                 continue;
             }
             let round = self.fresh_round(&section)?;
             let testimony = round.testimony(&section);
-            if !rounds.is_empty() || testimony.blames_equipment() {
+            let mut beyond = testimony.handed_on_from();
+            if *blames_equipment.get_or_insert_with(|| testimony.blames_equipment()) {
                 let dead = testimony.witnesses.iter().filter(|witness| witness.is_dead_throughout());
-                let beyond = dead.map(|witness| witness.status.sides[witness.side.other()].id.clone());
-                unheard.extend(beyond.filter(|section| self.roster.around(section).next().is_some()));
+                beyond.extend(dead.map(|witness| witness.status.sides[witness.side.other()].id.clone()));
             }
+            unheard.extend(beyond.into_iter().filter(|section| self.roster.around(section).next().is_some()));
             rounds.insert(section, round);
         }
         Ok(Region(rounds))
@@ -191,8 +196,16 @@ impl SectionReport {
             (_, _, Some(why)) => (SectionState::Dark, Some(why.reason), why.detail.as_str()),
             (_, _, None) => (SectionState::Dark, None, "No controller that answered has given up on it yet."),
         };
+        let mut tags = testimony.tags();
+        tags.iter_mut().for_each(|tag| tag.trace(hear));
+        let is_untraced = |witness: &Witness| {
+            let mut own = tags.iter().filter(|tag| tag.switch == witness.id).peekable();
+            own.peek().is_some() && own.all(|tag| tag.handed_on && !tag.confirmed)
+        };
         let binds = |witness: &&Witness| {
-            testimony.tagged() == Some(true) && witness.says().tag != Some(Tag::Unconfirmed)
+            testimony.tagged() == Some(true)
+                && witness.says().tag != Some(Tag::Unconfirmed)
+                && !is_untraced(witness)
         };
         let (tagged, unconfirmed): (Vec<_>, Vec<_>) =
             witnesses.iter().filter(|witness| witness.says().tag.is_some()).partition(binds);
@@ -202,13 +215,14 @@ impl SectionReport {
             state,
             suspect: testimony.suspect() == Some(true),
             reason,
+            presumed: reason.is_some() && best.says().why_dark.as_ref().is_some_and(Refusal::is_presumed),
             detail: detail.to_owned(),
             has_advice: best.says().has_advice
                 && best.says().why_dark.as_ref().is_some_and(|why| why.detail == detail),
             by: best.id.to_owned(),
             tagged_at: ids(tagged),
             unconfirmed_at: ids(unconfirmed),
-            tags: testimony.tags(),
+            tags,
             open_point,
             wrong_sensors: witnesses.iter().flat_map(|witness| wrong_sensors(witness, hear)).collect(),
             silent: silent

@@ -36,9 +36,7 @@ fn it_closes_again_after_that_minute_or_on_an_order() {
         let events = format!("{events}{order}");
         for run in play_breaking(Some(Promise::Restore), engine::<Healer>, &three_spurs(), &events, 90_000) {
             assert_eq!(run.dark_at(39_000), ["a1", "x2"]);
-            assert!(run.has_given_reason(
-                "X2 did not move when it was commanded, was overdue within the last minute"
-            ));
+            assert!(run.has_given_reason("A move of X2 was overdue within the last minute"));
             assert_eq!(run.dark_at(is_back_by_ms), ["a1"]);
         }
     }

@@ -205,7 +205,8 @@ fn held_line_is_not_put_down_to_the_mode_after_a_computer_in_it_is_replaced() {
         for seed in 0..20 {
             let settings = json!({"seed": seed, "skew_ms": 0, "stamp_ms": 4});
             let story = run_with(settings, &line(4), &format!("0 {mode} A1; 1000 open A2; {replaced}"));
-            assert!(story.has_said("A2 is held") && !story.has_said("utomation"), "{story:?}");
+            let names_hold_first = story.sentences.iter().all(|sentence| sentence.starts_with("A2 is held"));
+            assert!(story.has_said("A2 is held") && names_hold_first, "{story:?}");
         }
     }
 }

@@ -84,6 +84,6 @@ fn an_overdue_close_is_still_the_reason_after_its_whole_feeder_has_restarted() {
         format!(r#"0 sluggish T {{"delay_ms":60000}}; 1000 fault a1; {}; 13000 repair a1"#, kills.join(";"));
     for seed in 0..20 {
         let story = run_with(json!({"seed": seed, "skew_ms": 0, "stamp_ms": 4}), &line(4), &events);
-        assert!(story.has_said("T did not move") && !story.has_said("does not answer"), "{story:?}");
+        assert!(story.has_said("A move of T is overdue") && !story.has_said("does not answer"), "{story:?}");
     }
 }

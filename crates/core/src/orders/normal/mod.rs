@@ -86,17 +86,7 @@ pub fn way_round(at: &Situation, why: Why) -> &'static str {
         Why::AutomationOff(breaker) | Why::NotAutomatic(breaker) if breaker != at.name() => {
             " A tie joins that feeder to this one, and the controllers need automation on both to part them."
         }
-        Why::SoleBackup(_) if at.layout().is_above_plan() => {
-            " That is as far as the controllers can tell: they swap no load while some is above its plan, even if it would fit."
-        }
-        Why::SoleBackup(_) => {
-            " That is as far as the controllers can tell. A `normalize` of that feeder may name what is in their way."
-        }
-        _ if why.reason() == Reason::NoCapacity
-            && at.slice().domain.edges.iter().any(|it| it.r_ohm > 0.0) =>
-        {
-            " Losses are counted at the most that they could be, so the real flow may fit."
-        }
+        Why::SoleBackup(_) => " A `normalize` of that feeder may name what is in their way.",
         _ => "",
     }
 }

@@ -23,7 +23,7 @@ fn told_beside(told_by_others: &[Why], fate_of_told: Fate, answers: &[(Why, u64)
     told_by_others.iter().for_each(|&why| teller.hear(why, Time(0)));
     let steps = answers.iter().flat_map(|&(why, for_ms)| std::iter::repeat_n(why, for_ms as usize / 50));
     for (at_ms, why) in (0..).step_by(50).zip(steps) {
-        let (clock, answer) = (Clock::new(Time(0) + ms(at_ms)), Answer { why, id: None, ties: 0 });
+        let (clock, answer) = (Clock::new(Time(0) + ms(at_ms)), Answer::of(why));
         sightings.see(answer, &clock);
         let evidence =
             Evidence { answer, fate_of_told, sightings: &sightings, told_by_others, speaks_first: true };

@@ -1,0 +1,57 @@
+//! A section can have a bar of its own, and an obstacle on its best route. Both are told.
+
+use crate::messages::origin::Origin;
+use crate::messages::why::Why;
+use crate::reasons::sightings::Answer;
+use crate::reasons::waits::{OUTLASTS_A_DELAY, STEADY_FOR};
+use larkspur_grid::Reason;
+use larkspur_interlock::Clock;
+use larkspur_mesh::Time;
+
+/// A cause, with the ties that word of it has crossed.
+pub type Cause = (Why, u8);
+
+/// The cause that gives the reason, and any other. The bar comes first, unless it is only a lack of word and there is no
+/// path anyway.
+pub fn in_order(bar: Option<Origin>, obstacle: Option<Cause>) -> (Cause, Option<Cause>) {
+    let obstacle = obstacle.filter(|&(why, _)| why != Why::Working);
+    let Some(bar) = bar.filter(|bar| bar.is_traced() || bar.why() != Why::Working) else {
+        return (obstacle.unwrap_or((Why::Working, 0)), None);
+    };
+    let own = (bar.told(), 0);
+    // The search meets the section's own bar too.
+    let obstacle = obstacle.filter(|&(why, _)| why != bar.why() && why != bar.told());
+    let no_path = obstacle.filter(|(why, _)| why.reason() == Reason::NoPath);
+    match (bar.why(), no_path) {
+        (Why::Working, _) => (own, None),
+        (Why::Silent(_) | Why::VoltageSensor(_), Some(no_path)) => (no_path, None),
+        // A crew has to patrol it all the same.
+        (doubt, Some(no_path)) if doubt.is_doubt() => (no_path, Some(own)),
+        _ => (own, obstacle),
+    }
+}
+
+/// The other cause. Its coming is no alarm, but what has gone on record is taken back once it has passed.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Second {
+    showing: Option<(Option<Answer>, Time)>,
+    /// It has outlasted a late datagram.
+    pub firm: Option<Answer>,
+    told: Option<Answer>,
+    unseen_since: Option<Time>,
+    pub has_passed: bool,
+}
+
+impl Second {
+    pub fn see(&mut self, answer: Option<Answer>, clock: &Clock) {
+        let since = self.showing.filter(|&(last, _)| last == answer).map_or(clock.now, |(_, since)| since);
+        self.showing = Some((answer, since));
+        self.firm = answer.filter(|_| clock.waited(since, OUTLASTS_A_DELAY));
+        let is_unseen = self.told.is_some() && self.told != answer;
+        self.has_passed = clock.lasted(is_unseen, &mut self.unseen_since, STEADY_FOR);
+    }
+
+    pub fn tell(&mut self) {
+        (self.told, self.unseen_since, self.has_passed) = (self.firm, None, false);
+    }
+}

@@ -1,0 +1,78 @@
+//! A member is given up whenever it can't be worked with. It is called silent only if some link to it has no answer.
+
+use crate::messages::why::{Impairment, Why};
+use crate::reasons::account::{accounts, silent_member};
+use crate::situation::Situation;
+use crate::situation::liveness::Peer;
+use larkspur_grid::{Key, Side};
+use larkspur_interlock::Member;
+
+/// A member that has restarted between positions has no record, so only the members hear that its move is overdue.
+pub fn unrecorded_jam(at: &Situation, side: Side) -> Option<Key> {
+    let has_no_record = |member: &Member| {
+        let edge = member.neighbour.and_then(|neighbour| at.slice().neighbours[neighbour].edge);
+        edge.is_some_and(|edge| at.view.get(edge).is_none())
+    };
+    let says_so = |peer: &Peer| peer.notice.impairment == Impairment::OverdueMove && !peer.is_silent();
+    at.others(side)
+        .find(|(_, member, peer)| says_so(peer) && has_no_record(member))
+        .map(|(_, member, _)| member.name)
+}
+
+impl Situation<'_> {
+    pub(super) fn answers_out_of_step(&self, named: Key) -> bool {
+        let edge = self.slice().domain.edges.iter().position(|edge| edge.key == named);
+        edge.is_some_and(|edge| self.layout().is_only_out_of_step(edge))
+    }
+
+    /// In place of `Silent`, what is really known of the member whose word is lacking.
+    pub(super) fn witnessed(&self, why: Why) -> Why {
+        let Why::Silent(named) = why else { return why };
+        let edges = &self.slice().domain.edges;
+        // Only another domain can have seen it.
+        let Some(edge) = edges.iter().position(|edge| edge.key == named) else { return why };
+        let layout = self.layout();
+        if let Some(silent) = layout.silent_beside(edge) {
+            Why::Silent(edges[silent].key)
+        } else if let Some(silence) = self.silence_beside(named) {
+            silence
+        } else if layout.unheard[edge] && self.hears_of_unrecorded_jam(named) {
+            Why::Jammed(named)
+        } else if self.answers_without_sensor(named) {
+            Why::VoltageSensor(named)
+        } else if self.has_silent_link_to(named) || layout.has_silent_link(edge) {
+            why
+        } else {
+            Why::OutOfStep(named)
+        }
+    }
+
+    /// It answers, and another member of its section doesn't. The records may not show that yet.
+    fn silence_beside(&self, named: Key) -> Option<Why> {
+        Side::BOTH.into_iter().find_map(|side| {
+            let answers =
+                self.others(side).any(|(_, it, peer)| it.name == named && peer.gone && !peer.is_silent());
+            silent_member(self, side, |_, peer| answers && peer.is_silent() && peer.is_missing())
+        })
+    }
+
+    pub(super) fn hears_of_unrecorded_jam(&self, named: Key) -> bool {
+        Side::BOTH.into_iter().any(|side| unrecorded_jam(self, side) == Some(named))
+            || accounts(self).any(|account| account.unrecorded_jam == Some(named))
+    }
+
+    fn answers_without_sensor(&self, named: Key) -> bool {
+        let mut members = Side::BOTH
+            .into_iter()
+            .flat_map(|side| self.section(side).members.iter().zip(&self.peers[side].all));
+        members.any(|(member, peer)| {
+            let is_out_of_line = peer.gone || member.neighbour.is_none();
+            member.name == named && member.status.sensor_failed && is_out_of_line && !peer.is_silent()
+        })
+    }
+
+    fn has_silent_link_to(&self, named: Key) -> bool {
+        let mut members = Side::BOTH.into_iter().flat_map(|side| self.others(side));
+        members.any(|(_, member, peer)| member.name == named && peer.is_silent())
+    }
+}

@@ -1,0 +1,126 @@
+//! A reason says only what the controllers have a witness for. One that is presumed says so, and names its remedy.
+
+use super::{line, play, run, with, with_lateral};
+use larkspur_core::Healer;
+use larkspur_lab::engine_approving_all;
+use larkspur_scenario::Ev;
+use larkspur_verify::{Flaw, Trial};
+use serde_json::json;
+use std::path::Path;
+
+/// All that is said in a known issue's run, and its gravest flaw once the remedies have been played.
+fn known_issue(name: &str) -> (String, Option<Flaw>) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../known-issues").join(name);
+    let trial = Trial::read(&folder.join(Trial::GRID_FILE), &folder.join(Trial::SCENARIO_FILE)).unwrap();
+    let outcome = trial.run(engine_approving_all::<Healer>());
+    let details = outcome.records.iter().filter_map(|record| match &record.ev {
+        Ev::Refused(refusal) => Some(refusal.detail.as_str()),
+        _ => None,
+    });
+    (Vec::from_iter(details).join("\n"), outcome.failure.map(|failure| failure.flaw))
+}
+
+#[test]
+fn line_that_is_dark_for_a_doubt_is_told_so_and_the_remedy_ends_that() {
+    for (name, words) in [
+        (
+            "core/a-fall-at-a-trip-is-not-borne-out",
+            "no failed sensor now. The controllers can't rule out a fault in c3.",
+        ),
+        (
+            "core/a-frozen-switchs-hold-binds-line-that-was-fed-since",
+            "`release W4` ends the doubt. Also in the way (no_path)",
+        ),
+        ("core/a-hold-binds-a-side-that-it-never-fed", "`release T2` ends the doubt."),
+        ("core/a-member-that-stays-out-of-step-leaves-a-doubt", "`repaired c2` ends the doubt."),
+        ("core/a-jammed-cut-keeps-load-that-fits-dark", "Load that was given up for an overload is counted"),
+        (
+            "restoration/a-bypass-counts-warm-load-as-cold",
+            "Cold load is counted wherever a section may have cooled",
+        ),
+    ] {
+        let (said, flaw) = known_issue(name);
+        assert!(said.contains(words) && !matches!(flaw, Some(Flaw::Broke(_))), "{name}: {flaw:?}\n{said}");
+    }
+}
+
+#[test]
+fn an_order_that_may_fit_is_told_what_was_counted() {
+    for (name, words) in [
+        ("orders/the-bound-on-losses-refuses-an-order-that-fits", "counted at the most that they could be"),
+        ("orders/a-normalize-is-refused-for-load-that-would-stay-warm", "Cold load is counted"),
+    ] {
+        let (said, _) = known_issue(name);
+        assert!(said.contains(words) && said.contains("though the load may fit"), "{name}: {said}");
+    }
+}
+
+#[test]
+fn a_shortfall_of_planned_load_alone_is_told_as_seen() {
+    let story = run(&with(line(2), "B1", "rating_kw", 150.into()), "0 fault a1");
+    assert_eq!(story.sentences, ["The best supply is 50 kW short, at B1."]);
+}
+
+#[test]
+fn a_shortfall_names_normalize_once_the_sections_own_feeder_is_sound() {
+    let grid = with(with_lateral(line(2), "far", "a2", 2000), "B1", "rating_kw", 500.into());
+    let story = run(&grid, "0 fault a1; 15000 repair a1; 30000 normalize A1");
+    assert!(
+        !story.sentences[0].contains("normalize") && story.has_said("so try `normalize A1`."),
+        "{story:?}"
+    );
+    assert!(story.moves_from(30_000.0).contains(&"FAR closed"), "{story:?}");
+}
+
+#[test]
+fn a_doubt_names_the_sensor_that_has_failed_and_the_section_to_patrol() {
+    let story = run(&line(3), r#"0 blind A2 {"known":true}; 1000 fault a2"#);
+    assert!(story.has_said("The fault sensor of A2 has failed"), "{story:?}");
+    assert!(story.has_said("`repaired a1` ends the doubt."), "{story:?}");
+}
+
+#[test]
+fn a_switch_that_cannot_close_is_told_by_its_own_cause() {
+    for (trouble, sentence) in [
+        ("jam T", "T did not move when it was commanded."),
+        ("local T", "T is in local mode. Put it back in remote at its panel."),
+        (
+            r#"dead_voltage_sensor T {"section":"b1","known":true}"#,
+            "T has a failed voltage sensor on its live side",
+        ),
+    ] {
+        let story = run(&line(3), &format!("0 {trouble}; 1000 fault a1"));
+        assert!(
+            story.sentences.iter().all(|it| it.starts_with(sentence)) && story.has_said(sentence),
+            "{story:?}"
+        );
+    }
+}
+
+#[test]
+fn a_close_that_is_overdue_across_a_restart_is_named_and_its_controller_is_not_called_silent() {
+    let kills = ["A1", "A2", "A3", "T"].map(|id| format!(r#"9000 kill {id} {{"for_ms":500}}"#)).join(";");
+    for restart in ["9000 repair a1", &kills] {
+        let overdue = r#"0 open A2; 1000 sluggish A2 {"delay_ms":100000}; 2000 close A2"#;
+        let (story, _) = play(json!({"seed": 1}), &line(3), &format!("{overdue}; {restart}; 20000 close T"));
+        assert_eq!(story.answers.last().unwrap(), "T close: switch_failed", "{story:?}");
+        assert!(story.has_said("A move of A2 is overdue") && !story.has_said("does not answer"), "{story:?}");
+    }
+}
+
+#[test]
+fn a_hold_that_is_only_presumed_hides_no_wait_for_an_approval() {
+    let grid = with(with_lateral(line(2), "x", "a1", 100), "T", "ends", json!(["a1", "x"]));
+    let events = "300 advise_only A1; 1000 hand_open X; 2000 open A1; 3000 open A2; 5000 close T; 8000 release A1; 10000 release A2";
+    let (story, _) = play(json!({"seed": 1}), &grid, events);
+    let stated = |sentence: &&String| sentence.contains("release X` ends the doubt");
+    let presumed = Vec::from_iter(story.sentences.iter().filter(stated));
+    assert!(presumed.last().is_none_or(|it| it.contains("advise only")), "{story:?}");
+}
+
+#[test]
+fn a_hold_is_still_named_after_a_close_between_two_dark_sections() {
+    let story = run(&line(5), "0 open A4; 1000 open A2; 9000 close A4");
+    assert_eq!(story.answers.last().unwrap(), "A4 close: done");
+    assert!(story.sentences.iter().all(|sentence| sentence.contains("is held open")), "{story:?}");
+}

@@ -1,0 +1,51 @@
+# A reason says only what has a witness
+
+## The problem
+
+Release 0.7.0 had 28 known false reasons, more than any other family. They were nearly all the obstacle that the controllers had really met. For 37 such reasons that named a remedy, the remedy was played, and it ended 27.
+In eight more another obstacle stood as well, one passed by itself, and one stayed. So what was false was the certainty, or a cause that had been guessed:
+
+- "X is held open" was said of a hold that the interlock only could not rule out.
+- "3 kW short" was a bound on losses, cold load that was assumed, or load that had been given up, told as a measurement.
+- A doubt blamed "a failed fault sensor or a gap", whatever had caused it, and a jam listed four causes with "or".
+- Any member whose report was lacking "does not answer", and a stalled census blamed member 0.
+- "Is about to reclose" foretold, and "still working on it" was said when nothing was.
+
+## The rule
+
+A sentence has two parts. The first is what was seen. The second, for a presumed reason, is what the controllers can't rule out and what would end that (`crates/core/src/messages/presumption.rs`).
+
+| reason | its witness |
+| --- | --- |
+| A silence | A link with no answer, at this switch or in a record. Otherwise the report is only "lacking". |
+| A hold | Word that the outage came from it. Otherwise it is presumed, and that word travels with it in the records. |
+| A shortfall | What the count took in. It is seen only if that was planned load alone. |
+| A doubt, or a jam | The switch's own word of which sensor, restart, mode or move. |
+| A dead time | The trip. |
+| `busy` | None, so it says that no cause is known. |
+| A tag that is handed on | The word of the switch that has it, which the client now fetches for `why` too. |
+
+The section's bar and its route's obstacle are both told. That replaced the ranking in `choose_answer`, and the caveats.
+
+**The checker stays strict.** It files a presumed reason that the trace doesn't bear out as broken, and marks it. Only the searches, which can play a run again, pardon one, and only if its remedy ends it (`crates/verify/src/remedy.rs`).
+Such reasons are rare enough that every one is played, and not a sample.
+
+## What was tried, and what failed
+
+**Seen before presumed** was the first order for the two causes, since it needs no ranking. Two tests failed, rightly: a line that a hold binds must be refused as held, so that the dispatcher thinks of the crew first.
+**The bar always first** failed one regression on 40 of 40 seeds. A silent controller is not what keeps a section dark if there is no path anyway. So one exception stays: a lack of word gives way to `no_path`.
+
+**Telling the second cause as soon as it was steady** raised a second alarm for the same section. Now clients always see it, the record has it if it was there at the first alarm, and it is told again only to take it back.
+
+**For a shortfall, "another reason follows" is too kind a test.** With no limits nothing is ever short, so any shortfall would pass. The replay instead requires the section to be live by the time of the refusal, which a jam or a hold would prevent.
+
+**A denial doesn't say what tipped it.** To carry that from each ledger would lengthen every denial. The sentence lists all that the domain shows to be counted, which can include something that made no difference. It is then weaker than it might be, and still true.
+On a grid with impedances every shortfall is therefore presumed.
+
+**`busy` was to need a job or an ask in flight.** A switch can't see the jobs of a whole island, and one sentence that claims nothing is true in both cases.
+
+**Silence is still corrected where it is worded**, in `reasons/silence.rs`, and not where it arises. Some twenty places make `Silent` from a member that was given up, and plans depend on them.
+
+## What it costs
+
+It restores no load, and moves no switch differently. Each notice has one byte more, and a record a few more while its switch is jammed or keeps room back. Shortfalls on grids with impedances have longer sentences.
