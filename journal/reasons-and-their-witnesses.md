@@ -33,7 +33,8 @@ Such reasons are rare enough that every one is played, and not a sample.
 ## What was tried, and what failed
 
 **Seen before presumed** was the first order for the two causes, since it needs no ranking. Two tests failed, rightly: a line that a hold binds must be refused as held, so that the dispatcher thinks of the crew first.
-**The bar always first** failed one regression on 40 of 40 seeds. A silent controller is not what keeps a section dark if there is no path anyway. So one exception stays: a lack of word gives way to `no_path`.
+**The bar always first** failed one regression on 40 of 40 seeds. A silent controller is not what keeps a section dark if there is no path anyway. It also added three false reasons in 500 runs of `stores`: a presumed hold came first while the source was off or a fault stood, so its remedy could not be carried out.
+So a little of the ranking stays. A lack of word gives way to `no_path`, and a presumed bar comes second to an obstacle that no order can lift.
 
 **Telling the second cause as soon as it was steady** raised a second alarm for the same section. Now clients always see it, the record has it if it was there at the first alarm, and it is told again only to take it back.
 

@@ -45,10 +45,19 @@ fn is_live_with_more_room(trial: &Trial, engine: Engine, presumed: &Presumed, to
     outcome.failure.is_none() && is_live(&roomy.grid, &outcome.records, &presumed.section, told_ms)
 }
 
+/// By any one of the orders that its remedy names. If that names none, the doubt must pass by itself.
 fn is_ended_by_remedy(trial: &Trial, engine: Engine, presumed: &Presumed, told_ms: f64) -> bool {
+    let remedy = presumed.detail.rsplit("can't rule out").next().unwrap_or_default();
+    let orders = Vec::from_iter(remedy.split('`').skip(1).step_by(2));
+    let orders = if orders.is_empty() { vec![""] } else { orders };
+    orders.into_iter().any(|order| is_ended_by(order, trial, engine, presumed, told_ms))
+}
+
+fn is_ended_by(order: &str, trial: &Trial, engine: Engine, presumed: &Presumed, told_ms: f64) -> bool {
     let (played_ms, grid) = (told_ms + REACTION_MS, &trial.grid);
     let mut scenario = up_to(&trial.scenario, told_ms, played_ms + PLAYS_ON_MS);
-    play_remedy(grid, &presumed.detail, played_ms, &mut scenario.events);
+    give(order, grid, played_ms, &mut scenario.events);
+    lift_relays_tag(&presumed.detail, grid, played_ms, &mut scenario.events);
     let outcome = Trial { grid: grid.clone(), scenario }.rehearse(engine);
     let is_about_it = |section: &usize| grid.sections()[*section].id == presumed.section;
     let last_word =
@@ -70,10 +79,8 @@ fn up_to(scenario: &Scenario, last_ms: f64, duration_ms: f64) -> Scenario {
     Scenario { events, duration_ms, ..*scenario }
 }
 
-/// Does what the reason's last sentence says. If that names no order, the doubt must pass by itself.
-fn play_remedy(grid: &Grid, detail: &str, at_ms: f64, events: &mut Vec<Event>) {
-    let order = detail.rsplit('`').nth(1).and_then(|order| order.split_once(' '));
-    let actions = match order {
+fn give(order: &str, grid: &Grid, at_ms: f64, events: &mut Vec<Event>) {
+    let actions = match order.split_once(' ') {
         Some(("release", id)) => {
             Vec::from_iter(grid.switch_index(id).map(|switch| Action::Release { switch }))
         }
@@ -87,6 +94,10 @@ fn play_remedy(grid: &Grid, detail: &str, at_ms: f64, events: &mut Vec<Event>) {
     let order =
         |action| Event { at_ms, on: None, after_ms: 0.0, action, for_ms: None, age_ms: 0.0, order: None };
     events.extend(actions.into_iter().map(order));
+}
+
+/// If the reason is such a tag, which is lifted at its panel and by no order.
+fn lift_relays_tag(detail: &str, grid: &Grid, at_ms: f64, events: &mut [Event]) {
     for event in events {
         let is_named = |switch: usize| {
             detail.starts_with(&format!("{} has a hot-line tag at its own", grid.switches()[switch].id))

@@ -37,7 +37,10 @@ impl Why {
             | Why::Blind(Doubt { section, .. }) => Presumption::of_fault(name(section)),
             Why::MayBeHeld(switch) => Presumption::new(
                 "that it darkened this line",
-                format!("Once its crew is clear, `release {}` ends the doubt.", name(switch)),
+                format!(
+                    "Once its crew is clear, `release {0}` ends the doubt, or else `close {0}`.",
+                    name(switch)
+                ),
             ),
             Why::AwaitsClose(switch) => Presumption::new(
                 "a crew on that line",

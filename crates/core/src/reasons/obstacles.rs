@@ -11,9 +11,9 @@ use larkspur_mesh::Time;
 /// A cause, with the ties that word of it has crossed.
 pub type Cause = (Why, u8);
 
-/// The cause that gives the reason, and any other. The bar comes first, unless it is only a lack of word and there is no
-/// path anyway.
-pub fn in_order(bar: Option<Origin>, obstacle: Option<Cause>) -> (Cause, Option<Cause>) {
+/// The cause that gives the reason, and any other. The bar comes first, unless it is only presumed and no order could
+/// mend the route anyway. `is_vouched` if the bar is a hold whose switch last fed this very section.
+pub fn in_order(bar: Option<Origin>, is_vouched: bool, obstacle: Option<Cause>) -> (Cause, Option<Cause>) {
     let obstacle = obstacle.filter(|&(why, _)| why != Why::Working);
     let Some(bar) = bar.filter(|bar| bar.is_traced() || bar.why() != Why::Working) else {
         return (obstacle.unwrap_or((Why::Working, 0)), None);
@@ -21,13 +21,13 @@ pub fn in_order(bar: Option<Origin>, obstacle: Option<Cause>) -> (Cause, Option<
     let own = (bar.told(), 0);
     // The search meets the section's own bar too.
     let obstacle = obstacle.filter(|&(why, _)| why != bar.why() && why != bar.told());
-    let no_path = obstacle.filter(|(why, _)| why.reason() == Reason::NoPath);
-    match (bar.why(), no_path) {
-        (Why::Working, _) => (own, None),
-        (Why::Silent(_) | Why::VoltageSensor(_), Some(no_path)) => (no_path, None),
-        // A crew has to patrol it all the same.
-        (doubt, Some(no_path)) if doubt.is_doubt() => (no_path, Some(own)),
-        _ => (own, obstacle),
+    let is_presumed = bar.why().is_doubt() || !(bar.is_traced() || is_vouched);
+    let Some(route @ (why, _)) = obstacle.filter(|_| bar.why() != Why::Working) else { return (own, None) };
+    match (bar.why(), why.reason()) {
+        // Whatever word is lacking, it could not bring the section back.
+        (Why::Silent(_) | Why::VoltageSensor(_), Reason::NoPath) => (route, None),
+        (_, Reason::NoPath | Reason::Unreachable) if is_presumed => (route, Some(own)),
+        _ => (own, Some(route)),
     }
 }
 

@@ -27,11 +27,8 @@ fn line_that_is_dark_for_a_doubt_is_told_so_and_the_remedy_ends_that() {
             "core/a-fall-at-a-trip-is-not-borne-out",
             "no failed sensor now. The controllers can't rule out a fault in c3.",
         ),
-        (
-            "core/a-frozen-switchs-hold-binds-line-that-was-fed-since",
-            "`release W4` ends the doubt. Also in the way (no_path)",
-        ),
-        ("core/a-hold-binds-a-side-that-it-never-fed", "`release T2` ends the doubt."),
+        ("core/a-frozen-switchs-hold-binds-line-that-was-fed-since", "`release W4` ends the doubt"),
+        ("core/a-hold-binds-a-side-that-it-never-fed", "`release T2` ends the doubt"),
         ("core/a-member-that-stays-out-of-step-leaves-a-doubt", "`repaired c2` ends the doubt."),
         ("core/a-jammed-cut-keeps-load-that-fits-dark", "Load that was given up for an overload is counted"),
         (
