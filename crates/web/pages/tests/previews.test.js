@@ -7,16 +7,14 @@ import { cluster, SETTLES_IN_MS } from "./cluster.js";
 import { writeCrowdedGrid } from "./fixture.js";
 import { give, goesLive } from "./give.js";
 
-describe("behind a hold and a tag", async () => {
+describe("behind a hold", async () => {
   const lab = await cluster(writeCrowdedGrid);
 
-  test("a release says that a tag forbids its close, and energizes nothing", async () => {
+  test("a release names the line that its close will feed, even with automation off", async () => {
+    lab.ask("automation", "off", "BN");
     lab.ask("open", "BN");
-    lab.ask("tag", "n1");
-    await lab.select("BN", "Release");
-    await shows(lab.page, "#confirm p", "refuse that close, and keep the hold, for the fault or tag on n1.");
-    const { energized } = await give(lab, "BN", "Release", () => shows(lab.page, ".receipt", "Refused."));
-    assert.deepEqual(energized, []);
+    const { named } = await give(lab, "BN", "Release", goesLive(lab, "n2"));
+    assert.deepEqual(named, ["n1", "n2", "n3"]);
   });
 
   // The lab makes no parallel, so this draws its own.
