@@ -6,3 +6,5 @@
 Its word can't pass the frozen B1. So B2, with no word from above, names b3 as a suspect, and that can't reach the breaker either. No fault is there.
 
 **Not fixed.** The breaker would have to wait for every controller below it after each passing current, which leaves a proved line dark. Or B2 would have to name no suspect while the one above it is silent, which hides real faults.
+
+**Since fixed.** [The breaker now waits](../../what-locates-a-fault.md), and the proved line stays dark meanwhile.

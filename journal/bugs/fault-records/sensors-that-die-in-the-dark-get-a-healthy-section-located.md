@@ -13,4 +13,4 @@ After a restart it reports nothing while a member's tally tells of a spell that 
 
 **Cost.** Both sections wait for a repair report.
 
-**Left.** Random variations of the case gave 48 wrong verdicts in 150 before, and 2 in 400 after. Both need a restart as well: see [the open bug](../../../known-issues/core/a-restart-hides-a-shot-from-a-switch-with-no-sensors/about.txt).
+**Left.** Random variations of the case gave 48 wrong verdicts in 150 before, and 2 in 400 after. Both need a restart as well. [The rule for verdicts](../../what-locates-a-fault.md) has since made such a section only a suspect.

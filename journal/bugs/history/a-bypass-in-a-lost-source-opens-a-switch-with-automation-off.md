@@ -9,7 +9,7 @@ With automation off, `motive_to_open` isolates a faulted section even where it k
 
 **Fix.** A section that is accused only by a lost record is no fault for that rule, like one given up for a jam or a failed sensor. It is still isolated after a trip, or with automation on.
 
-**Not of this kind.** In [a breaker opens for a lost source as automation goes off](../swarm/a-breaker-opens-for-a-lost-source-as-automation-goes-off.md) the current is real. That stays open.
+**Not of this kind.** In [a breaker opens for a lost source as automation goes off](../swarm/a-breaker-opens-for-a-lost-source-as-automation-goes-off.md) the current is real. [The rule for verdicts](../../what-locates-a-fault.md) has since ended both.
 
 **Test.** The regression of this name, which failed in 19 of 20 seeds.
 

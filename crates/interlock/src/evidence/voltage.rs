@@ -56,6 +56,8 @@ struct StandIn {
     current_of: Option<u32>,
     /// The count at which the sensor reported its own failure, if that was in the dark and no count was lost.
     reported_at: Option<u32>,
+    /// The members' epoch when the record was last dated.
+    epoch: Option<u64>,
 }
 
 /// What can date a current on a side with no sensor.
@@ -66,6 +68,7 @@ struct Watched {
     is_closed: bool,
     /// A member has told of the present outage, and its own driver has had time to tell of the current that began it.
     is_outage_told: bool,
+    epoch: Option<u64>,
 }
 
 impl StandIn {
@@ -73,11 +76,17 @@ impl StandIn {
     fn date(
         &mut self,
         raw: FaultRecord,
-        Watched { is_watched, is_closed, is_outage_told }: Watched,
+        Watched { is_watched, is_closed, is_outage_told, epoch }: Watched,
     ) -> FaultRecord {
         let before = std::mem::replace(&mut self.record, raw);
         let is_news = before.seen != raw.seen;
         let outage = self.changes.wrapping_add(self.live.into());
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            // A restart lines the counts up afresh, so no member will now tell of the live spell that this one awaited.
+            for dated in [&mut self.record_of, &mut self.current_of] {
+                *dated = dated.map(|it| if it == outage.wrapping_add(2) { outage } else { it });
+            }
+        }
         let has_picked_up = raw.missed_into.is_some() && raw.missed_into != before.missed_into;
         self.current_of = match (raw.flowing, before.flowing) {
             _ if is_watched || (self.live && raw.flowing) => Some(outage),
@@ -233,7 +242,8 @@ impl Voltages {
             let is_outage_told = (members.len() == 1
                 || members.others().any(|(_, it)| !members.is_out_of_date(it)))
                 && (!raw.is_late || sections[side].have_flags_shown());
-            let watched = Watched { is_watched, is_closed: self.closed, is_outage_told };
+            let watched =
+                Watched { is_watched, is_closed: self.closed, is_outage_told, epoch: members.epoch() };
             reading.sides[side] = self.sides[side].show(raw.sides[side], watched);
             // A tag on a source would stop every other feeder from reclosing or closing.
             reading.sides[side].panel_tag &= sections[side].bus.is_none();
@@ -381,8 +391,16 @@ impl Voltages {
             let record_of = (!has_lost_count).then_some(changes.wrapping_add(live.into()));
             let reported_at = (sensed.voltage_failed && !live && !has_lost_count).then_some(changes);
             let record = FaultRecord { flowing: false, ..sensed.record };
-            sensor.stand_in =
-                Some(StandIn { live, changes, memo, record, record_of, current_of: record_of, reported_at });
+            sensor.stand_in = Some(StandIn {
+                live,
+                changes,
+                memo,
+                record,
+                record_of,
+                current_of: record_of,
+                reported_at,
+                epoch: section.members.epoch(),
+            });
             let is_copied = has_lost_count && !is_first && sensed.record.seen.is_some();
             if let Some(copy) = self.sides[side.other()].stand_in.as_mut().filter(|_| is_copied) {
                 // It has been reading this sensor, so it has lost its place too.

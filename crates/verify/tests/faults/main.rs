@@ -6,6 +6,7 @@ mod play;
 
 mod blind;
 mod dates;
+mod evidence;
 mod partings;
 mod repairs;
 mod restarts;

@@ -68,6 +68,19 @@ impl Story {
         since_trip.filter(|&it| it == (Position::Closed, Cause::Command)).count()
     }
 
+    /// When that switch was told to move.
+    pub fn commands(&self, id: &str) -> Vec<f64> {
+        let is_its = |record: &&Record| matches!(record.ev, Ev::Command { switch, .. } if self.grid.switches()[switch].id == id);
+        self.records.iter().filter(is_its).map(|record| record.t).collect()
+    }
+
+    pub fn was_suspected(&self, id: &str) -> bool {
+        let sentence = format!("suspected in {id}.");
+        self.records
+            .iter()
+            .any(|it| matches!(&it.ev, Ev::Refused(refusal) if refusal.detail.contains(&sentence)))
+    }
+
     /// The sections that were confirmed as faulted.
     pub fn located(&self) -> Vec<&str> {
         let located = self.records.iter().filter_map(|record| match record.ev {

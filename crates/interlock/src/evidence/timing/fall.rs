@@ -23,6 +23,7 @@ pub enum Fall {
 }
 
 impl Fall {
+    /// A watch counts only if there is load to show a reclose, which renews the island whether or not any sensor sees it.
     pub fn follow(self, at: &Scene, side: Side, is_on_watch: bool) -> Fall {
         let (section, now) = (&at.sections[side], at.clock.now);
         let is_cut_off = section.has_free_key() || (at.feeds == Some(side) && is_on_watch);
@@ -33,7 +34,11 @@ impl Fall {
             Fall::Awaited { since, giver } => (since, giver),
             Fall::NotBegun | Fall::Certain => return self,
         };
-        let is_vouched_for = giver.is_some_and(|giver| section.members[giver].status.spell.has_fallen);
+        // A switch that has turned round joins this section to the one whose key it was handed.
+        let is_joined_to_fallen =
+            at.feeds == Some(side.other()) && at.sections[side.other()].custody.fall == Fall::Certain;
+        let is_vouched_for =
+            is_joined_to_fallen || giver.is_some_and(|giver| section.members[giver].status.spell.has_fallen);
         match is_vouched_for || at.clock.waited(since, LONGEST_ISLAND) {
             true => Fall::Certain,
             false => Fall::Awaited { since, giver },

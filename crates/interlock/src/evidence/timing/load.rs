@@ -3,6 +3,7 @@
 use super::scene::Scene;
 use super::waits::SHOT_SHOWS_FOR;
 use crate::switch::Stance;
+use larkspur_grid::Side;
 use larkspur_switchgear::{Age, Time};
 use std::time::Duration;
 
@@ -49,4 +50,36 @@ impl LoadSince {
             false => current,
         }
     }
+}
+
+/// With dead voltage sensors, only current shows that a line which reads dark still has its supply.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct LastLoad {
+    /// The count of spells of load, and whether any current was flowing.
+    seen: Option<(u32, bool)>,
+    ended_at: Option<Time>,
+}
+
+impl LastLoad {
+    pub fn follow(&mut self, at: &Scene) {
+        let flows = at.reading.has_load() || Side::BOTH.into_iter().any(|side| has_unseen_shot(at, side));
+        let now = (at.reading.load_spells, flows);
+        let has_ended = self.seen.replace(now).is_some_and(|before| before != now) && !flows;
+        if has_ended && at.sections.iter().all(|section| !section.live) {
+            self.ended_at = Some(at.clock.now);
+        }
+    }
+
+    pub fn is_older_than(self, at: &Scene, wait: Duration) -> bool {
+        !self.seen.is_some_and(|(_, flows)| flows)
+            && self.ended_at.is_none_or(|then| at.clock.waited(then, wait))
+    }
+}
+
+/// A member reads the section as dark while fault current flows, so protection is about to trip.
+pub fn has_unseen_shot(at: &Scene, side: Side) -> bool {
+    let others = at.answering(side).map(|member| &member.status);
+    let mut records =
+        others.chain([at.sections[side].members.own()]).filter_map(|status| status.stake.record);
+    records.any(|record| record.flowing)
 }

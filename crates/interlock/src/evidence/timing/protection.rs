@@ -2,7 +2,7 @@
 
 use super::waits::{RECLOSE_MARGIN, ms};
 use larkspur_grid::walk::{across, normal_feeders};
-use larkspur_grid::{Edge, Kind, Side, Slice};
+use larkspur_grid::{Domain, Edge, Kind, Position, Side, Slice};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -35,15 +35,30 @@ impl Protection {
     }
 }
 
-/// [`Protection::longest_ms`] for the section on that side, in the normal layout.
-pub fn normal_longest(slice: &Slice, side: Side) -> Duration {
-    let feeders = normal_feeders(&slice.domain);
-    let (mut cell, mut longest_ms) = (usize::from(slice.edge().ends[side]), 0);
-    while let Some(feeder) = feeders[cell] {
-        let switch = &slice.domain.edges[usize::from(feeder)];
-        (cell, longest_ms) = (across(switch, cell), in_series(longest_ms, switch));
+/// [`Protection::longest_ms`] for the section on that side, whether it is fed normally or through any one tie.
+pub fn longest_by_any_way(slice: &Slice, side: Side) -> Duration {
+    let domain = &slice.domain;
+    let home = way_to_source(domain, slice.edge().ends[side].into());
+    let mut ways = vec![home.clone()];
+    for (tie, edge) in domain.edges.iter().enumerate().filter(|(_, edge)| edge.normal == Position::Open) {
+        let [a, b] = edge.ends.map(|cell| way_to_source(domain, cell.into()));
+        for (near, far) in [(&a, &b), (&b, &a)].into_iter().filter(|(near, _)| near.last() == home.last()) {
+            let to_tie = home.iter().chain(near).filter(|it| !(home.contains(it) && near.contains(it)));
+            ways.push(to_tie.chain(far).copied().chain([tie]).collect());
+        }
     }
-    ms(longest_ms.into())
+    let longest_ms = |way: &Vec<usize>| way.iter().fold(0, |sum, &edge| in_series(sum, &domain.edges[edge]));
+    ms(ways.iter().map(longest_ms).max().unwrap_or(0).into())
+}
+
+/// The switches that feed this cell in the normal layout, nearest first.
+fn way_to_source(domain: &Domain, mut cell: usize) -> Vec<usize> {
+    let (feeders, mut way) = (normal_feeders(domain), Vec::new());
+    while let Some(feeder) = feeders[cell].map(usize::from) {
+        cell = across(&domain.edges[feeder], cell);
+        way.push(feeder);
+    }
+    way
 }
 
 /// One device can trip just before the one below it recloses, so their dead times add up. Each counts once, since a device

@@ -1,0 +1,168 @@
+//! Only whole, watched evidence locates a fault. Anything less is a suspect, and either blocks closes until it is taken back.
+
+use crate::play::grid;
+use crate::story::{Gear, story};
+use larkspur_check::Promise;
+use larkspur_core::Healer;
+use larkspur_grid::Position::{Closed, Open};
+use larkspur_lab::engine_approving_all;
+use larkspur_verify::{Gravity, Outcome, Trial};
+use serde_json::Value;
+use std::path::Path;
+
+const SEEDS: std::ops::Range<u64> = 0..5;
+const FOUR: &str = "a1 100; a2 100; a3 100; a4 100";
+
+fn line(breaker: &str) -> Value {
+    grid("N", FOUR, &format!("BA N a1 5000 {breaker}; A1 a1 a2; A2 a2 a3; A3 a3 a4"))
+}
+
+/// Plays each story in that folder on five network seeds.
+fn outcomes(folder: &str) -> Vec<(String, Outcome)> {
+    let stories = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/faults/stories").join(folder);
+    let mut outcomes = Vec::new();
+    for dir in stories.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        let mut trial = Trial::read(&dir.join(Trial::GRID_FILE), &dir.join(Trial::SCENARIO_FILE)).unwrap();
+        for _ in SEEDS {
+            let name = format!("{} --seed {}", dir.display(), trial.scenario.seed);
+            outcomes.push((name, trial.run(engine_approving_all::<Healer>())));
+            trial.scenario.seed += 1;
+        }
+    }
+    assert!(!outcomes.is_empty());
+    outcomes
+}
+
+/// Failed sensors leave a suspect in most of these, which misses a deadline.
+#[test]
+fn no_story_of_failed_sensors_breaks_an_always_promise() {
+    let broken = outcomes("always").into_iter().filter_map(|(name, outcome)| {
+        outcome.failure.filter(|it| it.flaw.gravity() == Gravity::Always).map(|it| format!("{name}: {it}"))
+    });
+    assert_eq!(broken.collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn a_lasting_fault_that_no_reclose_has_tried_misses_only_locate() {
+    for (name, outcome) in outcomes("untried") {
+        let is_broken = |&promise: &Promise| outcome.report.verdict(promise).broken > 0;
+        assert!(Promise::ALL.into_iter().filter(is_broken).all(|it| it == Promise::Locate), "{name}");
+    }
+}
+
+#[test]
+fn a_reclose_with_no_supply_leaves_only_a_suspect_whether_or_not_the_fault_has_gone() {
+    for (trips, seed) in ["", "trips=1"].into_iter().flat_map(|it| SEEDS.map(move |seed| (it, seed))) {
+        let script = format!("1000 fault section=a3 {trips}; 1200 source_off source=N for_ms=6000");
+        let story = story(&line("reclose_ms=[500]"), Gear::Direct, seed, &script, 12_000);
+        assert!(story.located().is_empty() && story.was_suspected("a3"), "{script}, seed {seed}");
+        assert_eq!((story.moves("A2", Open).len(), story.moves("A2", Closed).len()), (1, 0));
+    }
+}
+
+#[test]
+fn a_freeze_does_not_end_the_wait_for_a_dead_reclosers_shot() {
+    let grid = grid("N", FOUR, "BA N a1 5000; A1 a1 a2; A2 a2 a3; R a3 a4 kind=recloser reclose_ms=[2000]");
+    let script =
+        "100 kill switch=R; 500 fault section=a4; 900 pause switch=A2 for_ms=2500; 1800 open switch=BA;
+                  4500 close switch=BA";
+    for seed in SEEDS {
+        assert_eq!(story(&grid, Gear::Direct, seed, script, 15_000).moves("R", Open).len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn with_automation_off_a_lost_record_opens_nothing() {
+    let switches = "BA N a1 5000; A1 a1 a2; A2 a2 a3 kind=recloser reclose_ms=[500]; A3 a3 a4; T a2 b1; T2 a4 a1; BB S b1 5000";
+    let grid = grid("N; S", &format!("{FOUR}; b1 100"), switches);
+    let script = "300 automation_off switch=BA; 2000 source_off source=N; 4775 kill switch=T;
+                  8847 bypass switch=T made_safe=true";
+    for seed in SEEDS {
+        assert!(story(&grid, Gear::Direct, seed, script, 15_000).commands("A2").is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_restart_does_not_confirm_a_suspect() {
+    let sections = format!("{FOUR} der_kw=300");
+    let grid = grid("N", &sections, "BA N a1 5000; A1 a1 a2 kind=recloser; A2 a2 a3; A3 a3 a4");
+    let script = "0 solar section=a4 kw=300 island_ms=1000; 3000 fault section=a3;
+                  3080 dead_voltage_sensor switch=A1 section=a2 known=false; 9000 kill switch=A1 for_ms=300";
+    for seed in SEEDS {
+        assert!(!story(&grid, Gear::Logged, seed, script, 15_000).located().contains(&"a2"), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_breaker_that_has_disproved_a_current_awaits_those_who_may_still_suspect_it() {
+    let script = "900 pause switch=A1 for_ms=5000; 1000 fault section=a3; 1005 repair section=a3;
+                  1085 source_off source=N for_ms=1500";
+    for seed in SEEDS {
+        let story = story(&line(""), Gear::Direct, seed, script, 15_000);
+        let closes = story.moves("BA", Closed);
+        assert!(
+            story.was_suspected("a3") && closes.len() == 1 && closes[0] > 5900.0,
+            "seed {seed}: {closes:?}"
+        );
+    }
+}
+
+#[test]
+fn a_switch_that_restarts_on_a_backup_waits_for_that_backups_dead_times() {
+    let switches = "BA N a1 5000; A1 a1 a2; A2 a2 a3; A3 a3 a4; T a4 b2; BB S b1 5000 reclose_ms=[2000];
+                    B1 b1 b2 kind=recloser reclose_ms=[2000]";
+    let grid = grid("N; S", &format!("{FOUR}; b1 100; b2 100"), switches);
+    let script = "1000 fault section=a1; 8000 fault section=a3 trips=1; 8200 kill switch=A3 for_ms=100;
+                  8200 kill switch=A2 for_ms=100; 8200 kill switch=T for_ms=100; 9900 fault section=b1 trips=1";
+    for seed in SEEDS {
+        let story = story(&grid, Gear::Direct, seed, script, 20_000);
+        assert_eq!((story.commands("A3"), story.located()), (vec![], vec!["a1"]), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_dip_that_is_counted_as_a_shot_moves_nothing_and_names_no_other_section() {
+    for (dip_ms, gap_ms, trips) in [(490, 10, 1), (500, 10, 2), (500, 60, 1), (490, 60, 2)] {
+        let script = format!(
+            "100 kill switch=BA; 2000 source_off source=N for_ms={dip_ms}; {} fault section=a3 trips={trips}",
+            2000 + dip_ms + gap_ms
+        );
+        let story = story(&line("reclose_ms=[500,2000]"), Gear::Direct, 1, &script, 12_000);
+        assert!(story.commands("A2").is_empty() && story.commands("A3").is_empty(), "{script}");
+        assert_eq!(story.located(), [""; 0], "{script}");
+    }
+}
+
+#[test]
+fn dead_voltage_sensors_and_a_freeze_through_the_shot_locate_no_healthy_section() {
+    let sensors = [("A1", "a1"), ("A1", "a2"), ("A2", "a2"), ("A2", "a3")];
+    for dead in [&sensors[..2], &sensors[2..], &sensors[..]] {
+        for (dies_ms, frozen, for_ms) in
+            [(100, "A1", 400), (1950, "A1", 1500), (100, "A2", 1500), (1950, "A2", 400)]
+        {
+            let die = |(switch, section): &(&str, &str)| {
+                format!("{dies_ms} dead_voltage_sensor switch={switch} section={section} known=false; ")
+            };
+            let deaths = String::from_iter(dead.iter().map(die));
+            let script = format!("{deaths}1900 pause switch={frozen} for_ms={for_ms}; 2000 fault section=a3");
+            let story = story(&line(""), Gear::Direct, 1, &script, 9000);
+            assert!(
+                story.located() == ["a3"] || (story.located().is_empty() && story.was_suspected("a3")),
+                "{script}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_restart_as_the_voltage_returns_does_not_call_a_lost_record_cleared() {
+    for at_ms in (9600..10_200).step_by(50) {
+        let script = format!(
+            "1400 kill switch=BA for_ms=3000; 1400 new_store switch=BA; 3600 source_off source=N for_ms=6000;
+             {at_ms} kill switch=BA for_ms=20"
+        );
+        // A `cleared` with no repair would break Right verdicts.
+        let story = story(&grid("N", "a1 100", "BA N a1 5000"), Gear::Logged, 0, &script, 13_000);
+        assert_eq!(story.located(), [""; 0], "{script}");
+    }
+}
