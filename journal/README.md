@@ -15,6 +15,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The layout of the code](layout.md)
 - [Safe defaults](safe-defaults.md)
 - [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
+- [What locates a fault](what-locates-a-fault.md)
 - [A reason says only what has a witness](reasons-and-their-witnesses.md)
 - [Every changed section is tagged](every-changed-section-is-tagged.md)
 - [A store is proved current, or it counts as lost](proving-a-store.md)
