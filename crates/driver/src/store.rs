@@ -196,6 +196,23 @@ mod tests {
     }
 
     #[test]
+    fn the_store_of_release_0_7_0_opens_whole_with_its_words_as_a_dossier() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join(FILE), include_str!("../tests/latches-0.7.0.json")).unwrap();
+        let mut deposits = [0; 16];
+        deposits[..2].copy_from_slice(&[53061125597453, 33623041]);
+        for _before_and_after_a_save in 0..2 {
+            let store = Store::open(folder.path(), "N1").unwrap();
+            let (latches, reading) = (store.latches(), store.latches().reading(&store.latches()));
+            assert_eq!((reading.hold.unwrap().cause, latches.watermark), (HoldCause::Order, 1179932));
+            assert_eq!(reading.sides.map(|side| side.hot_line), [true, false]);
+            assert_eq!(store.dossier(), Dossier::of_former_words(15609828158900060161, deposits));
+            assert!(store.bookmark().is_some());
+            store.save_again().unwrap();
+        }
+    }
+
+    #[test]
     fn latches_of_format_1_open_whole() {
         let latches = open_and_save(WRITTEN_BY_0_4_0);
         let reading = latches.reading(&latches);

@@ -3,8 +3,8 @@
 use larkspur_grid::{Grid, Holder, Key, NeighbourIx, Position, Side, Slice};
 use larkspur_keeper::{Found, Guards, Keeper, Notes, Warden, relatches_at_start};
 use larkspur_mesh::{
-    Action, Asked, Automation, Boot, Command, Contacts, Controller, Dossier, Effect, Event, Incarnation,
-    Inputs, Order, OrderId, Outage, Pace, Protocol, Reading, Refusal, Secret, SideReading, Time,
+    Action, Asked, Automation, Boot, Command, Contacts, Controller, Dossier, Effect, Event, Hold, HoldCause,
+    Incarnation, Inputs, Order, OrderId, Outage, Pace, Protocol, Reading, Refusal, Secret, SideReading, Time,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -370,4 +370,67 @@ fn a_section_that_gains_line_as_its_tie_is_bypassed_counts_as_cold() {
         commands.any(|command| command == Command::Remember(Side::B, COLD))
     };
     assert_eq!([is_cold(&[].into()), is_cold(&[("a".into(), 2)].into())], [false, true]);
+}
+
+#[test]
+fn new_latches_hold_a_switch_that_they_find_open_beside_a_dark_line() {
+    let slice = Grid::from_json(GRID).unwrap().slices().swap_remove(1);
+    let holds = |automation, is_live| {
+        let reading = Reading { automation, ..Reading::resting(Contacts::At(Position::Open), is_live) };
+        let store = (reading, 0, Dossier::default());
+        let relatches = relatches_at_start::<Tagger>(&slice, found_in(&store, None));
+        relatches.iter().any(|it| it.commands == [Command::HoldNewStore])
+    };
+    assert!(
+        holds(Automation::Unset, false) && !holds(Automation::Unset, true) && !holds(Automation::On, false)
+    );
+}
+
+fn found_in((reading, watermark, dossier): &Store, noted: Option<Guards>) -> Found<'_> {
+    let tagged_at = const { &BTreeMap::new() };
+    let (watermark, first_tags) = (*watermark, &[]);
+    Found { reading, watermark, dossier, noted, first_tags, tagged_at, adopted_at: tagged_at, joined_at: 0 }
+}
+
+/// Release 0.7.0 wrote the note and the words, on a bench where Ana and Bo had tagged n2 at N1, which was held open.
+#[test]
+fn the_holders_lines_and_deposits_of_release_0_7_0_are_taken_up_whole() {
+    let grid = Grid::from_json(include_str!("../../../examples/two-feeders.grid.json")).unwrap();
+    let start = |id: &str, store: &Store, noted| {
+        let slice = Arc::new(grid.slices().swap_remove(grid.switch_index(id).unwrap()));
+        assert!(relatches_at_start::<Tagger>(&slice, found_in(store, noted)).is_empty(), "{id}");
+        let boot = Boot { era: 0, incarnation: Incarnation(1), watermark: store.1, logged: None };
+        let mut controller = Controller::<Keeper<Tagger>>::start(slice, &[Secret([0; 32]); 2], boot, Time(0));
+        Warden::start(&mut controller, found_in(store, noted));
+        controller
+    };
+    let words = |lines, slots: &[u64]| {
+        Dossier::of_former_words(lines, std::array::from_fn(|at| *slots.get(at).unwrap_or(&0)))
+    };
+    let free = Reading::resting(Contacts::At(Position::Open), true);
+    let mut tagged = Reading { hold: Some(Hold { cause: HoldCause::Order, number: 1 }), ..free };
+    tagged.sides[Side::B].hot_line = true;
+    let noted = postcard::from_bytes(include_bytes!("note-0.7.0.bin")).ok();
+    let holders = |watermark| {
+        let n1 = start(
+            "N1",
+            &(tagged, watermark, words(15609828158900060161, &[53061125597453, 33623041])),
+            noted,
+        );
+        let holders = &n1.protocol().holders[Side::B];
+        let names = holders.cards().iter().map(|card| card.writing.name.map(|name| name.as_str().to_owned()));
+        (Vec::from_iter(names), holders.unconfirmed().len(), holders.has_been_in_force())
+    };
+    let [ana, bo] = ["Ana", "Bo"].map(|name| Some(name.to_owned()));
+    assert_eq!(holders(1179932), (vec![ana.clone(), bo.clone()], 0, true));
+    assert_eq!(holders(2_000_000), (vec![ana, bo, None], 2, false), "that note would have missed a holder");
+
+    let tie = start(
+        "T",
+        &(free, 65812, words(5840465037187170309, &[197994795539145, 67179553, 90830868626789, 302062603])),
+        None,
+    );
+    let n1s = tie.protocol().kept::<2>().into_iter().flatten().find(|kept| kept.owner == Key::of("N1"));
+    let latched = n1s.unwrap().deposit.latched;
+    assert!(latched.mechanism.is_held() && latched.tags[Side::B].unwrap().section == Key::of("n2"));
 }

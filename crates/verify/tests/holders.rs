@@ -46,17 +46,19 @@ fn is_tagged_after_lifts(trouble: &str, holders: &[&str]) -> bool {
 }
 
 #[test]
-fn the_holders_outlast_a_restart_and_a_lost_store() {
-    for store in [None, Some("old"), Some("new")] {
-        let trouble = restart(4000, "kept", store);
-        assert!(is_tagged_after_lifts(&trouble, &[ANA, ANA, UNNAMED, UNKNOWN]), "{store:?}");
-        assert!(!is_tagged_after_lifts(&trouble, &[BO, ANA]), "{store:?}");
+fn the_holders_outlast_a_restart_and_a_lost_disk() {
+    for disk in ["kept", "old", "empty"] {
+        let trouble = restart(4000, disk, None);
+        assert!(is_tagged_after_lifts(&trouble, &[ANA, ANA, UNNAMED, UNKNOWN]), "{disk}");
+        assert!(!is_tagged_after_lifts(&trouble, &[BO, ANA]), "{disk}");
     }
 }
 
 #[test]
 fn a_tag_whose_holders_are_lost_yields_to_no_crew() {
-    for (disk, store) in [("empty", None), ("old", None), ("old", Some("old")), ("empty", Some("new"))] {
+    for (disk, store) in
+        [("kept", Some("old")), ("kept", Some("new")), ("old", Some("old")), ("empty", Some("new"))]
+    {
         let trouble = restart(4000, disk, store);
         assert!(is_tagged_after_lifts(&trouble, &[ANA, BO, UNNAMED]), "{disk} {store:?}");
         assert!(!is_tagged_after_lifts(&trouble, &[ANA, BO, UNKNOWN]), "{disk} {store:?}");

@@ -565,8 +565,7 @@ fn what_this_life_has_lifted_stays_lifted_when_a_neighbour_with_an_older_deposit
             r#"{{"at_ms": 2000, "do": "cut", "between": ["{switch}", "{neighbour}"], "for_ms": 13000}}"#
         );
         let restarts = [kill([3000, 3100], switch, "kept"), kill([6000, 6100], switch, "empty")].join(",");
-        let whose = if it.latch == "tag" { r#", "unknown_holders": true"# } else { "" };
-        let events = [it.set(0), cut, restarts, event(10_000, switch, &format!("{}{whose}", it.lift))];
+        let events = [it.set(0), cut, restarts, it.lift(10_000)];
         assert!(it.stands_after(&events[..3]), "{}", it.latch);
         assert!(!it.stands_after(&events), "{}", it.latch);
     }

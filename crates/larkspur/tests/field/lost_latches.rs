@@ -373,7 +373,7 @@ fn page(rack: &Rack, id: &str) -> fs::File {
 const DOSSIER_AT: u64 = 36 * 8;
 const DOSSIER_SPAN: usize = 16_384 - DOSSIER_AT as usize;
 
-fn lose_dossier(rack: &Rack, id: &str) {
+pub fn lose_dossier(rack: &Rack, id: &str) {
     page(rack, id).write_all_at(&[0; DOSSIER_SPAN], DOSSIER_AT).unwrap();
 }
 

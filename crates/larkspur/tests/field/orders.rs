@@ -37,8 +37,7 @@ fn a_hot_line_tag_survives_a_restart_with_an_empty_disk() {
     rack.start_all();
     assert_eq!(rack.ask("why n2")["tagged_at"][0], "T");
     assert_eq!([rack.order("close N1"), rack.order("close T")], ["refused held_open"; 2]);
-    assert_eq!(rack.order("untag n2"), "refused held_open");
-    assert_eq!([rack.order("untag n2 --unknown-holders"), rack.order("release N1")], ["done"; 2]);
+    assert_eq!([rack.order("untag n2"), rack.order("release N1")], ["done"; 2]);
     eventually(|| rack.ask("why n2")["state"] == "live");
 }
 

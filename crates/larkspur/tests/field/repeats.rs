@@ -25,8 +25,7 @@ fn an_open_and_a_tag_that_a_full_disk_could_not_log_do_not_act_again_after_a_res
     // It is done only once T has heard all that N1 had to say by then.
     assert_eq!(rack.order("tag n2 --at N1 --id 2"), "done");
     restart_with_room(&mut rack, "N1");
-    // The full disk could not note its holder either.
-    assert_eq!([rack.order("untag n2 --unknown-holders"), rack.order("close N1")], ["done"; 2]);
+    assert_eq!([rack.order("untag n2"), rack.order("close N1")], ["done"; 2]);
 
     for _ in 0..2 {
         assert_eq!([rack.order("open N1 --id 1"), rack.order("tag n2 --at N1 --id 2")], ["interrupted"; 2]);
