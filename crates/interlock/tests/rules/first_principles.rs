@@ -128,14 +128,15 @@ fn in_the_dark(file: GridFile) -> Bench {
 }
 
 #[test]
-fn a_join_in_the_dark_that_would_overload_a_switch_is_never_energized() {
+fn no_join_that_would_overload_a_switch_is_granted_below_a_close() {
     for (rating_kw, fits) in [(200.0, true), (150.0, false)] {
         let mut file = line();
         file.switches[A2].rating_kw = Some(rating_kw);
         let mut bench = in_the_dark(file);
-        let has_joined = bench.book(T, B, Terms::InTheDark) && bench.closes(T, B, Operator);
-        bench.ask(T, Request::Unbook);
-        assert_eq!(has_joined && bench.books_and_closes(BA, B, Operator), fits);
+        // The breaker has room for the join, and is already closing.
+        bench.ask(BA, Request::Book(B, Need::of_watts(900_000), Terms::Whole));
+        assert!(bench.closes(BA, B, Operator));
+        assert_eq!(bench.book(T, B, Terms::InTheDark), fits);
     }
 }
 
