@@ -2,7 +2,6 @@
 
 mod condition;
 mod groups;
-mod kept_covers;
 mod lost_blocks;
 mod monitor;
 mod passing;
@@ -13,6 +12,7 @@ mod rings;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod unlocated;
 mod upkeep;
 
 pub use condition::{Condition, Event, Kind, Load, Subject, Turn};

@@ -1,7 +1,7 @@
 use super::*;
-use crate::{Status, watch};
-use larkspur_grid::{Card, Holder};
-use larkspur_mesh::{Automation, Contacts, Tag};
+use crate::{NeighbourStatus, Status, watch};
+use larkspur_grid::{Card, Holder, Side};
+use larkspur_mesh::{Automation, Cause, Contacts, Flag, Incarnation, Interruption, LinkHealth, Tag};
 
 const BN: usize = 0;
 const N1: usize = 1;
@@ -49,6 +49,11 @@ impl Scene {
 
     fn status(&mut self, switch: usize) -> &mut Status {
         self.statuses[switch].as_mut().unwrap()
+    }
+
+    fn hang_tag(&mut self, switch: usize, side: usize) {
+        let side = &mut self.status(switch).sides[side];
+        (side.tag, side.holders) = (Some(Tag::InForce), vec![Card::blank(Holder::Unnamed)]);
     }
 
     /// Each as "raised dark n1".
@@ -100,7 +105,7 @@ fn an_outage_whose_controllers_fall_silent_is_unknown_and_is_not_told_as_over() 
 #[test]
 fn a_tag_does_not_end_when_the_controller_that_has_it_falls_silent() {
     let mut scene = Scene::normal();
-    scene.status(N1).sides[1].tag = Some(Tag::InForce);
+    scene.hang_tag(N1, 1);
     assert_eq!(scene.turns(), ["raised Tagged n2", "raised NotReady BN"]);
     scene.statuses[N1] = None;
     assert_eq!(scene.turns(), ["unknown Tagged n2", "raised Silent N1", "changed NotReady BN"]);
@@ -109,7 +114,7 @@ fn a_tag_does_not_end_when_the_controller_that_has_it_falls_silent() {
 #[test]
 fn a_tag_does_not_end_when_its_computer_is_replaced_beside_a_silent_controller() {
     let mut scene = Scene::normal();
-    scene.status(N1).sides[1].tag = Some(Tag::InForce);
+    scene.hang_tag(N1, 1);
     scene.turns();
     scene.statuses[T] = None;
     (scene.status(N1).sides[1].tag, scene.status(N1).life) = (None, larkspur_mesh::Incarnation(2));
@@ -122,8 +127,8 @@ fn a_tag_does_not_end_when_its_computer_is_replaced_beside_a_silent_controller()
 fn a_lifted_tag_ends_beside_a_silent_controller_unless_that_had_one_too() {
     for (other, turn) in [(None, "ended Tagged n2"), (Some(Tag::InForce), "unknown Tagged n2")] {
         let mut scene = Scene::normal();
-        scene.status(N1).sides[1].tag = Some(Tag::InForce);
-        scene.status(T).sides[0].tag = other;
+        scene.hang_tag(N1, 1);
+        other.into_iter().for_each(|_| scene.hang_tag(T, 0));
         assert_eq!(scene.turns(), ["raised Tagged n2", "raised NotReady BN"]);
         scene.statuses[T] = None;
         scene.turns();
@@ -167,7 +172,9 @@ fn a_tag_is_shown_at_a_controller_that_a_bypass_has_not_reached() {
 fn a_cover_that_no_panel_has_is_told_as_the_tag_of_unknown_holders_that_keeps_it() {
     let kept = "n2 is tagged by the unknown holders of n1, whose tag is handed on at N1.";
     let relays = "n2 is tagged by a relay further up, whose own tag is handed on at N1.";
-    for (panel_above, told) in [(Some(false), kept), (Some(true), relays), (None, relays)] {
+    let unheard =
+        "n2 is tagged by a switch further up that has not been found, whose tag is handed on at N1.";
+    for (panel_above, told) in [(Some(false), kept), (Some(true), relays), (None, unheard)] {
         let mut scene = Scene::normal();
         scene.status(N1).sides.iter_mut().for_each(|side| side.tag = Some(Tag::InForce));
         scene.status(N1).sides[0].holders = vec![Card::blank(Holder::Unknown)];
@@ -180,6 +187,8 @@ fn a_cover_that_no_panel_has_is_told_as_the_tag_of_unknown_holders_that_keeps_it
         assert!(survey.tags().to_string().contains(told), "{}", survey.tags());
         let shown = survey.conditions(Subject::Section(1));
         assert!(shown.iter().any(|it| it.detail.contains(&told["n2 ".len()..])), "{shown:?}");
+        let why = crate::inquiry::SectionReport::new("n2", &|id| survey.testimony(id)).unwrap();
+        assert!(why.to_string().contains(&told["n2 ".len()..]), "{why}");
     }
 }
 
@@ -368,4 +377,66 @@ fn a_switch_whose_position_is_unknown_is_listed_so_and_a_watch_leaves_out_a_brie
     assert!(scene.turns_of(" T").is_empty());
     scene.time = Some(Time(1_000_000));
     assert_eq!(scene.turns_of(" T"), ["raised Unknown T"]);
+}
+
+impl Scene {
+    fn details(&self, kind: Kind) -> Vec<(&str, &str)> {
+        self.picture.all().filter(|it| it.kind == kind).map(|it| (&*it.id, &*it.detail)).collect()
+    }
+
+    /// BN has opened for this cause, and all beyond it is dark.
+    fn with_breaker_open(cause: Cause) -> Self {
+        let mut scene = Scene::normal();
+        scene.set(BN, Position::Open, [true, false]);
+        scene.set(N1, Position::Closed, [false; 2]);
+        scene.set(T, Position::Open, [false, true]);
+        let (fed, counts) = (Some(Side::B), [0, 1]);
+        scene.status(BN).reading.interruption =
+            Some(Interruption { cause, fed, counts, after_fault: true, repeated: false });
+        scene
+    }
+}
+
+#[test]
+fn a_trip_beside_a_silent_controller_names_each_section_that_may_have_the_fault() {
+    for (cause, silent, flag_at_n1, wanted) in [
+        (Cause::Protection, N1, None, &["n1", "n2"][..]),
+        (Cause::Command, N1, None, &[]),
+        (Cause::Protection, BN, None, &["n1"]),
+        (Cause::Protection, T, Some(Flag::OutOf), &["n2"]),
+        (Cause::Protection, T, None, &[]),
+    ] {
+        let mut scene = Scene::with_breaker_open(cause);
+        scene.status(N1).reading.sides[Side::A].flag = flag_at_n1;
+        scene.statuses[silent] = None;
+        scene.turns();
+        let found = scene.details(Kind::PossibleFault);
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.0)), wanted, "{cause:?} {silent}");
+    }
+}
+
+#[test]
+fn a_possible_fault_ends_once_a_fault_is_located() {
+    let mut scene = Scene::with_breaker_open(Cause::Protection);
+    let back = scene.statuses[N1].take();
+    scene.turns();
+    scene.statuses[N1] = back;
+    scene.status(N1).sides[Side::A].faulted = true;
+    scene.turns();
+    assert_eq!(scene.details(Kind::PossibleFault), []);
+}
+
+#[test]
+fn a_controller_that_a_neighbour_still_hears_is_not_told_as_dead() {
+    let mut scene = Scene::normal();
+    scene.statuses[N1] = None;
+    for (silent, said) in
+        [(false, "may be running: BN still heard it"), (true, "does not answer. Its position")]
+    {
+        let health =
+            LinkHealth { incarnation: Some(Incarnation(1)), silent, quiet_for: None, other_revision: false };
+        scene.status(BN).neighbours = vec![NeighbourStatus { id: "N1".into(), health }];
+        scene.turns();
+        assert!(scene.details(Kind::Silent)[0].1.contains(said));
+    }
 }
