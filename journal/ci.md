@@ -60,3 +60,14 @@ The starved runs did find real faults. An order that had been refused as too old
 - A starved controller dates a handle's hold late, and refuses a `close` because the hold "may be newer".
 - Behind a slow disk, an `open` is answered before an earlier `release` is refused.
 - A close that times out can give a shortfall that has passed. That came once, in a run with cores to spare. Its likely cause has since been [taken out](orders.md).
+
+## After 0.7.0
+
+- **The quick checks come first,** and a line says whether they passed. They don't stop the run, since one whole run should show every failure.
+- **Each mutant runs only its named test.** Six were caught by the regressions, and played all 760 of them. They now name one folder. Fourteen were caught only by random walks: thirteen now have a direct test, and one a regression.
+  One had been "caught" by a test that pinned its failing seeds, and two by a line of a table in a test's output. The patched copy is now written only where it differs, so it isn't built again.
+- **`growth` once counted 201 controllers of 200,** from a listing of `/proc`. The launcher now writes each process id down. It runs beside the other checks again, on five cores: it gained 1.4 KiB of the 4 allowed on four cores of a machine whose load was 70.
+- **The DNP3 soak failed once under load.** It passed three times on one core of its own. At a low priority on a busy core, drivers lost their relays, which Python plays, and then presumed holds that left line dark.
+  With no mishap drawn, that fails the soak. That is the likely cause, though the run that failed was not kept, and ours drew mishaps. Its four sites had exactly the two cores that they need, and now have three.
+- **The false `low_voltage` on case533 is still untraced.** Forty network seeds of that storm in the simulator give no false answer, and two are late. So it needs the timing of real processes. Its trace is now kept, and it still fails `storms`.
+- **Three scripts of known issues showed their bug only on chosen seeds.** After a change of timing, one would have searched for 25 minutes and then failed the run. They now say that they can't tell.
