@@ -376,22 +376,21 @@ fn the_giver_of_an_earlier_order_is_not_named_for_a_move_with_the_same_id() {
     let (mut pair, ana) = (Pair::new(), "ana".parse().unwrap());
     pair.switchboard.sign(ana);
     pair.call(OPEN);
-    assert_eq!(pair.desk.giver(pair.now, OrderId(1), Position::Open), ana);
+    assert_eq!(pair.desk.giver(OrderId(1), Position::Open), ana);
     pair.serve(1);
-    assert_eq!(pair.desk.giver(pair.now, OrderId(1), Position::Open), Default::default());
+    assert_eq!(pair.desk.giver(OrderId(1), Position::Open), Default::default());
 }
 
 #[test]
-fn neither_a_waiting_close_nor_an_old_approval_gives_its_name_to_an_opening_with_the_same_id() {
+fn neither_a_waiting_close_nor_an_approval_gives_its_name_to_an_opening_with_the_same_id() {
     let (mut pair, ana) = (Pair::new(), "ana".parse().unwrap());
     pair.switchboard.sign(ana);
     pair.call(Request::Order(OrderId(1), Order::Close));
     pair.call(Request::Order(OrderId(2), Order::Approve));
+    pair.call(Request::Order(OrderId(3), Order::Release));
     pair.serve(2);
-    let is_named =
-        |id, to, later_s| pair.desk.giver(pair.now + Duration::from_secs(later_s), OrderId(id), to) == ana;
-    assert_eq!([Position::Closed, Position::Open].map(|to| is_named(1, to, 0)), [true, false]);
-    assert_eq!([59, 120].map(|later_s| is_named(2, Position::Open, later_s)), [true, false]);
+    let is_named = |id| [Position::Closed, Position::Open].map(|to| pair.desk.giver(OrderId(id), to) == ana);
+    assert_eq!([1, 2, 3].map(is_named), [[true, false], [false, false], [true, false]]);
 }
 
 #[test]
