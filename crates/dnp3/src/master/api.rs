@@ -100,6 +100,9 @@ pub enum Gap {
     /// This outstation has sent events without asking for a confirm, so it won't repeat those that were lost.
     #[error("an answer was lost, and the outstation doesn't wait for its events to be confirmed")]
     AnswerLost,
+    /// They are left out, as they would be after a lost confirm.
+    #[error("a point's changes came again with the same stamp, and may be new ones")]
+    MayBeRepeats,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

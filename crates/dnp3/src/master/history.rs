@@ -1,11 +1,15 @@
 //! Turns responses into one unbroken history: each event once, and a gap wherever some may be missing.
 
 use super::clock::ClockWatch;
-use super::repeats::Repeats;
+use super::repeats::{Repeats, Sifted};
 use super::response::Response;
 use super::{Gap, Report, StampBounds};
 use crate::{Iin, Measurement, ParseError, PointId, Stamp, Time};
 use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// No relay is taken to restart in less.
+const RESTART_TAKES: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Continuity {
@@ -24,6 +28,7 @@ pub struct History {
     untold: Vec<Gap>,
     /// The restart bit is set, and has been told since the last break in the answers.
     has_told_restart: bool,
+    last_answer_at: Time,
     /// The outstation has sent events without asking for a confirm.
     drops_events_when_sent: bool,
 }
@@ -45,6 +50,7 @@ impl History {
             clock: ClockWatch::new(stamps),
             untold: Vec::new(),
             has_told_restart: false,
+            last_answer_at: Time(0),
             drops_events_when_sent: false,
         }
     }
@@ -88,6 +94,8 @@ impl History {
 
     pub fn take_in(&mut self, now: Time, response: &mut Response, poll: Option<Poll>) -> Report {
         let Response { head, iin, flaw, .. } = *response;
+        // A bit that was set already can't show another restart, and a serial line has no connection for one to end.
+        self.has_told_restart &= now - std::mem::replace(&mut self.last_answer_at, now) < RESTART_TAKES;
         self.note_indications(iin);
         if let Some(flaw) = flaw.filter(|&flaw| flaw != ParseError::SecureAuthentication) {
             self.note(Gap::Unreadable(flaw));
@@ -101,7 +109,10 @@ impl History {
         }
         let ended = poll.filter(|_| head.is_final && is_sound);
         let emptied_at = ended.filter(|_| !iin.has(Iin::EVENTS_WAITING)).map(|poll| poll.asked_at);
-        let events = self.repeats.sift(sent, emptied_at.is_some());
+        let Sifted { new: events, is_in_doubt } = self.repeats.sift(sent, emptied_at.is_some());
+        if is_in_doubt {
+            self.note(Gap::MayBeRepeats);
+        }
         for event in &events {
             if self.clock.shows_step(now, event) {
                 self.note(Gap::ClockStep);

@@ -2,7 +2,8 @@
 //!
 //! A repeat has the point, value, flags and stamp of an event that may still be unconfirmed. Two changes can share a
 //! stamp, so that is not enough. But one point's events keep their order: once one is new, so are those after it. And
-//! if one is sent again, so are all that followed it.
+//! if one is sent again, so are all that followed it. That leaves one doubt: a point that goes there and back within
+//! one stamp may have done so twice.
 
 use crate::{Measurement, PointId, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,14 @@ const REMEMBERED: usize = 1024;
 pub struct Repeats {
     /// Oldest first.
     maybe_unconfirmed: Vec<Measurement>,
+    /// No event has been new since the last doubt. Events that are never confirmed must not raise one at every poll.
+    has_doubted: bool,
+}
+
+pub struct Sifted {
+    pub new: Vec<Measurement>,
+    /// Some that were left out as repeats may have been new.
+    pub is_in_doubt: bool,
 }
 
 type Likeness = (PointId, Stamp, u64, u8);
@@ -30,7 +39,7 @@ impl Repeats {
     }
 
     /// Gives the new ones among a fragment's events. `is_all` says that the outstation holds no others.
-    pub fn sift(&mut self, events: &[Measurement], is_all: bool) -> Vec<Measurement> {
+    pub fn sift(&mut self, events: &[Measurement], is_all: bool) -> Sifted {
         let mut expected = self.expected_among(events);
         let (mut moved_on, mut last_alike) = (BTreeSet::new(), BTreeMap::new());
         let mut is_alike = |event: &Measurement| {
@@ -58,13 +67,23 @@ impl Repeats {
         let is_new = |&(event, is_alike): &(&Measurement, bool)| {
             !(is_alike && last_alike.contains_key(&event.point()))
         };
-        let new = Vec::from_iter(events.iter().zip(alike).filter(is_new).map(|(&event, _)| event));
+        let (new, repeats): (Vec<_>, Vec<_>) = events.iter().zip(alike).partition(is_new);
+        let new = Vec::from_iter(new.into_iter().map(|(&event, _)| event));
+        let mut points = BTreeSet::new();
+        let mut firsts = repeats.into_iter().filter(|(event, _)| points.insert(event.point()));
+        let is_in_doubt = !self.has_doubted && firsts.any(|(event, _)| self.could_follow_the_last(event));
+        self.has_doubted = (self.has_doubted || is_in_doubt) && new.is_empty();
         if is_all {
             // Forgetting matters: a clock that stands still gives every event the same stamp.
             self.maybe_unconfirmed.clear();
         }
         self.remember(if is_all { events } else { &new });
-        new
+        Sifted { new, is_in_doubt }
+    }
+
+    fn could_follow_the_last(&self, event: &Measurement) -> bool {
+        let last = self.maybe_unconfirmed.iter().rfind(|known| known.point() == event.point());
+        last.is_some_and(|last| last.stamp == event.stamp && !last.reads_as(event))
     }
 
     /// Counts the remembered events that are not older than all of these. Mostly there are none.

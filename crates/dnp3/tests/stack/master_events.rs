@@ -306,3 +306,26 @@ fn events_that_are_left_unconfirmed_hold_up_no_poll_and_are_told_once() {
     master.station.saved(master.now, receipt);
     master.sends(&["c3 00"]);
 }
+
+#[test]
+fn a_bounce_that_comes_again_with_the_same_stamp_is_a_gap_and_a_pulse_with_two_stamps_is_a_repeat() {
+    for (end_ms, gaps) in [(5, vec![Gap::MayBeRepeats]), (6, vec![])] {
+        let (mut master, pulse) = (Scripted::started(), event(0, true, 5) + &event(0, false, end_ms));
+        poll(&mut master, &pulse);
+        let again = poll(&mut master, &pulse);
+        assert_eq!((again.events, again.gaps), (vec![], gaps));
+        assert!(poll(&mut master, &pulse).whole_until.is_some(), "events that stay queued keep no gap open");
+    }
+}
+
+#[test]
+fn a_read_only_master_that_pauses_for_as_long_as_a_restart_takes_the_bit_for_a_new_one() {
+    for (pause_ms, gaps) in [(500, vec![]), (2500, vec![Gap::Restart])] {
+        let mut master =
+            Scripted::connected(Master::new(Config { read_only: true, ..Config::new(addresses()) }, &[]));
+        master.serve("8000");
+        assert!(master.serve("8000").reports[0].ends_integrity);
+        master.wait_ms(pause_ms);
+        assert_eq!(master.serve("8000").reports[0].gaps, gaps);
+    }
+}

@@ -4,6 +4,7 @@ import asyncio
 import struct
 import time
 from collections.abc import Callable, Sequence
+from datetime import datetime
 from typing import Any
 
 from cases import healed
@@ -159,6 +160,23 @@ async def an_open_over_a_slow_serial_line_is_not_taken_for_a_persons(site: Site)
     await relay.serve()
     await site.start()
     await heals_with_no_gap(site)
+
+
+@dnp3_case
+async def a_trip_over_a_slow_serial_line_is_timed_truly_or_not_at_all(site: Site) -> None:
+    await site.install()
+    site.relay("BN", Dnp3Relay).baud = 9600
+    await site.relays["BN"].serve()
+    await site.start()
+    struck = time.time()
+    site.circuit.fault("n1")
+    await site.answers("switch BN", "position", "open")
+    events = (await site.ask("events"))["events"]
+    trip = next(it for it in events if it["switch"] == "BN" and it["event"] == "tripped")
+    late_s = datetime.fromisoformat(trip["at"]).timestamp() - struck
+    print(f"the trip is stamped {late_s:.3f} s after the fault, and timed is {trip['timed']}")
+    # A trip takes up to 140 ms, and a timed move is stamped within 250 ms of it.
+    assert not trip["timed"] or late_s < 0.4 + trip["error_ms"] / 1000, trip
 
 
 @dnp3_case
