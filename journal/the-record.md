@@ -76,3 +76,17 @@ Each outage is played on the grid that had been provisioned when it began. A byp
 
 A period that begins before the logs was first to be a gap at every controller. But the audits excuse a missing event wherever a gap is named, so that would have weakened them, and the default of 24 hours would have failed on every new fleet.
 It is a cause of its own, for `report` alone, and the default period now begins with the logs.
+
+## The controllers' logs
+
+- **A close that only the count of trips shows** is put down to protection only if the controller watched that count rise. After a start or a freeze the relay may have locked out and been closed by a person, so the cause is `not_recorded`.
+  This replaces the rule that went by how the old log ended. A true reclose in such a time loses its cause too.
+- **An approval names no move.** A cut that another controller asks for carries only an order's id, so it can't be told from the approval's own. Giving each cut its controller would change the wire.
+  `events` still has the approver, under the same id. A `release` that closes its switch had been logged with no name, and now has its giver's.
+- **DNP3's repeats.** The plan was to count events in place of comparing stamps, but DNP3 gives an event no number. One case is in doubt: a point goes there and back within one stamp, and the same comes again.
+  That is a lost confirm or a second bounce. It is now a gap. Taking it as new would invent a pickup.
+- **A read-only master** can't clear the restart bit. A pause of 2 s between answers, which is the least that a restart takes, now counts as a restart, as a timeout did already.
+- **A controller's own open that is seen too late** still sets a hold, since a person may have finished it. The console and `status` had stated that it was opened elsewhere, and now say that nothing proves what opened it.
+
+Two pairs of moves are still not logged: a reclose that an `open` undoes with no supply, and a close of a dead switch that a handle undoes at once. No trip is counted and no voltage changes, so the reading shows neither.
+The driver would have to keep a count of the openings that the relay has counted, as it does of trips, and `Shots` would go by that.

@@ -122,7 +122,7 @@ const condition = (state, letter, tone, name) => ({
 export const BADGES = [
   condition("held", "H", "warn", "Held open"),
   condition("handle", "↓", "warn", "Handle down"),
-  condition("opened_elsewhere", "E", "warn", "Opened elsewhere"),
+  condition("opened_elsewhere", "E", "warn", "Maybe opened elsewhere"),
   condition("reclosing", "R", "warn", "Reclosing"),
   condition("local", "L", "warn", "Local mode"),
   condition("manual", "A", "warn", "Automation off"),

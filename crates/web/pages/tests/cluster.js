@@ -39,7 +39,7 @@ export function desk(page) {
     await shows(page, "#confirm p", effect);
     await press(page, "Operate");
     await shows(page, ".receipt:first-child", `${id}: ${label}.`);
-    await shows(page, ".receipt:first-child", outcome);
+    await shows(page, ".receipt:first-child .said", outcome);
   }
   return { quiet, select, operate };
 }

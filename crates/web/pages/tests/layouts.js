@@ -28,7 +28,10 @@ function draw(pick, { switches, sections }, hasFault) {
       labels.map((label) => [id, label]),
     );
   }
-  return { faulted, protections, lifts: [...lifts.flat(), ...(faulted ? [[faulted, "Report the repair"]] : [])] };
+  const repair = faulted ? [[faulted, "Report the repair"]] : [];
+  // A release that met a tag was refused, and held line comes back only by an order.
+  const closes = protections.flatMap(([kind, id]) => (kind === "open" ? [[id, "Close"]] : []));
+  return { faulted, protections, lifts: [...lifts.flat(), ...repair, ...closes] };
 }
 
 const writeUtility = (path) => larkspur("generate", "utility", "--controllers", "100", "--out", path) && path;

@@ -99,7 +99,7 @@ test("a pulled handle, another scheme's trip and local mode are each named", asy
   await operate("N2", "Raise the handle and release", "the crew is clear");
   await isNormal();
   strike({ do: "trip", switch: "N2" });
-  await shows(page, "#off-normal .row", /^N2.*held openopened elsewhere$/);
+  await shows(page, "#off-normal .row", /^N2.*held openmaybe opened elsewhere$/);
   await operate("N2", "Close");
   strike({ do: "local", switch: "N2", for_ms: SPELL_MS });
   await shows(page, "#off-normal .row", /^N2.*local mode$/);

@@ -37,7 +37,7 @@ await isNormal();
 async function operateThrough(meddle, outcome) {
   onPost = meddle;
   await press(page, "Operate");
-  await shows(page, ".receipt:first-child", outcome);
+  await shows(page, ".receipt:first-child .said", outcome);
   onPost = directly;
   await quiet();
 }
