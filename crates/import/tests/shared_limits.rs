@@ -151,6 +151,20 @@ fn a_source_takes_no_more_than_leaves_its_other_feeders_above_the_floor_and_with
 }
 
 #[test]
+fn load_with_a_worse_power_factor_can_not_take_the_place_of_a_soft_busbar_s_own() {
+    let parts = format!(
+        "{}; Edit Load.n kw=4000 kvar=3000; switch B bus a; load a 2000; {}; switch BR bus r; line l r far 900; \
+         Edit Line.l length=8; load far 1000",
+        transformer("t", "bus", 10_000, 10),
+        tied_at("a")
+    );
+    let imported = substation(&parts);
+    // With its own 2,000 kW switched off, as much from the north would take 0.016 p.u. from the busbar. It has 0.011 to give.
+    let tie = imported.switch("Ta");
+    assert!(tie.one_way && tie.ends == ["n", "a"], "{tie:?}");
+}
+
+#[test]
 fn a_tie_is_rated_for_the_capacitors_and_cables_that_can_come_with_its_load() {
     let tie_kw = |more: &str| {
         let parts = format!("{NORTH}; switch B sub a; line l a b 100; {}; {more}", tied_at("b"));

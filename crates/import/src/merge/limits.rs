@@ -299,7 +299,10 @@ impl Finder<'_> {
             let limit = |kva| self.limit(kva, [buses[0]; 2], flow, station).within(kw);
             let share = station.map_or(1.0, |it| self.winding_share(it, kva));
             let rated = Limit { worst_kw: limit(kva * share).worst_kw, ..limit(kva) };
-            rated.within(spare_kw.map(|spare_kw| flow.re + spare_kw))
+            let mut limit = rated.within(spare_kw.map(|spare_kw| flow.re + spare_kw));
+            let replaced_kw = station.and_then(|station| self.rooms[station].replaced_kw);
+            limit.lower_to(Limit { worst_kw: replaced_kw.unwrap_or(f64::INFINITY), ..Limit::NONE });
+            limit
         };
         let parts = self.share(&users, &buses, other.unwrap_or_default(), limit);
         sources.into_iter().zip(parts).for_each(|(source, part)| self.limits.sources[source].lower_to(part));
