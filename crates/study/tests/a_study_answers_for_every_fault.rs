@@ -1,5 +1,8 @@
+use larkspur_core::Healer;
 use larkspur_generate::{UtilitySpec, small_grid, utility};
 use larkspur_grid::{Grid, Reason};
+use larkspur_lab::Fleet;
+use larkspur_scenario::{Action, Cause, Ev, Event, Record, Scenario};
 use larkspur_study::planning::{Concern, Load, Options, Outcome, study};
 
 const GRID: &str = r#"{
@@ -115,4 +118,28 @@ fn fault_rates_weigh_the_weak_spots() {
     // A fault on the first leaves the spur's 70 customers and 50 kW dark, and one on s1 a single customer.
     assert_eq!(first_spot(1.0), "=1+1 0.100 7.0 28 20");
     assert_eq!(first_spot(8.0), "s1 8.000 8.0");
+}
+
+/// Some of these move load that has just come back, to let other load in.
+#[test]
+fn it_lists_every_move_that_a_trace_shows() {
+    for grid in (0..40).map(small_grid) {
+        let options = Options { whole_grid: true, ..Options::default() };
+        for outcome in study(&grid, &options).unwrap().outcomes {
+            let fault = Event::at(0.0, Action::fault(grid.section_index(&outcome.section).unwrap()));
+            let (seed, network) = (options.seed, options.network);
+            let scenario = Scenario { seed, network, events: vec![fault], ..Scenario::quiet(7000.0) };
+            let mut records: Vec<Record> = Vec::new();
+            Fleet::new(&grid).run::<Healer>(&scenario, &mut records).unwrap();
+            let is_commanded =
+                |record: &&Record| matches!(record.ev, Ev::Position { cause: Cause::Command, .. });
+            let listed = outcome.opened.len() + outcome.closed.len();
+            assert_eq!(
+                listed,
+                records.iter().filter(is_commanded).count(),
+                "{}: {outcome:?}",
+                grid.file().name
+            );
+        }
+    }
 }

@@ -178,7 +178,7 @@ def fault_every_section(model: Model, pool: ProcessPoolExecutor) -> tuple[str, l
 
 
 def main() -> int:
-    studies = ["| model | faults | kW restored | best possible | share | bounds |"]
+    studies = ["| model | faults | kW restored | the grid file allows | share | bounds |"]
     exact = ["| case | restorations | losses, worst error | voltage, worst error |"]
     merged = ["| model | losses | lowest | restorations | losses | lowest | true lowest | blind | fullest line |"]
     failures = []

@@ -10,10 +10,11 @@ pub use outcome::{Load, Outcome};
 pub use warnings::{Concern, Warning};
 
 use crate::{Error, progress, trial};
+use larkspur_check::Move;
 use larkspur_core::Healer;
 use larkspur_grid::Grid;
 use larkspur_lab::{Fleet, Started};
-use larkspur_scenario::{Action, Event, Network, Scenario};
+use larkspur_scenario::{Action, Ev, Event, Network, Record, Scenario};
 use rayon::prelude::*;
 
 /// The last deadline is a refusal's, 6 s after the trip.
@@ -123,10 +124,21 @@ fn fault(
     let run = |duration_ms: f64| -> Result<(Outcome, Option<f64>), Error> {
         let scenario =
             Scenario { duration_ms, events: vec![Event::at(0.0, Action::fault(section))], ..*quiet };
-        let report =
-            trial::judge_with(simulated.grid, &scenario, |_| {}, |observer| started.run(&scenario, observer));
+        let mut moves = Vec::new();
+        let note_move = |record: &Record| {
+            if let Ev::Position { switch, to, cause } = record.ev {
+                let switch = simulated.grid.switches()[switch].id.clone();
+                moves.push(Move { t_ms: record.t, switch, to, cause });
+            }
+        };
+        let report = trial::judge_with(simulated.grid, &scenario, note_move, |observer| {
+            started.run(&scenario, observer)
+        });
         let mut report = report.map_err(|cause| Error::Sim { run: format!("the fault on {id:?}"), cause })?;
-        let sections = &mut report.faults.first_mut().expect("the scenario has one fault").sections;
+        let story = report.faults.first_mut().expect("the scenario has one fault");
+        // The checker gives a fault only the moves beside line that is still dark. With one fault, every move is its own.
+        story.moves = moves;
+        let sections = &mut story.sections;
         let by_ms = sections.iter().filter_map(|it| it.back_ms).reduce(f64::max).map(|ms| ms + step_ms);
         let real_ms = by_ms.and_then(|by_ms| warming::longest_ms(grid, feeder, by_ms));
         let warming_ms = real_ms.map(|ms| ms.min(simulated.warming_ms));

@@ -22,12 +22,19 @@ impl Study {
             "{} faults, one at a time. After {whole} of them, every healthy section is live.",
             self.outcomes.len()
         )?;
-        write!(f, "Summed over the faults, {restored:.0} kW come back, of a best possible {best:.0} kW")?;
+        write!(
+            f,
+            "Summed over the faults, {restored:.0} kW come back, of the {best:.0} kW that this grid file allows"
+        )?;
         let share = percent((best > 0.0).then(|| restored / best));
         match self.outcomes.iter().filter(|outcome| !outcome.best_is_exact).count() {
             0 => writeln!(f, " ({share}).")?,
-            bounded => writeln!(f, " ({share}; the best is only an upper bound for {bounded} faults).")?,
+            bounded => writeln!(f, " ({share}; that is only an upper bound for {bounded} faults).")?,
         }
+        writeln!(
+            f,
+            "The file's ratings and voltages err on the safe side, so the real network may allow more."
+        )?;
         let times = Samples(self.outcomes.iter().filter_map(|outcome| outcome.restored_ms).collect());
         let [p50, p99, max] = [times.p50(), times.p99(), times.max()].map(seconds);
         writeln!(f, "Time until the last of it is back: median {p50}, p99 {p99}, longest {max}.")
