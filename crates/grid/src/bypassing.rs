@@ -1,6 +1,6 @@
 //! When an operator may bypass a dead controller, or put it back. `ask` and the scenario's events both decide here.
 
-use crate::{End, Grid, InputError, Kind, Neighbour, Position, Side, Slice, Switch};
+use crate::{End, Grid, InputError, Kind, Neighbour, Position, Section, Side, Slice, Switch};
 
 /// What the operator has found out about a switch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -111,6 +111,24 @@ impl Grid {
             };
             slices[switch].retired = bypassed.map(retired).collect();
         }
+    }
+
+    /// An error if some merged section keeps its floor only by a capacitor's credit. A close could leave its far part below that.
+    /// Such a grid still opens, since a fleet may be running on it.
+    pub fn check_capacitors(&self) -> Result<(), InputError> {
+        let needs_credit = |(part, section): (usize, &Section)| {
+            Some((section.id.clone(), self.built()?.need_of_credit(part)?))
+        };
+        let Some((id, error)) = self.file().sections.iter().enumerate().find_map(needs_credit) else {
+            return Ok(());
+        };
+        Err(InputError::new(
+            format!("section {id:?}"),
+            format!(
+                "a manual switch joins it to a capacitor that may be cut off, and without that: {error}. Give the switch a \
+                 controller, or lower min_voltage_pu"
+            ),
+        ))
     }
 
     /// This grid with these switches made manual, or given back to their controllers.

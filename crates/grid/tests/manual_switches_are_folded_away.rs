@@ -144,6 +144,13 @@ fn a_grid_that_needs_a_capacitors_credit_opens_and_no_other_section_gets_any() {
 }
 
 #[test]
+fn such_a_grid_is_not_fit_to_provision_and_the_error_names_the_section() {
+    let error = with_capacitors(true).check_capacitors().unwrap_err().to_string();
+    assert!(error.contains(r#"section "weak1""#) && error.contains("its floor is 0.9"), "{error}");
+    with_capacitors(true).with_manual(&["Mweak"], false).unwrap().check_capacitors().unwrap();
+}
+
+#[test]
 fn only_the_bypass_that_would_need_a_capacitors_credit_is_refused() {
     let refusal = with_capacitors(false).with_manual(&["Mweak"], true).unwrap_err();
     assert!(refusal.to_string().contains("its floor is 0.9"), "{refusal}");
