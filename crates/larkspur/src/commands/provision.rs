@@ -42,6 +42,7 @@ fn guess() -> impl TypedValueParser<Value = Guess> {
 
 pub fn run(args: Args) -> miette::Result<ExitCode> {
     let grid = Grid::load(&args.grid).into_diagnostic()?;
+    grid.check_capacitors().map_err(|error| error.in_file(&args.grid)).into_diagnostic()?;
     let addresses = read_addresses(&args.addresses, &grid).into_diagnostic()?;
     refuse_guesses(&grid, &args.grid, &args.out, &args.accept).into_diagnostic()?;
     let fleet = Fleet::make_and_lock(&args.out).into_diagnostic()?;
