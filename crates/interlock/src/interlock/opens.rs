@@ -59,8 +59,11 @@ impl Interlock {
         // However overdue an open is, it may land at any moment.
         let may_part = matches!(self.stance(), Stance::Opening | Stance::Moving)
             || reading.overdue == Some(Position::Open);
+        // It would open without waiting, so word of a repair must reach it before any close is made on that word.
+        let may_isolate = self.stance() == Stance::Closed
+            && self.sections.iter().any(|section| is_freshly_faulted(section) && section.may_be_isolated());
         let is_wanted = self.partings.sides[side].is_asked
-            || (may_part && self.is_exposed(side))
+            || ((may_part || may_isolate) && self.is_exposed(side))
             || self.passes_on_from(side.other());
         let (stops, section) = (self.crossing_closes(side), &self.sections[side]);
         // The close that brought the voltage may have brought a current too, which a slow or failed sensor doesn't show.

@@ -76,3 +76,32 @@ fn a_switch_with_no_sensors_does_not_open_as_the_breaker_above_it_closes() {
         assert_eq!(story(&grid, Gear::Direct, seed, script, 11_000).moves("L", Open).len(), 1, "seed {seed}");
     }
 }
+
+/// A1 tries again every 500 ms, and its jam ends about as BA is told of the repair. a2 has faulted in the dark.
+#[test]
+fn a_close_on_word_of_a_repair_waits_until_the_isolating_switch_has_heard_it() {
+    let grid = grid("N", "a1 100; a2 100", "BA N a1 4000 operate_ms=400; A1 a1 a2 operate_ms=400");
+    Vec::from_iter((3050..3130).step_by(4)).par_iter().for_each(|ms| {
+        let script = format!(
+            "0 jam switch=A1 for_ms=3000; 1000 fault section=a1; 1200 fault section=a2; {ms} repair section=a1; {ms} close switch=BA"
+        );
+        for seed in 1..4 {
+            assert!(!story(&grid, Gear::Direct, seed, &script, 8000).moves("BA", Closed).is_empty(), "{script}");
+        }
+    });
+}
+
+/// The handle binds a2, so A2, which has turned to feed it, opens. a2 has faulted in the dark.
+#[test]
+fn a_switch_that_opens_for_a_late_handle_does_not_meet_the_tie_s_close() {
+    for (a2_ms, tie_ms) in [(60, 400), (400, 400), (400, 1000)] {
+        let switches = format!(
+            "BA N a1 4000; A1 a1 a2; A2 a2 a3 operate_ms={a2_ms}; T a3 b1 operate_ms={tie_ms}; BB S b1 4000"
+        );
+        let grid = grid("N; S", "a1 100; a2 100; a3 100; b1 100", &switches);
+        for_each_ms(1450..2700, |gear, ms| {
+            let script = format!("1000 fault section=a1; 1200 fault section=a2; {ms} hand_open switch=A1");
+            assert_eq!(story(&grid, gear, 1, &script, 8000).moves("A2", Open).len(), 1, "{script}");
+        });
+    }
+}
