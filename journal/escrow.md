@@ -1,5 +1,7 @@
 # Escrow at the fork
 
+Escrow has been [deleted](lateness-and-silence.md#escrow-is-deleted). The last commit that has it is 71599177.
+
 ## The problem
 
 Each ask went to the breaker and back: 5 to 28 hops on average, by the tie's depth. Every controller on that way had to be up.

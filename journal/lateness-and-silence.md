@@ -26,3 +26,76 @@ The minute is forgotten in a restart. A restart is an event, so that is no hunti
 **Wrong guess.** We first counted 45 breaks of Capacity in those 4,000 runs. All but a few were the checker's: the contract judges a sluggish close at its command, and the checker judged
 standing flows when it landed. Nothing can call such a close back. The checker now follows the contract.
 It also took relief for another cause of darkness only where the tie itself opened, and not a cut beyond it.
+
+## Escrow is deleted
+
+[Escrow](escrow.md) let the switch above a feeder's ties grant room with no word from the trunk, and it had twice overloaded a breaker in tests. The last commit that has it is 71599177.
+We ran `larkspur bench quick --rows faults,whole,gusts,dead --runs 25 --seed 9700000` with and without it. ± is one standard error of the paired difference.
+
+| without escrow | on time, points | median | storms that miss a deadline, before and after | datagrams |
+| --- | --- | --- | --- | --- |
+| `faults` | -0.01 ± 0.03 | +0.01 s | 0, 0 | -4% |
+| `whole` | -0.24 ± 0.26 | +0.14 s | 2, 6 | -1% |
+| `gusts` | -0.01 ± 0.09 | +0.02 s | 3, 2 | -2% |
+| `dead` | +0.74 ± 0.28 | +0.01 s | 1, 0 | -6% |
+| All 100 | +0.12 ± 0.10 | | 6, 8 | |
+
+So it gained no load. It did buy some speed amid reboots and switching, and it cost load beside dead controllers, since a dead fork kept the whole spare.
+
+## Hails
+
+An allowance had no age. 0.7.0 relied on negative evidence: it gave room up on word of an excess, probed each supply every 1.5 s so that a silence would soon be known, and watched for its own freezes.
+Nothing covered a grant that lay in a frozen controller on the way. We froze a trunk controller for 7 s at 45 moments while load rose above it, and the tie overloaded the breaker in 11. With a frozen lender it did so in 1 of 56.
+
+| option | why not, or result |
+| --- | --- |
+| Date the allowance from its grant | A frozen controller on the way passes an old grant on as a new one. |
+| Date it from its ask, and ask again when it is old | Kept allowances and spare room have no ask. A handover would lose its room in the gap. |
+| A hail with each ask, which every switch on the way answers (chosen) | 0 of 45, and 0 of 56. It rides in the ask's datagrams, and only the hailer's clock dates it. |
+
+The design asked for an answer within 2 s. But Restore binds for ways that take up to 4 s, with both moves, and those could then never close. Capacity allows 5 s from a rise of load to the close's landing.
+So an answer is good for 4.5 s less the switch's travel, and for 2 s at least. We argued that, and did not run the shorter limit.
+
+Being awake is not enough. An allowance that is not in use hides as much load above the plan, so a switch that has just thawed would be answered by a trunk that knows of no excess.
+So a hail carries the allowance's watts, and a switch that they would overload holds its answer. A loan's hail goes round the silent controller in the records.
+
+It replaced the watches for freezes and thaws, the probes of a supply at rest, and four waits. One case stays: a kept allowance is given up at once behind a known silence, which is quicker than waiting for no answer.
+The check stands in the closer and not yet in the interlock, so the model checker doesn't cover it.
+
+## Relief that waits for nobody
+
+**Above an overdue close** no plain switch may open under load. [Two earlier tries](bugs/capacity/an-overdue-close-on-a-spur-stops-all-relief.md) blinked the breaker and made the chosen cut in the dark. They ended 193 of 303 overloads, since that cut closed again or was not enough.
+Now the switch that chose the cut opens itself, so one blink is always enough. It then picks up what fits, as after any relief.
+The checker no longer excuses Relieve for a sluggish close in the tie's island. Of 2,000 runs of `overloads`, none breaks Relieve or an "always" promise.
+
+| what failed | why |
+| --- | --- |
+| Leaving the load alone for a minute after a blink | It was refused for lack of room, which was false. It now waits only until its supply has been back for 2 s, and has been measured again. |
+| Blinking only if the line has no block at all | The overdue close's own hold is booked as a block, so the blink came only when that close landed. Only a tag stops it now. |
+
+A device that could not close again doesn't blink, so with automation off above the tie the overload still lasts.
+
+**A silent tie** had two faults. If it died as it closed, a switch beyond it took its own load for the normal layout's, and never relieved its overload. A tie that has been given up now counts as closed for that question.
+And nothing relieved the backup. A blink is no use there, since no word can pass the tie and nobody would open in the dark. The nearest cut is the switch above the tie, which can open under load.
+That gives up one section of the backup's own load, with whatever else it feeds, which Relieve's sentence doesn't allow for. We chose it over an overload with no end.
+Our first form remembered only the measured excess, and the breaker hunted in 53 of 4,000 runs. The switch now stays open until the tie answers, or for 15 minutes.
+
+## Opens that could meet a close
+
+An isolating switch opens without waiting for its notice. If it was trying again after a jam just as the closer heard of the repair, it parted under that close's current: 15 of 60 aimed runs.
+Making every isolation wait would cost each restoration a round trip. It now keeps a notice up for as long as it would open so, which costs nothing while the fault stands.
+**Left:** a switch that is frozen from just after the trip until the repair has given no notice, and can still open as it wakes. The promise doesn't bind then.
+
+The open for a late handle already waits for its notice. We swept the handle across the tie's close in 430 runs and found nothing, and kept the sweep as a test. Nor did any mix of two revisions hide an overload.
+
+## Advice
+
+Each controller of a feeder that only advises planned the whole restoration again for each side, each purpose and each change of its view, and every reason that it published changed the others' views.
+It now remembers each island's plan by a hash of what plans read, which leaves the reasons out.
+
+## The grid file
+
+A merged section that keeps its floor only by a capacitor's credit is refused by `provision`, by name. Such a grid still opens, since a fleet may be running on it.
+
+A soft busbar's capacity allowed for load on top of its own, but not for worse load in place of its own. The import now bounds that too, and keeps ties from bringing load to a busbar that can't take it.
+Our first bound replaced all of the station's load, and cut a test's spare from over 1,000 kW to 121. A section matters only while it is live, so its own load now stays. The first bound changed none of 11 public models, and the second is looser.

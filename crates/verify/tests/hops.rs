@@ -21,7 +21,7 @@ fn add_feeder(file: &mut GridFile, name: &str, depth: usize) {
     }
 }
 
-/// The first section faults, and the tie joins the two feeders' ends. The backup's source has a limit, so no escrow is kept.
+/// The first section faults, and the tie joins the two feeders' ends.
 fn tie_closes_at_ms(struck_depth: usize, backup_depth: usize) -> f64 {
     let mut file = GridFile::new("deep");
     add_feeder(&mut file, "a", struck_depth);

@@ -80,7 +80,7 @@ fn two_feeders(events: &str) -> Trial {
 }
 
 #[test]
-fn an_escrow_is_given_back_when_the_load_above_it_is_raised() {
+fn a_close_counts_load_that_a_push_has_raised_on_its_trunk() {
     let trial = two_feeders(r#"{"at_ms": 20000, "do": "fault", "section": "n1"}"#);
     let season = |revision, at_ms, s1_kw: f64| {
         let push = move |slice| revised(slice, revision, at_ms, |id, kw| if id == "s1" { s1_kw } else { kw });
@@ -123,4 +123,27 @@ fn a_switch_does_not_close_again_on_room_that_a_lower_rating_has_taken() {
     let blink =
         r#"{"at_ms": 22000, "do": "open", "switch": "T"}, {"at_ms": 22100, "do": "close", "switch": "T"}"#;
     assert_eq!(tie_after_derating(&format!("{light}, {blink}")), [Position::Closed, Position::Open]);
+}
+
+/// Each mix of controllers has the heavier season, and the rest the old one.
+#[test]
+fn mixed_revisions_hide_no_overload() {
+    let fault = r#"{"at_ms": 5000, "do": "fault", "section": "n1"}"#;
+    let rise = |at_ms: u32| format!(r#"{{"at_ms": {at_ms}, "do": "load", "section": "s1", "kw": 1300}}"#);
+    let late_fault = fault.replace("5000", "12000");
+    for events in [format!("{fault}, {}", rise(12_000)), format!("{}, {late_fault}", rise(5000))] {
+        let trial = two_feeders(&events);
+        (0..32_u32).into_par_iter().for_each(|mix| {
+            let slices =
+                trial.grid.slices().into_iter().enumerate().filter(|(switch, _)| mix >> switch & 1 == 1);
+            let pushes = slices.map(|(_, slice)| revised(slice, 1, 1000.0, |_, kw| kw * 1.2));
+            let outcome = run(&trial, pushes.collect());
+            let last_move = outcome.records.iter().rev().find_map(|record| match record.ev {
+                Ev::Position { switch: 2, to, .. } => Some((to, record.t < 17_000.0)),
+                _ => None,
+            });
+            assert!(last_move.is_none_or(|it| it == (Position::Open, true)), "mix {mix}: {last_move:?}");
+            assert!(outcome.report.violations.iter().all(|it| it.promise.is_deadline()), "mix {mix}");
+        });
+    }
 }

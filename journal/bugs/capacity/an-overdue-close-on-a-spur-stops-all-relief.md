@@ -12,7 +12,7 @@
 
 **Cost.** Load of a higher priority may go in place of the spur's. Branches are cut one at a time, 1.6 s apart with the default `operate_ms`, so more than three miss the deadline.
 
-**Still open.** In the tester's own grid only the plain switches L0 and T would shed enough, and both lie above the close. BB could **blink**: open, let the cut be made in the dark, and close again.
+**Fixed since** by [the blink](../../lateness-and-silence.md). What follows is why 0.7.0 left it. In the tester's own grid only the plain switches L0 and T would shed enough, and both lie above the close. BB could **blink**: open, let the cut be made in the dark, and close again.
 These two worlds read the same until something moves, and each action breaks a promise in one of them.
 
 | world | cut under load | blink | wait |

@@ -1,10 +1,12 @@
 //! Going round a silent controller. What the interlocks on its two sides have to say to each other rides in their
 //! records, which reach the whole domain by any route.
 
+use crate::capacity::hail::Hails;
+use crate::messages::load::{Hail, HailWord};
 use crate::messages::record::{Detail, Detour};
 use crate::situation::{Situation, Wishes};
 use larkspur_grid::walk::across;
-use larkspur_grid::{EdgeIx, Side, Slice};
+use larkspur_grid::{EdgeIx, Key, Side, Slice};
 use larkspur_interlock::{DRIVER_TELLS_IN, Interlock, Lending, LockedOut, LockoutQuestion, Request};
 use larkspur_mesh::View;
 
@@ -57,12 +59,12 @@ impl Detours {
 
     pub fn step(&mut self, at: &Situation, wishes: &mut Wishes) {
         for side in Side::BOTH.into_iter().filter(|&side| at.is_live(side)) {
-            let is_escrow =
+            let is_for_handover =
                 at.lock.feeds().is_some() && at.lock.booking().is_some_and(|own| own.ask.is_some());
             let has_asks = !at.section(side).members.own().asks.is_empty();
-            wishes
-                .requests
-                .extend((has_asks && is_cut_off(at, side) && !is_escrow).then_some(Request::Borrow(side)));
+            wishes.requests.extend(
+                (has_asks && is_cut_off(at, side) && !is_for_handover).then_some(Request::Borrow(side)),
+            );
         }
         (self.lending, self.locked_out, self.is_petitioned) = (None, None, false);
         for &Beyond { side, member, edge } in &self.beyond {
@@ -81,11 +83,34 @@ impl Detours {
         }
     }
 
+    /// Those of borrowers beyond a member, each with the side and the borrower.
+    pub fn hails<'a>(&'a self, at: &'a Situation) -> impl Iterator<Item = (Side, Key, Hail)> + 'a {
+        self.beyond.iter().filter_map(|&Beyond { side, member, edge }| {
+            let detour = at.view.get(edge)?.detail.detour?;
+            let is_for_it =
+                at.lock.feeds() == Some(side) && detour.borrowing?.round == at.name_of(side, member);
+            let borrower = at.slice().domain.edges[usize::from(edge)].key;
+            Some((side, borrower, detour.hail.hail.filter(|_| is_for_it)?))
+        })
+    }
+
+    pub fn has_answer_to(&self, at: &Situation, hail: u32) -> bool {
+        let answer = |beyond: &Beyond| at.view.get(beyond.edge)?.detail.detour?.hail.answer;
+        self.beyond.iter().any(|beyond| answer(beyond) == Some(hail))
+    }
+
     /// What goes in this controller's record.
-    pub fn post(&self, at: &Situation) -> Option<Detour> {
+    pub fn post(&self, at: &Situation, hails: &Hails) -> Option<Detour> {
+        let is_borrowing =
+            |&side: &Side| is_cut_off(at, side) && at.lock.borrowing(side).is_some_and(|it| it.is_owing());
+        let hail = HailWord {
+            hail: Side::BOTH.into_iter().filter(is_borrowing).find_map(|side| hails.hail(side)),
+            answer: self.hails(at).find_map(|(_, borrower, _)| hails.answer_to(borrower)),
+        };
         let detour = Detour {
             borrowing: Side::BOTH.into_iter().find_map(|side| at.lock.borrowing(side)),
             lending: self.lending,
+            hail,
             question: Side::BOTH.into_iter().find_map(|side| question(at, side)),
             locked_out: self.locked_out,
         };

@@ -3,10 +3,6 @@
 use crate::waits::ms;
 use std::time::Duration;
 
-/// A feeder that has been dark takes its escrow again once any restoration on it is over.
-pub const ESCROW_SETTLES: Duration = ms(8000);
-pub const ESCROW_RETRY: Duration = ms(20_000);
-
 /// A flow counts once it has stood for this long, which lets inrush and news of a close pass.
 pub const LOAD_STANDS_IN: Duration = ms(1000);
 pub const LOAD_FALLS_IN: Duration = ms(2000);
@@ -33,11 +29,11 @@ pub const GIVEN_UP_FOR: Duration = ms(900_000);
 pub const GIVEN_UP_TWICE_FOR: Duration = ms(60_000);
 /// Load that was given up is forgotten once it has been back for this long, within its plan or on the same switch.
 pub const PICKED_UP_FOR: Duration = ms(10_000);
-/// A switch that has an escrow, or stands open with an allowance, looks this often for word that the room has gone.
-pub const ALLOWANCE_WATCH: Duration = ms(1000);
-/// One that has not looked for this long was frozen.
-pub const ALLOWANCE_LAPSES_IN: Duration = ms(2000);
-/// Time for the switches below an escrow to hear that its grants are void.
-pub const GRANTS_RECALLED_IN: Duration = ms(500);
+/// From a hail until the close that rests on it lands. The rest of Capacity's 5 s is for the readings to be late.
+pub const CLOSE_LANDS_WITHIN: Duration = ms(4500);
+/// A switch that is too slow for that may still be commanded this long after its hail.
+pub const SHORTEST_HAIL_LIFE: Duration = ms(2000);
 /// The longest that a switch which a person has opened keeps what it drew.
 pub const LONGEST_KEEP: Duration = ms(1000);
+/// The longest that a blink waits for its cut. It outlasts an island.
+pub const DARK_CUT_IS_MADE_IN: Duration = ms(3000);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// or the section has a manual switch with a rating.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LoadNotice {
-    /// To its supply: the part of its draw that is booked and not flowing, such as an escrow.
+    /// To its supply: the part of its draw that is booked and not flowing.
     pub idle_watts: u32,
     /// To its supply: the part of the rest that generation beyond it may be giving.
     pub generated_watts: u32,
@@ -28,10 +28,27 @@ pub struct LoadNotice {
     pub excess_watts: u32,
     /// The switch at or beyond that section which is to open, or to choose a cut beyond itself.
     pub give_up: Option<Key>,
+    /// To its supply: a cut at or beyond it can be made only in the dark.
+    pub needs_blink: bool,
     /// From a switch with a share of a rating in the section: how far the section's own load has stood above its plan.
     pub section_excess_watts: Option<u32>,
     /// For the members to keep.
     pub given_up: Option<GivenUpLoad>,
+}
+
+/// "Is everybody from here to the source awake?"
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hail {
+    pub id: u32,
+    /// The allowances of the closes that wait for the answer.
+    pub watts: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HailWord {
+    pub hail: Option<Hail>,
+    /// The id of the receiver's last hail that the sender has answered.
+    pub answer: Option<u32>,
 }
 
 /// Load that a switch has opened to give up.

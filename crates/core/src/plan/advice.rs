@@ -10,7 +10,7 @@ use crate::messages::why::Why;
 use larkspur_grid::walk::{Visit, is_section, side_at, walk};
 use larkspur_grid::{CellKind, Key, Side};
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Advice {
     pub opens: Vec<usize>,
     pub closes: Vec<usize>,
@@ -171,12 +171,19 @@ impl Layout<'_> {
         let Some((own, cell)) = planner else { return };
         let (root, far) = (side_at(&self.domain.edges[own], cell), self.across(own, cell));
         let beside_fault = self.has(own, State::OPENING) && self.is_lost(far);
-        let Some(order) = Layout { own, ..self.clone() }.plan(Goal { beside_fault, ..Goal::restore(root) })
-        else {
-            return;
+        let plan = || {
+            let mut moves = Advice::default();
+            if let Some(order) =
+                (Layout { own, ..self.clone() }).plan(Goal { beside_fault, ..Goal::restore(root) })
+            {
+                self.note_tasks(cell, &order.tasks[root], &mut moves);
+                moves.note(own, order.role);
+            }
+            moves
         };
-        self.note_tasks(cell, &order.tasks[root], advice);
-        advice.note(own, order.role);
+        let moves = self.memory.recall(self, (own, root, beside_fault), plan);
+        advice.opens.extend(moves.opens);
+        advice.closes.extend(moves.closes);
     }
 
     fn note_tasks(&self, cell: usize, tasks: &Tasks, advice: &mut Advice) {

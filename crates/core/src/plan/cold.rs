@@ -38,9 +38,4 @@ impl Layout<'_> {
             && (self.members(cell).all(|member| self.is_given_up(cell, member))
                 || self.members(cell).any(|member| says_so(member) && !self.is_given_up(cell, member)))
     }
-
-    pub fn is_own_feeder_cold(&self) -> bool {
-        let is_own = |cell: usize| matches!(self.domain.cells[cell].kind, CellKind::Section { feeder, .. } if self.domain.edges[self.own].feeders.contains(&feeder));
-        (0..self.domain.cells.len()).any(|cell| is_own(cell) && self.is_cold(cell))
-    }
 }

@@ -143,8 +143,13 @@ impl Layout<'_> {
     }
 
     /// With none, the voltage comes through a feeder whose record is out of date, as when its controller died as it reclosed.
+    /// A tie that has been given up counts, since it may have died as it closed.
     fn has_closed_tie_above(&self, cell: usize) -> bool {
-        let conducts = |edge: usize| self.closed[edge] && edge != self.own;
+        let is_silent_tie = |edge: usize| {
+            let data = &self.domain.edges[edge];
+            data.normal == Position::Open && data.ends.iter().any(|&end| self.is_given_up(end.into(), edge))
+        };
+        let conducts = |edge: usize| (self.closed[edge] || is_silent_tie(edge)) && edge != self.own;
         let (start, mut seen) =
             (Visit { cell, edge: self.own, from: None }, vec![false; self.domain.cells.len()]);
         let joined = walk(self.domain, start, &mut seen, |_, next| conducts(next.edge));

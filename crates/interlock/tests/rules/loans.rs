@@ -202,12 +202,12 @@ fn a_switch_under_audit_is_granted_nothing() {
     let mut bench = closed_on_loan();
     (bench.frozen, bench.cut) = (vec![], vec![[T, A2]]);
     bench.settle();
-    let has_escrow = |bench: &Bench| bench.locks[A2].booking().unwrap().allowed().is_some();
+    let has_allowance = |bench: &Bench| bench.locks[A2].booking().unwrap().allowed().is_some();
     bench.ask(A2, Request::Book(B, Need::of_watts(300_000), Terms::Whole));
-    assert!(!has_escrow(&bench));
+    assert!(!has_allowance(&bench));
     bench.cut.clear();
     bench.settle();
-    assert!(has_escrow(&bench));
+    assert!(has_allowance(&bench));
 }
 
 #[test]

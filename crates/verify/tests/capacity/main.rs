@@ -1,8 +1,10 @@
 //! Ratings, relief and the return to normal, each on the smallest grid that shows it.
 
+mod blinks;
 mod cold;
 mod export;
 mod generation;
+mod hails;
 mod lateness;
 mod manual;
 mod nested;

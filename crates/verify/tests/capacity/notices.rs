@@ -68,17 +68,15 @@ fn a_bad_link_at_the_end_of_a_spur_does_not_make_relief_late() {
     assert_relieved_by("L0", &spur(12), r#"10500 cut between=["L10","L11"] one_way=true"#);
 }
 
-/// Until L3 lands, these runs look the same to every controller. So no time is safe for an open above it.
+/// Until L3 lands, these runs look the same to every controller. So no time is safe for a plain switch above it
+/// to open under load, and the breaker blinks.
 #[test]
-fn relief_waits_for_an_overdue_close_below_it_and_no_longer() {
+fn relief_does_not_wait_for_an_overdue_close_below_it() {
     for delay_ms in (5000..7500).step_by(50) {
         let overdue =
             format!("100 open switch=L3; 7000 sluggish switch=L3 delay_ms={delay_ms}; 8000 close switch=L3");
         let (opened, took_ms) = relief(&spur(4), 1, &overdue);
-        assert!(
-            opened == ["L0"] && took_ms < f64::from(delay_ms - 1500),
-            "{delay_ms}: {opened:?}, {took_ms}"
-        );
+        assert!(opened[..2] == ["BB", "T"] && took_ms < 3500.0, "{delay_ms}: {opened:?}, {took_ms}");
         // The checker judges each parting.
         relief(&spur(4), 1, &format!("{overdue}; 9000 fault section=l3"));
     }

@@ -130,7 +130,7 @@ fn the_smallest_cut_that_is_enough_is_found_by_the_loads_as_measured() {
 }
 
 #[test]
-fn an_escrow_is_given_up_beyond_a_dead_controller_that_could_hide_load_above_its_plan() {
+fn nothing_is_granted_beyond_a_dead_controller_that_could_hide_load_above_its_plan() {
     let grid = grid(
         "North; South",
         "a1 100; a2 500; b1 100; b2 100; b3 100",
@@ -143,7 +143,7 @@ fn an_escrow_is_given_up_beyond_a_dead_controller_that_could_hide_load_above_its
 }
 
 #[test]
-fn an_escrow_grants_nothing_once_word_of_its_trunk_is_too_old() {
+fn nothing_is_granted_once_word_of_the_trunk_is_too_old() {
     let grid = grid(
         "North; South",
         "a1 100; a2 500; b1 100; b2 100; b3 100; b4 100",
@@ -162,7 +162,7 @@ fn an_escrow_grants_nothing_once_word_of_its_trunk_is_too_old() {
 }
 
 #[test]
-fn a_grant_from_an_escrow_is_recalled_when_its_trunk_falls_silent() {
+fn a_slow_tie_closes_on_no_room_that_a_silent_trunk_has_lost() {
     let grid = grid(
         "North; South",
         "a1 100; a2 500; b1 100; b2 100; b3 100; b4 100",

@@ -3,7 +3,7 @@
 use crate::play::{grid, play};
 
 #[test]
-fn an_escrow_on_a_line_with_no_resistance_denies_no_ask_for_voltage() {
+fn a_line_with_no_resistance_denies_no_ask_for_voltage() {
     let grid = grid(
         "North; South",
         "a1 200 load_kvar=60; a2 300 load_kvar=90; b1 500 load_kvar=150; b2 300 load_kvar=90",
@@ -16,7 +16,7 @@ fn an_escrow_on_a_line_with_no_resistance_denies_no_ask_for_voltage() {
 }
 
 #[test]
-fn an_escrow_gives_way_to_a_spur_while_load_is_above_its_plan() {
+fn a_repaired_spur_comes_back_while_load_is_above_its_plan() {
     let grid = grid(
         "North; South",
         "a1 100; a2 100; a3 500; spur 100; b1 100",
