@@ -114,7 +114,8 @@ fn a_tie_with_no_key_gives_up_load_that_overloads_it_and_remembers_that() {
     }
 }
 
-/// The store is put back as it was, with the mode that it still has. The only other witness of that mode is dead.
+/// The store is put back as it was, with the mode that it still has. No relay counts it, and the only other witness of
+/// that mode is dead.
 #[test]
 fn a_tie_whose_driver_has_restarted_too_relieves_by_the_mode_in_its_store() {
     let switches = "BN N n1 6000; N1 n1 n2; N2 n2 n3; T n3 s1 kind=recloser; BS S s1 2000";
@@ -122,8 +123,8 @@ fn a_tie_whose_driver_has_restarted_too_relieves_by_the_mode_in_its_store() {
     let grid = Arc::new(Grid::from_json(&grid.to_string()).unwrap());
     let script =
         "500 fault section=n2; 5000 kill switch=N2; 5100 old_store switch=T; 10000 load section=s1 kw=1900";
-    let scenario =
-        json!({"seed": 1, "duration_ms": 16_000, "skew_ms": 20, "stamp_ms": 2, "events": events(script)});
+    let network = json!({"no_store_count": true});
+    let scenario = json!({"seed": 1, "duration_ms": 16_000, "skew_ms": 20, "stamp_ms": 2, "network": network, "events": events(script)});
     let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
     let outcome = Trial { grid: grid.clone(), scenario }.run(engine::<Healer>());
     assert!(outcome.failure.is_none(), "{:?}", outcome.failure);
