@@ -9,8 +9,9 @@ use larkspur_mesh::{Asked, Automation, Effect, Order, OrderId, Reading, Time};
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lift {
     Hold,
-    /// An earlier life's tag may have had holders that this one never knew, so no named holder's lift counts.
+    /// An earlier life's tag may have had holders that this one never knew, and only this lift covers those.
     UnknownHolders(Side),
+    LastHolder(Side),
     Mode,
     Move(Position),
 }
@@ -34,6 +35,9 @@ impl Lifts {
         let lift = match order.tag() {
             Some((side, false, Holder::Unknown)) if holders[side].has(Holder::Unknown) => {
                 Lift::UnknownHolders(side)
+            }
+            Some((side, false, holder)) if matches!(holders[side].cards(), [only] if only.holder == holder) => {
+                Lift::LastHolder(side)
             }
             None if matches!(order, Order::Release | Order::Close) => Lift::Hold,
             _ => return,
@@ -67,10 +71,12 @@ impl Lifts {
         }
     }
 
-    /// What still stands of an earlier life's latches. `sections` are this switch's.
-    pub fn left_of(&self, mut earlier: Latched, sections: [Option<Key>; 2]) -> Latched {
+    /// What still stands of an earlier life's latches. `sections` are this switch's. `knows_holders` if the store
+    /// had all the holders that those latches had.
+    pub fn left_of(&self, mut earlier: Latched, sections: [Option<Key>; 2], knows_holders: bool) -> Latched {
         for (side, tag) in earlier.tags_by_side(sections) {
-            if self.done.contains(&Lift::UnknownHolders(side)) {
+            let has_all_left = knows_holders && self.done.contains(&Lift::LastHolder(side));
+            if has_all_left || self.done.contains(&Lift::UnknownHolders(side)) {
                 earlier.tags = earlier.tags.map(|it| it.filter(|&it| it != tag));
             }
         }

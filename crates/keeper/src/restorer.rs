@@ -73,8 +73,8 @@ impl Restorer {
         self.wanted.is_empty()
     }
 
-    pub(crate) fn catch_up_with(&mut self, latched: Latched) {
-        let latched = self.lifts.left_of(latched, self.sections);
+    pub(crate) fn catch_up_with(&mut self, latched: Latched, knows_holders: bool) {
+        let latched = self.lifts.left_of(latched, self.sections, knows_holders);
         for (side, tag) in latched.tags_by_side(self.sections) {
             if self.sections[side].is_some() {
                 self.wanted.push(Loss::Tag(side));
