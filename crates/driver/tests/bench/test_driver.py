@@ -146,7 +146,7 @@ async def an_opening_at_the_panel_that_no_driver_saw_is_held_through_a_loss_of_s
     await site.answers("switch BN", "held", True)
     await asyncio.sleep(QUIET_S)
     assert site.moves() == {} and site.relays["BN"].blocked, site.moves()
-    assert await site.order("release BN") == "done"
+    assert await site.order("close BN") == "done"
     await site.answers("why n2", "state", "live")
     assert site.moves() == {"BN": ["close"]}, site.moves()
 

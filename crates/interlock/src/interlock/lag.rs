@@ -22,7 +22,7 @@ impl Interlock {
     /// A hold on this switch would bind that side.
     fn would_bind(&self, side: Side) -> bool {
         let section = &self.sections[side];
-        section.bus.is_none() && !section.live && !self.bars.marks[side].spared
+        section.bus.is_none() && !section.live && !self.bars.marks()[side].spared
     }
 
     /// Closes wait for a switch that may have been held for too long to stop them in time.

@@ -1,31 +1,34 @@
 //! Its part in telling whether a bar is newer than an operator's close. `crate::bars::dates` has the rule.
 
-use super::Interlock;
 use crate::allowance::Booking;
 use crate::bars::dates::{Above, Addressee, Newest, Outage, Overrules};
 use crate::evidence::interruption::{fed_last, fell_together};
 use crate::evidence::timing::scene::Moment;
 use crate::evidence::timing::waits::ms;
+use crate::interlock::Interlock;
 use crate::need::{Blocks, Need};
+use crate::request::{Hindrance, require};
 use crate::switch::Stance;
 use larkspur_grid::{Key, Side};
 use larkspur_switchgear::{Cause, HoldCause, Reading, Time};
 
 impl Interlock {
-    /// Call it when nothing else keeps an operator's close from going. Returns whether every bar is known to be older.
-    pub(super) fn may_overrule_bars(&mut self, fed: Side, draw: Need) -> bool {
-        if self.closes_to_release() {
-            return !draw.blocks.contains(Blocks::HELD);
-        }
-        if (draw.blocks.contains(Blocks::HELD) || self.barring_members(fed).next().is_some())
-            && self.bars.dates.sides[fed].own.is_none()
-        {
+    /// Whether every bar on this side is known to be older than the operator's close.
+    pub(in crate::interlock) fn check_dates(&self, fed: Side, draw: Need) -> Result<(), Hindrance> {
+        let has_bars = draw.blocks.contains(Blocks::HELD) || self.barring_members(fed).next().is_some();
+        require(!has_bars || self.bars.dates.sides[fed].own.is_some(), Hindrance::BarsUndated)?;
+        let newest = self.newest_bar_in(fed).ok_or(Hindrance::BarsUndated)?;
+        require(!self.may_be_newer_than_close(newest), Hindrance::NewerBar)?;
+        require(self.word_needed_from_above(fed) == Above::Dated, Hindrance::BarsUndated)
+    }
+
+    /// Call it when nothing else keeps an operator's close from going.
+    pub(in crate::interlock) fn ask_for_dates(&mut self, fed: Side) {
+        if self.bars.dates.sides[fed].own.is_none() {
             self.bars.dates.sides[fed].own = Some(self.fresh_id(fed));
             self.bars.dates.sides[fed].note_question(self.bars.dates.looked_at);
             self.call_up_the_line(fed);
         }
-        self.newest_bar_in(fed).is_some_and(|newest| !self.may_be_newer_than_close(newest))
-            && self.word_needed_from_above(fed) == Above::Dated
     }
 
     /// How far it has got with the holds beyond the island on this side, unless its close is too fresh to need them.

@@ -1,10 +1,10 @@
 //! Asking for leave, and answering the members' questions.
 
-use super::Interlock;
 use crate::bars::OpenFor;
 use crate::bars::leave::{Asked, Question, Relayed};
 use crate::bars::watch::{has_parted_early, measures_load, sees_voltage};
 use crate::evidence::interruption::{fed_last, fell_together};
+use crate::interlock::Interlock;
 use crate::message::{Ground, Query};
 use crate::switch::Stance;
 use larkspur_grid::Side;
@@ -117,7 +117,7 @@ impl Interlock {
     }
 
     /// Rules on the questions of the members on this side. Returns whether anything changed.
-    pub(super) fn give_leave(&mut self, side: Side, reading: &Reading) -> bool {
+    pub(in crate::interlock) fn give_leave(&mut self, side: Side, reading: &Reading) -> bool {
         let (members, above) = (self.sections[side].members.len(), side.other());
         let earlier = std::mem::take(&mut self.bars.inquiries[above].relayed);
         let mut has_answered = false;
@@ -142,7 +142,7 @@ impl Interlock {
         has_answered || self.bars.inquiries[above].relayed != earlier
     }
 
-    pub(super) fn conducts_to(&self, side: Side, reading: &Reading) -> bool {
+    pub(in crate::interlock) fn conducts_to(&self, side: Side, reading: &Reading) -> bool {
         self.feeds() == Some(side)
             && matches!(self.stance(), Stance::Closed | Stance::Opening)
             && !has_parted_early(reading, self.stance())

@@ -1,8 +1,8 @@
 //! Its part in a call up the line. `crate::bars::dates` has the rule.
 
-use super::Interlock;
 use crate::bars::call::{MOST_CALLS, dead_ends};
 use crate::bars::dates::Addressee;
+use crate::interlock::Interlock;
 use crate::members::Member;
 use crate::need::Blocks;
 use crate::switch::Stance;
@@ -55,7 +55,7 @@ impl Interlock {
         self.may_be_behind_hold(side) && !above.live && above.bus.is_none()
     }
 
-    pub(super) fn ends_line(&self, side: Side) -> bool {
+    pub(in crate::interlock) fn ends_line(&self, side: Side) -> bool {
         self.stance() == Stance::Open && self.booking().is_none() && !self.may_be_behind_hold(side.other())
     }
 

@@ -1,6 +1,5 @@
 //! Keeps the switch's marks in step with what it sees and hears, and says what they bar. `crate::bars` has the rules.
 
-use super::Interlock;
 use crate::bars::leave::Asked;
 use crate::bars::marks::{Marks, Saved};
 use crate::bars::watch::{Sight, has_parted_early, sees_voltage};
@@ -12,6 +11,7 @@ use crate::evidence::memo::{Memo, had_permit};
 use crate::evidence::timing::fall::Fall;
 use crate::evidence::timing::scene::Moment;
 use crate::evidence::timing::waits::LEAVE_IS_LATE_AFTER;
+use crate::interlock::Interlock;
 use crate::ledger::Entry;
 use crate::members::LEAP;
 use crate::message::Ground;
@@ -25,7 +25,7 @@ const LEAST_LOAD_WATTS: u32 = 1000;
 
 impl Interlock {
     /// Call it with the driver's own first reading.
-    pub(super) fn recall_marks(&mut self, raw: &Reading) {
+    pub(in crate::interlock) fn recall_marks(&mut self, raw: &Reading) {
         let saved = Saved::decode(raw.bars, raw.hold.is_some());
         self.bars.marks_before = self.bars.watch.resume(saved.unwrap_or_default().watch, raw);
         self.bars.marks = saved.map(|it| it.marks).unwrap_or_else(|| {
@@ -47,7 +47,7 @@ impl Interlock {
         }
     }
 
-    pub(super) fn to_save(&self, reading: &Reading) -> Saved {
+    pub(in crate::interlock) fn to_save(&self, reading: &Reading) -> Saved {
         let is_trip_old = self.sections.iter().any(|section| section.since_change.trip_is_old);
         let in_hand = Side::BOTH.map(|side| self.bars.marks_in_hand(side));
         let watch = self.bars.watch.saved(reading, in_hand, is_trip_old);
@@ -119,7 +119,7 @@ impl Interlock {
     }
 
     /// The end of a hold gives the controllers nothing that it darkened. No restart may find the hold gone, and no mark set.
-    pub(super) fn leave_held_line_to_operator(&mut self, reading: &Reading) {
+    pub(in crate::interlock) fn leave_held_line_to_operator(&mut self, reading: &Reading) {
         for side in Side::BOTH {
             if self.is_darkened_by_hold(side, reading) {
                 self.bars.marks[side] = Marks { is_left: true, has_leave: false, ..self.bars.marks[side] };
@@ -138,7 +138,7 @@ impl Interlock {
     }
 
     /// Call it as the switch traps the key of this side.
-    pub(super) fn stop_sparing(&mut self, side: Side, reading: &Reading) {
+    pub(in crate::interlock) fn stop_sparing(&mut self, side: Side, reading: &Reading) {
         let is_turned = self.bars.marks[side].spared || self.site.normal_feed() != Some(side);
         if self.is_unsure() && self.site.slice.has_generation && is_turned {
             self.bars.unproved_turn = Some(None);
@@ -149,7 +149,7 @@ impl Interlock {
     }
 
     /// The marks as they must be saved before a close is commanded.
-    pub(super) fn set_off_marks(&mut self, fed: Side, reading: &Reading) {
+    pub(in crate::interlock) fn set_off_marks(&mut self, fed: Side, reading: &Reading) {
         Side::BOTH.into_iter().for_each(|side| self.bars.put_marks_by(side));
         self.bars.marks = self.bars.marks.map(|marks| Marks {
             has_leave: false,
@@ -165,7 +165,7 @@ impl Interlock {
         }
     }
 
-    pub(super) fn weigh_bars(&mut self, moment: Moment, reading: &Reading) {
+    pub(in crate::interlock) fn weigh_bars(&mut self, moment: Moment, reading: &Reading) {
         for side in Side::BOTH {
             self.bars.silences[side].follow(&self.sections[side].members, moment);
         }
@@ -387,7 +387,7 @@ impl Interlock {
     }
 
     /// The block that its own hold puts on this side.
-    pub(super) fn hold_on(&self, side: Side, reading: &Reading) -> Blocks {
+    pub(in crate::interlock) fn hold_on(&self, side: Side, reading: &Reading) -> Blocks {
         let is_unfed = self.bars.marks_in_hand(side).spared && self.stance() == Stance::Opening;
         let may_have_fed = self.may_be_dark(side) && !self.bars.marks[side].spared && !is_unfed;
         // Whoever asked for an open that is still owed may take the dark line for its result.
@@ -403,7 +403,7 @@ impl Interlock {
 
     /// It bars this side, though not by a hold of its own.
     /// A tag that stands for a lost bar rides towards the key as that bar did, and stops the questions on its way.
-    pub(super) fn awaits_leave(&self, side: Side) -> bool {
+    pub(in crate::interlock) fn awaits_leave(&self, side: Side) -> bool {
         // Once it has been turned in the dark, the bar above this side rides in its draw. A worst case leaves that out.
         let may_hide_bar = self.presumed == Some(side.other()) && self.may_be_behind_hold(side);
         self.is_barred_from_above(side)
@@ -425,7 +425,7 @@ impl Interlock {
     }
 
     /// Every hold that its stake on this side stands for darkened nothing, its own and those that it feeds.
-    pub(super) fn is_shallow(&self, side: Side, reading: &Reading) -> bool {
+    pub(in crate::interlock) fn is_shallow(&self, side: Side, reading: &Reading) -> bool {
         let feeds_none = || {
             !self.leads_on_to(side.other())
                 || self.sections[side.other()]
@@ -436,7 +436,7 @@ impl Interlock {
     }
 
     /// A hint for planners: its own bar, or one above it, is going to keep this side dark.
-    pub(super) fn binds(&self, side: Side, reading: &Reading) -> bool {
+    pub(in crate::interlock) fn binds(&self, side: Side, reading: &Reading) -> bool {
         let is_held = !self.hold_on(side, reading).is_empty() && !self.darkens_nothing(side, reading);
         let is_barred = match self.stance() {
             _ if self.awaits_operator(side) => true,
