@@ -32,5 +32,6 @@ walk sound "${sound[@]}" --seeds 20000 || status=1
 walk one-fault --without second_fault,reclose,source_off,dead_voltage_sensor --seeds 5000 || status=1
 walk holds --without fault,blind,flag_reset --seeds 5000 || status=1
 walk all --seeds 3000 || status=1
+"$model" aim --without fault,blind,flag_reset --seeds 2000 || status=1
 wait $!
 exit "$status"

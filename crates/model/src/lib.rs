@@ -6,9 +6,10 @@
 //! | `trace`, `assumptions` | a run in the promises' terms, and the verdict on it; what may not happen |
 //! | `moves`, `field`, `station`, `world` | the state, and all that can happen to it |
 //! | `menu`, `errand`, `detour` | the moves to choose from, and chains of requests that lead to a close |
-//! | `run`, `walk`, `search` | one run; long random runs; every run within a bound |
+//! | `run`, `walk`, `aim`, `search` | one run; long random runs; those steered through a story; every run within a bound |
 //! | `tally`, `findings` | what was reached; counterexamples, shrunk and told |
 
+mod aim;
 mod arena;
 mod assumptions;
 mod detour;
@@ -26,6 +27,7 @@ mod trace;
 mod walk;
 mod world;
 
+pub use aim::aim;
 pub use findings::Findings;
 pub use grids::Grids;
 pub use menu::Menu;

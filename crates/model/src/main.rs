@@ -1,5 +1,5 @@
 use clap::Parser;
-use larkspur_model::{Bound, Grids, Menu, search, walk};
+use larkspur_model::{Bound, Grids, Menu, aim, search, walk};
 use std::process::ExitCode;
 
 /// Model-checks the interlock on small grids, under arbitrary requests. Exits with 1 if a promise is broken.
@@ -45,6 +45,12 @@ enum Method {
         #[arg(long, default_value_t = 1000)]
         seeds: u32,
     },
+    /// Random runs in which a switch in held line misses a spell of voltage, whatever --without leaves out
+    Aim {
+        /// How many on each grid
+        #[arg(long, default_value_t = 200)]
+        seeds: u32,
+    },
 }
 
 fn main() -> ExitCode {
@@ -75,6 +81,7 @@ fn run(args: Args) -> Result<bool, String> {
                 search(grids, menu, range(seeds), after.into(), Bound { choices, deviations, early_ends })
             }
             Method::Walk { seeds } => walk(grids, menu, range(seeds)),
+            Method::Aim { seeds } => aim(grids, menu, range(seeds)),
         };
         println!("{}: {findings}", grids.name);
         is_clean &= findings.is_clean();

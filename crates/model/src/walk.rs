@@ -88,6 +88,11 @@ impl Walker<'_> {
 
     pub fn walk(&mut self, run: &mut Run, length: usize) -> Result<(), Broken> {
         run.apply(Move::SETTLE)?;
+        self.wander(run, length)
+    }
+
+    /// From wherever the run has got to.
+    pub fn wander(&mut self, run: &mut Run, length: usize) -> Result<(), Broken> {
         for _ in 0..length {
             if run.world.field.is_over {
                 break;

@@ -1,4 +1,4 @@
-use larkspur_model::{Bound, Feat, Findings, Grids, Menu, search, walk};
+use larkspur_model::{Bound, Feat, Findings, Grids, Menu, aim, search, walk};
 
 fn assert_holds(name: &str, check: impl Fn(&Grids, &Menu) -> Findings) -> Findings {
     assert_holds_without(&["blind", "flag_reset", "dead_voltage_sensor"], name, check)
@@ -34,6 +34,24 @@ fn with_dead_voltage_sensors_and_islands_that_generation_holds_up() {
     let without = ["fault", "blind", "flag_reset"];
     let findings = assert_holds_without(&without, Grids::RANDOM, |grids, menu| walk(grids, menu, 0..400));
     assert!(findings.reached(Feat::CloseOverBar) >= 10, "{findings}");
+}
+
+#[test]
+fn when_a_switch_in_held_line_misses_a_spell_of_voltage() {
+    for name in ["one-tie", "junction", "chain"] {
+        let findings = assert_holds_without(&["fault", "blind", "flag_reset"], name, |grids, menu| {
+            aim(grids, menu, 0..100)
+        });
+        assert!(findings.reached(Feat::Left) >= 50, "{findings}");
+    }
+    // Every sensor on the supply's boundary is dead.
+    for (name, seed) in
+        [("three-islands", 168), ("three-islands", 1200), ("one-tie", 2006), ("one-tie", 2755)]
+    {
+        assert_holds_without(&["fault", "blind", "flag_reset"], name, |grids, menu| {
+            aim(grids, menu, seed..seed + 1)
+        });
+    }
 }
 
 #[test]

@@ -27,7 +27,7 @@ impl Interlock {
     /// Call it with the driver's own first reading.
     pub(in crate::interlock) fn recall_marks(&mut self, raw: &Reading) {
         let saved = Saved::decode(raw.bars, raw.hold.is_some());
-        self.bars.marks_before = self.bars.watch.resume(saved.unwrap_or_default().watch, raw);
+        self.bars.marks_before = self.bars.watch.resume(saved.unwrap_or_default(), raw);
         self.bars.marks = saved.map(|it| it.marks).unwrap_or_else(|| {
             // Either alone may be out of date, so the memo and the driver must agree that another switch fed it.
             let was_fed_by_another =
@@ -288,12 +288,16 @@ impl Interlock {
         }
         let is_said_live = self.sections.iter().any(|section| section.live || section.is_behind());
         let was_closing = self.bars.watch.was_closing();
-        let Sight { has_opened, has_stayed_dark, has_tripped } =
+        let Sight { has_opened, has_stayed_dark, has_tripped, has_missed_voltage } =
             self.bars.watch.look(reading, self.stance(), is_said_live);
         for side in Side::BOTH.into_iter().filter(|_| !has_stayed_dark) {
             if has_opened || self.feeds() == Some(side) {
                 self.sections[side].custody.fall = Fall::NotBegun;
             }
+        }
+        // Its count of that side's changes can vouch for nobody now.
+        for side in Side::BOTH.into_iter().filter(|&side| has_missed_voltage[side]) {
+            self.sections[side].memo.tally = None;
         }
         if has_stayed_dark {
             self.bars.supply_counts = Side::BOTH.map(|side| Some(reading.sides[side.other()].changes));

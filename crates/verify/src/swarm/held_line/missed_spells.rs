@@ -50,7 +50,8 @@ pub fn missed_spells(seed: u64, rng: &mut ChaCha8Rng) -> Trial {
 
 fn blind_witnesses(story: &mut Story) {
     let (section, is_reported) = (story.section("a2"), story.chance(0.3));
-    for (id, share) in WITNESSES.into_iter().zip([0.95, 0.5, 0.5]) {
+    let others = story.pick(&[0.3, 0.5, 1.0]);
+    for (id, share) in WITNESSES.into_iter().zip([0.95, others, others]) {
         if story.chance(share) {
             let (dies_ms, known) = (story.pick(&[200, 1500, 3500, 6000]), is_reported && story.chance(0.7));
             let mends_ms = story.pick(&[None, None, None, None, None, None, Some(12_500), Some(15_000)]);
