@@ -1,6 +1,6 @@
 //! When an operator may bypass a dead controller, or put it back. `ask` and the scenario's events both decide here.
 
-use crate::{End, Grid, InputError, Kind, Neighbour, Position, Side, Slice, Switch};
+use crate::{End, Grid, InputError, Kind, Neighbour, Position, Section, Side, Slice, Switch};
 
 /// What the operator has found out about a switch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -48,6 +48,8 @@ pub enum Objection {
     PositionUnknown,
     #[error("it is not known to be live on both sides, so it may have been opened since it was last heard")]
     IsNotLive,
+    #[error("a move that its controller began may yet land. Wait, and have the crew look at it again")]
+    MayBeMoving,
     #[error("fault current is flowing beside it. Wait until protection has cleared that")]
     FeedsFault,
     #[error("the radios of {0:?} and {1:?} don't carry across it")]
@@ -111,6 +113,24 @@ impl Grid {
         }
     }
 
+    /// An error if some merged section keeps its floor only by a capacitor's credit. A close could leave its far part below that.
+    /// Such a grid still opens, since a fleet may be running on it.
+    pub fn check_capacitors(&self) -> Result<(), InputError> {
+        let needs_credit = |(part, section): (usize, &Section)| {
+            Some((section.id.clone(), self.built()?.need_of_credit(part)?))
+        };
+        let Some((id, error)) = self.file().sections.iter().enumerate().find_map(needs_credit) else {
+            return Ok(());
+        };
+        Err(InputError::new(
+            format!("section {id:?}"),
+            format!(
+                "a manual switch joins it to a capacitor that may be cut off, and without that: {error}. Give the switch a \
+                 controller, or lower min_voltage_pu"
+            ),
+        ))
+    }
+
     /// This grid with these switches made manual, or given back to their controllers.
     pub fn with_manual(&self, ids: &[&str], is_manual: bool) -> Result<Grid, Objection> {
         let ids = rustc_hash::FxHashSet::from_iter(ids.iter().copied());
@@ -155,13 +175,6 @@ impl Grid {
         Some(Site { grid: self, switch: &real.switches()[index], members })
     }
 
-    /// Whether that section of the file is on this side of the file's switch, with no controller between the two.
-    pub fn lies_beyond(&self, switch: &str, side: Side, part: &str) -> bool {
-        let real = self.built().map_or(self, |built| &built.grid);
-        let places = real.switch_index(switch).zip(real.section_index(part));
-        places.is_some_and(|(switch, part)| real.parts_beyond(switch, side).contains(&part))
-    }
-
     fn parts_beyond(&self, switch: usize, side: Side) -> Vec<usize> {
         let is_manual = |other: usize| other != switch && self.switches()[other].manual;
         self.ends(switch)[side].section().map(|section| self.joined(section, is_manual)).unwrap_or_default()
@@ -183,6 +196,11 @@ impl Grid {
 }
 
 impl Site<'_> {
+    /// Its controller must have been silent for this long before anybody's word on its position counts.
+    pub fn longest_move_ms(&self) -> f64 {
+        self.switch.operate_ms.unwrap_or(self.switch.kind.default_operate_ms()) + 1000.0
+    }
+
     /// Whether a member on each side shows voltage. A dead end has no member, and nothing else can feed it.
     pub fn is_live(&self, shows_voltage: impl Fn(usize, Side) -> bool) -> bool {
         let is_shown = |&(member, side): &(usize, Side)| shows_voltage(member, side);
