@@ -63,6 +63,19 @@ A first try counted every hold above a left switch. That refused 13 sound closes
 
 A wrong guess: line that stayed in doubt after a bypass was put down to lost counts, and a mark was built for that. The cause was that a switch with the key in hand could never find a holder to vouch for it. All who have spoken must now agree instead.
 
+## Rule 3 in the model
+
+A free walk never told the story that rule 3 is for: 60,000 walks passed without the rule. `larkspur-model aim` steers each walk through it, with free moves between the steps. Without the rule it breaks Holds in 14 of 300 runs.
+
+It also broke the rule as it stood, in 10 of 30,000 runs. If every sensor round the supply is dead, all the members agree on a count that has missed the spell. But the switch that fed the section has seen load, or voltage on its other side, so it now latches that, and no answer is vouched for beside such a member. A first try dropped its count instead, and so located a healthy section, since fault records are dated by that count.
+After a restart it assumes the same if it had set off to close or its watch has ended, unless the driver saw both sides fall together. None of 45,000 runs then broke.
+
+With all three sensors dead in a third of the `missed-spells` stories, 3 of 2,000 broke Holds another way. An answer that nobody had vouched for still counted as leave in hand, which is meant for a closed switch on watch. The open switch then forgot when its supply had fallen. None of 4,000 break now.
+
+## One place for a close's checks
+
+`interlock/closing.rs` lists every check on a close, and each names its `Hindrance`. The bars give a fourth token, and their state is private to `interlock/bars`. Their methods are still the interlock's, since they read most of it.
+
 ## The checker
 
 Doubt is a true reason, and no excuse: a section that is left in doubt still counts against Restore. A `release` that is served must have closed its switch, if its hold darkened line.

@@ -241,7 +241,12 @@ impl Interlock {
         let (section, inquiry) = (&self.sections[side], &self.bars.inquiries[side]);
         let mut answerers =
             section.members.others().filter(|(_, it)| inquiry.is_answered_by(&section.members, it));
-        section.is_tally_shared() && answerers.all(|(_, it)| it.status.tally == section.memo.tally)
+        // Its sensor has died unreported, so it may be the only one to know of a spell that no count shows.
+        let is_count_short = self.bars.marks[side].missed_voltage
+            || section.members.others().any(|(_, it)| it.status.missed_voltage);
+        !is_count_short
+            && section.is_tally_shared()
+            && answerers.all(|(_, it)| it.status.tally == section.memo.tally)
     }
 
     /// Leaves this side to an operator once no leave can come for it.
@@ -295,9 +300,11 @@ impl Interlock {
                 self.sections[side].custody.fall = Fall::NotBegun;
             }
         }
-        // Its count of that side's changes can vouch for nobody now.
-        for side in Side::BOTH.into_iter().filter(|&side| has_missed_voltage[side]) {
-            self.sections[side].memo.tally = None;
+        for side in Side::BOTH {
+            let (marks, sensed) = (&mut self.bars.marks[side], reading.sides[side]);
+            // A sensor that is known to have failed keeps no tally.
+            let is_settled = sensed.live || sensed.voltage_failed;
+            marks.missed_voltage = !is_settled && (marks.missed_voltage || has_missed_voltage[side]);
         }
         if has_stayed_dark {
             self.bars.supply_counts = Side::BOTH.map(|side| Some(reading.sides[side.other()].changes));
