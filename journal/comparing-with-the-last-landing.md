@@ -34,7 +34,7 @@ Each was put behind a switch in one build, which was compared with itself.
 | A wrong move: every rating counts as 2% higher | 500 seeds of `all` | It fails, on 7 breaks of Capacity. The untouched build shows the first five on none of 41 network seeds. False answers rise from 0 to 41 too |
 | A slowdown: every verdict waits 60 ms more | 8 storms of `faults` | It fails. The median is 51 ± 5 ms worse |
 | One more byte in each datagram | The same storms, 500 seeds of `all` and 300 on stalling lines | It passes with nothing recorded. The median is 2 ± 2 ms worse, and 106 runs are late in both |
-| A rare false answer: a jam is told as `no_capacity` | 500 seeds of `all`, and 2,000 of `failures` | It passes, with one new false answer in each. That is too few runs: the sum of CI's swarms was not tried |
+| A rare false answer: a jam is told as `no_capacity` | 500 seeds of `all`, and 2,000 of `failures` | With `refuse_false_answers` it fails, on the one new false answer in `all`. Without that it passes, since one in each is within chance. CI's 60,000 runs were not tried |
 
 ## What it can't see
 
