@@ -80,7 +80,8 @@ impl Docket {
     pub fn presumed(&mut self, t_ms: f64, finding: Finding, presumed: Presumed) {
         let late = matches!(finding, Finding::Late(_));
         let (Finding::Late(sentence) | Finding::Broken(sentence)) = finding else { return };
-        self.file(Violation { promise: Promise::Refuse, t_ms, sentence, late, presumed: Some(presumed) });
+        let promise = if presumed.order.is_some() { Promise::Operator } else { Promise::Refuse };
+        self.file(Violation { promise, t_ms, sentence, late, presumed: Some(presumed) });
     }
 
     fn file(&mut self, violation: Violation) {

@@ -5,72 +5,144 @@ use crate::trial::Trial;
 use larkspur_check::{Excuse, Presumed, Report};
 use larkspur_grid::{Grid, Holder, Reason};
 use larkspur_lab::Engine;
-use larkspur_scenario::{Action, Ev, Event, Record, Scenario};
+use larkspur_scenario::{Action, Ev, Event, Record, Request, Scenario};
 use std::sync::Arc;
 
 /// How soon after the reason its remedy is played.
 const REACTION_MS: f64 = 300.0;
 /// An order has 5 s, and the reason that replaces this one has 6 s more.
 const PLAYS_ON_MS: f64 = 15_000.0;
+const LONGEST_ORDER_MS: f64 = 31_000.0;
 /// Far more than any grid of the searches draws.
 const AMPLE_KW: f64 = 1e6;
 
-/// Pardons each presumed reason that its remedy ends. It stops at the first that stays, since the run has then failed.
+/// A dark section's presumed reason is pardoned if its remedy ends it. An order's then counts only as a missed deadline,
+/// since the order was owed all the same. It stops at the first that stays, since the run has then failed.
 pub(crate) fn try_presumed_reasons(trial: &Trial, engine: Engine, report: &mut Report) {
     for violation in report.violations.clone() {
         let Some(presumed) = &violation.presumed else { continue };
-        let is_ended = match presumed.reason {
-            Reason::NoCapacity | Reason::LowVoltage => {
-                is_live_with_more_room(trial, engine, presumed, violation.t_ms)
-            }
-            _ => is_ended_by_remedy(trial, engine, presumed, violation.t_ms),
-        };
-        if !is_ended {
+        if !(Replay { trial, engine, presumed, told_ms: violation.t_ms }).bears_it_out() {
             return;
         }
-        report.pardon(&violation, Excuse::Presumed);
+        match presumed.order {
+            Some(_) => report.count_as_late(&violation),
+            None => report.pardon(&violation, Excuse::Presumed),
+        }
     }
 }
 
-/// Room is what it lacked if, with no limits and all else the same, it would by then have been back.
-fn is_live_with_more_room(trial: &Trial, engine: Engine, presumed: &Presumed, told_ms: f64) -> bool {
-    let mut file = trial.grid.file().clone();
-    file.sources.iter_mut().for_each(|source| source.capacity_kw = source.capacity_kw.and(Some(AMPLE_KW)));
-    for switch in &mut file.switches {
-        (switch.rating_kw, switch.r_ohm, switch.x_ohm) = (switch.rating_kw.and(Some(AMPLE_KW)), 0.0, 0.0);
+struct Replay<'a> {
+    trial: &'a Trial,
+    engine: Engine,
+    presumed: &'a Presumed,
+    told_ms: f64,
+}
+
+impl Replay<'_> {
+    /// By any one of the orders that its remedy names. If that names none, the doubt must pass by itself.
+    fn bears_it_out(&self) -> bool {
+        if matches!(self.presumed.reason, Reason::NoCapacity | Reason::LowVoltage) {
+            return self.lacked_only_room();
+        }
+        let remedy = self.presumed.detail.rsplit("can't rule out").next().unwrap_or_default();
+        let orders = Vec::from_iter(remedy.split('`').skip(1).step_by(2));
+        if orders.is_empty() {
+            self.is_ended_by("")
+        } else {
+            orders.into_iter().any(|order| self.is_ended_by(order))
+        }
     }
-    let Ok(grid) = Grid::new(file) else { return false };
-    let roomy = Trial { grid: Arc::new(grid), scenario: up_to(&trial.scenario, told_ms, told_ms) };
-    let outcome = roomy.rehearse(engine);
-    outcome.failure.is_none() && is_live(&roomy.grid, &outcome.records, &presumed.section, told_ms)
-}
 
-/// By any one of the orders that its remedy names. If that names none, the doubt must pass by itself.
-fn is_ended_by_remedy(trial: &Trial, engine: Engine, presumed: &Presumed, told_ms: f64) -> bool {
-    let remedy = presumed.detail.rsplit("can't rule out").next().unwrap_or_default();
-    let orders = Vec::from_iter(remedy.split('`').skip(1).step_by(2));
-    let orders = if orders.is_empty() { vec![""] } else { orders };
-    orders.into_iter().any(|order| is_ended_by(order, trial, engine, presumed, told_ms))
-}
+    /// With no limits and all else the same, the section would have been back by then, or the order done.
+    fn lacked_only_room(&self) -> bool {
+        let mut file = self.trial.grid.file().clone();
+        file.sources
+            .iter_mut()
+            .for_each(|source| source.capacity_kw = source.capacity_kw.and(Some(AMPLE_KW)));
+        for switch in &mut file.switches {
+            (switch.rating_kw, switch.r_ohm, switch.x_ohm) = (switch.rating_kw.and(Some(AMPLE_KW)), 0.0, 0.0);
+        }
+        let Ok(grid) = Grid::new(file) else { return false };
+        let scenario = up_to(&self.trial.scenario, self.told_ms, self.told_ms + PLAYS_ON_MS);
+        let Some(records) = self.play(Arc::new(grid), scenario) else { return false };
+        match self.presumed.order {
+            Some((_, given_ms)) => self.answer_after(given_ms, &records) == Some(Ok(())),
+            None => self.is_live(&records, self.told_ms),
+        }
+    }
 
-fn is_ended_by(order: &str, trial: &Trial, engine: Engine, presumed: &Presumed, told_ms: f64) -> bool {
-    let (played_ms, grid) = (told_ms + REACTION_MS, &trial.grid);
-    let mut scenario = up_to(&trial.scenario, told_ms, played_ms + PLAYS_ON_MS);
-    give(order, grid, played_ms, &mut scenario.events);
-    lift_relays_tag(&presumed.detail, grid, played_ms, &mut scenario.events);
-    let outcome = Trial { grid: grid.clone(), scenario }.rehearse(engine);
-    let is_about_it = |section: &usize| grid.sections()[*section].id == presumed.section;
-    let last_word =
-        outcome.records.iter().rev().take_while(|record| record.t > told_ms).find_map(|record| match &record
-            .ev
-        {
-            Ev::Refused(refusal) if refusal.sections.iter().any(is_about_it) => Some(refusal.detail.as_str()),
-            Ev::Located { section, .. } if is_about_it(section) => Some(""),
+    fn is_ended_by(&self, remedy: &str) -> bool {
+        let (played_ms, grid) = (self.told_ms + REACTION_MS, &self.trial.grid);
+        let (again_ms, end_ms) = (played_ms + PLAYS_ON_MS, played_ms + PLAYS_ON_MS + self.order_takes_ms());
+        let mut scenario = up_to(&self.trial.scenario, self.told_ms, end_ms);
+        give(remedy, grid, played_ms, &mut scenario.events);
+        lift_relays_tag(&self.presumed.detail, grid, played_ms, &mut scenario.events);
+        scenario.events.extend(self.refused_order().map(|action| event(again_ms, action)));
+        let Some(records) = self.play(grid.clone(), scenario) else { return false };
+        let is_another = |detail: &str| !detail.contains(self.remedy_sentences());
+        match self.presumed.order {
+            Some(_) => self
+                .answer_after(again_ms, &records)
+                .is_some_and(|answer| answer.err().is_none_or(is_another)),
+            None => self.is_live(&records, end_ms) || self.last_word(&records).is_some_and(is_another),
+        }
+    }
+
+    fn order_takes_ms(&self) -> f64 {
+        self.presumed.order.map_or(0.0, |_| LONGEST_ORDER_MS)
+    }
+
+    /// The doubt and its remedy, which stay the same however the rest is worded.
+    fn remedy_sentences(&self) -> &str {
+        let detail = self.presumed.detail.split(" Outcome unknown").next().unwrap_or_default();
+        detail.rsplit("can't rule out").next().unwrap_or_default()
+    }
+
+    fn refused_order(&self) -> Option<Action> {
+        let switch = self.trial.grid.switch_index(&self.presumed.place)?;
+        match self.presumed.order?.0 {
+            Request::Close => Some(Action::Close { switch }),
+            Request::Release => Some(Action::Release { switch }),
+            Request::Normalize => Some(Action::Normalize { switch }),
             _ => None,
-        });
-    let is_replaced = last_word.is_some_and(|word| !word.contains(&presumed.detail));
-    let is_back = is_live(grid, &outcome.records, &presumed.section, played_ms + PLAYS_ON_MS);
-    outcome.failure.is_none() && (is_back || is_replaced)
+        }
+    }
+
+    fn play(&self, grid: Arc<Grid>, scenario: Scenario) -> Option<Vec<Record>> {
+        let outcome = Trial { grid, scenario }.rehearse(self.engine);
+        outcome.failure.is_none().then_some(outcome.records)
+    }
+
+    /// The first answer since then to such an order at that switch, with the sentence of a refusal.
+    fn answer_after<'r>(&self, since_ms: f64, records: &'r [Record]) -> Option<Result<(), &'r str>> {
+        let (kind, _) = self.presumed.order?;
+        let switch = self.trial.grid.switch_index(&self.presumed.place)?;
+        records.iter().filter(|record| record.t >= since_ms).find_map(|record| match &record.ev {
+            Ev::Served { by, request, .. } if (*by, *request) == (switch, kind) => Some(Ok(())),
+            Ev::Refused(it) if (it.by, it.request) == (switch, Some(kind)) => Some(Err(it.detail.as_str())),
+            _ => None,
+        })
+    }
+
+    /// What the section was last told after that reason. A verdict has no sentence.
+    fn last_word<'r>(&self, records: &'r [Record]) -> Option<&'r str> {
+        let is_it = |section: &usize| self.trial.grid.sections()[*section].id == self.presumed.place;
+        let mut later = records.iter().rev().take_while(|record| record.t > self.told_ms);
+        later.find_map(|record| match &record.ev {
+            Ev::Refused(refusal) if refusal.sections.iter().any(is_it) => Some(refusal.detail.as_str()),
+            Ev::Located { section, .. } if is_it(section) => Some(""),
+            _ => None,
+        })
+    }
+
+    fn is_live(&self, records: &[Record], at_ms: f64) -> bool {
+        let (_, dark) = plant_at(&self.trial.grid, records, at_ms);
+        !dark.contains(&self.presumed.place)
+    }
+}
+
+fn event(at_ms: f64, action: Action) -> Event {
+    Event { at_ms, on: None, after_ms: 0.0, action, for_ms: None, age_ms: 0.0, order: None }
 }
 
 /// Nothing that begins after `last_ms` is played.
@@ -91,9 +163,7 @@ fn give(order: &str, grid: &Grid, at_ms: f64, events: &mut Vec<Event>) {
         Some(("untag", rest)) => lifts_of_unknown_holders(grid, rest.trim_end_matches(" --unknown-holders")),
         _ => Vec::new(),
     };
-    let order =
-        |action| Event { at_ms, on: None, after_ms: 0.0, action, for_ms: None, age_ms: 0.0, order: None };
-    events.extend(actions.into_iter().map(order));
+    events.extend(actions.into_iter().map(|action| event(at_ms, action)));
 }
 
 /// If the reason is such a tag, which is lifted at its panel and by no order.
@@ -114,11 +184,6 @@ fn lifts_of_unknown_holders(grid: &Grid, id: &str) -> Vec<Action> {
     grid.members(end).iter().map(lift).collect()
 }
 
-fn is_live(grid: &Grid, records: &[Record], section: &str, at_ms: f64) -> bool {
-    let (_, dark) = plant_at(grid, records, at_ms);
-    !dark.contains(section)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -136,22 +201,24 @@ mod tests {
         Trial { scenario: Scenario::parse(scenario, &grid).unwrap(), grid: Arc::new(grid) }
     }
 
-    fn presumed(reason: Reason, detail: &str) -> Presumed {
-        Presumed { section: "a2".into(), reason, detail: detail.into() }
+    fn is_borne_out(reason: Reason, remedy: &str) -> bool {
+        let detail = format!("The controllers can't rule out something. {remedy}");
+        let presumed = Presumed { place: "a2".into(), order: None, reason, detail };
+        Replay { trial: &held_line(), engine: engine::<Healer>(), presumed: &presumed, told_ms: 5000.0 }
+            .bears_it_out()
     }
 
     #[test]
     fn only_the_order_that_ends_a_reason_bears_it_out() {
-        let is_ended = |detail| {
-            is_ended_by_remedy(&held_line(), engine::<Healer>(), &presumed(Reason::HeldOpen, detail), 5000.0)
-        };
         let remedies = ["`close A1`", "`release B`", "`repaired a2`", "It passes by itself."];
-        assert_eq!(remedies.map(is_ended), [true, false, false, false]);
+        assert_eq!(
+            remedies.map(|remedy| is_borne_out(Reason::HeldOpen, remedy)),
+            [true, false, false, false]
+        );
     }
 
     #[test]
     fn a_shortfall_is_not_borne_out_if_more_room_would_not_have_helped() {
-        let shortfall = presumed(Reason::NoCapacity, "");
-        assert!(!is_live_with_more_room(&held_line(), engine::<Healer>(), &shortfall, 5000.0));
+        assert!(!is_borne_out(Reason::NoCapacity, ""));
     }
 }

@@ -123,6 +123,14 @@ impl Report {
         }
     }
 
+    /// Counts as only a missed deadline a case that was taken for a false answer.
+    pub fn count_as_late(&mut self, violation: &Violation) {
+        if let Some(listed) = self.violations.iter_mut().find(|listed| *listed == violation && !listed.late) {
+            listed.late = true;
+            self.verdicts[violation.promise as usize].late += 1;
+        }
+    }
+
     /// Late and presumed ones have room of their own, so that they can't crowd a wrong answer out of the list.
     pub(crate) fn list(&mut self, violation: &Violation) {
         let kind = |it: &Violation| (it.promise, it.late, it.presumed.is_some());

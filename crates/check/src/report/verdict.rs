@@ -1,4 +1,5 @@
 use larkspur_grid::Reason;
+use larkspur_scenario::Request;
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -182,14 +183,17 @@ pub struct Violation {
     /// Slowness alone can explain it: a deadline was missed.
     pub late: bool,
     /// It is a reason that was given as presumed. That holds if its remedy ends it, which no trace can show.
-    #[serde(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub presumed: Option<Presumed>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Presumed {
-    /// The dark section's id.
-    pub section: String,
+    /// The dark section's id, or that of the switch which took the order.
+    pub place: String,
+    /// The order that was refused, with when it was given.
+    #[serde(skip)]
+    pub order: Option<(Request, f64)>,
     pub reason: Reason,
     /// Without any second cause.
     pub detail: String,

@@ -2,13 +2,14 @@
 
 use super::bans::Bans;
 use super::faults::Faults;
+use super::grounds::is_presumed;
 use super::holds::Holds;
 use super::orders::{Order, Orders};
 use super::request::Asked;
 use super::request_safety::Way;
 use super::true_answers::{TrueAnswers, is_outcome_unknown};
 use crate::docket::{Docket, Due, Finding};
-use crate::report::{Excuse, Promise};
+use crate::report::{Excuse, Presumed, Promise};
 use crate::world::World;
 use crate::world::causes::SENSING_MS;
 use crate::world::history::State;
@@ -264,7 +265,11 @@ impl Operator {
                 format!("{} was refused as {reason} ({detail:?}), {flaw}.", asked.describe(world))
             })
         });
-        if !order.judged || finding.is_broken() {
+        if finding.is_broken() && is_presumed(&refusal.detail) {
+            let (place, order) = (world.switch_id(by).to_owned(), Some((asked.kind, asked.at)));
+            let presumed = Presumed { place, order, reason: refusal.reason, detail: refusal.detail.clone() };
+            docket.presumed(world.now, finding, presumed);
+        } else if !order.judged || finding.is_broken() {
             docket.record(Promise::Operator, world.now, finding);
         }
     }

@@ -286,7 +286,8 @@ impl Refuse {
 fn presumed(world: &World, section: usize, reason: Reason, detail: &str) -> Option<Presumed> {
     let (first, _) = causes(detail);
     is_presumed(first).then(|| Presumed {
-        section: world.section_id(section).to_owned(),
+        place: world.section_id(section).to_owned(),
+        order: None,
         reason,
         detail: first.to_owned(),
     })
