@@ -28,6 +28,7 @@ A sentence has two parts. The first is what was seen. The second, for a presumed
 The section's bar and its route's obstacle are both told. That replaced the ranking in `choose_answer`, and the caveats.
 
 **The checker stays strict.** It files a presumed reason that the trace doesn't bear out as broken, and marks it. Only the searches, which can play a run again, pardon one, and only if its remedy ends it (`crates/verify/src/remedy.rs`).
+An order's presumed reason is replayed too, and then counts as late, since the order was owed all the same.
 Such reasons are rare enough that every one is played, and not a sample.
 
 ## What was tried, and what failed
@@ -35,6 +36,9 @@ Such reasons are rare enough that every one is played, and not a sample.
 **Seen before presumed** was the first order for the two causes, since it needs no ranking. Two tests failed, rightly: a line that a hold binds must be refused as held, so that the dispatcher thinks of the crew first.
 **The bar always first** failed one regression on 40 of 40 seeds. A silent controller is not what keeps a section dark if there is no path anyway. It also added three false reasons in 500 runs of `stores`: a presumed hold came first while the source was off or a fault stood, so its remedy could not be carried out.
 So a little of the ranking stays. A lack of word gives way to `no_path`, and a presumed bar comes second to an obstacle that no order can lift.
+
+**Any obstacle as the second cause** was false in one run of 1,000 behind drivers. The search gives the best route's obstacle, and the bar hides whatever is lighter on the routes that it bars.
+So a tie of 50 kW was "also in the way" of a line whose own feeder was clear. Only what is graver than a hold, or the feeder's mode, is now told second.
 
 **Telling the second cause as soon as it was steady** raised a second alarm for the same section. Now clients always see it, the record has it if it was there at the first alarm, and it is told again only to take it back.
 

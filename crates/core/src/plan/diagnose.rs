@@ -8,7 +8,7 @@ use super::routes::{self, Clear};
 use crate::messages::record::{Account, Beyond, Mark, State};
 use crate::messages::why::Why;
 use larkspur_grid::walk::{Visit, is_section, side_at, walk};
-use larkspur_grid::{CellKind, Edge, Phases, Side};
+use larkspur_grid::{CellKind, Edge, Key, Phases, Side};
 use larkspur_interlock::Shortfall;
 
 impl Layout<'_> {
@@ -86,6 +86,17 @@ impl Layout<'_> {
         } else {
             Why::PastSuspect(key)
         }
+    }
+
+    /// Why this section may be faulted, if no member has located a fault in it.
+    pub fn doubt_about(&self, section: Key) -> Option<Why> {
+        let cell = self.domain.cells.iter().position(|cell| cell.key == section)?;
+        if self.is_faulted(cell) {
+            return matches!(self.why_no_path_through(cell), Why::PastSuspect(_))
+                .then_some(Why::Suspected(section));
+        }
+        let mut bars = self.members(cell).filter_map(|edge| self.account(edge, cell).bar);
+        bars.find(|why| why.is_doubt())
     }
 
     /// Of two members that are cut apart each gives the other up, and this controller is not the one to blame.

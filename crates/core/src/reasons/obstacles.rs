@@ -27,7 +27,12 @@ pub fn in_order(bar: Option<Origin>, is_vouched: bool, obstacle: Option<Cause>) 
         // Whatever word is lacking, it could not bring the section back.
         (Why::Silent(_) | Why::VoltageSensor(_), Reason::NoPath) => (route, None),
         (_, Reason::NoPath | Reason::Unreachable) if is_presumed => (route, Some(own)),
-        _ => (own, Some(route)),
+        (_, Reason::NoPath | Reason::Unreachable) => (own, Some(route)),
+        _ if why.is_doubt() || matches!(why, Why::AdviseOnly(_) | Why::AutomationOff(_)) => {
+            (own, Some(route))
+        }
+        // The search hides anything lighter than the bar on the routes that it bars, so this may be a worse route's.
+        _ => (own, None),
     }
 }
 

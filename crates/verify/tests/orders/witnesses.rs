@@ -1,6 +1,7 @@
 //! A reason says only what the controllers have a witness for. One that is presumed says so, and names its remedy.
 
 use super::{line, play, run, with, with_lateral};
+use larkspur_check::Promise;
 use larkspur_core::Healer;
 use larkspur_lab::engine_approving_all;
 use larkspur_scenario::Ev;
@@ -49,6 +50,18 @@ fn an_order_that_may_fit_is_told_what_was_counted() {
     ] {
         let (said, _) = known_issue(name);
         assert!(said.contains(words) && said.contains("though the load may fit"), "{name}: {said}");
+    }
+}
+
+#[test]
+fn an_order_that_a_doubt_has_stopped_is_late_and_its_answer_is_not_false() {
+    for (name, words) in [
+        ("orders/the-bound-on-losses-refuses-an-order-that-fits", "Only more room ends the doubt."),
+        ("orders/a-normalize-is-refused-for-a-healthy-suspect", "Once a crew has patrolled it"),
+    ] {
+        let (said, flaw) = known_issue(name);
+        assert!(said.contains(words), "{name}: {said}");
+        assert_eq!(flaw, Some(Flaw::Late(Promise::Operator)), "{name}: {said}");
     }
 }
 
@@ -120,4 +133,26 @@ fn a_hold_is_still_named_after_a_close_between_two_dark_sections() {
     let story = run(&line(5), "0 open A4; 1000 open A2; 9000 close A4");
     assert_eq!(story.answers.last().unwrap(), "A4 close: done");
     assert!(story.sentences.iter().all(|sentence| sentence.contains("is held open")), "{story:?}");
+}
+
+#[test]
+fn a_refusal_for_low_voltage_names_the_tie() {
+    let grid = with(with_lateral(line(2), "b2", "b1", 1000), "T", "ends", json!(["a2", "b2"]));
+    let mut grid = with(with(grid, "B2", "r_ohm", 5.into()), "T", "r_ohm", 1.into());
+    grid["sections"][1]["load_kw"] = 2000.into();
+    let story = run(&grid, "0 fault a1");
+    let names_tie =
+        |it: &String| it.contains("voltage") && (it.contains("through T") || it.contains("from T,"));
+    assert!(!story.sentences.is_empty() && story.sentences.iter().all(names_tie), "{story:?}");
+}
+
+#[test]
+fn an_outage_as_the_tie_of_a_loop_first_starts_leaves_no_section_busy() {
+    let grid = with(with_lateral(line(4), "x", "b1", 100), "T", "ends", json!(["a2", "a4"]));
+    for fault_ms in (1000..3000).step_by(100) {
+        let first_start = r#"1000 kill T {"disk":"empty","for_ms":500}; 1000 new_store T"#;
+        let events = format!("{first_start}; {fault_ms} fault a1; 9000 repair a1");
+        let (story, failure) = play(json!({"seed": 1, "skew_ms": 0, "stamp_ms": 4}), &grid, &events);
+        assert!(failure.is_none(), "{events}: {failure:?} {story:?}");
+    }
 }
