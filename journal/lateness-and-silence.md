@@ -59,6 +59,9 @@ So an answer is good for 4.5 s less the switch's travel, and for 2 s at least. W
 Being awake is not enough. An allowance that is not in use hides as much load above the plan, so a switch that has just thawed would be answered by a trunk that knows of no excess.
 So a hail carries the allowance's watts, and a switch that they would overload holds its answer. A loan's hail goes round the silent controller in the records.
 
+On 10 `whole` storms, with hails switched off and on in one build, the on-time share changed by -0.04 ± 0.35 points. The median rose from 2.50 to 2.67 s, datagrams by 8%, and the feeders that miss a deadline from 5 to 14.
+`faults` and `dead` did not change: +0.04 ± 0.04 and -0.05 ± 0.05 points on 10 storms each, though other rules landed between those builds. `reclosing` was not measured.
+
 It replaced the watches for freezes and thaws, the probes of a supply at rest, and four waits. One case stays: a kept allowance is given up at once behind a known silence, which is quicker than waiting for no answer.
 The check stands in the closer and not yet in the interlock, so the model checker doesn't cover it.
 
@@ -84,7 +87,7 @@ Our first form remembered only the measured excess, and the breaker hunted in 53
 
 An isolating switch opens without waiting for its notice. If it was trying again after a jam just as the closer heard of the repair, it parted under that close's current: 15 of 60 aimed runs.
 Making every isolation wait would cost each restoration a round trip. It now keeps a notice up for as long as it would open so, which costs nothing while the fault stands.
-**Left:** a switch that is frozen from just after the trip until the repair has given no notice, and can still open as it wakes. The promise doesn't bind then.
+**Left:** a switch that is frozen from just after the trip until the repair has given no notice, and can still open as it wakes. The promise doesn't bind then, and it is a known issue.
 
 The open for a late handle already waits for its notice. We swept the handle across the tie's close in 430 runs and found nothing, and kept the sweep as a test. Nor did any mix of two revisions hide an overload.
 
@@ -92,6 +95,8 @@ The open for a late handle already waits for its notice. We swept the handle acr
 
 Each controller of a feeder that only advises planned the whole restoration again for each side, each purpose and each change of its view, and every reason that it published changed the others' views.
 It now remembers each island's plan by a hash of what plans read, which leaves the reasons out.
+On 120 real processes and three cores, the 10 s after a fault took 22 s of processor before and 4.6 s after, against 0.7 s with automation on. Those are single runs on a busy machine, and the later two are of a development build.
+In the simulator it went from 7.3 s to 2.5 s, against 0.5 s. What is left is that each of the feeder's 30 controllers plans every island about twice, as the view settles. Only one would need to, if the others could hear its advice.
 
 ## The grid file
 

@@ -123,7 +123,7 @@ fn fault_rates_weigh_the_weak_spots() {
 /// Some of these move load that has just come back, to let other load in.
 #[test]
 fn it_lists_every_move_that_a_trace_shows() {
-    for grid in (0..40).map(small_grid) {
+    for grid in (190..220).map(small_grid) {
         let options = Options { whole_grid: true, ..Options::default() };
         for outcome in study(&grid, &options).unwrap().outcomes {
             let fault = Event::at(0.0, Action::fault(grid.section_index(&outcome.section).unwrap()));

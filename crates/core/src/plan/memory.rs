@@ -50,3 +50,46 @@ impl Clone for PlanMemory {
 impl Hash for PlanMemory {
     fn hash<H: Hasher>(&self, _: &mut H) {}
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::messages::record::{Account, Room};
+    use crate::messages::why::Why;
+    use larkspur_grid::{EdgeIx, Grid};
+    use larkspur_mesh::{Known, View};
+
+    struct NothingHeard;
+
+    impl View<Detail> for NothingHeard {
+        fn get(&self, _: EdgeIx) -> Option<Known<'_, Detail>> {
+            None
+        }
+
+        fn changes(&self) -> u64 {
+            0
+        }
+    }
+
+    #[test]
+    fn a_new_reason_makes_no_new_plan_but_a_move_or_new_room_does() {
+        let grid = r#"{"sources": [{"id": "S"}], "sections": [{"id": "a", "load_kw": 1}],
+            "switches": [{"id": "B", "ends": ["S", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 9}]}"#;
+        let slice = Grid::from_json(grid).unwrap().slices().remove(0);
+        let memory = PlanMemory::default();
+        let plans = |is_closed: bool, detail: Detail| {
+            let (layout, mut has_planned) =
+                (Layout::new(&slice, &NothingHeard, is_closed, detail, &memory), false);
+            memory.recall(&layout, (), || {
+                has_planned = true;
+                Advice::default()
+            });
+            has_planned
+        };
+        assert!(plans(true, Detail::default()));
+        let accounts = [Some(Account { bar: Some(Why::Faulted), ..Account::default() }), None];
+        assert!(!plans(true, Detail { accounts, ..Detail::default() }));
+        assert!(plans(false, Detail::default()));
+        assert!(plans(true, Detail { room: Some(Room::Watts(1)), ..Detail::default() }));
+    }
+}
