@@ -18,12 +18,13 @@ def point(table, address, **more):
 
 DI, IR, HR, CO = "discrete_input", "input_register", "holding_register", "coil"
 
+LOG = json.loads((EXAMPLES / "recloser.modbus.json").read_text())["log"]
 MAP = {
     "format": 1,
     "model": "bench relay",
     "counters_outlast_restart": True,
-    "accept": ["no_serial"],
-    "log": json.loads((EXAMPLES / "recloser.modbus.json").read_text())["log"],
+    "accept": ["no_serial", "no_sags"],
+    "log": LOG | {"events": {name: number for name, number in LOG["events"].items() if "sagged" not in name}},
     "points": {
         **{n: point(DI, i) for i, n in enumerate(["closed", "open", "local", "handle_down", "reclosing", "hot_line"])},
         **{

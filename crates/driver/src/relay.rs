@@ -71,9 +71,13 @@ pub struct Model {
 impl Model {
     /// What keeps it from closing with nobody's say.
     pub fn unaccepted(&self) -> impl Iterator<Item = Lack> {
+        let has = |point| self.inputs.contains(&point);
         let lacks = [
             (Lack::NoSerial, !self.has_serial),
             (Lack::NoPanelOpens, !self.has_panel_opens),
+            (Lack::NoHandle, !has("handle_down")),
+            (Lack::NoHotLine, !has("hot_line")),
+            (Lack::NoSags, !has("source_sagged") || !has("load_sagged")),
             (Lack::NoLog, self.stamp_error.is_none()),
             (Lack::CoarseStamps, self.stamp_error > Some(MOST_STAMP_ERROR)),
         ];

@@ -18,13 +18,11 @@ _MAP = json.loads((EXAMPLES / "recloser.modbus.json").read_text())["log"]
 SELECTION: int = _MAP["selection"]
 CLOCK: int = _MAP["clock"]
 OTHER_EVENT = 1000
-SAG_EVENTS = {"source_sagged": 901, "load_sagged": 902}
-EVENTS: dict[str, int] = _MAP["events"] | SAG_EVENTS
+EVENTS: dict[str, int] = _MAP["events"]
 WRITE_COIL, READ_INPUTS, READ_REGISTERS, WRITE_REGISTER = 5, 2, 4, 6
 WRITE_COILS, WRITE_REGISTERS, READ_HOLDING = 15, 16, 3
-# Where the two undervoltage elements are, which the example leaves out.
 SAG_BIT = 9
-# The same for its battery's alarm and its four dead times.
+# Where its battery's alarm and its four dead times are, which the example leaves out.
 BATTERY_LOW, DEAD_TIMES = 6, 12
 # The same for its settings groups.
 ACTIVE_GROUP, SELECT_GROUP = 16, 1

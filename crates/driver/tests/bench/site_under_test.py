@@ -76,6 +76,12 @@ class Site:
         """Takes the log out of the map. Its feeders then only advise, so an operator approves each plan."""
         del self.map["log"]
 
+    def leave_out(self, *points: str) -> None:
+        """Takes these points out of the map, with their events."""
+        for point in points:
+            del self.map["points"][point]
+            self.map.get("log", {}).get("events", {}).pop(point, None)
+
     async def run(self, *words: str | Path) -> tuple[int, str]:
         pipe = asyncio.subprocess.PIPE
         process = await asyncio.create_subprocess_exec(self.larkspur, *words, cwd=self.folder, stdout=pipe, stderr=pipe)
@@ -85,7 +91,7 @@ class Site:
         limit.cancel()
         return await process.wait(), (out or error).decode()
 
-    async def install(self) -> None:
+    async def install(self, *provision_options: str) -> None:
         self.circuit = Circuit(self.grid, crossed={"T", "N1"}, make=self.make)
         self.relays = self.circuit.relays
         rows = [f"{switch},{self.network}.{host}:7400\n" for host, switch in enumerate(self.relays, 1)]
@@ -94,7 +100,8 @@ class Site:
             switch.setdefault("reclose_ms", [])
         (self.folder / "grid.json").write_text(json.dumps(self.grid))
         (self.folder / "map.json").write_text(json.dumps(self.map))
-        assert (await self.run("provision", "grid.json", "addresses.csv", "--out", "fleet"))[0] == 0
+        status, text = await self.run("provision", "grid.json", "addresses.csv", "--out", "fleet", *provision_options)
+        assert status == 0, text
         for switch, relay in self.relays.items():
             relay.operate_ms = self.motor_ms.get(switch, relay.operate_ms)
             # So every case has relays of both sorts.
@@ -186,7 +193,8 @@ class Site:
     async def all_ready(self) -> None:
         for switch in self.relays:
             await self.answers(f"switch {switch}", "ready", True)
-        await self.answers("agree T", "agrees", True)
+        tie = next((it["id"] for it in self.grid["switches"] if it["normal"] == "open"), next(iter(self.relays)))
+        await self.answers(f"agree {tie}", "agrees", True)
 
     async def until(self, condition: Callable[[], object], what: str) -> None:
         async def holds() -> bool:

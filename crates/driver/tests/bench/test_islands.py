@@ -4,7 +4,6 @@ import asyncio
 
 from cases import case, healed
 from circuit import TRIP_S
-from modbus_relay import SAG_BIT, SAG_EVENTS
 from site_under_test import Site
 
 
@@ -22,14 +21,11 @@ async def fault_outlasts_an_island(site: Site, island_s: float) -> None:
 
 @case
 async def a_fault_is_located_though_generation_holds_its_voltage_up(site: Site) -> None:
+    site.leave_out("source_sagged", "load_sagged")
+    site.map["accept"] = ["no_sags"]
     await fault_outlasts_an_island(site, 1)
 
 
 @case
 async def sagged_voltage_ends_no_record_even_of_an_island_that_lasts_too_long(site: Site) -> None:
-    if site.protocol == "modbus":
-        for bit, name in enumerate(SAG_EVENTS, SAG_BIT):
-            site.map["points"][name] = {"table": "input_register", "address": 0, "bit": bit}
-        if "log" in site.map:
-            site.map["log"]["events"] |= SAG_EVENTS
     await fault_outlasts_an_island(site, 4)
