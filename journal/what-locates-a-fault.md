@@ -7,6 +7,7 @@
 A suspect is isolated and repaired as a located section is, so calling one a suspect costs no load. It does miss Locate.
 
 `evidence/announcement.rs` now holds all that a member has told, in private state. It replaces three flags in two other structs.
+`evidence/no_fault.rs` has every check of fault evidence that a close must pass, and alone makes the token for that.
 
 | clause | what it ended |
 | --- | --- |
@@ -19,6 +20,7 @@ A suspect is isolated and repaired as a located section is, so calling one a sus
 | Evidence expires only in time that was watched. | A freeze ran out the wait for a dead recloser's shot, and a breaker closed onto its fault. |
 | A current is set aside only once the members have reported. | A breaker energized a section that a switch beyond a frozen one still suspected. |
 | A clean shot ends only the doubt that came with it. | A nearer fault's shot wiped out a blind switch's older doubt, and a tie closed onto that fault. |
+| Behind a relay with no log, every section that the current crossed is a suspect. | An approved close fed a second fault in 5 of 8 runs with two faults in one shot. It now does in none. Such feeders only advise, so the price is a patrol after each fault. |
 | With no word from above, wait for the longest way through any one tie. | A switch that restarted on a backup opened in that backup's dead time. |
 
 ## What `islands` showed
@@ -45,6 +47,8 @@ Of those last three, one was a shot that no sensor counted, so that a member's o
 - **Naming only a suspect whenever the shots were counted and no lockout was heard.** That would miss Locate for every fault whose breaker has a dead controller. Not counting a dip ends the same case.
 - **Joining a turned switch's fall to its supply's, and restarting its wait.** That would have added the key's travel to every restoration beside generation.
 - **A word from the device that its reclose had no supply.** A dead time that passes in silence says the same, and needs nothing new on the wire.
+- **Doubting every vague exit, whatever the relay.** A map that accepts `coarse_stamps` has chosen to close by itself, and would then never restore the line above a fault. The doubt binds only where the relay is unfit.
+  The swarm's `--polled` counts each relay as fit, so it now stands for that waiver.
 
 ## Two worlds that remain
 

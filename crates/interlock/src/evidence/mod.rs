@@ -7,6 +7,7 @@ pub mod fault;
 pub mod interruption;
 pub mod island;
 pub mod memo;
+pub mod no_fault;
 pub mod tally;
 pub mod timing;
 pub mod undated;
