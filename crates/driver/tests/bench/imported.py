@@ -37,9 +37,8 @@ async def heal_and_put_back(site: Site, section: str, breakers: list[str]) -> No
     )
     took_s = time.monotonic() - began
     await site.answers(f"why {section}", "state", "faulted")
-    for other in sections:
-        answer = await site.ask(f"why {other}")
-        assert other == section or answer["state"] not in ("faulted", "suspect"), f"wrong verdict: {answer}"
+    accused = [it["id"] for it in (await site.ask("status"))["conditions"] if it["kind"] in ("faulted", "suspect")]
+    assert accused == [section], f"wrong verdicts: {accused}"
     assert not circuit.hazards and not circuit.dropped, (circuit.hazards, circuit.dropped)
     print(f"ok      {section}: healed in {took_s:.2f} s, with {site.moves()}", flush=True)
 

@@ -12,6 +12,7 @@ from circuit import later
 from modbus_relay import ModbusRelay
 from site_under_test import Site
 from slow_disk import SlowDisk
+from test_commissioning import is_told
 
 
 def command_open(words: memoryview) -> None:
@@ -381,6 +382,10 @@ async def swapped_ends_are_followed_when_only_the_controller_is_restarted(site: 
         node.wanted = True
     await site.all_ready()
     site.circuit.fault("n2")
+    if "log" not in site.map:
+        # Polls can't rule out a second fault above the first.
+        await is_told(site, "why n1", "until a crew reports it repaired")
+        assert await site.order("repaired n1") == "done"
     await site.until(lambda: site.relays["BN"].moves and site.relays["BN"].closed, "the breaker closes again")
     assert site.moves() == {"N1": ["open"], "BN": ["close"]}, site.moves()
 
