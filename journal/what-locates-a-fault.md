@@ -7,7 +7,6 @@
 A suspect is isolated and repaired as a located section is, so calling one a suspect costs no load. It does miss Locate.
 
 `evidence/announcement.rs` now holds all that a member has told, in private state. It replaces three flags in two other structs.
-`evidence/no_fault.rs` has every check of fault evidence that a close must pass, and alone makes the token for that.
 
 | clause | what it ended |
 | --- | --- |
