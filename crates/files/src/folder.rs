@@ -7,7 +7,7 @@ mod slice_2;
 mod slice_3;
 mod spare;
 
-pub use parcel::MAX_PARCEL_BYTES;
+pub use parcel::{MAX_PARCEL_BYTES, OneTimeKey, OneTimePublicKey};
 pub use pushed::{PUSHED_FILE, finish_install};
 pub use spare::{Spare, in_rotation, secret_serial};
 
@@ -16,6 +16,7 @@ use crate::contact::Contact;
 use crate::private_file::{
     FORMAT, MAX_FOLDER_FILE_MIB, hex_secret, parse_versioned, read_json, read_limited, to_json,
 };
+use crate::revocation::Authority;
 use crate::{InFile, Readers, file_error, make_private_folder, random, replace};
 use larkspur_grid::{CellIx, CellKind, InputError, Key, Neighbour, Side, Slice};
 use larkspur_mesh::Secret;
@@ -57,7 +58,10 @@ pub struct Links {
     /// The revision of the last folder with no stamp that had this operator secret.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inherited_from: Option<u64>,
-    /// The serials of the badges that it no longer honours.
+    /// Proves the revocations that its neighbours pass on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<Authority>,
+    /// The serials that release 0.7.0 and earlier revoked. Later revocations are no part of a folder.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<u64>,
     /// In the order of the slice's contacts.
@@ -169,6 +173,7 @@ impl Folder {
             operator_secret: keyring.operator(own.key),
             operator_spare: None,
             inherited_from: None,
+            authority: None,
             revoked: BTreeSet::new(),
             neighbours: slice.contacts().map(link).collect(),
             new_parts: Vec::new(),

@@ -11,6 +11,7 @@ mod past_grids;
 pub mod private_file;
 pub mod random;
 mod revisions;
+pub mod revocation;
 pub mod table;
 
 pub use badge::{Badge, Role};

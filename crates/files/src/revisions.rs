@@ -37,6 +37,9 @@ pub struct Revisions {
     /// The newest that the administrator has asked to push.
     #[serde(default)]
     released: u64,
+    /// The newest as the last provisioning left it. Later ones have only new secrets.
+    #[serde(default)]
+    provisioned: Option<u64>,
 }
 
 fn digest_of(grid: &Grid) -> String {
@@ -58,6 +61,7 @@ impl Revisions {
                 overrules_below: 0,
                 grid_digest: None,
                 released: 0,
+                provisioned: None,
             })
         }
     }
@@ -65,7 +69,12 @@ impl Revisions {
     /// `chosen` is the number that the administrator has given to them all, if any.
     pub fn followed_by(mut self, controllers: BTreeMap<String, u64>, chosen: Option<u64>) -> Self {
         controllers.values().max().into_iter().for_each(|&newest| self.reach(newest));
-        Self { controllers, overrules_below: chosen.unwrap_or(self.overrules_below), ..self }
+        Self {
+            controllers,
+            provisioned: Some(self.newest),
+            overrules_below: chosen.unwrap_or(self.overrules_below),
+            ..self
+        }
     }
 
     fn reach(&mut self, revision: u64) {
@@ -117,6 +126,10 @@ impl Revisions {
     /// The administrator has asked to push every folder as it is now.
     pub fn release(&mut self) {
         self.released = self.newest;
+    }
+
+    pub fn has_unreleased_grid(&self) -> bool {
+        self.provisioned.unwrap_or(self.newest) > self.released()
     }
 
     /// The newest that has been let into the field. The first is installed by hand.

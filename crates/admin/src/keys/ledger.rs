@@ -10,6 +10,7 @@ use larkspur_files::{Badge, PastGrid, Readers, Revisions, Role, make_private_fol
 use larkspur_grid::{Grid, Label, json};
 use larkspur_operator::Roster;
 use rayon::prelude::*;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -31,12 +32,11 @@ pub struct Ledger {
     /// A folder of an earlier revision than this has missed a step of a rotation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) rotated_at: Option<u64>,
-    /// The names whose revocations no controller is known to have taken.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(super) unsettled: Vec<Label>,
-    /// The last `--revision` after which a push left nobody behind. This copy then had every revocation.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) caught_up_at: Option<u64>,
+    /// Release 0.7.0 wrote these, and nothing reads them.
+    #[serde(default, skip_serializing, rename = "unsettled")]
+    _unsettled: IgnoredAny,
+    #[serde(default, skip_serializing, rename = "caught_up_at")]
+    _caught_up_at: IgnoredAny,
 }
 
 pub(super) fn folder_of_key(fleet: &Path, name: Label) -> PathBuf {
@@ -60,8 +60,8 @@ impl Ledger {
                 revoked: Vec::new(),
                 is_rotating: false,
                 rotated_at: None,
-                unsettled: Vec::new(),
-                caught_up_at: None,
+                _unsettled: IgnoredAny,
+                _caught_up_at: IgnoredAny,
             },
         })
     }
@@ -94,16 +94,12 @@ impl Ledger {
         Err(Error::Invalid(format!("no key has the name {:?}{hint}", name.as_str())))
     }
 
-    pub(super) fn has_valid_key(&self, name: Label) -> bool {
-        self.valid.iter().any(|badge| badge.name == name)
-    }
-
     /// The names of the valid keys that have these serials.
     pub(super) fn bearers_of(&self, serials: &BTreeSet<u64>) -> Vec<Label> {
         self.valid.iter().filter(|badge| serials.contains(&badge.serial)).map(|badge| badge.name).collect()
     }
 
-    /// Every revoked serial. The folders count too, so that losing this list brings no key back.
+    /// The serials of its revoked keys, and those that earlier releases kept in the folders.
     pub(crate) fn revoked<'a>(&self, folders: impl Iterator<Item = &'a Links>) -> BTreeSet<u64> {
         let mut serials = BTreeSet::from_iter(self.revoked.iter().map(|badge| badge.serial));
         folders.for_each(|links| serials.extend(&links.revoked));

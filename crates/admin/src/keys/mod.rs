@@ -3,27 +3,39 @@
 mod ended;
 mod ledger;
 mod rotation;
+mod signer;
+mod spread;
 
 pub(crate) use ended::old_computer;
 pub use ledger::Ledger;
 pub use rotation::Goal;
+pub(crate) use signer::Signer;
 
 use crate::provision::{folder_of, has_unlisted_steps};
-use crate::push::{Pushed, leavers, push_to, refuse_waiting_change};
+use crate::push::{Behind, Pushed, has_waiting_change, leavers, push_to, refuse_waiting_change};
 use crate::{Error, Fleet};
 use larkspur_files::InFile;
-use larkspur_files::codec::serial_from;
-use larkspur_files::folder::{Folder, Keyring, Links, Spare};
+use larkspur_files::folder::{Folder, Keyring, Link, Links, Spare};
+use larkspur_files::revocation::serial_of_secret;
 use larkspur_files::{Contact, Revisions, Role, random};
 use larkspur_grid::{Grid, Label};
 use larkspur_operator::Roster;
 use ledger::{folder_of_key, next_serial};
 use rayon::prelude::*;
 use rotation::AllLinks;
+use spread::Spread;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
+
+pub const ROTATION_IS_DUE: &str = "This fleet has secrets from release 0.6.0 or earlier, and takes no new grid until \
+                                   they are replaced. Give `keys rotate`, hand out the keys, and give `keys rotate --finish`.";
+
+/// How long a silent controller is asked for, by a command that only revokes and by one that then pushes folders too.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE_BEFORE_A_PUSH: Duration = Duration::from_secs(4);
 
 /// A fleet's secrets and keys.
 pub struct Keys<'a> {
@@ -32,6 +44,7 @@ pub struct Keys<'a> {
     roster: Roster,
     links: AllLinks,
     revisions: Revisions,
+    signer: Signer,
     pub ledger: Ledger,
 }
 
@@ -53,53 +66,71 @@ impl<'a> Keys<'a> {
         let (grid, revisions, ledger) =
             (Roster::read_grid(fleet)?, Revisions::read(fleet)?, Ledger::read(fleet)?);
         let read = |Contact { id, .. }: &Contact| Ok((id.clone(), links_of(fleet, id)?));
-        let links = roster.contacts().par_iter().map(read).collect::<Result<_, Error>>()?;
-        Ok(Self { fleet: locked, grid, roster, links, revisions, ledger })
+        let links: AllLinks = roster.contacts().par_iter().map(read).collect::<Result<_, Error>>()?;
+        let signer = Signer::open(fleet, &ledger.revoked(links.values()))?;
+        Ok(Self { fleet: locked, grid, roster, links, revisions, signer, ledger })
     }
 
     /// Returns the key's folder. The controllers honour it at once, with no push.
     pub fn issue(mut self, name: Label, role: Role) -> Result<PathBuf, Error> {
-        let revoked = self.ledger.revoked(self.links.values());
-        self.ledger.issue(name, role, &revoked)?;
+        self.ledger.issue(name, role, self.signer.revoked())?;
         self.ledger.write(self.fleet.path())?;
         self.write_rosters()?;
         Ok(folder_of_key(self.fleet.path(), name))
     }
 
+    /// It pushes no folder, so no change of the grid goes with it, and none holds it up.
     pub fn revoke(mut self, name: Label) -> Result<Pushed, Error> {
-        self.ledger.unsettled.push(name);
-        let knows_the_key = self.ledger.has_valid_key(name);
         self.strike_off(name)?;
-        // Issuing makes no revision, so nothing shows that another copy has given the name its next key.
-        if !knows_the_key {
-            let next = next_serial(name, &self.ledger.revoked(self.links.values()));
-            self.take_up_revocations(&BTreeSet::from([next]))?;
-        }
-        self.push()
+        let serials = self.ledger.revoked(std::iter::empty());
+        let new = &serials - self.signer.revoked();
+        self.merge(&new, Some(name), PATIENCE, None)
     }
 
-    /// Another copy of the fleet may have given a name a later key than the one that this copy has revoked. Once this
-    /// copy has the controllers' revocations, that is the name's next. Returns whether it has revoked any.
-    fn settle_revocations(&mut self, pushed: &Pushed) -> Result<bool, Error> {
-        if pushed.in_force == 0 || pushed.has_met_another_copy() {
-            return Ok(false);
+    pub(crate) fn merge_before_a_push(&mut self, stolen: Option<&str>) -> Result<Pushed, Error> {
+        let serials = stolen.map(|id| links_of(self.fleet.path(), id)).transpose()?;
+        self.merge(&serials.iter().flat_map(serials_of).collect(), None, PATIENCE_BEFORE_A_PUSH, stolen)
+    }
+
+    /// Revokes these serials, and merges this copy's list with every controller's, a bypassed one's too.
+    ///
+    /// Issuing leaves no trace at the controllers, so another copy may have given `name` a later key than this one knows.
+    /// Once this copy has their revocations, that can only be the name's next. So that one is revoked as well.
+    fn merge(
+        &mut self,
+        new: &BTreeSet<u64>,
+        name: Option<Label>,
+        patience: Duration,
+        stolen: Option<&str>,
+    ) -> Result<Pushed, Error> {
+        let fleet = self.fleet.path();
+        self.signer.add(fleet, new.iter().copied())?;
+        let mut contacts = self.renewed_roster().contacts().to_vec();
+        let leavers = leavers::folders(&self.grid, fleet)?;
+        contacts.extend(
+            leavers.iter().filter(|it| self.grid.manual_switch(&it.links.id).is_some()).map(Folder::contact),
+        );
+        contacts.retain(|contact| Some(contact.id.as_str()) != stolen);
+        let mut spread = Spread::to(&contacts, patience)?;
+        spread.tell(&Vec::from_iter(new.iter().map(|&serial| self.signer.sign(serial))));
+        let learned = spread.learn(&self.signer);
+        self.signer.add(fleet, learned)?;
+        let next = name.map(|name| next_serial(name, self.signer.revoked()));
+        self.signer.add(fleet, next)?;
+
+        for name in self.ledger.bearers_of(self.signer.revoked()) {
+            self.strike_off(name)?;
         }
-        let has_caught_up = self.ledger.caught_up_at == self.revisions.overruled_at();
-        if has_caught_up && self.ledger.unsettled.is_empty() {
-            return Ok(false);
+        let is_stolen = |computer: &&Links| {
+            computer
+                .operator_secrets()
+                .any(|secret| self.signer.revoked().contains(&serial_of_secret(secret)))
+        };
+        let computers = self.links.values().chain(leavers.iter().map(|folder| &folder.links));
+        for id in Vec::from_iter(computers.filter(is_stolen).map(|computer| computer.id.clone())) {
+            self.shut_out(&id)?;
         }
-        let may_have_missed_keys = !has_caught_up && !self.ledger.unsettled.is_empty();
-        if may_have_missed_keys {
-            let revoked = self.ledger.revoked(self.links.values());
-            let later = self.ledger.unsettled.iter().map(|&name| next_serial(name, &revoked));
-            self.take_up_revocations(&later.collect())?;
-        }
-        if pushed.behind.is_empty() {
-            self.ledger.caught_up_at = self.revisions.overruled_at();
-        }
-        self.ledger.unsettled.clear();
-        self.ledger.write(self.fleet.path())?;
-        Ok(may_have_missed_keys)
+        Ok(spread.finish(&self.signer, |id| self.links.contains_key(id)))
     }
 
     fn strike_off(&mut self, name: Label) -> Result<(), Error> {
@@ -117,18 +148,16 @@ impl<'a> Keys<'a> {
         if !folder_of(self.fleet.path(), id).exists() {
             return Err(Error::Invalid(format!("the fleet has no controller {id:?}")));
         }
-        self.shut_out(id)?;
-        self.deliver(|other| other != id)
+        self.merge_and_push(Some(id))
     }
 
     fn shut_out(&mut self, id: &str) -> Result<(), Error> {
         let old = links_of(self.fleet.path(), id)?;
-        let mut fresh = with_fresh_secrets(old.clone());
-        fresh.revoked.extend(serials_of(&old));
+        self.signer.add(self.fleet.path(), serials_of(&old))?;
+        let fresh = with_fresh_secrets(old);
         // Its own folder goes first. From then on no push reaches the old computer, whatever is cut short.
         self.write_folders(vec![fresh.clone()])?;
         self.revise(|own, _| {
-            own.revoked.extend(&fresh.revoked);
             for link in own.neighbours.iter_mut().filter(|link| link.id == id) {
                 (link.secret, link.spare) =
                     (fresh.to(&own.id).map_or_else(random::secret, |it| it.secret), None);
@@ -137,41 +166,17 @@ impl<'a> Keys<'a> {
         Ok(())
     }
 
-    /// An old copy of the fleet lacks the later revocations, and has secrets that have ended. So the controllers refuse its
-    /// folders and name those. This takes them up, and pushes again.
-    pub(crate) fn learn_revocations(
+    /// An old copy of the fleet has secrets that have ended. So the controllers refuse its folders and name those. This
+    /// ends them here too, and pushes again.
+    pub(crate) fn end_old_secrets(
         &mut self,
         mut pushed: Pushed,
         made_safe: Option<&str>,
     ) -> Result<Pushed, Error> {
-        while self.learn_from(&pushed)? {
-            pushed = push_to(&self.grid, self.fleet, made_safe, |_| true)?;
-        }
-        if self.settle_revocations(&pushed)? {
+        while !pushed.ended.is_empty() && self.end_secrets(&pushed.ended)? {
             pushed = push_to(&self.grid, self.fleet, made_safe, |_| true)?;
         }
         Ok(pushed)
-    }
-
-    /// Returns whether any folder has changed. A controller names ended secrets only once its folder has every revocation.
-    fn learn_from(&mut self, pushed: &Pushed) -> Result<bool, Error> {
-        if !pushed.lacking.is_empty() {
-            self.take_up_revocations(&pushed.lacking)
-        } else if !pushed.ended.is_empty() {
-            self.end_secrets(&pushed.ended)
-        } else {
-            Ok(false)
-        }
-    }
-
-    fn take_up_revocations(&mut self, serials: &BTreeSet<u64>) -> Result<bool, Error> {
-        self.ledger.bearers_of(serials).into_iter().try_for_each(|name| self.strike_off(name))?;
-        let absent = leavers::folders(&self.grid, self.fleet.path())?;
-        let computers = self.links.values().chain(absent.iter().map(|folder| &folder.links));
-        let stolen = computers.filter(|it| serials_of(it).any(|serial| serials.contains(&serial)));
-        let stolen = Vec::from_iter(stolen.map(|it| it.id.clone()));
-        stolen.iter().try_for_each(|id| self.shut_out(id))?;
-        Ok(self.revise(|own, _| own.revoked.extend(serials))? || !stolen.is_empty())
     }
 
     fn end_secrets(&mut self, serials: &BTreeSet<u64>) -> Result<bool, Error> {
@@ -205,7 +210,7 @@ impl<'a> Keys<'a> {
 
     fn deliver(&mut self, is_due: impl Fn(&str) -> bool + Sync) -> Result<Pushed, Error> {
         let pushed = push_to(&self.grid, self.fleet, None, is_due)?;
-        self.learn_revocations(pushed, None)
+        self.end_old_secrets(pushed, None)
     }
 
     /// Takes each secret as far toward the goal as the controllers that answer allow.
@@ -218,6 +223,8 @@ impl<'a> Keys<'a> {
                 "the rotation was cut short as it began; first rotate again, without --finish".into(),
             ));
         }
+        // An old copy must not hand new secrets to a computer that has been revoked since.
+        self.merge_before_a_push(None)?;
         if goal == Goal::UseNew {
             self.begin_rotation()?;
         }
@@ -271,28 +278,59 @@ impl<'a> Keys<'a> {
             if !self
                 .revise(|own, all| rotation::advance(own, all, goal_of(&own.id), |id| !behind.contains(id)))?
             {
-                pushed.count_as_late(late.difference(&behind).filter(|id| goal_of(id) != goal));
+                pushed
+                    .count_as_behind(late.iter().filter(|id| goal_of(id) != goal).map(|id| Behind::late(id)));
                 return Ok(pushed);
             }
         }
     }
 
-    /// Gives every controller its folder, with every revocation.
+    /// Gives every controller the revocations and its folder.
     pub fn push(mut self) -> Result<Pushed, Error> {
+        self.merge_and_push(None)
+    }
+
+    fn merge_and_push(&mut self, stolen: Option<&str>) -> Result<Pushed, Error> {
+        let merged = self.merge_before_a_push(stolen)?;
+        if has_waiting_change(self.fleet, None)? {
+            let behind =
+                String::from_iter(merged.behind.iter().map(|it| format!(" {:?} is behind.", it.switch)));
+            return Err(Error::Invalid(format!(
+                "the revocations are in force at {} controllers.{behind} No folder was sent, because a grid has been \
+                 provisioned and not pushed. Give `provision --push` with the grid that is true now",
+                merged.in_force
+            )));
+        }
         self.revise(|_, _| ())?;
-        let pushed = self.deliver(|_| true)?;
+        let pushed = self.deliver(|id| Some(id) != stolen)?;
         let mut pushed = self.readmit_all(pushed)?;
-        let revoked = self.ledger.revoked(self.links.values());
-        pushed.count_as_bypassed(leavers::running_without(&revoked, &self.grid, self.fleet.path())?);
+        pushed.count_as_behind(merged.behind);
         Ok(pushed)
+    }
+
+    /// Release 0.6.0 kept no record of a computer that it revoked, so an older copy of the fleet could let that back in.
+    /// A rotation ends every such copy.
+    pub fn is_rotation_due(&self) -> bool {
+        let has_old_secrets =
+            self.links.values().any(|own| own.stamp.is_none() || own.inherited_from.is_some());
+        has_old_secrets && (self.ledger.rotated_at.is_none() || self.ledger.is_rotating)
+    }
+
+    /// A fleet that is due a rotation takes no new grid, unless one is waiting, which would hold the rotation up.
+    pub fn refuse_a_change_before_the_rotation(fleet: &Fleet, grid: &Grid) -> Result<(), Error> {
+        let Ok(keys) = Keys::open(fleet) else { return Ok(()) };
+        if keys.is_rotation_due() && keys.grid.file() != grid.file() && !has_waiting_change(fleet, None)? {
+            return Err(Error::Invalid(format!("nothing was written. {ROTATION_IS_DUE}")));
+        }
+        Ok(())
     }
 
     /// Edits each controller's links in the light of all as they were, and says whether any has changed.
     fn revise(&mut self, edit: impl Fn(&mut Links, &AllLinks)) -> Result<bool, Error> {
-        let revoked = self.ledger.revoked(self.links.values());
+        let authority = Some(self.signer.authority());
         let changed = Vec::from_iter(self.links.values().filter_map(|old| {
             let mut new = old.clone();
-            new.revoked.clone_from(&revoked);
+            new.authority = authority;
             edit(&mut new, &self.links);
             (new != *old).then_some(new)
         }));
@@ -321,9 +359,13 @@ impl<'a> Keys<'a> {
         Ok(())
     }
 
-    fn write_rosters(&self) -> Result<(), Error> {
+    fn renewed_roster(&self) -> Roster {
         let renew = |old: &Contact| Contact { secret: self.links[&old.id].operator_secret, ..old.clone() };
-        let roster = Roster::new(self.roster.contacts().iter().map(renew).collect());
+        Roster::new(self.roster.contacts().iter().map(renew).collect())
+    }
+
+    fn write_rosters(&self) -> Result<(), Error> {
+        let roster = self.renewed_roster();
         roster.write(self.fleet.path())?;
         self.ledger.write_keys(self.fleet.path(), &self.grid, &roster, &self.revisions)
     }
@@ -335,9 +377,12 @@ fn with_fresh_secrets(mut links: Links) -> Links {
     links
 }
 
-/// What stands for a computer among the revoked serials.
+/// One for each secret that a computer has.
 fn serials_of(computer: &Links) -> impl Iterator<Item = u64> {
-    computer.operator_secrets().map(|secret| serial_from(&secret.0))
+    computer
+        .operator_secrets()
+        .chain(computer.neighbours.iter().flat_map(Link::secrets))
+        .map(serial_of_secret)
 }
 
 fn links_of(fleet: &Path, id: &str) -> Result<Links, Error> {

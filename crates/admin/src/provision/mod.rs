@@ -14,11 +14,12 @@ pub use guesses::{Guess, refuse_guesses};
 pub use overruling::compare_with_the_field;
 pub use steps::{Action, Rollout, Step, has_unlisted_steps};
 
-use crate::keys::{Ledger, refuse_a_key};
+use crate::keys::{Ledger, Signer, refuse_a_key};
 use crate::{Error, Fleet};
 use larkspur_files::InFile;
 use larkspur_files::folder::{Files, Folder, Keyring, LINKS_FILE, Link, Links, Notice, SLICE_FILE, Spare};
 use larkspur_files::private_file::read_limited;
+use larkspur_files::revocation::Authority;
 use larkspur_files::{PastGrid, Revisions};
 use larkspur_grid::{Grid, Key, Neighbour, Slice};
 use larkspur_operator::{GRID_FILE, ROSTER_FILE, Roster};
@@ -121,7 +122,8 @@ pub fn provision_knowing(
         has_unfinished_shapes: pending.changes.values().any(|change| change.urgency == Urgency::Membership),
         stale,
         notices: notices::notices(grid, fleet),
-        revoked: ledger.revoked(earlier.iter().flatten()),
+        authority: Signer::open(fleet, &ledger.revoked(earlier.iter().flatten()))?.authority(),
+        revoked: earlier.iter().flatten().flat_map(|links| &links.revoked).copied().collect(),
         earlier,
         keyring: Keyring::random(),
     };
@@ -229,6 +231,8 @@ struct Writer<'a> {
     changed: Changed,
     notices: Vec<Vec<Notice>>,
     earlier: Vec<Option<Links>>,
+    authority: Authority,
+    /// By earlier releases, which signed nothing.
     revoked: BTreeSet<u64>,
     keyring: Keyring,
 }
@@ -303,6 +307,7 @@ impl Writer<'_> {
             links.operator_spare = if is_stale { Some(Spare::Next(fresh)) } else { earlier.operator_spare };
         }
         links.notices.clone_from(&self.notices[switch]);
+        links.authority = Some(self.authority);
         links.revoked.clone_from(&self.revoked);
         for link in &mut links.neighbours {
             // A pair keeps its secret only if both still have it, so deleting a folder replaces all of its secrets.

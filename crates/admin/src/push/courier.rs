@@ -30,11 +30,13 @@ const OVERHEAD_BYTES: usize = 120;
 pub struct Parcel {
     pub contact: Contact,
     pub consignment: Consignment,
-    pub bytes: Vec<u8>,
+    pub packed: Vec<u8>,
 }
 
 struct Delivery {
     parcel: Parcel,
+    /// Empty until the controller has named its key.
+    sealed: Vec<u8>,
     ticket: Option<Ticket>,
     /// Calls are numbered from 1. These are the latest that was sent, and the latest that was answered.
     sent: u64,
@@ -64,7 +66,17 @@ impl Courier {
         let places = parcels.iter().map(|parcel| parcel.contact.key).zip(0..).collect();
         let delivery = |parcel| {
             let (ticket, receipt, furthest, due) = Default::default();
-            Delivery { parcel, ticket, sent: 0, answered: 0, sent_at: now, receipt, furthest, due }
+            Delivery {
+                parcel,
+                sealed: Vec::new(),
+                ticket,
+                sent: 0,
+                answered: 0,
+                sent_at: now,
+                receipt,
+                furthest,
+                due,
+            }
         };
         let deliveries = parcels.into_iter().map(delivery).collect();
         Self { deliveries, places, ready, due: BTreeSet::new(), throttle: Throttle::new(now), lineage: None }
@@ -119,8 +131,13 @@ impl Courier {
             && let Ok(Answer::Push(receipt)) = postcard::from_bytes(&part.bytes)
         {
             delivery.receipt = Some(match receipt {
-                Receipt::Holds(held) if self.lineage.as_ref().is_none_or(|it| it.may_replace(held)) => {
-                    delivery.parcel.consignment.replaces = Some(held);
+                Receipt::Holds(held, key) if self.lineage.as_ref().is_none_or(|it| it.may_replace(held)) => {
+                    let Parcel { contact, consignment, packed } = &mut delivery.parcel;
+                    consignment.replaces = Some(held);
+                    // The controller may have pieces of what was sealed for this key already.
+                    if std::mem::replace(&mut consignment.sealed_for, key.digest()) != key.digest() {
+                        delivery.sealed = key.seal(packed, &contact.secret);
+                    }
                     Receipt::Wants(0)
                 }
                 receipt => receipt,
@@ -146,7 +163,7 @@ impl Courier {
 
 impl Delivery {
     fn call(&mut self, now: Time) -> Vec<u8> {
-        let Parcel { contact, consignment, bytes } = &self.parcel;
+        let (Parcel { contact, consignment, .. }, bytes) = (&self.parcel, &self.sealed);
         let piece = match self.receipt {
             // After a silence it first asks, in case only the answer was lost or the piece is still in a queue.
             Some(Receipt::Wants(offset)) if self.sent == self.answered => {
@@ -176,13 +193,12 @@ impl Delivery {
         let held = match self.receipt {
             None => 0,
             Some(Receipt::Wants(offset)) => offset,
-            Some(Receipt::Storing | Receipt::Stored) => self.parcel.bytes.len(),
+            Some(Receipt::Storing | Receipt::Stored) => self.sealed.len(),
             Some(
                 Receipt::InForce
                 | Receipt::Has(_)
-                | Receipt::Holds(_)
+                | Receipt::Holds(..)
                 | Receipt::Refused(_)
-                | Receipt::LacksRevocations(_)
                 | Receipt::HasEnded(_),
             ) => {
                 return false;
@@ -192,6 +208,6 @@ impl Delivery {
         let (_, since, call) = *self.furthest.get_or_insert((held, now, self.sent));
         // A controller that restarts needs every piece again.
         let (patience, calls) = STALLED_AFTER;
-        now - since < patience || self.sent - call < calls + (self.parcel.bytes.len() / PIECE_BYTES) as u64
+        now - since < patience || self.sent - call < calls + (self.sealed.len() / PIECE_BYTES) as u64
     }
 }

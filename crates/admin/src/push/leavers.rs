@@ -26,18 +26,6 @@ pub(crate) fn folders(grid: &Grid, fleet: &Path) -> Result<Vec<Folder>, Error> {
     Ok(leavers)
 }
 
-/// The ids of those that run, and lack one of these revocations. No push can bring them one: a later folder ends a bypass.
-pub(crate) fn running_without(
-    revoked: &BTreeSet<u64>,
-    grid: &Grid,
-    fleet: &Path,
-) -> Result<Vec<String>, Error> {
-    let lacking = folders(grid, fleet)?.into_iter().filter(|it| !it.links.revoked.is_superset(revoked));
-    let lacking = Vec::from_iter(lacking.map(|folder| folder.contact()));
-    let answers = survey(&lacking)?;
-    Ok(lacking.into_iter().zip(answers).filter(|(_, answer)| answer.is_some()).map(|(it, _)| it.id).collect())
-}
-
 fn survey(leavers: &[Contact]) -> Result<Vec<Option<Answer>>, Error> {
     Ok(client(leavers)?.ask_all(&Vec::from_iter(leavers), Request::Survey(Key::of(""), None)))
 }

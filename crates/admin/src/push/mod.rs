@@ -8,6 +8,7 @@ mod waiting;
 
 pub use courier::{Courier, Parcel};
 pub use outcome::{Behind, Cause, Pushed};
+pub(crate) use waiting::has_waiting_change;
 pub use waiting::refuse_waiting_change;
 
 use crate::keys::Keys;
@@ -29,17 +30,22 @@ const ROLL_CALL: Duration = Duration::from_secs(2);
 /// A large fleet is out of reach if this many roll calls, each of this many controllers, get no answer.
 const SOUNDINGS: (usize, usize) = (12, 8);
 
-/// Pushes each folder whose revision is `since` or later, and any revocation that the controllers have and the fleet lacks.
+/// Pushes each folder whose revision is `since` or later. A push of every folder first merges the revocations.
 /// `made_safe` is a manual switch that a crew has locked in the position that the grid gives it.
 pub fn push(grid: &Grid, fleet: &Fleet, since: u64, made_safe: Option<&str>) -> Result<Pushed, Error> {
-    let revisions = Revisions::read(fleet.path())?;
-    let pushed = push_to(grid, fleet, made_safe, |id| revisions.of(id) >= since)?;
+    let push_due = || {
+        let revisions = Revisions::read(fleet.path())?;
+        push_to(grid, fleet, made_safe, |id| revisions.of(id) >= since)
+    };
     // The keys wait until a provisioning has listed its steps.
     if has_unlisted_steps(fleet.path()) {
-        return Ok(pushed);
+        return push_due();
     }
     let mut keys = Keys::open(fleet)?;
-    let pushed = keys.learn_revocations(pushed, made_safe)?;
+    if since == 0 {
+        keys.merge_before_a_push(None)?;
+    }
+    let pushed = keys.end_old_secrets(push_due()?, made_safe)?;
     if since == 0 { keys.readmit_all(pushed) } else { Ok(pushed) }
 }
 
@@ -133,8 +139,9 @@ fn pack(folder: &Folder) -> (u64, Parcel) {
         digest: files.digest(),
         packing: random::number(),
         replaces: None,
+        sealed_for: Default::default(),
     };
-    (a.max(b), Parcel { bytes: files.pack(&contact.secret), contact, consignment })
+    (a.max(b), Parcel { packed: files.pack(), contact, consignment })
 }
 
 pub(crate) fn client(contacts: &[Contact]) -> Result<Client, Error> {

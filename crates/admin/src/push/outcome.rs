@@ -12,9 +12,6 @@ pub struct Pushed {
     pub in_force: usize,
     /// The others, in order of id.
     pub behind: Vec<Behind>,
-    /// The revoked serials that some controller has, and its folder lacked.
-    #[serde(skip)]
-    pub(crate) lacking: BTreeSet<u64>,
     /// The serials of the secrets that some controller has ended, and its folder still had.
     #[serde(skip)]
     pub(crate) ended: BTreeSet<u64>,
@@ -38,15 +35,24 @@ pub enum Cause {
     Refused,
     /// It has its folder, but is a step behind in a rotation.
     Late,
-    /// It runs while it is bypassed, and so gets no revocation.
-    Bypassed,
+}
+
+impl Behind {
+    pub(crate) fn silent(Contact { id, address, .. }: &Contact) -> Behind {
+        Behind {
+            switch: id.clone(),
+            cause: Cause::Silent,
+            detail: format!("It does not answer at {address}."),
+        }
+    }
+
+    pub(crate) fn late(id: &str) -> Behind {
+        let detail = "It has only now taken its new secrets. Hand out the keys again before you finish.";
+        Behind { switch: id.into(), cause: Cause::Late, detail: detail.into() }
+    }
 }
 
 impl Pushed {
-    pub(crate) fn has_met_another_copy(&self) -> bool {
-        self.behind.iter().any(|behind| behind.cause == Cause::OtherRevision)
-    }
-
     /// Adds a later push, to some of those that had their folders in force.
     pub(crate) fn followed_by(&mut self, later: Pushed) {
         self.in_force = self.in_force.saturating_sub(later.behind.len());
@@ -54,32 +60,25 @@ impl Pushed {
         self.behind.sort_by(|one, other| one.switch.cmp(&other.switch));
     }
 
-    /// Each of these has its folder in force.
-    pub(crate) fn count_as_late<'a>(&mut self, switches: impl Iterator<Item = &'a String>) {
-        for switch in switches {
-            let detail = "It has only now taken its new secrets. Hand out the keys again before you finish.";
-            self.behind.push(Behind { switch: switch.clone(), cause: Cause::Late, detail: detail.into() });
-            self.in_force -= 1;
-        }
-        self.behind.sort_by(|one, other| one.switch.cmp(&other.switch));
-    }
-
-    pub(crate) fn count_as_bypassed(&mut self, switches: Vec<String>) {
-        let detail = "It is bypassed, and still answers keys that were revoked since. Stop it, or give `ask unbypass`.";
-        let behind = |switch| Behind { switch, cause: Cause::Bypassed, detail: detail.into() };
-        self.behind.extend(switches.into_iter().map(behind));
-        self.behind.sort_by(|one, other| one.switch.cmp(&other.switch));
+    /// Each of these that is not behind already has been counted as in force.
+    pub(crate) fn count_as_behind(&mut self, more: impl IntoIterator<Item = Behind>) {
+        let known = BTreeSet::from_iter(self.behind.iter().map(|it| it.switch.clone()));
+        let behind = Vec::from_iter(more.into_iter().filter(|it| !known.contains(&it.switch)));
+        self.followed_by(Pushed { behind, ..Pushed::default() });
     }
 
     pub fn of(receipts: impl Iterator<Item = (Contact, Option<Receipt>)>) -> Self {
         let mut pushed = Self::default();
-        for (Contact { id: switch, address, .. }, receipt) in receipts {
+        for (contact, receipt) in receipts {
             let (cause, detail) = match receipt {
                 Some(Receipt::InForce) => {
                     pushed.in_force += 1;
                     continue;
                 }
-                None => (Cause::Silent, format!("It does not answer at {address}.")),
+                None => {
+                    pushed.behind.push(Behind::silent(&contact));
+                    continue;
+                }
                 Some(Receipt::Wants(_)) => {
                     (Cause::Unfinished, "It answered, but did not get all of its folder.".into())
                 }
@@ -91,17 +90,13 @@ impl Pushed {
                     "It has its folder, and takes it once its switch is at rest and its logs are written."
                         .into(),
                 ),
-                Some(Receipt::Has(revision) | Receipt::Holds(Edition { revision, .. })) => (
+                Some(Receipt::Has(revision) | Receipt::Holds(Edition { revision, .. }, _)) => (
                     Cause::OtherRevision,
                     format!(
                         "It has a revision {revision} that did not come from this copy of the fleet. If this grid is \
                          the right one, provision it with a higher --revision."
                     ),
                 ),
-                Some(Receipt::LacksRevocations(serials)) => {
-                    pushed.lacking.extend(serials);
-                    (Cause::Refused, "It has revocations that this copy of the fleet lacks.".into())
-                }
                 Some(Receipt::HasEnded(serials)) => {
                     pushed.ended.extend(serials);
                     let detail = "It has ended a secret that this copy of the fleet gives it and a neighbour. Push from a \
@@ -110,7 +105,7 @@ impl Pushed {
                 }
                 Some(Receipt::Refused(cause)) => (Cause::Refused, format!("It refused its folder: {cause}.")),
             };
-            pushed.behind.push(Behind { switch, cause, detail });
+            pushed.behind.push(Behind { switch: contact.id, cause, detail });
         }
         pushed.behind.sort_by(|one, other| one.switch.cmp(&other.switch));
         pushed

@@ -10,16 +10,7 @@ use std::path::Path;
 /// Refuses if a grid has been provisioned that nobody has asked to push, and that has not been installed by hand either.
 /// The command may be `about` a switch, and a change of that alone is then its own.
 pub fn refuse_waiting_change(fleet: &Fleet, about: Option<&str>) -> Result<(), Error> {
-    let (revisions, roster) = (Revisions::read(fleet.path())?, Roster::read(fleet.path())?);
-    let changed =
-        Vec::from_iter(roster.contacts().iter().filter(|it| revisions.of(&it.id) > revisions.released()));
-    if changed.is_empty() || about.map_or(Ok(false), |id| differs_only_in(id, fleet.path(), &revisions))? {
-        return Ok(());
-    }
-    let statuses = client(roster.contacts())?.statuses(&changed);
-    let mut answers = changed.iter().zip(&statuses).filter_map(|(it, status)| Some((it, status.as_ref()?)));
-    let lacks_it = answers.any(|(contact, status)| status.revision < revisions.of(&contact.id));
-    if lacks_it || statuses.iter().all(Option::is_none) {
+    if has_waiting_change(fleet, about)? {
         return Err(Error::Invalid(
             "nothing was changed, because a grid has been provisioned and not pushed, and this would put it in force. \
              First give `provision --push` with the grid that is true now"
@@ -27,6 +18,22 @@ pub fn refuse_waiting_change(fleet: &Fleet, about: Option<&str>) -> Result<(), E
         ));
     }
     Ok(())
+}
+
+pub(crate) fn has_waiting_change(fleet: &Fleet, about: Option<&str>) -> Result<bool, Error> {
+    let (revisions, roster) = (Revisions::read(fleet.path())?, Roster::read(fleet.path())?);
+    let changed =
+        Vec::from_iter(roster.contacts().iter().filter(|it| revisions.of(&it.id) > revisions.released()));
+    if !revisions.has_unreleased_grid()
+        || changed.is_empty()
+        || about.map_or(Ok(false), |id| differs_only_in(id, fleet.path(), &revisions))?
+    {
+        return Ok(false);
+    }
+    let statuses = client(roster.contacts())?.statuses(&changed);
+    let mut answers = changed.iter().zip(&statuses).filter_map(|(it, status)| Some((it, status.as_ref()?)));
+    let lacks_it = answers.any(|(contact, status)| status.revision < revisions.of(&contact.id));
+    Ok(lacks_it || statuses.iter().all(Option::is_none))
 }
 
 /// Whether the fleet's grid is the last that was pushed, but for this switch.

@@ -2,6 +2,7 @@ mod address_list;
 mod folder;
 mod moved_line;
 mod provisioning;
+mod upgrade;
 
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Source, Switch};
 use std::net::SocketAddr;

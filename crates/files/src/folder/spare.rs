@@ -23,8 +23,12 @@ impl Spare {
 }
 
 impl Link {
+    pub fn secrets(&self) -> impl Iterator<Item = Secret> {
+        std::iter::once(self.secret).chain(self.spare.map(Spare::secret))
+    }
+
     pub fn accepts(&self, secret: Secret) -> bool {
-        self.secret == secret || self.spare.map(Spare::secret) == Some(secret)
+        self.secrets().any(|own| own == secret)
     }
 }
 

@@ -1,6 +1,6 @@
 use crate::output::{print, print_line, text_or_json};
 use larkspur_admin::Fleet;
-use larkspur_admin::keys::{Goal, Keys};
+use larkspur_admin::keys::{Goal, Keys, ROTATION_IS_DUE};
 use larkspur_admin::push::Pushed;
 use larkspur_grid::Label;
 use larkspur_operator::Role;
@@ -43,7 +43,7 @@ enum Verb {
         #[arg(long)]
         finish: bool,
     },
-    /// Bring the revocations to controllers that were behind
+    /// Bring the revocations and the secrets to controllers that were behind
     Push,
 }
 
@@ -77,6 +77,9 @@ impl fmt::Display for Report {
 pub fn run(Args { dir, verb, json }: Args) -> miette::Result<ExitCode> {
     let fleet = Fleet::lock(&dir).into_diagnostic()?;
     let keys = Keys::open(&fleet).into_diagnostic()?;
+    if keys.is_rotation_due() && !matches!(verb, Verb::Rotate { .. }) {
+        eprintln!("{ROTATION_IS_DUE}");
+    }
     let (pushed, done, again) = match verb {
         Verb::Issue { name, role } => {
             let folder = keys.issue(name, role).into_diagnostic()?.display().to_string();

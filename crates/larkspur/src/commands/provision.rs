@@ -1,6 +1,7 @@
 use crate::output::{print, print_if_read, text_or_json};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use larkspur_admin::Fleet;
+use larkspur_admin::keys::Keys;
 use larkspur_admin::provision::{
     Guess, Inspected, Rollout, compare_with_the_field, provision_knowing, read_addresses, refuse_guesses,
     refuse_to_end_bypasses,
@@ -49,6 +50,8 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let mut inspected = Inspected::default();
     if args.revision.is_some() {
         inspected.changed = compare_with_the_field(&grid, &fleet).into_diagnostic()?;
+    } else {
+        Keys::refuse_a_change_before_the_rotation(&fleet, &grid).into_diagnostic()?;
     }
     // Once the files are rewritten, they no longer reach the controllers that leave.
     let running = args.push.then(|| Monitor::open(&args.out));

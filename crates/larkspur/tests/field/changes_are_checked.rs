@@ -40,7 +40,7 @@ fn a_switch_whose_controller_runs_is_made_manual_by_no_command() {
     // An interrupted bypass leaves the fleet's files like this too.
     rack.provision(&with_manual_n1());
     says(&rack, PUSH, 2, "still has a running controller");
-    says(&rack, "keys fleet push", 2, "still has a running controller");
+    says(&rack, "keys fleet push", 2, "No folder was sent");
     says(&rack, "ask fleet bypass N1 --yes --made-safe", 1, "not silent");
     assert_eq!(rack.ask("switch T")["revision"], 1);
 
@@ -242,15 +242,13 @@ fn a_tag_that_a_bypass_hung_stays_lifted_at_the_next_bypass() {
 
 #[test]
 #[ignore = "slow: .ci/checks/field.sh"]
-fn a_bypassed_controller_that_runs_is_named_as_lacking_a_revocation() {
+fn a_bypassed_controller_that_runs_gets_a_revocation() {
     let mut rack = up(two_feeders());
     hand_out(&rack, "Ada", "operator");
     bypass(&mut rack, "N1");
     start(&mut rack, "N1");
     eventually(|| rack.stderr("N1").contains("has been bypassed"));
-    says(&rack, "keys fleet revoke Ada", 1, "N1: It is bypassed");
-    says(&rack, "ask fleet unbypass N1 --yes", 0, "has its controller again");
-    says(&rack, "keys fleet push", 0, "All 4");
+    says(&rack, "keys fleet revoke Ada", 0, "All 3");
     says(&rack, "ask Ada log N1 --wait-ms 1000", 2, "no answer");
 }
 

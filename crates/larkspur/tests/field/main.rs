@@ -21,6 +21,7 @@ mod real_switchgear;
 mod repairs;
 mod repeats;
 mod restored_fleet;
+mod revocations;
 mod rolling_change;
 mod sections;
 mod status;

@@ -193,7 +193,7 @@ fn an_old_copy_of_the_fleet_overrules_nothing_however_many_revisions_it_makes() 
     assert_eq!(push(&rack, ""), NOBODY);
     restore(&rack);
     [710.0, 720.0, 730.0].into_iter().for_each(|kw| drop(rack.provision(&with_load_on_s1(kw))));
-    assert_eq!(keys(&rack, "push"), ["BN", "BS", "N1", "T"].map(|id| format!("{id} other_revision")));
+    assert_eq!(push(&rack, ""), ["BN", "BS", "N1", "T"].map(|id| format!("{id} other_revision")));
     assert_eq!(push(&rack, " --revision 50"), NOBODY);
 }
 
@@ -232,7 +232,7 @@ fn a_bypassed_controller_that_nobody_can_tell_hinders_no_revocation() {
     ["BN", "T"].into_iter().for_each(|id| rack.kill(id));
     start(&mut rack, "N1");
     says(&rack, "ask poles/N1 switch N1 --wait-ms 30000", 0, "N1");
-    assert_eq!(keys(&rack, "revoke Ada"), ["BN silent", "N1 bypassed", "T silent"]);
+    assert_eq!(keys(&rack, "revoke Ada"), ["BN silent", "T silent"]);
     is_shut_out(&rack, "Ada");
 }
 
@@ -276,7 +276,6 @@ fn an_old_copy_revokes_the_key_that_a_name_has_been_given_since() {
     assert_eq!(keys(&rack, "revoke Ada"), NOBODY);
     hand_out(&rack, "Ada", "operator");
     restore(&rack);
-    says(&rack, "keys fleet revoke Ada", 1, "higher --revision");
-    assert_eq!(push(&rack, " --revision 50"), NOBODY);
+    assert_eq!(keys(&rack, "revoke Ada"), NOBODY);
     is_shut_out(&rack, "Ada");
 }

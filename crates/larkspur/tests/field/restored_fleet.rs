@@ -122,6 +122,20 @@ fn a_neighbour_that_missed_a_revocation_before_the_upgrade_takes_the_replacement
 }
 
 #[test]
+fn a_fleet_with_secrets_from_0_6_0_takes_no_new_grid_until_it_has_rotated() {
+    let rack = upgraded(&[], &[]);
+    rack.write_inputs(&with_load_on_s1(701.0), |id| id);
+    says(&rack, PUSH, 2, "keys rotate");
+    assert_eq!(keys(&rack, "rotate"), NOBODY);
+    says(&rack, PUSH, 2, "keys rotate");
+    assert_eq!(keys(&rack, "rotate --finish"), NOBODY);
+    assert_eq!(push(&rack, ""), NOBODY);
+    // So a copy from before the upgrade reaches nobody.
+    restore(&rack);
+    says(&rack, &format!("{PUSH} --revision 50"), 2, "no controller answers");
+}
+
+#[test]
 fn two_neighbours_that_have_both_ended_a_secret_keep_their_later_one() {
     let rack = upgraded(&[["N1", "BN"]], &[]);
     let later = ALL.map(|id| secrets(&rack, id));

@@ -2,29 +2,58 @@
 
 use larkspur_files::folder::Links;
 use larkspur_grid::{Key, Reason};
-use larkspur_mesh::{Refusal, Secret};
+use larkspur_mesh::{Order, Refusal, Secret};
 use larkspur_operator::wire::{self, CALL, Call};
 use larkspur_operator::{Badge, Request, Role};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 pub struct Gate {
     secrets: Vec<Secret>,
     revoked: BTreeSet<u64>,
+    /// A neighbour that could tell of the revocations which it has missed, until one has.
+    awaited: Option<String>,
+}
+
+/// As a rule a neighbour answers long before this, and the caller's next repeat is taken.
+const NEIGHBOURS_ANSWER_IN: Duration = Duration::from_secs(3);
+
+/// What becomes of a new order that comes with a key.
+pub enum Admission {
+    Taken,
+    NotYet,
+    Refused(Refusal),
 }
 
 impl Gate {
-    pub fn of(links: &Links) -> Self {
-        Self { secrets: links.operator_secrets().collect(), revoked: links.revoked.clone() }
+    pub fn of(links: &Links, revoked: &BTreeSet<u64>) -> Self {
+        Self { secrets: links.operator_secrets().collect(), revoked: revoked.clone(), awaited: None }
     }
 
-    pub fn also_shut_to(mut self, revoked: &BTreeSet<u64>) -> Self {
-        self.revoked.extend(revoked);
-        self
+    pub fn await_word_from(&mut self, neighbour: Option<&str>) {
+        self.awaited = neighbour.map(str::to_owned);
+    }
+
+    /// The key may have been revoked while the controller was down. A tag is hung all the same, since a crew may be waiting.
+    pub fn admit(&self, order: Order, since_start: Duration) -> Admission {
+        let hangs_a_tag = matches!(order.tag(), Some((_, true, _)));
+        match &self.awaited {
+            Some(_) if hangs_a_tag => Admission::Taken,
+            Some(_) if since_start < NEIGHBOURS_ANSWER_IN => Admission::NotYet,
+            Some(neighbour) => Admission::Refused(Refusal {
+                reason: Reason::Unreachable,
+                detail: format!(
+                    "The controller of {neighbour} does not answer. This one has heard no neighbour since its start, so \
+                     it can't tell whether this key is revoked. The administrator can give the order, or `keys push`."
+                ),
+            }),
+            None => Admission::Taken,
+        }
     }
 
     #[cfg(test)]
     pub fn with(secret: Secret) -> Self {
-        Self { secrets: vec![secret], revoked: BTreeSet::new() }
+        Self { secrets: vec![secret], revoked: BTreeSet::new(), awaited: None }
     }
 
     /// A genuine call, and the secret that sealed it. A revoked key is not even told "refused", since its call may repeat
@@ -43,6 +72,7 @@ pub fn permit(Badge { name, role, .. }: Badge, request: Request) -> Result<(), R
     let is_allowed = match request {
         // Whoever can push a folder can choose the controller's secrets, and a hail is only for a bypass, which is a push.
         Request::Push(_) | Request::Survey(_, Some(_)) => false,
+        Request::Revoke(_) | Request::Revocations(_) => false,
         Request::Order(..) | Request::DoneElsewhere(..) => role == Role::Operator,
         Request::Status
         | Request::View

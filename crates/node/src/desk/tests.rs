@@ -132,6 +132,7 @@ fn a_badge_counts_only_as_it_was_issued_and_no_badge_may_push() {
             digest: [0; 8],
             packing: 0,
             replaces: None,
+            sealed_for: [0; 8],
         }));
         pair.call(Request::DoneElsewhere(OrderId(2), Order::HotLine(Side::A, true)));
         pair.call(OPEN);

@@ -41,6 +41,10 @@ impl Note {
         self.writing.is_some()
     }
 
+    pub fn is_written(&self) -> bool {
+        self.writing.is_none() && self.unwritten.is_none()
+    }
+
     /// An error is that of a write, which it will try again.
     pub fn advance(&mut self, now: Time) -> Result<(), String> {
         let outcome = self.end_write().and_then(|()| self.begin_write(now));

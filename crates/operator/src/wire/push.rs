@@ -3,6 +3,8 @@
 
 use larkspur_files::Edition;
 use larkspur_files::codec::CHECKSUM_BYTES;
+use larkspur_files::folder::OneTimePublicKey;
+use larkspur_files::revocation::RevocationList;
 use serde::{Deserialize, Serialize};
 
 /// How much of a parcel one call carries.
@@ -19,6 +21,8 @@ pub struct Consignment {
     pub packing: u64,
     /// The controller's folder, once it has named that and the sender has found this one to follow from it.
     pub replaces: Option<Edition>,
+    /// The digest of the key that the controller named with that folder, and that the parcel is sealed for.
+    pub sealed_for: [u8; CHECKSUM_BYTES],
 }
 
 /// In the datagram of a [`crate::Request::Push`], an `Option<Piece>` follows the call.
@@ -42,10 +46,16 @@ pub enum Receipt {
     /// It has this revision, which is a later one, or another with the same number.
     Has(u64),
     Refused(String),
-    /// It has refused the folder, which lacks these of its revoked serials, and maybe more.
-    LacksRevocations(Vec<u64>),
-    /// It has this earlier folder, and takes only a consignment that replaces it.
-    Holds(Edition),
+    /// It has this earlier folder, and takes only a consignment that replaces it and is sealed for this key.
+    Holds(Edition, OneTimePublicKey),
     /// It has refused the folder, which would bring back the secrets with these serials, and maybe more.
     HasEnded(Vec<u64>),
+}
+
+/// What a controller says of its revocations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    /// None if its list has the digest that the call gave.
+    pub other_list: Option<RevocationList>,
+    pub is_saved: bool,
 }

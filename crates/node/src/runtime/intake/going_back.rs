@@ -5,18 +5,9 @@
 
 use larkspur_files::folder::{Folder, Link, Links, OldComputer, Spare, in_rotation, secret_serial};
 use larkspur_operator::wire::push::{Receipt, SERIALS_IN_A_RECEIPT};
-use std::collections::BTreeSet;
 
-pub fn lacked_revocations(revoked: &BTreeSet<u64>, links: &Links) -> Option<Receipt> {
-    let lacked = Vec::from_iter(revoked.difference(&links.revoked).copied().take(SERIALS_IN_A_RECEIPT));
-    (!lacked.is_empty()).then_some(Receipt::LacksRevocations(lacked))
-}
-
-/// A higher revision lets an old copy of the fleet overrule the grid, but no revocation and no secret.
+/// A higher revision lets an old copy of the fleet overrule the grid, but no secret.
 pub fn refuse_going_back(held: &Folder, pushed: &Folder) -> Result<(), Receipt> {
-    if let Some(receipt) = lacked_revocations(&held.links.revoked, &pushed.links) {
-        return Err(receipt);
-    }
     let mut revived = revived(held, &pushed.links);
     revived.truncate(SERIALS_IN_A_RECEIPT);
     if !revived.is_empty() {

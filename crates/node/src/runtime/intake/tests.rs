@@ -3,6 +3,8 @@
 use super::Assembly;
 use crate::desk::{Desk, Gate};
 use larkspur_admin::push::{Cause, Courier, Parcel, Pushed};
+use larkspur_files::Edition;
+use larkspur_files::folder::OneTimeKey;
 use larkspur_grid::Key;
 use larkspur_mesh::{Incarnation, MAX_DATAGRAM, Secret, Time};
 use larkspur_operator::wire::push::{Consignment, Receipt};
@@ -33,14 +35,16 @@ fn parcel(place: usize) -> Parcel {
             digest: [0; 8],
             packing: u64::MAX - place as u64,
             replaces: None,
+            sealed_for: [0; 8],
         },
-        bytes: (0..PARCEL_BYTES).map(|at| ((at + place) % 251) as u8).collect(),
+        packed: (0..PARCEL_BYTES).map(|at| ((at + place) % 251) as u8).collect(),
     }
 }
 
 struct Pole {
     desk: Desk,
     assembly: Assembly,
+    key: OneTimeKey,
     has_parcel: bool,
 }
 
@@ -48,18 +52,25 @@ impl Pole {
     fn start(place: usize, life: u64) -> Pole {
         let Contact { key, secret, .. } = parcel(place).contact;
         let desk = Desk::new(key, [key; 2], Gate::with(secret), Incarnation(life), Time(0), Vec::new());
-        Pole { desk, assembly: Assembly::default(), has_parcel: false }
+        Pole { desk, assembly: Assembly::default(), key: OneTimeKey::random(), has_parcel: false }
     }
 
     fn answer(&mut self, now: Time, place: usize, call: &[u8]) -> Option<Vec<u8>> {
         self.desk.handle_datagram(now, call, SocketAddr::from(([127, 0, 0, 1], 1)));
         if let Some((caller, consignment, piece)) = self.desk.pushes.pop() {
-            if let Some(whole) = self.assembly.add(now, consignment.packing, piece) {
-                assert_eq!(whole, parcel(place).bytes);
+            let is_for_this_life = consignment.sealed_for == self.key.public().digest();
+            if is_for_this_life && let Some(whole) = self.assembly.add(now, consignment.packing, piece) {
+                let Parcel { contact, packed, .. } = parcel(place);
+                assert_eq!(self.key.open(&whole, &contact.secret), Some(packed));
                 self.has_parcel = true;
             }
-            let receipt =
-                if self.has_parcel { Receipt::InForce } else { Receipt::Wants(self.assembly.wanted()) };
+            let receipt = if self.has_parcel {
+                Receipt::InForce
+            } else if is_for_this_life {
+                Receipt::Wants(self.assembly.wanted())
+            } else {
+                Receipt::Holds(Edition { revision: u64::MAX, stamp: Some(u64::MAX) }, self.key.public())
+            };
             self.desk.answer(now, caller, &Answer::Push(receipt));
         }
         self.desk.replies.pop().map(|(_, reply)| reply)

@@ -1,0 +1,112 @@
+//! A row of controllers that exchange their revocations in virtual time.
+
+use super::{Gossip, Revoked};
+use larkspur_files::folder::{Folder, Keyring};
+use larkspur_files::revocation::{Authority, Revocation, serial_of_secret};
+use larkspur_grid::{Grid, Key};
+use larkspur_mesh::{Incarnation, MAX_DATAGRAM, Secret, Time};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+
+const SIGNING_KEY: Secret = Secret([7; 32]);
+
+struct Pole {
+    folder: Folder,
+    revoked: Revoked,
+    gossip: Gossip,
+}
+
+impl Pole {
+    fn start(folder: Folder, life: u64) -> Pole {
+        let revoked = Revoked::read("/nonexistent".as_ref(), &folder.links);
+        Pole { gossip: Gossip::new(folder.slice.edge().key, Incarnation(life)), revoked, folder }
+    }
+
+    fn step(&mut self, now: Time) {
+        if self.revoked.take_news() {
+            self.gossip.begin(now, &self.folder, &self.revoked);
+        }
+        self.gossip.poll(now, &self.revoked);
+    }
+}
+
+/// BN, N1, T and BS, with each one's place as its port.
+fn row() -> Vec<Pole> {
+    let grid = Grid::from_json(include_str!("../../../../../examples/two-feeders.grid.json")).unwrap();
+    let (keyring, address) =
+        (Keyring::random(), |id: &str| ([127, 0, 0, 1], grid.switch_index(id).unwrap() as u16));
+    let pole = |slice: larkspur_grid::Slice| {
+        let listen = address(&slice.edge().id).into();
+        let mut folder = Folder::new(slice.into(), listen, &keyring, |it| address(&it.id).into());
+        folder.links.authority = Some(Authority::of(&SIGNING_KEY));
+        Pole::start(folder, 1)
+    };
+    grid.slices().into_iter().map(pole).collect()
+}
+
+/// Returns each datagram that was sent, with the place of its receiver.
+fn run(poles: &mut [Pole], seconds: std::ops::Range<u64>, loss: f64) -> Vec<(usize, Vec<u8>)> {
+    let (mut rng, mut all) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
+    for tick in seconds.start * 20..seconds.end * 20 {
+        let now = Time(0) + Duration::from_millis(50 * tick);
+        poles.iter_mut().for_each(|pole| pole.step(now));
+        for (to, datagram) in
+            Vec::from_iter(poles.iter_mut().flat_map(|it| std::mem::take(&mut it.gossip.outbox)))
+        {
+            assert!(datagram.len() <= MAX_DATAGRAM);
+            let pole = &mut poles[usize::from(to.port())];
+            if !rng.random_bool(loss) && !pole.gossip.is_shut_out(&datagram) {
+                assert!(pole.gossip.hear(now, &datagram, &mut pole.revoked));
+            }
+            all.push((to.port().into(), datagram));
+        }
+    }
+    all
+}
+
+#[test]
+fn long_lists_from_both_ends_are_merged_over_lossy_links_and_then_nothing_more_is_sent() {
+    let mut poles = row();
+    for serial in 0..200 {
+        let revocation = Revocation::signed(u64::MAX - serial, &SIGNING_KEY);
+        poles[if serial % 3 == 0 { 0 } else { 3 }].revoked.take_from_administrator(revocation);
+    }
+    run(&mut poles, 0..120, 0.1);
+    assert!(poles.iter().all(|pole| pole.revoked.serials().len() == 200 && pole.gossip.has_been_told()));
+    assert_eq!(run(&mut poles, 120..180, 0.0), []);
+}
+
+#[test]
+fn a_stolen_controller_revokes_nobody() {
+    let mut poles = row();
+    poles[1].revoked.add(Revocation::signed(5, &Secret([8; 32])), true);
+    run(&mut poles, 0..10, 0.0);
+    assert!([0, 2, 3].into_iter().all(|place| poles[place].revoked.serials().is_empty()));
+}
+
+#[test]
+fn an_answer_from_before_a_start_tells_it_nothing() {
+    let mut poles = row();
+    let recording = run(&mut poles, 0..2, 0.0);
+    let mut restarted = Pole::start(poles[1].folder.clone(), 2);
+    let now = Time(0) + Duration::from_secs(3);
+    restarted.step(now);
+    for (_, datagram) in recording.iter().filter(|(to, _)| *to == 1) {
+        assert!(restarted.gossip.hear(now, datagram, &mut restarted.revoked));
+    }
+    assert!(!restarted.gossip.has_been_told());
+    poles[1] = restarted;
+    run(&mut poles, 3..5, 0.0);
+    assert!(poles[1].gossip.has_been_told());
+}
+
+#[test]
+fn a_revoked_secret_shuts_its_link_at_a_controller_that_only_heard_of_it() {
+    let mut poles = row();
+    let secret = poles[2].folder.links.to("N1").unwrap().secret;
+    poles[3].revoked.take_from_administrator(Revocation::signed(serial_of_secret(secret), &SIGNING_KEY));
+    run(&mut poles, 0..2, 0.0);
+    let from = |id| [&[6][..], &Key::of(id).0, &Key::of("T").0, &[0; 20]].concat();
+    assert!(poles[2].gossip.is_shut_out(&from("N1")) && !poles[2].gossip.is_shut_out(&from("BS")));
+}
