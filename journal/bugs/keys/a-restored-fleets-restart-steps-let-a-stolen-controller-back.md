@@ -10,4 +10,4 @@
 
 **Test.** None of its own. `a_folder_from_an_old_copy_that_is_copied_in_by_hand_undoes_no_revocation` shows the same fix for a key.
 
-**What is left.** A start still takes its links' secrets from its folder. So the computer is heard from those restarts until the next push, which is [an open bug](../../../known-issues/admin/old-folders-let-a-stolen-controller-back-until-a-push/about.txt).
+**What is left.** A start still takes its links' secrets from its folder. So the computer was heard from those restarts until the next push, until [the list of revocations](../../one-list-of-revocations.md) named those secrets too.

@@ -29,6 +29,9 @@ pub struct Ledger {
     /// `rotate` has been given, and `rotate --finish` has not.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_rotating: bool,
+    /// That rotation replaces secrets from release 0.6.0 or earlier.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_ending_old_secrets: bool,
     /// A folder of an earlier revision than this has missed a step of a rotation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) rotated_at: Option<u64>,
@@ -59,6 +62,7 @@ impl Ledger {
                 valid: Vec::new(),
                 revoked: Vec::new(),
                 is_rotating: false,
+                is_ending_old_secrets: false,
                 rotated_at: None,
                 _unsettled: IgnoredAny,
                 _caught_up_at: IgnoredAny,

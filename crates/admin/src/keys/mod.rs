@@ -216,6 +216,9 @@ impl<'a> Keys<'a> {
     /// Takes each secret as far toward the goal as the controllers that answer allow.
     pub fn rotate(mut self, goal: Goal) -> Result<Pushed, Error> {
         refuse_waiting_change(self.fleet, None)?;
+        if goal == Goal::ForgetOld && self.is_rotation_due() && !self.ledger.is_rotating {
+            return Err(Error::Invalid("no rotation has begun; first rotate without --finish".into()));
+        }
         // Finishing would leave some secrets as they were, and seem to have replaced them all.
         if goal == Goal::ForgetOld && self.links.values().any(|own| rotation::is_half_begun(own, &self.links))
         {
@@ -225,6 +228,7 @@ impl<'a> Keys<'a> {
         }
         // An old copy must not hand new secrets to a computer that has been revoked since.
         self.merge_before_a_push(None)?;
+        self.ledger.is_ending_old_secrets = goal == Goal::UseNew && self.is_rotation_due();
         if goal == Goal::UseNew {
             self.begin_rotation()?;
         }
@@ -313,7 +317,8 @@ impl<'a> Keys<'a> {
     pub fn is_rotation_due(&self) -> bool {
         let has_old_secrets =
             self.links.values().any(|own| own.stamp.is_none() || own.inherited_from.is_some());
-        has_old_secrets && (self.ledger.rotated_at.is_none() || self.ledger.is_rotating)
+        let has_finished_one = self.ledger.rotated_at.is_some() && !self.ledger.is_rotating;
+        self.ledger.is_ending_old_secrets || (has_old_secrets && !has_finished_one)
     }
 
     /// A fleet that is due a rotation takes no new grid, unless one is waiting, which would hold the rotation up.

@@ -137,7 +137,7 @@ fn a_push_shuts_out_the_stolen_controller_that_old_folders_let_back_in() {
     back_up(&rack);
     assert_eq!(keys(&rack, "revoke-controller N1"), NOBODY);
     copy_old_folders_in(&mut rack, &others);
-    assert_eq!(keys(&rack, "push"), ["N1 silent"]);
+    assert_eq!(push(&rack, ""), ["N1 silent"]);
     assert!(others.iter().flat_map(|id| secrets(&rack, id)).all(|secret| !stolen.contains(&secret)));
 }
 

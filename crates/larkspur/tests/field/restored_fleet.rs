@@ -203,7 +203,7 @@ fn a_names_later_key_is_revoked_though_the_copy_was_never_refused_for_it() {
         assert_eq!(keys(&rack, "revoke Ada"), NOBODY);
         is_shut_out(&rack, "Ada");
         hand_out(&rack, "Ada", "operator");
-        assert_eq!(keys(&rack, "push"), NOBODY);
+        assert_eq!(push(&rack, ""), NOBODY);
         says(&rack, "ask Ada switch T --wait-ms 30000", 0, "T");
     }
 }

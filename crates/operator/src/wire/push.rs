@@ -46,10 +46,10 @@ pub enum Receipt {
     /// It has this revision, which is a later one, or another with the same number.
     Has(u64),
     Refused(String),
-    /// It has this earlier folder, and takes only a consignment that replaces it and is sealed for this key.
-    Holds(Edition, OneTimePublicKey),
     /// It has refused the folder, which would bring back the secrets with these serials, and maybe more.
     HasEnded(Vec<u64>),
+    /// It has this earlier folder, and takes only a consignment that replaces it and is sealed for this key.
+    Holds(Edition, OneTimePublicKey),
 }
 
 /// What a controller says of its revocations.
