@@ -1,5 +1,7 @@
 // A cluster of real processes, and its live page.
 
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { after } from "node:test";
 import { find, larkspur, open, press, scratch, shows } from "./browser.js";
 import { writeGrid } from "./fixture.js";
@@ -37,9 +39,17 @@ export function desk(page) {
     await shows(page, "#confirm p", effect);
     await press(page, "Operate");
     await shows(page, ".receipt:first-child", `${id}: ${label}.`);
-    await shows(page, ".receipt:first-child", outcome);
+    await shows(page, ".receipt:first-child .said", outcome);
   }
   return { quiet, select, operate };
+}
+
+/** Returns the console's address. */
+export async function serveConsole(folder, ...options) {
+  const words = ["console", folder, "--listen", "127.0.0.1:0", ...options];
+  const server = spawn(process.env.LARKSPUR, words, { stdio: ["ignore", "pipe", "ignore"] });
+  after(() => server.kill());
+  return String(await once(server.stdout, "data")).match(/http\S+/)[0];
 }
 
 export async function cluster(write = writeGrid) {
