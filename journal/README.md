@@ -15,6 +15,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The layout of the code](layout.md)
 - [Safe defaults](safe-defaults.md)
 - [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
+- [One typed dossier in the driver's store](the-dossier.md)
 - [One signed list of revocations](one-list-of-revocations.md)
 - [What locates a fault](what-locates-a-fault.md)
 - [A reason says only what has a witness](reasons-and-their-witnesses.md)
