@@ -25,7 +25,7 @@ pub fn in_order(bar: Option<Origin>, is_vouched: bool, obstacle: Option<Cause>) 
     let Some(route @ (why, _)) = obstacle.filter(|_| bar.why() != Why::Working) else { return (own, None) };
     match (bar.why(), why.reason()) {
         // Whatever word is lacking, it could not bring the section back.
-        (Why::Silent(_) | Why::VoltageSensor(_), Reason::NoPath) => (route, None),
+        (Why::Silent(_) | Why::OutOfStep(_) | Why::VoltageSensor(_), Reason::NoPath) => (route, None),
         (_, Reason::NoPath | Reason::Unreachable) if is_presumed => (route, Some(own)),
         (_, Reason::NoPath | Reason::Unreachable) => (own, Some(route)),
         _ if why.is_doubt() || matches!(why, Why::AdviseOnly(_) | Why::AutomationOff(_)) => {

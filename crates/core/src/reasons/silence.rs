@@ -42,9 +42,25 @@ impl Situation<'_> {
             Why::VoltageSensor(named)
         } else if self.has_silent_link_to(named) || layout.has_silent_link(edge) {
             why
-        } else {
+        } else if self.is_member(named) || layout.is_only_out_of_step(edge) || layout.unheard[edge] {
             Why::OutOfStep(named)
+        } else {
+            // The controller that said so has the link, and its record may be still on its way.
+            why
         }
+    }
+
+    /// Whose word keeps this section's key out of reach. A census can stall though every member answers.
+    pub fn why_stranded(&self, side: Side) -> Option<Why> {
+        let member = self.peers[side].stranded_by(self.section(side))?;
+        let name = self.name_of(side, member);
+        Some(if self.peers[side].all[member].gone { Why::Silent(name) } else { Why::OutOfStep(name) })
+    }
+
+    fn is_member(&self, named: Key) -> bool {
+        Side::BOTH
+            .into_iter()
+            .any(|side| self.section(side).members.iter().any(|member| member.name == named))
     }
 
     /// It answers, and another member of its section doesn't. The records may not show that yet.

@@ -47,7 +47,7 @@ impl Stall {
 fn in_section(at: &Situation, side: Side) -> Option<Stall> {
     let (section, peers) = (at.section(side), &at.peers[side].all);
     let silent = |member: usize| peers[member].gone.then(|| Why::Silent(at.name_of(side, member)));
-    let own = at.stranded_by(side).map(Why::Silent).or_else(|| match section.verdict {
+    let own = at.why_stranded(side).or_else(|| match section.verdict {
         _ if section.live => None,
         _ if section.bus.is_some() => Some(Why::NoSupply),
         Verdict::Awaiting(member) => silent(member),

@@ -156,3 +156,12 @@ fn an_outage_as_the_tie_of_a_loop_first_starts_leaves_no_section_busy() {
         assert!(failure.is_none(), "{events}: {failure:?} {story:?}");
     }
 }
+
+#[test]
+fn a_controller_that_has_just_died_is_called_silent_though_no_record_says_so_yet() {
+    for ordered_ms in (1000..3000).step_by(250) {
+        let events = format!(r#"1000 kill A3 {{"disk":"kept"}}; {ordered_ms} automation_off A1"#);
+        let story = run(&line(3), &events);
+        assert!(story.sentences[0].starts_with("The controller of A3 does not answer."), "{story:?}");
+    }
+}
