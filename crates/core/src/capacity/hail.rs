@@ -154,11 +154,13 @@ impl Hails {
 
 impl OwnHail {
     fn follow(&mut self, at: &Situation, booking: Option<&Booking>, wishes: &mut Wishes) {
-        let Some(booking) = booking else {
+        // A switch that an operator opens keeps its allowance, and may be told to close as soon as it has landed.
+        let will_keep = at.stance() == Stance::Opening && at.reading.hold.is_some();
+        if booking.is_none() && !will_keep {
             *self = OwnHail::default();
             return;
-        };
-        match (booking.ask, self.hailed_at) {
+        }
+        match (booking.and_then(|booking| booking.ask), self.hailed_at) {
             (Some(ask), _) if self.ask != Some(ask.id) => {
                 (self.ask, self.hailed_at) = (Some(ask.id), Some(at.clock.now));
             }
