@@ -23,6 +23,7 @@ mod repairs;
 mod repeats;
 mod reports;
 mod restored_fleet;
+mod revocations;
 mod rolling_change;
 mod sections;
 mod status;
