@@ -62,6 +62,18 @@ So a hail carries the allowance's watts, and a switch that they would overload h
 On 10 `whole` storms, with hails switched off and on in one build, the on-time share changed by -0.04 ± 0.35 points. The median rose from 2.50 to 2.67 s, datagrams by 8%, and the feeders that miss a deadline from 5 to 14.
 `faults` and `dead` did not change: +0.04 ± 0.04 and -0.05 ± 0.05 points on 10 storms each, though other rules landed between those builds. `reclosing` was not measured.
 
+**Where that time goes.** We timed each close that was ready but for its hail, in three `whole` storms with 5,081 closes, after the two changes below.
+
+| the close | how many waited | in all | median |
+| --- | --- | --- | --- |
+| An operator's, on the allowance kept from an open just before | 613 | 232 s | 259 ms |
+| An operator's, after an ask | 303 | 32 s | |
+| The controllers' own | 27 | 4 s | |
+
+So restorations hardly wait, and no timer or loss is to blame. The kept allowance was there to save an operator one trip to the source, and the rule demands that trip. In `whole` such a close often brings a fault's last section back.
+The hail now sets out as the open does, and is sent as an awaited signal. On the same 10 storms that gave +0.46 ± 0.41 points, a median of 2.62 s, and 12 feeders that miss: a third of the loss at best, and within the noise.
+Taking a fresh grant for an answer could save only the last two rows, and is unsound where the grant comes from spare room. To win the rest back, supplies must be probed at rest again, or a switch must hand on a recent answer with its age. We built neither.
+
 It replaced the watches for freezes and thaws, the probes of a supply at rest, and four waits. One case stays: a kept allowance is given up at once behind a known silence, which is quicker than waiting for no answer.
 The check stands in the closer and not yet in the interlock, so the model checker doesn't cover it.
 
@@ -80,7 +92,7 @@ A device that could not close again doesn't blink, so with automation off above 
 
 **A silent tie** had two faults. If it died as it closed, a switch beyond it took its own load for the normal layout's, and never relieved its overload. A tie that has been given up now counts as closed for that question.
 And nothing relieved the backup. A blink is no use there, since no word can pass the tie and nobody would open in the dark. The nearest cut is the switch above the tie, which can open under load.
-That gives up one section of the backup's own load, with whatever else it feeds, which Relieve's sentence doesn't allow for. We chose it over an overload with no end.
+That gives up one section of the backup's own load, with whatever else it feeds, which Relieve's sentence doesn't allow for. We chose it over an overload with no end, and it is a known issue.
 Our first form remembered only the measured excess, and the breaker hunted in 53 of 4,000 runs. The switch now stays open until the tie answers, or for 15 minutes.
 
 ## Opens that could meet a close

@@ -52,6 +52,11 @@ fn life(at: &Situation) -> Duration {
     CLOSE_LANDS_WITHIN.saturating_sub(at.operate_time()).max(SHORTEST_HAIL_LIFE)
 }
 
+/// A switch that an operator opens keeps its allowance, and may be told to close as soon as it has landed.
+fn will_keep(at: &Situation) -> bool {
+    at.stance() == Stance::Opening && at.reading.hold.is_some()
+}
+
 impl Hails {
     /// `seed` is a fresh random number for each start, so that no answer to an earlier life counts.
     pub fn new(seed: u32) -> Hails {
@@ -75,7 +80,8 @@ impl Hails {
         let booking = at.lock.booking().filter(|_| at.stance() == Stance::Open);
         self.own.follow(at, booking, wishes);
         let below_watts = self.listen(at, detours);
-        let own_watts = booking.and_then(Booking::allowed).map_or(0, |allowed| allowed.watts);
+        // While it opens, its load still flows. One watt more has the switches above check that.
+        let own_watts = booking.and_then(Booking::allowed).map_or(u32::from(will_keep(at)), |it| it.watts);
         // An open switch's allowance covers all that it has granted.
         self.watts = own_watts.max(below_watts);
         let Some(supply) = self.supply else { return };
@@ -154,9 +160,7 @@ impl Hails {
 
 impl OwnHail {
     fn follow(&mut self, at: &Situation, booking: Option<&Booking>, wishes: &mut Wishes) {
-        // A switch that an operator opens keeps its allowance, and may be told to close as soon as it has landed.
-        let will_keep = at.stance() == Stance::Opening && at.reading.hold.is_some();
-        if booking.is_none() && !will_keep {
+        if booking.is_none() && !will_keep(at) {
             *self = OwnHail::default();
             return;
         }
