@@ -37,6 +37,7 @@ The first attempt changed only the controller, and the test still failed: `ask` 
 **For a `normalize`, positions or versions?** Comparing positions misses a tie that opened and closed again, whose customers did blink. Versions show that. They also move at a restart, which errs towards "unknown".
 
 **An order that moves only its own switch** would delete the cut of a dark ring. It was tried before, and refused closes that Operator promises in nine regressions and 6 of 1,500 runs, so it stays out. The cut is now told, and can still leave load dark.
+At first the answer named the switch that held the key when the cut was first asked for. A shift in timing showed that this can be one that is open already, so it now follows the key.
 
 ## What did not show
 

@@ -50,7 +50,22 @@ On a grid with impedances every shortfall is therefore presumed.
 **`busy` was to need a job or an ask in flight.** A switch can't see the jobs of a whole island, and one sentence that claims nothing is true in both cases.
 
 **Silence is still corrected where it is worded**, in `reasons/silence.rs`, and not where it arises. Some twenty places make `Silent` from a member that was given up, and plans depend on them.
+The first version called a controller silent only if a record showed that. A page test then caught a breaker overruling another controller's own link, since the record was still on its way. So the correction needs a witness too: word that the controller answers, or no record of it at all.
+
+**`busy` for an order was a guess as well.** An order that had waited a second, and whose own cause named nobody, was put down to earlier orders. That now needs them to have left too little time.
 
 ## What it costs
 
-It restores no load, and moves no switch differently. Each notice has one byte more, and a record a few more while its switch is jammed or keeps room back. Shortfalls on grids with impedances have longer sentences.
+It restores no load, and changes no decision to switch. Each notice has one byte more, and a record a few more while its switch is jammed or keeps room back. That shifts the timing of a run, and so its luck.
+
+These are from `larkspur bench quick --rows faults,whole,reclosing,dead --seed 7100 --runs 2`, just before the rule and just after. Two storms are too few to tell a cost from chance: `whole` has about 74 faults, so one of them can be a point.
+
+| storm | on time | p50 | datagrams |
+| --- | --- | --- | --- |
+| `faults` | 98.80% to 98.82% | 1.01 s to 0.99 s | 225,276 to 224,853 |
+| `whole` | 99.05% to 97.77% | 2.49 s to 2.46 s | 819,612 to 830,734 |
+| `reclosing` | 95.79% to 95.71% | 2.55 s to 2.47 s | 824,922 to 840,560 |
+| `dead` | 87.31% to 87.60% | 1.00 s to 1.00 s | 308,254 to 305,518 |
+
+Of 6,300 fresh runs (`all`, `switchgear`, `sensors`, `holds`, and `all` behind a relay, from seed 7,300,000), one gave a false answer, which 0.7.0 gives too. Twenty presumed reasons were pardoned by a replay.
+That run and three from the usual seeds are in the known issues, under `swarm`.

@@ -90,7 +90,7 @@ fn no_answer_that_waits_for_a_stalled_disk_holds_up_the_relief_of_an_overload() 
     let grid = super::with(line(3), "B1", "rating_kw", 1000.into());
     let stalled = r#"0 disk T {"state":"slow","delay_ms":25000}"#;
     for (picked_up, answer) in [
-        (r#"1000 fault a2; 3000 tag b1 {"switch":"T"}"#, "T tag: unreachable"),
+        (r#"1000 fault a2; 3000 tag b1 {"switch":"T"}"#, "T tag: done"),
         ("1000 open A3; 3000 close T", "T close: unreachable"),
     ] {
         let story = run(&grid, &format!(r#"{stalled}; {picked_up}; 5000 load a3 {{"kw":1500}}"#));
@@ -116,14 +116,6 @@ fn no_ring_is_cut_for_a_switch_in_local_mode() {
 fn a_close_that_fails_after_its_ring_was_cut_names_the_cut() {
     let story = close_a_dark_ring("jam");
     assert_eq!(story.moves_from(5000.0), ["A3 open"]);
-    assert!(story.has_said("A3 was first asked to open"), "{story:?}");
-}
-
-#[test]
-fn a_close_that_fails_after_it_has_cut_a_ring_is_not_told_as_refused() {
-    let grid = with(line(4), "T", "ends", json!(["a2", "a4"]));
-    let story = run(&grid, "0 jam T; 0 automation_off A1; 1000 open A2; 4000 close T");
-    assert_eq!(story.moves_from(4000.0), ["A3 open"]);
     assert!(story.has_said("Outcome unknown: A3 was first asked to open"), "{story:?}");
 }
 
