@@ -125,6 +125,17 @@ def patch(mutants: list[Mutant]) -> dict[str, str]:
     return texts
 
 
+def check_syntax(texts: dict[str, str]) -> None:
+    """A `find` that is no expression shows here at once, and otherwise only when the copy is built."""
+    errors = []
+    for file, text in texts.items():
+        parsed = subprocess.run(["rustfmt", "--edition=2024"], input=text, capture_output=True, text=True, check=False)
+        if parsed.returncode != 0:
+            errors.append(f"{file} is no Rust with its mutants in:\n{parsed.stderr}")
+    if errors:
+        raise SetupError("\n".join(errors))
+
+
 class Workspace:
     """Which tests there are, and which crates each can reach."""
 
@@ -302,13 +313,13 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutants of scripts/mutants/ (default: all)")
     parser.add_argument("--cores", type=int, default=os.cpu_count(), help="how many to use (default: all)")
-    parser.add_argument("--apply-only", action="store_true", help="only check that every pattern still applies")
+    parser.add_argument("--apply-only", action="store_true", help="only check that every pattern applies and parses")
     parser.add_argument("--record", action="store_true", help="name the tests that it took a search to find")
     args = parser.parse_args()
     try:
         mutants = load(args.names)
         if args.apply_only:
-            patch(mutants)
+            check_syntax(patch(mutants))
             return 0
         target = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
         return try_all(mutants, max(1, args.cores), target / "mutants", args.record)
