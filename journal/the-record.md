@@ -88,5 +88,7 @@ It is a cause of its own, for `report` alone, and the default period now begins 
 - **A read-only master** can't clear the restart bit. A pause of 2 s between answers, which is the least that a restart takes, now counts as a restart, as a timeout did already.
 - **A controller's own open that is seen too late** still sets a hold, since a person may have finished it. The console and `status` had stated that it was opened elsewhere, and now say that nothing proves what opened it.
 
-Two pairs of moves are still not logged: a reclose that an `open` undoes with no supply, and a close of a dead switch that a handle undoes at once. No trip is counted and no voltage changes, so the reading shows neither.
-The driver would have to keep a count of the openings that the relay has counted, as it does of trips, and `Shots` would go by that.
+Two pairs of moves were not logged: a reclose that an `open` undoes with no supply, and a close of a dead switch that a handle undoes at once. No trip is counted and no voltage changes, so the reading showed neither.
+The driver already read the relay's count of openings, and now passes it on. A switch that was open, is open, and has counted an opening but no trip has closed in between.
+Going by that count everywhere, in place of the trips, was considered. Between two closed readings it can't say which of the openings were protection's, so it would have cost real shots their cause.
+A switch that a person opens and closes again between two readings therefore still leaves no line.

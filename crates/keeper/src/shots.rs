@@ -1,5 +1,5 @@
 //! Keeps protection's shots for the log. One can be over before a driver has told of it, or come while the controller is
-//! down, but the relay counts its trip. A reclose that an open has undone leaves that open's interruption.
+//! down, but the relay counts its trip. It counts any other opening too, which shows a close that was undone at once.
 
 use larkspur_grid::Position;
 use larkspur_mesh::{Automation, Command, Contacts, Effect, Reading};
@@ -49,7 +49,7 @@ impl Shots {
         let before = self.rest_reading.replace(*reading);
         let Some((was_at, trips)) = self.rest.replace((position, reading.trips)) else { return 0 };
         let is_one_shown = (was_at, position) == (Position::Closed, Position::Open);
-        let is_one_undone = before.is_some_and(|before| reading.has_undone_a_reclose(&before));
+        let is_one_undone = before.is_some_and(|before| reading.has_closed_and_opened(&before));
         reading.trips.wrapping_sub(trips).saturating_sub(is_one_shown.into()).max(is_one_undone.into())
     }
 }

@@ -528,10 +528,20 @@ fn an_open_that_meets_a_reclose_leaves_the_position_in_doubt_and_then_shows_the_
             let meanwhile = bench.run_until(2300);
             (opens_at < 2300 || meanwhile.contacts_in_doubt) && {
                 let end = bench.run_until(3500);
-                end.has_undone_a_reclose(&dead_time) && !end.contacts_in_doubt
+                end.has_closed_and_opened(&dead_time) && !end.contacts_in_doubt
             }
         });
     }
+}
+
+#[test]
+fn an_open_that_meets_a_reclose_with_no_supply_shows_the_reclose_too() {
+    let steps = [(1500, Supply(false)), (1890, Reclose), (2000, Panel)];
+    with_every_lag(&[&FIRST_TRIP[..], &steps].concat(), |bench| {
+        let dead_time = bench.run_until(1880);
+        bench.command(Open);
+        bench.run_until(3500).has_closed_and_opened(&dead_time)
+    });
 }
 
 #[test]

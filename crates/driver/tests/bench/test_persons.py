@@ -311,6 +311,17 @@ async def an_owed_open_that_is_refused_after_a_lockout_keeps_its_line_dark(site:
 @logged_case
 async def a_close_that_a_handle_follows_at_once_is_done_and_logged(site: Site) -> None:
     await site.up()
+    await close_n1_before_its_handle(site)
+
+
+@logged_case
+async def a_dead_switchs_close_that_a_handle_follows_at_once_is_done_and_logged(site: Site) -> None:
+    await site.up()
+    assert await site.order("open BN") == "done"
+    await close_n1_before_its_handle(site)
+
+
+async def close_n1_before_its_handle(site: Site) -> None:
     assert await site.order("open N1") == "done"
     await asyncio.sleep(1.5)
     switch, land = site.relays["N1"], site.relays["N1"].land
@@ -326,7 +337,8 @@ async def a_close_that_a_handle_follows_at_once_is_done_and_logged(site: Site) -
     assert [it for it in events if it in ("opened", "closed")] == ["opened", "closed", "opened"], events
     switch.raise_handle()
     await asyncio.sleep(QUIET_S)
-    assert site.moves() == {"N1": ["open", "close"]} and (await site.ask("switch N1"))["held"]
+    assert site.moves()["N1"] == ["open", "close"] and (await site.ask("switch N1"))["held"]
+    assert site.moves().keys() <= {"N1", "BN"} and "close" not in site.moves().get("BN", [])
 
 
 @logged_case
