@@ -59,21 +59,22 @@ impl Restorer {
         }
     }
 
-    /// Whether a tag that is wanted here may have holders that this switch doesn't know of.
-    pub(crate) fn wants_strange_tag(&self, side: Side, is_note_behind: bool) -> bool {
-        self.wanted.iter().any(|&loss| match loss {
-            Loss::Boundary(at) | Loss::Untold(at) => at == side,
-            Loss::Tag(at) => at == side && is_note_behind,
-            _ => false,
-        })
+    /// A tag is wanted here in place of any that may have been lost.
+    pub(crate) fn wants_precaution(&self, side: Side) -> bool {
+        self.wanted.contains(&Loss::Untold(side))
+    }
+
+    /// A neighbour has handed a tag back for this side.
+    pub(crate) fn wants_tag_back(&self, side: Side) -> bool {
+        self.wanted.contains(&Loss::Tag(side))
     }
 
     pub fn has_caught_up(&self) -> bool {
         self.wanted.is_empty()
     }
 
-    pub(crate) fn catch_up_with(&mut self, latched: Latched) {
-        let latched = self.lifts.left_of(latched, self.sections);
+    pub(crate) fn catch_up_with(&mut self, latched: Latched, knows_holders: bool) {
+        let latched = self.lifts.left_of(latched, self.sections, knows_holders);
         for (side, tag) in latched.tags_by_side(self.sections) {
             if self.sections[side].is_some() {
                 self.wanted.push(Loss::Tag(side));
