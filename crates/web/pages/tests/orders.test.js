@@ -86,7 +86,9 @@ test("automation follows the latches, and can be partly off", async () => {
   await shows(page, "#off-normal .row", /^BNautomation off$/);
   assert.equal((await texts(page, "#off-normal .row")).length, 1, "the feeder across the tie is not off");
   await whileDead("N2", async () => {
-    await operate("BN", "Automation on", "", "Outcome unknown. The controller of N2 does not answer.");
+    // The breaker is no neighbour of N2, and may not have heard that it is silent.
+    const said = /Outcome unknown\. The (controller of N2 does not answer|controllers lack .* from N2)/;
+    await operate("BN", "Automation on", "", said);
     await shows(page, "#facts dd", /^partly off, at .*N2/);
   });
   ask("automation", "on", "BN");

@@ -68,7 +68,7 @@ describe("with faults that the controllers can't see", async () => {
     strike({ do: "blind", switch: "N4", known: true });
     await quiet(1000);
     strike({ do: "fault", section: "n4" });
-    await shows(page, "#lines", /leaves n5 dark: .*crew reports/);
+    await shows(page, "#lines", /leaves n5 dark: .*crew has patrolled it/);
     await find(page, "n5");
     assert.ok((await texts(page, "#actions button")).includes("Report the repair"));
     await operate("n4", "Report the repair");
