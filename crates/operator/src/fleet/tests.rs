@@ -302,7 +302,9 @@ fn a_hold_of_unknown_cause_may_be_an_overdue_commands() {
     scene.status(T).reading.hold =
         Some(larkspur_mesh::Hold { cause: larkspur_mesh::HoldCause::Other, number: 1 });
     scene.turns();
-    assert!(scene.picture.of(Subject::Switch(T))[0].detail.contains("a command whose move was seen too late"));
+    assert!(
+        scene.picture.of(Subject::Switch(T))[0].detail.contains("a command whose move was seen too late")
+    );
 }
 
 #[test]
