@@ -21,7 +21,7 @@ The store is saved first, and the pulse follows before anything tells of the cha
 An open doesn't wait for its pulse. The doubt itself is saved, since otherwise a second restart would find a store that agrees with the counter.
 
 An old store is discarded, and not mended. Its bookmark would hold the switch for a trip that was released long ago. Where only a neighbour shows a store to be old, it is still mended from that neighbour's deposit.
-Orders wait up to 1.5 s for the members, since an `open` was otherwise served before word of a close under way had come.
+Orders wait up to 1.5 s for the members, since an `open` was otherwise served before word of a close under way had come. With no witness left nobody can bring that word, so an unproved store that finds its switch open also lets one `operate_ms` pass first.
 
 A spur has no other member to vouch for it. Where the relay can't count, a tag there now waits for the members on the switch's other side, who can then vouch. Otherwise every restart at the end of a line would tag it.
 
@@ -62,7 +62,7 @@ A close waits for one more request to its relay. Of 300 runs on stalling lines, 
 ## What is left
 
 - In local mode a relay takes no pulse. A start in local mode is therefore unproved. But a store that is put back after the relay has returned to remote, with the driver down all the while, passes. The neighbours' deposits still cover it.
-- A hold that darkened nothing, or a move that is not yet overdue, is lost with its store if no neighbour that kept running had heard of it.
+- A hold that darkened nothing, or a sluggish move that is not yet overdue, is lost with its store if no neighbour that kept running had heard of it.
 - Without the counter, versions can fall as before, and new stores at all the switches of a section look like a first start.
 
 ## A disk that takes no writes

@@ -517,9 +517,13 @@ fn old_images_in_a_row_below_a_dead_breaker_move_nothing_on_a_feeder_that_only_a
     let images = ["A1", "A2", "A3"].map(|switch| Guard { switch, ..MODE }.replace(3000, "old", "old"));
     let fault = r#"{"at_ms": 10000, "do": "fault", "section": "a2"}"#.to_owned();
     let advice = event(0, "BA", r#""do": "advise_only""#);
-    let records = trial(&[advice, kill([2000, 30_000], "BA", "kept"), images.join(","), fault])
-        .run(engine::<Healer>())
-        .records;
+    let switches = [("A1", ["a", "a2"]), ("A2", ["a2", "a3"]), ("A3", ["a3", "a4"])];
+    let grid = grid_with(
+        &["a2", "a3", "a4"],
+        &switches.map(|(id, ends)| (id, ends, Kind::Switch, Position::Closed)),
+    );
+    let events = [advice, kill([2000, 30_000], "BA", "kept"), images.join(","), fault];
+    let records = trial_on(grid, &events).run(engine::<Healer>()).records;
     assert!(records.iter().all(|it| !matches!(it.ev, Ev::Command { .. })));
 }
 
