@@ -26,6 +26,18 @@ Now the tag always gains unknown holders, and the note's names are listed as unc
 The stubs and their reminders, the packed deposits, the three leaps, the lone switch's slot, and the tracking of which notes have which holder. The old words have one reader, which is tested on the files of release 0.7.0.
 A stub in such a store is dropped. It stood only for a ninth neighbour, whose own lost store now [tags its sections](proving-a-store.md).
 
+Two quick restarts no longer give a tag unknown holders either, since the store's watermark and not the note's says whether a deposit has a holder that this life lacks.
+
+## How it was tested
+
+Release 0.7.0's programs ran four poles on the bench, with two named tags, a hold and a feeder that only advised. This release then took over their files, over Modbus and over DNP3, and had every name, reference, hold and mode, with no new tag.
+Without `store_count` in the map it also hung tags on all three sections, as it should.
+
+With the dossier, 13,000 fresh runs of `stores` broke no "always" promise: 3,000 from seed 7200000, and 5,000 each from 7310000 and 7320000. The goal of 20,000 has not been run.
+About 29% of them failed only for a `release` that was refused in doubt, and about 1% in other ways. We read four of those. In each the answer was true, and the checker had lost track of a precaution or of an order to a dead controller.
+
+The first form counted only the lift of unknown holders against a deposit that came back late. A lost disk had always added those, and now a lifted tag came back. So the lift of a last holder counts too, if the store had every holder of that deposit.
+
 ## What did not
 
 - The claims and the provisional watermark. They let a neighbour that was away hand a hold back late, which a tag on one section doesn't replace. A list of unheard neighbours in the dossier could take their place.

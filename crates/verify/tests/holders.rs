@@ -132,3 +132,12 @@ fn a_new_store_does_not_hide_that_a_full_disk_missed_a_holder() {
     ];
     assert!(is_tagged_after_lifts(&trouble.join(","), &[ANA, BO]));
 }
+
+#[test]
+fn two_quick_restarts_add_no_unknown_holder() {
+    let slow = r#"{"at_ms": 3000, "do": "slow", "between": ["A1", "A2"], "delay_ms": 100, "for_ms": 4000}"#;
+    for again_ms in (4150..5200).step_by(50) {
+        let trouble = format!("{slow}, {}, {}", restart(4000, "kept", None), restart(again_ms, "kept", None));
+        assert!(!is_tagged_after_lifts(&trouble, &[ANA, BO]), "again at {again_ms} ms");
+    }
+}
