@@ -417,7 +417,10 @@ impl Interlock {
     pub(in crate::interlock) fn awaits_leave(&self, side: Side) -> bool {
         // Once it has been turned in the dark, the bar above this side rides in its draw. A worst case leaves that out.
         let may_hide_bar = self.presumed == Some(side.other()) && self.may_be_behind_hold(side);
+        // A census in an island may have turned it, and no ledger shows a hold above while generation keeps the line live.
+        let may_be_turned = self.bars.unproved_turn.is_some() && self.feeds() == Some(side.other());
         self.is_barred_from_above(side)
+            || may_be_turned
             || ((self.has_heir_tag(side) || may_hide_bar) && !self.sections[side].live)
     }
 
