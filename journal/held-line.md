@@ -72,6 +72,13 @@ After a restart it assumes the same if it had set off to close or its watch has 
 
 With all three sensors dead in a third of the `missed-spells` stories, 3 of 2,000 broke Holds another way. An answer that nobody had vouched for still counted as leave in hand, which is meant for a closed switch on watch. The open switch then forgot when its supply had fallen. None of 4,000 break now.
 
+## Two sentences that had never been played
+
+**A switch that had long had no key can be turned by a census in an island.** The first 1,200 stories never turned it, since such a switch soon presumes which way it feeds, and claims no key. It must also be cut off from the switch above. Then 152 of 600 stories broke Holds.
+A switch that a census has turned on live line with generation now bars the side that it fed, until any island has had time to fall. None of 600 break, and the story is in `turned-line`.
+
+**A hold can be missed if a close lands as its supply goes,** with no load and one dead sensor. That did not show in 1,800 stories, nor in 600 on 0.7.0. Three in four were behind a driver, and the hold came up to 40 ms after the landing. Relays with no log were not played.
+
 ## One place for a close's checks
 
 `interlock/closing.rs` lists every check on a close, and each names its `Hindrance`. The bars give a fourth token, and their state is private to `interlock/bars`. Their methods are still the interlock's, since they read most of it.

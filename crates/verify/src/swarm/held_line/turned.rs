@@ -1,4 +1,4 @@
-//! An operator closes a loop's tie in held line, which turns switches round, and controllers beside it restart.
+//! A switch in held line is turned round, and controllers beside it restart or fall silent.
 
 use super::story::Setting;
 use crate::Trial;
@@ -10,6 +10,34 @@ use rand_chacha::ChaCha8Rng;
 const MAY_RESTART: [&str; 8] = ["A1", "A2", "X", "Z", "L", "BA", "Y", "A3"];
 
 pub fn turned(seed: u64, rng: &mut ChaCha8Rng) -> Trial {
+    if rng.random_bool(0.25) { by_a_census(seed, rng) } else { by_a_close(seed, rng) }
+}
+
+/// A2 has long had no key, and its links heal while generation holds up the line behind A1's hold.
+fn by_a_census(seed: u64, rng: &mut ChaCha8Rng) -> Trial {
+    const HELD_AT_MS: u32 = 8000;
+    let mut setting = Setting::new();
+    setting.section("a2").der_kw = 100.0;
+    let mut story = setting.begin(0.0, rng);
+    story.add(0, Action::Solar { section: story.section("a2"), kw: 100.0, island_ms: 1900.0 });
+    let [held, switch] = ["A1", "A2"].map(|id| story.switch(id));
+    for (id, heals_after_ms) in [("A1", 100..900), ("Y", 100..900), ("A3", 500..1700)] {
+        let cut = Action::Cut { between: [switch, story.switch(id)], one_way: false };
+        let heals_ms = HELD_AT_MS + story.rng.random_range(heals_after_ms);
+        story.add_spell(500, heals_ms - 500, cut);
+    }
+    let restarts_ms = story.pick(&[1000, 4000, 5300]);
+    story.kill(restarts_ms, 200, switch);
+    story.hold(HELD_AT_MS, held);
+    let [restarts_ms, silent_ms] =
+        [0..300, 1300..2000].map(|after_ms| HELD_AT_MS + story.rng.random_range(after_ms));
+    story.kill(restarts_ms, 200, held);
+    story.kill_or_pause(silent_ms, 12_000, switch);
+    story.end(seed, 18_000)
+}
+
+/// An operator closes a loop's tie in the dark.
+fn by_a_close(seed: u64, rng: &mut ChaCha8Rng) -> Trial {
     let mut setting = Setting::new();
     setting.add_tie("L", ["x", if rng.random() { "a3" } else { "a2" }]);
     setting.add_branch("Z", "a1", "z");
