@@ -79,6 +79,41 @@ A switch that a census has turned on live line with generation now bars the side
 
 **A hold can be missed if a close lands as its supply goes,** with no load and one dead sensor. That did not show in 1,800 stories, nor in 600 on 0.7.0. Three in four were behind a driver, and the hold came up to 40 ms after the landing. Relays with no log were not played.
 
+## What an outside tester found
+
+Some 20,000 more stories, many behind a relay whose stamps are 35 ms late, broke Holds in five ways. Three were new with this rule.
+
+| break | cause | rule |
+| --- | --- | --- |
+| A tie fed line whose recloser a person had opened just after a shot | A shortcut took any recent trip as proof that the hold had darkened nothing. The shot had come between two polls | Only a device that can't reclose may conclude that, from its own trip |
+| A tie that was opening took leave after a crew had opened its supply | Load showed for a poll after the voltage, and was taken for a dead sensor | The sensor must have been dead before the command, and must still show nothing |
+| A blind switch took its own opening for a dark line | Its load fell a poll before its contacts showed | A watch that begins with no sight of the voltage must last until the driver has told all |
+| A switch that had just been opened and released needed no witness | The exception for the controllers' own opening ended only while a hold stood | Any hold ends it, and a feeder that has missed voltage overrides it |
+| A `release` closed with automation off, though its hold had darkened nothing | An opening in an island looks like the cause | With generation, that record counts only while the supply has not changed |
+
+## What it costs
+
+| on time, 4 storms from 9410000 | `faults` | `whole` | `reclosing` | `dead` |
+| --- | --- | --- | --- | --- |
+| 0.7.0 | 99.93% | 97.07% | 98.27% | 81.24% |
+| With this rule, and the other safety rules that came with it | 99.93% | 96.63% | 99.26% | 81.24% |
+
+That is `larkspur bench quick`, before the tester's finds were mended. Four storms resolve about half a point. The median rose by 0.15 s in `whole` and 0.19 s in `reclosing`, and how much of that is this rule's was not measured.
+The first form, alone, gave 96.40% against 96.42% on ten storms of `whole`.
+
+| more runs in 1,000 that fail, from 500 seeds, or 300 behind a driver | a false reason | load left dark | an order not done, or late |
+| --- | --- | --- | --- |
+| `all`, `holds` | 0 | 0 | 2 |
+| `solar` | 2 | 4 | 10 |
+| `dense` | 2 | 10 | 56 |
+| `dense`, behind a driver | 3 | 13 | 80 |
+| `stores` | 2 | 0 | 330 |
+
+Nearly all of the last column is a `release` that is refused in doubt, after which a `close` works. A new store knows nothing of its switch's past, so every `release` beside its dark line is in doubt.
+
+Three ideas for winning that back are untried. The driver could count load that outlasts the voltage, so that its record of a lost supply proves a dark line to a controller that was down.
+The marks could keep the supply's count through a restart. And a breaker could answer that its source only dipped, for a switch that opened meanwhile.
+
 ## One place for a close's checks
 
 `interlock/closing.rs` lists every check on a close, and each names its `Hindrance`. The bars give a fourth token, and their state is private to `interlock/bars`. Their methods are still the interlock's, since they read most of it.
