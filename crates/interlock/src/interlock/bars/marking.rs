@@ -98,7 +98,12 @@ impl Interlock {
     pub fn release_needs(&self, reading: &Reading) -> Releasing {
         let for_side = |side: Side| {
             let record = fed_last(reading, side).map(|it| it.cause);
-            let is_by_opening = matches!(record, Some(Cause::Command | Cause::Handle | Cause::Other));
+            // An opening in an island looks as if it had darkened the line, but the supply then falls too.
+            let supply_count = reading.sides[side.other()].changes;
+            let may_have_cut_an_island = self.site.slice.has_generation
+                && fed_last(reading, side).is_some_and(|it| it.counts[side.other()] != supply_count);
+            let is_by_opening = matches!(record, Some(Cause::Command | Cause::Handle | Cause::Other))
+                && !may_have_cut_an_island;
             let is_live = self.sections[side].live;
             // With no such record, it makes only a close that can feed no more than the controllers would be free to.
             let is_free_but_for_hold = !self.lacks_leave(side)
@@ -178,11 +183,14 @@ impl Interlock {
             .unproved_turn
             .take_if(|since| !is_live || moment.clock.lasted(true, since, LEAVE_IS_LATE_AFTER));
         self.keep_watch(reading);
+        self.bars.watch.prove(moment.clock);
         if self.stance() != Stance::Open {
             self.bars.open_for = OpenFor::AMoment;
             self.bars.was_opening_at = (self.stance() == Stance::Opening).then_some(moment.clock.now);
         }
-        self.bars.was_opening_at.take_if(|&mut then| moment.clock.now - then >= LEAVE_IS_LATE_AFTER);
+        self.bars
+            .was_opening_at
+            .take_if(|&mut then| reading.hold.is_some() || moment.clock.now - then >= LEAVE_IS_LATE_AFTER);
         for side in Side::BOTH {
             self.bars.marks[side].spared |= self.is_shown_spared(side, reading);
             self.bars.marks[side].awaits_voltage &= !sees_voltage(reading, side);
@@ -194,11 +202,12 @@ impl Interlock {
                 is_open && !self.bars.marks[side].is_left && self.is_given_leave(side, supply, reading);
             let is_unheld = reading.hold.is_none() && !self.switch.is_busy(reading);
             let is_travelling = matches!(self.stance(), Stance::Closing | Stance::Moving);
-            let saw_trip = self.saw_trip(reading);
+            // A shot and a person's opening can both come between two polls, so a recloser's trip shows nothing of its hold.
+            let has_locked_out = self.saw_trip(reading) && !fell_together(reading) && !self.recloses();
             let marks = &mut self.bars.marks[side];
             marks.set_off_free &= is_travelling;
             marks.has_leave = is_open && (marks.has_leave || is_given);
-            marks.was_dark = is_open && (marks.was_dark || saw_trip || (marks.has_leave && is_unheld));
+            marks.was_dark = is_open && (marks.was_dark || has_locked_out || (marks.has_leave && is_unheld));
             self.follow_supply(side, supply, reading);
             // It is kept until the leave comes, or word of a bar that has gone could run round a ring for ever.
             self.bars.is_bound[side] =
@@ -221,11 +230,15 @@ impl Interlock {
         // The members may have seen what a dead sensor has missed. One must vouch, unless it has just made this opening.
         let is_answered =
             [Ground::Dark, Ground::Off].into_iter().any(|ground| self.has_answer(supply, ground));
+        let needs_witness = !self.has_just_opened(side, reading);
         let is_unvouched =
-            is_answered && !self.has_just_opened(side, reading) && !self.is_vouched_for(supply);
+            is_answered && (self.is_count_short(supply) || (needs_witness && !self.is_vouched_for(supply)));
         match (changes, sensed.live, self.sections[supply].members.lead().0) {
             // It has just cut off a load current, and only an answer can show the supply.
-            _ if self.bars.watch.had_unseen_supply[supply] && self.takes_late_answers(side, reading) => {
+            _ if self.bars.watch.had_unseen_supply[supply]
+                && !sees_voltage(reading, supply)
+                && self.takes_late_answers(side, reading) =>
+            {
                 Supply::Unbroken
             }
             (Some(0), true, _) => Supply::Unbroken,
@@ -236,17 +249,18 @@ impl Interlock {
         }
     }
 
+    /// A member whose sensor has died unreported may be the only one to know of a spell that no count shows.
+    fn is_count_short(&self, side: Side) -> bool {
+        let mut others = self.sections[side].members.others();
+        self.bars.marks[side].missed_voltage || others.any(|(_, it)| it.status.missed_voltage)
+    }
+
     /// Word of who holds the key can be stale, so whoever has answered must have counted the same changes too.
     fn is_vouched_for(&self, side: Side) -> bool {
         let (section, inquiry) = (&self.sections[side], &self.bars.inquiries[side]);
         let mut answerers =
             section.members.others().filter(|(_, it)| inquiry.is_answered_by(&section.members, it));
-        // Its sensor has died unreported, so it may be the only one to know of a spell that no count shows.
-        let is_count_short = self.bars.marks[side].missed_voltage
-            || section.members.others().any(|(_, it)| it.status.missed_voltage);
-        !is_count_short
-            && section.is_tally_shared()
-            && answerers.all(|(_, it)| it.status.tally == section.memo.tally)
+        section.is_tally_shared() && answerers.all(|(_, it)| it.status.tally == section.memo.tally)
     }
 
     /// Leaves this side to an operator once no leave can come for it.
@@ -273,7 +287,7 @@ impl Interlock {
         self.has_just_opened(side, reading) && !self.site.slice.has_generation
     }
 
-    /// Its own command opened it, no hold stands, and it has watched its supply since.
+    /// Its own command opened it, no hold has stood since, and it has watched its supply since.
     fn has_just_opened(&self, side: Side, reading: &Reading) -> bool {
         self.bars.supply_counts[side].is_some()
             && self.bars.was_opening_at.is_some()
@@ -417,7 +431,10 @@ impl Interlock {
     pub(in crate::interlock) fn awaits_leave(&self, side: Side) -> bool {
         // Once it has been turned in the dark, the bar above this side rides in its draw. A worst case leaves that out.
         let may_hide_bar = self.presumed == Some(side.other()) && self.may_be_behind_hold(side);
+        // A census in an island may have turned it, and no ledger shows a hold above while generation keeps the line live.
+        let may_be_turned = self.bars.unproved_turn.is_some() && self.feeds() == Some(side.other());
         self.is_barred_from_above(side)
+            || may_be_turned
             || ((self.has_heir_tag(side) || may_hide_bar) && !self.sections[side].live)
     }
 
@@ -430,7 +447,7 @@ impl Interlock {
     /// Its own hold, if it has one, darkened nothing on this side, or is about to darken nothing.
     pub(super) fn darkens_nothing(&self, side: Side, reading: &Reading) -> bool {
         let is_on_watch =
-            matches!(self.stance(), Stance::Closed | Stance::Opening) && self.bars.watch.is_on();
+            matches!(self.stance(), Stance::Closed | Stance::Opening) && self.bars.watch.is_proved();
         let marks = self.bars.marks[side];
         reading.hold.is_none() || marks.was_dark || marks.spared || is_on_watch
     }
