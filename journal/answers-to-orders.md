@@ -39,6 +39,12 @@ The first attempt changed only the controller, and the test still failed: `ask` 
 **An order that moves only its own switch** would delete the cut of a dark ring. It was tried before, and refused closes that Operator promises in nine regressions and 6 of 1,500 runs, so it stays out. The cut is now told, and can still leave load dark.
 At first the answer named the switch that held the key when the cut was first asked for. A shift in timing showed that this can be one that is open already, so it now follows the key.
 
+## An order that outlived its answer
+
+A search then found a `normalize` whose ties moved 4 s after its answer, over congested radios. Each tie had heard that the order was over, but took its neighbours' older records for a call to go home.
+An aimed story made it worse: one tie was frozen while it waited, and its record sent another home at an `untag`, 17 s after the refusal.
+A record now recalls a tie only if its controller answers, and only if the order can have come from a feeder that the tie is not on. A tie of another feeder can still act on a call for up to 4 s after it ends, since a swap needs that.
+
 ## What did not show
 
 An opening for a fault was thought to race with the refusal of a `normalize`. Twenty faults, 60 ms apart across the refusal, made no answer false. The attempt is kept as a test.

@@ -1,6 +1,6 @@
 //! A return to normal where ties hold each other's room, or a switch is stuck.
 
-use super::{HEALED_AND_REPAIRED, NONE, Story, line, run};
+use super::{HEALED_AND_REPAIRED, NONE, Story, line, run, with, with_lateral};
 use serde_json::{Value, json};
 
 /// Each feeder has 100 kW and then 1,000 kW, which a tie joins to the next feeder. No breaker can carry two such loads.
@@ -85,4 +85,27 @@ fn a_normalize_is_answered_though_a_switch_joins_the_grid_meanwhile() {
         4,
         "{story:?}"
     );
+}
+
+#[test]
+fn the_record_of_a_frozen_tie_recalls_nobody_once_its_order_is_over() {
+    for backup in ["b2", "c1"] {
+        let mut grid = [("x", "a2"), ("y", "x"), ("b2", "b1")]
+            .into_iter()
+            .fold(with(line(4), "T", "rating_kw", 350.into()), |grid, (id, from)| {
+                with_lateral(grid, id, from, 100)
+            });
+        grid["sources"].as_array_mut().unwrap().push(json!({"id": "SC"}));
+        grid["sections"].as_array_mut().unwrap().push(json!({"id": "c1", "load_kw": 100}));
+        grid["switches"].as_array_mut().unwrap().extend([
+            json!({"id": "C1", "ends": ["SC", "c1"], "kind": "breaker", "normal": "closed", "rating_kw": 9000}),
+            json!({"id": "U", "ends": ["y", backup], "kind": "switch", "normal": "open", "rating_kw": 250}),
+        ]);
+        let story = run(
+            &grid,
+            "0 fault a1; 12000 repair a1; 18000 tag a3; 20000 normalize A1; 22000 pause U; 40000 untag a3",
+        );
+        assert!(story.moves_from(0.0).contains(&"U closed"), "{story:?}");
+        assert_eq!(story.moves_from(18_000.0), NONE, "{backup}");
+    }
 }

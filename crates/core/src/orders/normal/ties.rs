@@ -36,8 +36,18 @@ impl<'a> Ties<'a> {
 
     /// A tie that has been ordered to open waits for this switch, if only through other ties that wait.
     pub fn is_recalled(&self) -> bool {
-        let mut ordered = self.closed.iter().filter(|tie| self.layout.has(tie.edge, State::RETURN_ORDERED));
+        let mut ordered = self.closed.iter().filter(|tie| self.is_ordered_elsewhere(tie.edge));
         ordered.any(|tie| self.awaited_by(tie.edge).contains(&self.layout.own))
+    }
+
+    /// Its record may outlast the order. So it counts only if its controller answers, and if the order can have come from
+    /// a feeder whose own word would not reach this switch.
+    fn is_ordered_elsewhere(&self, tie: usize) -> bool {
+        let (layout, edges) = (self.layout, &self.layout.domain.edges);
+        let is_given_up = edges[tie].ends.iter().any(|&end| layout.is_given_up(end.into(), tie));
+        let has_another_feeder =
+            edges[tie].feeders.iter().any(|feeder| !edges[layout.own].feeders.contains(feeder));
+        layout.has(tie, State::RETURN_ORDERED) && has_another_feeder && !is_given_up
     }
 
     /// This tie waits for others.
