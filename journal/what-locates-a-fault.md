@@ -39,7 +39,11 @@ a live island. Its watch now counts for nothing, and it takes the word of the se
 | With the ages and the watch | the same | 3, all Ride-through |
 | With the dead time from the last current | 3,000 to 5,999 | 3, of three other kinds |
 
-Of those last three, one was a shot that no sensor counted, so that a member's older word passed for its report. Such a shot now makes only a suspect. One counted a ride-through from the death of its sensors, and that too now runs from the last current. The third is a hold's date.
+Of those last three, one was a shot that no sensor counted, so that a member's older word passed for its report. A switch with no sensors now names only a suspect. One counted a ride-through from the death of its sensors, and that too now runs from the last current. The third is a hold's date.
+
+We then ran it behind the ordinary relay, where 11 of 1,000 runs located a healthy section. We had trusted an entry whose two sensors fell together, but both can die at once.
+So beside generation a current that ended before its fall is now confirmed only if no current left the section, and its switch has both sensors. We had also tried to spare a switch with no sensors
+unless its shot went uncounted. Fresh seeds and aimed stories showed three more ways for such a switch to be wrong, so it now never confirms a fault.
 
 ## Tried and left out
 
@@ -51,7 +55,8 @@ Of those last three, one was a shot that no sensor counted, so that a member's o
 
 ## Two worlds that remain
 
-Sensors that die at just the right moment can make a wrong age look right. Nothing then shows it, and the nearer of two faults is closed onto once.
+Sensors that die at just the right moment can make a wrong age look right. The nearer of two faults is then closed onto once. Behind the ordinary relay that took 1 run in 1,000,
+and is [a known issue](../known-issues/core/sensors-that-die-in-an-island-make-two-currents-look-like-one/about.txt).
 
 ## The cost
 
@@ -67,4 +72,4 @@ Runs of 500 that fail, from 0.7.0 to this rule. The rule for held line is in the
 
 The late runs are mostly a lasting fault that is only named as a suspect. In `islands` a quarter of the runs miss Locate so.
 
-The reclose with no supply was tried before (67aac0bd), and dropped for this cost. Three kept runs meet it, and are now held to every promise but Locate.
+The reclose with no supply was tried before (67aac0bd), and dropped for this cost. Three kept runs meet it, and two more meet the rule for sensors. All five are now held to every promise but Locate.

@@ -43,8 +43,8 @@ fn no_story_of_failed_sensors_breaks_an_always_promise() {
 }
 
 #[test]
-fn a_lasting_fault_that_no_reclose_has_tried_misses_only_locate() {
-    for (name, outcome) in outcomes("untried") {
+fn a_lasting_fault_that_is_only_a_suspect_misses_no_promise_but_locate() {
+    for (name, outcome) in outcomes("suspects") {
         let is_broken = |&promise: &Promise| outcome.report.verdict(promise).broken > 0;
         assert!(Promise::ALL.into_iter().filter(is_broken).all(|it| it == Promise::Locate), "{name}");
     }
