@@ -26,19 +26,37 @@ def judge_holds(record: Record) -> None:
             _judge_last_fed(record, hold, energizers)
 
 
+def _heirs(record: Record, opening: Move, energizers: dict[str, list[Move]]) -> tuple[set[str], float]:
+    """The switches whose release may feed what this opening darkened, and when the controllers get that line back.
+
+    A close of the held switch in the dark makes its line part of the outage that it joins, which may be another hold's.
+    """
+    closes = (move for move in record.plant.moves_of[opening.switch] if move.to == "closed" and move.t > opening.t)
+    join = next(closes, None)
+    if not join or join.energized:
+        return {opening.switch}, inf
+    supplies = set(record.grid.switches[opening.switch].ends) - opening.darkened
+    for other in (hold.opening for hold in record.restrictions.holds if hold.opening and hold.opening.cause != "trip"):
+        lit = (move.t for section in supplies for move in energizers[section])
+        is_that_outage = supplies & other.darkened and not any(other.t < t < join.t for t in lit)
+        if opening.t < other.t < join.t and is_that_outage and not _as_after_a_trip(record, other):
+            switches, freed = _heirs(record, other, energizers)
+            return switches | {opening.switch}, max(freed, join.t)
+    return {opening.switch}, join.t
+
+
 def _judge_darkened(record: Record, hold: Hold, opening: Move, energizers: dict[str, list[Move]]) -> None:
-    """The line stays an operator's after the hold has ended, unless the held switch is closed in the dark."""
-    closes = (move for move in record.plant.moves_of[hold.switch] if move.to == "closed" and move.t > opening.t)
-    joined = min((move.t for move in closes if not move.energized), default=inf)
+    """The line stays an operator's after the hold has ended."""
+    heirs, freed = _heirs(record, opening, energizers)
     for section in opening.darkened:
-        move = next((move for move in energizers[section] if opening.t < move.t < joined), None)
+        move = next((move for move in energizers[section] if opening.t < move.t < freed), None)
         if not move:
             record.verdicts.hold("Holds")
             continue
         is_first = section in record.grid.switches[hold.switch].ends
         # An operator's close may have joined it to a device that has tripped since.
         theirs = record.restrictions.is_operators(move) or _joined_by_operator(record, section, opening, move)
-        is_released = move.switch == hold.switch and record.restrictions.is_operators(move, "release")
+        is_released = move.switch in heirs and record.restrictions.is_operators(move, "release")
         allowed = (theirs or is_released) and not (is_first and move.t < hold.handle_raised)
         excuse = None if is_first else _as_after_a_trip(record, opening)
         sentence = f"{move.switch} fed {section}, which {hold.switch} has held dark since {opening.t:.0f} ms"

@@ -31,6 +31,17 @@ class HoldsAndReasons(unittest.TestCase):
         self.story.order(7000, "release", "S1")
         self.breaks("Holds")
 
+    def test_line_that_is_joined_in_the_dark_to_another_hold_stays_an_operator_s(self):
+        for at, switch in ((5000, "S2"), (6000, "S1")):
+            self.story.event(at, "trip", switch=switch)
+            self.story.move(at, switch, "open", "other")
+        self.story.order(7000, "close", "S2", took=1500)
+        self.story.move(8000, "S2", "closed")
+        self.story.move(10_000, "S2", "open")
+        self.fails("Holds", False)
+        self.story.move(11_000, "U", "closed")
+        self.fails("Holds")
+
     def test_a_release_may_close_its_own_switch_only_while_it_waits(self):
         for took, broken in ((1500, False), (5, True)):
             self.story = Story()
