@@ -85,6 +85,7 @@ It is a cause of its own, for `report` alone, and the default period now begins 
   `events` still has the approver, under the same id. A `release` that closes its switch had been logged with no name, and now has its giver's.
 - **DNP3's repeats.** The plan was to count events in place of comparing stamps, but DNP3 gives an event no number. One case is in doubt: a point goes there and back within one stamp, and the same comes again.
   That is a lost confirm or a second bounce. It is now a gap. Taking it as new would invent a pickup.
+  The first version also doubted events that the master had not yet confirmed. The bench relay gives both edges of a pulse one stamp, so ordinary starts became gaps. Only the answer that follows a confirm is now doubted.
 - **A read-only master** can't clear the restart bit. A pause of 2 s between answers, which is the least that a restart takes, now counts as a restart, as a timeout did already.
 - **A controller's own open that is seen too late** still sets a hold, since a person may have finished it. The console and `status` had stated that it was opened elsewhere, and now say that nothing proves what opened it.
 

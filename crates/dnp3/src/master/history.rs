@@ -29,6 +29,8 @@ pub struct History {
     /// The restart bit is set, and has been told since the last break in the answers.
     has_told_restart: bool,
     last_answer_at: Time,
+    /// The last answer has been confirmed. Otherwise whatever comes again is surely a repeat.
+    has_just_confirmed: bool,
     /// The outstation has sent events without asking for a confirm.
     drops_events_when_sent: bool,
 }
@@ -51,6 +53,7 @@ impl History {
             untold: Vec::new(),
             has_told_restart: false,
             last_answer_at: Time(0),
+            has_just_confirmed: false,
             drops_events_when_sent: false,
         }
     }
@@ -69,6 +72,10 @@ impl History {
 
     pub fn integrity_poll_sent(&mut self) {
         self.continuity = Continuity::Mending;
+    }
+
+    pub fn confirm_sent(&mut self) {
+        self.has_just_confirmed = true;
     }
 
     pub fn clock_set(&mut self) {
@@ -110,7 +117,8 @@ impl History {
         let ended = poll.filter(|_| head.is_final && is_sound);
         let emptied_at = ended.filter(|_| !iin.has(Iin::EVENTS_WAITING)).map(|poll| poll.asked_at);
         let Sifted { new: events, is_in_doubt } = self.repeats.sift(sent, emptied_at.is_some());
-        if is_in_doubt {
+        // A change with the stamp of the last would be in the very next answer.
+        if std::mem::take(&mut self.has_just_confirmed) && is_in_doubt {
             self.note(Gap::MayBeRepeats);
         }
         for event in &events {

@@ -168,6 +168,7 @@ impl Master {
         while let Some(saved) = self.unsaved.pop_front_if(|unsaved| unsaved.is_saved) {
             if let Some(confirm) = saved.confirm {
                 self.channel.send(&confirm.bytes());
+                self.history.confirm_sent();
             }
         }
         if let (State::Asking(exchange), true) = (&mut self.state, self.unsaved.is_empty()) {

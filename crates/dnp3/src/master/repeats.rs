@@ -15,13 +15,11 @@ const REMEMBERED: usize = 1024;
 pub struct Repeats {
     /// Oldest first.
     maybe_unconfirmed: Vec<Measurement>,
-    /// No event has been new since the last doubt. Events that are never confirmed must not raise one at every poll.
-    has_doubted: bool,
 }
 
 pub struct Sifted {
     pub new: Vec<Measurement>,
-    /// Some that were left out as repeats may have been new.
+    /// Some that were left out as repeats may have been new, if their confirm got through.
     pub is_in_doubt: bool,
 }
 
@@ -71,8 +69,7 @@ impl Repeats {
         let new = Vec::from_iter(new.into_iter().map(|(&event, _)| event));
         let mut points = BTreeSet::new();
         let mut firsts = repeats.into_iter().filter(|(event, _)| points.insert(event.point()));
-        let is_in_doubt = !self.has_doubted && firsts.any(|(event, _)| self.could_follow_the_last(event));
-        self.has_doubted = (self.has_doubted || is_in_doubt) && new.is_empty();
+        let is_in_doubt = firsts.any(|(event, _)| self.could_follow_the_last(event));
         if is_all {
             // Forgetting matters: a clock that stands still gives every event the same stamp.
             self.maybe_unconfirmed.clear();

@@ -314,8 +314,20 @@ fn a_bounce_that_comes_again_with_the_same_stamp_is_a_gap_and_a_pulse_with_two_s
         poll(&mut master, &pulse);
         let again = poll(&mut master, &pulse);
         assert_eq!((again.events, again.gaps), (vec![], gaps));
-        assert!(poll(&mut master, &pulse).whole_until.is_some(), "events that stay queued keep no gap open");
     }
+}
+
+#[test]
+fn a_bounce_that_was_left_unconfirmed_is_surely_a_repeat() {
+    let (mut master, bounce) = (Scripted::started(), event(0, true, 5) + &event(0, false, 5));
+    master.next_request();
+    master.hears(&format!("e2 81 0000 {bounce}"));
+    let (_, receipt) = master.unsaved_report();
+    master.station.leave_unconfirmed(master.now, receipt);
+    master.next_request();
+    master.hears(&format!("e3 81 0000 {bounce}"));
+    let (again, _) = master.unsaved_report();
+    assert_eq!((again.repeats, again.gaps), (2, vec![]));
 }
 
 #[test]

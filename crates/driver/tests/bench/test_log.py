@@ -236,7 +236,9 @@ async def shots_are_logged_though_their_controller_was_down(site: Site) -> None:
 
     async def has_both_shots() -> bool:
         log = (await site.ask("log BN")).get("operations", [])
-        return [it["position"] for it in log if it["why"] == "protection"] == ["closed", "open"] * 2
+        moves = [(it["position"], it["why"]) for it in log if it["why"] in ("protection", "not_recorded")]
+        # Nobody watched the closes, and a person could as well have made them.
+        return moves == [("closed", "not_recorded"), ("open", "protection")] * 2
 
     await site.all_ready()
     await eventually(has_both_shots, "the log lacks a shot")
