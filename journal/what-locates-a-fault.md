@@ -73,6 +73,8 @@ Runs of 500 that fail, from 0.7.0 to this rule. The rule for held line is in the
 The late runs are mostly a lasting fault that is only named as a suspect. The last rule for sensors came after this table. With it, of 240 runs, `solar` goes from 5 late to 11 and `worn` from 0 to 3,
 and 11 runs of `dense` miss Locate. In `islands` over a third do.
 
+Telling only what is saved costs a turn of the driver. On the slowest line that is fit, that can be 200 ms, and one kept run with a plain fault now misses Locate on 11 of 200 network seeds, against none.
+
 On 8 `reclosing` storms the whole tree, with every other rule of this release so far, is 0.46 ± 1.02 points worse on time than 0.7.0. On three storms a row from seed 9100000, `faults` stays at 99.66% on time
 and `dead` at 89.00%, and `whole` goes from 96.39% to 97.59%, which three storms can't tell from chance. This rule was not measured alone on storms.
 

@@ -3,7 +3,6 @@
 use super::HEARING_MS;
 use super::bans::Bans;
 use super::faults::Faults;
-use super::flags::unordered_ms;
 use crate::docket::{Finding, ROUNDING_MS};
 use crate::report::Excuse;
 use crate::world::World;
@@ -34,7 +33,8 @@ pub fn judge_command(
         let outage = world.causes.of(beside);
         let is_a_fault = faults.is_located(beside)
             || outage.is_some_and(|outage| {
-                let has_just_gone = outage.since_burnt_out_ms.is_some_and(|ms| ms <= unordered_ms(world));
+                let has_just_gone =
+                    outage.since_burnt_out_ms.is_some_and(|ms| ms <= 2.0 * world.stamp_ms.unwrap_or(0.0));
                 matches!(outage.origin, Origin::Source(_))
                     && (!outage.faults.is_empty() || has_just_gone || world.has_shown_fault(beside))
             });

@@ -6,7 +6,7 @@ use larkspur_check::Promise;
 use larkspur_core::Healer;
 use larkspur_grid::Position::{Closed, Open};
 use larkspur_lab::engine_approving_all;
-use larkspur_verify::{Gravity, Outcome, Trial};
+use larkspur_verify::{Flaw, Gravity, Outcome, Trial};
 use serde_json::Value;
 use std::path::Path;
 
@@ -45,6 +45,8 @@ fn no_story_of_failed_sensors_breaks_an_always_promise() {
 #[test]
 fn a_lasting_fault_that_is_only_a_suspect_misses_no_promise_but_locate() {
     for (name, outcome) in outcomes("suspects") {
+        let flaw = outcome.failure.as_ref().map(|failure| &failure.flaw);
+        assert!(matches!(flaw, None | Some(Flaw::Late(Promise::Locate))), "{name}: {flaw:?}");
         let is_broken = |&promise: &Promise| outcome.report.verdict(promise).broken > 0;
         assert!(Promise::ALL.into_iter().filter(is_broken).all(|it| it == Promise::Locate), "{name}");
     }
