@@ -376,11 +376,9 @@ impl Voltages {
             }
             false => !self.closed && section.since_change.is_left_behind,
         };
-        // A pulled handle may lie between it and the members. Their voltage must then not end the record of a fault.
-        let may_be_cut_off = self.closed
-            && !other.live
-            && raw.sides.iter().any(|it| it.record.seen.is_some())
-            && sections.iter().any(Section::has_manual_switches);
+        // An open manual switch may lie between it and the members. Their voltage must not end the record of a fault.
+        let may_be_cut_off =
+            raw.sides.iter().any(|it| it.record.seen.is_some()) && joined().any(Section::has_manual_switches);
         let has_lost_count = match is_first {
             true => has_just_failed || stored.sensor_failed,
             false if changes == section.changes() => {
