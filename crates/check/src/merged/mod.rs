@@ -37,6 +37,7 @@ struct Unsettled {
     window: [f64; 2],
     /// The switches whose deadlines it concerns.
     reach: Vec<usize>,
+    is_off_normal: bool,
 }
 
 fn is_owed_on_merged_sections(promise: Promise) -> bool {
@@ -50,6 +51,9 @@ pub fn judge(grid: &Grid, scenario: &Scenario, kept: &Kept, mut report: Report) 
         return report;
     }
     let early_moves = report.violations.iter().filter(|violation| violation.promise == Promise::RideThrough);
+    let false_answers =
+        report.violations.iter().filter(|violation| violation.promise == Promise::TrueAnswers);
+    let false_answers_at = Vec::from_iter(false_answers.map(|violation| violation.t_ms));
     let early_moves_at = Vec::from_iter(early_moves.map(|violation| violation.t_ms));
     report.violations.retain(|violation| !is_owed_on_merged_sections(violation.promise));
     forget(&mut report, is_owed_on_merged_sections);
@@ -72,9 +76,13 @@ pub fn judge(grid: &Grid, scenario: &Scenario, kept: &Kept, mut report: Report) 
             // A merged section seems live though a crew has cut it, so the real switches must bear out an early move.
             let is_unconfirmed =
                 violation.promise == Promise::RideThrough && !early_moves_at.contains(&violation.t_ms);
-            if (violation.promise.is_deadline() || is_unconfirmed)
-                && unsettled.iter().any(|spell| spell.covers(grid, violation.t_ms, &violation.sentence))
-            {
+            // For the same reason they must bear out a false answer, while a manual switch is out of its place.
+            let is_unconfirmed_answer =
+                violation.promise == Promise::TrueAnswers && !false_answers_at.contains(&violation.t_ms);
+            let mut spells =
+                unsettled.iter().filter(|spell| spell.covers(grid, violation.t_ms, &violation.sentence));
+            let is_pardonable = violation.promise.is_deadline() || is_unconfirmed;
+            if spells.any(|spell| is_pardonable || (is_unconfirmed_answer && spell.is_off_normal)) {
                 docket.pardon(&violation, Excuse::DataDiffers);
             }
         }
@@ -198,14 +206,19 @@ fn unsettled(grid: &Grid, records: &[Record]) -> Vec<Unsettled> {
 
 impl Unsettled {
     fn in_domain(grid: &Grid, switch: usize, window: [f64; 2]) -> Unsettled {
-        Unsettled { switch, window, reach: grid.domain_switches(switch).into_iter().collect() }
+        Unsettled {
+            switch,
+            window,
+            reach: grid.domain_switches(switch).into_iter().collect(),
+            is_off_normal: false,
+        }
     }
 
     /// Only line on its own feeder, or a way through that, is other than it seems.
     fn off_normal(grid: &Grid, switch: usize, since: f64) -> Unsettled {
         let feeders = grid.feeders_of(switch).iter().map(|&feeder| &grid.feeders()[feeder]);
         let reach = feeders.flat_map(|feeder| feeder.switches.iter().copied()).collect();
-        Unsettled { switch, window: [since, STILL], reach }
+        Unsettled { switch, window: [since, STILL], reach, is_off_normal: true }
     }
 
     /// A sentence quotes the ids of the switches and sections that it is about.
