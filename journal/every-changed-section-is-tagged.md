@@ -39,7 +39,12 @@ the faulted one. We first blamed a slice that was never delivered, and that chan
 **The inference had hidden a blind spot of the lab.** Behind a driver, the lab's operator never saw a dead switch's tag, or a relay's own. With the inference gone, a test broke Holds. It now goes by what the controller last told, as `ask` does.
 
 **An earlier restart exposed a wrong verdict.** A crew pulled a bypassed switch's handle in a recloser's dead time. The recloser read dark while a member across the handle read live, so it blamed its own sensors, took the line
-for live and cleared its fault. Beside a manual switch, a closed switch with the record of a current now believes its own two sensors. If both really have died, the verdict stays until it is reported repaired.
+for live and cleared its fault. Beside a manual switch, a controller with the record of a current now believes its own sensors. If they really have died, the verdict stays until it is reported repaired.
+We first did this only for a closed switch. Then 8,000 fresh runs from seed 9600000 showed three more wrong `cleared`. In the one that we traced, which 0.7.0 has too, a thawed controller opened its bypassed switch, and a tie fed the far half.
+With the wider rule all three hold.
+
+Those runs broke four other "always" promises. Three were a `release` below a pulled handle at a bypassed switch. The controller rightly only lifted its hold, but the checker judges answers on the merged grid, which has no handle.
+While a manual switch is out of place, a false answer must now show on the real switches too. The fourth breaks Ride-through with no bypass in it (seed 9602523).
 
 **The first comparison was too narrow.** It listed each manual switch with its near piece alone. A test from 0.7.0 showed a piece that is deleted while its open switch stays, which may have been written into the section
 across that switch. So the far piece counts too. Ids that exchange poles needed their own ten lines, since both sets can stay the same.

@@ -194,4 +194,14 @@ mod unit_tests {
             unit.lines().filter(|line| line.contains("larkspur-switchgear.service")).collect();
         assert!(matches!(named[..], [line] if line.starts_with("After=")), "{named:?}");
     }
+
+    #[test]
+    fn each_drivers_unit_starts_it_read_only() {
+        for unit in [
+            include_str!("../../../examples/larkspur-dnp3.service"),
+            include_str!("../../../examples/larkspur-modbus.service"),
+        ] {
+            assert!(unit.lines().any(|line| !line.starts_with('#') && line.contains("--read-only")));
+        }
+    }
 }

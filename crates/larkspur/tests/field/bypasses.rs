@@ -15,8 +15,10 @@ fn await_silence_of_n1(rack: &Rack) {
     eventually(|| !rack.larkspur("ask fleet bypass N1").1.contains("not silent"));
 }
 
+/// Waits until `status` lists nothing but the bypasses themselves.
 fn hear_n1(rack: &Rack) {
-    eventually(|| rack.ask("status")["conditions"] == serde_json::json!([]));
+    let is_bypass = |condition: &serde_json::Value| condition["kind"] == "bypassed";
+    eventually(|| rack.ask("status")["conditions"].as_array().is_some_and(|all| all.iter().all(is_bypass)));
 }
 
 #[test]
