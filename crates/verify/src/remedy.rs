@@ -2,8 +2,8 @@
 
 use crate::cases::outcome::plant_at;
 use crate::trial::Trial;
-use larkspur_check::{Excuse, Presumed, Report};
-use larkspur_grid::{Grid, Holder, Reason};
+use larkspur_check::{Excuse, Presumed, Report, Violation, check};
+use larkspur_grid::{Grid, GridFile, Holder, Reason};
 use larkspur_lab::Engine;
 use larkspur_scenario::{Action, Ev, Event, Record, Request, Scenario};
 use std::sync::Arc;
@@ -53,16 +53,11 @@ impl Replay<'_> {
         }
     }
 
-    /// With no limits and all else the same, the section would have been back by then, or the order done.
+    /// With more room and all else the same, the section would have been back by then, or the order done.
     fn lacked_only_room(&self) -> bool {
-        let mut file = self.trial.grid.file().clone();
-        file.sources
-            .iter_mut()
-            .for_each(|source| source.capacity_kw = source.capacity_kw.and(Some(AMPLE_KW)));
-        for switch in &mut file.switches {
-            (switch.rating_kw, switch.r_ohm, switch.x_ohm) = (switch.rating_kw.and(Some(AMPLE_KW)), 0.0, 0.0);
-        }
-        let Ok(grid) = Grid::new(file) else { return false };
+        let Ok(grid) = Grid::new(with_room(self.trial.grid.file().clone(), &self.presumed.detail)) else {
+            return false;
+        };
         let scenario = up_to(&self.trial.scenario, self.told_ms, self.told_ms + PLAYS_ON_MS);
         let Some(records) = self.play(Arc::new(grid), scenario) else { return false };
         match self.presumed.order {
@@ -78,7 +73,12 @@ impl Replay<'_> {
         give(remedy, grid, played_ms, &mut scenario.events);
         lift_relays_tag(&self.presumed.detail, grid, played_ms, &mut scenario.events);
         scenario.events.extend(self.refused_order().map(|action| event(again_ms, action)));
-        let Some(records) = self.play(grid.clone(), scenario) else { return false };
+        let Some(records) = self.play(grid.clone(), scenario.clone()) else { return false };
+        // What takes its place must be true.
+        let is_false = |it: &Violation| it.t_ms > played_ms && !it.late && it.presumed.is_none();
+        if check(grid, &scenario, &records).violations.iter().any(is_false) {
+            return false;
+        }
         let is_another = |detail: &str| !detail.contains(self.remedy_sentences());
         match self.presumed.order {
             Some(_) => self
@@ -139,6 +139,31 @@ impl Replay<'_> {
         let (_, dark) = plant_at(&self.trial.grid, records, at_ms);
         !dark.contains(&self.presumed.place)
     }
+}
+
+/// With that much more room at the place that the sentence names. If it gives no figure, with no limits at all.
+fn with_room(mut file: GridFile, detail: &str) -> GridFile {
+    let figure = detail.split_once(" kW short, at ").and_then(|(before, place)| {
+        let kw: f64 = before.rsplit(' ').next()?.parse().ok()?;
+        Some((kw, place))
+    });
+    let raised = |id: &str, limit_kw: f64| match figure {
+        Some((kw, place)) if place.strip_prefix(id).is_some_and(|rest| rest.starts_with(['.', ','])) => {
+            limit_kw + kw
+        }
+        Some(_) => limit_kw,
+        None => AMPLE_KW,
+    };
+    for source in &mut file.sources {
+        source.capacity_kw = source.capacity_kw.map(|kw| raised(&source.id, kw));
+    }
+    for switch in &mut file.switches {
+        switch.rating_kw = switch.rating_kw.map(|kw| raised(&switch.id, kw));
+        if figure.is_none() {
+            (switch.r_ohm, switch.x_ohm) = (0.0, 0.0);
+        }
+    }
+    file
 }
 
 fn event(at_ms: f64, action: Action) -> Event {
