@@ -46,10 +46,13 @@ def retry(pair: Pair, policy: Policy, name: str, folder: Path) -> list[str]:
     if not real and Tally(new=count).chance() >= BEYOND_CHANCE:
         return objections
 
-    landing = play_all(trials, lambda trial: pair.landing.play(trial, judge=pair.tree))
-    for failure in sorted(real.difference(*landing.values())):
-        objections.append(f"{name} gave a false answer that the last landing never gives there, {failure.sentence}")
+    if real:
+        # By its own checker: this tree's would fault each answer that the promises have since changed.
+        inherited = play_all(trials, pair.landing.play)
+        for failure in sorted(real.difference(*inherited.values())):
+            objections.append(f"{name} gave a false answer that the last landing never gives there, {failure.sentence}")
 
+    landing = play_all(trials, lambda trial: pair.landing.play(trial, judge=pair.tree))
     cells = []
     for kind in COMPARED:
         tally = Tally.of(seeds_with(tree, kind), seeds_with(landing, kind), policy.allowed(name, kind, len(trials)))

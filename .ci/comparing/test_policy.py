@@ -5,9 +5,9 @@ import tempfile
 import unittest
 from dataclasses import replace
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
-from . import policy, swarms, walks
+from . import policy, retry, swarms, walks
 from .builds import Failure, Kind, Trial, Unusable, failures_in
 from .policy import ROOT, Policy, Tally
 
@@ -42,6 +42,14 @@ class Rules(unittest.TestCase):
     def test_one_switch_refuses_false_answers(self):
         self.assertFalse(objections(STRICT, LIE, 0))
         self.assertTrue(objections(replace(STRICT, refuses_false_answers=True), LIE, 41))
+
+    def test_a_real_false_answer_is_inherited_only_if_the_landings_own_checker_finds_one(self):
+        for by_its_own, is_refused in ((set(), True), ({LIE}, False)):
+            pair = Mock()
+            pair.tree.play.return_value = set()
+            pair.landing.play = lambda trial, judge=None, found=by_its_own: {LIE} if judge else found
+            with patch.object(retry, "false_answers_of_real_run", return_value={LIE}), patch("builtins.print"):
+                self.assertEqual(bool(retry.retry(pair, STRICT, "storms/one", Path("run"))), is_refused)
 
     def test_failures_that_only_move_to_other_seeds_are_no_rise(self):
         self.assertFalse(swarms.rises("swarm", 300, {Kind.LATE: Tally(both=74, new=29, cured=17)}))

@@ -11,6 +11,7 @@ mod threads;
 mod trial;
 
 pub use findings::{Example, Findings};
+pub use luck::Luck;
 pub use shrink::shrink;
 pub use threads::with_threads;
 pub use trial::{Failure, Flaw, Gravity, Outcome, Trial};

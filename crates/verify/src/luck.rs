@@ -11,20 +11,42 @@ use std::path::{Path, PathBuf};
 /// Names the folder from which CI takes unlucky runs, to compare them with the last landing.
 const ASIDE_VARIABLE: &str = "LARKSPUR_ASIDE";
 const MORE_SEEDS: u64 = 40;
-/// Of those. The scenario that is known to be unluckiest fails on a tenth of its seeds.
-const MOST_UNLUCKY: usize = 8;
+
+/// How often a scenario is known to fail by chance.
+#[derive(Clone, Copy)]
+pub enum Luck {
+    /// On one network seed in a hundred, at most.
+    Good,
+    /// On about one in ten.
+    Poor,
+}
+
+impl Luck {
+    /// Of the further seeds.
+    fn most_failures(self) -> usize {
+        match self {
+            Luck::Good => 3,
+            Luck::Poor => 8,
+        }
+    }
+}
 
 impl Trial {
     /// Plays it on that many network seeds, from its own. If one fails, it plays more, to see whether that was luck.
     /// Returns the run that was unlucky, if there was one.
-    pub fn holds_but_for_luck(&self, engine: Engine, seeds: u64) -> Result<Option<Trial>, String> {
+    pub fn holds_but_for_luck(
+        &self,
+        engine: Engine,
+        seeds: u64,
+        luck: Luck,
+    ) -> Result<Option<Trial>, String> {
         let (first, further) = (self.scenario.seed, self.scenario.seed + seeds);
         let Some((unlucky, failure)) = self.lesser_failures(engine, first..further)?.into_iter().next()
         else {
             return Ok(None);
         };
         let count = self.lesser_failures(engine, further..further + MORE_SEEDS)?.len();
-        if count > MOST_UNLUCKY {
+        if count > luck.most_failures() {
             let seed = unlucky.scenario.seed;
             return Err(format!("--seed {seed}: {failure} So do {count} of {MORE_SEEDS} other seeds."));
         }

@@ -2,7 +2,7 @@ use larkspur_core::Healer;
 use larkspur_generate::{StormSpec, UtilitySpec, storm, utility};
 use larkspur_lab::engine;
 use larkspur_scenario::Ev;
-use larkspur_verify::Trial;
+use larkspur_verify::{Luck, Trial};
 use std::sync::Arc;
 
 fn assert_heals(controllers: usize, faults: usize) {
@@ -11,7 +11,8 @@ fn assert_heals(controllers: usize, faults: usize) {
     let trial = Trial { grid: Arc::new(grid), scenario };
     let outcome = trial.run(engine::<Healer>());
     if outcome.failure.is_some() {
-        let unlucky = trial.holds_but_for_luck(engine::<Healer>(), 1).unwrap().expect("it failed");
+        let unlucky =
+            trial.holds_but_for_luck(engine::<Healer>(), 1, Luck::Poor).unwrap().expect("it failed");
         unlucky.set_aside(&format!("storm-on-{controllers}")).unwrap();
     }
     let figures = outcome.report.figures;

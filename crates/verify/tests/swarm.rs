@@ -7,7 +7,7 @@ use larkspur_mesh::{
 };
 use larkspur_scenario::{Action, Event, Scenario};
 use larkspur_verify::swarm::{Profile, Swarm};
-use larkspur_verify::{Findings, Flaw, Gravity, Trial, cases, with_threads};
+use larkspur_verify::{Findings, Flaw, Gravity, Luck, Trial, cases, with_threads};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -88,13 +88,13 @@ fn a_reckless_protocol_is_caught_and_its_failures_shrink_to_files_that_replay() 
 #[test]
 fn neither_a_wrong_move_nor_a_steady_miss_passes_for_luck() {
     let (reckless, mut trial) = (engine::<Reckless>(), cases::named("one-fault").unwrap().trial);
-    assert!(trial.holds_but_for_luck(engine::<Healer>(), 2).unwrap().is_none());
-    let wrong = trial.holds_but_for_luck(reckless, 1).unwrap_err();
+    assert!(trial.holds_but_for_luck(engine::<Healer>(), 2, Luck::Good).unwrap().is_none());
+    let wrong = trial.holds_but_for_luck(reckless, 1, Luck::Poor).unwrap_err();
     assert!(wrong.contains("No close onto a fault") && !wrong.contains("other seeds"), "{wrong}");
     // With every motor jammed it can do no harm, and it still locates nothing.
     let jams = (0..trial.grid.switches().len()).map(|switch| Event::at(0.0, Action::Jam { switch }));
     trial.scenario.events.splice(0..0, jams);
-    let late = trial.holds_but_for_luck(reckless, 1).unwrap_err();
+    let late = trial.holds_but_for_luck(reckless, 1, Luck::Poor).unwrap_err();
     assert!(late.contains("40 of 40 other seeds"), "{late}");
 }
 
