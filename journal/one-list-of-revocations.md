@@ -23,6 +23,9 @@ Merging two lists is their union, so the order in which anyone hears anything do
 
 A link is shut by dropping its datagrams before the controller sees them, so the stolen computer simply falls silent.
 
+At first a controller whose folder had no public key asked nobody, so an image from before the upgrade honoured every key for good. It now asks, and takes no key's order if a neighbour has a list that it can't check.
+To adopt the neighbour's public key instead would let a stolen neighbour revoke anybody there, for good.
+
 The signing key is not rotated. By itself it can do nothing, since an entry is taken only over a link or a call that is sealed with a secret, and a rotation replaces those.
 
 ## A fresh key for each push

@@ -11,8 +11,8 @@ use std::time::Duration;
 pub struct Gate {
     secrets: Vec<Secret>,
     revoked: BTreeSet<u64>,
-    /// A neighbour that could tell of the revocations which it has missed, until one has.
-    awaited: Option<String>,
+    /// Why it can't yet tell which keys are revoked.
+    pub doubt: Option<Refusal>,
 }
 
 /// As a rule a neighbour answers long before this, and the caller's next repeat is taken.
@@ -27,33 +27,23 @@ pub enum Admission {
 
 impl Gate {
     pub fn of(links: &Links, revoked: &BTreeSet<u64>) -> Self {
-        Self { secrets: links.operator_secrets().collect(), revoked: revoked.clone(), awaited: None }
-    }
-
-    pub fn await_word_from(&mut self, neighbour: Option<&str>) {
-        self.awaited = neighbour.map(str::to_owned);
+        Self { secrets: links.operator_secrets().collect(), revoked: revoked.clone(), doubt: None }
     }
 
     /// The key may have been revoked while the controller was down. A tag is hung all the same, since a crew may be waiting.
     pub fn admit(&self, order: Order, since_start: Duration) -> Admission {
         let hangs_a_tag = matches!(order.tag(), Some((_, true, _)));
-        match &self.awaited {
+        match &self.doubt {
             Some(_) if hangs_a_tag => Admission::Taken,
             Some(_) if since_start < NEIGHBOURS_ANSWER_IN => Admission::NotYet,
-            Some(neighbour) => Admission::Refused(Refusal {
-                reason: Reason::Unreachable,
-                detail: format!(
-                    "The controller of {neighbour} does not answer. This one has heard no neighbour since its start, so \
-                     it can't tell whether this key is revoked. The administrator can give the order, or `keys push`."
-                ),
-            }),
+            Some(refusal) => Admission::Refused(refusal.clone()),
             None => Admission::Taken,
         }
     }
 
     #[cfg(test)]
     pub fn with(secret: Secret) -> Self {
-        Self { secrets: vec![secret], revoked: BTreeSet::new(), awaited: None }
+        Self { secrets: vec![secret], revoked: BTreeSet::new(), doubt: None }
     }
 
     /// A genuine call, and the secret that sealed it. A revoked key is not even told "refused", since its call may repeat

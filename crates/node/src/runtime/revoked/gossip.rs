@@ -7,8 +7,8 @@ use super::Revoked;
 use larkspur_files::codec::{CHECKSUM_BYTES, digest, encode_onto};
 use larkspur_files::folder::{Folder, Link};
 use larkspur_files::revocation::{Authority, Revocation};
-use larkspur_grid::Key;
-use larkspur_mesh::{Incarnation, Time, addresses};
+use larkspur_grid::{Key, Reason};
+use larkspur_mesh::{Incarnation, Refusal, Time, addresses};
 use larkspur_operator::wire;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -46,13 +46,24 @@ struct Peer {
     answers_from: Time,
 }
 
+/// How much it has learned since its start of the revocations that it may have missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Told {
+    NotYet,
+    /// Or it has nobody to ask.
+    ByNeighbour,
+    /// A neighbour has some, and its own folder is too old to name the authority that would prove them.
+    OfUnprovable,
+    ByAdministrator,
+}
+
 pub struct Gossip {
     own: Key,
     life: Incarnation,
     peers: Vec<Peer>,
     /// Of its list, as neighbours compare it.
     digest: [u8; CHECKSUM_BYTES],
-    has_been_told: bool,
+    told: Told,
     /// For the driver to send.
     pub outbox: Vec<(SocketAddr, Vec<u8>)>,
 }
@@ -64,15 +75,16 @@ impl Gossip {
             life,
             peers: Vec::new(),
             digest: Default::default(),
-            has_been_told: false,
+            told: Told::NotYet,
             outbox: Vec::new(),
         }
     }
 
     /// Call it at the start, and whenever the list or the folder has changed.
     pub fn begin(&mut self, now: Time, Folder { slice, links }: &Folder, revoked: &Revoked) {
-        // With no authority it could prove nothing that it heard.
-        let asked = if revoked.noted.authority.is_some() { slice.neighbours.len() } else { 0 };
+        // A lab's folder has neither, and its fleet has no keys.
+        let has_keys = revoked.noted.authority.is_some() || links.stamp.is_some();
+        let asked = if has_keys { slice.neighbours.len() } else { 0 };
         let peer = |(place, link): (usize, &Link)| Peer {
             key: Key::of(&link.id),
             link: link.clone(),
@@ -89,16 +101,37 @@ impl Gossip {
             peer.page_number = earlier.page_number;
         }
         self.digest = digest_of(revoked);
-        self.has_been_told |= asked == 0;
+        match self.told {
+            Told::NotYet if asked == 0 => self.told = Told::ByNeighbour,
+            Told::OfUnprovable if revoked.noted.authority.is_some() => self.told = Told::NotYet,
+            _ => {}
+        }
     }
 
-    /// Since its start, it has had all that a neighbour or the administrator has, or it has nobody to ask.
-    pub fn has_been_told(&self) -> bool {
-        self.has_been_told
+    /// Why it takes no order from a key, if it doesn't.
+    pub fn objection(&self) -> Option<Refusal> {
+        let (reason, cause) = match self.told {
+            Told::ByNeighbour | Told::ByAdministrator => return None,
+            Told::NotYet => {
+                let neighbour = &self.peers.first()?.link.id;
+                let cause = format!(
+                    "The controller of {neighbour} does not answer. This one has heard no neighbour since its start"
+                );
+                (Reason::Unreachable, cause)
+            }
+            Told::OfUnprovable => (
+                Reason::Unsafe,
+                "This controller's folder is too old to check the fleet's revocations".into(),
+            ),
+        };
+        let detail = format!(
+            "{cause}, so it can't tell whether this key is revoked. The administrator can give the order, or `keys push`."
+        );
+        Some(Refusal { reason, detail })
     }
 
     pub fn hear_administrator(&mut self) {
-        self.has_been_told = true;
+        self.told = Told::ByAdministrator;
     }
 
     /// Whether the datagram claims to be from a computer that has been revoked.
@@ -140,7 +173,13 @@ impl Gossip {
                 );
             }
         } else if heard.life == self.life && is_settled {
-            (peer.ask_at, self.has_been_told) = (Time::NEVER, true);
+            peer.ask_at = Time::NEVER;
+            let is_unprovable = revoked.noted.authority.is_none() && heard.digest != self.digest;
+            match self.told {
+                Told::NotYet | Told::ByNeighbour if is_unprovable => self.told = Told::OfUnprovable,
+                Told::NotYet => self.told = Told::ByNeighbour,
+                _ => {}
+            }
         } else if heard.life == self.life
             && heard.page_number == peer.page_number
             && peer.ask_at != Time::NEVER
@@ -159,7 +198,7 @@ impl Gossip {
             }
             (peer.ask_at, peer.patience) = (now + peer.patience, ASK_AGAIN[1].min(peer.patience * 2));
             // Lists nearly always agree after a start, and healing needs the radio then.
-            let is_first_word = !self.has_been_told && peer.page_number == 0;
+            let is_first_word = self.told == Told::NotYet && peer.page_number == 0;
             let page = if is_first_word { Vec::new() } else { page(revoked, peer.page_number) };
             let (to, page_number, authority) = (peer.key, peer.page_number, revoked.noted.authority);
             let (life, digest) = (self.life, self.digest);

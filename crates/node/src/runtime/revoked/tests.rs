@@ -73,7 +73,9 @@ fn long_lists_from_both_ends_are_merged_over_lossy_links_and_then_nothing_more_i
         poles[if serial % 3 == 0 { 0 } else { 3 }].revoked.take_from_administrator(revocation);
     }
     run(&mut poles, 0..120, 0.1);
-    assert!(poles.iter().all(|pole| pole.revoked.serials().len() == 200 && pole.gossip.has_been_told()));
+    assert!(
+        poles.iter().all(|pole| pole.revoked.serials().len() == 200 && pole.gossip.objection().is_none())
+    );
     assert_eq!(run(&mut poles, 120..180, 0.0), []);
 }
 
@@ -95,10 +97,10 @@ fn an_answer_from_before_a_start_tells_it_nothing() {
     for (_, datagram) in recording.iter().filter(|(to, _)| *to == 1) {
         assert!(restarted.gossip.hear(now, datagram, &mut restarted.revoked));
     }
-    assert!(!restarted.gossip.has_been_told());
+    assert!(restarted.gossip.objection().is_some());
     poles[1] = restarted;
     run(&mut poles, 3..5, 0.0);
-    assert!(poles[1].gossip.has_been_told());
+    assert!(poles[1].gossip.objection().is_none());
 }
 
 #[test]
@@ -109,4 +111,21 @@ fn a_revoked_secret_shuts_its_link_at_a_controller_that_only_heard_of_it() {
     run(&mut poles, 0..2, 0.0);
     let from = |id| [&[6][..], &Key::of(id).0, &Key::of("T").0, &[0; 20]].concat();
     assert!(poles[2].gossip.is_shut_out(&from("N1")) && !poles[2].gossip.is_shut_out(&from("BS")));
+}
+
+#[test]
+fn a_folder_of_0_7_0_takes_no_key_once_a_neighbour_has_revocations_that_it_cannot_prove() {
+    for has_revocation in [false, true] {
+        let mut poles = row();
+        let mut old = poles[1].folder.clone();
+        (old.links.authority, old.links.stamp) = (None, Some(1));
+        poles[1] = Pole::start(old, 2);
+        if has_revocation {
+            poles[2].revoked.take_from_administrator(Revocation::signed(5, &SIGNING_KEY));
+        }
+        run(&mut poles, 0..2, 0.0);
+        assert_eq!(poles[1].gossip.objection().is_some(), has_revocation);
+        poles[1].gossip.hear_administrator();
+        assert_eq!(poles[1].gossip.objection(), None);
+    }
 }
