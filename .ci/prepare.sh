@@ -23,8 +23,9 @@ build_landing() {
   local commit folder=$target/landing
   commit=$(python3 -c 'import tomllib; print(tomllib.load(open(".ci/landing.toml", "rb"))["commit"])')
   [ -x "$folder/larkspur" ] && grep -qsx "$commit" "$folder/commit" && return
+  [ "$(git rev-parse --is-shallow-repository)" = false ] || git fetch --quiet --unshallow
   if ! git cat-file -e "$commit^{commit}"; then
-    echo "The last landing, $commit, is not in this clone's history. Fetch it, with git fetch --unshallow." >&2
+    echo "The last landing, $commit, is not in this clone's history." >&2
     return 1
   fi
   rm -rf "$folder"

@@ -14,20 +14,23 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Keys, and how a lost one is replaced](keys-and-restarts.md)
 - [The layout of the code](layout.md)
 - [Safe defaults](safe-defaults.md)
+
+## One rule for each family of bugs
+
 - [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
-- [A second reading of the gate's checks](second-reading-of-the-gate.md)
-- [One typed dossier in the driver's store](the-dossier.md)
-- [One signed list of revocations](one-list-of-revocations.md)
-- [What locates a fault](what-locates-a-fault.md)
-- [A reason says only what has a witness](reasons-and-their-witnesses.md)
-- [Every changed section is tagged](every-changed-section-is-tagged.md)
-- [A store is proved current, or it counts as lost](proving-a-store.md)
 - [Line that a person darkened comes back only by an order](held-line.md)
-- [The record: written down when it happens](the-record.md)
+- [What locates a fault](what-locates-a-fault.md)
 - [The ordinary relay](the-ordinary-relay.md)
-- [An answer says what the order was seen to change](answers-to-orders.md)
 - [Lateness and silence permit nothing, and relief waits for neither](lateness-and-silence.md)
+- [An answer says what the order was seen to change](answers-to-orders.md)
+- [A reason says only what has a witness](reasons-and-their-witnesses.md)
+- [A store is proved current, or it counts as lost](proving-a-store.md)
+- [One typed dossier in the driver's store](the-dossier.md)
+- [Every changed section is tagged](every-changed-section-is-tagged.md)
+- [One signed list of revocations](one-list-of-revocations.md)
+- [The record: written down when it happens](the-record.md)
 - [Comparing with the last landing](comparing-with-the-last-landing.md)
+- [A second reading of the gate's checks](second-reading-of-the-gate.md)
 
 ## Keeping a line dark
 
