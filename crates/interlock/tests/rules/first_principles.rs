@@ -71,7 +71,8 @@ fn a_verdict_waits_for_a_close_that_is_on_its_way() {
             bench.tell(other, one);
         }
     }
-    assert!(!bench.has_located(A2, B) && !bench.has_located(T, A));
+    // No driver has saved anything either, so the lack of an announcement would show nothing.
+    assert!(matches!(bench.locks[A2].sections()[B].verdict, larkspur_interlock::Verdict::Awaiting(_)));
     bench.idle(300);
     assert!(bench.has_located(A2, B) || bench.has_located(T, A));
 }

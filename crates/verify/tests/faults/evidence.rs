@@ -168,3 +168,16 @@ fn a_restart_as_the_voltage_returns_does_not_call_a_lost_record_cleared() {
         assert_eq!(story.located(), [""; 0], "{script}");
     }
 }
+
+#[test]
+fn the_line_beyond_a_repaired_section_waits_until_that_has_stood_live() {
+    for seed in SEEDS {
+        let story =
+            story(&line(""), Gear::Direct, seed, "1000 fault section=a1; 5000 repair section=a1", 10_000);
+        let (live_at, commands) = (story.moves("BA", Closed)[0], story.commands("A1"));
+        assert!(
+            commands.len() == 2 && commands[1] >= live_at + 300.0,
+            "seed {seed}: {live_at}, {commands:?}"
+        );
+    }
+}
