@@ -6,6 +6,7 @@ use larkspur_check::Promise;
 use larkspur_core::Healer;
 use larkspur_grid::Position::{Closed, Open};
 use larkspur_lab::engine_approving_all;
+use larkspur_verify::swarm::{Profile, Swarm};
 use larkspur_verify::{Flaw, Gravity, Outcome, Trial};
 use serde_json::Value;
 use std::path::Path;
@@ -179,5 +180,16 @@ fn the_line_beyond_a_repaired_section_waits_until_that_has_stood_live() {
             commands.len() == 2 && commands[1] >= live_at + 300.0,
             "seed {seed}: {live_at}, {commands:?}"
         );
+    }
+}
+
+#[test]
+fn with_every_voltage_sensor_dead_a_dead_time_runs_from_the_end_of_the_load() {
+    let engine = engine_approving_all::<Healer>();
+    // In each, a switch once opened in a dead time that followed a shot which no voltage sensor saw.
+    for seed in [512, 575, 940, 1157, 1189, 1381, 1506, 2295, 2448, 2712] {
+        let outcome = Swarm { profile: Profile::Islands, ..Swarm::new(engine) }.draw(seed).run(engine);
+        let broken = outcome.failure.filter(|it| it.flaw.gravity() == Gravity::Always);
+        assert!(broken.is_none(), "seed {seed}: {broken:?}");
     }
 }
