@@ -66,6 +66,8 @@ fn in_walks_that_once_broke() {
     for (name, seed) in [
         ("ring", 3099),
         ("parallel", 2165),
+        ("parallel", 5469),
+        ("parallel", 14_001),
         ("parallel", 18_195),
         ("one-tie", 772),
         ("recloser", 10_239),

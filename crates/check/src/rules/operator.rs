@@ -253,12 +253,15 @@ impl Operator {
                     .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
             let Refusal { reason, detail, .. } = refusal;
             // The reason is true, but the order was owed.
-            let presumed = Way::of_release_in_doubt(world, &self.holds, faults, &asked);
+            let presumed = Way::of_release_in_doubt(world, &self.holds, faults, &asked)
+                .or_else(|| Way::of_close_in_doubt(world, &asked));
             if presumed.is_some_and(|way| way.grounds(world, asked.at).flaw(world, *reason, detail).is_none())
             {
+                let what =
+                    if asked.kind == Request::Close { "darkened its line" } else { "its hold darkened" };
                 let asked = asked.describe(world);
                 return Finding::overdue(excuse, || {
-                    format!("{asked} was not done, in doubt of what its hold darkened.")
+                    format!("{asked} was not done, in doubt of what {what}.")
                 });
             }
             Finding::miss(excuse, || {

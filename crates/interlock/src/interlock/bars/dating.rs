@@ -65,6 +65,11 @@ impl Interlock {
         dated.or(unheard).filter(|&hold| hold != self.site.name)
     }
 
+    /// This side was left to an operator in an outage that may be newer than the close, so that close can never go.
+    pub fn is_left_since_close(&self, fed: Side) -> bool {
+        self.bars.marks[fed].is_left && self.may_be_newer_than_close(self.date_of_wait_for_leave(fed))
+    }
+
     /// An answer that it has given rests on its members' answers, so it must know if they fall silent.
     pub fn is_dating_bars(&self) -> bool {
         self.bars.dates.sides.iter().any(|side| side.relayed.is_some() || !side.calls.is_empty())
@@ -150,7 +155,11 @@ impl Interlock {
         let is_holding = self.stance() == Stance::Open && !self.darkens_nothing(side, reading);
         let outage = &mut self.bars.dates.sides[side].outage;
         if outage.counts.is_some() && self.sections[side].bus.is_none() {
-            outage.hold = is_holding.then_some(self.site.name).or(above).or(outage.hold);
+            if is_holding {
+                outage.hold = Some(self.site.name);
+            } else if let Some(hold) = above {
+                outage.hear_of_hold(hold);
+            }
         }
     }
 
