@@ -1,9 +1,9 @@
 //! What docs/bypass.md says of a dead controller that is bypassed.
 
 use larkspur_core::Healer;
-use larkspur_grid::Position;
+use larkspur_grid::{Grid, Kind, Position};
 use larkspur_lab::simulate;
-use larkspur_scenario::{Ev, Scenario};
+use larkspur_scenario::{Ev, Latch, Scenario};
 use larkspur_verify::cases;
 
 /// Plays events of the form `at_ms do subject [fields]`, and gives the commands, tags and refused bypasses.
@@ -81,4 +81,20 @@ fn a_tag_for_a_bypassed_controller_hangs_on_the_merged_section() {
     let told = play(&events[..4]);
     assert!(told.contains(&"tag A2".into()) && !told.contains(&"close T".into()), "{told:?}");
     assert!(play(&events).contains(&"close T".into()));
+}
+
+#[test]
+fn a_recloser_that_is_told_of_its_bypass_blocks_its_reclosing() {
+    let mut file = cases::named("one-fault").unwrap().trial.grid.file().clone();
+    let recloser = file.switches.iter().position(|switch| switch.id == "A2").unwrap();
+    (file.switches[recloser].kind, file.switches[recloser].reclose_ms) = (Kind::Recloser, vec![500.0]);
+    let grid = Grid::new(file).unwrap();
+    let text = r#"{"duration_ms": 12000, "events": [{"at_ms": 0, "do": "kill", "switch": "A2", "for_ms": 8000},
+        {"at_ms": 3000, "do": "bypass", "switch": "A2", "made_safe": true}]}"#;
+    let records = simulate::<Healer>(&grid, &Scenario::parse(text, &grid).unwrap()).unwrap();
+    let blocks = records.iter().filter_map(|record| match record.ev {
+        Ev::Latch { switch, latch: Latch::RecloseBlock, set } if switch == recloser => Some(set),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(blocks), [true]);
 }
