@@ -44,7 +44,7 @@ We first did this only for a closed switch. Then 8,000 fresh runs from seed 9600
 With the wider rule all three hold.
 
 Those runs broke four other "always" promises. Three were a `release` below a pulled handle at a bypassed switch. The controller rightly only lifted its hold, but the checker judges answers on the merged grid, which has no handle.
-While a manual switch is out of place, a false answer must now show on the real switches too. The fourth breaks Ride-through with no bypass in it (seed 9602523).
+While a manual switch is out of place, a false answer must now show on the real switches too. The fourth breaks Ride-through with no bypass in it (seed 9602523). It was not traced, and stopped showing with later changes to other rules.
 
 **The first comparison was too narrow.** It listed each manual switch with its near piece alone. A test from 0.7.0 showed a piece that is deleted while its open switch stays, which may have been written into the section
 across that switch. So the far piece counts too. Ids that exchange poles needed their own ten lines, since both sets can stay the same.
