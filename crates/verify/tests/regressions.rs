@@ -7,8 +7,7 @@ use std::path::Path;
 /// A change to the controller moves the timing that a failure was found with, so other seeds are tried too.
 const SEEDS: u64 = 5;
 /// These miss Locate on many seeds. journal/second-reading-of-the-gate.md has the counts.
-const OFTEN_LATE: [&str; 2] =
-    ["a-fault-is-located-late-on-an-ordinary-line", "a-sensor-that-dies-in-a-current-keeps-no-record-fresh"];
+const OFTEN_LATE: [&str; 1] = ["a-fault-is-located-late-on-an-ordinary-line"];
 
 fn failure(dir: &Path) -> Option<String> {
     let trial = Trial::read(&dir.join(Trial::GRID_FILE), &dir.join(Trial::SCENARIO_FILE)).unwrap();
