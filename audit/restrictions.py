@@ -113,8 +113,6 @@ class Restrictions:
         lifters = LIFTED_BY[order.kind]
         if order.outcome == "done":
             lifted = min((other.asked for other in self._later(order, *lifters, "approve")), default=inf)
-            if order.kind == "tag" and self._lost_disk(order.switch, order.ended, lifted):
-                lifted = inf
             self.binding[order.kind].add(order.section or order.switch, order.ended, lifted)
             if order.kind == "tag":
                 self.hangs.add((order.switch, order.section), order.ended, lifted)
@@ -122,10 +120,6 @@ class Restrictions:
             over = self._surely_over(order, *lifters)
             over = inf if self._may_forget_holders(order.switch, order.asked, over) else over
             self.may_hang.add((order.switch, order.section), order.asked, over)
-
-    def _lost_disk(self, name: str, start: float, end: float) -> bool:
-        """A tag that hung then has unknown holders, and no ordinary `untag` may lift it."""
-        return any(start < lost < end for lost, _ in self._fleet.disk_lost.of(name))
 
     def _may_forget_holders(self, name: str, start: float, end: float) -> bool:
         def is_unnoted(killed: float) -> bool:
@@ -138,4 +132,4 @@ class Restrictions:
             )
 
         kills = (killed for killed, _ in self._fleet.dead.of(name) if start < killed < end)
-        return self._lost_disk(name, start, end) or any(map(is_unnoted, kills))
+        return any(map(is_unnoted, kills))

@@ -1,1 +1,246 @@
 # The gate
+
+No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
+A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
+
+**53 rows are left: 21 of the first 155 (6 M, 3 L, 12 W), and 32 new finds (8 M, 2 L, 1 S, 21 W).**
+
+| way | a row leaves when | rows |
+| --- | --- | --- |
+| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 90 |
+| 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 25 |
+| 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 12 |
+| 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 2 |
+| 5 | It was settled by a decision, which the limits page has. Nor is that a fix. | 5 |
+
+## New finds that are open
+
+| row | class |
+| --- | --- |
+| [sensors-that-die-in-an-island-make-two-currents-look-like-one](../known-issues/core/sensors-that-die-in-an-island-make-two-currents-look-like-one/about.txt) | M |
+| [a-frozen-isolator-opens-into-a-close](../known-issues/interlock/a-frozen-isolator-opens-into-a-close/about.txt) | M |
+| [a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time](../known-issues/interlock/a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time/about.txt) | M |
+| [a-tie-with-a-lost-store-relieves-nothing](../known-issues/provisioning/a-tie-with-a-lost-store-relieves-nothing/about.txt) | M |
+| [an-overdue-close-stops-relief-with-automation-off](../known-issues/restoration/an-overdue-close-stops-relief-with-automation-off/about.txt) | M |
+| A close in the dark frees line beyond another open, held switch. The contract can be read to allow it, and the crews' page warns of it | M |
+| A SCADA command to lift a tag, report a repair or turn automation on is dated by its arrival. Read, and not played | M |
+| Line that was joined in the dark and later left is not dated by the newer hold. Read, and not played | M |
+| An old store can pass if it is restored before its driver has seen the relay leave local mode. Read, and not played | L |
+| A switch that a person opens and closes between two readings leaves no line in the log. Read, and not played | L |
+| The DNP3 driver checks no list of revoked certificates for its relay | S |
+| [a-blind-switch-locates-a-fault-that-a-recloser-cleared](../known-issues/core/a-blind-switch-locates-a-fault-that-a-recloser-cleared/about.txt) | W |
+| [a-bypass-in-an-outage-hangs-a-tag-that-reaches-far](../known-issues/core/a-bypass-in-an-outage-hangs-a-tag-that-reaches-far/about.txt) | W |
+| [a-healthy-suspect-shuts-a-path](../known-issues/core/a-healthy-suspect-shuts-a-path/about.txt) | W |
+| [a-new-stores-hold-binds-its-supply](../known-issues/core/a-new-stores-hold-binds-its-supply/about.txt) | W |
+| [a-section-that-was-never-located-is-cleared](../known-issues/core/a-section-that-was-never-located-is-cleared/about.txt) | W |
+| [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W |
+| [a-switch-that-missed-a-spell-names-a-hold-that-has-ended](../known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended/about.txt) | W |
+| [sensors-that-die-in-an-opening-hide-what-it-darkened](../known-issues/interlock/sensors-that-die-in-an-opening-hide-what-it-darkened/about.txt) | W |
+| [a-close-behind-a-stalled-relay-is-refused](../known-issues/orders/a-close-behind-a-stalled-relay-is-refused/about.txt) | W |
+| [a-normalize-is-refused-for-a-healthy-suspect](../known-issues/orders/a-normalize-is-refused-for-a-healthy-suspect/about.txt) | W |
+| [a-normalize-needs-automation-beyond-a-dark-tie](../known-issues/orders/a-normalize-needs-automation-beyond-a-dark-tie/about.txt) | W |
+| [a-release-to-a-frozen-controller-is-refused](../known-issues/orders/a-release-to-a-frozen-controller-is-refused/about.txt) | W |
+| [a-close-that-gives-way-is-called-busy](../known-issues/swarm/a-close-that-gives-way-is-called-busy/about.txt) | W |
+| [a-fault-in-the-dark-is-given-an-old-verdict-on-its-merged-section](../known-issues/swarm/a-fault-in-the-dark-is-given-an-old-verdict-on-its-merged-section/about.txt) | W |
+| [a-hold-is-blamed-while-its-close-is-overdue](../known-issues/swarm/a-hold-is-blamed-while-its-close-is-overdue/about.txt) | W |
+| [a-mode-is-blamed-while-a-fault-shuts-the-route](../known-issues/swarm/a-mode-is-blamed-while-a-fault-shuts-the-route/about.txt) | W |
+| [a-release-is-refused-for-a-fault-that-is-not-there](../known-issues/swarm/a-release-is-refused-for-a-fault-that-is-not-there/about.txt) | W |
+| [a-release-is-refused-for-a-relays-tag-that-is-not-in-its-way](../known-issues/swarm/a-release-is-refused-for-a-relays-tag-that-is-not-in-its-way/about.txt) | W |
+| About 5% of `islands` runs, and some aimed stories of held line, give a false reason. Untraced | W |
+| `a-log-dates-a-trip-before-an-order` gives a false `held_open` on 2 of 200 seeds. Untraced | W |
+| `keys push` says that a grid is waiting, after 0.7.0's `keys revoke` has reached nobody | W |
+
+## [Holds](held-line.md)
+
+| row | class | way | evidence |
+| --- | --- | --- | --- |
+| a-handle-in-held-line-hides-a-part-feed | M | 1 | crates/verify/tests/orders/rest_of_a_held_line.rs `a_spur_that_opened_in_held_line_stays_an_operator_s_whatever_else_happened_there`. Its known issue failed on 0.7.0, and passed once the rule was in |
+| a-part-feed-during-a-held-island-is-not-told | M | 5 | A decision. Same file, `a_release_after_a_part_feed_in_an_island_closes_its_own_switch` |
+| a-second-outage-further-down-forgets-a-part-feed | M | 1 | As the first row |
+| U1 word of a part feed is missed | M | 3 | No such word exists now. Same file, `no_silence_or_restart_hands_the_controllers_the_rest`, `a_second_hold_frees_nothing_that_the_first_darkened`; profile `held-line` |
+| U2 the same, after an island and a restart | M | 3 | Regressions `a-restart-after-a-held-island-skips-the-call-round`, `a-switch-opened-in-a-held-island-skips-the-call-round`; profile `held-line` (30% with islands) |
+| U4 a census turns a switch round and loses a hold | M | 1 | Regression `a-switch-that-was-long-cut-off-is-turned-in-an-island`; profile `turned-line`. 152 of 600 aimed stories broke Holds before the fix, and none after |
+| U5 a hold is missed as a close lands | M | 3 | rest_of_a_held_line.rs `a_hold_binds_line_that_a_blind_close_lit_only_for_an_instant`, and 1,800 aimed stories. Relays with no log were not played |
+| U7 seven untraced breaks of Holds | M | **open** | Not replayed: it needs 12,000 starved processes |
+| a-refusal-tells-of-a-hold-that-never-was | W | 1 | Regression of that name; crates/verify/tests/reasons.rs `a_hold_that_only_a_silence_could_hide_is_not_told_as_a_fact`. The sentence now says only that a person may have |
+| a-close-that-lands-in-the-dark-leaves-its-warning | W | 1 | Regression `a-close-over-a-hold-lands-in-the-dark`. The line stays dark by the contract, with a true reason |
+| a-frozen-tie-tells-of-an-old-part-feed | W | 1 | The first row's test, fourth story. Dark by the contract, with a true reason |
+| a-refused-close-is-told-as-a-part-feed | W | 1 | The first row's test, third story. Dark by the contract, with a true reason |
+| a-section-is-told-as-left-to-an-operator | W | 2 | Regression of that name. The sentence is true, and doubt is listed: known-issues/interlock/*-left-in-doubt |
+| U61 a refused or old close counts as a part feed | W | 3 | Part feeds are no longer counted. The first row's test |
+| U74a dark for a hold that was not in its way | W | **open** | The run was not kept. known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended is a kind of it |
+| U93 `busy` after a `release` | W | 3 | rest_of_a_held_line.rs `a_released_line_is_not_called_busy_after_every_controller_has_restarted` |
+| A turned switch restarts in held line, and drops the hold | M | 1 | The prototype's regression, and `a-turned-switch-restarts-twice-in-held-line`, which failed first; profile `turned-line` |
+| a-late-close-overrules-a-renewal-beyond-live-line | M | 1 | Regression of that name, which failed first |
+| Held-line story 9420295 | M | 1 | The same kind as the row above, and it passes since that fix |
+| a-close-in-the-dark-brings-in-the-tie | M | 1 | crates/interlock/tests/rules/held_lines.rs `a_held_switch_that_closes_in_the_dark_gives_up_its_leave` (fails without the rule); rest_of_a_held_line.rs `a_close_in_the_dark_under_a_hold_brings_in_no_tie` |
+
+## [Stores](proving-a-store.md)
+
+| row | class | way | evidence |
+| --- | --- | --- | --- |
+| an-old-store-forgets-a-close-under-way | M | 1 | crates/verify/regressions/an-old-store-forgets-a-close-under-way (the known issue's own files) |
+| an-old-store-holds-a-switch-whose-close-is-under-way | M | 1 | crates/verify/regressions/an-old-store-holds-a-switch-whose-close-is-under-way (the same). Needs `store_count`: without it the old store is mended and not discarded, which was not played |
+| known-a-tag-is-lost-with-every-copy | L | 1 | crates/driver/tests/bench/test_stores.py, both protocols, with and without the counter. The failure before is the known issue's script; the new cases were not run on 0.7.0 |
+| a-tag-is-lost-with-every-copy | L | 1 | crates/verify/regressions/a-tag-is-lost-with-every-copy (the known issue's own files) |
+| U27 a move is lost with its store | L | **open** | Cured for an ordinary close: crates/verify/regressions/a-close-is-lost-with-its-store-and-every-witness failed on 2 of 6 seeds before. Left: a sluggish move that is not yet overdue, with no running witness. It is on docs/limits.md, with no test of the two worlds |
+| U28 two old images stay on | L | 1 | crates/verify/tests/keeper.rs, old_images_in_a_row_below_a_dead_breaker_move_nothing_on_a_feeder_that_only_advises. The same scenario gives 2 commands on 0.7.0. Needs `store_count` |
+| a-new-computer-on-a-slow-link-starts-its-versions-again | W | 1 | keeper.rs, no_version_falls_with_a_new_computer_on_a_slow_link. The failure before is the known issue's script; the test was not run without eras. Needs `store_count` |
+| an-old-disk-lists-a-lifted-tag-as-confirmed | W | 1 | crates/keeper/tests/dossiers.rs, the_holders_are_the_stores_whatever_disk_is_found; field lost_latches::a_disk_from_before_one_holders_lift_brings_no_holder_back. The known script still showed the bug in the CI run before the dossier |
+| a-new-computer-starts-its-versions-again | W | 1 | crates/verify/regressions/a-new-computer-starts-its-versions-again (its own files). Needs `store_count`; a lone switch's clock may step back two hours for each count |
+| The falls of Versions in `stores` | W | 1 | keeper.rs, no_version_falls_with_a_computer_whose_newest_versions_no_neighbour_heard. Seeds 7100353, 7100748 and 7100065 fell before eras. 0 in 13,900 fresh runs since the dossier |
+| a-full-disk-shows-only-at-the-fault | W | 2 | driver/src/saver.rs, a_disk_that_takes_no_writes_shows_while_nothing_changes_and_until_it_is_mended. The case's script, played once, now lists `not_ready BN` beforehand. The load still stays dark, which docs/relays.md says; it has no known-issues folder |
+
+## [Changes of grid, and keys](every-changed-section-is-tagged.md)
+
+| row | class | way | evidence |
+| --- | --- | --- | --- |
+| a-refused-push-from-an-old-copy-wakes-a-bypassed-controller | M | 1 | larkspur/tests/field/restored_fleet.rs a_push_from_a_copy_that_knows_of_no_bypass_does_not_wake_the_bypassed_controller. Its known-issue script was seen to show the bug on 0.7.0; this test, which tells the same story, was not run on it. |
+| a-restored-fleet-leaves-a-tag-behind-a-removed-jumper | M | 1 | field/restored_fleet.rs a_copy_that_overrules_another_tags_each_section_that_the_other_has_changed_and_no_more. Its known-issue script was seen to show the bug on 0.7.0; this test, which tells the same story, was not run on it. |
+| a-standing-tag-blocks-no-recloser-just-after-its-unbypass | M | 1 | verify/regressions, same name. Seen to break Holds on 0.7.0. A recloser that was never told of its bypass is not covered |
+| U8 a bypassed controller acts on an old folder | M | **open** | Narrowed: its note now outlasts any folder but an unbypass's (bypass_note.rs). With a lost disk it still acts until it is told, one round trip. No test of its own |
+| U9 a restored `fleet` ends a bypass | M | 1 | field/restored_fleet.rs a_copy_overrules_nothing_while_no_controller_beside_a_switch_answers. The same story was seen by hand to go wrong on 0.7.0; the test itself was not run on it. |
+| U26 an old folder is believed | M | **open** | Unchanged: one neighbour that remembers is enough, but if all lost their notes it looks like a controller that is behind. Needs a way-4 test and a line on the limits page |
+| U6 changes of grid lose tags, holds and modes | L | **open** | Tags and holds: every changed section is tagged (admin/tests/admin/moved_line.rs no_edits_leave_a_piece_untagged_among_other_switches_or_pieces, not run on 0.7.0). Modes: a switch that joins another feeder still takes that feeder's setting once its tag is lifted |
+| U10 a bypass misses a relay's own tag | L | **open** | One set after the controller died is seen by nobody, and a bypass of live line hangs no tag. A candidate for way 4 or 5; docs/bypass.md says so |
+| a-normalize-just-after-an-unbypass-is-done-with-a-switch-open | W | 1 | verify/regressions, same name. Seen to break True answers on 0.7.0 |
+| a-close-that-lands-after-its-bypass-gets-a-healthy-section-located | W | 1 | verify/regressions, same name. Seen to break Right verdicts on 0.7.0. `ask` waits out the move and the lab refuses; the wait has no test on real processes, and a sluggish move can outlast it |
+| a-revocation-is-not-retried | S | 1 | field/revocations.rs a_controller_that_was_down_hears_of_a_revocation_from_its_neighbours. Its known-issue script was seen to show the bug on 0.7.0; this test, which tells the same story, was not run on it. |
+| old-folders-let-a-stolen-controller-back-until-a-push | S | 1 | field/revocations.rs old_folders_that_are_installed_by_hand_let_no_stolen_computer_back. Its known-issue script was seen to show the bug on 0.7.0; this test, which tells the same story, was not run on it. |
+| U34 any operator lifts any crew's tag | S | 5 | field/revocations.rs the_record_names_whoever_lifted_another_crews_tag. The record already named the lifter |
+| U35a new secrets travel under the old | S | 1 | files/src/folder/parcel.rs a_parcel_opens_only_with_both_the_operator_secret_and_the_key_of_its_own_push. It can't be compiled against 0.7.0, whose parcel opens with the old secret alone, so it was not seen to fail |
+| U36 a computer that 0.6.0 revoked is readmitted | S | 1 | field/restored_fleet.rs a_fleet_with_secrets_from_0_6_0_takes_no_new_grid_until_it_has_rotated. Seen to fail on a build that ended the demand before `--finish`; not run on 0.7.0, which has no such refusal. The hole stays open until that rotation is finished |
+| U37 a new disk lets a revoked key in | S | 1 | field/revocations.rs an_old_folder_on_a_new_disk_lets_no_revoked_key_in. The same story was seen by hand to go wrong on 0.7.0; the test itself was not run on it. |
+| The wrong verdicts in `bypass` | W | **open** | 8,000 fresh runs (seed 9600000) broke 7 'always' promises. Three wrong `cleared` (one traced, also on 0.7.0; mended in interlock voltage.rs) and three misjudged `release` (checker) hold now on their seeds. One Ride-through (no bypass in it) no longer shows now, on its own seed or 30 others; it was never traced. No swarm was run after those fixes, so 20,000 clean runs are not shown, and the open-switch half of the voltage.rs fix has no regression |
+| `provision` takes a recloser with no `reclose_ms` | M | 1 | field/provisioning.rs a_breaker_or_recloser_is_provisioned_only_with_its_dead_times_stated. 0.7.0 was seen to take a grid with none; the test itself was not run on it. `--accept unstated-reclose-ms` states it for all. |
+| `keys revoke` and `bypass` push a waiting grid | M | 1 | field/changes_are_checked.rs no_bypass_or_rotation_pushes_a_grid_that_was_only_provisioned; field/revocations.rs a_key_and_a_computer_are_revoked_at_once_beside_a_waiting_grid_which_stays_unpushed. 0.7.0's `revoke` was seen by hand to push a waiting grid, and its own test had `bypass --yes` do so; these tests were not run on it. |
+| The example DNP3 unit doesn't start read-only | M | 1 | driver/src/site.rs each_drivers_unit_starts_it_read_only (both units). Not seen to fail; the old units plainly lack the option |
+
+## [Verdicts](what-locates-a-fault.md)
+
+| row | class | way | evidence |
+| --- | --- | --- | --- |
+| a-fault-between-two-polls-is-closed-onto | M | 5 | docs/limits.md; verify/tests/two_worlds.rs `a_fault_that_no_sensor_saw_is_closed_onto_once_and_then_located`, `a_nearer_fault_in_the_last_poll...`. Folder deleted |
+| a-bypass-in-a-lost-source-still-opens-a-recloser | M | 1 | evidence `with_automation_off_a_lost_record_opens_nothing` |
+| a-dead-reclosers-shot-in-the-dark-is-closed-onto | M | 1 | evidence `a_freeze_does_not_end_the_wait_for_a_dead_reclosers_shot` |
+| polls-miss-what-a-log-shows | M | 2 | Second fault: two_worlds.rs `behind_polled_relays_no_approval_feeds...` (0.7.0 closed onto it in 5 of 8). The folder stays as dark load. The handle is way 5: `a_handle_holds_a_polled_switch_unless...`. A polled map with skew_ms of about 35 or less gives records that are not vague, and is trusted as an ordinary relay is |
+| a-breaker-closes-onto-a-healthy-section-that-is-still-located | M | 1 | verify/regressions/a-standing-verdict-is-closed-onto |
+| a-breaker-opens-for-a-lost-source-as-automation-goes-off | M | 1 | verify/regressions/ of that name |
+| U11 blind opening in an island, no sags | M | **open** | A relay with no sag points is now unfit unless its map accepts `no_sags`: bench test_defaults.py `a_relay_that_hides_its_handle_its_tag_or_its_sags...`. The story itself was not played, and an approved close is still exposed |
+| U12a sensor missing, fails or recovers | M | 1, 5 | Where the failure shows: evidence `no_story_of_failed_sensors...`, regressions/a-shot-ends-a-blind-doubt. Where it never shows: limits page |
+| U12b under 5 ms, last poll | M | 5 | limits page; two_worlds.rs |
+| U13 healthy suspect energized | M | 1 | evidence `a_breaker_that_has_disproved_a_current_awaits...` (0.7.0 closes at 2,645 ms). The walk 8301144 passes, but the wire change also moved it |
+| U17 too short a wait for lockout | M | 1 | evidence `a_switch_that_restarts_on_a_backup_waits...`. Covers ways through one tie; a way over two or more ties can still be longer |
+| U97, U98 two faults light one slow indicator | M | 5 | limits page; two_worlds.rs `a_current_that_nothing_dated...`, `a_flicker_that_a_lit_indicator...` |
+| U29 a kill loses a verdict's latch | L | 1 | interlock/tests/rules/faults.rs `a_fault_is_announced_only_once_the_driver_has_saved_that`, seen to fail with the mutant saved-before-told |
+| a-restart-confirms-a-healthy-suspect-beside-generation | W | 1 | evidence `a_restart_does_not_confirm_a_suspect` |
+| a-restart-hides-a-shot-from-a-switch-with-no-sensors | W | 1 | verify/regressions/ of that name |
+| a-passing-fault-is-isolated-when-its-source-fails | W | 2 | evidence `a_reclose_with_no_supply_leaves_only_a_suspect...`. The folder stays as dark load |
+| U14 wrong verdict in the model | W | **open** | Traced on 0.7.0: a breaker opens 0.2 ms after a tie, whose supply sensor has just died, closes onto a fault. 40 aimed simulator runs don't show it on either build, and are not kept. The walk's seed has moved. Not shown to be fixed |
+| U16 count of shots fooled | W | 1 | evidence `a_dip_that_is_counted_as_a_shot...` (a brief reclose was not played; failed before the dip stopped counting) |
+| U43 healthy section located | W | **open** | Dead sensors: way 1, evidence `no_story_of_failed_sensors...`. A false pulse in a log, and a trip over 140 ms late, were not played; the limits page has them as assumptions |
+| U44 the same, past a frozen controller | W | 3 | evidence `dead_voltage_sensors_and_a_freeze_through_the_shot...`; 48 runs show it on neither build |
+| U48 new store's suspect is `cleared` | W | 1 | evidence `a_restart_as_the_voltage_returns...` (0.7.0: 5 of 12) |
+| a-shot-ends-a-blind-doubt | M | 1 | verify/regressions/ of that name |
+| cases/islands (4 cases, and wrong verdicts) | M | 1 | evidence `no_story_of_failed_sensors...`; profile `islands`. One kind is left: see the new finds |
+| Healthy section located behind an 8 ms relay | W | 1 | bench test_late_elements.py (`a_stamp_ms_that_nobody_has_proved...` seen to fail); two_worlds.rs `one_fault_is_located_and_healed_however_late...` |
+| Walk `junction` 9450974 | M | **open** | It shows neither on 0.7.0 nor now, since it was found on the prototype of held line, whose walks differ. Not traced |
+| Dead-time story 9470008 | M | 1 | faults/stories/always/a-handle-and-dead-sensors-cut-a-dead-time-short |
+| Dead-time stories 9470205, 9471370 | M | **open** | Read as the checker's error, not wrong moves (in 9471370 nothing trips; 9470205 is argued): it keeps a temporary fault that the plant burnt clear (known-issues folder below). The checker is not mended |
+| `dnp3 check` calls a relay fit with no handle, hot-line or sag points | M | 1 | bench test_defaults.py `a_relay_that_hides_its_handle...`, both protocols. Not run on 0.7.0, which has no such lack |
+
+## [Ratings](lateness-and-silence.md)
+
+| row | class | way | evidence |
+| --- | --- | --- | --- |
+| an-overdue-close-on-a-spur-stops-all-relief | M | 1 | capacity/blinks.rs `the_nearest_device_that_can_break_fault_current_blinks_once_and_the_overload_stays_off`; the known issue was the same story on 0.7.0. Not where no device above may close again (see below) |
+| a-tie-hunts-above-a-sluggish-switch | M | 1 | capacity/lateness.rs, both tests; seen to fail without the rule |
+| a-sluggish-close-passes-a-rating | M | 1 | the same tests. The checker now judges a sluggish close at its command, as the contract says |
+| U15 an open meets a close after a handle | M | 3 | faults/partings.rs `a_switch_that_opens_for_a_late_handle_does_not_meet_the_tie_s_close`; 430 more aimed runs showed nothing |
+| U18 an isolation meets a close | M | 1 | faults/partings.rs `a_close_on_word_of_a_repair_waits_until_the_isolating_switch_has_heard_it`; its script broke Switchgear in 15 of 60 runs before. A frozen isolator is left (see below) |
+| U19 a floor kept only by a capacitor | M | 1 | crates/grid/tests/manual_switches_are_folded_away.rs `such_a_grid_is_not_fit_to_provision_and_the_error_names_the_section` (a new check, so the test could not run before). A fleet that already runs such a grid keeps it until it is next provisioned |
+| U20 an allowance has no age limit | M | 1 | capacity/hails.rs `a_grant_that_lay_in_a_frozen_controller_is_not_closed_on`; its sweep broke Capacity in 11 of 45 runs on 0.7.0 |
+| U21 revisions or a silence hide an overload | M | 3 | pushes.rs `mixed_revisions_hide_no_overload` (passes; not run on 0.7.0). The silence is U20's and U22's |
+| U22 no relief if the tie's controller dies | M | 1 | capacity/blinks.rs `a_switch_relieves_its_own_overload_though_its_tie_died_as_it_closed` (its script gave no relief on 0.7.0), and `the_switch_above_a_silent_tie_opens_and_stays_open_until_that_answers` |
+| U24 stale room from an escrow or a loan | M | 1 | Escrow is deleted. capacity/hails.rs `nor_is_a_loan_that_lay_in_its_frozen_lender`; its script broke Capacity on 0.7.0 |
+| U25 a busbar sags more than the import allowed | M | 1 | crates/import/tests/shared_limits.rs `load_with_a_worse_power_factor_can_not_take_the_place_of_a_soft_busbar_s_own`; seen to fail without the bound. Not solved in OpenDSS |
+| advice-for-a-whole-feeder-fills-the-processor | W | **open** | Mostly fixed: 22 s of processor became 4.6 s (0.7 s with automation on), and `approve` was done. The case's script wants under 2 s, so it still exits 1, and the refused `approve` did not show on 0.7.0 on three cores either. Unit test: crates/core/src/plan/memory.rs |
+| `study` gives "100%"; `faults.csv` omits moves | W | 1 | crates/study/tests/a_study_answers_for_every_fault.rs `it_lists_every_move_that_a_trace_shows`; failed without the fix on small grid 204. The summary now says "that this grid file allows" (no test of the wording) |
+
+## [The record and the gateway](the-record.md)
+
+| row | class | way | evidence |
+| --- | --- | --- | --- |
+| a-gateways-restart-loses-its-waiting-events | L | 1 | larkspur/tests/field/gateway.rs `events_wait_for_a_master_through_a_kill_of_the_gateway_and_a_change_of_addresses` (failed on 0.7.0); DNP3: scada/tests/outstation.py `events_outlast_the_gateway_and_never_pass_for_the_present` |
+| U30 a second client takes a master's events | L | 1 | scada/src/tests/outbox.rs `a_client_with_no_name_takes_no_event_from_any_other_even_at_its_address`. Not run on 0.7.0, whose API differs; its own test asserted the loss after a day. Whoever connects from a *named* address is that master (docs/scada.md) |
+| U31 a close lands early, and is not logged | L | 1 | driver/tests/bench/test_persons.py `a_dead_switchs_close_that_a_handle_follows_at_once_is_done_and_logged` (failed with the count of openings taken out) |
+| U32 DNP3 drops a change, or misses a restart | L | 4 (change), 1 (restart) | dnp3/tests/stack/master_events.rs `a_bounce_that_comes_again_with_the_same_stamp_is_a_gap_and_a_pulse_with_two_stamps_is_a_repeat` (DNP3 numbers no events, so it is a gap), `a_read_only_master_that_pauses_for_as_long_as_a_restart_takes_the_bit_for_a_new_one`. Both failed without the fix |
+| U49 an `open` and a reclose are not logged | L | 1 | driver/src/watch/tests.rs `an_open_that_meets_a_reclose_with_no_supply_shows_the_reclose_too` (failed without), node/src/log/moves.rs `so_is_one_that_fed_nothing_and_that_only_the_count_of_openings_shows`. Unit tests only; the lab's ideal gear counts no openings |
+| report-uses-todays-grid | W | 1 | larkspur/tests/field/reports.rs `a_past_outage_keeps_its_customers_when_the_grid_gets_more`, `the_figures_are_not_known_once_a_bypass_has_taken_a_log_away`. The failure before is the known issue's script; these tests were not run on 0.7.0. The bypassed controller's outage is NOT KNOWN, not recovered |
+| a-kill-in-a-stall-holds-the-controllers-own-open | W | **open** | The console, `status` and the manual no longer state that it was opened elsewhere (fleet/tests.rs `a_hold_of_unknown_cause_may_be_an_overdue_commands`). The hold stays, and its cause is not traced to the end. The folder stopped showing probably by timing |
+| U50 a close is put down to protection | W | 1 | node/src/log/moves.rs `a_close_that_was_counted_while_the_controller_was_down_has_no_cause`, `nor_has_one_that_was_counted_while_it_was_frozen` (failed without) |
+| U53 a move is logged under an approver's name | W | 1 | node/src/desk/tests.rs `neither_a_waiting_close_nor_an_approval_gives_its_name_to_an_opening_with_the_same_id` (failed without) |
+| U58 the console shows one feed of a parallel | W | 1 | web/pages/tests/dispatcher.test.js `a parallel shows every feed` (failed on 0.7.0; the page is told of the parallel, since the lab makes none) |
+| U95 a late time marked valid (with U96) | W | 3 | driver/tests/bench/test_dnp3_makes.py `a_trip_over_a_slow_serial_line_is_timed_truly_or_not_at_all`: 730 ms late, and not timed. It reads `events`, which shares its rule with SCADA |
+| U3 a waiting SCADA select ends a later hold | M | 1, and 5 inside the master | field/gateway.rs `a_close_ends_only_a_hold_that_its_master_had_been_told_of_when_it_selected` (failed on 0.7.0); scada/src/gateway/tests.rs `a_close_is_refused_unless_its_master_had_acknowledged_the_hold_when_it_selected` has the two worlds; docs/limits.md. A hold that is only renewed makes no event, so only its date protects it |
+| U33 IEC 104 is open; DNP3 checks no revocation | S | 1 | outstation.py `with_tls_a_certificate_gives_the_right_to_command` (its revocation failed on 0.7.0), c104_master.py `a_certificate_gives_the_right_to_command_until_it_is_revoked`, field/gateway.rs `beyond_loopback_plain_text_must_be_asked_for`. The DNP3 *driver* still checks no list for its relay's certificate |
+| U38 masters share one tag | S | 1 | outstation.py `each_master_has_its_own_tag` (failed on 0.7.0). Two gateways whose masters have no names still share `SCADA` |
+| U51a the console calls running controllers silent | W | **open** | Three causes are fixed, and it is not measured at 12,000. operator/src/watch/tests.rs `a_poll_that_runs_out_while_the_watcher_is_held_up_...`, `a_controller_that_misses_one_poll_is_asked_again_at_once`; fleet/tests.rs `a_controller_that_a_neighbour_still_hears_is_not_told_as_dead` (all failed without) |
+| U55 SCADA shows "unknown" as a refusal | W | 1 | outstation.py `a_command_to_a_controller_that_dies_has_an_unknown_outcome` (failed on 0.7.0); gateway/tests.rs `a_refusal_and_an_unknown_outcome_have_values_of_their_own` |
+| a-year-with-no-log-reports-zero | W | 1 | field/reports.rs `a_year_from_before_the_fleet_started_is_not_known`; the case's script says BUG on 0.7.0, and now gets exit 1 |
+| The console hides a bypassed switch; "0 faults"; a blink for a refused `normalize`; a `release` without its tag | W | 1 | dispatcher.test.js, four tests (all failed on 0.7.0) |
+| The console drops an "Outcome unknown" | L | 1 | dispatcher.test.js `an unknown outcome stays until it is dismissed, and every page lists each order with its giver` (failed on 0.7.0) |
+
+## [Orders and reasons](answers-to-orders.md)
+
+| row | class | way | evidence |
+| --- | --- | --- | --- |
+| `automation on --all` turns on a feeder that somebody else turned off | M | 1 | orders/modes.rs on_for_all_undoes_only_off_for_all; field/status.rs on_for_all_leaves_a_feeder_off_…. The same orders turned it on under 0.7.0's programs; the tests themselves were not run on the old code |
+| A second `tag` in one name replaces the first permit | L | 1 | field/holders.rs a_second_permit_in_one_name_…. The same orders replaced P-1 under 0.7.0's programs |
+| a-loop-behind-a-later-hold-is-called-busy | W | **open** | Its script relied on the old `release`, and went with it. Its cause has not been played since |
+| a-refused-close-leaves-another-switch-open | W | 2 | orders/answers.rs a_close_that_fails_after_its_ring_was_cut_names_the_cut. Folder renamed a-failed-close-leaves-another-switch-open |
+| a-repeated-tag-hangs-again-at-another-switch | W | 1 | field/repeats.rs the_repeat_of_a_lifted_tag_… (seen to fail with half the fix) |
+| an-approve-is-done-in-vain-after-dead-voltage-sensors | W | 2 | orders/answers.rs an_approve_is_not_done_if_…. Folder renamed an-approve-is-refused-after-dead-voltage-sensors. Only this cause is read back: an approve that a newer outage or repair has spent is still "done" |
+| automation-goes-off-again-when-a-link-heals | W | 2 | orders/answers.rs a_setting_that_is_not_confirmed_…. The answer no longer foretells; the feeder still goes off again, as the manual says, so no folder |
+| U47 the repeat of a done `untag` is refused | W | 1 | field/holders.rs the_repeat_of_a_done_untag_is_not_refused_… (seen to fail) |
+| U57 an opening races a refusal of `normalize` | W | 3 | orders/answers.rs a_fault_that_opens_a_tie_as_a_return_to_normal_is_refused_… (20 offsets, one grid) |
+| U60 a misdated trip, and closes wrongly answered | W | **open** | The falsely served close is probably the next row. The misdated trip and the slow disks were not played |
+| a-close-is-served-after-its-trip | W | 1 | regressions/a-close-is-served-after-its-trip (fails on 0.7.0) |
+| A close that a handle undoes within 20 ms is "outcome unknown" | W | 4 | Two worlds, and it says that it does not know: orders/answers.rs a_close_that_may_have_landed_…. The checker still counts it against True answers behind a relay |
+| a-restart-with-an-overdue-close-is-called-a-silence | W | 1 | orders/witnesses.rs a_close_that_is_overdue_across_a_restart_…. The old folder's script is what failed on 0.7.0 |
+| load-before-a-bypassed-switch-sheds-load-that-fits | W | 2 | Played: the shortfall is told as presumed, for load above its plan |
+| a-fall-at-a-trip-is-not-borne-out | W | 2 | orders/witnesses.rs line_that_is_dark_for_a_doubt_… (the remedy is replayed) |
+| a-frozen-switchs-hold-binds-line-that-was-fed-since | W | 2 | the same |
+| a-hold-binds-a-side-that-it-never-fed | W | 2 | the same. Its refused `normalize` (holds 1482) was not played again |
+| a-jammed-cut-is-told-as-lack-of-room | W | 2 | the same. Folder renamed a-jammed-cut-keeps-load-that-fits-dark |
+| a-member-that-stays-out-of-step-is-called-silent | W | 2 | the same. Folder renamed a-member-that-stays-out-of-step-leaves-a-doubt |
+| a-bypass-counts-warm-load-as-cold | W | 2 | the same |
+| a-tie-closes-from-a-held-island-and-strands-its-feeder | W | 2 | Played: the hold is told as presumed |
+| a-cut-in-place-of-a-jammed-one-outlasts-the-jam | W | 2 | Played: it says "given up for an overload" |
+| a-compensated-model-is-refused | W | 2 | Import now says that the collapse is by its own bound, and that the model holds. Its script was played; no test pins the sentence |
+| merged-section-reads-too-low | W | 2 | Every shortfall on a grid with impedances is told as a bound (orders/witnesses.rs an_order_that_may_fit_…). Its own script was not played again |
+| ties-pay-twice-for-a-compensators-lift | W | 2 | the same |
+| a-relays-tag-lingers-in-a-dark-ring | W | 2 | Played: `tags` lists it as not confirmed; field/handed_on_tags.rs. SCADA still shows the sections as tagged, which they are for the interlock |
+| advise-only-is-told-as-a-hold-on-another-branch | W | **open** | Its script relied on the old `release`, and went with it. Its cause has not been played since |
+| a-sensor-that-dies-at-a-trip-hides-the-next-fault | W | 2 | A doubt no longer blames a sound fault sensor (orders/witnesses.rs). Locate still breaks |
+| a-normalize-is-refused-for-load-that-would-stay-warm | W | 2 | orders/witnesses.rs an_order_that_may_fit_is_told_what_was_counted |
+| the-bound-on-losses-refuses-an-order-that-fits | W | 2 | the same |
+| radios-congest-on-the-largest-sections | W | **open** | A silence now needs a link with no answer, which a congested radio is. The limit on a section was not lowered |
+| a-fault-last-heard-of-falls-back-to-busy | W | 1 | regressions/ of that name (fails on 0.7.0) |
+| a-last-trip-is-told-as-about-to-reclose | W | 1 | regressions/ of that name (fails on 0.7.0). It passes as presumed, by replay |
+| U45 false low voltage on case533 (with U46) | W | **open** | Untraced. Such a refusal is now worded as a bound |
+| U56 `unreachable` blames nobody, or a running member | W | 1 | orders/witnesses.rs a_close_that_is_overdue_… plays both halves. With no cause, it now says so. A stalled census is now told as a lacking report (`why_stranded`), which has no test of its own |
+| U59 a kept cover is called a relay's tag | W | 1 | crates/operator/src/fleet/tests.rs a_cover_that_no_panel_has_… (its old expectation was the false answer); field/handed_on_tags.rs |
+| U63 a loop stays `busy` | W | 3 | orders/witnesses.rs an_outage_as_the_tie_of_a_loop_first_starts_… (20 offsets, one grid). `busy` also now says that no cause is known |
+| U89 low voltage names the breaker | W | 1 | orders/witnesses.rs a_refusal_for_low_voltage_names_the_tie. The same grid names the breaker under 0.7.0 |
+| U92 `why` stops naming a hold | W | 3 | orders/witnesses.rs a_hold_is_still_named_after_a_close_between_two_dark_sections |
+| dark-after-the-repair | W | 2 | orders/witnesses.rs a_shortfall_names_normalize_…. Not blinking live load is by design, so no folder |
+| false-no-capacity | W | 1 | regressions/a-shortfall-for-load-that-has-just-fallen (fails on 0.7.0). The source's excess had ended 3 s before, and was still counted. It passes as presumed, by replay |
+| no-refusal-behind-a-stalling-relay | W | 2 | Played: nothing false is said, and the refusal is 0.1 s late. It is lateness, of the kind in modbus/a-stalling-relay-misses-deadlines. No new test |
+| New: ties recall each other by old records after a `normalize` is over (switchgear 2307) | M | 1 | orders/swaps.rs the_record_of_a_frozen_tie_recalls_nobody_…. Its first story moved T on the build before the fix; the variant with a third feeder was run only after |
+
+## [The checker](comparing-with-the-last-landing.md)
+
+| row | class | way | evidence |
+| --- | --- | --- | --- |
+| the-checker-blames-a-normalize-for-the-next | W | 1 | crates/verify/regressions/one-normalize-blinks-load-just-after-another (0.7.0's `sim` says "Broken: True answers" on it; passes now) |

@@ -133,14 +133,10 @@ class DoctoredRecordsFail(unittest.TestCase):
             story.call(t, "switch", "S1", story.row(t, "S1") | {"sides": [{"section": "s2", "hot_line_tag": shown}]})
             self.assertEqual(story.broken(), set() if true else {"Tags and automation"})
 
-    def test_a_tag_that_a_plain_untag_lifts_after_a_lost_disk_is_caught(self):
-        for disk in ("empty", "old"):
-            self.assertEqual(broken_after_untag(disk, shown=True), set())
-            self.assertEqual(broken_after_untag(disk, shown=False), {"Tags and automation"})
-
-    def test_a_tag_that_outlasts_its_untag_with_the_disk_kept_is_caught(self):
-        self.assertEqual(broken_after_untag("kept", shown=False), set())
-        self.assertEqual(broken_after_untag("kept", shown=True), {"Tags and automation"})
+    def test_a_tag_that_outlasts_its_only_holders_untag_is_caught_whatever_became_of_the_disk(self):
+        for disk in ("kept", "empty", "old"):
+            self.assertEqual(broken_after_untag(disk, shown=False), set())
+            self.assertEqual(broken_after_untag(disk, shown=True), {"Tags and automation"})
 
     def test_a_tag_shown_by_a_switch_that_was_never_given_one_is_caught(self):
         for tagged_at in ([], ["S2"]):
