@@ -15,7 +15,11 @@ and its section was energized, on real processes as well. An old store also forg
 | **A counter in the relay, which the driver pulses** | Chosen. It is exact, so it hangs no needless tag. It needs only a counter and a pulse, which both protocols' maps already have. |
 
 The Modbus map already asks for counters in the relay's logic that outlast a restart. The manuals of GE's D30, L60 and L90 describe eight counters that any logic signal can step. The excerpts that we could open end before they say
-what a loss of power does to them, so **that is not confirmed for any real relay**. A counter that forgets shows 0, which proves nothing, so it costs tags and no safety.
+what a loss of power does to them, so **that is not confirmed for any real relay**. A counter that forgets shows 0, which proves nothing.
+
+We first thought that a bad counter could cost only tags. A trial on the bench showed two ways in which it passed an old image. One that had stopped agreed with every copy made since, and nothing reported it. So it must now take a step at each start,
+and one that stops makes its feeder `not_ready`. After a reset the store began again at 1, and the count later came by an old image's number. So the counter is now pulsed up to the store.
+An old image can still pass during that climb, or if the store is lost along with the count.
 
 The store is saved first, and the pulse follows before anything tells of the change. So a counter is level with a current store or just behind it, and is ahead only of an old one.
 An open doesn't wait for its pulse. The doubt itself is saved, since otherwise a second restart would find a store that agrees with the counter.

@@ -51,16 +51,19 @@ pub struct Tally {
     /// What the counter will show once every pulse has landed.
     pulsed_to: u16,
     pulsed_at: Time,
+    shown: u16,
+    is_stuck: bool,
 }
 
 impl Tally {
-    /// A store that is not in step with the counter begins above it.
+    /// A store that the counter has never followed begins above it. A counter that was reset is pulsed up to the store
+    /// again, since an old copy would pass for current if the counter came by its number later.
     pub fn begin(latches: &mut Latches, shown: u16, now: Time) -> Tally {
-        let is_in_step = |&tally: &u16| (0..=MOST_UNCOUNTED).contains(&lead(tally, shown));
-        if latches.tally.filter(is_in_step).is_none() {
+        let can_be_reached = |&tally: &u16| lead(tally, shown) >= 0;
+        if latches.tally.filter(can_be_reached).is_none() {
             (latches.tally, latches.era) = (Some(shown.wrapping_add(1)), latches.era.max(shown));
         }
-        Tally { pledges: latches.pledges(), pulsed_to: shown, pulsed_at: now }
+        Tally { pledges: latches.pledges(), pulsed_to: shown, pulsed_at: now, shown, is_stuck: false }
     }
 
     /// Call it before each save. A move that has ended needs no pulse, since the relay shows that itself.
@@ -74,12 +77,19 @@ impl Tally {
     /// A pulse that has not shown is due again, and one that has shown twice is taken into the store.
     pub fn observe(&mut self, look: &Look, latches: &mut Latches) {
         let Some(shown) = look.polled.store_count else { return };
-        if lead(shown, self.pulsed_to) > 0 || look.began >= self.pulsed_at + RETRY_EVERY {
+        let is_overdue = look.began >= self.pulsed_at + RETRY_EVERY;
+        self.is_stuck |= is_overdue && lead(self.pulsed_to, shown) > 0 && !look.polled.sample.local;
+        self.is_stuck &= std::mem::replace(&mut self.shown, shown) == shown;
+        if lead(shown, self.pulsed_to) > 0 || is_overdue {
             self.pulsed_to = shown;
         }
         if latches.tally.is_some_and(|tally| lead(shown, tally) > 0) {
             latches.tally = Some(shown);
         }
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck
     }
 
     pub fn is_due(&self, saved: &Latches) -> bool {
@@ -137,7 +147,7 @@ mod tests {
         tally.note_pulse(Time(0));
         for (ms, shown, is_due) in [(500, 7, false), (1000, 7, true), (1020, 8, false)] {
             tally.observe(&look(ms, shown), &mut latches);
-            assert_eq!(tally.is_due(&latches), is_due, "at {ms} ms");
+            assert_eq!((tally.is_due(&latches), tally.is_stuck()), (is_due, is_due), "at {ms} ms");
         }
         tally.observe(&look(1040, 9), &mut latches);
         assert_eq!(prove(&latches, Some(9), false), Proof::Current);

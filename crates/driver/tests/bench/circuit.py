@@ -78,6 +78,7 @@ class Relay(ABC):
         # The power towards its load terminal, if that is not what the circuit gives.
         self.kw: int | None = None
         self.sagged = [False, False]
+        self.ignores_counts = False
         self.handle_down = False
         # Neither auxiliary contact is made from a command until the move has landed.
         self.shows_travel = self.is_between = False
@@ -241,7 +242,7 @@ class Relay(ABC):
             if not self.ignores_groups:
                 later(GROUP_CHANGE_S, lambda: setattr(self, "group", GROUPS[control.removeprefix("group_")]))
         elif control == "count_store":
-            self.store_count += 1
+            self.store_count += not self.ignores_counts
         elif control == "reset_flags":
             self.indicator = [False, False]
         else:

@@ -44,12 +44,14 @@ async def a_loss_of_power_to_every_computer_hangs_no_tag_and_loses_none(site: Si
     assert await site.order("untag n2 --holder Ana") == await site.order("close N1") == "done"
 
 
-async def old_images_feed_no_tagged_section(site: Site) -> None:
+async def old_images_feed_no_tagged_section(site: Site, stops_counting: bool = False) -> None:
     assert await site.order("open N1") == "done"
     await power_off(site)
     folders = [folder for switch in site.relays for folder in computer(site, switch)]
     for number, folder in enumerate(folders):
         shutil.copytree(folder, site.folder / f"image-{number}")
+    for relay in site.relays.values():
+        relay.ignores_counts = stops_counting
     await power_on(site)
     assert await site.order("tag n2 --holder Ana") == "done"
     versions = [(await site.ask(f"switch {switch}"))["version"] for switch in site.relays]
@@ -61,7 +63,7 @@ async def old_images_feed_no_tagged_section(site: Site) -> None:
     assert await site.order("close N1") != "done" and await site.order("close T") != "done"
     await asyncio.sleep(QUIET_S)
     assert "n2" not in site.circuit.paths and ("n2", "unknown") in await tags(site), await tags(site)
-    if "store_count" in site.map["points"]:
+    if "store_count" in site.map["points"] and not stops_counting:
         for switch, version in zip(site.relays, versions, strict=True):
             assert (await site.ask(f"switch {switch}"))["version"] > version, switch
 
@@ -81,3 +83,24 @@ async def with_no_counter_a_running_neighbour_vouches_and_otherwise_the_sections
     await asyncio.sleep(2)
     assert await tags(site) == set()
     await old_images_feed_no_tagged_section(site)
+
+
+@logged_case
+async def a_counter_that_has_stopped_proves_nothing_and_is_reported(site: Site) -> None:
+    await site.up()
+    await old_images_feed_no_tagged_section(site, stops_counting=True)
+    assert "has stopped counting" in str(await site.ask("status"))
+
+
+@logged_case
+async def a_counter_that_was_reset_is_pulsed_past_every_old_copy(site: Site) -> None:
+    await site.up()
+    relay = site.relays["N1"]
+    await site.drivers["N1"].stop()
+    relay.store_count += 20
+    site.drivers["N1"].wanted = True
+    await site.until(lambda: site.drivers["N1"].log.read_text().count("Connected") > 1, "the driver is back")
+    await site.drivers["N1"].stop()
+    reached, relay.store_count = relay.store_count, 0
+    site.drivers["N1"].wanted = True
+    await site.until(lambda: relay.store_count >= reached, "the count is back")

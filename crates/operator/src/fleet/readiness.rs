@@ -56,6 +56,7 @@ impl Survey<'_> {
             (reading.move_refused || reading.overdue.is_some(), "The last move failed"),
             (is_group_fixed && !reading.read_only && !reading.local, "The settings group can't be changed"),
             (reading.hold.is_some(), "A hold stands"),
+            (reading.store.is_count_stuck, "The relay's `store_count` has stopped counting"),
             (reading.store.is_unwritable, "The disk is full or takes no writes"),
             (status.log_failed, "The log can't be written"),
             (!self.failed_sensors(switch).is_empty(), "A sensor has failed"),
