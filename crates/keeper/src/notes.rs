@@ -100,6 +100,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_note_that_could_not_be_written_is_tried_again_after_a_while() {
+        let mut guards: Guards = postcard::from_bytes(&[0; 4096]).unwrap();
+        guards.sides[0].has_tag = true;
+        let mut notes = Notes::new(None);
+        notes.set(guards);
+        assert!(notes.begin_write(Time(0)).is_some());
+        notes.end_write(Time(0), false);
+        assert_eq!([Time(1), Time(0) + RETRY_GAP].map(|at| notes.begin_write(at)), [None, Some(guards)]);
+    }
+
+    #[test]
     fn the_note_of_a_fault_takes_a_small_part_of_a_page() {
         let mut guards: Guards = postcard::from_bytes(&[0; 4096]).unwrap();
         guards.sides[0].is_guarded = true;

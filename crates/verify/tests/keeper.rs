@@ -331,7 +331,8 @@ fn a_copy_that_may_be_stale_ends_no_advise_only() {
 fn a_breaker_whose_only_neighbour_is_a_tie_gets_its_mode_back() {
     let backup = ("BB", ["S", "b"], Kind::Breaker, Position::Closed);
     let grid = grid_with(&["b"], &[backup, ("T", ["a", "b"], Kind::Switch, Position::Open)]);
-    assert!(MODE.stands_at_end_of(trial_on(grid, &[MODE.set(0), MODE.replace(3000, "old", "old")])));
+    let counted = trial_on(grid, &[MODE.set(0), MODE.replace(3000, "old", "old")]);
+    assert!(MODE.stands_at_end_of(uncounted(counted.clone())) && MODE.stands_at_end_of(counted));
 }
 
 #[test]
