@@ -3,7 +3,7 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**53 rows are left: 21 of the first 155 (6 M, 3 L, 12 W), and 32 new finds (8 M, 2 L, 1 S, 21 W).**
+**46 rows are left: 21 of the first 155 (6 M, 3 L, 12 W), and 25 new finds (8 M, 3 L, 3 S, 11 W).**
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
@@ -25,23 +25,16 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | A close in the dark frees line beyond another open, held switch. The contract can be read to allow it, and the crews' page warns of it | M |
 | A SCADA command to lift a tag, report a repair or turn automation on is dated by its arrival. Read, and not played | M |
 | Line that was joined in the dark and later left is not dated by the newer hold. Read, and not played | M |
+| [a-tag-in-local-mode-is-lost-to-old-images](../known-issues/provisioning/a-tag-in-local-mode-is-lost-to-old-images/about.txt) | L |
 | An old store can pass if it is restored before its driver has seen the relay leave local mode. Read, and not played | L |
 | A switch that a person opens and closes between two readings leaves no line in the log. Read, and not played | L |
+| [an-old-fleets-revocation-is-not-passed-on](../known-issues/provisioning/an-old-fleets-revocation-is-not-passed-on/about.txt) | S |
+| [two-neighbours-that-missed-a-revocation-obey-the-key](../known-issues/provisioning/two-neighbours-that-missed-a-revocation-obey-the-key/about.txt) | S |
 | The DNP3 driver checks no list of revoked certificates for its relay | S |
-| [a-blind-switch-locates-a-fault-that-a-recloser-cleared](../known-issues/core/a-blind-switch-locates-a-fault-that-a-recloser-cleared/about.txt) | W |
-| [a-bypass-in-an-outage-hangs-a-tag-that-reaches-far](../known-issues/core/a-bypass-in-an-outage-hangs-a-tag-that-reaches-far/about.txt) | W |
-| [a-healthy-suspect-shuts-a-path](../known-issues/core/a-healthy-suspect-shuts-a-path/about.txt) | W |
-| [a-new-stores-hold-binds-its-supply](../known-issues/core/a-new-stores-hold-binds-its-supply/about.txt) | W |
-| [a-section-that-was-never-located-is-cleared](../known-issues/core/a-section-that-was-never-located-is-cleared/about.txt) | W |
 | [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W |
 | [a-switch-that-missed-a-spell-names-a-hold-that-has-ended](../known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended/about.txt) | W |
 | [sensors-that-die-in-an-opening-hide-what-it-darkened](../known-issues/interlock/sensors-that-die-in-an-opening-hide-what-it-darkened/about.txt) | W |
-| [a-close-behind-a-stalled-relay-is-refused](../known-issues/orders/a-close-behind-a-stalled-relay-is-refused/about.txt) | W |
-| [a-normalize-is-refused-for-a-healthy-suspect](../known-issues/orders/a-normalize-is-refused-for-a-healthy-suspect/about.txt) | W |
-| [a-normalize-needs-automation-beyond-a-dark-tie](../known-issues/orders/a-normalize-needs-automation-beyond-a-dark-tie/about.txt) | W |
-| [a-release-to-a-frozen-controller-is-refused](../known-issues/orders/a-release-to-a-frozen-controller-is-refused/about.txt) | W |
 | [a-close-that-gives-way-is-called-busy](../known-issues/swarm/a-close-that-gives-way-is-called-busy/about.txt) | W |
-| [a-fault-in-the-dark-is-given-an-old-verdict-on-its-merged-section](../known-issues/swarm/a-fault-in-the-dark-is-given-an-old-verdict-on-its-merged-section/about.txt) | W |
 | [a-hold-is-blamed-while-its-close-is-overdue](../known-issues/swarm/a-hold-is-blamed-while-its-close-is-overdue/about.txt) | W |
 | [a-mode-is-blamed-while-a-fault-shuts-the-route](../known-issues/swarm/a-mode-is-blamed-while-a-fault-shuts-the-route/about.txt) | W |
 | [a-release-is-refused-for-a-fault-that-is-not-there](../known-issues/swarm/a-release-is-refused-for-a-fault-that-is-not-there/about.txt) | W |
