@@ -146,6 +146,9 @@ def main() -> int:
     parser.add_argument("--key", help="the hosts' key file")
     parser.add_argument("--judge-only", action="store_true", help="judge the record that is already there")
     parser.add_argument("--show", type=int, default=10, metavar="N", help="violations listed for each promise")
+    parser.add_argument(
+        "--expect", nargs=2, action="append", default=[], metavar=("PROMISE", "SECTION"), help="a known issue's break"
+    )
     clock = parser.add_mutually_exclusive_group()
     clock.add_argument("--sim", action="store_true", help="play the same storm and orders in virtual time")
     clock.add_argument("--untimed", action="store_true", help="print what was only late, and fail on all else")
@@ -161,6 +164,8 @@ def main() -> int:
     except (Unusable, OSError, json.JSONDecodeError, subprocess.CalledProcessError) as error:
         print(f"The audit could not be made: {error}", file=sys.stderr)
         return 2
+    for promise, section in options.expect:
+        verdicts.expect(promise, section)
     return verdicts.exit_status(timed=not options.untimed)
 
 

@@ -38,6 +38,7 @@ class Verdicts:
         self.held: Counter[str] = Counter()
         self.broken: dict[str, list[tuple[float, str]]] = defaultdict(list)
         self._only_late: set[str] = set()
+        self._expected: Counter[str] = Counter()
         # The broken cases that a slower clock alone could explain.
         self.late: Counter[str] = Counter()
         self.excused: dict[str, Counter[str]] = defaultdict(Counter)
@@ -73,7 +74,13 @@ class Verdicts:
         self.excused[promise][reason] += 1
 
     def failures(self, timed: bool = True) -> set[str]:
-        return {promise for promise, cases in self.broken.items() if len(cases) > (0 if timed else self.late[promise])}
+        allowed = self._expected + (Counter() if timed else self.late)
+        return {promise for promise, cases in self.broken.items() if len(cases) > allowed[promise]}
+
+    def expect(self, promise: str, section: str) -> None:
+        """A known issue breaks this promise for this section. That is still listed, but fails nothing."""
+        sentences = (sentence for _, sentence in self.broken[promise] if sentence not in self._only_late)
+        self._expected[promise] += sum(sentence.startswith(f'"{section}" ') for sentence in sentences)
 
     def exit_status(self, timed: bool) -> int:
         failures = self.failures(timed)

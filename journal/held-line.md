@@ -81,7 +81,8 @@ A switch that a census has turned on live line with generation now bars the side
 
 ## What an outside tester found
 
-Some 20,000 more stories, many behind a relay whose stamps are 35 ms late, broke Holds in five ways. Three were new with this rule.
+The tester wrote a generator and an oracle of its own. It told about 16,000 stories, with dead sensors, freezes, lost disks, slow links and generation, and 55% ran behind a relay whose stamps are 35 ms late.
+The oracle found no wrong move that the checker missed. About one story in 1,100 broke Holds, and the table has the causes. After the cures only 420 shifted replays and 400 fresh stories were run. One gave a false "done", which is a known issue.
 
 | break | cause | rule |
 | --- | --- | --- |
@@ -90,6 +91,13 @@ Some 20,000 more stories, many behind a relay whose stamps are 35 ms late, broke
 | A blind switch took its own opening for a dark line | Its load fell a poll before its contacts showed | A watch that begins with no sight of the voltage must last until the driver has told all |
 | A switch that had just been opened and released needed no witness | The exception for the controllers' own opening ended only while a hold stood | Any hold ends it, and a feeder that has missed voltage overrides it |
 | A `release` closed with automation off, though its hold had darkened nothing | An opening in an island looks like the cause | With generation, that record counts only while the supply has not changed |
+
+## What CI found
+
+The model's interlocks never came to rest on a dark ring, where the names of holds chased each other. An outage now takes only 16 names from above.
+
+In the audit's two storms, a switch opens during a 600 ms dip and is left in doubt. Its `close` was asked 1 ms before the dip, so it may not overrule whoever began that outage. It used to wait 4 s and blame the supply. It is now refused
+in about a second, for the doubt. The section stays dark on 4 of 8 network seeds, and `known-issues/expected.txt` lists it for both storms. Letting that close go would be unsafe: the hold that darkened the line may still stand, off the path that feeds the supply now.
 
 ## What it costs
 
@@ -122,6 +130,14 @@ The marks could keep the supply's count through a restart. And a breaker could a
 
 Doubt is a true reason, and no excuse: a section that is left in doubt still counts against Restore. A `release` that is served must have closed its switch, if its hold darkened line.
 The excuse for a `release` that could not hear of a part feed is gone.
+
+It still grants more than the promises do:
+- `hand_back` forgets all left line beyond a manual switch, whichever hold darkened it.
+- `judge_release` lets "done" pass after any trip within 1 s, even if the controller was running.
+- The 2 s excuse for a new hold covers joined line, with no dagger.
+- `may_leave_in_doubt` accepts any open switch that fed the dark line, and no replay tries that remedy.
+
+Rule 6 frees all that the hold darkened, even beyond a switch that was opened and held since. The crews' page says so. That line should stay dark.
 
 ## Stores
 

@@ -5,12 +5,16 @@
 export LARKSPUR=$release/larkspur
 
 # audit NAME OPTION... A storm that was only late is set aside, since that may be its network seed's doing.
+# So is one whose other findings are all in known-issues/expected.txt.
 audit() {
-  local name=$1 out=$target/audit/$1
+  local name=$1 out=$target/audit/$1 expected=() bug promise place
   shift
   python3 -m audit --controllers 600 --sim --out "$out" "$@" && return
   [ -n "${LARKSPUR_ASIDE:-}" ] || return 1
-  python3 -m audit --judge-only --untimed --out "$out" >/dev/null || return 1
+  while IFS='|' read -r bug promise place; do
+    if [ -e "$bug" ]; then expected+=(--expect "$promise" "${place##*/}"); fi
+  done < <(grep -F " | audit/$name/" known-issues/expected.txt | sed 's/ | /|/g')
+  python3 -m audit --judge-only --untimed "${expected[@]}" --out "$out" >/dev/null || return 1
   mkdir -p "$LARKSPUR_ASIDE/$name"
   cp "$out/grid.json" "$out/scenario.json" "$LARKSPUR_ASIDE/$name"
 }

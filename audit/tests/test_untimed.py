@@ -2,6 +2,8 @@
 
 import unittest
 
+from audit.verdicts import Verdicts
+
 from .story import Story
 
 
@@ -128,3 +130,12 @@ class Untimed(unittest.TestCase):
     def test_a_harness_that_fell_behind_is_no_pass(self):
         self.story.add(29_000, "stats", fell_behind="too slow")
         self.statuses(2, 2)
+
+
+class AnExpectedBreak(unittest.TestCase):
+    def test_covers_only_its_promise_and_its_section(self) -> None:
+        for promise, section, status in [("Restore", "a1", 0), ("Restore", "a10", 1), ("Isolate", "a1", 1)]:
+            verdicts = Verdicts()
+            verdicts.fail(promise, 0, f'"{section}" is still dark, over ["a1"].')
+            verdicts.expect("Restore", "a1")
+            self.assertEqual(verdicts.exit_status(timed=False), status)
