@@ -1,0 +1,99 @@
+# What the gate cost
+
+**Question.** What do [the gate's rules](gate.md) cost together, and what is restored behind [the ordinary relay](the-ordinary-relay.md)?
+
+**Method.** Release builds of 0.7.0 (fefd4f80) and 2d61b9c9 ran alternately on an idle machine of 32 virtual AMD EPYC cores, with the same fresh seeds. [The manual](../docs/performance.md) has the commands and the medians.
+This was the only measurement, and every batch is here. It doesn't tell which rule costs what.
+
+## What we found
+
+- **The cost falls on `whole`.** With ideal switchgear it lost 1.87, 0.76 and 1.07 points on time, and its p50 rose by 0.22, 0.10 and 0.23 s. It sends 5 to 6% more datagrams. Storms that miss a deadline went from 8 of 24 to 15, though the checkers differ.
+  The loss on time is more than the 0.25 points recorded for [lateness and silence](lateness-and-silence.md), the only rule with a recorded cost on this row. We have not traced the rest.
+- `faults` is as much on time as before, with 14 to 15% fewer datagrams. Its p90 rose by 0.06 to 0.11 s.
+- `reclosing` gained in two batches and lost in one, so these batches show no change.
+- `dead` is no less on time, but its p99 is worse in every batch. Two storms of the last batch miss a deadline, where 0.7.0 missed none. The gravest is Restore, on seed 9810022.
+- **Behind the ordinary relay** `faults` gained 13 to 15 points, and `whole` 8 to 17. But `whole` is still 2.6 to 4.5 points below its ideal batches, which have two more storms each. In every batch, over 1% of its faults leave a section dark.
+- 2d61b9c9 broke no "always" promise in its 132 storms.
+
+## Behind the ordinary relay
+
+A batch is 6 storms. 0.7.0's `bench` has no `--stamp-ms`, so the newer program made the inputs and judged both, through `--program`.
+
+| storm | controller | first seed | on time | p50 | p90 | p99 | datagrams a storm | storms that miss | cases broken: "always"; deadlines |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `faults` | 2d61b9c9 | 9810000 | 99.61% | 1.39 s | 2.45 s | 5.37 s | 218,537 | 2 | 0; 3 |
+| | | 9810010 | 99.37% | 1.36 s | 2.62 s | 6.81 s | 240,855 | 1 | 0; 8 |
+| | | 9810020 | 99.68% | 1.42 s | 2.43 s | 4.13 s | 216,292 | 0 | 0; 0 |
+| `faults` | 0.7.0 | 9810000 | 86.53% | 1.68 s | never | never | 258,808 | 6 | 0; 846 |
+| | | 9810010 | 84.11% | 2.10 s | never | never | 283,300 | 6 | 0; 819 |
+| | | 9810020 | 85.44% | 1.85 s | never | never | 264,276 | 6 | 0; 791 |
+| `whole` | 2d61b9c9 | 9810000 | 91.55% | 3.13 s | 6.02 s | never | 1,161,896 | 6 | 0; 84 |
+| | | 9810010 | 92.67% | 3.53 s | 7.33 s | never | 1,105,214 | 6 | 0; 81 |
+| | | 9810020 | 92.23% | 3.31 s | 6.70 s | never | 1,061,350 | 6 | 0; 23 |
+| `whole` | 0.7.0 | 9810000 | 79.87% | 4.05 s | never | never | 1,099,432 | 6 | 239; 884 |
+| | | 9810010 | 84.78% | 4.31 s | never | never | 1,051,497 | 6 | 226; 679 |
+| | | 9810020 | 74.83% | 4.28 s | never | never | 1,018,991 | 6 | 216; 949 |
+
+In each batch, the gravest of 0.7.0's "always" cases is Holds: a close energized line that a hold had darkened and that is left to an operator (seeds 9810002, 9810011 and 9810022).
+[0.7.0 allowed that after a `release`](held-line.md), so the count doesn't show that it broke its own promise. We did not read the other cases.
+
+## With ideal switchgear
+
+A batch is 8 storms, and each program was judged by its own checker.
+
+| storm | controller | first seed | on time | p50 | p90 | p99 | datagrams a storm | storms that miss | cases broken: "always"; deadlines |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `faults` | 2d61b9c9 | 9810000 | 99.79% | 0.98 s | 1.87 s | 3.51 s | 194,885 | 0 | 0; 0 |
+| | | 9810010 | 99.46% | 0.95 s | 1.88 s | 4.07 s | 206,828 | 0 | 0; 0 |
+| | | 9810020 | 99.51% | 0.98 s | 1.84 s | 3.28 s | 191,324 | 0 | 0; 0 |
+| `faults` | 0.7.0 | 9810000 | 99.78% | 0.97 s | 1.76 s | 3.37 s | 230,362 | 0 | 0; 0 |
+| | | 9810010 | 99.40% | 0.95 s | 1.82 s | 5.25 s | 242,143 | 0 | 0; 0 |
+| | | 9810020 | 99.65% | 0.97 s | 1.76 s | 3.50 s | 223,381 | 0 | 0; 0 |
+| `whole` | 2d61b9c9 | 9810000 | 96.01% | 2.63 s | 4.75 s | 8.87 s | 1,067,891 | 5 | 0; 30 |
+| | | 9810010 | 96.09% | 2.77 s | 5.31 s | never | 1,013,043 | 5 | 0; 42 |
+| | | 9810020 | 94.82% | 2.64 s | 5.48 s | 11.79 s | 932,387 | 5 | 0; 24 |
+| `whole` | 0.7.0 | 9810000 | 97.88% | 2.41 s | 4.36 s | 7.71 s | 1,005,002 | 2 | 0; 7 |
+| | | 9810010 | 96.85% | 2.67 s | 4.87 s | 10.37 s | 955,060 | 3 | 0; 28 |
+| | | 9810020 | 95.89% | 2.41 s | 4.91 s | 10.48 s | 887,984 | 3 | 0; 5 |
+| `reclosing` | 2d61b9c9 | 9810000 | 97.75% | 2.30 s | 3.86 s | 7.37 s | 1,057,376 | 4 | 0; 41 |
+| | | 9810010 | 97.42% | 2.23 s | 3.59 s | 7.71 s | 1,002,823 | 2 | 0; 2 |
+| | | 9810020 | 95.89% | 2.53 s | 4.94 s | 8.00 s | 919,503 | 2 | 0; 4 |
+| `reclosing` | 0.7.0 | 9810000 | 95.54% | 2.35 s | 3.68 s | 8.20 s | 1,019,559 | 3 | 0; 46 |
+| | | 9810010 | 98.50% | 2.22 s | 3.63 s | 7.35 s | 970,006 | 4 | 0; 29 |
+| | | 9810020 | 94.93% | 2.48 s | 4.96 s | 8.19 s | 891,433 | 6 | 0; 27 |
+| `dead`, fixed divisor | 2d61b9c9 | 9810000 | 84.93% | 0.97 s | 1.91 s | 4.52 s | 258,920 | 0 | 0; 0 |
+| | | 9810010 | 83.86% | 0.93 s | 1.88 s | 4.72 s | 266,508 | 0 | 0; 0 |
+| | | 9810020 | 88.65% | 0.99 s | 1.82 s | 10.19 s | 259,195 | 2 | 0; 12 |
+| `dead`, fixed divisor | 0.7.0 | 9810000 | 84.76% | 0.96 s | 1.86 s | 3.65 s | 324,294 | 0 | 0; 0 |
+| | | 9810010 | 82.55% | 0.91 s | 1.83 s | 3.36 s | 326,507 | 0 | 0; 0 |
+| | | 9810020 | 88.47% | 0.98 s | 1.83 s | 3.79 s | 315,898 | 0 | 0; 0 |
+
+Of what was restorable with the dead as they were, `dead` had 87.52%, 86.39% and 91.37% on time, and 87.41%, 85.44% and 91.49% on 0.7.0.
+
+## Processor time
+
+These are core-seconds of user and system time for each batch, with simulation and checking together. The two commands of a batch ran side by side.
+
+| rows | 2d61b9c9 | 0.7.0 |
+| --- | --- | --- |
+| Ideal switchgear, 32 storms | 911, 865, 777 | 896, 881, 785 |
+| The ordinary relay, 12 storms | 537, 513, 484 | 557, 542, 506 |
+| Both, as the machine's host counted | 1,450, 1,380, 1,262 | 1,452, 1,424, 1,291 |
+
+The median of both together is 3% lower, which is inside 0.7.0's range, so we claim no change.
+
+## The figures that these replace
+
+These compare 0.7.0 with 0.6.0. Each row is three batches of `larkspur bench quick --runs 10`, from the fresh seeds 7410000, 7410010 and 7410020. Each program is judged by its own checker.
+A figure is the median of the three, with the worst in brackets. Counts are totals.
+
+| storm | controller | on time | time to restore, p50 | p90 | storms that miss a deadline | "always" and deadline cases broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| `faults` | 0.7.0 | 99.59% (99.47%) | 0.94 s | 1.63 s (1.73 s) | 1 of 30 | 0, 3 |
+| | 0.6.0 | 99.55% (99.53%) | 0.94 s | 1.63 s (1.67 s) | 0 of 30 | 0, 0 |
+| `whole` | 0.7.0 | 97.01% (96.63%) | 2.37 s | 4.77 s (4.99 s) | 2 of 30 | 0, 6 |
+| | 0.6.0 | 97.33% (96.94%) | 2.39 s | 4.87 s (5.05 s) | 4 of 30 | 0, 34 |
+| `mixed` | 0.7.0 | 93.91% (93.88%) | 2.12 s | 6.88 s (7.39 s) | 17 of 30 | 0, 72 |
+| | 0.6.0 | 94.85% (93.95%) | 2.03 s | 6.57 s (6.76 s) | 16 of 30 | 0, 71 |
+
+The two ran alternately on an idle machine. A batch of all three rows took 470 (485) core-seconds with 0.7.0, at commit 8566c5d0, and 401 (450) with 0.6.0.
