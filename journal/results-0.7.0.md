@@ -4,7 +4,7 @@ The bugs of 0.6.0 were listed in six parts before the work on 0.7.0 began. Of th
 The verdicts are model-labelled, from a reading of [the bugs' entries](bugs/README.md), `known-issues/`, [the limits](../docs/limits.md) and [the cases of dark line](../docs/dark-line.md).
 Only one case was played again for this page. Bugs that were found since are not counted: [the known issues](../known-issues/README.md) has all that are open.
 
-[Testing](../docs/testing.md#results) and [performance](../docs/performance.md#simulated-storms) compare the two releases on fresh seeds.
+[Testing](../docs/testing.md#results) and [performance](what-the-gate-cost.md#the-figures-that-these-replace) compare the two releases on fresh seeds.
 The two slow seeds of `worn` that were found, 8120073 and 8121309, are no hang: each controller of a feeder that only advises plans its advice again five times a second. The second ends after five minutes.
 
 ## What the last fixes cost
