@@ -65,7 +65,7 @@ A close waits for one more request to its relay. Of 300 runs on stalling lines, 
 
 ## What is left
 
-- In local mode a relay takes no pulse. A start in local mode is therefore unproved. But a store that is put back after the relay has returned to remote, with the driver down all the while, passes. The neighbours' deposits still cover it.
+- In local mode a relay takes no pulse. A start in local mode is therefore unproved. But a store that is put back after the relay has returned to remote, with the driver down all the while, passes. Only the neighbours' deposits then cover it, so a tag is lost if they are all restored too. That is a known issue.
 - A hold that darkened nothing, or a sluggish move that is not yet overdue, is lost with its store if no neighbour that kept running had heard of it.
 - A tie whose store is lost relieves no overload until it has heard both its feeders' settings. That is a known issue.
 - Without the counter, versions can fall as before, and new stores at all the switches of a section look like a first start.
