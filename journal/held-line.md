@@ -119,7 +119,7 @@ The first form, alone, gave 96.40% against 96.42% on ten storms of `whole`.
 
 Nearly all of the last column is a `release` that is refused in doubt, after which a `close` works. A new store knows nothing of its switch's past, so every `release` beside its dark line is in doubt.
 
-**Behind a driver it costs more load.** In CI's swarms, runs with load left dark rose from 0 to 7 of 300 in `faults`, and from 1 to 22 of 1,000 in `switchgear`. All 14 such runs that were replayed name a switch in doubt, and why it had no leave was not traced.
+**Behind a driver it costs more load.** In CI's swarms, runs with load left dark rose from 0 to 7 of 300 in `faults`, and from 1 to 22 of 1,000 in `switchgear`. All 13 such runs that were replayed name a switch in doubt, and why it had no leave was not traced.
 They rose from 2 to 14 of 1,000 in `sensors` and from 3 to 7 in `all`, and by 4, 3 and 2 of 300 in `worn`, `failures` and `reboots`. Those were not replayed.
 
 Three ideas for winning that back are untried. The driver could count load that outlasts the voltage, so that its record of a lost supply proves a dark line to a controller that was down.
