@@ -3,11 +3,11 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**46 rows are left: 21 of the first 155 (6 M, 3 L, 12 W), and 25 new finds (8 M, 3 L, 3 S, 11 W).**
+**59 rows are left: 22 of the first 155 (7 M, 3 L, 12 W), and 37 new finds (13 M, 4 L, 4 S, 16 W).**
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
-| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 90 |
+| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 89 |
 | 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 25 |
 | 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 12 |
 | 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 2 |
@@ -17,6 +17,10 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 
 | row | class |
 | --- | --- |
+| [a-waiting-select-ends-a-renewed-hold](../known-issues/control-room/a-waiting-select-ends-a-renewed-hold/about.txt) | M |
+| [a-waiting-select-feeds-line-behind-a-hold-that-the-gateway-cannot-hear](../known-issues/control-room/a-waiting-select-feeds-line-behind-a-hold-that-the-gateway-cannot-hear/about.txt) | M |
+| [a-waiting-select-feeds-line-behind-the-next-substations-hold](../known-issues/control-room/a-waiting-select-feeds-line-behind-the-next-substations-hold/about.txt) | M |
+| [a-restart-in-a-dead-time-gives-a-hint-too-soon](../known-issues/core/a-restart-in-a-dead-time-gives-a-hint-too-soon/about.txt) | M |
 | [sensors-that-die-in-an-island-make-two-currents-look-like-one](../known-issues/core/sensors-that-die-in-an-island-make-two-currents-look-like-one/about.txt) | M |
 | [a-frozen-isolator-opens-into-a-close](../known-issues/interlock/a-frozen-isolator-opens-into-a-close/about.txt) | M |
 | [a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time](../known-issues/interlock/a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time/about.txt) | M |
@@ -25,15 +29,23 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | A close in the dark frees line beyond another open, held switch. The contract can be read to allow it, and the crews' page warns of it | M |
 | A SCADA command to lift a tag, report a repair or turn automation on is dated by its arrival. Read, and not played | M |
 | Line that was joined in the dark and later left is not dated by the newer hold. Read, and not played | M |
+| [A join in the dark meets an older close](bugs/lab-and-checks/a-join-in-the-dark-meets-an-older-close.md), in one walk of the model | M |
+| [damage-at-the-end-of-the-event-file-is-not-told](../known-issues/control-room/damage-at-the-end-of-the-event-file-is-not-told/about.txt) | L |
 | [a-tag-in-local-mode-is-lost-to-old-images](../known-issues/provisioning/a-tag-in-local-mode-is-lost-to-old-images/about.txt) | L |
-| An old store can pass if it is restored before its driver has seen the relay leave local mode. Read, and not played | L |
 | A switch that a person opens and closes between two readings leaves no line in the log. Read, and not played | L |
+| A holder's second tag is accepted if either has no reference, and one lift ends both | L |
 | [an-old-fleets-revocation-is-not-passed-on](../known-issues/provisioning/an-old-fleets-revocation-is-not-passed-on/about.txt) | S |
 | [two-neighbours-that-missed-a-revocation-obey-the-key](../known-issues/provisioning/two-neighbours-that-missed-a-revocation-obey-the-key/about.txt) | S |
 | The DNP3 driver checks no list of revoked certificates for its relay | S |
+| An older list of revoked certificates, put back at the gateway, readmits a master | S |
+| [a-damaged-list-of-revocations-locks-every-master-out](../known-issues/control-room/a-damaged-list-of-revocations-locks-every-master-out/about.txt) | W |
+| [a-report-calls-its-figures-known-after-a-lost-log](../known-issues/control-room/a-report-calls-its-figures-known-after-a-lost-log/about.txt) | W |
+| [a-restarted-gateway-calls-a-command-that-acted-refused](../known-issues/control-room/a-restarted-gateway-calls-a-command-that-acted-refused/about.txt) | W |
 | [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W |
 | [a-switch-that-missed-a-spell-names-a-hold-that-has-ended](../known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended/about.txt) | W |
 | [sensors-that-die-in-an-opening-hide-what-it-darkened](../known-issues/interlock/sensors-that-die-in-an-opening-hide-what-it-darkened/about.txt) | W |
+| [a-pulled-handle-is-told-as-a-hold-that-a-release-would-end](../known-issues/orders/a-pulled-handle-is-told-as-a-hold-that-a-release-would-end/about.txt) | W |
+| [the-repeat-of-a-lifted-tag-is-done](../known-issues/orders/the-repeat-of-a-lifted-tag-is-done/about.txt) | W |
 | [a-close-that-gives-way-is-called-busy](../known-issues/swarm/a-close-that-gives-way-is-called-busy/about.txt) | W |
 | [a-hold-is-blamed-while-its-close-is-overdue](../known-issues/swarm/a-hold-is-blamed-while-its-close-is-overdue/about.txt) | W |
 | [a-mode-is-blamed-while-a-fault-shuts-the-route](../known-issues/swarm/a-mode-is-blamed-while-a-fault-shuts-the-route/about.txt) | W |
@@ -175,7 +187,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U53 a move is logged under an approver's name | W | 1 | node/src/desk/tests.rs `neither_a_waiting_close_nor_an_approval_gives_its_name_to_an_opening_with_the_same_id` (failed without) |
 | U58 the console shows one feed of a parallel | W | 1 | web/pages/tests/dispatcher.test.js `a parallel shows every feed` (failed on 0.7.0; the page is told of the parallel, since the lab makes none) |
 | U95 a late time marked valid (with U96) | W | 3 | driver/tests/bench/test_dnp3_makes.py `a_trip_over_a_slow_serial_line_is_timed_truly_or_not_at_all`: 730 ms late, and not timed. It reads `events`, which shares its rule with SCADA |
-| U3 a waiting SCADA select ends a later hold | M | 1, and 5 inside the master | field/gateway.rs `a_close_ends_only_a_hold_that_its_master_had_been_told_of_when_it_selected` (failed on 0.7.0); scada/src/gateway/tests.rs `a_close_is_refused_unless_its_master_had_acknowledged_the_hold_when_it_selected` has the two worlds; docs/limits.md. A hold that is only renewed makes no event, so only its date protects it |
+| U3 a waiting SCADA select ends a later hold | M | **open** | Cured for a new hold in the gateway's own substation. A tester found three other ways, which are new finds above. field/gateway.rs `a_close_ends_only_a_hold_that_its_master_had_been_told_of_when_it_selected` (failed on 0.7.0); scada/src/gateway/tests.rs `a_close_is_refused_unless_its_master_had_acknowledged_the_hold_when_it_selected` has the two worlds; docs/limits.md. A hold that is only renewed makes no event, so only its date protects it |
 | U33 IEC 104 is open; DNP3 checks no revocation | S | 1 | outstation.py `with_tls_a_certificate_gives_the_right_to_command` (its revocation failed on 0.7.0), c104_master.py `a_certificate_gives_the_right_to_command_until_it_is_revoked`, field/gateway.rs `beyond_loopback_plain_text_must_be_asked_for`. The DNP3 *driver* still checks no list for its relay's certificate |
 | U38 masters share one tag | S | 1 | outstation.py `each_master_has_its_own_tag` (failed on 0.7.0). Two gateways whose masters have no names still share `SCADA` |
 | U51a the console calls running controllers silent | W | **open** | Three causes are fixed, and it is not measured at 12,000. operator/src/watch/tests.rs `a_poll_that_runs_out_while_the_watcher_is_held_up_...`, `a_controller_that_misses_one_poll_is_asked_again_at_once`; fleet/tests.rs `a_controller_that_a_neighbour_still_hears_is_not_told_as_dead` (all failed without) |
