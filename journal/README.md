@@ -32,6 +32,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The record: written down when it happens](the-record.md)
 - [Comparing with the last landing](comparing-with-the-last-landing.md)
 - [A second reading of the gate's checks](second-reading-of-the-gate.md)
+- [Trying to break the gate's rules](trying-to-break-the-gate.md)
 
 ## Keeping a line dark
 

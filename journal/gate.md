@@ -3,7 +3,7 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**59 rows are left: 22 of the first 155 (7 M, 3 L, 12 W), and 37 new finds (13 M, 4 L, 4 S, 16 W).**
+**69 rows are left: 22 of the first 155 (7 M, 3 L, 12 W), and 47 new finds (21 M, 4 L, 4 S, 18 W).**
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
@@ -21,11 +21,19 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | [a-waiting-select-feeds-line-behind-a-hold-that-the-gateway-cannot-hear](../known-issues/control-room/a-waiting-select-feeds-line-behind-a-hold-that-the-gateway-cannot-hear/about.txt) | M |
 | [a-waiting-select-feeds-line-behind-the-next-substations-hold](../known-issues/control-room/a-waiting-select-feeds-line-behind-the-next-substations-hold/about.txt) | M |
 | [a-restart-in-a-dead-time-gives-a-hint-too-soon](../known-issues/core/a-restart-in-a-dead-time-gives-a-hint-too-soon/about.txt) | M |
+| [a-second-trip-in-an-island-hides-the-nearer-fault](../known-issues/core/a-second-trip-in-an-island-hides-the-nearer-fault/about.txt) | M |
 | [sensors-that-die-in-an-island-make-two-currents-look-like-one](../known-issues/core/sensors-that-die-in-an-island-make-two-currents-look-like-one/about.txt) | M |
+| [two-trips-close-together-hide-the-nearer-fault](../known-issues/core/two-trips-close-together-hide-the-nearer-fault/about.txt) | M |
 | [a-frozen-isolator-opens-into-a-close](../known-issues/interlock/a-frozen-isolator-opens-into-a-close/about.txt) | M |
 | [a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time](../known-issues/interlock/a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time/about.txt) | M |
 | [a-tie-with-a-lost-store-relieves-nothing](../known-issues/provisioning/a-tie-with-a-lost-store-relieves-nothing/about.txt) | M |
+| [a-blink-behind-a-relay-ends-before-its-cut](../known-issues/restoration/a-blink-behind-a-relay-ends-before-its-cut/about.txt) | M |
+| [a-blink-is-commanded-in-a-dead-time](../known-issues/restoration/a-blink-is-commanded-in-a-dead-time/about.txt) | M |
+| [a-close-passes-a-capacity-as-a-cut-link-heals](../known-issues/restoration/a-close-passes-a-capacity-as-a-cut-link-heals/about.txt) | M |
+| [a-tie-closes-onto-known-overload-as-a-slow-link-recovers](../known-issues/restoration/a-tie-closes-onto-known-overload-as-a-slow-link-recovers/about.txt) | M |
+| [an-island-outlasts-the-blink](../known-issues/restoration/an-island-outlasts-the-blink/about.txt) | M |
 | [an-overdue-close-stops-relief-with-automation-off](../known-issues/restoration/an-overdue-close-stops-relief-with-automation-off/about.txt) | M |
+| [load-that-was-given-up-comes-back-above-an-overdue-close](../known-issues/restoration/load-that-was-given-up-comes-back-above-an-overdue-close/about.txt) | M |
 | A close in the dark frees line beyond another open, held switch. The contract can be read to allow it, and the crews' page warns of it | M |
 | A SCADA command to lift a tag, report a repair or turn automation on is dated by its arrival. Read, and not played | M |
 | Line that was joined in the dark and later left is not dated by the newer hold. Read, and not played | M |
@@ -41,11 +49,13 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | [a-damaged-list-of-revocations-locks-every-master-out](../known-issues/control-room/a-damaged-list-of-revocations-locks-every-master-out/about.txt) | W |
 | [a-report-calls-its-figures-known-after-a-lost-log](../known-issues/control-room/a-report-calls-its-figures-known-after-a-lost-log/about.txt) | W |
 | [a-restarted-gateway-calls-a-command-that-acted-refused](../known-issues/control-room/a-restarted-gateway-calls-a-command-that-acted-refused/about.txt) | W |
+| [a-repair-in-a-shot-is-lost-in-an-island](../known-issues/core/a-repair-in-a-shot-is-lost-in-an-island/about.txt) | W |
 | [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W |
 | [a-switch-that-missed-a-spell-names-a-hold-that-has-ended](../known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended/about.txt) | W |
 | [sensors-that-die-in-an-opening-hide-what-it-darkened](../known-issues/interlock/sensors-that-die-in-an-opening-hide-what-it-darkened/about.txt) | W |
 | [a-pulled-handle-is-told-as-a-hold-that-a-release-would-end](../known-issues/orders/a-pulled-handle-is-told-as-a-hold-that-a-release-would-end/about.txt) | W |
 | [the-repeat-of-a-lifted-tag-is-done](../known-issues/orders/the-repeat-of-a-lifted-tag-is-done/about.txt) | W |
+| [a-hold-below-is-named-for-the-line-above-an-overdue-close](../known-issues/restoration/a-hold-below-is-named-for-the-line-above-an-overdue-close/about.txt) | W |
 | [a-close-that-gives-way-is-called-busy](../known-issues/swarm/a-close-that-gives-way-is-called-busy/about.txt) | W |
 | [a-hold-is-blamed-while-its-close-is-overdue](../known-issues/swarm/a-hold-is-blamed-while-its-close-is-overdue/about.txt) | W |
 | [a-mode-is-blamed-while-a-fault-shuts-the-route](../known-issues/swarm/a-mode-is-blamed-while-a-fault-shuts-the-route/about.txt) | W |
@@ -151,7 +161,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | Healthy section located behind an 8 ms relay | W | 1 | bench test_late_elements.py (`a_stamp_ms_that_nobody_has_proved...` seen to fail); two_worlds.rs `one_fault_is_located_and_healed_however_late...` |
 | Walk `junction` 9450974 | M | **open** | It shows neither on 0.7.0 nor now, since it was found on the prototype of held line, whose walks differ. Not traced |
 | Dead-time story 9470008 | M | 1 | faults/stories/always/a-handle-and-dead-sensors-cut-a-dead-time-short |
-| Dead-time stories 9470205, 9471370 | M | **open** | Read as the checker's error, not wrong moves (in 9471370 nothing trips; 9470205 is argued): it keeps a temporary fault that the plant burnt clear (known-issues folder below). The checker is not mended |
+| Dead-time stories 9470205, 9471370 | M | **open** | Read as the checker's error, not wrong moves (in 9471370 nothing trips; 9470205 is argued): it keeps a temporary fault that the plant burnt clear. The checker is not mended |
 | `dnp3 check` calls a relay fit with no handle, hot-line or sag points | M | 1 | bench test_defaults.py `a_relay_that_hides_its_handle...`, both protocols. Not run on 0.7.0, which has no such lack |
 
 ## [Ratings](lateness-and-silence.md)
