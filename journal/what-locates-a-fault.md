@@ -79,3 +79,6 @@ On 8 `reclosing` storms the whole tree, with every other rule of this release so
 and `dead` at 89.00%, and `whole` goes from 96.39% to 97.59%, which three storms can't tell from chance. This rule was not measured alone on storms.
 
 The reclose with no supply was tried before (67aac0bd), and dropped for this cost. Three kept runs meet it, and two more meet the rule for sensors. All five are now held to every promise but Locate.
+
+Behind relays with no log, 15 of 500 runs of `all` give a reason that the checker alone rejects, against 2 in 0.7.0. Each new one is the presumed suspect that waits for a patrol. Replaying its remedy bears out all but one (seed 324).
+Late runs there rose from 3 to 22. Of those, 16 have a `release` that is refused in doubt.
