@@ -51,6 +51,15 @@ Going back to no failure in five seeds was weighed. Two rare failures in about 9
 | The mutants of warnings, roll calls and stubs went with their code | As strict | |
 | The mutant `kept-dark-by-0-5-0` was deleted, though its code stayed | Laxer | Restored, but not played here |
 
+## Changed after this reading
+
+No second reader has seen these. Each lets a known cost of the rules through CI, so each is laxer than 0.7.0.
+
+- The audit's simulated storms expect Restore to break for one section that is left in doubt. Its storm on real processes expects that of up to 40 sections that were refused for that doubt.
+- The storm on 12,000 controllers expects one `release` that is not done in doubt.
+- Ride-through may break in a swarm's run on which 0.7.0 breaks it too. Holds may break in up to four of the model's walks on one grid, where it breaks in one.
+- The costs behind drivers and polled relays were taken from CI's own runs, so CI doesn't check them independently.
+
 ## What was not read
 
 The new swarm profiles and the model's aimed walks were not read, since they only add. Nor were the changed tests of the fleet, the gateway, the console and the bench, the keeper's and most of the interlock's, the rewritten tests of held line,
