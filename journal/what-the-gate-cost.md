@@ -70,6 +70,11 @@ A batch is 8 storms, and each program was judged by its own checker.
 
 Of what was restorable with the dead as they were, `dead` had 87.52%, 86.39% and 91.37% on time, and 87.41%, 85.44% and 91.49% on 0.7.0.
 
+## One of CI's storms
+
+The storm of 12 faults on 600 controllers now misses Restore on 34 of 40 network seeds, and did on none in 0.7.0. Two faults strike one feeder amid reboots and switching, and a tie closes onto the second, which had never drawn current.
+In the run that we read, the next tie closes 5.9 s after that trip. We have not traced which rule delays it. CI allows that rise, and no second reader has agreed to it.
+
 ## Processor time
 
 These are core-seconds of user and system time for each batch, with simulation and checking together. The two commands of a batch ran side by side.
