@@ -60,14 +60,18 @@ fn the_kvar_that_a_unit_can_absorb_are_load() {
 fn a_rating_lets_through_only_the_export_whose_kva_fit() {
     for (unit, factor) in [
         ("Generator kw=2000 pf=1", 1.0),
-        ("Generator kw=2000 pf=.8", 0.8),
+        ("Generator kw=1400 pf=.8", 0.8),
         ("Generator kw=2000 pf=-.8", 0.8),
-        ("PVSystem pmpp=2000 kva=2500 pf=.8", 0.8),
-        ("Storage kwrated=2000 kva=2500 pf=.8", 0.8),
-        ("Load kw=-2000 kvar=-1500", 0.8),
+        ("PVSystem pmpp=1400 kva=1750 pf=.8", 0.8),
+        ("Storage kwrated=1400 kva=1750 pf=.8", 0.8),
+        ("Load kw=-1400 kvar=-1050", 0.8),
     ] {
         let model = tied("line south s1 end 100; load end 100", unit);
-        assert_near(most_export_kw(&model, &["T", "BS"]), THIN_KVA * factor, 1.0);
+        let kw = most_export_kw(&model, &["T", "BS"]);
+        assert!(
+            kw > THIN_KVA * factor - 1.0 && kw < model.section("n2").der_kw.min(THIN_KVA),
+            "{unit}: {kw}"
+        );
     }
 }
 
@@ -112,4 +116,12 @@ fn a_rating_of_nothing_keeps_out_a_section_that_has_only_kvar() {
         let model = tied("line thin s1 end 100", &format!("Generator kw=0 kvar={kvar}; Disable Load.n2"));
         assert!(most_export_kw(&model, &["T", "BS"]) < model.section("n2").load_kw);
     }
+}
+
+#[test]
+fn kvar_that_a_rating_keeps_out_of_reach_do_not_lower_it() {
+    let bank =
+        "Generator kw=1400 pf=1; switch F n2 far; load far 2000; New Capacitor.c bus1=far kv=10 kvar=1200";
+    let model = tied("line south s1 end 100; load end 100", bank);
+    assert!(most_export_kw(&model, &["T", "BS"]) > THIN_KVA - 1.0, "{}", model.report);
 }

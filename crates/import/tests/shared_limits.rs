@@ -167,8 +167,10 @@ fn load_with_a_worse_power_factor_can_not_take_the_place_of_a_soft_busbar_s_own(
 #[test]
 fn a_tie_is_rated_for_the_capacitors_and_cables_that_can_come_with_its_load() {
     let tie_kw = |more: &str| {
-        let parts = format!("{NORTH}; switch B sub a; line l a b 100; {}; {more}", tied_at("b"));
-        rating_kw(&by_default(&parts).unwrap(), "Tb")
+        let parts =
+            format!("{NORTH}; switch B sub s; switch E s a; line l a b 100; {}; {more}", tied_at("b"));
+        let imported = by_default(&parts).unwrap();
+        rating_kw(&imported, "Tb").min(rating_kw(&imported, "E"))
     };
     let (kva, kvar) = (0.9 * 100.0 * KW_PER_AMP, 900.0 * 1.05 * 1.05);
     assert_near(tie_kw("New Capacitor.c bus1=n kv=10 kvar=900 enabled=no"), kva, 0.2);

@@ -255,7 +255,7 @@ impl<'a> Finder<'a> {
         let (circuit, mut voltages) = (&self.model.circuit, self.model.voltages.clone());
         let mut loads: Vec<Complex64> = circuit.nodes.iter().map(|node| node.load).collect();
         for outlet in outlets {
-            loads[self.bus(outlet.tie, outlet.side)] += self.heating.worst_with_losses(outlet.kw, outlet.kw);
+            loads[self.bus(outlet.tie, outlet.side)] += self.heating.worst_beyond(outlet.kw, outlet.kw);
         }
         let lines = &self.beyond[&held][1..];
         for _ in 0..SWEEPS {
@@ -269,7 +269,7 @@ impl<'a> Finder<'a> {
 
     /// Tries every way that a transfer can go from a bus at `sent_pu`. All of it goes on from each section, but for that section's own load.
     fn fits_beyond(&self, Outlet { tie, side, kw }: Outlet, sent_pu: f64) -> bool {
-        let grid = self.grid;
+        let (grid, rating_kw) = (self.grid, kw);
         // It can't turn back into the sections that feed it.
         let near = grid.ends(tie)[side].section();
         let holder = self.first_held[self.bus(tie, side)]
@@ -284,7 +284,7 @@ impl<'a> Finder<'a> {
             let kw = kw.min(self.most_kw(switch, side));
             let is_fed = |it: &usize| kw > 0.0 && grid.sections()[*it].load_kw <= kw && !path.contains(it);
             let Some(section) = grid.ends(switch)[1 - side].section().filter(is_fed) else { continue };
-            let flow = self.heating.worst_with_losses(kw, kw);
+            let flow = self.heating.worst_beyond(kw, rating_kw);
             let from_bus = |pu| self.reading_pu(switch, side, pu, flow);
             let pu = if switch == tie {
                 from_bus(sent_pu)

@@ -10,6 +10,8 @@ use super::interior::{Interior, Terminal};
 pub struct Bound {
     pub link: usize,
     pub kw: f64,
+    /// It binds when the switch feeds the section. Otherwise it binds when the section feeds the switch.
+    pub feeds_section: bool,
     /// How far that is above what the normal layout needs.
     room_kw: f64,
 }
@@ -33,13 +35,20 @@ impl<'a> Exports<'a> {
         Exports { model, interior, section, own_kw: interior.beyond(&interior.steps_from(0), kw.enumerate()) }
     }
 
-    /// For the line that feeds the point `at`, and that may carry `line_kw`. The exits lie `before` it or `beyond` it.
-    pub fn bounds(&self, at: usize, line_kw: f64, before: &[&Terminal], beyond: &[&Terminal]) -> Vec<Bound> {
+    /// For the line that feeds the point `at`, and that may carry `line_kw` if it is fed as normal, and `back_kw`
+    /// if it is fed from its far side. The exits lie `before` it or `beyond` it.
+    pub fn bounds(
+        &self,
+        at: usize,
+        [line_kw, back_kw]: [f64; 2],
+        before: &[&Terminal],
+        beyond: &[&Terminal],
+    ) -> Vec<Bound> {
         let near = [&[&self.interior.terminals[0]], before].concat();
         let (near_kw, far_kw) = (self.own_kw[0] - self.own_kw[at], self.own_kw[at]);
         let mut bounds = vec![];
-        if self.most_sent_kw(&near, near_kw) > line_kw {
-            bounds.extend(self.hold(beyond, line_kw + far_kw));
+        if self.most_sent_kw(&near, near_kw) > back_kw {
+            bounds.extend(self.hold(beyond, back_kw + far_kw));
         }
         if self.most_sent_kw(beyond, far_kw) > line_kw && beyond.iter().any(|exit| exit.passes_on) {
             // Either whatever can feed the line is held to it, or the switches beyond it share its spare.
@@ -63,7 +72,9 @@ impl<'a> Exports<'a> {
     /// Holds each of these that can feed a transfer to `kw`.
     fn hold(&self, side: &[&Terminal], kw: f64) -> Vec<Bound> {
         let feeding = side.iter().filter(|terminal| self.model.routes[terminal.link]);
-        feeding.map(|it| Bound { link: it.link, kw, room_kw: kw - self.need_kw(it) }).collect()
+        feeding
+            .map(|it| Bound { link: it.link, kw, feeds_section: true, room_kw: kw - self.need_kw(it) })
+            .collect()
     }
 
     fn share(&self, at: usize, line_kw: f64, beyond: &[&Terminal]) -> Vec<Bound> {
@@ -71,7 +82,14 @@ impl<'a> Exports<'a> {
         let (bus, _) = self.model.tree.parts[self.section].buses[at];
         let more_kw: f64 = exits().map(|exit| self.need_kw(exit) - self.export_kw(exit)).sum();
         let room_kw = (line_kw - self.model.generation.exports[bus].re - more_kw) / exits().count() as f64;
-        exits().map(|exit| Bound { link: exit.link, kw: self.need_kw(exit) + room_kw, room_kw }).collect()
+        exits()
+            .map(|exit| Bound {
+                link: exit.link,
+                kw: self.need_kw(exit) + room_kw,
+                feeds_section: false,
+                room_kw,
+            })
+            .collect()
     }
 
     fn is_entry(&self, terminal: &Terminal) -> bool {

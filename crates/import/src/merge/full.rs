@@ -3,9 +3,10 @@
 
 use super::Model;
 use super::draft::{round, turn_round};
-use super::limits::{Limit, Limits};
+use super::limits::Limits;
+use super::reach::can_feed;
 use crate::Report;
-use larkspur_grid::{End, Grid, GridFile, Section};
+use larkspur_grid::{End, Grid, GridFile, Kind, Section};
 
 /// The step that ratings are rounded to.
 const STEP_KW: f64 = 0.1;
@@ -33,23 +34,22 @@ pub fn limit_ties(
     }
     let finder = Finder { model, grid: &grid, links, limits, is_stated };
     let ties = (0..links.len()).filter(|&switch| !grid.is_normally_closed(switch) && !is_stated(switch));
-    let found: Vec<_> = ties.map(|tie| (tie, [0, 1].map(|side| finder.most_fed_kw(tie, side)))).collect();
+    let found: Vec<_> = ties.filter_map(|tie| Some((tie, finder.most_sent_kw(tie)?))).collect();
     let mut file = grid.into_file();
-    for (tie, most_fed_kw) in found {
+    for (tie, sent_kw) in found {
         let switch = &mut file.switches[tie];
-        let kw = match most_fed_kw {
-            [None, None] => continue,
-            [None, Some(kw)] => kw,
-            [Some(kw), None] if !switch.one_way => {
-                turn_round(switch);
-                kw
+        let (kw, what) = match sent_kw {
+            [None, None] => (0.0, "nothing either way"),
+            [Some(forwards_kw), Some(backwards_kw)] => (forwards_kw.min(backwards_kw), "less either way"),
+            [Some(kw), None] | [None, Some(kw)] => {
+                if sent_kw[0].is_none() {
+                    turn_round(switch);
+                }
+                switch.one_way = true;
+                (kw, "one way")
             }
-            [Some(_), _] => 0.0,
         };
-        switch.one_way |= kw > 0.0;
-        switch.rating_kw =
-            switch.rating_kw.into_iter().chain(kw.is_finite().then(|| round(kw, 1))).reduce(f64::min);
-        let what = if kw > 0.0 { "one way" } else { "nothing either way" };
+        switch.rating_kw = kw.is_finite().then(|| round(kw, 1));
         report
             .assume("These ties bring no load through what is nearly full, unless --rating names them:")
             .about(&model.circuit.links[links[tie]].place, format_args!("{}: {what}", switch.id));
@@ -66,44 +66,85 @@ fn has_one_power_factor(model: &Model) -> bool {
     apart_kvar.sum::<f64>() <= total.re * NEGLIGIBLE_SHARE
 }
 
-fn holds_only_own_load(rating_kw: Option<f64>, limit: Limit) -> bool {
-    rating_kw.is_some_and(|kw| kw > limit.worst_kw + STEP_KW)
+fn is_above(rating_kw: Option<f64>, limit_kw: f64) -> bool {
+    rating_kw.is_some_and(|kw| kw > limit_kw + STEP_KW)
 }
 
 impl Finder<'_> {
-    /// If this side of a tie is fed through something nearly full, and the other is not, the most that the tie may
-    /// feed to this side. More could pass through that backwards.
-    fn most_fed_kw(&self, tie: usize, side: usize) -> Option<f64> {
-        let grid = self.grid;
-        let [near, far] = [side, 1 - side].map(|side| self.way_up(grid.ends(tie)[side]));
-        let most_kw = |&end: &End| match end {
-            End::Source(source) => {
-                holds_only_own_load(grid.sources()[source].capacity_kw, self.limits.sources[source])
-                    .then_some(if end == near[0] { 0.0 } else { f64::INFINITY })
+    /// The most that a tie may send from each of its ends, with None for an end that may not feed. None if its rating
+    /// can stand.
+    fn most_sent_kw(&self, tie: usize) -> Option<[Option<f64>; 2]> {
+        let (grid, link) = (self.grid, self.links[tie]);
+        let (switch, ends) = (&grid.switches()[tie], grid.ends(tie));
+        let rated_kw = switch.rating_kw.unwrap_or(f64::INFINITY);
+        let is_barred = [0, 1].map(|side| self.is_fed_through_full(tie, side));
+        let backwards_kw = [0, 1].map(|side| self.most_fed_kw(tie, 1 - side));
+        // With one direction gone, the limits of that direction no longer count.
+        let alone_kw = |side: usize| {
+            let own_kw = self.limits.fed_from_kw(link, ends[side]).min(self.limits.links[link].normal_kw);
+            let is_derived =
+                switch.kind != Kind::Breaker && self.model.circuit.links[link].stated_kw.is_none();
+            if is_derived && own_kw.is_finite() { own_kw } else { rated_kw }
+        };
+        let feeds_its_section = |side: usize, kw: f64| {
+            let fed = can_feed(grid, tie, ends[side]).map(|it| &grid.sections()[it]);
+            kw > 0.0 && fed.is_some_and(|it| it.load_kw <= kw)
+        };
+        let sent_kw = |side: usize| {
+            let kw = alone_kw(side).min(backwards_kw[side]);
+            (!is_barred[side] && feeds_its_section(side, kw)).then_some(kw)
+        };
+        (is_barred.contains(&true) || backwards_kw.iter().any(|&kw| kw < rated_kw))
+            .then(|| [0, 1].map(sent_kw))
+    }
+
+    /// What lies on the way up from this side of a tie, and not from the other.
+    fn own_way_up(&self, tie: usize, side: usize) -> Vec<End> {
+        let [near, far] = [side, 1 - side].map(|side| self.way_up(self.grid.ends(tie)[side]));
+        near.into_iter().filter(|end| !far.contains(end)).collect()
+    }
+
+    /// Its rating is above what it can carry from this end.
+    fn is_overrated(&self, switch: usize, from: End) -> bool {
+        let limit_kw = self.limits.fed_from_kw(self.links[switch], from);
+        !(self.is_stated)(switch) && is_above(self.grid.switches()[switch].rating_kw, limit_kw)
+    }
+
+    fn is_fed_through_full(&self, tie: usize, side: usize) -> bool {
+        self.own_way_up(tie, side).into_iter().any(|end| match end {
+            End::Source(it) => {
+                is_above(self.grid.sources()[it].capacity_kw, self.limits.sources[it].worst_kw)
             }
             End::Section(section) => {
-                let switch = grid.normal_branch(section).switch;
-                let limit = self.limits.links[self.links[switch]];
-                let on_the_way = |kw: fn(&Section) -> f64| {
-                    let of = |end: End| end.section().map_or(0.0, |section| kw(&grid.sections()[section]));
-                    of(end) + if end == near[0] { 0.0 } else { of(near[0]) }
-                };
-                let mut on_the_way_kw = on_the_way(|section| section.load_kw);
-                let behind_kw =
-                    self.model.generation.within_reach_kw[section] - grid.normal_export_kw(section);
-                if behind_kw > limit.worst_kw.max(0.0) + STEP_KW {
-                    // At light load, nothing on the way takes up export.
-                    on_the_way_kw = on_the_way_kw.min(on_the_way(|section| section.der_kw));
-                }
-                let kw = match grid.across(switch, end) {
-                    End::Source(_) => f64::INFINITY,
-                    End::Section(_) => on_the_way_kw + limit.worst_kw.max(0.0),
-                };
-                (!(self.is_stated)(switch) && holds_only_own_load(grid.switches()[switch].rating_kw, limit))
-                    .then_some(kw)
+                let switch = self.grid.normal_branch(section).switch;
+                self.is_overrated(switch, self.grid.across(switch, end))
             }
+        })
+    }
+
+    /// The most that a tie may feed to this side. More could pass backwards through something that is rated above
+    /// what it can carry that way.
+    fn most_fed_kw(&self, tie: usize, side: usize) -> f64 {
+        let (grid, first) = (self.grid, self.grid.ends(tie)[side]);
+        let most_kw = |end: End| {
+            let (section, switch) = end.section().map(|it| (it, grid.normal_branch(it).switch))?;
+            if grid.across(switch, end).section().is_none() || !self.is_overrated(switch, end) {
+                return None;
+            }
+            let limit_kw = self.limits.fed_from_kw(self.links[switch], end).max(0.0);
+            let on_the_way = |kw: fn(&Section) -> f64| {
+                let of = |end: End| end.section().map_or(0.0, |section| kw(&grid.sections()[section]));
+                of(end) + if end == first { 0.0 } else { of(first) }
+            };
+            let mut on_the_way_kw = on_the_way(|section| section.load_kw);
+            let behind_kw = self.model.generation.within_reach_kw[section] - grid.normal_export_kw(section);
+            if behind_kw > limit_kw + STEP_KW {
+                // At light load, nothing on the way takes up export.
+                on_the_way_kw = on_the_way_kw.min(on_the_way(|section| section.der_kw));
+            }
+            Some(on_the_way_kw + limit_kw)
         };
-        near.iter().filter(|end| !far.contains(end)).filter_map(most_kw).reduce(f64::min)
+        self.own_way_up(tie, side).into_iter().filter_map(most_kw).fold(f64::INFINITY, f64::min)
     }
 
     /// From `end` to its source, in the normal layout.

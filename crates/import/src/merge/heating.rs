@@ -14,6 +14,9 @@ pub struct Heating {
     worst_first: Vec<Complex64>,
     /// A second bound on the kvar, if generation absorbs any: see [`with_absorbers`].
     with_absorbers: Option<Vec<Complex64>>,
+    /// The running totals with generation off, and each unit's kW with the kvar that it can absorb.
+    alone_first: Vec<Complex64>,
+    absorbers: Vec<Complex64>,
     total: Complex64,
     /// The angle of the impedance of all the feeders' lines together.
     line_angle: f64,
@@ -46,6 +49,8 @@ impl Heating {
             lowest_pu: (!model.circuit.rates_power).then_some(lowest_pu),
             worst_first: worst_first(|node| larger(node.load, node.load_alone().conj())),
             with_absorbers: with_absorbers(model, &worst_first(Node::load_alone)),
+            alone_first: worst_first(Node::load_alone),
+            absorbers: absorbers(model),
             total: nodes().map(|node| node.load).sum(),
         }
     }
@@ -98,6 +103,18 @@ impl Heating {
         larger(self.worst_load(kw), self.worst_load(kw - lost_kw) + lost)
     }
 
+    /// As [`Heating::worst_with_losses`], beyond a switch of this rating. That keeps out each unit that exports more.
+    pub fn worst_beyond(&self, kw: f64, rating_kw: f64) -> Complex64 {
+        let worst = self.worst_with_losses(kw, kw);
+        let kvar: f64 = self.absorbers.iter().filter(|unit| unit.re <= rating_kw).map(|unit| unit.im).sum();
+        let lost_kw = self.most_lost_kw(kw).min(kw);
+        let with_losses_kvar = first_kw(&self.alone_first, kw - lost_kw).im + lost_kw * self.line_angle.tan();
+        Complex64::new(
+            worst.re,
+            worst.im.min(first_kw(&self.alone_first, kw).im.max(with_losses_kvar) + kvar),
+        )
+    }
+
     /// The least kW that the loads can make this many kVA with.
     fn fill_kw(&self, kva: f64) -> f64 {
         let fill_kw = |sums: &[Complex64]| {
@@ -115,12 +132,16 @@ impl Heating {
     }
 }
 
+fn absorbers(model: &Model) -> Vec<Complex64> {
+    let units = model.circuit.generators.iter().filter(|unit| model.tree.home[unit.bus].is_some());
+    let units = units.map(|unit| Complex64::new(unit.output.kw, unit.output.absorbed_kvar));
+    units.filter(|unit| unit.im > 0.0).collect()
+}
+
 /// A rating bounds export as well as load, so only units of that many kW can absorb kvar through it. This adds theirs
 /// to the running totals of the loads.
 fn with_absorbers(model: &Model, loads: &[Complex64]) -> Option<Vec<Complex64>> {
-    let units = model.circuit.generators.iter().filter(|unit| model.tree.home[unit.bus].is_some());
-    let units = units.map(|unit| Complex64::new(unit.output.kw, unit.output.absorbed_kvar));
-    let units = running_totals(units.filter(|unit| unit.im > 0.0).collect());
+    let units = running_totals(absorbers(model));
     let mut kws: Vec<f64> = loads.iter().chain(&units).map(|sum| sum.re).collect();
     kws.sort_by(f64::total_cmp);
     let both = kws.into_iter().map(|kw| Complex64::new(kw, first_kw(loads, kw).im + first_kw(&units, kw).im));

@@ -4,12 +4,14 @@
 //! could use the same spare, they share it equally, since a grid has no limit on their sum.
 
 use super::Model;
-use super::capacitors::Capacitors;
+use super::capacitors::{CAPACITOR_PU, Capacitors};
 use super::draft::Draft;
 use super::exports::Exports;
 use super::feed::{Feed, Shared};
 use super::heating::Heating;
+use super::interior::Terminal;
 use super::link::Link;
+use super::reach::{self, Reach, Way};
 use super::sag::{self, Room};
 use larkspur_grid::{End, Grid};
 use num_complex::Complex64;
@@ -50,6 +52,24 @@ pub struct Limits {
     /// By link.
     pub links: Vec<Limit>,
     pub sources: Vec<Limit>,
+    /// By link and the end that feeds it: `worst_kw` for that direction alone.
+    directed_kw: HashMap<(usize, End), f64>,
+}
+
+impl Limits {
+    pub fn fed_from_kw(&self, link: usize, from: End) -> f64 {
+        self.directed_kw.get(&(link, from)).copied().unwrap_or(f64::INFINITY)
+    }
+
+    /// `from` is the end that feeds the link when this limit binds.
+    fn lower(&mut self, link: usize, from: End, limit: Limit) {
+        self.links[link].lower_to(limit);
+        self.lower_one_way(link, from, limit.worst_kw);
+    }
+
+    fn lower_one_way(&mut self, link: usize, from: End, kw: f64) {
+        self.directed_kw.insert((link, from), self.fed_from_kw(link, from).min(kw));
+    }
 }
 
 /// A breaker, or a source.
@@ -75,6 +95,9 @@ struct Finder<'a> {
     sags_pu: Vec<f64>,
     rooms: Vec<Room>,
     capacitors: Capacitors,
+    reach: Reach<'a>,
+    /// The switch of each link that has one.
+    switches: HashMap<usize, usize>,
     /// For each breaker, those that its feeder is tied to. All go by their links.
     tied_to: HashMap<usize, Vec<usize>>,
     limits: Limits,
@@ -85,6 +108,7 @@ pub fn find(model: &Model, draft: &Draft, grid: &Grid) -> Limits {
     let limits = Limits {
         links: vec![Limit::NONE; model.circuit.links.len()],
         sources: vec![Limit::NONE; grid.sources().len()],
+        directed_kw: HashMap::new(),
     };
     let heating = Heating::new(model);
     let mut finder = Finder {
@@ -95,14 +119,21 @@ pub fn find(model: &Model, draft: &Draft, grid: &Grid) -> Limits {
         heating,
         sags_pu: model.sags_pu(),
         capacitors: Capacitors::new(model),
+        reach: Reach::new(model, grid),
+        switches: draft.links.iter().copied().zip(0..).collect(),
         tied_to: ties(draft, grid),
         limits,
     };
-    for &index in &draft.links {
+    for (switch, &index) in draft.links.iter().enumerate() {
         let link = &model.circuit.links[index];
         let fed = link.ends.map(|bus| model.flows[bus]).into_iter().min_by(|a, b| a.re.total_cmp(&b.re));
         let flow = fed.filter(|_| link.closed).unwrap_or_default();
-        finder.limits.links[index] = finder.limit(link.kva, link.ends, flow, finder.station_of(index));
+        for from in grid.ends(switch) {
+            let way = model.routes[index]
+                .then(|| finder.reach.way(from, vec![switch], finder.at_end_kvar(link, from)));
+            let limit = finder.limit(link.kva, link.ends, flow, finder.station_of(index), way.as_ref());
+            finder.limits.lower(index, from, limit);
+        }
     }
     (0..model.interiors.len()).for_each(|section| finder.share_lines(section));
     (0..model.stations.sources.len()).for_each(|station| finder.share_station(station));
@@ -126,8 +157,15 @@ fn ties(draft: &Draft, grid: &Grid) -> HashMap<usize, Vec<usize>> {
 
 impl Finder<'_> {
     /// Of something between these buses, which normally carries `flow`. `station` has the busbar that its user's flow
-    /// is measured at, if there is one.
-    fn limit(&self, kva: f64, ends: [usize; 2], flow: Complex64, station: Option<usize>) -> Limit {
+    /// is measured at, if there is one. With a `way`, it is the limit in that direction alone.
+    fn limit(
+        &self,
+        kva: f64,
+        ends: [usize; 2],
+        flow: Complex64,
+        station: Option<usize>,
+        way: Option<&Way>,
+    ) -> Limit {
         let voltage_pu = self.model.voltages[ends[0]].max(self.model.voltages[ends[1]]);
         let normal_kw = self.heating.normal_kw(kva, voltage_pu, flow);
         let (lagging_kw, least_kva) = match station {
@@ -142,12 +180,16 @@ impl Finder<'_> {
         let (generation, homes) = (&self.model.generation, ends.map(|bus| self.model.tree.home[bus]));
         let inside = homes[0].filter(|_| homes[0] == homes[1]).and_then(End::section);
         let kw = generation.limit_kw(lagging_kw, least_kva, inside);
-        let worst_kw = self.capacitors.limit_kw(kw, least_kva, generation.given_kvar(kw), homes);
+        let mut worst_kw = self.capacitors.limit_kw(kw, least_kva, generation.given_kvar(kw), homes);
+        // That takes kvar from anywhere in the grid, and this takes all that are in reach. Either is a bound.
+        if let Some(way) = way.filter(|_| worst_kw < lagging_kw) {
+            worst_kw = worst_kw.max(way.limit_kw(lagging_kw, least_kva));
+        }
         Limit { normal_kw, worst_kw: worst_kw.min(normal_kw) }
     }
 
-    fn of_line(&self, line: &Link, flow: Complex64, station: Option<usize>) -> Limit {
-        let limit = |kva| self.limit(kva, line.ends, flow, station).within(line.stated_kw);
+    fn of_line(&self, line: &Link, flow: Complex64, station: Option<usize>, way: Option<&Way>) -> Limit {
+        let limit = |kva| self.limit(kva, line.ends, flow, station, way).within(line.stated_kw);
         // Either end may be at the floor.
         let least_kva = line.kva_at(line.ends[0]).min(line.kva_at(line.ends[1]));
         Limit { worst_kw: limit(least_kva).worst_kw, ..limit(line.kva) }
@@ -158,36 +200,89 @@ impl Finder<'_> {
         self.model.circuit.links[link].ends.iter().find_map(|&bus| self.model.tree.home[bus]?.source())
     }
 
+    fn shunt_kvar(&self, bus: usize) -> f64 {
+        self.model.circuit.nodes[bus].leading_kvar * CAPACITOR_PU.powi(2)
+    }
+
+    /// A switch may be a line, with half of its charging at this end.
+    fn at_end_kvar(&self, link: &Link, end: End) -> f64 {
+        link.ends
+            .iter()
+            .filter(|&&bus| self.model.tree.home[bus] == Some(end))
+            .map(|&bus| self.shunt_kvar(bus))
+            .sum()
+    }
+
+    /// The end that a section's switch leads to.
+    fn across(&self, link: usize, here: End) -> End {
+        self.switches.get(&link).map_or(here, |&switch| self.grid.across(switch, here))
+    }
+
+    /// Through a line of the section `here`, to a side that has these switches and these kvar of its own.
+    fn way(&self, here: End, side: &[&Terminal], own_kvar: f64) -> Way {
+        self.reach.way(
+            here,
+            side.iter().filter_map(|it| self.switches.get(&it.link).copied()).collect(),
+            own_kvar,
+        )
+    }
+
+    fn feeds(&self, terminal: &Terminal, here: End) -> bool {
+        let can_feed = |&switch: &usize| reach::can_feed(self.grid, switch, self.grid.across(switch, here));
+        self.model.routes[terminal.link] && self.switches.get(&terminal.link).and_then(can_feed).is_some()
+    }
+
     fn share_lines(&mut self, section: usize) {
-        let (interior, exports) = (&self.model.interiors[section], Exports::new(self.model, section));
+        let (model, here) = (self.model, End::Section(section));
+        let (interior, exports) = (&model.interiors[section], Exports::new(model, section));
         let (steps, entry, exits) =
             (interior.steps_from(0), &interior.terminals[0], &interior.terminals[1..]);
         let (own, entering_kw) = (interior.beyond(&steps, interior.loads()), interior.points[0].flow.re);
         let ways: Vec<Vec<usize>> =
             exits.iter().map(|exit| interior.beyond(&steps, [(exit.point, 1)])).collect();
+        let nodes = model.tree.parts[section].buses.iter().map(|&(bus, _)| &model.circuit.nodes[bus]);
+        let own_kvar = interior.beyond(&steps, nodes.map(reach::leading_kvar).enumerate());
+        let above = self.across(entry.link, here);
         let mut crowded = vec![];
         for (at, point) in interior.points.iter().enumerate() {
-            let Some((_, line)) = point.line else { continue };
-            let line = &self.model.circuit.links[line];
-            let limit = self.of_line(line, point.flow, None);
+            let Some((previous, line)) = point.line else { continue };
+            // A line's own charging is counted half at each end, and all of it passes the end that feeds it.
+            let [near_kvar, far_kvar] =
+                [previous, at].map(|it| self.shunt_kvar(model.tree.parts[section].buses[it].0));
+            let line = &model.circuit.links[line];
             let (beyond, before): (Vec<_>, Vec<_>) =
                 exits.iter().zip(&ways).partition(|(_, way)| way[at] > 0);
             let [beyond, before] = [beyond, before].map(|side| side.into_iter().map(|(exit, _)| exit));
             let (beyond, before): (Vec<_>, Vec<_>) = (beyond.collect(), before.collect());
-            for bound in exports.bounds(at, limit.worst_kw, &before, &beyond) {
-                self.limits.links[bound.link].lower_to(Limit { worst_kw: bound.kw, ..Limit::NONE });
+            let near = [&[entry], &before[..]].concat();
+            let outwards = self.way(here, &beyond, own_kvar[at] + near_kvar);
+            let limit = self.of_line(line, point.flow, None, Some(&outwards));
+            let mut back = Limit { worst_kw: f64::INFINITY, ..limit };
+            if beyond.iter().any(|exit| self.feeds(exit, here)) {
+                back = self.of_line(
+                    line,
+                    point.flow,
+                    None,
+                    Some(&self.way(here, &near, own_kvar[0] - own_kvar[at] + far_kvar)),
+                );
+            }
+            for bound in exports.bounds(at, [limit.worst_kw, back.worst_kw], &before, &beyond) {
+                let from = if bound.feeds_section { self.across(bound.link, here) } else { here };
+                self.limits.lower(bound.link, from, Limit { worst_kw: bound.kw, ..Limit::NONE });
             }
             let is_trunk =
                 before.is_empty() && (!beyond.is_empty() || point.flow.re >= entering_kw * (1.0 - 1e-9));
             for exit in &beyond {
-                // The entry limits what a trunk carries outwards, which leaves only what comes the other way.
-                let (used_kw, own_kw) =
-                    if is_trunk { (0.0, own[at].re) } else { (point.flow.re, exit.flow.re) };
-                self.limits.links[exit.link].lower_to(limit.part(used_kw, own_kw, 1));
+                let (far, inwards) = (self.across(exit.link, here), back.part(0.0, own[at].re, 1));
+                self.limits.lower(exit.link, far, inwards);
+                // The entry limits what a trunk carries outwards.
+                if !is_trunk {
+                    self.limits.lower(exit.link, here, limit.part(point.flow.re, exit.flow.re, 1));
+                }
             }
             if is_trunk {
-                let limit = self.of_line(line, point.flow, self.station_of(entry.link));
-                self.limits.links[entry.link].lower_to(limit.part(point.flow.re, entering_kw, 1));
+                let limit = self.of_line(line, point.flow, self.station_of(entry.link), Some(&outwards));
+                self.limits.lower(entry.link, above, limit.part(point.flow.re, entering_kw, 1));
             } else if beyond.iter().filter(|exit| exit.passes_on).count() > 1 {
                 crowded.push((at, limit, beyond, before));
             }
@@ -196,20 +291,23 @@ impl Finder<'_> {
         // held to what the line can carry.
         for (at, limit, mut beyond, mut before) in crowded {
             beyond.retain(|exit| exit.passes_on);
-            before.retain(|exit| self.model.routes[exit.link]);
+            before.retain(|exit| model.routes[exit.link]);
             let used_kw = interior.points[at].flow.re;
             let feeding = limit.part(0.0, (own[0] - own[at]).re, 1);
             let is_held = |link: usize| self.limits.links[link].worst_kw <= feeding.worst_kw;
             if is_held(entry.link) && before.iter().all(|exit| is_held(exit.link)) {
+                for link in before.iter().map(|exit| exit.link).chain([entry.link]) {
+                    self.limits.lower_one_way(link, self.across(link, here), feeding.worst_kw);
+                }
                 continue;
             }
             let shared_kw = limit.part(used_kw, 0.0, beyond.len()).worst_kw;
             if before.is_empty() && feeding.worst_kw - entering_kw >= shared_kw.max(0.0) {
-                self.limits.links[entry.link].lower_to(feeding);
+                self.limits.lower(entry.link, above, feeding);
                 continue;
             }
             for exit in &beyond {
-                self.limits.links[exit.link].lower_to(limit.part(used_kw, exit.flow.re, beyond.len()));
+                self.limits.lower(exit.link, here, limit.part(used_kw, exit.flow.re, beyond.len()));
             }
         }
     }
@@ -296,7 +394,7 @@ impl Finder<'_> {
             None => None,
         };
         let limit = |flow: Complex64| {
-            let limit = |kva| self.limit(kva, [buses[0]; 2], flow, station).within(kw);
+            let limit = |kva| self.limit(kva, [buses[0]; 2], flow, station, None).within(kw);
             let share = station.map_or(1.0, |it| self.winding_share(it, kva));
             let rated = Limit { worst_kw: limit(kva * share).worst_kw, ..limit(kva) };
             let mut limit = rated.within(spare_kw.map(|spare_kw| flow.re + spare_kw));
@@ -356,12 +454,12 @@ impl Finder<'_> {
                     continue;
                 }
                 let users: Vec<User> = on(fed).into_iter().map(|breaker| self.user(&[breaker])).collect();
-                let parts =
-                    self.share(&users, fed, Complex64::ZERO, |flow| self.of_line(link, flow, Some(number)));
-                users
-                    .iter()
-                    .zip(parts)
-                    .for_each(|(user, part)| self.limits.links[user.breakers[0]].lower_to(part));
+                let parts = self
+                    .share(&users, fed, Complex64::ZERO, |flow| self.of_line(link, flow, Some(number), None));
+                for (link, part) in users.iter().map(|user| user.breakers[0]).zip(parts) {
+                    let ends = self.grid.ends(self.switches[&link]);
+                    ends.into_iter().for_each(|from| self.limits.lower(link, from, part));
+                }
             }
         }
         let kva = heads
