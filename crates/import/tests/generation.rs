@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Imported, assert_near, by_default};
+use common::{Imported, assert_near, at_floor};
 
 /// What a line of 100 A carries at 10 kV and 0.9 p.u.
 const THIN_KVA: f64 = 1558.9;
@@ -12,8 +12,7 @@ const NORTH: &str = "switch BN sub n1; line north n1 n0 900; load n0 100; switch
 fn tied(backup: &str, unit: &str) -> Imported {
     let (class, settings) = unit.split_once(' ').unwrap();
     let unit = format!("New {class}.unit bus1=n2 kv=10 {settings}");
-    by_default(&format!("{NORTH}; switch BS sub s1; {backup}; switch T n2 end; Open Line.T 1; {unit}"))
-        .unwrap()
+    at_floor(&format!("{NORTH}; switch BS sub s1; {backup}; switch T n2 end; Open Line.T 1; {unit}")).unwrap()
 }
 
 /// The most that `n2` can export through all these switches.

@@ -13,6 +13,7 @@ use super::interior::Terminal;
 use super::link::Link;
 use super::reach::{self, Reach, Way};
 use super::sag::{self, Room};
+use super::supplies::{Supplies, Supply};
 use larkspur_grid::{End, Grid};
 use num_complex::Complex64;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -96,6 +97,7 @@ struct Finder<'a> {
     rooms: Vec<Room>,
     capacitors: Capacitors,
     reach: Reach<'a>,
+    supplies: Option<Supplies>,
     /// The switch of each link that has one.
     switches: HashMap<usize, usize>,
     /// For each breaker, those that its feeder is tied to. All go by their links.
@@ -104,7 +106,7 @@ struct Finder<'a> {
 }
 
 /// `grid` is the draft's, with no ratings.
-pub fn find(model: &Model, draft: &Draft, grid: &Grid) -> Limits {
+pub fn find(model: &Model, draft: &Draft, grid: &Grid, supplies: Option<Supplies>) -> Limits {
     let limits = Limits {
         links: vec![Limit::NONE; model.circuit.links.len()],
         sources: vec![Limit::NONE; grid.sources().len()],
@@ -120,6 +122,7 @@ pub fn find(model: &Model, draft: &Draft, grid: &Grid) -> Limits {
         sags_pu: model.sags_pu(),
         capacitors: Capacitors::new(model),
         reach: Reach::new(model, grid),
+        supplies,
         switches: draft.links.iter().copied().zip(0..).collect(),
         tied_to: ties(draft, grid),
         limits,
@@ -129,8 +132,9 @@ pub fn find(model: &Model, draft: &Draft, grid: &Grid) -> Limits {
         let fed = link.ends.map(|bus| model.flows[bus]).into_iter().min_by(|a, b| a.re.total_cmp(&b.re));
         let flow = fed.filter(|_| link.closed).unwrap_or_default();
         for from in grid.ends(switch) {
-            let way = model.routes[index]
+            let mut way = model.routes[index]
                 .then(|| finder.reach.way(from, vec![switch], finder.at_end_kvar(link, from)));
+            way.iter_mut().for_each(|way| way.supplies = finder.supplies([(switch, from)]));
             let limit = finder.limit(link.kva, link.ends, flow, finder.station_of(index), way.as_ref());
             finder.limits.lower(index, from, limit);
         }
@@ -179,11 +183,30 @@ impl Finder<'_> {
         let least_kva = least_kva.max(self.heating.at_lowest_kva(kva, voltage_pu));
         let (generation, homes) = (&self.model.generation, ends.map(|bus| self.model.tree.home[bus]));
         let inside = homes[0].filter(|_| homes[0] == homes[1]).and_then(End::section);
-        let kw = generation.limit_kw(lagging_kw, least_kva, inside);
-        let mut worst_kw = self.capacitors.limit_kw(kw, least_kva, generation.given_kvar(kw), homes);
-        // That takes kvar from anywhere in the grid, and this takes all that are in reach. Either is a bound.
-        if let Some(way) = way.filter(|_| worst_kw < lagging_kw) {
-            worst_kw = worst_kw.max(way.limit_kw(lagging_kw, least_kva));
+        let with_leading_kw = |lagging_kw: f64, least_kva: f64| {
+            let kw = generation.limit_kw(lagging_kw, least_kva, inside);
+            let kw = self.capacitors.limit_kw(kw, least_kva, generation.given_kvar(kw), homes);
+            // That takes kvar from anywhere in the grid, and this takes all that are in reach. Either is a bound.
+            way.filter(|_| kw < lagging_kw).map_or(kw, |way| kw.max(way.limit_kw(lagging_kw, least_kva)))
+        };
+        let mut worst_kw = with_leading_kw(lagging_kw, least_kva);
+        if let Some(supplies) = way.and_then(|way| way.supplies.as_ref()).filter(|_| worst_kw < normal_kw) {
+            // One phase can carry more than its share, and only the rating at the floor leaves room for that.
+            let most_kw = if self.model.unbalanced_share > 0.0 { lagging_kw } else { normal_kw };
+            let at_kw = |pu: f64| {
+                let lagging_kw = self.heating.worst_at_busbar_kw(kva, pu, 0.0).min(most_kw);
+                with_leading_kw(lagging_kw, least_kva.max(kva * pu.min(1.0)))
+            };
+            // Where no supply can fill it, it still gets no more than it can carry at its normal voltage.
+            let ample_kw = at_kw(voltage_pu);
+            let own_kw = inside.map_or(0.0, |section| self.grid.sections()[section].der_kw);
+            let allowed_kw = |supply: &Supply| {
+                let kw = at_kw(supply.voltage_pu);
+                if supply.kw.max(supply.export_kw + own_kw) <= kw { ample_kw } else { kw }
+            };
+            let can_pass = |supply: &&Supply| supply.kw.max(supply.export_kw + own_kw) > worst_kw;
+            worst_kw =
+                worst_kw.max(supplies.iter().filter(can_pass).map(allowed_kw).fold(ample_kw, f64::min));
         }
         Limit { normal_kw, worst_kw: worst_kw.min(normal_kw) }
     }
@@ -218,13 +241,22 @@ impl Finder<'_> {
         self.switches.get(&link).map_or(here, |&switch| self.grid.across(switch, here))
     }
 
-    /// Through a line of the section `here`, to a side that has these switches and these kvar of its own.
-    fn way(&self, here: End, side: &[&Terminal], own_kvar: f64) -> Way {
-        self.reach.way(
-            here,
-            side.iter().filter_map(|it| self.switches.get(&it.link).copied()).collect(),
-            own_kvar,
-        )
+    /// What can come by these switches, each from this end.
+    fn supplies(&self, ways_in: impl IntoIterator<Item = (usize, End)>) -> Option<Vec<Supply>> {
+        let all = self.supplies.as_ref()?;
+        Some(ways_in.into_iter().filter_map(|it| all.get(&it)).flatten().copied().collect())
+    }
+
+    /// Through a line of the section `here`, from the side with the first switches to the side with the second,
+    /// which has these kvar of its own.
+    fn way(&self, here: End, sides: [&[&Terminal]; 2], own_kvar: f64) -> Way {
+        let [feeding, fed] = sides.map(|side| {
+            side.iter().filter_map(|it| self.switches.get(&it.link).copied()).collect::<Vec<_>>()
+        });
+        let mut way = self.reach.way(here, fed, own_kvar);
+        way.supplies =
+            self.supplies(feeding.into_iter().map(|switch| (switch, self.grid.across(switch, here))));
+        way
     }
 
     fn feeds(&self, terminal: &Terminal, here: End) -> bool {
@@ -255,7 +287,7 @@ impl Finder<'_> {
             let [beyond, before] = [beyond, before].map(|side| side.into_iter().map(|(exit, _)| exit));
             let (beyond, before): (Vec<_>, Vec<_>) = (beyond.collect(), before.collect());
             let near = [&[entry], &before[..]].concat();
-            let outwards = self.way(here, &beyond, own_kvar[at] + near_kvar);
+            let outwards = self.way(here, [&near, &beyond], own_kvar[at] + near_kvar);
             let limit = self.of_line(line, point.flow, None, Some(&outwards));
             let mut back = Limit { worst_kw: f64::INFINITY, ..limit };
             if beyond.iter().any(|exit| self.feeds(exit, here)) {
@@ -263,7 +295,7 @@ impl Finder<'_> {
                     line,
                     point.flow,
                     None,
-                    Some(&self.way(here, &near, own_kvar[0] - own_kvar[at] + far_kvar)),
+                    Some(&self.way(here, [&beyond, &near], own_kvar[0] - own_kvar[at] + far_kvar)),
                 );
             }
             for bound in exports.bounds(at, [limit.worst_kw, back.worst_kw], &before, &beyond) {

@@ -5,6 +5,7 @@ use super::Model;
 use super::capacitors::CAPACITOR_PU;
 use super::circuit::Node;
 use super::sag::most_that_fits;
+use super::supplies::Supply;
 use larkspur_grid::{End, Grid, Section};
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
@@ -18,6 +19,8 @@ pub struct Way {
     /// Of what lies beyond it in its own section.
     own_kvar: f64,
     steps: Steps,
+    /// All that can feed it. None if they are not known.
+    pub supplies: Option<Vec<Supply>>,
 }
 
 pub struct Reach<'a> {
@@ -80,7 +83,7 @@ impl<'a> Reach<'a> {
             steps.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
             steps.into()
         });
-        Way { own_kvar, steps: steps.clone() }
+        Way { own_kvar, steps: steps.clone(), supplies: None }
     }
 
     /// For each section that can be fed, the least sum of `kw` over it and the sections before it.

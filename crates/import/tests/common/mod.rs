@@ -89,3 +89,12 @@ pub fn circuit(parts: &str, options: &Options) -> Result<Imported, Error> {
 pub fn by_default(parts: &str) -> Result<Imported, Error> {
     circuit(parts, &Options::default())
 }
+
+/// So that a rating doesn't depend on how near a busbar it is.
+pub fn floor_ratings() -> Options {
+    Options { rates_at_floor: true, ..Options::default() }
+}
+
+pub fn at_floor(parts: &str) -> Result<Imported, Error> {
+    circuit(parts, &floor_ratings())
+}
