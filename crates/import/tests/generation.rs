@@ -124,3 +124,15 @@ fn kvar_that_a_rating_keeps_out_of_reach_do_not_lower_it() {
     let model = tied("line south s1 end 100; load end 100", bank);
     assert!(most_export_kw(&model, &["T", "BS"]) > THIN_KVA - 1.0, "{}", model.report);
 }
+
+#[test]
+fn a_line_that_export_overloads_at_any_voltage_does_not_make_its_section_read_low() {
+    let reading_pu = |kw: u32| {
+        let backup = format!(
+            "line south s1 end 900; load end 100; line thin end farm 100; New Generator.farm bus1=farm kv=10 kw={kw} pf=1"
+        );
+        let grid = tied(&backup, "Generator kw=0 pf=1").grid;
+        grid.normal_branch(grid.section_index("s1").unwrap()).voltage_pu
+    };
+    assert!(reading_pu(1700) < 0.92 && reading_pu(2500) > 0.98, "{} {}", reading_pu(1700), reading_pu(2500));
+}
