@@ -47,9 +47,11 @@ fn rises_pu(model: &Model) -> Vec<f64> {
 }
 
 pub fn make_up(grid: Grid, model: &Model, report: &mut Report) -> GridFile {
+    // Such a section loses the margin for single-phase load too. Half of that was enough on IEEE 9500, and is no bound.
+    let least_pu = model.floor_pu.max(model.floor_pu.midpoint(grid.file().min_voltage_pu));
     let mut gaps_pu = vec![];
     for (section, lowest_pu) in lowest_loads_pu(model).into_iter().enumerate() {
-        let gap_pu = lowest_pu.min(model.floor_pu) - grid.normal_branch(section).voltage_pu;
+        let gap_pu = lowest_pu.min(least_pu) - grid.normal_branch(section).voltage_pu;
         gaps_pu.push(if gap_pu > LEAST_GAP_PU { gap_pu } else { 0.0 });
     }
     let mut added = vec![];
