@@ -69,6 +69,15 @@ pub const STRAINED_BY: Duration = ms(40);
 /// On a strained radio answers keep this far behind a link's last datagram, and records are not repeated early.
 pub const STRAINED_GAP: Duration = ms(30);
 
+/// A radio's backlog is the longest that any link has been waiting for it. Under this it is only a burst.
+pub const SWAMPED_BY: Duration = ms(50);
+/// A link that has waited this long goes first, however pressing the others are.
+pub const LONGEST_WAIT_FOR_TURN: Duration = ms(150);
+/// The unit in which neighbours are told of a backlog.
+pub const BACKLOG_UNIT: Duration = ms(8);
+/// So many of a neighbour's backlogs count as a queue on the way. Silence takes twice that, which is five of its turns.
+pub const BACKLOGS_TO_ANSWER: u32 = 2;
+
 /// On a slow radio each datagram takes some time longer than usual: its drag. So many drags are added to the wait
 /// for an answer, to the gap before a repeat, and to both for a neighbour that seems to have gone.
 pub const DRAGS_TO_ANSWER: u32 = 3;

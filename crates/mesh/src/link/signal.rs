@@ -7,7 +7,7 @@ use serde::Serialize;
 use std::time::Duration;
 
 /// A signal is a difference from one at most this many numbers back.
-const FURTHEST_BASE: u64 = 6;
+const FURTHEST_BASE: u64 = 30;
 
 /// The latest signals and their numbers, from the oldest that a difference may yet be taken from.
 #[derive(Clone, Debug, Default)]

@@ -16,8 +16,10 @@ pub struct Watch {
     last_asked_at: Time,
     /// In 256ths: how much longer than the least this end waits before a probe.
     stagger: u16,
-    /// How much longer than usual an answer takes.
+    /// How much longer than usual a round trip takes.
     queueing: Duration,
+    /// How far behind the neighbour's radio was when it last spoke.
+    backlog: Duration,
     /// See [`crate::radio::Radio::drag`]. Zero on a fiber.
     pub drag: Duration,
 }
@@ -34,6 +36,7 @@ impl Watch {
             last_asked_at: now,
             stagger,
             queueing: Duration::ZERO,
+            backlog: Duration::ZERO,
             drag: Duration::ZERO,
         }
     }
@@ -45,12 +48,13 @@ impl Watch {
         self.last_asked_at = now;
     }
 
+    /// How much longer than usual an answer takes.
     pub fn queueing(&self) -> Duration {
-        self.queueing
+        self.queueing + self.backlog * BACKLOGS_TO_ANSWER
     }
 
-    pub fn heard(&mut self, now: Time) {
-        self.heard_at = now;
+    pub fn heard(&mut self, now: Time, backlog: Duration) {
+        (self.heard_at, self.backlog) = (now, backlog);
     }
 
     pub fn answered(&mut self, reached_at: Time, queueing: Duration) {
@@ -63,7 +67,7 @@ impl Watch {
             return Time::NEVER;
         }
         (self.due_at.max(self.heard_at) + SILENT_AFTER).min(self.due_at + DEAF_AFTER)
-            + self.queueing * 2
+            + self.queueing() * 2
             + self.drag * DRAGS_WHEN_GONE
     }
 
@@ -124,7 +128,7 @@ impl Watch {
             ..=ASKS_BEFORE_SILENT => CONGESTED_GAP,
             _ => UNKNOWN_GAP,
         };
-        self.last_asked_at + gap.max(self.queueing).max(self.drag * DRAGS_TO_ANSWER)
+        self.last_asked_at + gap.max(self.queueing()).max(self.drag * DRAGS_TO_ANSWER)
     }
 
     /// When to probe, if nothing else is waiting for an answer. One takes `patience` as a rule.
@@ -136,10 +140,10 @@ impl Watch {
                     (false, true) => [WATCHFUL_PROBE_GAP, WATCHFUL_PROBE_SPREAD],
                     (false, false) => [IDLE_PROBE_GAP, IDLE_PROBE_SPREAD],
                 };
-                self.reached_at + self.queueing * 2 + gap + spread * u32::from(self.stagger) / 256
+                self.reached_at + self.queueing() * 2 + gap + spread * u32::from(self.stagger) / 256
             }
-            1 => self.last_asked_at + (patience * if alert { 1 } else { 2 }).max(self.queueing),
-            asks => self.last_asked_at + repeat_gap(asks - 1).max(self.least_gap()).max(self.queueing),
+            1 => self.last_asked_at + (patience * if alert { 1 } else { 2 }).max(self.queueing()),
+            asks => self.last_asked_at + repeat_gap(asks - 1).max(self.least_gap()).max(self.queueing()),
         }
     }
 }

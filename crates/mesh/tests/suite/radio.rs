@@ -46,3 +46,29 @@ fn a_change_overtakes_a_whole_view() {
     rig.within(130, |rig| rig.at(1).protocol().details[usize::from(rig.edge(1, 0))] == Some(1));
     assert!(rig.at(1).protocol().details.contains(&None), "the view was still on its way");
 }
+
+/// Every member of the largest section has far more to say than its radio can carry, and the first `running` are up.
+fn babble(rig: &mut Rig, running: usize, ms: u64, mut watch: impl FnMut(&Rig)) {
+    for round in 0..ms / 20 {
+        for pole in 0..running {
+            rig.raise_alarm(pole);
+            rig.order(pole, SPEAK);
+        }
+        rig.order(round as usize % running, CHANGE_DETAIL);
+        rig.run(20);
+        watch(rig);
+    }
+}
+
+#[test]
+fn a_swamped_radio_is_not_taken_for_a_dead_one_and_a_dead_one_is_still_found() {
+    let mut rig = Rig::settled(&grids::star(32), 1).stormy();
+    (0..32).for_each(|pole| rig.order(pole, ALERT));
+    babble(&mut rig, 32, 5_000, |rig| {
+        let blames = |&pole: &usize| rig.at(pole).protocol().silent.contains(&true);
+        assert_eq!((0..32).find(blames), None, "at {} ms", rig.ms);
+    });
+    rig.kill(31);
+    babble(&mut rig, 31, 2_500, |_| {});
+    assert!(rig.at(1).protocol().silent[rig.neighbour(1, 31)]);
+}
