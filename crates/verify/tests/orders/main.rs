@@ -7,6 +7,7 @@ mod guards;
 mod modes;
 mod others_holds;
 mod rest_of_a_held_line;
+mod short_outages;
 mod slow_moves;
 mod swaps;
 mod witnesses;

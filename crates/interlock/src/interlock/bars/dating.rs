@@ -67,7 +67,7 @@ impl Interlock {
 
     /// This side was left to an operator in an outage that may be newer than the close, so that close can never go.
     pub fn is_left_since_close(&self, fed: Side) -> bool {
-        self.bars.marks[fed].is_left && self.may_be_newer_than_close(self.date_of_wait_for_leave(fed))
+        self.stays_left(fed) && self.may_be_newer_than_close(self.date_of_wait_for_leave(fed))
     }
 
     /// An answer that it has given rests on its members' answers, so it must know if they fall silent.

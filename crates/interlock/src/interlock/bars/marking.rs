@@ -73,7 +73,7 @@ impl Interlock {
     pub fn expects_leave(&self, side: Side) -> bool {
         self.lacks_leave(side)
             && self.bars.open_for < OpenFor::Long
-            && !self.bars.marks[side].is_left
+            && !self.stays_left(side)
             && !self.is_bound_above(side)
     }
 
@@ -86,7 +86,7 @@ impl Interlock {
     pub fn awaits_operator(&self, side: Side) -> bool {
         let stake = &self.sections[side].members.own().stake;
         let is_held = stake.blocks.intersects(Blocks::HELD | Blocks::LOCKED) && !stake.is_shallow;
-        !is_held && self.bars.marks[side].is_left
+        !is_held && self.stays_left(side)
     }
 
     /// Its own hold may have darkened this side, which has not been live since.
@@ -128,6 +128,7 @@ impl Interlock {
         for side in Side::BOTH {
             if self.is_darkened_by_hold(side, reading) {
                 self.bars.marks[side] = Marks { is_left: true, has_leave: false, ..self.bars.marks[side] };
+                self.bars.ways[side].live_at = None;
             }
         }
     }
@@ -182,8 +183,9 @@ impl Interlock {
         self.bars
             .unproved_turn
             .take_if(|since| !is_live || moment.clock.lasted(true, since, LEAVE_IS_LATE_AFTER));
+        self.bars.watch.take_in_late_load(reading, moment.clock.now);
         self.keep_watch(reading);
-        self.bars.watch.prove(moment.clock);
+        self.bars.watch.prove(moment.clock, self.has_supply_seen_fall());
         if self.stance() != Stance::Open {
             self.bars.open_for = OpenFor::AMoment;
             self.bars.was_opening_at = (self.stance() == Stance::Opening).then_some(moment.clock.now);
@@ -198,8 +200,11 @@ impl Interlock {
         for side in Side::BOTH {
             let is_open = self.stance() == Stance::Open;
             let supply = self.supply_of(side, reading);
-            let is_given =
-                is_open && !self.bars.marks[side].is_left && self.is_given_leave(side, supply, reading);
+            self.follow_way(side, moment.clock.now, reading);
+            let has_clear_way = self.trace_way(side, supply, moment.clock.now, reading);
+            self.bars.marks[side].is_left &= !has_clear_way;
+            let is_given = has_clear_way
+                || (is_open && !self.bars.marks[side].is_left && self.is_given_leave(side, supply, reading));
             let is_unheld = reading.hold.is_none() && !self.switch.is_busy(reading);
             let is_travelling = matches!(self.stance(), Stance::Closing | Stance::Moving);
             // A shot and a person's opening can both come between two polls, so a recloser's trip shows nothing of its hold.
@@ -266,8 +271,10 @@ impl Interlock {
     /// Leaves this side to an operator once no leave can come for it.
     fn follow_supply(&mut self, side: Side, supply: Supply, reading: &Reading) {
         let stance = self.stance();
-        let is_joined =
-            matches!(stance, Stance::Closed | Stance::Opening) && !has_parted_early(reading, stance);
+        // A line that was behind no hold as the close set off joins whatever outage that lands in.
+        let is_joining = stance == Stance::Closing && self.bars.marks[side].set_off_free;
+        let is_joined = is_joining
+            || (matches!(stance, Stance::Closed | Stance::Opening) && !has_parted_early(reading, stance));
         let is_first = self.bars.supply_counts[side].is_none();
         let is_fed = self.is_fed(side, reading);
         if is_joined || !self.may_be_behind_hold(side) || (is_first && (is_fed || stance == Stance::Moving)) {
@@ -292,6 +299,16 @@ impl Interlock {
         self.bars.supply_counts[side].is_some()
             && self.bars.was_opening_at.is_some()
             && reading.hold.is_none()
+    }
+
+    /// A member on the side that it is fed from has seen the outage that this switch is in.
+    fn has_supply_seen_fall(&self) -> bool {
+        self.feeds().is_some_and(|fed| {
+            let members = &self.sections[fed.other()].members;
+            members
+                .others()
+                .any(|(_, it)| members.is_current(it) && !it.status.live && !it.status.sensor_failed)
+        })
     }
 
     /// Follows the line, and draws the conclusions as the contacts part.

@@ -1,11 +1,12 @@
 //! The switch's part in bars. `crate::bars` has the rules, and nothing outside this module can touch their state.
 //!
-//! `marking` keeps the marks, `leave` asks and answers for leave, and `dating` and `calls` tell how old a bar is.
+//! `marking` keeps the marks, `leave` and `ways` ask and answer for leave, and `dating` and `calls` tell how old a bar is.
 
 mod calls;
 mod dating;
 mod leave;
 mod marking;
+mod ways;
 
 use crate::bars::OpenFor;
 use crate::bars::dates::{Dates, Dating, Overrules};
@@ -13,6 +14,7 @@ use crate::bars::leave::Inquiry;
 use crate::bars::marks::Marks;
 use crate::bars::silences::Silences;
 use crate::bars::watch::{Watch, hash_counts};
+use crate::bars::way::{Way, WayAnswer, WayQuestion};
 use crate::members::Members;
 use crate::message::{Answers, Query};
 use crate::switch::Stance;
@@ -28,6 +30,7 @@ pub struct Bars {
     was_opening_at: Option<Time>,
     /// For each side, the questions that it asks and answers there.
     inquiries: [Inquiry; 2],
+    ways: [Way; 2],
     /// For each side: the other side's count of voltage changes when the switch last joined the two, or last had leave.
     supply_counts: [Option<u32>; 2],
     dates: Dates,
@@ -65,6 +68,15 @@ impl Bars {
 
     pub fn answers_to(&self, side: Side, member: usize) -> Answers {
         self.inquiries[side].given_to(member)
+    }
+
+    /// What it asks of these members, which are on this side.
+    pub fn way_question(&self, side: Side, members: &Members) -> Option<WayQuestion> {
+        self.ways[side.other()].question(members)
+    }
+
+    pub fn way_answer_to(&self, side: Side, member: usize) -> Option<WayAnswer> {
+        self.ways[side].given_to(member)
     }
 
     pub fn dating(&self, side: Side, ends_line: bool) -> Dating {

@@ -1,0 +1,67 @@
+//! Its part in showing, after the event, that no hold darkened a line. `crate::bars::way` has the rule.
+
+use crate::bars::watch::sees_voltage;
+use crate::bars::way::Asker;
+use crate::bars::{OpenFor, Supply};
+use crate::interlock::Interlock;
+use crate::switch::Stance;
+use larkspur_grid::Side;
+use larkspur_switchgear::{DRIVER_TELLS_IN, Reading, Time};
+use std::time::Duration;
+
+impl Interlock {
+    /// Notes what it could vouch for on this side, and when it last saw that live.
+    pub(super) fn follow_way(&mut self, side: Side, now: Time, reading: &Reading) {
+        let shows_power = reading.has_load() || sees_voltage(reading, side.other());
+        let is_feeding = self.conducts_to(side, reading) && (shows_power || sees_voltage(reading, side));
+        let has_key = self.sections[side].ledger().is_some();
+        let way = &mut self.bars.ways[side];
+        way.follow(has_key && reading.hold.is_none(), is_feeding, now);
+        if is_feeding && !reading.event_untold {
+            let lag = if reading.is_late { DRIVER_TELLS_IN } else { Duration::ZERO };
+            way.live_at = Some(now.before(reading.behind() + lag));
+        }
+    }
+
+    /// Answers the members on this side, and asks on the other for them and for itself. Returns whether that gives it leave.
+    pub(super) fn trace_way(&mut self, side: Side, supply: Supply, now: Time, reading: &Reading) -> bool {
+        // Whoever asks has stood open for as long as a driver takes to tell of a hold.
+        let is_up_to_date = !reading.event_untold && reading.behind() <= DRIVER_TELLS_IN;
+        let may_answer = is_up_to_date && self.sections[side].ledger().is_some();
+        let is_own_due = self.needs_way(side, supply) && self.bars.open_for >= OpenFor::UntilTold;
+        let (below, above) = (&self.sections[side], &self.sections[side.other()]);
+        let way = &mut self.bars.ways[side];
+        let waiting = if may_answer { way.unanswered(&below.members) } else { Vec::new() };
+        let unheld_for = way.unheld_for(now);
+        let relayed = waiting.iter().copied().filter(|_| unheld_for.is_some());
+        way.ask_for(relayed.chain(is_own_due.then_some(Asker::Itself)).collect());
+
+        let heard = if above.bus.is_some() { Some(Duration::MAX) } else { way.heard(&above.members) };
+        let vouched = unheld_for.map_or(Some(Duration::ZERO), |own| heard.map(|heard| heard.min(own)));
+        for asker in waiting {
+            if let (Asker::Member(member, question), Some(vouched)) = (asker, vouched) {
+                way.answer(member, question, vouched);
+            }
+        }
+        let Some(heard) = heard else { return false };
+        way.ask_for(Vec::new());
+        way.live_at.take_if(|_| is_own_due).is_some_and(|live_at| now - live_at < heard)
+    }
+
+    /// No other answer can give it leave for this side any longer.
+    fn needs_way(&self, side: Side, supply: Supply) -> bool {
+        let is_too_late = self.bars.marks[side].is_left || matches!(supply, Supply::Back | Supply::Unknown);
+        self.stance() == Stance::Open
+            && self.lacks_leave(side)
+            && is_too_late
+            && self.bars.ways[side].live_at.is_some()
+    }
+
+    /// This side is left to an operator, and no answer that may be on its way could change that.
+    pub(super) fn stays_left(&self, side: Side) -> bool {
+        let may_be_answered = self.stance() == Stance::Open
+            && self.bars.open_for < OpenFor::Long
+            && self.bars.ways[side].live_at.is_some();
+        self.bars.marks[side].is_left && !may_be_answered
+    }
+}

@@ -1,0 +1,46 @@
+//! A switch that opens in an outage which is over before its question can be answered.
+
+use super::{line, play, run, with};
+use serde_json::{Value, json};
+
+/// The link to the switch above is so slow that no answer about a short outage can come from the dark.
+const SLOW: &str = r#"500 slow - {"between":["A2","A3"],"delay_ms":350}"#;
+
+fn reclosing() -> Value {
+    with(line(4), "A1", "reclose_ms", json!([300, 2000]))
+}
+
+#[test]
+fn its_line_is_restored_if_a_source_only_dipped() {
+    for opens_at in (3050..3600).step_by(100) {
+        let dip = r#"3000 source_off SA {"for_ms":600}"#;
+        let story = run(&line(4), &format!("{SLOW}; {dip}; {opens_at} trip A3; 8000 release A3"));
+        assert_eq!(story.answers, ["A3 release: done"], "{opens_at}");
+        assert_eq!(story.moves_from(8000.0).len(), 1, "{opens_at}");
+    }
+}
+
+#[test]
+fn its_line_is_restored_if_a_recloser_only_cleared_a_fault() {
+    let fault = r#"3000 fault a1 {"trips":1}"#;
+    let story = run(&reclosing(), &format!("{SLOW}; {fault}; 3300 trip A3; 8000 release A3"));
+    assert_eq!(story.moves_from(8000.0).len(), 1);
+}
+
+#[test]
+fn its_line_is_left_to_an_operator_if_a_person_caused_the_outage() {
+    let troubles = [
+        SLOW,
+        r#"2000 pause A3 {"for_ms":3000}"#,
+        r#"2000 pause A3 {"for_ms":6000}"#,
+        r#"4500 kill A1 {"for_ms":100}; 2000 pause A3 {"for_ms":5500}"#,
+        r#"4500 source_off SA {"for_ms":300}; 2000 pause A3 {"for_ms":5500}"#,
+        r#"1000 dead_voltage_sensor A3 {"section":"a2","known":false}"#,
+    ];
+    for (held, trouble) in ["A1", "A2"].into_iter().flat_map(|held| troubles.map(|it| (held, it))) {
+        let outage = format!("3000 trip {held}; 3100 trip A3; 3150 close {held}");
+        let events = format!("{trouble}; {outage}; 12000 release A3");
+        let (story, _) = play(json!({"seed": 1}), &line(4), &events);
+        assert_eq!(story.moves_from(0.0), [format!("{held} closed")], "{events}");
+    }
+}
