@@ -4,6 +4,5 @@
 
 take_the_machine
 export LARKSPUR=$release/larkspur
-out=$target/audit/untimed
 mkdir -p "$target/audit"
-python3 -m audit --controllers 600 --untimed --out "$out"
+python3 -m audit --controllers 600 --untimed --out "$target/audit/untimed"
