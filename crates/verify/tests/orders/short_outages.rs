@@ -47,9 +47,9 @@ fn its_line_is_left_to_an_operator_if_a_person_caused_the_outage() {
 
 #[test]
 fn a_close_in_the_dark_joins_the_outage_that_it_lands_in_whatever_came_while_it_travelled() {
-    let grid = with(line(4), "A1", "reclose_ms", json!([3000]));
-    for closes_at in (5500..6000).step_by(100) {
-        let story = run(&grid, &format!("300 open A3; 3000 fault a1; {closes_at} close A3"));
-        assert!(story.moves_from(6000.0).contains(&"T closed"), "{closes_at}: {story:?}");
-    }
+    let grid = with(line(4), "A3", "operate_ms", 1000.into());
+    let story = run(&grid, "300 open A3; 2000 open A1; 4000 fault a1; 6000 close A3; 6400 close A1");
+    assert_eq!(story.moves_from(6000.0)[0], "A1 closed");
+    assert!(!story.has_said("a person may have"), "{story:?}");
+    assert!(story.moves_from(6000.0).ends_with(&["A3 closed", "T closed"]), "{story:?}");
 }
