@@ -1,7 +1,7 @@
 //! What a scenario can make happen.
 
 use crate::field::Word;
-use crate::record_field::{Field, RecordFields, VisitField};
+use crate::record_field::{Field, RecordFields, Target, VisitField};
 use larkspur_grid::{End, Grid, Holder};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -85,6 +85,11 @@ pub enum Action {
     },
     Normalize {
         switch: usize,
+    },
+    /// The load beyond `switch` is to be fed through `to`, an open switch.
+    Transfer {
+        switch: usize,
+        to: usize,
     },
     /// `switch` is the boundary controller asked; see [`Action::request`] for the default.
     Tag {
@@ -173,6 +178,7 @@ pub enum Request {
     Close,
     Release,
     Normalize,
+    Transfer,
     Tag,
     Untag,
     AutomationOff,
@@ -196,6 +202,7 @@ impl Word for Request {
         (Request::Close, "close"),
         (Request::Release, "release"),
         (Request::Normalize, "normalize"),
+        (Request::Transfer, "transfer"),
         (Request::Tag, "tag"),
         (Request::Untag, "untag"),
         (Request::AutomationOff, "automation_off"),
@@ -208,6 +215,11 @@ impl Word for Request {
 impl Request {
     pub fn name(self) -> &'static str {
         self.word()
+    }
+
+    /// It has 30 s, and later requests may overtake it.
+    pub fn moves_live_load(self) -> bool {
+        matches!(self, Request::Normalize | Request::Transfer)
     }
 }
 
@@ -228,6 +240,7 @@ impl Action {
             Action::Release { .. } => "release",
             Action::HandOpen { .. } => "hand_open",
             Action::Normalize { .. } => "normalize",
+            Action::Transfer { .. } => "transfer",
             Action::Tag { .. } => "tag",
             Action::Untag { .. } => "untag",
             Action::AutomationOff { .. } => "automation_off",
@@ -273,6 +286,7 @@ impl Action {
             | Close { switch }
             | Release { switch }
             | HandOpen { switch }
+            | Transfer { switch, .. }
             | Normalize { switch } => switch,
             AutomationOff { switch, .. }
             | AutomationOn { switch, .. }
@@ -341,6 +355,7 @@ impl Action {
             Action::Close { switch } => (Request::Close, switch),
             Action::Release { switch } => (Request::Release, switch),
             Action::Normalize { switch } => (Request::Normalize, switch),
+            Action::Transfer { switch, .. } => (Request::Transfer, switch),
             Action::Tag { section, switch, .. } => (Request::Tag, switch.or_else(|| lowest_id(section))?),
             Action::Untag { section, switch, .. } => (Request::Untag, switch.or_else(|| lowest_id(section))?),
             Action::AutomationOff { switch, .. } => (Request::AutomationOff, switch),
@@ -404,6 +419,10 @@ impl RecordFields for Action {
                 visit(Field::Switch(switch));
                 visit(Field::Section(section));
                 visit(Field::Known(known));
+            }
+            Action::Transfer { switch, to } => {
+                visit(Field::Switch(switch));
+                visit(Field::To(Target::Switch(to)));
             }
             Action::Repair { section } => visit(Field::Section(section)),
             Action::SourceOff { source } => visit(Field::Source(source)),

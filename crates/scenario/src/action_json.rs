@@ -22,6 +22,7 @@ pub(crate) const ACTIONS: &[(&str, ReadAction)] = &[
     ("release", |o| Ok(Action::Release { switch: switch(o)? })),
     ("hand_open", |o| Ok(Action::HandOpen { switch: switch(o)? })),
     ("normalize", |o| Ok(Action::Normalize { switch: breaker(o)? })),
+    ("transfer", transfer),
     ("tag", tag),
     ("untag", untag),
     ("automation_off", |o| {
@@ -74,6 +75,14 @@ fn breaker(object: &mut Object<'_>) -> Result<usize, InputError> {
     match item.grid().switches()[switch].kind {
         Kind::Breaker => Ok(switch),
         _ => Err(item.expected("a breaker")),
+    }
+}
+
+fn transfer(object: &mut Object<'_>) -> Result<Action, InputError> {
+    let (switch, item) = (switch(object)?, object.need("to")?);
+    match item.switch()? {
+        to if to == switch => Err(item.expected("another switch than the one that is to open")),
+        to => Ok(Action::Transfer { switch, to }),
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::action_json::{ACTIONS, made_safe};
 use crate::field::Word;
 use crate::object::{Document, Item, MAX_MS, Object};
-use crate::record_field::{Field, RecordFields, VisitField};
+use crate::record_field::{Field, RecordFields, Target, VisitField};
 use crate::{Event, Request};
 use larkspur_grid::{Grid, InputError, Position, Reason};
 use std::borrow::Cow;
@@ -429,11 +429,11 @@ impl RecordFields for Record {
             Ev::Event(ref event) | Ev::End(ref event) => event.record_fields(visit),
             Ev::Command { switch, to } => {
                 visit(Field::Switch(switch));
-                visit(Field::To(to));
+                visit(Field::To(Target::Position(to)));
             }
             Ev::Position { switch, to, cause } => {
                 visit(Field::Switch(switch));
-                visit(Field::To(to));
+                visit(Field::To(Target::Position(to)));
                 visit(Field::Cause(cause));
             }
             Ev::Latch { switch, latch, set } => {

@@ -58,7 +58,7 @@ fields! {
     "sections" Sections(Cow<'a, [usize]>), sections, Value::Sections;
     "source" Source(usize), Item::source, Value::Source;
     "between" Between([usize; 2]), link, Value::Link;
-    "to" To(Position), Item::word, Word::value;
+    "to" To(Target), target, Target::value;
     "position" Position(Position), Item::word, Word::value;
     "cause" Cause(Cause), Item::word, Word::value;
     "latch" Latch(Latch), Item::word, Word::value;
@@ -101,6 +101,25 @@ fields! {
     "cpu_ms_max" CpuMsMax(u64), Item::count, Value::Count;
     "fell_behind" FellBehind(Cow<'a, str>), text, Value::Text;
     "starved" Starved(Cow<'a, str>), text, Value::Text;
+}
+
+/// Where a switch is to move, or the switch that is to take over its load.
+pub(crate) enum Target {
+    Position(Position),
+    Switch(usize),
+}
+
+impl Target {
+    fn value(self) -> Value<'static> {
+        match self {
+            Target::Position(position) => position.value(),
+            Target::Switch(switch) => Value::Switch(switch),
+        }
+    }
+}
+
+fn target(item: &Item<'_>) -> Result<Target, InputError> {
+    item.word().map(Target::Position).or_else(|error| item.switch().map(Target::Switch).map_err(|_| error))
 }
 
 fn record_name(item: &Item<'_>) -> Result<&'static str, InputError> {

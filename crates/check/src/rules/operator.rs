@@ -40,6 +40,7 @@ impl Operator {
                 kind,
                 controller,
                 section,
+                to: None,
                 holder: Holder::Unnamed,
                 is_for_all: false,
                 at: world.now,
@@ -67,6 +68,7 @@ impl Operator {
         let mut order = self.order(world, kind, controller, section);
         (order.asked.first_at, order.asked.id) = (world.now - age_ms, id);
         order.asked.holder = action.holder().map_or(Holder::Unnamed, Holder::key);
+        order.asked.to = if let Action::Transfer { to, .. } = action { Some(to) } else { None };
         order.asked.is_for_all = matches!(
             action,
             Action::AutomationOff { all: true, .. } | Action::AutomationOn { all: true, .. }
@@ -243,7 +245,7 @@ impl Operator {
         grounds.add_if(number.is_some() || (order.may_be_lost && asked.id.is_none()), Reason::Busy);
         let finding = grounds.flaw(world, refusal.reason, &refusal.detail).map_or(Finding::Held, |flaw| {
             let is_for_a_feeder = !matches!(asked.kind, Request::Open | Request::Close | Request::Release)
-                && asked.section.is_none();
+                && asked.section.or(asked.to).is_none();
             let has_no_feeder = is_for_a_feeder && asked.feeder(world).is_none();
             // Durable forbids "done" until the disk has it.
             let blames_disk = matches!(refusal.reason, Reason::SwitchFailed | Reason::Unreachable)

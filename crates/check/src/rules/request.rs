@@ -10,6 +10,8 @@ pub struct Asked {
     pub kind: Request,
     pub controller: usize,
     pub section: Option<usize>,
+    /// The switch that a transfer is to close.
+    pub to: Option<usize>,
     /// Of a tag. Every other ban is the unnamed holder's.
     pub holder: Holder<Key>,
     /// It is part of an order to every feeder, which leaves advise only as it is.
@@ -35,7 +37,7 @@ impl Asked {
     pub fn deadline_ms(&self, world: &World) -> f64 {
         let flag_ms =
             world.sections_at(self.controller).map(|section| world.flag_ms(section)).fold(0.0, f64::max);
-        flag_ms + if self.kind == Request::Normalize { 30_000.0 } else { 5_000.0 }
+        flag_ms + if self.kind.moves_live_load() { 30_000.0 } else { 5_000.0 }
     }
 
     /// The feeder that its controller heads.
@@ -50,6 +52,9 @@ impl Asked {
     pub fn goal(&self, world: &World) -> Vec<(usize, bool)> {
         match self.kind {
             Request::Open | Request::Close => vec![(self.controller, self.kind == Request::Close)],
+            Request::Transfer => {
+                self.to.into_iter().flat_map(|to| [(self.controller, false), (to, true)]).collect()
+            }
             Request::Normalize => {
                 let switches = self.feeder(world).into_iter().flat_map(|feeder| &feeder.switches);
                 switches.map(|&switch| (switch, world.grid.is_normally_closed(switch))).collect()

@@ -65,7 +65,7 @@ impl TrueAnswers {
         let stray = unmet.iter().find(|&&switch| {
             // A return to normal is judged as a whole, so one of its switches may be undone before another is done.
             let was_done = order.was_in_effect
-                || asked.kind == Request::Normalize
+                || asked.kind.moves_live_load()
                 || (orders.was_commanded_for(asked) && self.forced_at.get(&switch) > Some(&asked.at));
             !(was_done && self.was_undone(world, orders, asked, switch))
         });
@@ -80,7 +80,7 @@ impl TrueAnswers {
             )),
         };
         docket.record(Promise::TrueAnswers, world.now, finding);
-        if asked.kind == Request::Normalize {
+        if asked.kind.moves_live_load() {
             self.watch_for_darkness(world, docket, *asked);
         }
         stray.is_none()
@@ -115,7 +115,7 @@ impl TrueAnswers {
                 asked.describe(world)
             )
         });
-        if order.carried_out && (asked.kind != Request::Normalize || asked.unmet(world).is_empty()) {
+        if order.carried_out && (!asked.kind.moves_live_load() || asked.unmet(world).is_empty()) {
             return docket.record(Promise::TrueAnswers, world.now, finding);
         }
         self.travelling.insert(asked.controller, (asked.number, finding));

@@ -2,7 +2,7 @@
 
 use super::approval::cannot_claim_close;
 use super::mode::{self, LastWords, normal_feeder};
-use super::normal::{Closing, Opening, Recall, Swap};
+use super::normal::{Aim, Closing, Opening, Recall, Swap};
 use crate::messages::automation::strictness;
 use crate::messages::record::{Detail, State};
 use crate::messages::signal::{Purpose, Wave, WaveKind};
@@ -205,7 +205,7 @@ impl Waves {
                 }
                 (WaveKind::Normalize, Part::Closing(fed, closing)) => closing.step(at, *fed, why_dark[*fed]),
                 (WaveKind::Normalize, Part::Opening(opening)) => {
-                    opening.step(at, side, executor, &mut self.swap)
+                    opening.step(at, Aim::Normal(side, &mut self.swap), executor)
                 }
             };
             let failure = followed.judge(at, own);

@@ -27,7 +27,7 @@ pub struct Args {
     /// Print the answer as JSON
     #[arg(long, global = true)]
     json: bool,
-    /// How long to wait for each answer [default: 3000 for a question, 10000 for an order, 35000 to normalize or approve]
+    /// How long to wait for each answer [default: 3000 for a question, 10000 for an order, 35000 to transfer, normalize or approve]
     #[arg(long, global = true, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=600_000))]
     wait_ms: Option<u64>,
     /// Who gives the order, for the operations log. It is only a claim [default: the key's name, or $USER]
@@ -89,6 +89,15 @@ enum Instruction {
     Close(SwitchOrder),
     /// End a hold. If that darkened line, close the switch too, or change nothing
     Release(SwitchOrder),
+    /// Move live load: book the room, open one switch and close another. If it is refused, nothing has moved
+    Transfer {
+        /// The closed switch that feeds the load now
+        open: String,
+        /// The open switch that is to feed it
+        close: String,
+        #[command(flatten)]
+        id: Id,
+    },
     /// Put a breaker's feeder back in its normal layout
     Normalize(SwitchOrder),
     /// Say what the switches of a breaker's feeder may do by themselves
@@ -215,7 +224,10 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         What::Question(question) => ask(console(3000)?, question, args.json),
         What::Order(instruction) => {
             // A whole feeder's switching may take 30 s.
-            let is_long = matches!(instruction, Instruction::Normalize(_) | Instruction::Approve(_));
+            let is_long = matches!(
+                instruction,
+                Instruction::Normalize(_) | Instruction::Transfer { .. } | Instruction::Approve(_)
+            );
             let mut asked = FirstAsked::now();
             let console = console(if is_long { 35_000 } else { 10_000 })?;
             if let Instruction::Repaired { of, yes } = &instruction {
@@ -266,6 +278,7 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(S
         Instruction::Open(of) => of.give(console, Order::Open),
         Instruction::Close(of) => of.give(console, Order::Close),
         Instruction::Release(of) => of.give(console, Order::Release),
+        Instruction::Transfer { open, close, id } => id.date(console).transfer(&open, &close, id.or_fresh()),
         Instruction::Normalize(of) => of.give(console, Order::Normalize),
         Instruction::Automation { mode, all: true, of } => {
             let report = console.set_automation_everywhere(of.id.or_fresh(), mode.order());

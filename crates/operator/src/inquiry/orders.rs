@@ -3,7 +3,7 @@
 use super::{Console, TagsReport, text};
 use crate::Error;
 use crate::{Contact, FirstAsked, GivenId, Outcome};
-use larkspur_grid::Reason;
+use larkspur_grid::{Key, Reason};
 use larkspur_mesh::{Order, OrderId};
 use serde::Serialize;
 use std::fmt;
@@ -36,6 +36,17 @@ impl Console {
         let outcome =
             self.client.order(contact, id, order).map_err(|silence| unanswered(silence, id, asked))?;
         Ok(OrdersReport::of(vec![OrderReport::new(id, &contact.id, outcome)]))
+    }
+
+    /// Has the live load beyond `open` fed through `close`.
+    pub fn transfer(&mut self, open: &str, close: &str, id: OrderId) -> Result<OrdersReport, Error> {
+        let (open, close) = (self.contact(Some(open))?, self.contact(Some(close))?);
+        if open.id == close.id {
+            return Err(Error::Invalid(
+                "name two switches: the one to open, and then the one to close".into(),
+            ));
+        }
+        self.order(&open, id, Order::Transfer(Key::of(&close.id)))
     }
 }
 

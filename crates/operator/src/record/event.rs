@@ -141,7 +141,7 @@ fn told(names: &Names, happening: &Happening, event: impl Fn(Kind) -> Event) -> 
         What::Advised(advice) => Event { detail: advice.to_string(), ..event(Kind::Advised) },
         What::Ordered { id, order, section, by, writing } => Event {
             section: section.map(|key| names.get(key)),
-            detail: command(order, writing),
+            detail: command(names, order, writing),
             order: Some(id.0),
             giver: by.giver(),
             ..event(Kind::Ordered)
@@ -163,12 +163,13 @@ fn told(names: &Names, happening: &Happening, event: impl Fn(Kind) -> Event) -> 
 }
 
 /// As `ask` takes it.
-fn command(order: Order, writing: Writing) -> String {
+fn command(names: &Names, order: Order, writing: Writing) -> String {
     let verb = match order {
         Order::Open => "open",
         Order::Close => "close",
         Order::Release => "release",
         Order::Normalize => "normalize",
+        Order::Transfer(to) => return format!("transfer to {}", names.get(to)),
         Order::Repaired(_) => "repaired",
         Order::TagOf(_, false, Holder::Unknown) => "untag --unknown-holders",
         Order::HotLine(_, true) | Order::TagOf(_, true, _) => "tag",

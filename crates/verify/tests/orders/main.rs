@@ -9,6 +9,7 @@ mod others_holds;
 mod rest_of_a_held_line;
 mod slow_moves;
 mod swaps;
+mod transfers;
 mod witnesses;
 
 use larkspur_core::Healer;

@@ -138,6 +138,7 @@ pub fn order(grid: &Grid, request: Request, section: Option<usize>) -> String {
         Request::Close => "close",
         Request::Release => "end its hold",
         Request::Normalize => "return its feeder to normal",
+        Request::Transfer => "hand its load to another switch",
         Request::Tag => "hang a hot-line tag",
         Request::Untag => "lift a hot-line tag",
         Request::AutomationOff => "turn automation off",

@@ -6,7 +6,7 @@ mod recall;
 mod swap;
 mod ties;
 
-pub use opening::Opening;
+pub use opening::{Aim, Opening};
 pub use recall::Recall;
 pub use swap::Swap;
 

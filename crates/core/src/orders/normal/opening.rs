@@ -1,5 +1,5 @@
-//! A closed tie's part in a return to normal. It hands its live island over, as a switching order that is prepared before
-//! anything opens.
+//! A closed switch hands its live island over, as a switching order that is prepared before anything opens. That is a
+//! tie's part in a return to normal, and all of a transfer.
 
 use super::feeder_of;
 use super::swap::Swap;
@@ -18,6 +18,14 @@ use larkspur_mesh::Time;
 use std::time::Duration;
 
 const MOST_BLINKS: u8 = 2;
+
+/// Where the island is to go.
+pub enum Aim<'a> {
+    /// The feeder on this side is to be left normal.
+    Normal(Side, &'a mut Swap),
+    /// All of it to this switch.
+    Through(usize),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Opening {
@@ -59,15 +67,19 @@ impl Opening {
         if self.awaits_others { State::AWAITS_RETURN } else { State::empty() }
     }
 
-    /// Whether the tie is open and will stay so, or what is in the way. The feeder on `side` is to be left normal.
-    pub fn step(
-        &mut self,
-        at: &Situation,
-        side: Side,
-        executor: &mut Executor,
-        swap: &mut Swap,
-    ) -> Result<bool, Why> {
-        self.follow_contacts(at);
+    /// Its handover has prepared, and it has yet to stand open.
+    pub fn is_letting_go(&self) -> bool {
+        self.is_letting_go
+    }
+
+    /// The side whose island it has opened to hand over.
+    pub fn has_let_go_of(&self) -> Option<Side> {
+        self.fed.filter(|_| self.blinks > 0)
+    }
+
+    /// Whether the switch is open and will stay so, or what is in the way.
+    pub fn step(&mut self, at: &Situation, mut aim: Aim, executor: &mut Executor) -> Result<bool, Why> {
+        self.follow_contacts(at, &aim);
         match (at.stance(), at.lock.feeds()) {
             (Stance::Open, _) => Ok(executor.is_idle() && executor.closer.is_none()),
             _ if let Some(jam) = self.jam => Err(jam),
@@ -76,21 +88,22 @@ impl Opening {
                     return Err(Why::OpensInDoubt(at.name()));
                 }
                 self.fed = Some(fed);
-                self.try_handover(at, side, fed, executor, swap);
-                self.obstacle(at, side).map_or(Ok(false), Err)
+                self.try_handover(at, &mut aim, fed, executor);
+                self.obstacle(at, &aim).map_or(Ok(false), Err)
             }
             _ if executor.is_cutting(at) && !at.is_jammed() => {
                 (self.is_letting_go, self.failure) = (true, None);
                 Ok(false)
             }
             _ => {
-                let silent = at.stranded_by(side).map(Why::Silent);
-                silent.or_else(|| self.obstacle(at, side)).map_or(Ok(false), Err)
+                let side = if let Aim::Normal(side, _) = aim { Some(side) } else { self.fed };
+                let silent = side.and_then(|side| at.stranded_by(side)).map(Why::Silent);
+                silent.or_else(|| self.obstacle(at, &aim)).map_or(Ok(false), Err)
             }
         }
     }
 
-    fn follow_contacts(&mut self, at: &Situation) {
+    fn follow_contacts(&mut self, at: &Situation, aim: &Aim) {
         if at.stance() != Stance::Open {
             self.jam = self.jam.or(at.failed_since(self.since).then_some(Why::Jammed(at.name())));
         } else {
@@ -102,42 +115,55 @@ impl Opening {
             }
         }
         if self.blinks > 0 {
-            self.jam = self.jam.or_else(|| jam_on(at, self.home(at)?));
+            self.jam = self.jam.or_else(|| match *aim {
+                Aim::Normal(..) => jam_on(at, self.home(at)?),
+                Aim::Through(through) => {
+                    let layout = at.layout();
+                    layout.has(through, State::JAMMED).then(|| layout.why_stuck(through))
+                }
+            });
         }
     }
 
-    fn try_handover(
-        &mut self,
-        at: &Situation,
-        side: Side,
-        fed: Side,
-        executor: &mut Executor,
-        swap: &mut Swap,
-    ) {
+    fn try_handover(&mut self, at: &Situation, aim: &mut Aim, fed: Side, executor: &mut Executor) {
         if let Some(why) = executor.failure.take() {
             (self.next_try, self.failure) = (self.next_try.max(at.clock.now + RETRY_GAP), Some(why));
         }
-        if self.blinks >= MOST_BLINKS || !at.clock.waited(self.next_try, Duration::ZERO) {
+        // Load that has come back from a transfer is left for the operator to decide on.
+        let most_blinks = if matches!(aim, Aim::Through(_)) { 1 } else { MOST_BLINKS };
+        if self.blinks >= most_blinks || !at.clock.waited(self.next_try, Duration::ZERO) {
             return;
         }
+        let goal = Goal { cut_loose: true, unplanned_watts: beyond_plan(at, fed), ..Goal::restore(fed) };
+        let (plan, purpose) = match aim {
+            Aim::Normal(side, swap) => {
+                let normal = feeder_of(at, at.section(*side).index);
+                (self.plan_return(at, Goal { normal, ..goal }, swap), Purpose::ReturnToNormal)
+            }
+            Aim::Through(through) => {
+                (at.layout().after_blink(fed).plan_transfer(goal, *through), Purpose::Transfer)
+            }
+        };
+        match plan {
+            Ok(order) => executor.begin(at, fed, order, purpose),
+            Err(why) => self.failure = Some(why),
+        }
+        self.next_try = at.clock.now + RETRY_GAP;
+        at.clock.waited(at.clock.now, RETRY_GAP);
+    }
+
+    fn plan_return(&mut self, at: &Situation, goal: Goal, swap: &mut Swap) -> Result<SwitchingOrder, Why> {
         let is_waiting = self.failure.is_some_and(may_be_another_tie);
         let has_waited = at.clock.waited(self.since, NEWS_PATIENCE);
         self.awaits_others = is_waiting && has_waited;
-        let (normal, unplanned_watts) = (feeder_of(at, at.section(side).index), beyond_plan(at, fed));
-        let goal = Goal { cut_loose: true, normal, unplanned_watts, ..Goal::restore(fed) };
-        let layout = || at.layout().after_blink(fed);
+        let layout = || at.layout().after_blink(goal.root);
         let mut plan = layout().plan_whole(goal);
         // A part whose normal supply is still dark blinks twice, but only if it must.
         if plan.is_err() && has_waited {
             plan = layout().plan_whole(Goal { keeps_ties: true, ..goal });
             plan = plan.or_else(|why| layout().plan_whole_with_dark(goal).ok_or(why));
         }
-        match plan.or_else(|why| self.plan_on_trust(at, goal, swap).unwrap_or(Err(why))) {
-            Ok(order) => executor.begin(at, fed, order, Purpose::ReturnToNormal),
-            Err(why) => self.failure = Some(why),
-        }
-        self.next_try = at.clock.now + RETRY_GAP;
-        at.clock.waited(at.clock.now, RETRY_GAP);
+        plan.or_else(|why| self.plan_on_trust(at, goal, swap).unwrap_or(Err(why)))
     }
 
     /// The last resort, if the view allows it. It is an error while its time has not come.
@@ -163,9 +189,11 @@ impl Opening {
     }
 
     /// With no cause, it is waiting for the part of the feeder above it. On the ordered feeder that part speaks for itself.
-    fn obstacle(&self, at: &Situation, side: Side) -> Option<Why> {
+    fn obstacle(&self, at: &Situation, aim: &Aim) -> Option<Why> {
         let why = self.failure?;
-        if self.home(at) == feeder_of(at, at.section(side).index) || !may_be_another_tie(why) {
+        let is_borrowed =
+            matches!(*aim, Aim::Normal(side, _) if self.home(at) != feeder_of(at, at.section(side).index));
+        if !is_borrowed || !may_be_another_tie(why) {
             return (why != Why::Working).then_some(why);
         }
         let may_yet_clear = !at.clock.waited(self.since, ROOM_PATIENCE) && awaits_another(&at.layout());

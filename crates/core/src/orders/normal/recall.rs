@@ -1,6 +1,6 @@
 //! A tie of another feeder sends its island home too, if that is what a return to normal waits for.
 
-use super::opening::Opening;
+use super::opening::{Aim, Opening};
 use super::swap::Swap;
 use super::ties::Ties;
 use crate::messages::record::{Detail, State};
@@ -36,7 +36,7 @@ impl Recall {
         self.opening.take_if(|_| !may_be_called && self.called_at.is_none());
         if let (Some((side, opening)), Some(_)) = (&mut self.opening, self.called_at) {
             // Nobody waits for its answer. If it fails, the ordered tie does too.
-            let _ = opening.step(at, *side, executor, swap);
+            let _ = opening.step(at, Aim::Normal(*side, swap), executor);
         }
     }
 

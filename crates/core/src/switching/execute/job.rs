@@ -48,7 +48,7 @@ impl Job {
         match self.heading.purpose {
             Purpose::Restoration | Purpose::Reclose => Motive::Restoration,
             Purpose::ReturnToNormal => Motive::ReturnToNormal,
-            Purpose::Cession => Motive::Transfer,
+            Purpose::Cession | Purpose::Transfer => Motive::Transfer,
         }
     }
 

@@ -6,7 +6,7 @@
 use super::closer::{Asking, Intent};
 use super::job::Job;
 use crate::messages::record::{Room, State};
-use crate::messages::signal::{Purpose, Role};
+use crate::messages::signal::Role;
 use crate::situation::Situation;
 use crate::switching::waits::HANDOVER_ASKS_AGAIN_IN;
 use crate::waits::{NORMALIZE_PATIENCE, RESTORE_BY};
@@ -44,7 +44,7 @@ impl Precedence {
     pub fn follow<'a>(&mut self, at: &Situation, mut jobs: impl Iterator<Item = &'a Job>) {
         self.has_opened |= at.stance() == Stance::Opening;
         let moves_load = |job: &&Job| {
-            job.heading.purpose == Purpose::ReturnToNormal
+            job.heading.purpose.is_ordered()
                 && matches!(job.role, Role::Cut | Role::Close { .. })
                 && !job.heading.preparing
         };

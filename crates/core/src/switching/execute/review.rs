@@ -101,8 +101,12 @@ impl Review<'_, '_> {
             .or_else(|| Side::BOTH.into_iter().find_map(|side| at.stranded_by(side)).map(Why::Silent));
         obstacle.map_or(Ok(()), Err)?;
         // Load that has joined the island since the planner's view has nowhere to go.
-        let is_outgrown = |draw: Need| !draw.is_about(job.booked_beyond());
-        if job.heading.purpose == Purpose::Cession
+        let is_outgrown = |draw: Need| match job.heading.purpose {
+            // The losses of its present route may be far above those of the new one.
+            Purpose::Transfer => draw.spare_within(job.booked_beyond().watts).is_none(),
+            _ => !draw.is_about(job.booked_beyond()),
+        };
+        if matches!(job.heading.purpose, Purpose::Cession | Purpose::Transfer)
             && job.role == Role::Cut
             && at.draw(job.side).is_none_or(is_outgrown)
         {

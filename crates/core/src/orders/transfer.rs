@@ -1,0 +1,152 @@
+//! An operator's `transfer`: the live load beyond this switch is handed to an open one, as a tie's is in a return to normal.
+
+use super::answer::Change;
+use super::normal::{Aim, Opening};
+use super::pending::Turn;
+use super::{Orders, answer_first};
+use crate::messages::signal::Purpose;
+use crate::messages::why::Why;
+use crate::orders::waits::VIEW_LAGS_BY;
+use crate::situation::{Situation, Wishes};
+use crate::switching::execute::Executor;
+use larkspur_grid::{EdgeIx, Key, Position, Reason, Side};
+use larkspur_interlock::{Request, Stance};
+use larkspur_mesh::{Motive, Order, Time};
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct Transfer {
+    opening: Opening,
+    failing_since: Option<Time>,
+    /// The view has shown the other switch open, so word that it is closed is no older than that.
+    has_seen_it_open: bool,
+    /// The last thing that was seen to keep the other switch from taking the load, once this one had opened.
+    setback: Option<Why>,
+}
+
+impl Orders {
+    /// Serves the first of the long orders, if that is a transfer.
+    pub fn serve_transfer(&mut self, at: &Situation, executor: &mut Executor, wishes: &mut Wishes) {
+        let Some(pending) = self.normalizing.front() else { return };
+        let Order::Transfer(to) = pending.order else { return };
+        let transfer = self.transfer.get_or_insert(Transfer::new(at.clock.now));
+        let turn = transfer.step(at, to, executor);
+        executor.owes_answer = transfer.has_moved();
+        let Some(outcome) = pending.outcome(at, turn, false) else { return };
+        answer_first(&mut self.normalizing, outcome, &transfer.changes(at, to), at, wishes);
+        (self.transfer, executor.owes_answer) = (None, false);
+        executor.withdraw(at, Purpose::Transfer);
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    /// The log is to show whose order the opening was.
+    pub(super) fn sign_transfer(&self, wishes: &mut Wishes) {
+        if let Some(pending) = self.normalizing.front().filter(|_| self.is_transferring())
+            && wishes.requests.contains(&Request::Open)
+            && wishes.motive == Some(Motive::Transfer)
+        {
+            wishes.motive = Some(Motive::Order(pending.id));
+        }
+    }
+}
+
+impl Transfer {
+    fn new(now: Time) -> Transfer {
+        Transfer { opening: Opening::new(now), failing_since: None, has_seen_it_open: false, setback: None }
+    }
+
+    fn step(&mut self, at: &Situation, to: Key, executor: &mut Executor) -> Turn {
+        let Some(through) = place(at, to) else { return Turn::Over(Err(Why::NoWayIn(to))) };
+        let obstacle = self.advance(at, through, executor);
+        if self.is_done(at, through) {
+            return Turn::Over(Ok(()));
+        }
+        // What is in the way may be old news, and a switch that is travelling has yet to show how the order ends.
+        let is_travelling = at.stance() == Stance::Opening && at.reading.overdue.is_none();
+        let has_failed = at.clock.lasted(obstacle.is_some(), &mut self.failing_since, VIEW_LAGS_BY);
+        match obstacle {
+            _ if is_travelling => Turn::Committed,
+            Some(why) if has_failed => Turn::Over(Err(why)),
+            why => Turn::Waiting(why.unwrap_or(Why::Unanswered)),
+        }
+    }
+
+    /// Returns what is in the way.
+    fn advance(&mut self, at: &Situation, through: usize, executor: &mut Executor) -> Option<Why> {
+        // Whoever has just handed this switch its load has yet to hear that it closed.
+        let has_yet_to_begin = executor.is_idle() && at.stance() == Stance::Closed && !self.has_moved();
+        if has_yet_to_begin && (at.log_failed || at.position_unlogged) {
+            return (at.log_failed || at.log_stalled).then_some(Why::LogFailed);
+        }
+        let progress = self.opening.step(at, Aim::Through(through), executor);
+        if let Some(fed) = self.opening.has_let_go_of() {
+            let held = at.reading.hold.map(|_| Why::Held(at.name())).filter(|_| !at.is_live(fed));
+            let not_taken = at.layout().why_not_taken(fed, through);
+            // A silent switch may have closed, whatever else is wrong.
+            let silence = not_taken.filter(|why| why.reason() == Reason::Unreachable);
+            self.setback = silence.or(held).or_else(|| at.why_unusable()).or(not_taken).or(self.setback);
+        }
+        match progress {
+            Err(why) => Some(why),
+            Ok(_) if at.reading.overdue.is_some() => Some(Why::Overdue(at.name())),
+            Ok(_) if executor.is_idle() => self.obstacle_at_rest(at),
+            Ok(_) => None,
+        }
+    }
+
+    fn is_done(&mut self, at: &Situation, through: usize) -> bool {
+        let shown = at.view.get(through as EdgeIx).map(|known| known.position);
+        self.has_seen_it_open |= shown == Some(Position::Open);
+        // A record from before the order may be a dead controller's, so the voltage has to bear it out.
+        let is_borne_out = |side: Side| {
+            at.is_live(side) && at.section(side).bus.is_none() && at.layout().is_fed_through(side, through)
+        };
+        at.stance() == Stance::Open
+            && shown == Some(Position::Closed)
+            && (self.has_seen_it_open || Side::BOTH.into_iter().any(is_borne_out))
+    }
+
+    fn has_moved(&self) -> bool {
+        self.opening.is_letting_go() || self.opening.has_let_go_of().is_some()
+    }
+
+    /// No handover is under way. None while one can still be tried, or while word of its close may be on the way.
+    fn obstacle_at_rest(&self, at: &Situation) -> Option<Why> {
+        if at.reading.reclosing {
+            return Some(Why::Reclosing(at.name()));
+        }
+        let carries_load =
+            at.stance() == Stance::Closed && Side::BOTH.into_iter().all(|side| at.is_live(side));
+        if let Some(fed) = self.opening.has_let_go_of() {
+            let is_fed_otherwise = carries_load || (at.is_live(fed) && at.layout().has_supply(fed));
+            return self.setback.or(is_fed_otherwise.then_some(Why::Unanswered));
+        }
+        match at.lock.feeds() {
+            _ if !carries_load => Some(Why::FeedsNothing(at.name())),
+            // After a restart it has no key until its neighbours have answered.
+            None => Side::BOTH.into_iter().find_map(|side| at.stranded_by(side)).map(Why::Silent),
+            Some(_) => None,
+        }
+    }
+
+    fn changes<'a>(&self, at: &'a Situation, to: Key) -> Vec<Change<'a>> {
+        let edges = &at.slice().domain.edges;
+        let mut changes = Vec::new();
+        match at.stance() {
+            _ if !self.has_moved() => return changes,
+            Stance::Open => changes.push(Change::Moved(&at.slice().edge().id, Position::Open)),
+            Stance::Closed if self.opening.has_let_go_of().is_none() => return changes,
+            Stance::Closed => changes.push(Change::Moved(&at.slice().edge().id, Position::Closed)),
+            _ => changes.push(Change::MoveUnfinished),
+        }
+        let closed = place(at, to).filter(|&through| at.layout().closed[through]);
+        changes.extend(closed.map(|through| Change::Moved(&edges[through].id, Position::Closed)));
+        changes
+    }
+}
+
+fn place(at: &Situation, switch: Key) -> Option<usize> {
+    at.slice().domain.edges.iter().position(|edge| edge.key == switch && switch != at.name())
+}
