@@ -91,7 +91,7 @@ impl Transfer {
         match progress {
             Err(why) => Some(why),
             Ok(_) if at.reading.overdue.is_some() => Some(Why::Overdue(at.name())),
-            Ok(_) if executor.is_idle() => self.obstacle_at_rest(at),
+            Ok(_) if executor.is_idle() => self.obstacle_at_rest(at, through),
             Ok(_) => None,
         }
     }
@@ -113,15 +113,23 @@ impl Transfer {
     }
 
     /// No handover is under way. None while one can still be tried, or while word of its close may be on the way.
-    fn obstacle_at_rest(&self, at: &Situation) -> Option<Why> {
+    fn obstacle_at_rest(&self, at: &Situation, through: usize) -> Option<Why> {
         if at.reading.reclosing {
             return Some(Why::Reclosing(at.name()));
         }
         let carries_load =
             at.stance() == Stance::Closed && Side::BOTH.into_iter().all(|side| at.is_live(side));
         if let Some(fed) = self.opening.has_let_go_of() {
-            let is_fed_otherwise = carries_load || (at.is_live(fed) && at.layout().has_supply(fed));
-            return self.setback.or(is_fed_otherwise.then_some(Why::Unanswered));
+            let layout = at.layout();
+            let is_fed_otherwise = carries_load || (at.is_live(fed) && layout.has_supply(fed));
+            let obstacle = self.setback.or(is_fed_otherwise.then_some(Why::Unanswered))?;
+            // Its last word is that it was about to close, so it may have.
+            let is_unheard = !layout.closed[through] && layout.details[through].carries.is_some();
+            return Some(if is_unheard {
+                Why::OutOfStep(layout.domain.edges[through].key)
+            } else {
+                obstacle
+            });
         }
         match at.lock.feeds() {
             _ if !carries_load => Some(Why::FeedsNothing(at.name())),
