@@ -92,16 +92,22 @@ fn load_comes_back_to_its_switch_if_the_other_jams_and_the_answer_says_what_move
 
 #[test]
 fn a_switch_that_jams_does_not_open_after_its_refusal() {
-    let mut refused = 0;
-    for jam_ms in (1500..5000).step_by(250) {
-        let story = run(&line(3), &format!(r#"100 jam A2 {{"for_ms":{jam_ms}}}; {A2_TO_T}"#));
-        let is_refused = story.answers == ["A2 transfer: switch_failed"];
-        assert_eq!(
-            story.moves_from(if is_refused { story.answered_at[0] } else { 9000.0 }),
-            NONE,
-            "{jam_ms}"
-        );
-        refused += usize::from(is_refused);
+    let story = run(&line(3), &format!(r#"100 jam A2 {{"for_ms":2500}}; {A2_TO_T}"#));
+    assert_eq!(story.answers, ["A2 transfer: switch_failed"]);
+    assert_eq!(story.moves_from(0.0), NONE);
+}
+
+#[test]
+fn a_transfer_that_is_refused_just_as_its_way_clears_opens_nothing() {
+    let (mut done, mut refused) = (0, 0);
+    for released_ms in (1800..3100).step_by(50) {
+        let story = run(&line(6), &format!("100 open T; {A2_TO_T}; {released_ms} release T"));
+        if story.answers.contains(&"A2 transfer: done".into()) {
+            done += 1;
+        } else {
+            assert_eq!(story.moves_from(0.0), NONE, "{released_ms}: {story:?}");
+            refused += 1;
+        }
     }
-    assert!(refused > 0);
+    assert!(done > 0 && refused > 0);
 }
