@@ -18,6 +18,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 ## One rule for each family of bugs
 
 - [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
+- [A swamped radio says so](a-swamped-radio.md)
 - [What the gate cost](what-the-gate-cost.md)
 - [Line that a person darkened comes back only by an order](held-line.md)
 - [What locates a fault](what-locates-a-fault.md)
