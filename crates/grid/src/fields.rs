@@ -9,6 +9,7 @@ const MAX_RECLOSES: usize = 8;
 const MS: RangeInclusive<f64> = 0.0..=600_000.0;
 const UP_TO_A_WEEK: RangeInclusive<f64> = 0.0..=604_800_000.0;
 const KW: RangeInclusive<f64> = 0.0..=1e9;
+const AMPS: RangeInclusive<f64> = 0.0..=1e6;
 const KVAR: RangeInclusive<f64> = -1e9..=1e9;
 const OHM: RangeInclusive<f64> = 0.0..=1e6;
 const COORDINATE: RangeInclusive<f64> = -1e12..=1e12;
@@ -73,6 +74,7 @@ fn check_section(section: &Section) -> Result<(), String> {
     within("load_kw", section.load_kw, KW)?;
     within("load_kvar", section.load_kvar, KVAR)?;
     within("der_kw", section.der_kw, KW)?;
+    within("min_voltage_pu", section.min_voltage_pu, 0.0..=1.5)?;
     check_cold_load(section.cold_load)?;
     within("faults_per_year", section.faults_per_year, 0.0..=1e6)?;
     within("repair_hours", section.repair_hours, 0.0..=1e6)?;
@@ -85,6 +87,9 @@ fn check_switch(switch: &Switch) -> Result<(), String> {
         return Err("a breaker needs a rating_kw, which is its feeder's capacity".into());
     }
     within("rating_kw", switch.rating_kw, KW)?;
+    within("rating_kva", switch.rating_kva, KW)?;
+    within("rating_amps", switch.rating_amps, AMPS)?;
+    within("export_kw", switch.export_kw, KW)?;
     within("r_ohm", switch.r_ohm, OHM)?;
     within("x_ohm", switch.x_ohm, OHM)?;
     within("ratio", switch.ratio, 0.5..=2.0)?;
@@ -147,6 +152,9 @@ pub(crate) fn unsign_zeros(file: &mut GridFile) {
         [&mut switch.r_ohm, &mut switch.x_ohm, &mut switch.flag_ms]
             .into_iter()
             .chain(&mut switch.rating_kw)
+            .chain(&mut switch.rating_kva)
+            .chain(&mut switch.rating_amps)
+            .chain(&mut switch.export_kw)
             .chain(&mut switch.operate_ms)
     });
     sources

@@ -73,6 +73,16 @@ impl Flow {
         self.kw() - self.branches.iter().map(|branch| grid.sections()[branch.section].load_kw).sum::<f64>()
     }
 
+    /// For each branch, all the `der_kw` beyond it.
+    pub fn exports_kw(&self, grid: &Grid) -> Vec<f64> {
+        let mut exports_kw = vec![0.0; self.branches.len()];
+        for (index, branch) in self.branches.iter().enumerate().rev() {
+            exports_kw[index] += grid.sections()[branch.section].der_kw;
+            branch.parent.into_iter().for_each(|parent| exports_kw[parent] += exports_kw[index]);
+        }
+        exports_kw
+    }
+
     /// The branch at `index`, its parent, and so on up to the breaker.
     pub fn path_up(&self, index: usize) -> impl Iterator<Item = &Branch> {
         std::iter::successors(self.branches.get(index), |branch| Some(&self.branches[branch.parent?]))

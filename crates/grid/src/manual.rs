@@ -13,13 +13,15 @@
 //! - **Rating.** The switches beyond a manual switch that lead to a tie share its spare capacity. That also bounds what any
 //!   of them can send back through it. Each is told of the whole, as a [`SharedRating`].
 
-use crate::{ColdLoad, End, Grid, GridFile, InputError, Section, SharedRating, Switch};
+use crate::{Branch, ColdLoad, End, Grid, GridFile, InputError, Section, SharedRating, Switch};
 use std::collections::BTreeMap;
 
 /// A line's losses at its rating are bounded with this power factor and this voltage.
 const WORST_POWER_FACTOR: f64 = 0.8;
 const WORST_VOLTAGE_PU: f64 = 0.85;
 const ROUNDING: f64 = 1e-9;
+/// The most that a grid file allows.
+const MOST_KW: f64 = 1e9;
 
 /// The grid with its manual switches, and where its objects are in the controllers' grid.
 #[derive(Clone, Debug)]
@@ -176,6 +178,11 @@ impl Merged {
             whole.faults_per_year = either(whole.faults_per_year, part.faults_per_year).reduce(|a, b| a + b);
             whole.repair_hours = either(whole.repair_hours, part.repair_hours).reduce(f64::max);
         }
+        let floors_pu = || self.parts.iter().map(|&part| grid.sections()[part].min_voltage_pu);
+        if floors_pu().any(|pu| pu.is_some()) {
+            whole.min_voltage_pu =
+                floors_pu().map(|pu| pu.unwrap_or(grid.file().min_voltage_pu)).reduce(f64::max);
+        }
         if self.parts.len() > 1 {
             whole.cold_load = self
                 .parts
@@ -266,6 +273,54 @@ impl Merged {
         share(|part| part.load_kw).max(share(|part| part.load_kvar))
     }
 
+    /// One figure for a manual switch's load and export alike. Its limits in kVA and amperes go to every switch round the
+    /// section where they can, since the one that feeds the section carries all that the manual switch does.
+    fn rating_to_share_kw(
+        &self,
+        built: &Built,
+        unrated: &Grid,
+        manual: usize,
+        switches: &mut [Switch],
+    ) -> Result<Option<f64>, InputError> {
+        let grid = &built.grid;
+        let (own, kv) = (&grid.switches()[manual], grid.kv(manual));
+        let export_kw = own.export_limit(kv).map(|(kw, _)| kw).filter(|_| grid.has_generation);
+        let [load_kw, exported_kw] = normal_kw(grid, manual);
+        // Each of the two fits its own limit, so the lower limit gives way to the normal layout, with nothing to spare.
+        let both_kw = least(own.rating_kw, export_kw).map(|kw| kw.max(load_kw).max(exported_kw));
+        if !own.limits_kva() {
+            return Ok(if own.export_kw.is_some() { both_kw } else { own.rating_kw });
+        }
+        let section = built.sections[self.parts[0]];
+        let (flow, entry) = (unrated.normal_flow(unrated.feeder_of(section)), unrated.normal_branch(section));
+        let leaving = flow
+            .branches
+            .iter()
+            .filter(|it| it.parent.is_some_and(|at| flow.branches[at].section == section));
+        let fits = |branch: &Branch| {
+            own.rating_kva.is_none_or(|kva| branch.kw.hypot(branch.kvar) <= kva)
+                && own.rating_amps.is_none_or(|amps| unrated.amps(flow, branch) <= amps)
+        };
+        let has_capacitor = self.parts.iter().any(|&part| grid.sections()[part].load_kvar < 0.0);
+        if !has_capacitor && leaving.chain([entry]).all(fits) {
+            for (_, _, folded) in built.boundary(&self.parts) {
+                let switch = &mut switches[folded];
+                // Its export keeps the limit that it had.
+                switch.export_kw = switch.export_limit(kv).map(|(kw, _)| kw).or(Some(MOST_KW));
+                switch.rating_kva = least(switch.rating_kva, own.rating_kva);
+                switch.rating_amps = least(switch.rating_amps, own.rating_amps);
+            }
+            return Ok(both_kw);
+        }
+        let kva = least(own.rating_kva, own.nominal_kva(kv).map(|kva| kva * WORST_VOLTAGE_PU));
+        let sure_kw = kva.map(|kva| kva * WORST_POWER_FACTOR);
+        if sure_kw.is_some_and(|kw| kw < load_kw) {
+            let cause = "is manual, and too near its rating_kva or rating_amps for other switches to keep it within that; give it a rating_kw in their place";
+            return Err(grid.file().switch_error(manual, cause));
+        }
+        Ok(least(both_kw, sure_kw.map(|kw| kw.max(exported_kw))))
+    }
+
     /// `unrated` is the controllers' grid, but for this step.
     fn move_ratings(
         &self,
@@ -277,9 +332,10 @@ impl Merged {
         let (grid, mut moved) = (&built.grid, Vec::new());
         for &fed in &self.parts[1..] {
             let manual = grid.normal_branch(fed).switch;
-            let Switch { rating_kw: Some(rating_kw), rating_assumed, .. } = grid.switches()[manual] else {
+            let Some(rating_kw) = self.rating_to_share_kw(built, unrated, manual, switches)? else {
                 continue;
             };
+            let rating_assumed = grid.switches()[manual].rating_assumed;
             let [above, below] = self.split_at(grid, fed);
             let beyond = built.boundary(&below).map(|(_, _, folded)| folded);
             // One rating bounds both load and export, so each switch needs the greater of the two.
@@ -322,6 +378,7 @@ impl Merged {
             });
             for (switch, need_kw) in needs {
                 let switch = &mut switches[switch];
+                switch.export_kw = switch.export_kw.map(|own_kw| own_kw.min(need_kw + share_kw));
                 if switch.rating_kw.is_none_or(|own_kw| own_kw > need_kw + share_kw) {
                     (switch.rating_kw, switch.rating_assumed) = (Some(need_kw + share_kw), rating_assumed);
                 }
@@ -329,6 +386,10 @@ impl Merged {
         }
         Ok(moved)
     }
+}
+
+fn least(a: Option<f64>, b: Option<f64>) -> Option<f64> {
+    a.into_iter().chain(b).reduce(f64::min)
 }
 
 /// The section, and all that it normally feeds through manual switches alone.

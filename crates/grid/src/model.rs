@@ -68,6 +68,9 @@ pub struct Section {
     /// The most that its solar and other generation can give. No plan counts on it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub der_kw: f64,
+    /// In place of the grid's.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub min_voltage_pu: Option<f64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub cold_load: Option<ColdLoad>,
     /// How often it has a lasting fault, and how long the repair takes. Only a study uses these two.
@@ -97,6 +100,14 @@ pub struct Switch {
     pub normal: Position,
     #[serde(default, skip_serializing_if = "is_default")]
     pub rating_kw: Option<f64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rating_kva: Option<f64>,
+    /// In each phase of the balanced flow.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rating_amps: Option<f64>,
+    /// What export must fit, in place of the three ratings.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub export_kw: Option<f64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub r_ohm: f64,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -218,6 +229,9 @@ impl Switch {
             kind,
             normal,
             rating_kw: None,
+            rating_kva: None,
+            rating_amps: None,
+            export_kw: None,
             r_ohm: 0.0,
             x_ohm: 0.0,
             phases: Phases::ABC,

@@ -1,6 +1,6 @@
 //! The normal layout: radial, feeding every section, and within every rating.
 
-use crate::{End, Flow, Grid, InputError, Kind, NotRadial, Phases};
+use crate::{End, Flow, Grid, Heat, InputError, Kind, NotRadial, Phases};
 
 /// Sums of decimal loads are inexact, and a feeder loaded exactly to its rating is valid.
 const ROUNDING_KW: f64 = 1e-6;
@@ -72,8 +72,9 @@ impl NormalLayout {
         for (_, flow) in &self.flows {
             taken_kw[flow.source] += flow.branches.first().map_or(0.0, |head| self.export_kw[head.section]);
             for branch in &flow.branches {
-                let rating_kw = grid.switches()[branch.switch].rating_kw;
-                export_within_limit(self.export_kw[branch.section], "rating_kw", rating_kw)
+                let limit = grid.switches()[branch.switch].export_limit(grid.sources()[flow.source].kv);
+                let Some((limit_kw, field)) = limit else { continue };
+                export_within_limit(self.export_kw[branch.section], field, Some(limit_kw))
                     .map_err(|cause| grid.file().switch_error(branch.switch, cause))?;
             }
         }
@@ -134,9 +135,13 @@ fn within_limit(kw: f64, field: &str, limit_kw: Option<f64>) -> Result<(), Strin
 
 fn export_within_limit(kw: f64, field: &str, limit_kw: Option<f64>) -> Result<(), String> {
     let Some((kw, limit_kw)) = over_limit(kw, limit_kw) else { return Ok(()) };
+    let limit = match field {
+        "rating_amps" => format!("allows {limit_kw:.1} kW of that, unless it has an export_kw"),
+        _ => format!("is {limit_kw}"),
+    };
     Err(format!(
-        "too much export in the normal layout: the sections that it feeds have {kw} kW of der_kw, and its {field} is \
-         {limit_kw}; where a limit is set on the generation, give that as der_kw"
+        "too much export in the normal layout: the sections that it feeds have {kw} kW of der_kw, and its {field} \
+         {limit}; where a limit is set on the generation, give that as der_kw"
     ))
 }
 
@@ -147,6 +152,14 @@ fn check_ratings(grid: &Grid, breaker: usize, flow: &Flow) -> Result<(), InputEr
         return Err(grid.file().switch_error(breaker, cause));
     }
     flow.branches.iter().try_for_each(|branch| {
+        if let Some(Heat { field, unit, carried, rating }) =
+            grid.heats(flow, branch).find(|it| it.is_above(1.0))
+        {
+            let cause = format!(
+                "overload in the normal layout: it carries {carried:.2} {unit}, and its {field} is {rating}"
+            );
+            return Err(grid.file().switch_error(branch.switch, cause));
+        }
         within_limit(branch.kw, "rating_kw", grid.switches()[branch.switch].rating_kw)
             .map_err(|cause| grid.file().switch_error(branch.switch, cause))
     })
@@ -238,7 +251,8 @@ impl Grid {
 
     /// The lowest voltage that a close may leave a section at.
     pub fn floor_pu(&self, section: usize) -> f64 {
-        self.file().min_voltage_pu.min(self.normal_branch(section).voltage_pu)
+        let set_pu = self.sections()[section].min_voltage_pu.unwrap_or(self.file().min_voltage_pu);
+        set_pu.min(self.normal_branch(section).voltage_pu)
     }
 
     /// The phases that a switch can carry: those of its own that the sections at both its ends have too.

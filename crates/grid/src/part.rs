@@ -49,8 +49,8 @@ impl Grid {
             }
             // Its share of a manual switch's rating must not grow because other ties are left out.
             Some(folded) => switches.contains(&folded).then(|| {
-                let Switch { rating_kw, rating_assumed, .. } = self.switches()[folded];
-                Switch { rating_kw, rating_assumed, ..real.clone() }
+                let Switch { rating_kw, export_kw, rating_assumed, .. } = self.switches()[folded];
+                Switch { rating_kw, export_kw, rating_assumed, ..real.clone() }
             }),
         };
         let switches = built.grid.switches().iter().enumerate().filter_map(kept_switch);

@@ -1,6 +1,6 @@
 //! What one controller is told of the grid.
 
-use crate::{ColdLoad, Comms, Joints, Key, Kind, Phases, Position, Shares};
+use crate::{ColdLoad, Comms, Joints, Key, Kind, Phases, Position, Ratings, Shares};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
 
@@ -127,8 +127,7 @@ pub struct Edge {
     pub flag_ms: f64,
     /// It may feed only its second end from its first.
     pub one_way: bool,
-    /// The import guessed `rating_kw`.
-    pub rating_assumed: bool,
+    pub ratings: Ratings,
     /// Multiplies the voltage that reaches the second end, and divides that which reaches the first.
     pub ratio: f64,
 }

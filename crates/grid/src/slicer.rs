@@ -152,7 +152,7 @@ impl Slicer<'_> {
                 reclose_ms: switch.reclose_ms.clone(),
                 flag_ms: switch.flag_ms,
                 one_way: switch.one_way,
-                rating_assumed: switch.rating_assumed,
+                ratings: grid.ratings(index),
                 ratio: switch.ratio,
                 feeders: sorted_set(
                     grid.feeders_of(index).iter().filter_map(|feeder| feeder_of.get(feeder).copied()),

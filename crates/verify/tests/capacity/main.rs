@@ -2,6 +2,7 @@
 
 mod blinks;
 mod cold;
+mod currents;
 mod export;
 mod generation;
 mod hails;
