@@ -84,7 +84,7 @@ impl From<Edge1> for Edge {
             reclose_ms: Vec::new(),
             flag_ms: 0.0,
             one_way: false,
-            rating_assumed: false,
+            ratings: Default::default(),
             ratio: 1.0,
         }
     }
