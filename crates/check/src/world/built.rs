@@ -47,6 +47,9 @@ impl World<'_> {
     pub fn built_overload(&self, breaker: usize) -> Option<String> {
         let (Built { grid, .. }, flow) = self.built_flow(breaker, |_| false)?;
         let limits = Limits::new(grid);
+        if let Some(heated) = limits.overheating(&flow, |_| true) {
+            return Some(heated);
+        }
         let loads = flow.branches.iter().map(|it| (it.switch, it.kw - limits.rating_kw(it.switch)));
         let (switch, kw) = loads.chain(limits.export_excess(&flow)).find(|&(_, kw)| kw > 0.0)?;
         Some(format!("{:?} can carry {kw:.1} kW above its rating", grid.switches()[switch].id))

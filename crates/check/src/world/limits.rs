@@ -1,6 +1,6 @@
 //! Whether a breaker's tree keeps to its ratings, voltages and phases.
 
-use larkspur_grid::{Branch, End, Flow, Grid, Phases, SharedRating};
+use larkspur_grid::{Branch, End, Flow, Grid, Heat, Phases, SharedRating, Switch};
 
 /// Sums of decimal loads are inexact, and a flow exactly at its rating is allowed.
 pub const ROUNDING_KW: f64 = 1e-6;
@@ -9,6 +9,7 @@ const ROUNDING_PU: f64 = 1e-9;
 #[derive(Clone, Copy)]
 pub struct Limits<'a> {
     grid: &'a Grid,
+    /// Or ratings in kVA or amperes. Either way, only a solved flow shows what fits.
     pub has_impedances: bool,
     has_generation: bool,
     /// The share of each rating that may be used.
@@ -45,7 +46,7 @@ impl<'a> Limits<'a> {
         let has_generation = grid.sections().iter().any(|section| section.der_kw > 0.0);
         Limits {
             grid,
-            has_impedances: grid.has_impedances(),
+            has_impedances: grid.has_impedances() || grid.switches().iter().any(Switch::limits_kva),
             has_generation,
             rating_share: 1.0,
             margin_pu: 0.0,
@@ -63,6 +64,26 @@ impl<'a> Limits<'a> {
 
     pub fn rating_kw(&self, switch: usize) -> f64 {
         self.grid.switches()[switch].rating_kw.unwrap_or(f64::INFINITY) * self.rating_share + ROUNDING_KW
+    }
+
+    fn export_kw(&self, switch: usize) -> f64 {
+        let limit = self.grid.switches()[switch].export_limit(self.grid.kv(switch));
+        limit.map_or(f64::INFINITY, |(kw, _)| kw) * self.rating_share + ROUNDING_KW
+    }
+
+    /// The first of the switches that count whose `rating_kva` or `rating_amps` the tree passes.
+    pub fn overheated(&self, flow: &Flow, counts: impl Fn(usize) -> bool) -> Option<(usize, Heat)> {
+        flow.branches.iter().find_map(|branch| {
+            let heat = self.grid.heats(flow, branch).find(|heat| heat.is_above(self.rating_share))?;
+            counts(branch.switch).then_some((branch.switch, heat))
+        })
+    }
+
+    /// The same, as words.
+    pub fn overheating(&self, flow: &Flow, counts: impl Fn(usize) -> bool) -> Option<String> {
+        let (switch, Heat { unit, carried, rating, .. }) = self.overheated(flow, counts)?;
+        let id = &self.grid.switches()[switch].id;
+        Some(format!("{id:?} carries {carried:.1} {unit}, above its rating of {rating:.1} {unit}"))
     }
 
     /// What a branch can carry before it overloads itself or a manual switch, beside the rest of its tree. `load_kw` is
@@ -137,14 +158,9 @@ impl<'a> Limits<'a> {
         if !self.has_generation {
             return None;
         }
-        let mut export_kw = vec![0.0; flow.branches.len()];
-        // Each branch comes after the one that feeds it.
-        for (index, branch) in flow.branches.iter().enumerate().rev() {
-            export_kw[index] += self.grid.sections()[branch.section].der_kw;
-            branch.parent.into_iter().for_each(|parent| export_kw[parent] += export_kw[index]);
-        }
+        let export_kw = flow.exports_kw(self.grid);
         let excesses =
-            flow.branches.iter().zip(export_kw).map(|(it, kw)| (it.switch, kw - self.rating_kw(it.switch)));
+            flow.branches.iter().zip(export_kw).map(|(it, kw)| (it.switch, kw - self.export_kw(it.switch)));
         excesses.filter(|&(_, kw)| kw > 0.0).max_by(|a, b| a.1.total_cmp(&b.1))
     }
 
@@ -167,6 +183,7 @@ impl<'a> Limits<'a> {
         Shortfall {
             capacity: flow.kw() + others_kw > self.capacity_kw(flow.source)
                 || flow.branches.iter().any(is_overloaded)
+                || self.overheated(flow, |_| true).is_some()
                 || self.export_excess(flow).is_some(),
             voltage: flow.branches.iter().any(|branch| self.is_low(branch)),
             wiring: flow.branches.iter().any(|branch| self.is_backwards(branch.switch, branch.section))

@@ -6,6 +6,7 @@ mod beyond_the_letter;
 mod capacity;
 mod close_onto_fault;
 mod cold;
+mod currents;
 mod durable;
 mod evidence;
 mod figures;
