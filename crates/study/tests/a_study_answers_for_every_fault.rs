@@ -143,3 +143,26 @@ fn it_lists_every_move_that_a_trace_shows() {
         }
     }
 }
+
+#[test]
+fn it_names_the_figure_that_refuses_a_tie_and_says_whether_that_was_guessed() {
+    let row = |old: &str, new: &str| {
+        let study = study(&Grid::from_json(&GRID.replace(old, new)).unwrap(), &Options::default()).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("ties.csv");
+        study.write_refusals(&path).unwrap();
+        assert!(study.to_string().contains("stop a tie from feeding more"), "{study}");
+        let text = std::fs::read_to_string(path).unwrap();
+        text.lines().find_map(|line| line.strip_prefix("'=1+1,T,T,n2,600,")).unwrap_or_default().to_owned()
+    };
+    let tie = |fields: &str| row(r#""id": "T","#, &format!(r#""id": "T", {fields},"#));
+    assert_eq!(tie(r#""rating_kw": 600"#), "");
+    assert_eq!(tie(r#""rating_kw": 500"#), "rating_kw,T,500,600,false");
+    assert_eq!(tie(r#""rating_amps": 20"#), "rating_amps,T,20,27.779,false");
+    assert_eq!(tie(r#""one_way": true"#), "one_way,T,,,false");
+    assert_eq!(tie(r#""phases": "A""#), "phases,T,,,false");
+    assert!(tie(r#""r_ohm": 40"#).starts_with("min_voltage_pu,n2,0.9,0.8"));
+    assert_eq!(row("5000}", r#"4000, "rating_assumed": true}"#), "rating_kw,BS,4000,4300,true");
+    let guessed = r#""South", "capacity_kw": 4100, "capacity_assumed": true}"#;
+    assert_eq!(row(r#""South"}"#, guessed), "capacity_kw,South,4100,4300,true");
+}

@@ -55,11 +55,14 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let network = Network { loss: args.loss, ..Network::default() };
     let options = Options { seed: args.seed, network, whole_grid: args.whole_grid };
     let study = study(&grid, &options).into_diagnostic()?;
-    let [faults, warnings] = ["faults.csv", "warnings.txt"].map(|name| args.out.join(name));
+    let [faults, ties, warnings] = ["faults.csv", "ties.csv", "warnings.txt"].map(|name| args.out.join(name));
     study.write_csv(&faults).into_diagnostic()?;
     study.write_warnings(&warnings).into_diagnostic()?;
-    let [faults, warnings] = [faults.display(), warnings.display()];
-    print_line(format_args!("{study}Every fault is in {faults}, and every warning in {warnings}."))?;
+    study.write_refusals(&ties).into_diagnostic()?;
+    let [faults, ties, warnings] = [faults.display(), ties.display(), warnings.display()];
+    print_line(format_args!(
+        "{study}Every fault is in {faults}, every refused tie in {ties}, and every warning in {warnings}."
+    ))?;
     if let Some(worth) = Worth::new(&grid, &options, &study, assumptions).into_diagnostic()? {
         let path = args.out.join("reliability.csv");
         worth.write_csv(&path).into_diagnostic()?;

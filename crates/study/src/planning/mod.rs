@@ -3,10 +3,12 @@
 mod assumed;
 mod outcome;
 mod summary;
+mod ties;
 mod warming;
 mod warnings;
 
 pub use outcome::{Load, Outcome};
+pub use ties::{Figure, Refusal};
 pub use warnings::{Concern, Warning};
 
 use crate::{Error, progress, trial};
@@ -52,6 +54,7 @@ pub fn study(grid: &Grid, options: &Options) -> Result<Study, Error> {
                 .zip(&without)
                 .for_each(|(outcome, lifted)| outcome.compare_with_lifted(&area, lifted));
         }
+        outcomes.iter_mut().for_each(|outcome| outcome.refusals = ties::refusals(grid, outcome));
         Ok(outcomes)
     };
     let by_feeder: Result<Vec<Vec<Outcome>>, Error> =

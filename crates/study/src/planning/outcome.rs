@@ -1,6 +1,6 @@
 //! What one fault came to, and its row in the CSV file.
 
-use super::Study;
+use super::{Refusal, Study};
 use crate::Error;
 use crate::sheet::{self, number};
 use larkspur_check::{Darkened, Report, Violation};
@@ -79,6 +79,7 @@ pub struct Outcome {
     /// The switches whose assumed ratings keep load dark, and how much more would come back without them.
     pub assumed_ratings: Vec<String>,
     pub assumed_kw: f64,
+    pub refusals: Vec<Refusal>,
     pub violations: Vec<Violation>,
     /// Whether each switch that moved ended closed.
     pub(super) moved: BTreeMap<String, bool>,
@@ -141,6 +142,7 @@ impl Outcome {
                 .collect(),
             assumed_ratings: Vec::new(),
             assumed_kw: 0.0,
+            refusals: Vec::new(),
             moved: story
                 .moves
                 .iter()

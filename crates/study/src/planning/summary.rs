@@ -3,6 +3,8 @@
 use super::{Outcome, Study};
 use crate::table::{percent, seconds, table};
 use larkspur_check::Samples;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 const WEAK_SPOTS_SHOWN: usize = 10;
@@ -57,6 +59,36 @@ impl Study {
             let ids = Vec::from_iter(assumed_ratings.iter().take(WARNINGS_SHOWN).map(|id| format!("{id:?}"))).join(", ");
             writeln!(f, "  After a fault on {section:?}, {assumed_kw:.0} kW more would come back with more room at {ids}.")
         })
+    }
+
+    fn refusing_figures(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut faults: BTreeMap<(&str, &str, &str, bool), BTreeSet<&str>> = BTreeMap::new();
+        for outcome in &self.outcomes {
+            for (tie, figure) in outcome.refusals.iter().filter_map(|it| Some((&it.tie, it.figure.as_ref()?)))
+            {
+                faults
+                    .entry((tie, figure.field, &figure.of, figure.is_guessed))
+                    .or_default()
+                    .insert(&outcome.section);
+            }
+        }
+        if faults.is_empty() {
+            return Ok(());
+        }
+        let mut ranked = Vec::from_iter(faults);
+        ranked.sort_by_key(|(_, faults)| Reverse(faults.len()));
+        let rows = ranked.iter().take(WEAK_SPOTS_SHOWN).map(|&((tie, field, of, is_guessed), ref faults)| {
+            let [tie, of] = [tie, of].map(|id| id.escape_debug().to_string());
+            [
+                tie,
+                field.to_owned(),
+                of,
+                if is_guessed { "yes" } else { "no" }.to_owned(),
+                faults.len().to_string(),
+            ]
+        });
+        let figures = table(&["tie", "refused by", "of", "guessed by the import", "faults"], rows);
+        writeln!(f, "\nThe figures that most often stop a tie from feeding more:\n\n{figures}")
     }
 
     /// A spot that fails often matters more than one that leaves more dark and seldom fails.
@@ -128,6 +160,7 @@ impl fmt::Display for Study {
         self.totals(f)?;
         self.weak_spots_in_a_year(f)?;
         self.weak_spots(f)?;
+        self.refusing_figures(f)?;
         self.assumed_ratings(f)?;
         for alike in self.warnings.chunk_by(|a, b| a.concern == b.concern) {
             writeln!(f, "\nWarning: {} ({} in all).", alike[0].concern.phrase(), alike.len())?;
