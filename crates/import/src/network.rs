@@ -15,6 +15,13 @@ pub const ABSURD_KW: f64 = 500_000.0;
 /// A winding this near a nominal voltage is wound for it.
 const NEAR: f64 = 1.12;
 
+/// The voltage of each phase of a balanced supply.
+pub const ROTATION: [Complex64; 3] =
+    [Complex64::new(1.0, 0.0), Complex64::new(-0.5, -SQRT_3 / 2.0), Complex64::new(-0.5, SQRT_3 / 2.0)];
+
+/// A line's impedances, each phase's own and between phases, in the order ABC.
+pub type Matrix = [[Complex64; 3]; 3];
+
 pub struct Network {
     pub name: String,
     pub place: Place,
@@ -35,6 +42,8 @@ pub struct Network {
     pub may_hold_default_amps: bool,
     /// Its ratings limit power, and not current, so they hold at any voltage.
     pub rates_power: bool,
+    /// Its lines have their [`Branch::coupling`], and its unbalanced loads their [`Load::connection`].
+    pub tells_phases: bool,
 }
 
 impl Network {
@@ -56,6 +65,7 @@ impl Network {
             levels_kv: vec![],
             may_hold_default_amps: false,
             rates_power: false,
+            tells_phases: false,
         }
     }
 
@@ -96,6 +106,8 @@ pub struct Branch {
     pub ends: [usize; 2],
     pub phases: Phases,
     pub impedance: Impedance,
+    /// In ohms.
+    pub coupling: Option<Box<Matrix>>,
     /// A line's whole susceptance to earth, as in [`Capacitor`].
     pub charging_siemens: f64,
     /// The lowest counts.
@@ -124,6 +136,7 @@ impl Branch {
             ends,
             phases: Phases::ABC,
             impedance: Impedance::Ohms(Complex64::ZERO),
+            coupling: None,
             charging_siemens: 0.0,
             ratings: vec![],
             transformer: None,
@@ -282,12 +295,37 @@ pub struct Load {
     pub customers: u32,
     /// It draws the same on all three phases.
     pub balanced: bool,
+    pub connection: Option<Connection>,
+}
+
+/// The phases that a load is on.
+#[derive(Clone, Copy)]
+pub struct Connection {
+    pub phases: Phases,
+    /// It lies between two of them, and not from each to neutral.
+    pub spans_phases: bool,
+}
+
+impl Connection {
+    /// The part of its power that each phase gives. Between two phases, the one current leads one voltage and lags the other.
+    pub fn shares(self) -> [Complex64; 3] {
+        let on: Vec<usize> = (0..3).filter(|phase| self.phases.contains(Phases(1 << phase))).collect();
+        let mut shares = [Complex64::ZERO; 3];
+        match on[..] {
+            [a, b] if self.spans_phases => {
+                let across = ROTATION[a] - ROTATION[b];
+                (shares[a], shares[b]) = (ROTATION[a] / across, -ROTATION[b] / across);
+            }
+            _ => on.iter().for_each(|&phase| shares[phase] = (1.0 / on.len() as f64).into()),
+        }
+        shares
+    }
 }
 
 impl Load {
     /// Balanced, with no count of customers.
     pub fn new(id: impl Into<String>, place: Place, bus: usize, power: Complex64) -> Load {
-        Load { id: id.into(), place, bus, power, customers: 0, balanced: true }
+        Load { id: id.into(), place, bus, power, customers: 0, balanced: true, connection: None }
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Imported, assert_near, at_floor};
+use common::{Imported, assert_near, by_default};
 
 /// What a line of 100 A carries at 10 kV and 0.9 p.u.
 const THIN_KVA: f64 = 1558.9;
@@ -12,13 +12,14 @@ const NORTH: &str = "switch BN sub n1; line north n1 n0 900; load n0 100; switch
 fn tied(backup: &str, unit: &str) -> Imported {
     let (class, settings) = unit.split_once(' ').unwrap();
     let unit = format!("New {class}.unit bus1=n2 kv=10 {settings}");
-    at_floor(&format!("{NORTH}; switch BS sub s1; {backup}; switch T n2 end; Open Line.T 1; {unit}")).unwrap()
+    by_default(&format!("{NORTH}; switch BS sub s1; {backup}; switch T n2 end; Open Line.T 1; {unit}"))
+        .unwrap()
 }
 
 /// The most that `n2` can export through all these switches.
 fn most_export_kw(model: &Imported, way: &[&str]) -> f64 {
     let tie = model.switch("T");
-    let ratings = way.iter().filter_map(|id| model.switch(id).rating_kw);
+    let ratings = way.iter().filter_map(|id| model.switch(id).export_limit(10.0)).map(|(kw, _)| kw);
     if tie.one_way && tie.ends[1] != "n2" { 0.0 } else { ratings.fold(f64::INFINITY, f64::min) }
 }
 
@@ -97,7 +98,7 @@ fn load_beside_a_thin_line_takes_up_no_export() {
 fn a_rating_that_was_raised_for_export_lets_no_more_load_through() {
     let backup = "line thin s1 end 100; load end 100; New Generator.big bus1=end kv=10 kw=4000 pf=1";
     let model = tied(backup, "Load kw=2500 pf=1");
-    assert_eq!(most_export_kw(&model, &["T", "BS"]), 0.0);
+    assert!(!model.can_feed("T", "N1"), "{}", model.report);
 }
 
 #[test]
@@ -113,7 +114,7 @@ fn a_multiplier_lowers_no_generators_output() {
 fn a_rating_of_nothing_keeps_out_a_section_that_has_only_kvar() {
     for kvar in [-1900, 1900] {
         let model = tied("line thin s1 end 100", &format!("Generator kw=0 kvar={kvar}; Disable Load.n2"));
-        assert!(most_export_kw(&model, &["T", "BS"]) < model.section("n2").load_kw);
+        assert!(!model.can_feed("T", "N1"), "{}", model.report);
     }
 }
 

@@ -93,9 +93,14 @@ fn crowded_sections_and_sources_are_brought_within_the_limits_with_no_load_lost(
 }
 
 #[test]
-fn the_voltage_floor_rises_with_the_share_of_single_phase_load_unless_it_is_given() {
+fn where_phases_are_not_solved_the_floor_rises_with_the_share_of_single_phase_load_unless_it_is_given() {
     let floor = |parts: &str, min_voltage_pu| {
-        circuit(parts, &Options { min_voltage_pu, ..Options::default() }).unwrap().grid.file().min_voltage_pu
+        let (parts, manual) = (format!("{parts}; switch M d stub"), vec!["M".into()]);
+        circuit(&parts, &Options { min_voltage_pu, manual, ..Options::default() })
+            .unwrap()
+            .grid
+            .file()
+            .min_voltage_pu
     };
     let on_one_phase = |kw| format!("New Load.single bus1=d.1 phases=1 kv=5.8 kw={kw} pf=1");
     assert_eq!(floor(TRUNK, None), 0.9);
@@ -182,8 +187,13 @@ fn a_loop_of_switchgear_alone_is_left_out() {
 #[test]
 fn load_that_no_section_has_does_not_lower_the_floor() {
     let floor_pu = |more: &str| {
-        let parts = format!("switch B sub a; New Load.a bus1=a.1 phases=1 kv=5.77 kw=1000; {more}");
-        by_default(&parts).unwrap().grid.file().min_voltage_pu
+        let parts =
+            format!("switch B sub a; New Load.a bus1=a.1 phases=1 kv=5.77 kw=1000; switch M a stub; {more}");
+        circuit(&parts, &Options { manual: vec!["M".into()], ..Options::default() })
+            .unwrap()
+            .grid
+            .file()
+            .min_voltage_pu
     };
     assert_eq!(["", "load sub 1000", "line l x y 100; load y 1000"].map(floor_pu), [0.95; 3]);
 }

@@ -1,6 +1,6 @@
 mod common;
 
-use common::{at_floor, by_default};
+use common::by_default;
 
 /// 100 A at 10 kV is 1,732 kVA.
 fn full_feeder(name: &str) -> String {
@@ -45,7 +45,7 @@ fn a_tie_can_not_overload_a_nearly_full_switch_backwards() {
         switch T a1 w1; open line.T"
     );
     // Beyond the load of a1, 1,247 kW at a power factor of 0.8 and 0.9 p.u. fill the switch.
-    let kw = at_floor(&parts).unwrap().switch("T").rating_kw.unwrap();
+    let kw = by_default(&parts).unwrap().switch("T").rating_kw.unwrap();
     assert!((1650.0..1650.0 + 1350.0).contains(&kw), "{kw}");
 }
 

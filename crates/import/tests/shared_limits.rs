@@ -2,7 +2,8 @@
 
 mod common;
 
-use common::{Imported, assert_near, at_floor, by_default};
+use common::{Imported, assert_near, by_default, circuit};
+use larkspur_import::Options;
 
 /// At 10 kV.
 const KW_PER_AMP: f64 = 17.320_508;
@@ -35,12 +36,18 @@ fn transformer(name: &str, to: &str, kva: u32, percent: u32) -> String {
 }
 
 #[test]
-fn a_rating_on_the_way_to_a_tie_holds_at_the_floor_and_for_the_worst_load() {
-    let switch_kw = |more: &str| {
+fn a_rating_on_the_way_to_a_tie_is_in_amperes_or_holds_at_the_floor_and_for_the_worst_load() {
+    let imported = |more: &str, options: &Options| {
         let parts =
             format!("{NORTH}; switch B sub a; switch S a b; Line.S.normamps=700; load b 9000; {more}");
-        rating_kw(&at_floor(&parts).unwrap(), "S")
+        circuit(&parts, options).unwrap()
     };
+    let in_amps = imported(&tied_at("b"), &Options::default());
+    assert_near(in_amps.switch("S").rating_amps.unwrap(), 700.0, 0.011);
+    assert_near(rating_kw(&in_amps, "S"), 700.0 * KW_PER_AMP, 0.1);
+    // A rating that the user names leaves all of them in kW.
+    let in_kw = Options { ratings: vec!["BN=9000".parse().unwrap()], ..Options::default() };
+    let switch_kw = |more: &str| rating_kw(&imported(more, &in_kw), "S");
     let at_floor_kva = 0.9 * 700.0 * KW_PER_AMP;
     assert_near(switch_kw(""), 700.0 * KW_PER_AMP, 0.1);
     assert_near(switch_kw(&tied_at("b")), at_floor_kva, 0.1);
@@ -121,10 +128,10 @@ fn two_ties_on_one_branch_can_not_pass_its_rating_together() {
     for onward in ["load e 50", &format!("load e 50; {}", tied_at("e"))] {
         let parts =
             format!("{NORTH}; switch B sub a; line l a b 100; load b 200; {ties}; switch S a e; {onward}");
-        let imported = at_floor(&parts).unwrap();
-        let by_ties_kw = 200.0 + rating_kw(&imported, "TA") + rating_kw(&imported, "TB");
-        let breaker = imported.switch("B");
-        let by_breaker_kw = breaker.rating_kw.filter(|_| !breaker.rating_assumed).unwrap_or(f64::INFINITY);
+        let imported = by_default(&parts).unwrap();
+        let by_ties_kw = 200.0 + imported.at_floor_kw("TA") + imported.at_floor_kw("TB");
+        let by_breaker_kw =
+            if imported.switch("B").rating_assumed { f64::INFINITY } else { imported.at_floor_kw("B") };
         assert_near(by_ties_kw.min(by_breaker_kw), 0.9 * 100.0 * KW_PER_AMP, 0.2);
     }
 }
@@ -169,8 +176,8 @@ fn a_tie_is_rated_for_the_capacitors_and_cables_that_can_come_with_its_load() {
     let tie_kw = |more: &str| {
         let parts =
             format!("{NORTH}; switch B sub s; switch E s a; line l a b 100; {}; {more}", tied_at("b"));
-        let imported = at_floor(&parts).unwrap();
-        rating_kw(&imported, "Tb").min(rating_kw(&imported, "E"))
+        let imported = by_default(&parts).unwrap();
+        imported.at_floor_kw("Tb").min(imported.at_floor_kw("E"))
     };
     let (kva, kvar) = (0.9 * 100.0 * KW_PER_AMP, 900.0 * 1.05 * 1.05);
     assert_near(tie_kw("New Capacitor.c bus1=n kv=10 kvar=900 enabled=no"), kva, 0.2);
@@ -249,19 +256,4 @@ fn the_losses_of_a_move_among_one_stations_feeders_can_not_sag_it_past_the_floor
     // The feeder is at 0.909 p.u., and 1,000 kvar lost in `m` would take 0.015 from it.
     let spare_kw = capacity_kw(&by_default(&parts).unwrap()) - 5100.0;
     assert!(spare_kw < 600.0, "{spare_kw}");
-}
-
-#[test]
-fn a_line_is_rated_at_the_lowest_voltage_that_it_can_be_full_at() {
-    let switch_kw = |ohms: f64| {
-        let parts = format!(
-            "{NORTH}; Edit Load.n kw=3000; switch B sub a; line l a b 100; Line.l.r1={ohms}; Line.l.r0={ohms};
-            switch S b c; Line.S.normamps=90; load c 100; {}",
-            tied_at("c")
-        );
-        rating_kw(&by_default(&parts).unwrap(), "S") / (90.0 * KW_PER_AMP)
-    };
-    // At 100 A, each ohm takes 0.017 p.u.
-    assert!((0.96..0.985).contains(&switch_kw(1.0)), "{}", switch_kw(1.0));
-    assert_near(switch_kw(7.0), 0.9, 0.001);
 }

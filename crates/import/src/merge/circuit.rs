@@ -4,7 +4,7 @@ use super::levels;
 use super::link::Link;
 use super::parallel;
 use crate::demand::{Demand, Output};
-use crate::network::{Branch, Bus, Generator, Hazard, Load, Network, Supply};
+use crate::network::{Branch, Bus, Connection, Generator, Hazard, Load, Network, Supply};
 use crate::{Error, Place, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
@@ -18,10 +18,11 @@ pub struct Circuit {
     pub supplies: Vec<Supply>,
     /// Negative loads are among them.
     pub generators: Vec<Generator>,
-    /// These three are as in [`Network`].
+    /// These four are as in [`Network`].
     pub hazards: Vec<Hazard>,
     pub fuses: Vec<[usize; 2]>,
     pub rates_power: bool,
+    pub tells_phases: bool,
     links_at: Vec<Vec<usize>>,
 }
 
@@ -34,6 +35,8 @@ pub struct Node {
     pub leading_kvar: f64,
     /// The part that is not spread evenly over three phases.
     pub unbalanced_kw: f64,
+    /// The part of `load` whose phases are known.
+    pub by_phase: [Complex64; 3],
     /// The most that its generation can give.
     pub der_kw: f64,
     pub given_kvar: f64,
@@ -52,6 +55,7 @@ impl Node {
             load: Complex64::ZERO,
             leading_kvar: 0.0,
             unbalanced_kw: 0.0,
+            by_phase: [Complex64::ZERO; 3],
             der_kw: 0.0,
             given_kvar: 0.0,
             absorbed_kvar: 0.0,
@@ -62,6 +66,11 @@ impl Node {
 
     pub fn point_beside(&self, id: &str) -> Node {
         Node::new(Bus { id: id.into(), auxiliary: true, ..self.bus.clone() })
+    }
+
+    /// Notes that this much of its load is so connected.
+    pub fn connect(&mut self, load: Complex64, connection: Connection) {
+        self.by_phase.iter_mut().zip(connection.shares()).for_each(|(sum, share)| *sum += load * share);
     }
 
     /// With its generation off.
@@ -111,6 +120,7 @@ impl Circuit {
             } else if load.power != Complex64::ZERO {
                 node.load += load.power;
                 node.unbalanced_kw += if load.balanced { 0.0 } else { load.power.re };
+                load.connection.into_iter().for_each(|connection| node.connect(load.power, connection));
                 node.load_place.get_or_insert(load.place);
             }
         }
@@ -127,6 +137,7 @@ impl Circuit {
             hazards,
             fuses,
             rates_power,
+            tells_phases: network.tells_phases,
             links_at: vec![],
         };
         circuit.index();

@@ -170,6 +170,7 @@ fn add_breaker(circuit: &mut Circuit, line: usize, station_end: usize) {
         id: format!("breaker {}", link.id),
         ends: [station, circuit.nodes.len()],
         z: 0.0.into(),
+        coupling: None,
         gain: 1.0,
         is_transformer: false,
         no_load: 0.0.into(),

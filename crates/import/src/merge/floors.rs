@@ -24,7 +24,7 @@ pub fn lowest_loads_pu(model: &Model) -> Vec<f64> {
 }
 
 /// For each bus, the most that capacitors and taps add to the voltage that it was solved at.
-fn rises_pu(model: &Model) -> Vec<f64> {
+pub fn rises_pu(model: &Model) -> Vec<f64> {
     let Model { circuit, stations, tree, voltages, .. } = model;
     let kvar = &model.leading_kvar;
     let rise_pu = |z: Complex64, kvar: f64, bus: usize| z.im.max(0.0) * kvar / 1e3 / voltages[bus];
@@ -47,8 +47,8 @@ fn rises_pu(model: &Model) -> Vec<f64> {
 }
 
 pub fn make_up(grid: Grid, model: &Model, report: &mut Report) -> GridFile {
-    // Such a section loses the margin for single-phase load too. Half of that was enough on IEEE 9500, and is no bound.
-    let least_pu = model.floor_pu.max(model.floor_pu.midpoint(grid.file().min_voltage_pu));
+    // Such a section would lose any margin for single-phase load too.
+    let least_pu = model.floor_pu.max(grid.file().min_voltage_pu);
     let mut gaps_pu = vec![];
     for (section, lowest_pu) in lowest_loads_pu(model).into_iter().enumerate() {
         let gap_pu = lowest_pu.min(least_pu) - grid.normal_branch(section).voltage_pu;

@@ -61,12 +61,14 @@ impl Generation {
     }
 
     /// Lowers the rating `kw` until its export stays within `kva`, with no load to use up the kvar of the units and
-    /// of the capacitors. `inside` is the section that holds the line, if it is no switch.
-    pub fn limit_kw(&self, kw: f64, kva: f64, inside: Option<usize>) -> f64 {
+    /// of the capacitors. `inside` is the section that holds the line, if it is no switch. The load whose capacitors
+    /// count is the rating, or `load_kw` if that is more.
+    pub fn limit_kw(&self, kw: f64, kva: f64, inside: Option<usize>, load_kw: f64) -> f64 {
         let own_kvar = inside.map_or(0.0, |section| self.capacitors[section].im);
         let all_kvar = first_kw(&self.capacitors_first, f64::INFINITY).im;
         let fits = |kw: f64| {
-            let capacitors_kvar = (own_kvar + first_kw(&self.capacitors_first, kw).im).min(all_kvar);
+            let capacitors_kvar =
+                (own_kvar + first_kw(&self.capacitors_first, kw.max(load_kw)).im).min(all_kvar);
             kw.min(self.total_kw).hypot(self.given_kvar(kw) + capacitors_kvar) <= kva
         };
         if self.total_kw == 0.0 || fits(kw.min(kva)) {

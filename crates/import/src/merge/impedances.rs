@@ -10,6 +10,7 @@ use super::ratings::OVERLOAD_MARGIN;
 use super::regulators::LEAST_PU;
 use super::sag;
 use super::sections::Part;
+use super::unbalance;
 use larkspur_grid::End;
 use num_complex::Complex64;
 use std::collections::{BTreeSet, HashMap};
@@ -26,9 +27,17 @@ pub fn legs(model: &Model) -> Vec<Leg> {
     legs
 }
 
+/// The part of [`legs`] that stands for the sag of a busbar.
+pub fn sags(model: &Model) -> Vec<Leg> {
+    let mut legs = vec![Leg::NONE; model.circuit.links.len()];
+    add_sags(model, &mut legs);
+    legs
+}
+
 /// As [`equivalent::legs`].
 pub fn halves(model: &Model) -> Vec<[Leg; 2]> {
     let Model { circuit, tree, .. } = model;
+    let is_solved = unbalance::can_solve(model);
     let (mut sections, mut can_sag) = (vec![], vec![]);
     for (part, interior) in tree.parts.iter().zip(&model.interiors) {
         let needed = model.phases[part.buses[0].0];
@@ -41,7 +50,7 @@ pub fn halves(model: &Model) -> Vec<[Leg; 2]> {
         let lowest_pu = part.buses.iter().map(|&(bus, _)| model.voltages[bus]).fold(model.floor_pu, f64::min);
         let is_tied = part.parent.section().map_or(model.routes[part.entry], |parent| can_sag[parent]);
         can_sag.push(is_tied);
-        let margin = if is_tied && !circuit.rates_power { margin(model, part) } else { 1.0 };
+        let margin = if is_tied && !circuit.rates_power && !is_solved { margin(model, part) } else { 1.0 };
         sections.push(Section { interior, feeds: feeds.collect(), lowest_pu, margin });
     }
     equivalent::legs(circuit, &sections)

@@ -13,7 +13,6 @@ use super::interior::Terminal;
 use super::link::Link;
 use super::reach::{self, Reach, Way};
 use super::sag::{self, Room};
-use super::supplies::{Supplies, Supply};
 use larkspur_grid::{End, Grid};
 use num_complex::Complex64;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -53,13 +52,26 @@ pub struct Limits {
     /// By link.
     pub links: Vec<Limit>,
     pub sources: Vec<Limit>,
+    /// By station: the current that its transformers and their ways in can carry, as kVA at nominal voltage.
+    pub stations_kva: Vec<f64>,
     /// By link and the end that feeds it: `worst_kw` for that direction alone.
     directed_kw: HashMap<(usize, End), f64>,
+    /// By a breaker's link: `worst_kw` for the switchgear behind it alone.
+    in_station_kw: HashMap<usize, f64>,
 }
 
 impl Limits {
     pub fn fed_from_kw(&self, link: usize, from: End) -> f64 {
         self.directed_kw.get(&(link, from)).copied().unwrap_or(f64::INFINITY)
+    }
+
+    pub fn in_station_kw(&self, link: usize) -> f64 {
+        self.in_station_kw.get(&link).copied().unwrap_or(f64::INFINITY)
+    }
+
+    /// Something other than kW keeps what lies round this link within its ratings, up to these kW.
+    pub fn raise(&mut self, link: usize, ends: [End; 2], kw: f64) {
+        self.directed_kw.extend(ends.map(|from| ((link, from), kw)));
     }
 
     /// `from` is the end that feeds the link when this limit binds.
@@ -97,20 +109,31 @@ struct Finder<'a> {
     rooms: Vec<Room>,
     capacitors: Capacitors,
     reach: Reach<'a>,
-    supplies: Option<Supplies>,
     /// The switch of each link that has one.
     switches: HashMap<usize, usize>,
     /// For each breaker, those that its feeder is tied to. All go by their links.
     tied_to: HashMap<usize, Vec<usize>>,
+    beside: Beside,
     limits: Limits,
 }
 
+/// The load whose capacitors a limit must allow for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Beside {
+    /// No more than the limit itself.
+    ItsOwnLoad,
+    /// All that the line can carry, since the limit is for export alone.
+    FullLoad,
+}
+
 /// `grid` is the draft's, with no ratings.
-pub fn find(model: &Model, draft: &Draft, grid: &Grid, supplies: Option<Supplies>) -> Limits {
+pub fn find(model: &Model, draft: &Draft, grid: &Grid, beside: Beside) -> Limits {
     let limits = Limits {
         links: vec![Limit::NONE; model.circuit.links.len()],
         sources: vec![Limit::NONE; grid.sources().len()],
+        stations_kva: vec![],
         directed_kw: HashMap::new(),
+        in_station_kw: HashMap::new(),
     };
     let heating = Heating::new(model);
     let mut finder = Finder {
@@ -122,9 +145,9 @@ pub fn find(model: &Model, draft: &Draft, grid: &Grid, supplies: Option<Supplies
         sags_pu: model.sags_pu(),
         capacitors: Capacitors::new(model),
         reach: Reach::new(model, grid),
-        supplies,
         switches: draft.links.iter().copied().zip(0..).collect(),
         tied_to: ties(draft, grid),
+        beside,
         limits,
     };
     for (switch, &index) in draft.links.iter().enumerate() {
@@ -132,9 +155,8 @@ pub fn find(model: &Model, draft: &Draft, grid: &Grid, supplies: Option<Supplies
         let fed = link.ends.map(|bus| model.flows[bus]).into_iter().min_by(|a, b| a.re.total_cmp(&b.re));
         let flow = fed.filter(|_| link.closed).unwrap_or_default();
         for from in grid.ends(switch) {
-            let mut way = model.routes[index]
+            let way = model.routes[index]
                 .then(|| finder.reach.way(from, vec![switch], finder.at_end_kvar(link, from)));
-            way.iter_mut().for_each(|way| way.supplies = finder.supplies([(switch, from)]));
             let limit = finder.limit(link.kva, link.ends, flow, finder.station_of(index), way.as_ref());
             finder.limits.lower(index, from, limit);
         }
@@ -183,30 +205,12 @@ impl Finder<'_> {
         let least_kva = least_kva.max(self.heating.at_lowest_kva(kva, voltage_pu));
         let (generation, homes) = (&self.model.generation, ends.map(|bus| self.model.tree.home[bus]));
         let inside = homes[0].filter(|_| homes[0] == homes[1]).and_then(End::section);
-        let with_leading_kw = |lagging_kw: f64, least_kva: f64| {
-            let kw = generation.limit_kw(lagging_kw, least_kva, inside);
-            let kw = self.capacitors.limit_kw(kw, least_kva, generation.given_kvar(kw), homes);
-            // That takes kvar from anywhere in the grid, and this takes all that are in reach. Either is a bound.
-            way.filter(|_| kw < lagging_kw).map_or(kw, |way| kw.max(way.limit_kw(lagging_kw, least_kva)))
-        };
-        let mut worst_kw = with_leading_kw(lagging_kw, least_kva);
-        if let Some(supplies) = way.and_then(|way| way.supplies.as_ref()).filter(|_| worst_kw < normal_kw) {
-            // One phase can carry more than its share, and only the rating at the floor leaves room for that.
-            let most_kw = if self.model.unbalanced_share > 0.0 { lagging_kw } else { normal_kw };
-            let at_kw = |pu: f64| {
-                let lagging_kw = self.heating.worst_at_busbar_kw(kva, pu, 0.0).min(most_kw);
-                with_leading_kw(lagging_kw, least_kva.max(kva * pu.min(1.0)))
-            };
-            // Where no supply can fill it, it still gets no more than it can carry at its normal voltage.
-            let ample_kw = at_kw(voltage_pu);
-            let own_kw = inside.map_or(0.0, |section| self.grid.sections()[section].der_kw);
-            let allowed_kw = |supply: &Supply| {
-                let kw = at_kw(supply.voltage_pu);
-                if supply.kw.max(supply.export_kw + own_kw) <= kw { ample_kw } else { kw }
-            };
-            let can_pass = |supply: &&Supply| supply.kw.max(supply.export_kw + own_kw) > worst_kw;
-            worst_kw =
-                worst_kw.max(supplies.iter().filter(can_pass).map(allowed_kw).fold(ample_kw, f64::min));
+        let load_kw = if self.beside == Beside::FullLoad { kva } else { 0.0 };
+        let kw = generation.limit_kw(lagging_kw, least_kva, inside, load_kw);
+        let mut worst_kw = self.capacitors.limit_kw(kw, least_kva, generation.given_kvar(kw), homes);
+        // That takes kvar from anywhere in the grid, and this takes all that are in reach. Either is a bound.
+        if let Some(way) = way.filter(|_| worst_kw < lagging_kw) {
+            worst_kw = worst_kw.max(way.limit_kw(lagging_kw, least_kva, load_kw));
         }
         Limit { normal_kw, worst_kw: worst_kw.min(normal_kw) }
     }
@@ -241,22 +245,13 @@ impl Finder<'_> {
         self.switches.get(&link).map_or(here, |&switch| self.grid.across(switch, here))
     }
 
-    /// What can come by these switches, each from this end.
-    fn supplies(&self, ways_in: impl IntoIterator<Item = (usize, End)>) -> Option<Vec<Supply>> {
-        let all = self.supplies.as_ref()?;
-        Some(ways_in.into_iter().filter_map(|it| all.get(&it)).flatten().copied().collect())
-    }
-
-    /// Through a line of the section `here`, from the side with the first switches to the side with the second,
-    /// which has these kvar of its own.
-    fn way(&self, here: End, sides: [&[&Terminal]; 2], own_kvar: f64) -> Way {
-        let [feeding, fed] = sides.map(|side| {
-            side.iter().filter_map(|it| self.switches.get(&it.link).copied()).collect::<Vec<_>>()
-        });
-        let mut way = self.reach.way(here, fed, own_kvar);
-        way.supplies =
-            self.supplies(feeding.into_iter().map(|switch| (switch, self.grid.across(switch, here))));
-        way
+    /// Through a line of the section `here`, to a side that has these switches and these kvar of its own.
+    fn way(&self, here: End, side: &[&Terminal], own_kvar: f64) -> Way {
+        self.reach.way(
+            here,
+            side.iter().filter_map(|it| self.switches.get(&it.link).copied()).collect(),
+            own_kvar,
+        )
     }
 
     fn feeds(&self, terminal: &Terminal, here: End) -> bool {
@@ -287,7 +282,7 @@ impl Finder<'_> {
             let [beyond, before] = [beyond, before].map(|side| side.into_iter().map(|(exit, _)| exit));
             let (beyond, before): (Vec<_>, Vec<_>) = (beyond.collect(), before.collect());
             let near = [&[entry], &before[..]].concat();
-            let outwards = self.way(here, [&near, &beyond], own_kvar[at] + near_kvar);
+            let outwards = self.way(here, &beyond, own_kvar[at] + near_kvar);
             let limit = self.of_line(line, point.flow, None, Some(&outwards));
             let mut back = Limit { worst_kw: f64::INFINITY, ..limit };
             if beyond.iter().any(|exit| self.feeds(exit, here)) {
@@ -295,7 +290,7 @@ impl Finder<'_> {
                     line,
                     point.flow,
                     None,
-                    Some(&self.way(here, [&beyond, &near], own_kvar[0] - own_kvar[at] + far_kvar)),
+                    Some(&self.way(here, &near, own_kvar[0] - own_kvar[at] + far_kvar)),
                 );
             }
             for bound in exports.bounds(at, [limit.worst_kw, back.worst_kw], &before, &beyond) {
@@ -491,6 +486,9 @@ impl Finder<'_> {
                 for (link, part) in users.iter().map(|user| user.breakers[0]).zip(parts) {
                     let ends = self.grid.ends(self.switches[&link]);
                     ends.into_iter().for_each(|from| self.limits.lower(link, from, part));
+                    self.limits
+                        .in_station_kw
+                        .insert(link, self.limits.in_station_kw(link).min(part.worst_kw));
                 }
             }
         }
@@ -499,6 +497,7 @@ impl Finder<'_> {
             .map(|(_, feed)| feed)
             .reduce(Feed::beside)
             .map_or(f64::INFINITY, |feed| feed.kva);
+        self.limits.stations_kva.push(kva * self.winding_share(number, kva));
         self.share_among_sources(&[number], None, kva, station.feed.stated_kw);
     }
 

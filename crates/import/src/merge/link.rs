@@ -3,7 +3,7 @@
 use super::feed::voltage_beyond;
 use super::levels::to_line;
 use crate::Place;
-use crate::network::{Branch, Duty, Impedance, Rating, SQRT_3, Switch};
+use crate::network::{Branch, Duty, Impedance, Matrix, Rating, SQRT_3, Switch};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
 
@@ -16,6 +16,8 @@ pub struct Link {
     pub phases: Phases,
     /// As seen from the second end.
     pub z: Complex64,
+    /// Only a line has this.
+    pub coupling: Option<Box<Matrix>>,
     /// The second end's voltage over the first's, with no load.
     pub gain: f64,
     pub is_transformer: bool,
@@ -52,6 +54,8 @@ pub struct Regulator {
     pub turning_kw: f64,
     pub may_reverse: bool,
     pub side_is_known: bool,
+    /// One control moves the taps of several phases.
+    pub is_ganged: bool,
 }
 
 impl Regulator {
@@ -100,6 +104,7 @@ impl Link {
             ends,
             phases,
             impedance,
+            coupling,
             ratings,
             transformer,
             switch,
@@ -125,6 +130,7 @@ impl Link {
             turning_kw: setting.turning_kw / phase_count(phases),
             may_reverse: setting.may_reverse,
             side_is_known: setting.side_is_known,
+            is_ganged: phase_count(phases) > 1.0,
         });
         let (mut kva, mut stated_kw) = (f64::INFINITY, None);
         for &rating in &ratings {
@@ -142,6 +148,7 @@ impl Link {
             ends,
             phases,
             z,
+            coupling: coupling.map(|ohms| Box::new(ohms.map(|row| row.map(|it| it / (kv[0] * kv[0]))))),
             gain,
             is_transformer,
             wound_pu: [0, 1].map(wound_pu),

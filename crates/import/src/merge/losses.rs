@@ -7,6 +7,8 @@ use super::regulators::LEAST_PU;
 use super::sections::Tree;
 use super::sources::Stations;
 use crate::Report;
+use crate::network::Connection;
+use larkspur_grid::Phases;
 use num_complex::Complex64;
 use std::collections::HashSet;
 
@@ -30,6 +32,13 @@ pub fn add_to_loads(
         } else if stations.is_secondary(circuit, bus) {
             let (z, load) = (link.leg_from(from).z, circuit.nodes[bus].load);
             let lost = z * load.norm_sqr() / voltage_beyond(floor_pu, z, load).max(LEAST_PU).powi(2) / 1e3;
+            let connection = Connection { phases: link.phases, spans_phases: link.spans_phases };
+            let by_phase = std::mem::take(&mut circuit.nodes[bus].by_phase);
+            if link.is_transformer && link.phases != Phases::ABC {
+                circuit.nodes[from].connect(load + lost, connection);
+            } else {
+                circuit.nodes[from].by_phase.iter_mut().zip(by_phase).for_each(|(sum, more)| *sum += more);
+            }
             circuit.nodes[bus].load = Complex64::ZERO;
             circuit.nodes[from].load += load + lost;
             circuit.nodes[from].absorbed_kvar += std::mem::take(&mut circuit.nodes[bus].absorbed_kvar);

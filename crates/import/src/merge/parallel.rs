@@ -4,7 +4,7 @@
 //! one phase to another, so the whole is then as weak as its weakest phase.
 
 use super::link::{Link, Regulator, phase_count, slowest};
-use crate::network::SQRT_3;
+use crate::network::{Matrix, SQRT_3};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
 use std::collections::BTreeMap;
@@ -77,6 +77,7 @@ pub fn combine(members: Vec<Link>) -> Link {
         ends,
         phases: members.iter().fold(Phases::NONE, |all, it| all.union(it.phases)),
         z: whole.z,
+        coupling: coupling(&members, whole.z),
         gain: whole.pu,
         kva: whole.kva,
         stated_kw: stated_kw.is_finite().then_some(stated_kw),
@@ -91,6 +92,14 @@ pub fn combine(members: Vec<Link>) -> Link {
         reclose_ms: slowest(members.iter()),
         ..members[0].clone()
     }
+}
+
+/// Lines side by side are taken to be coupled as the first is. Those on different phases are not coupled at all.
+fn coupling(members: &[Link], z: Complex64) -> Option<Box<Matrix>> {
+    let first = &members[0];
+    let is_alike = first.z != Complex64::ZERO && members.iter().all(|it| it.phases == first.phases);
+    let matrix = first.coupling.as_ref().filter(|_| is_alike)?;
+    Some(Box::new(matrix.map(|row| row.map(|it| it * z / first.z))))
 }
 
 /// The members on each phase, and those whose windings span each pair of phases.

@@ -5,7 +5,6 @@ use super::Model;
 use super::capacitors::CAPACITOR_PU;
 use super::circuit::Node;
 use super::sag::most_that_fits;
-use super::supplies::Supply;
 use larkspur_grid::{End, Grid, Section};
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
@@ -19,8 +18,6 @@ pub struct Way {
     /// Of what lies beyond it in its own section.
     own_kvar: f64,
     steps: Steps,
-    /// All that can feed it. None if they are not known.
-    pub supplies: Option<Vec<Supply>>,
 }
 
 pub struct Reach<'a> {
@@ -47,11 +44,12 @@ pub fn can_feed(grid: &Grid, switch: usize, from: End) -> Option<usize> {
 }
 
 impl Way {
-    /// The most kW, up to `kw`, that stay within `kva` beside all the leading kvar that so much can reach.
-    pub fn limit_kw(&self, kw: f64, kva: f64) -> f64 {
+    /// The most kW, up to `kw`, that stay within `kva` beside all the leading kvar that so much can reach, or that
+    /// `load_kw` can if that is more.
+    pub fn limit_kw(&self, kw: f64, kva: f64, load_kw: f64) -> f64 {
         // A rating is rounded, and must still stop short of the next step.
         let kvar = |kw: f64| self.steps.iter().take_while(|it| it.0 <= kw + 0.1).map(|it| it.1).sum::<f64>();
-        most_that_fits(kw, |kw| kw.hypot(self.own_kvar + kvar(kw)) <= kva)
+        most_that_fits(kw, |kw| kw.hypot(self.own_kvar + kvar(kw.max(load_kw))) <= kva)
     }
 }
 
@@ -83,7 +81,7 @@ impl<'a> Reach<'a> {
             steps.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
             steps.into()
         });
-        Way { own_kvar, steps: steps.clone(), supplies: None }
+        Way { own_kvar, steps: steps.clone() }
     }
 
     /// For each section that can be fed, the least sum of `kw` over it and the sections before it.

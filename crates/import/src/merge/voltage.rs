@@ -21,7 +21,8 @@ pub fn unbalanced_share(circuit: &Circuit, stations: &Stations, tree: &Tree) -> 
 
 /// Sets the grid's `min_voltage_pu`, which comes in as the lowest that any phase should have.
 ///
-/// The grid is solved as if balanced. With single-phase loads the worst phase falls up to about twice as far
+/// The grid is solved as if balanced. Where the model doesn't tell its phases, this margin stands in for
+/// [`super::unbalance`]. With single-phase loads the worst phase falls up to about twice as far
 /// from the source's voltage, so a model with only such loads is allowed half the fall.
 pub fn set_floor(file: &mut GridFile, unbalanced_share: f64, options: &Options, report: &mut Report) {
     let lowest_pu = file.min_voltage_pu;

@@ -18,6 +18,30 @@ impl Imported {
         &self.grid.sections()[self.grid.section_index(id).unwrap_or_else(|| panic!("no section {id}"))]
     }
 
+    /// The most load with no kvar that the switch's ratings let through at 0.9 p.u.
+    pub fn at_floor_kw(&self, id: &str) -> f64 {
+        let (switch, kv) = (self.switch(id), self.grid.kv(self.grid.switch_index(id).unwrap()));
+        switch.nominal_kva(kv).map_or(f64::INFINITY, |kva| 0.9 * kva).min(switch.rating_kw.unwrap())
+    }
+
+    /// Whether the grid's limits on load let this tie close, once that other switch has opened.
+    pub fn can_feed(&self, tie: &str, opened: &str) -> bool {
+        let grid = &self.grid;
+        let [tie, opened] = [tie, opened].map(|id| grid.switch_index(id).unwrap());
+        grid.feeders().iter().all(|feeder| {
+            let flow = grid
+                .flow(feeder.breaker, |it| it == tie || (it != opened && grid.is_normally_closed(it)))
+                .unwrap();
+            flow.branches.iter().all(|branch| {
+                let switch = &grid.switches()[branch.switch];
+                switch.rating_kw.is_none_or(|kw| branch.kw <= kw)
+                    && !grid.heats(&flow, branch).any(|heat| heat.is_above(1.0))
+                    && branch.voltage_pu >= grid.floor_pu(branch.section)
+                    && !(switch.one_way && switch.ends[0] == grid.sections()[branch.section].id)
+            })
+        })
+    }
+
     /// Asserts that a note holding `text` lists something that starts with `item`, and returns that.
     #[track_caller]
     pub fn noted(&self, text: &str, item: &str) -> &str {
@@ -88,13 +112,4 @@ pub fn circuit(parts: &str, options: &Options) -> Result<Imported, Error> {
 
 pub fn by_default(parts: &str) -> Result<Imported, Error> {
     circuit(parts, &Options::default())
-}
-
-/// So that a rating doesn't depend on how near a busbar it is.
-pub fn floor_ratings() -> Options {
-    Options { rates_at_floor: true, ..Options::default() }
-}
-
-pub fn at_floor(parts: &str) -> Result<Imported, Error> {
-    circuit(parts, &floor_ratings())
 }

@@ -1,13 +1,13 @@
 //! Loads. `powerio-dist` reads their power only from `kW`, and utilities' models mostly give it in other ways.
 
-use super::Reader;
 use super::growth::Growth;
 use super::history::COPIED;
 use super::script::Script;
 use super::settings::Settings;
 use super::shape::Shapes;
+use super::{Reader, phases_of};
 use crate::demand::Demand;
-use crate::network::Load;
+use crate::network::{Connection, Load};
 use crate::{Error, Report};
 use num_complex::Complex64;
 use powerio_dist::dss::RawObject;
@@ -159,6 +159,16 @@ impl Reader<'_> {
         self.bus(&settings.get("bus1").map_or(format!("{}_1", object.name), |bus| bus.to_bus_spec().name))
     }
 
+    /// Of a load with one or two phases. A single-phase one ends on its second node, which is the neutral unless it is given.
+    fn connection(&self, load: &RawObject) -> Connection {
+        let mut nodes = self.nodes(load, "bus1");
+        let is_single = nodes.len() == 1;
+        if is_single {
+            nodes.extend(load.get("bus1").and_then(|bus| bus.to_bus_spec().nodes.get(1).copied()));
+        }
+        Connection { phases: phases_of(nodes), spans_phases: is_single }
+    }
+
     pub(super) fn add_load(&mut self, load: &RawObject, power: Complex64, report: &mut Report) {
         let (script, place) = (self.script, self.script.place(load));
         if !self.is_closed(load) {
@@ -168,6 +178,12 @@ impl Reader<'_> {
         let customers =
             if load.class == "load" { script.number(load, "numcust").unwrap_or(1.0) as u32 } else { 0 };
         let balanced = script.number(load, "phases").is_none_or(|phases| phases >= 3.0);
-        self.network.loads.push(Load { customers, balanced, ..Load::new(&load.name, place, bus, power) });
+        let connection = (!balanced).then(|| self.connection(load));
+        self.network.loads.push(Load {
+            customers,
+            balanced,
+            connection,
+            ..Load::new(&load.name, place, bus, power)
+        });
     }
 }

@@ -25,7 +25,7 @@ mod wiring;
 use super::files::Allowance;
 use super::lists;
 use crate::network::{
-    Branch, Bus, Duty, Impedance, Network, OPENDSS_AMPS, Rating, SQRT_3, Supply, Switch, level,
+    Branch, Bus, Duty, Impedance, Matrix, Network, OPENDSS_AMPS, Rating, SQRT_3, Supply, Switch, level,
 };
 use crate::{Error, Place, Report};
 use larkspur_grid::Phases;
@@ -60,7 +60,8 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     let name = script.raw.circuit_name.as_deref();
     let name = name.ok_or_else(|| file.error("there is no `New Circuit` here: name the master file"))?;
     let levels_kv = script.history.options.voltage_bases_kv.clone();
-    let network = Network { levels_kv, may_hold_default_amps: true, ..Network::new(name, &file) };
+    let network =
+        Network { levels_kv, may_hold_default_amps: true, tells_phases: true, ..Network::new(name, &file) };
     let mut reader = Reader {
         script: &script,
         switching: Switching::read(&script, report)?,
@@ -199,6 +200,11 @@ impl Reader<'_> {
         };
         let mut branch = self.branch(object, [&line.bus_from, &line.bus_to], &nodes);
         branch.impedance = Impedance::of_line(live.len(), entry);
+        let mut coupling = Matrix::default();
+        for (i, j) in (0..live.len()).flat_map(|i| (0..live.len()).map(move |j| (i, j))) {
+            coupling[nodes[live[i]] as usize - 1][nodes[live[j]] as usize - 1] = entry(i, j);
+        }
+        branch.coupling = Some(Box::new(coupling));
         let susceptance = |i: usize, j: usize| {
             let half = |matrix: &[Vec<f64>]| matrix.get(i).and_then(|row| row.get(j)).map_or(0.0, |&it| it);
             (half(&code.b_from) + half(&code.b_to)) * line.length * if i == j { 1.0 } else { -0.5 }

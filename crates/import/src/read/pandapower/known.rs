@@ -9,7 +9,7 @@ pub const TABLES_HARMLESS: &str = "measurement pwl_cost poly_cost group characte
 pub const TABLES_OFF: &str = "shunt gen sgen asymmetric_sgen storage protection";
 
 pub const NUMBERS: &str = "vn_kv bus element from_bus to_bus hv_bus mv_bus lv_bus length_km r_ohm_per_km x_ohm_per_km \
-    max_i_ka df parallel sn_mva sn_hv_mva sn_mv_mva sn_lv_mva vn_hv_kv vn_mv_kv vn_lv_kv vk_percent \
+    c_nf_per_km max_i_ka df parallel sn_mva sn_hv_mva sn_mv_mva sn_lv_mva vn_hv_kv vn_mv_kv vn_lv_kv vk_percent \
     vkr_percent vk_hv_percent vkr_hv_percent vk_lv_percent vkr_lv_percent tap_pos tap_neutral tap_step_percent \
     tap_step_degree tap2_pos tap2_neutral tap2_step_percent tap2_step_degree z_ohm in_ka p_mw q_mvar scaling vm_pu \
     p_a_mw p_b_mw p_c_mw q_a_mvar q_b_mvar q_c_mvar ps_mw qs_mvar pz_mw qz_mvar pn_mech_mw loading_percent \

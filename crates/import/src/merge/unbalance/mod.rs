@@ -1,0 +1,103 @@
+//! Keeps each phase within its floor and its ratings, which the grid's balanced power flow can't see.
+//!
+//! How far the worst phase falls depends on which single-phase laterals a feeder has at the time, so no one margin
+//! serves. This tries layouts that the grid would allow, and solves each on the model's own lines, phase by phase. Where
+//! one fails, it raises a section's floor or lowers a switch's rating until the grid refuses that layout, and it picks the
+//! figure that refuses the fewest sound ones. It ends when a whole round of fresh layouts holds. That is a search, and
+//! no bound: see journal/real-networks.md.
+
+mod flow;
+mod hours;
+mod tightening;
+mod trials;
+
+use super::Model;
+use super::link::Link;
+use crate::Report;
+use flow::Lines;
+use larkspur_grid::{Grid, GridFile};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use tightening::Limits;
+use trials::{Finding, Trial, Trier};
+
+/// For each feeder, in each round.
+const FILLS: u64 = 400;
+const MOST_ROUNDS: u64 = 30;
+
+/// Otherwise the floor has a margin for unbalance: see [`super::voltage`].
+pub fn can_solve(model: &Model) -> bool {
+    let has_manual = model.circuit.links.iter().any(Link::is_kept);
+    model.unbalanced_share > 0.0 && model.circuit.tells_phases && !has_manual
+}
+
+/// Such a model's ratings start from what its lines carry at their normal voltage and power factor.
+pub fn raise(
+    file: &mut GridFile,
+    model: &Model,
+    grid: &Grid,
+    links: &[usize],
+    limits: &mut super::limits::Limits,
+    is_stated: &dyn Fn(usize) -> bool,
+) {
+    for (index, switch) in file.switches.iter_mut().enumerate() {
+        let (link, normal_kw) = (links[index], limits.links[links[index]].normal_kw);
+        if model.routes[link] && normal_kw.is_finite() && !is_stated(index) {
+            switch.rating_kw = switch.rating_kw.map(|kw| kw.max(normal_kw.floor()));
+        }
+        limits.raise(link, grid.ends(index), switch.rating_kw.unwrap_or(f64::INFINITY));
+    }
+}
+
+/// `links` has the link behind each switch. `is_stated` tells the switches whose rating the user gave.
+pub fn tighten(
+    grid: Grid,
+    model: &Model,
+    (links, stations_kva): (&[usize], &[f64]),
+    is_stated: &dyn Fn(usize) -> bool,
+    report: &mut Report,
+) -> GridFile {
+    let (lines, mut limits) = (Lines::new(model, &grid, links, stations_kva), Limits::new(&grid, is_stated));
+    let mut sound: Vec<Vec<Trial>> = vec![vec![]; grid.feeders().len()];
+    let mut unsettled: Vec<usize> = (0..sound.len()).collect();
+    let mut unmended = vec![];
+    for round in 0..MOST_ROUNDS {
+        let trier = Trier { grid: &grid, lines: &lines, limits: &limits };
+        let try_feeder = |&feeder: &usize| -> Vec<Finding> {
+            let dice = |fill| ChaCha8Rng::seed_from_u64(round * FILLS + fill);
+            (0..FILLS).into_par_iter().map(|fill| trier.fill(feeder, &mut dice(fill))).collect()
+        };
+        let findings: Vec<Vec<Finding>> = unsettled.par_iter().map(try_feeder).collect();
+        let mut failed = vec![];
+        for (feeder, findings) in unsettled.drain(..).zip(findings) {
+            for finding in findings {
+                sound[feeder].extend(finding.sound);
+                failed.extend(finding.failed.map(|(trial, hour)| (feeder, trial, hour)));
+            }
+        }
+        // What refuses a small transfer often refuses the larger ones too.
+        failed.sort_by(|a, b| a.1.moved_kw.total_cmp(&b.1.moved_kw));
+        for (feeder, trial, hour) in failed {
+            if !limits.admit(&trial) {
+                continue;
+            }
+            let near = grid.feeders()[feeder].tied.iter().filter(|&&other| other != feeder).chain([&feeder]);
+            let list = if limits.refuse(&trial, hour, near.flat_map(|&it| &sound[it])) {
+                &mut unsettled
+            } else {
+                &mut unmended
+            };
+            if !list.contains(&feeder) {
+                list.push(feeder);
+            }
+        }
+    }
+    for feeder in unmended.into_iter().chain(unsettled) {
+        report
+            .assume("On these feeders a transfer may still take one phase below the floor or past a rating. Look first at the switches that --rating names:")
+            .items
+            .push(grid.switches()[grid.feeders()[feeder].breaker].id.clone());
+    }
+    limits.write(grid.file().clone(), report)
+}

@@ -1,0 +1,89 @@
+//! Transfers that fit as balanced load, and fail on one phase.
+
+mod common;
+
+use common::{Imported, by_default, circuit};
+use larkspur_import::Options;
+
+/// The tie `T` can feed `n2` from the end of one line. `loads` are at `n2`, each with its nodes and its kW.
+fn parts(line: &str, loads: &[(&str, u32)]) -> String {
+    let load = |(number, (nodes, kw)): (usize, &(&str, u32))| {
+        format!("New Load.l{number} phases=1 bus1=n2{nodes} kv=5.77 kw={kw} pf=1;")
+    };
+    let loads: String = loads.iter().enumerate().map(load).collect();
+    format!(
+        "switch BN sub n1; load n1 100; switch N1 n1 n2; {loads} switch BS sub s1; load s1 3000; \
+         New Line.south s1 end length=1 c1=0 c0=0 {line}; switch T n2 end; Open Line.T 1"
+    )
+}
+
+fn can_feed(line: &str, loads: &[(&str, u32)]) -> bool {
+    by_default(&parts(line, loads)).unwrap().can_feed("T", "N1")
+}
+
+const SPREAD: [(&str, u32); 3] = [(".1", 300), (".2", 300), (".3", 300)];
+
+/// 900 kW are 52 A in each of three phases, 90 A between two, and 156 A in one.
+#[test]
+fn a_line_is_full_when_one_phase_is() {
+    let line = |amps: u32| format!("r1=.01 x1=0 r0=.01 x0=0 normamps={amps}");
+    assert!(can_feed(&line(60), &SPREAD));
+    assert!(!can_feed(&line(85), &[(".2.3", 900)]) && can_feed(&line(95), &[(".2.3", 900)]));
+    assert!(!can_feed(&line(150), &[(".2", 900)]) && can_feed(&line(165), &[(".2", 900)]));
+}
+
+/// Spread evenly, the load takes 1.8% from the voltage. On one phase it takes 5.7%, or 12.3% if its way back is long.
+#[test]
+fn one_phase_falls_by_its_own_load_and_by_its_way_back() {
+    let (short, long) = ("r1=2 x1=0 r0=2 x0=0", "r1=2 x1=0 r0=8 x0=0");
+    assert!(can_feed(long, &SPREAD) && can_feed(short, &[(".1", 900)]));
+    let model = by_default(&parts(long, &[(".1", 900)])).unwrap();
+    assert!(!model.can_feed("T", "N1"));
+    assert!(model.report.to_string().contains("fails on one phase"), "{}", model.report);
+    assert_eq!(model.grid.file().min_voltage_pu, 0.9);
+}
+
+#[test]
+fn a_service_transformer_s_load_is_on_the_phase_of_its_primary() {
+    let served = |node: u32| {
+        let unit = format!(
+            "New Transformer.t phases=1 buses=[n2.{node} home.1] kvs=[5.77 .24] kvas=[900 900] xhl=.1"
+        );
+        let home = format!("{unit}; New Load.home phases=1 bus1=home.1 kv=.24 kw=400 pf=1");
+        let model =
+            by_default(&format!("{}; {home}", parts("r1=.01 x1=0 r0=.01 x0=0 normamps=100", &[(".2", 400)])));
+        model.unwrap().can_feed("T", "N1")
+    };
+    assert!(served(1) && !served(2));
+}
+
+/// With no load, 2,500 kW of export raise the end of the line to 1.11 p.u.
+#[test]
+fn export_may_take_no_phase_above_the_ceiling() {
+    let exporting = |kw: u32| -> Imported {
+        let unit = format!("New Generator.g bus1=n2 kv=10 kw={kw} pf=1");
+        by_default(&format!("{}; {unit}", parts("r1=5 x1=0 r0=5 x0=0", &SPREAD))).unwrap()
+    };
+    assert!(exporting(2000).can_feed("T", "N1") && exporting(2000).switch("T").export_kw.is_none());
+    let model = exporting(2500);
+    assert!(!model.can_feed("T", "N1") || model.switch("T").export_kw.is_some_and(|kw| kw < 2500.0));
+}
+
+#[test]
+fn a_station_s_transformer_is_full_when_one_phase_is() {
+    let behind = |loads: &[(&str, u32)]| {
+        let station = "New Vsource.hv bus1=hv basekv=69 r1=0 x1=1e-6; \
+                       New Transformer.t buses=[hv bar] kvs=[69 10] kvas=[4500 4500] xhl=.1";
+        let parts = parts("r1=.01 x1=0 r0=.01 x0=0", loads).replace("switch BS sub", "switch BS bar");
+        by_default(&format!("{parts}; {station}")).unwrap().can_feed("T", "N1")
+    };
+    assert!(behind(&SPREAD) && !behind(&[(".3", 900)]));
+}
+
+#[test]
+fn a_rating_that_the_user_names_stays_and_another_figure_refuses_the_transfer() {
+    let options = Options { ratings: vec!["T=5000".parse().unwrap()], ..Options::default() };
+    let model = circuit(&parts("r1=2 x1=0 r0=8 x0=0", &[(".1", 900)]), &options).unwrap();
+    assert_eq!(model.switch("T").rating_kw, Some(5000.0));
+    assert!(!model.can_feed("T", "N1"));
+}
