@@ -1,11 +1,13 @@
 """The main job: an imported model heals on real controllers and drivers, behind relays whose elements are late.
 
 Each section is faulted in turn, healed, repaired and put back to normal. The model must have room for every restoration.
+With `--faults`, only those sections are faulted, and a tie must bring back all that `larkspur study` says comes back.
 Further options go to `larkspur import`. See docs/bench.md.
 """
 
 import argparse
 import asyncio
+import csv
 import itertools
 import json
 import random
@@ -25,9 +27,20 @@ def restorable(site: Site, faulted: str) -> set[str]:
     return reached
 
 
-async def heal_and_put_back(site: Site, section: str, breakers: list[str]) -> None:
+async def studied(site: Site, faults: list[str]) -> dict[str, set[str]]:
+    """For each of these faults, the sections that are live in the simulator."""
+    status, text = await site.run("study", "grid.json", "--out", "study")
+    assert status == 0, text
+    with (site.folder / "study/faults.csv").open(encoding="utf-8-sig") as file:
+        rows = {row["section"]: row for row in csv.DictReader(file)}
+    ties = {it["id"] for it in site.grid["switches"] if it["normal"] == "open"}
+    assert all(ties & set(rows[it]["closed"].split(" | ")) for it in faults), "a fault closes no tie"
+    return {it: rows.keys() - {it, *rows[it]["dark_sections"].split(" | ")} for it in faults}
+
+
+async def heal_and_put_back(site: Site, section: str, wanted: set[str], breakers: list[str]) -> None:
     circuit, sections = site.circuit, [it["id"] for it in site.grid["sections"]]
-    wanted, began = restorable(site, section), time.monotonic()
+    began = time.monotonic()
     boundary = [relay for relay in site.relays.values() if section in relay.ends]
     circuit.dropped.clear()
     circuit.fault(section)
@@ -56,22 +69,27 @@ async def heal_and_put_back(site: Site, section: str, breakers: list[str]) -> No
         relay.moves.clear()
 
 
-async def play(site: Site, model: Path, lag_s: float, options: list[str]) -> bool:
+async def play(site: Site, model: Path, lag_s: float, faults: list[str], options: list[str]) -> bool:
     try:
         status, text = await site.run("import", model, "--out", "imported.json", *options)
         assert status == 0, text
         site.grid = json.loads((site.folder / "imported.json").read_text())
+        # The bench splits an order at its spaces.
+        for switch in site.grid["switches"]:
+            switch["id"] = switch["id"].replace(" ", "_")
         await site.install("--accept", "assumed-ratings,unstated-flag-ms")
+        everywhere = {it["id"]: restorable(site, it["id"]) for it in site.grid["sections"]}
+        wanted = await studied(site, faults) if faults else everywhere
         await site.start_advising()
         breakers = [relay.id for relay in site.relays.values() if relay.kind == "breaker"]
         for breaker in breakers:
             assert await site.order(f"automation on {breaker}") == "done"
         # Elements that are equally late hide nothing, so neighbours differ, and each takes every turn.
         lags_s = [(lag_s, 0.0), (0.0, lag_s), (lag_s, lag_s)]
-        for turn, section in enumerate(site.grid["sections"]):
+        for turn, section in enumerate(wanted):
             for relay, lags in zip(site.relays.values(), itertools.islice(itertools.cycle(lags_s), turn, None)):
                 relay.voltage_lag_s, relay.current_lag_s = lags
-            await heal_and_put_back(site, section["id"], breakers)
+            await heal_and_put_back(site, section, wanted[section], breakers)
         return True
     except (AssertionError, KeyError) as error:
         print(f"FAILED  {error!r}\n{site.account() if site.drivers else ''}", flush=True)
@@ -86,11 +104,12 @@ def main() -> int:
     parser.add_argument("protocol", choices=MAKES)
     parser.add_argument("model", type=Path)
     parser.add_argument("--lag-ms", type=float, default=35)
+    parser.add_argument("--faults", type=lambda names: names.split(","), default=[])
     given, options = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as folder:
         network = f"127.{random.randrange(128, 255)}.{random.randrange(128, 255)}"
         site = Site(given.larkspur.resolve(), Path(folder), network, MAKES[given.protocol])
-        return int(not asyncio.run(play(site, given.model.resolve(), given.lag_ms / 1000, options)))
+        return int(not asyncio.run(play(site, given.model.resolve(), given.lag_ms / 1000, given.faults, options)))
 
 
 if __name__ == "__main__":
