@@ -61,13 +61,15 @@ class Model:
                 self.load(bus)
         self.buses += list(depths)[1:]
 
+    def script(self) -> str:
+        for station in range(2):
+            self.substation(f"s{station}")
+        for tie in range(self.dice.randint(3, 6)):
+            self.switch(f"tie{tie}", *self.dice.sample(self.buses, 2))
+            self.lines.append(f"Open Line.tie{tie} 1")
+        return "\n".join([*self.lines, f"Set voltagebases=[69 {KV} .48] maxiterations=99", "CalcVoltageBases", ""])
+
 
 def make(dice: Random, scale: float) -> str:
     """The same dice give the same model, with its loads in proportion to `scale`."""
-    model = Model(dice, scale)
-    for station in range(2):
-        model.substation(f"s{station}")
-    for tie in range(dice.randint(3, 6)):
-        model.switch(f"tie{tie}", *dice.sample(model.buses, 2))
-        model.lines.append(f"Open Line.tie{tie} 1")
-    return "\n".join([*model.lines, f"Set voltagebases=[69 {KV} .48] maxiterations=99", "CalcVoltageBases", ""])
+    return Model(dice, scale).script()

@@ -1,4 +1,5 @@
 """Faults each section of seeded models whose sections hold many buses, and solves each restoration in OpenDSS.
+It solves the layouts of a few random storms too.
 
 No line, switch or transformer may pass its rating there, and no load on the primary may be below the floor.
 A model with generation is also solved with none of it and with half of its units, and at light load.
@@ -21,6 +22,7 @@ from merged_models import KV, make
 
 TARGET, OUT = map(Path, sys.argv[1:3])
 FLOOR_PU = 0.9
+STORMS = 4
 # The normal layout is loaded until it reaches one of these, so that the limits bind in a restoration.
 NORMAL_LOWEST_PU = (0.905, 0.97)
 NORMAL_FULLEST = (0.5, 0.99)
@@ -138,8 +140,11 @@ def check(seed: int, variant: str) -> Outcome:
         return Outcome(failures=[run.stderr])
     grid = json.loads((folder / "grid.json").read_text())
     ties = {switch["id"] for switch in grid["switches"] if switch["normal"] == "open"}
-    for section in grid["sections"]:
-        moved = moves_after_fault(folder, section["id"])
+    layouts = {f"a fault on {it['id']}": moves_after_fault(folder, it["id"]) for it in grid["sections"]}
+    storms = subprocess.check_output([TARGET / "examples/storms", folder / "grid.json", str(seed), str(STORMS)])
+    for number, closed in enumerate(map(json.loads, storms.splitlines())):
+        layouts[f"storm {number}"] = {it["id"].removeprefix("breaker "): it["id"] in closed for it in grid["switches"]}
+    for name, moved in layouts.items():
         if not any(moved.get(tie) for tie in ties):
             continue
         (pu, bus), (loading, element) = worst(script, moved)
@@ -150,7 +155,7 @@ def check(seed: int, variant: str) -> Outcome:
         outcome.lowest_pu, outcome.fullest = min(outcome.lowest_pu, pu), max(outcome.fullest, loading)
         if pu < FLOOR_PU or loading > 1:
             found = f"{bus} is at {pu:.4f} p.u., and {element} at {loading:.1%}"
-            outcome.failures.append(f"{folder}: after a fault on {section['id']}, {found}")
+            outcome.failures.append(f"{folder}: after {name}, {found}")
     if not outcome.failures:
         shutil.rmtree(folder)
     return outcome
