@@ -6,3 +6,5 @@ export OMP_NUM_THREADS=1
 "$venv/bin/python" crates/import/tests/oracles/compare.py "$release" "$target/seeded-models" 0 500
 "$venv/bin/python" crates/import/tests/oracles/restorations.py "$release" "$target/merged-models" 0 150
 "$venv/bin/python" crates/import/tests/oracles/extremes.py "$release" "$target/varying-models" 0 400
+PYTHONPATH=crates/import/tests/public \
+  "$venv/bin/python" crates/import/tests/oracles/unbalanced.py "$release" "$target/unbalanced-models" 1000 60

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Imports the public models, faults every section, and compares the power flows.
+# Imports the public models, faults every section, compares the power flows, and measures what comes back.
 . "$(dirname "$0")/../paths.sh"
 
 if [ -z "${LARKSPUR_GRIDS:-}" ]; then
@@ -8,3 +8,4 @@ if [ -z "${LARKSPUR_GRIDS:-}" ]; then
 fi
 export OMP_NUM_THREADS=1
 "$venv/bin/python" crates/import/tests/public/check.py "$release" "$LARKSPUR_GRIDS" "$target/public-grids"
+"$venv/bin/python" crates/import/tests/public/yardstick.py "$release" "$LARKSPUR_GRIDS" "$target/public-grids"
