@@ -212,11 +212,12 @@ Fed from a tie, the legs can lose a little less than the branches do. In 5,000 r
 
 ## How it is checked
 
-`.ci/checks/import.sh` runs the first three checks, and `public-grids.sh` the last:
+`.ci/checks/import.sh` runs the checks on seeded models, and `public-grids.sh` the last:
 
 | models | what must hold |
 | --- | --- |
 | 1,000 seeded and balanced, with each section's load at one bus | States, loads and ratings match OpenDSS or pandapower, and voltages to 0.002 p.u., plus the band of any regulator. |
 | 500 seeded, with shapes, profiles, stores, open poles and fault rates | Loads and `der_kw` match the extremes that OpenDSS or pandapower reaches hour by hour. Phases match OpenDSS, and fault rates its `RelCalc`. |
-| 200 seeded and balanced, with merged sections, 50 of them with a nearly full capacitor's line | After a fault on each section, OpenDSS finds no rating passed, and no load below the floor. |
+| 200 seeded and balanced, with merged sections, 50 of them with a nearly full capacitor's line | After a fault on each section, and after random storms, OpenDSS finds no rating passed, and no load below the floor. |
+| 60 seeded, with single-phase laterals and regulators | After random storms, OpenDSS finds no phase past a rating or below the floor. See [real networks](real-networks.md). |
 | Twelve public ones, with `LARKSPUR_GRIDS=folder` | They import with their published load, and their restorations hold in OpenDSS or pandapower. |
