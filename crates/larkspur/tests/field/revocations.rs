@@ -100,3 +100,42 @@ fn the_record_names_whoever_lifted_another_crews_tag() {
         rack.ask("events")["events"].as_array().is_some_and(|all| all.iter().any(is_the_lift))
     });
 }
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_controller_that_missed_the_revocation_of_a_fleet_with_no_signing_key_takes_no_key() {
+    let mut rack = up(two_feeders());
+    ["Ada", "Bo"].into_iter().for_each(|name| hand_out(&rack, name, "operator"));
+    // A copy from release 0.7.0 has none.
+    fs::remove_file(rack.fleet().join("revocations.json")).unwrap();
+    rack.kill("N1");
+    assert_eq!(keys(&rack, "revoke Ada"), ["N1 silent"]);
+    start(&mut rack, "N1");
+    says(&rack, "ask Ada open N1 --wait-ms 30000", 1, "has a revocation that this one can't check");
+    assert_eq!(keys(&rack, "push"), NOBODY);
+    opens_nothing(&rack, "Ada", "N1");
+    says(&rack, "ask Bo open N1 --wait-ms 30000", 0, "done");
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn two_neighbours_that_missed_a_revocation_take_no_key_while_they_hear_only_each_other() {
+    let mut rack = up(two_feeders());
+    ["Ada", "Bo"].into_iter().for_each(|name| hand_out(&rack, name, "operator"));
+    ["BN", "N1"].into_iter().for_each(|id| rack.kill(id));
+    assert_eq!(keys(&rack, "revoke Ada"), ["BN silent", "N1 silent"]);
+    rack.kill("T");
+    ["BN", "N1"].into_iter().for_each(|id| start(&mut rack, id));
+    for id in ["BN", "N1"] {
+        says(
+            &rack,
+            &format!("ask Ada open {id} --wait-ms 30000"),
+            1,
+            "can't tell whether this key is revoked",
+        );
+    }
+    start(&mut rack, "T");
+    eventually(|| rack.larkspur("ask Ada switch N1 --wait-ms 1000").0 == 2);
+    opens_nothing(&rack, "Ada", "N1");
+    eventually(|| rack.larkspur("ask Bo open N1 --wait-ms 30000").0 == 0);
+}

@@ -1,5 +1,6 @@
 //! A controller's list of revocations. It only grows, and is no part of its folder, so no folder takes one back.
 
+mod assurance;
 mod gossip;
 #[cfg(test)]
 mod tests;

@@ -1,13 +1,15 @@
 //! Neighbours merge their revocations after each start, and whenever a list grows.
 //!
-//! A controller asks each neighbour until an answer shows the same list as its own. A question brings a page of the
-//! asker's list, and its answer the same page of the other's. The newest come first, so one page is nearly always enough.
+//! A controller asks each neighbour until an answer shows the same list as its own, and it is sure of that list. A
+//! question brings a page of the asker's list, and its answer the same page of the other's. The newest come first, so one
+//! page is nearly always enough.
 
 use super::Revoked;
+use super::assurance::{Assurance, Standing, Summary, Word};
 use larkspur_files::codec::{CHECKSUM_BYTES, digest, encode_onto};
 use larkspur_files::folder::{Folder, Link};
 use larkspur_files::revocation::{Authority, Revocation};
-use larkspur_grid::{Key, Reason};
+use larkspur_grid::Key;
 use larkspur_mesh::{Incarnation, Refusal, Time, addresses};
 use larkspur_operator::wire;
 use serde::{Deserialize, Serialize};
@@ -30,7 +32,9 @@ struct Message {
     life: Incarnation,
     is_answer: bool,
     authority: Option<Authority>,
+    /// Of the entries that it can prove.
     digest: [u8; CHECKSUM_BYTES],
+    word: Word,
     page_number: u32,
     page: Vec<Revocation>,
 }
@@ -39,22 +43,13 @@ struct Peer {
     key: Key,
     link: Link,
     is_shut_out: bool,
-    /// Never, once their lists agree.
+    /// It is a neighbour, and the fleet has keys.
+    is_asked: bool,
+    /// Never, once its answer leaves nothing to learn.
     ask_at: Time,
     patience: Duration,
     page_number: u32,
     answers_from: Time,
-}
-
-/// How much it has learned since its start of the revocations that it may have missed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Told {
-    NotYet,
-    /// Or it has nobody to ask.
-    ByNeighbour,
-    /// A neighbour has some, and its own folder is too old to name the authority that would prove them.
-    OfUnprovable,
-    ByAdministrator,
 }
 
 pub struct Gossip {
@@ -63,7 +58,9 @@ pub struct Gossip {
     peers: Vec<Peer>,
     /// Of its list, as neighbours compare it.
     digest: [u8; CHECKSUM_BYTES],
-    told: Told,
+    assurance: Assurance,
+    /// Its standing, as the neighbours that wait for it were last told.
+    told: Standing,
     /// For the driver to send.
     pub outbox: Vec<(SocketAddr, Vec<u8>)>,
 }
@@ -75,7 +72,8 @@ impl Gossip {
             life,
             peers: Vec::new(),
             digest: Default::default(),
-            told: Told::NotYet,
+            assurance: Assurance::new(),
+            told: Standing::Started,
             outbox: Vec::new(),
         }
     }
@@ -89,6 +87,7 @@ impl Gossip {
             key: Key::of(&link.id),
             link: link.clone(),
             is_shut_out: revoked.shuts(link),
+            is_asked: place < asked && !revoked.shuts(link),
             ask_at: if place < asked && !revoked.shuts(link) { now } else { Time::NEVER },
             patience: ASK_AGAIN[0],
             page_number: 0,
@@ -100,38 +99,29 @@ impl Gossip {
         for (peer, earlier) in self.peers.iter_mut().zip(earlier).filter(|(_, it)| it.ask_at != Time::NEVER) {
             peer.page_number = earlier.page_number;
         }
-        self.digest = digest_of(revoked);
-        match self.told {
-            Told::NotYet if asked == 0 => self.told = Told::ByNeighbour,
-            Told::OfUnprovable if revoked.noted.authority.is_some() => self.told = Told::NotYet,
-            _ => {}
+        self.assurance.follow_slice(slice);
+        for (place, _) in self.peers.iter().enumerate().filter(|(_, peer)| peer.is_shut_out) {
+            self.assurance.hear(place, None);
         }
+        self.follow_list(revoked);
+        if !has_keys {
+            self.assurance.settle();
+        }
+    }
+
+    fn follow_list(&mut self, revoked: &Revoked) {
+        self.digest = digest_of(&revoked.proved.iter().map(|it| it.serial).collect());
+        let serials = revoked.serials();
+        self.assurance.follow_list(Summary { digest: digest_of(serials), length: serials.len() });
     }
 
     /// Why it takes no order from a key, if it doesn't.
     pub fn objection(&self) -> Option<Refusal> {
-        let (reason, cause) = match self.told {
-            Told::ByNeighbour | Told::ByAdministrator => return None,
-            Told::NotYet => {
-                let neighbour = &self.peers.first()?.link.id;
-                let cause = format!(
-                    "The controller of {neighbour} does not answer. This one has heard no neighbour since its start"
-                );
-                (Reason::Unreachable, cause)
-            }
-            Told::OfUnprovable => (
-                Reason::Unsafe,
-                "This controller's folder is too old to check the fleet's revocations".into(),
-            ),
-        };
-        let detail = format!(
-            "{cause}, so it can't tell whether this key is revoked. The administrator can give the order, or `keys push`."
-        );
-        Some(Refusal { reason, detail })
+        self.assurance.objection()
     }
 
     pub fn hear_administrator(&mut self) {
-        self.told = Told::ByAdministrator;
+        self.assurance.settle();
     }
 
     /// Whether the datagram claims to be from a computer that has been revoked.
@@ -153,7 +143,7 @@ impl Gossip {
         let Some(heard) = heard.filter(|it| it.to == self.own) else { return false };
         heard.page.iter().rev().for_each(|&revocation| revoked.take_from_neighbour(revocation));
         if revoked.has_news {
-            self.digest = digest_of(revoked);
+            self.follow_list(revoked);
         }
         // Under another authority, neither could prove what the other has.
         let is_settled = heard.digest == self.digest || heard.authority != revoked.noted.authority;
@@ -164,21 +154,22 @@ impl Gossip {
                 peer.ask_at = peer.ask_at.min(now + ASK_AGAIN[0]);
             }
             if now >= peer.answers_from {
+                // A question may be a recording, so only an answer is believed.
+                if peer.is_asked && is_settled && self.assurance.is_news(place, heard.word) {
+                    (peer.ask_at, peer.patience) = (now, ASK_AGAIN[0]);
+                }
                 peer.answers_from = now + ANSWER_GAP;
                 let page = if is_settled { Vec::new() } else { page(revoked, heard.page_number) };
-                let (to, authority) = (peer.key, revoked.noted.authority);
+                let (to, authority, word) = (peer.key, revoked.noted.authority, self.assurance.word());
                 self.send(
                     place,
-                    Message { to, is_answer: true, authority, digest: self.digest, page, ..heard },
+                    Message { to, is_answer: true, authority, digest: self.digest, word, page, ..heard },
                 );
             }
         } else if heard.life == self.life && is_settled {
-            peer.ask_at = Time::NEVER;
-            let is_unprovable = revoked.noted.authority.is_none() && heard.digest != self.digest;
-            match self.told {
-                Told::NotYet | Told::ByNeighbour if is_unprovable => self.told = Told::OfUnprovable,
-                Told::NotYet => self.told = Told::ByNeighbour,
-                _ => {}
+            self.assurance.hear(place, Some(heard.word));
+            if self.assurance.objection().is_none() {
+                peer.ask_at = Time::NEVER;
             }
         } else if heard.life == self.life
             && heard.page_number == peer.page_number
@@ -191,6 +182,14 @@ impl Gossip {
     }
 
     pub fn poll(&mut self, now: Time, revoked: &Revoked) {
+        let standing = self.assurance.word().standing;
+        if std::mem::replace(&mut self.told, standing) < standing {
+            for (place, peer) in self.peers.iter_mut().enumerate() {
+                if peer.is_asked && self.assurance.waits_at(place) {
+                    (peer.ask_at, peer.patience) = (now, ASK_AGAIN[0]);
+                }
+            }
+        }
         for place in 0..self.peers.len() {
             let peer = &mut self.peers[place];
             if now < peer.ask_at {
@@ -198,11 +197,15 @@ impl Gossip {
             }
             (peer.ask_at, peer.patience) = (now + peer.patience, ASK_AGAIN[1].min(peer.patience * 2));
             // Lists nearly always agree after a start, and healing needs the radio then.
-            let is_first_word = self.told == Told::NotYet && peer.page_number == 0;
+            let word = self.assurance.word();
+            let is_first_word = word.standing != Standing::Sure && peer.page_number == 0;
             let page = if is_first_word { Vec::new() } else { page(revoked, peer.page_number) };
             let (to, page_number, authority) = (peer.key, peer.page_number, revoked.noted.authority);
             let (life, digest) = (self.life, self.digest);
-            self.send(place, Message { to, life, is_answer: false, authority, digest, page_number, page });
+            self.send(
+                place,
+                Message { to, life, is_answer: false, authority, digest, word, page_number, page },
+            );
         }
     }
 
@@ -216,8 +219,8 @@ impl Gossip {
     }
 }
 
-fn digest_of(revoked: &Revoked) -> [u8; CHECKSUM_BYTES] {
-    digest(&encode_onto(Vec::new(), &BTreeSet::from_iter(revoked.proved.iter().map(|it| it.serial))))
+fn digest_of(serials: &BTreeSet<u64>) -> [u8; CHECKSUM_BYTES] {
+    digest(&encode_onto(Vec::new(), serials))
 }
 
 /// The pages go round, newest first.

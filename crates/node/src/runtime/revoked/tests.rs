@@ -55,7 +55,8 @@ fn run(poles: &mut [Pole], seconds: std::ops::Range<u64>, loss: f64) -> Vec<(usi
             Vec::from_iter(poles.iter_mut().flat_map(|it| std::mem::take(&mut it.gossip.outbox)))
         {
             assert!(datagram.len() <= MAX_DATAGRAM);
-            let pole = &mut poles[usize::from(to.port())];
+            let is_its = |pole: &&mut Pole| pole.folder.links.listen == to;
+            let Some(pole) = poles.iter_mut().find(is_its) else { continue };
             if !rng.random_bool(loss) && !pole.gossip.is_shut_out(&datagram) {
                 assert!(pole.gossip.hear(now, &datagram, &mut pole.revoked));
             }
@@ -127,5 +128,56 @@ fn a_folder_of_0_7_0_takes_no_key_once_a_neighbour_has_revocations_that_it_canno
         assert_eq!(poles[1].gossip.objection().is_some(), has_revocation);
         poles[1].gossip.hear_administrator();
         assert_eq!(poles[1].gossip.objection(), None);
+    }
+}
+
+fn restart(pole: &mut Pole) {
+    pole.gossip = Gossip::new(pole.folder.slice.edge().key, Incarnation(2));
+    pole.revoked.follow(&pole.folder.links);
+}
+
+#[test]
+fn neighbours_that_were_down_together_take_no_key_until_they_hear_one_that_knows() {
+    let mut poles = row();
+    run(&mut poles, 0..2, 0.0);
+    poles[2].revoked.take_from_administrator(Revocation::signed(5, &SIGNING_KEY));
+    poles[..2].iter_mut().for_each(restart);
+    run(&mut poles[..2], 2..60, 0.0);
+    assert!(poles[..2].iter().all(|pole| pole.gossip.objection().is_some()));
+    run(&mut poles, 60..62, 0.0);
+    assert!(
+        poles.iter().all(|pole| pole.revoked.serials().contains(&5) && pole.gossip.objection().is_none())
+    );
+}
+
+#[test]
+fn a_fleet_that_starts_together_takes_keys_once_one_feeder_is_whole_and_then_falls_quiet() {
+    for loss in [0.0, 0.3] {
+        let mut poles = row();
+        run(&mut poles[..3], 0..30, loss);
+        assert!(poles[..3].iter().all(|pole| pole.gossip.objection().is_some()));
+        run(&mut poles, 30..if loss > 0.0 { 90 } else { 32 }, loss);
+        assert!(poles.iter().all(|pole| pole.gossip.objection().is_none()));
+        run(&mut poles, 90..100, 0.0);
+        assert_eq!(run(&mut poles, 100..160, 0.0), []);
+    }
+}
+
+#[test]
+fn a_revocation_under_another_signing_key_stops_keys_wherever_it_was_missed() {
+    for has_kept_running in [false, true] {
+        let mut poles = row();
+        run(&mut poles, 0..2, 0.0);
+        let revocation = Revocation::signed(5, &Secret([8; 32]));
+        [0, 2, 3].into_iter().for_each(|place| poles[place].revoked.take_from_administrator(revocation));
+        if !has_kept_running {
+            restart(&mut poles[1]);
+        }
+        run(&mut poles, 2..4, 0.0);
+        let objects = |poles: &[Pole]| Vec::from_iter(poles.iter().map(|it| it.gossip.objection().is_some()));
+        assert_eq!(objects(&poles), [false, true, false, false]);
+        poles[1].revoked.take_from_administrator(revocation);
+        run(&mut poles, 4..6, 0.0);
+        assert_eq!(objects(&poles), [false; 4]);
     }
 }
