@@ -37,8 +37,8 @@ pub fn prove(latches: &Latches, shown: Option<u16>, is_local: bool) -> Proof {
         (Some(2..), Some(0)) => Proof::None,
         (Some(tally), Some(shown)) if lead(shown, tally) > 0 => Proof::Old,
         (Some(tally), Some(shown)) if lead(tally, shown) > MOST_UNCOUNTED => Proof::None,
-        // In local mode a relay takes no control, so it may have missed a change.
-        (Some(_), Some(_)) if is_local => Proof::None,
+        // In local mode a relay may take no control, and so have missed a change.
+        (Some(_), Some(_)) if is_local || latches.was_attended => Proof::None,
         (Some(_), Some(_)) => Proof::Current,
     }
 }
@@ -92,8 +92,10 @@ impl Tally {
         self.is_stuck
     }
 
+    /// Many relays refuse each pulse in local mode, so then it waits for one to show before it sends another.
     pub fn is_due(&self, saved: &Latches) -> bool {
-        saved.tally.is_some_and(|tally| lead(tally, self.pulsed_to) > 0)
+        let must_wait = saved.last.local && self.pulsed_to != self.shown;
+        !must_wait && saved.tally.is_some_and(|tally| lead(tally, self.pulsed_to) > 0)
     }
 
     pub fn note_pulse(&mut self, now: Time) {
@@ -105,6 +107,7 @@ impl Tally {
 mod tests {
     use super::*;
     use crate::relay::Polled;
+    use crate::sample::Sample;
     use larkspur_grid::Side;
     use larkspur_switchgear::Command;
 
@@ -135,6 +138,16 @@ mod tests {
             assert_eq!(prove(&store(tally), shown, false), proof, "{tally:?} against {shown:?}");
         }
         assert_eq!(prove(&store(Some(7)), Some(7), true), Proof::None);
+    }
+
+    #[test]
+    fn a_store_whose_relay_has_been_in_local_mode_since_is_not_proved() {
+        let mut latches = store(Some(7));
+        [true, false]
+            .into_iter()
+            .for_each(|local| latches.follow_panel(&Sample { local, ..Sample::default() }));
+        assert_eq!(prove(&latches, Some(7), false), Proof::None);
+        assert_eq!(prove(&latches, Some(8), false), Proof::Old);
     }
 
     #[test]

@@ -44,21 +44,30 @@ async def a_loss_of_power_to_every_computer_hangs_no_tag_and_loses_none(site: Si
     assert await site.order("untag n2 --holder Ana") == await site.order("close N1") == "done"
 
 
-async def old_images_feed_no_tagged_section(site: Site, stops_counting: bool = False) -> None:
-    assert await site.order("open N1") == "done"
-    await power_off(site)
+def take_images(site: Site) -> list[Path]:
     folders = [folder for switch in site.relays for folder in computer(site, switch)]
     for number, folder in enumerate(folders):
         shutil.copytree(folder, site.folder / f"image-{number}")
+    return folders
+
+
+def restore_images(site: Site, folders: list[Path]) -> None:
+    for number, folder in enumerate(folders):
+        shutil.rmtree(folder)
+        shutil.copytree(site.folder / f"image-{number}", folder)
+
+
+async def old_images_feed_no_tagged_section(site: Site, stops_counting: bool = False) -> None:
+    assert await site.order("open N1") == "done"
+    await power_off(site)
+    folders = take_images(site)
     for relay in site.relays.values():
         relay.ignores_counts = stops_counting
     await power_on(site)
     assert await site.order("tag n2 --holder Ana") == "done"
     versions = [(await site.ask(f"switch {switch}"))["version"] for switch in site.relays]
     await power_off(site)
-    for number, folder in enumerate(folders):
-        shutil.rmtree(folder)
-        shutil.copytree(site.folder / f"image-{number}", folder)
+    restore_images(site, folders)
     await power_on(site)
     assert await site.order("close N1") != "done" and await site.order("close T") != "done"
     await asyncio.sleep(QUIET_S)
@@ -104,3 +113,23 @@ async def a_counter_that_was_reset_is_pulsed_past_every_old_copy(site: Site) -> 
     reached, relay.store_count = relay.store_count, 0
     site.drivers["N1"].wanted = True
     await site.until(lambda: relay.store_count >= reached, "the count is back")
+
+
+@logged_case
+async def a_tag_that_was_hung_in_local_mode_outlasts_old_images_of_every_computer(site: Site) -> None:
+    await site.up()
+    await asyncio.sleep(2)
+    folders = take_images(site)
+    members = [site.relays["N1"], site.relays["T"]]
+    for relay in members:
+        relay.set_local(True)
+    site.relays["N1"].open_at_panel()
+    await site.answers("switch N1", "position", "open")
+    assert await site.order("tag n2 --holder Ana") == "done"
+    await power_off(site)
+    for relay in members:
+        relay.set_local(False)
+    restore_images(site, folders)
+    await power_on(site)
+    await asyncio.sleep(4)
+    assert ("n2", "unknown") in await tags(site), await tags(site)
