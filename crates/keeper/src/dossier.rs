@@ -27,6 +27,24 @@ pub struct Contents {
     pub kept: Vec<Kept>,
     /// The revision at which the switch last joined the grid.
     pub joined_at: u64,
+    pub folder: FolderRecord,
+}
+
+/// What the switch's controllers have run. It shows a folder to be out of date when the controller's disk can't.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderRecord {
+    /// Digests of two keys that are seldom replaced together. Revisions compare only within a fleet that has either.
+    pub fleet: [Option<[u8; 8]>; 2],
+    /// The highest.
+    pub revision: u64,
+    /// The folder of that revision has been bypassed.
+    pub is_bypassed: bool,
+}
+
+impl FolderRecord {
+    pub fn found(slice: &Slice, found: Found) -> FolderRecord {
+        Contents::found(slice, found).folder
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +125,7 @@ impl Drafts {
         stored: &Contents,
         (heading, sides): (Contents, [(Key, [u8; 8]); 2]),
     ) -> Drafts {
-        let mut contents = Contents { tags: stored.tags.clone(), kept: stored.kept.clone(), ..heading };
+        let mut contents = Contents { lines: heading.lines, joined_at: heading.joined_at, ..stored.clone() };
         contents.tags.retain(|it| sides.contains(&(it.section, it.boundary)));
         Drafts { is_revised: contents.encode() != found.bytes, contents, sides, edition: found.edition }
     }
@@ -118,6 +136,10 @@ impl Drafts {
 
     pub fn revise_lines(&mut self, lines: Lines) {
         self.is_revised |= std::mem::replace(&mut self.contents.lines, lines) != lines;
+    }
+
+    pub fn revise_folder(&mut self, folder: FolderRecord) {
+        self.is_revised |= std::mem::replace(&mut self.contents.folder, folder) != folder;
     }
 
     /// It runs at every step, so it builds nothing unless something has changed.
@@ -185,6 +207,7 @@ mod tests {
             tags: vec![tagged; 2],
             kept: vec![kept(); MOST_KEPT],
             joined_at: u64::MAX,
+            folder: FolderRecord { fleet: [Some([9; 8]); 2], revision: u64::MAX, is_bypassed: true },
         };
         assert!(contents.encode().len() <= DOSSIER_BYTES, "{}", contents.encode().len());
         assert_eq!(decode(&contents.encode()[1..]), Some(contents));

@@ -300,15 +300,17 @@ impl Loss {
                 section(side)
             ),
             Loss::Untold(side) => format!(
-                "no controller is left that knows whether a tag or a hold stood on {0:?}, so a tag now hangs on it. Untag \
-                 {0:?} with --unknown-holders once it may be energized",
+                "no controller is left that knows whether a tag or a hold stood on {0:?}, so a tag now hangs on it. Nor \
+                 can any tell whether this switch had been told to move, or had a later folder. Untag {0:?} with \
+                 --unknown-holders once the switch is at rest, the fleet has been pushed, and it may be energized",
                 section(side)
             ),
             Loss::Tag(side) => again(&format!("the tag on {:?}", section(side))),
             Loss::Hold => again("its hold"),
             Loss::Unexplained => {
                 "the switchgear's latches are new, and the switch is open beside a dark line, so it is now \
-                 held. Release it once that line may be energized"
+                 held. It can't tell whether it had been told to close. Release it once it is at rest, and that line may be \
+                 energized"
                     .into()
             }
             Loss::Move(Position::Open) => again("an open that may yet land"),

@@ -759,3 +759,29 @@ fn an_old_store_that_lacks_a_deposit_confirms_no_open_while_its_close_may_land()
         assert!(!answers.any(|it| matches!(it.ev, Ev::Served { .. })), "seed {seed}, {disk} disk");
     }
 }
+
+/// With no witness, a store that is lost during a sluggish close looks just like one that is lost at rest.
+#[test]
+fn a_lost_store_with_no_witness_lets_nothing_close_beside_a_move_that_it_may_have_begun() {
+    for is_closing in [false, true] {
+        let mut events = vec![
+            event(0, "T", r#""do": "sluggish", "delay_ms": 12000"#),
+            event(100, "A3", r#""do": "open""#),
+        ];
+        events.extend(is_closing.then(|| event(3000, "T", r#""do": "close""#)));
+        events.push(HOLD.replace(3400, "old", "empty"));
+        events.push(HOLD.kill_neighbours([3400, 3500], "empty"));
+        events.push(event(10_000, "A3", r#""do": "close""#));
+        let trial = trial(&events);
+        let outcome = trial.run(engine::<Healer>());
+        assert_eq!(outcome.failure, None, "{is_closing}");
+        let closes = outcome.records.iter().filter_map(|record| match record.ev {
+            Ev::Command { switch, to: Position::Closed } => Some(trial.grid.switches()[switch].id.as_str()),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(closes), Vec::from_iter(is_closing.then_some("T")));
+        let tie = trial.grid.switch_index("T").unwrap();
+        let is_tag = |ev: &Ev| matches!(*ev, Ev::HotLine { switch, set: true, .. } if switch == tie);
+        assert_eq!(outcome.records.iter().filter(|record| is_tag(&record.ev)).count(), 2);
+    }
+}
