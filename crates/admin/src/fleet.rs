@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 /// A command takes it before it reads anything that it may write back, and keeps it until its push is over.
 pub struct Fleet {
     path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl Fleet {
@@ -19,7 +19,7 @@ impl Fleet {
         let directory = File::open(path).in_file(path)?;
         let busy = "it is in use by a provisioning, a bypass, a change of keys or a run; try again once that has ended";
         directory.try_lock().map_err(|_| Error::file(path, busy))?;
-        Ok(Self { path: path.to_owned(), _lock: directory })
+        Ok(Self { path: path.to_owned(), lock: directory })
     }
 
     /// Makes the directory if it is missing.
@@ -30,5 +30,12 @@ impl Fleet {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+}
+
+impl Drop for Fleet {
+    /// Closing is not enough while another thread is starting a program, which has a copy of the descriptor until then.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
     }
 }

@@ -128,6 +128,10 @@ impl Revisions {
         self.released = self.newest;
     }
 
+    pub fn knows_last_provisioning(&self) -> bool {
+        self.provisioned.is_some()
+    }
+
     pub fn has_unreleased_grid(&self) -> bool {
         self.provisioned.unwrap_or(self.newest) > self.released()
     }

@@ -12,7 +12,7 @@ pub use rotation::Goal;
 pub(crate) use signer::Signer;
 
 use crate::provision::{folder_of, has_unlisted_steps};
-use crate::push::{Behind, Pushed, has_waiting_change, leavers, push_to, refuse_waiting_change};
+use crate::push::{Behind, Pushed, has_waiting_change, leavers, push_to, refuse_waiting_change, what_waits};
 use crate::{Error, Fleet};
 use larkspur_files::InFile;
 use larkspur_files::folder::{Folder, Keyring, Link, Links, Spare};
@@ -300,9 +300,10 @@ impl<'a> Keys<'a> {
             let behind =
                 String::from_iter(merged.behind.iter().map(|it| format!(" {:?} is behind.", it.switch)));
             return Err(Error::Invalid(format!(
-                "the revocations are in force at {} controllers.{behind} No folder was sent, because a grid has been \
-                 provisioned and not pushed. Give `provision --push` with the grid that is true now",
-                merged.in_force
+                "the revocations are in force at {} controllers.{behind} No folder was sent, because {}. \
+                 Give `provision --push` with the grid that is true now",
+                merged.in_force,
+                what_waits(self.fleet)?
             )));
         }
         self.revise(|_, _| ())?;

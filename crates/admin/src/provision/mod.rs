@@ -55,24 +55,10 @@ pub(crate) fn file_name(id: &str) -> String {
 }
 
 /// The first few of these ids, for a refusal.
-fn named(ids: &[&str]) -> String {
+pub(crate) fn named(ids: &[&str]) -> String {
     const MOST: usize = 10;
     let first = Vec::from_iter(ids.iter().take(MOST).map(|id| format!("{id:?}"))).join(", ");
     if ids.len() > MOST { format!("{first} and {} more", ids.len() - MOST) } else { first }
-}
-
-/// `addresses` are in the order of the grid's switches. Nothing is written unless all that exists can be read.
-///
-/// `list` tells the operator the steps, and says whether it could. Until it has, every provisioning lists them again.
-/// With a `revision`, every folder gets that number, changed or not.
-pub fn provision_as(
-    revision: Option<u64>,
-    grid: &Grid,
-    addresses: &[SocketAddr],
-    fleet: &Fleet,
-    list: impl FnOnce(&Rollout) -> bool,
-) -> Result<Rollout, Error> {
-    provision_knowing(&Inspected::default(), revision, grid, addresses, fleet, list)
 }
 
 /// What the running controllers have shown, and the fleet's files can't.
@@ -86,7 +72,11 @@ pub struct Inspected<'a> {
     pub never_left: Option<&'a str>,
 }
 
-pub fn provision_knowing(
+/// `addresses` are in the order of the grid's switches. Nothing is written unless all that exists can be read.
+///
+/// `list` tells the operator the steps, and says whether it could. Until it has, every provisioning lists them again.
+/// With a `revision`, every folder gets that number, changed or not.
+pub fn provision(
     inspected: &Inspected,
     revision: Option<u64>,
     grid: &Grid,

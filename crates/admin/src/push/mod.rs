@@ -1,15 +1,17 @@
 //! Gives a provisioned fleet's folders to its running controllers.
 
 mod courier;
+mod joiners;
 pub(crate) mod leavers;
 mod outcome;
 mod throttle;
 mod waiting;
 
 pub use courier::{Courier, Parcel};
+pub use joiners::check_settings;
 pub use outcome::{Behind, Cause, Pushed};
-pub(crate) use waiting::has_waiting_change;
 pub use waiting::refuse_waiting_change;
+pub(crate) use waiting::{has_waiting_change, what_waits};
 
 use crate::keys::Keys;
 use crate::provision::{folder_of, has_unlisted_steps};
@@ -62,6 +64,7 @@ pub(crate) fn push_to(
     leavers::check(grid, &roster, fleet, made_safe)?;
     let due = roster.contacts().par_iter().filter(|contact| is_due(&contact.id));
     let mut revisions = Revisions::read(fleet)?;
+    joiners::check_before_a_push(grid, fleet, &revisions)?;
     revisions.release();
     revisions.write(fleet)?;
     let parcel = |contact: &Contact| {

@@ -1,8 +1,9 @@
 //! A folder is pushed whole. So a command that pushes for its own ends must not find another change of the grid in it.
 
 use super::client;
+use super::joiners::released_grid;
 use crate::{Error, Fleet};
-use larkspur_files::{PastGrid, Revisions};
+use larkspur_files::Revisions;
 use larkspur_grid::Grid;
 use larkspur_operator::Roster;
 use std::path::Path;
@@ -11,13 +12,23 @@ use std::path::Path;
 /// The command may be `about` a switch, and a change of that alone is then its own.
 pub fn refuse_waiting_change(fleet: &Fleet, about: Option<&str>) -> Result<(), Error> {
     if has_waiting_change(fleet, about)? {
-        return Err(Error::Invalid(
-            "nothing was changed, because a grid has been provisioned and not pushed, and this would put it in force. \
-             First give `provision --push` with the grid that is true now"
-                .into(),
-        ));
+        return Err(Error::Invalid(format!(
+            "nothing was changed, because {}, and this would put it in force. First give `provision --push` with the \
+             grid that is true now",
+            what_waits(fleet)?
+        )));
     }
     Ok(())
+}
+
+/// Release 0.7.0 did not record whether it wrote a folder for a new grid or for a revocation.
+pub(crate) fn what_waits(fleet: &Fleet) -> Result<&'static str, Error> {
+    Ok(match Revisions::read(fleet.path())?.knows_last_provisioning() {
+        true => "a grid has been provisioned and not pushed",
+        false => {
+            "an earlier release wrote folders that were never pushed, which may or may not hold another grid"
+        }
+    })
 }
 
 pub(crate) fn has_waiting_change(fleet: &Fleet, about: Option<&str>) -> Result<bool, Error> {
@@ -38,12 +49,10 @@ pub(crate) fn has_waiting_change(fleet: &Fleet, about: Option<&str>) -> Result<b
 
 /// Whether the fleet's grid is the last that was pushed, but for this switch.
 fn differs_only_in(id: &str, fleet: &Path, revisions: &Revisions) -> Result<bool, Error> {
-    let pushed = PastGrid::all(fleet)?.into_iter().rfind(|past| past.revision <= revisions.released());
-    let Some(pushed) = pushed else { return Ok(false) };
-    let [pushed, latest] =
-        [pushed.load()?, Roster::read_grid(fleet)?].map(Grid::into_file).map(|mut file| {
-            file.switches.retain(|switch| switch.id != id);
-            file
-        });
+    let Some(pushed) = released_grid(fleet, revisions)? else { return Ok(false) };
+    let [pushed, latest] = [pushed, Roster::read_grid(fleet)?].map(Grid::into_file).map(|mut file| {
+        file.switches.retain(|switch| switch.id != id);
+        file
+    });
     Ok(pushed == latest)
 }

@@ -2,7 +2,7 @@
 
 use crate::address;
 use larkspur_admin::Fleet;
-use larkspur_admin::provision::provision_as;
+use larkspur_admin::provision::provision;
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Source, Switch};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -107,7 +107,7 @@ impl Line {
         let poles =
             self.0.switches.iter().rev().enumerate().filter(|(_, it)| !it.manual).map(|(pole, _)| pole);
         let (addresses, fleet) = (Vec::from_iter(poles.map(address)), Fleet::make_and_lock(fleet).unwrap());
-        let rollout = provision_as(None, &self.grid(), &addresses, &fleet, |_| true)?;
+        let rollout = provision(&Default::default(), None, &self.grid(), &addresses, &fleet, |_| true)?;
         Ok(rollout.steps.into_iter().flat_map(|step| step.tags).collect())
     }
 }

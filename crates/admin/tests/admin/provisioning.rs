@@ -1,6 +1,6 @@
 use crate::{address, row_of_feeders};
 use larkspur_admin::Fleet;
-use larkspur_admin::provision::{Action, Rollout, folder_of, provision_as};
+use larkspur_admin::provision::{Action, Rollout, folder_of, provision};
 use larkspur_files::folder::{Folder, LINKS_FILE, Links};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Switch};
 use larkspur_operator::{ROSTER_FILE, Roster};
@@ -12,7 +12,8 @@ use tempfile::tempdir;
 
 fn try_provision(file: &GridFile, fleet: &Path, is_listed: bool) -> Option<Rollout> {
     let addresses: Vec<_> = (0..file.switches.len()).map(address).collect();
-    provision_as(
+    provision(
+        &Default::default(),
         None,
         &Grid::new(file.clone()).unwrap(),
         &addresses,
@@ -222,8 +223,15 @@ fn a_switch_that_the_grid_file_makes_manual_or_puts_back_has_its_sections_tagged
         let grid = Grid::new(file.clone()).unwrap();
         let addresses =
             Vec::from_iter((0..file.switches.len()).filter(|&it| !file.switches[it].manual).map(address));
-        let rollout =
-            provision_as(None, &grid, &addresses, &Fleet::lock(fleet.path()).unwrap(), |_| true).unwrap();
+        let rollout = provision(
+            &Default::default(),
+            None,
+            &grid,
+            &addresses,
+            &Fleet::lock(fleet.path()).unwrap(),
+            |_| true,
+        )
+        .unwrap();
         rollout.steps.iter().any(|step| !step.tags.is_empty())
     };
     assert!(!asks_for_tag(&file));

@@ -2,7 +2,7 @@
 
 use larkspur_admin::Fleet;
 use larkspur_admin::keys::Keys;
-use larkspur_admin::provision::{folder_of, known_addresses, provision_as};
+use larkspur_admin::provision::{folder_of, known_addresses, provision};
 use larkspur_files::Role;
 use larkspur_files::folder::Folder;
 use larkspur_operator::Roster;
@@ -21,7 +21,10 @@ fn a_fleet_of_0_7_0_keeps_its_secrets_keys_and_revocations_and_gets_no_tag() {
     };
     let before = folders();
     let addresses = known_addresses(&grid, copy.path()).unwrap();
-    assert_eq!(provision_as(None, &grid, &addresses, &fleet, |_| true).unwrap().tags, [""; 0]);
+    assert_eq!(
+        provision(&Default::default(), None, &grid, &addresses, &fleet, |_| true).unwrap().tags,
+        [""; 0]
+    );
 
     for (old, new) in before.iter().zip(folders()) {
         assert!(new.slice.has_shapes_of(&old.slice) && new.links.authority.is_some());

@@ -3,10 +3,10 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use larkspur_admin::Fleet;
 use larkspur_admin::keys::Keys;
 use larkspur_admin::provision::{
-    Guess, Inspected, Rollout, compare_with_the_field, provision_knowing, read_addresses, refuse_guesses,
+    Guess, Inspected, Rollout, compare_with_the_field, provision, read_addresses, refuse_guesses,
     refuse_to_end_bypasses,
 };
-use larkspur_admin::push::push;
+use larkspur_admin::push::{check_settings, push};
 use larkspur_grid::Grid;
 use larkspur_operator::fleet::Monitor;
 use miette::IntoDiagnostic;
@@ -48,6 +48,9 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     refuse_guesses(&grid, &args.grid, &args.out, &args.accept).into_diagnostic()?;
     let fleet = Fleet::make_and_lock(&args.out).into_diagnostic()?;
     refuse_to_end_bypasses(&grid, &fleet).into_diagnostic()?;
+    if let Some(warning) = check_settings(&grid, &fleet).into_diagnostic()?.filter(|_| !args.push) {
+        eprintln!("Warning: {warning}.");
+    }
     let mut inspected = Inspected::default();
     if args.revision.is_some() {
         inspected.changed = compare_with_the_field(&grid, &fleet).into_diagnostic()?;
@@ -62,9 +65,8 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         printed = print_if_read(text_or_json(&left, args.json));
         matches!(printed, Ok(true))
     };
-    let rollout =
-        provision_knowing(&inspected, args.revision.map(u64::from), &grid, &addresses, &fleet, list)
-            .into_diagnostic()?;
+    let rollout = provision(&inspected, args.revision.map(u64::from), &grid, &addresses, &fleet, list)
+        .into_diagnostic()?;
     printed?;
     let Some(running) = running else { return Ok(ExitCode::SUCCESS) };
     if let Ok(mut running) = running

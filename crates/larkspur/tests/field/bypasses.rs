@@ -5,7 +5,7 @@ use crate::lost_latches::await_notes;
 use crate::pushes::{NOBODY, all_up, fed_from, install, pole, push, start};
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_admin::Fleet;
-use larkspur_admin::provision::{provision_as, read_addresses};
+use larkspur_admin::provision::{provision, read_addresses};
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Switch};
 use larkspur_lab::Strike;
 use larkspur_node::folder::Folder;
@@ -32,7 +32,7 @@ fn a_line_heals_across_a_bypassed_controller_which_is_told_when_it_wakes_and_is_
     hear_n1(&rack);
     assert!(rack.larkspur("ask fleet bypass N1").1.contains("not silent"));
     rack.kill("N1");
-    eventually(|| rack.larkspur("ask fleet bypass N1").1.contains("is bypassed"));
+    eventually(|| rack.larkspur("ask fleet bypass N1 --yes").1.contains("is bypassed"));
     eventually(|| rack.larkspur("ask fleet status").1.contains("Only a crew can see or move N1"));
     rack.start("N1");
     eventually(|| rack.stderr("N1").contains("has been bypassed") && rack.stderr("T").contains("is running"));
@@ -225,7 +225,8 @@ fn a_bypass_does_not_finish_a_provisioning_that_was_cut_short() {
     let grid = Grid::new(long_spur()).unwrap();
     rack.write_inputs(grid.file(), |id| id);
     let addresses = read_addresses(&rack.directory.path().join("addresses.csv"), &grid).unwrap();
-    provision_as(None, &grid, &addresses, &Fleet::lock(&rack.fleet()).unwrap(), |_| false).unwrap();
+    provision(&Default::default(), None, &grid, &addresses, &Fleet::lock(&rack.fleet()).unwrap(), |_| false)
+        .unwrap();
     rack.kill("N1");
     let (status, text) = rack.larkspur("ask fleet bypass N1 --yes --wait-ms 2000");
     assert!(status == 2 && text.contains("provisioned and not pushed"), "{text}");
@@ -263,4 +264,26 @@ fn why_lists_a_tag_at_a_controller_that_a_bypass_has_yet_to_reach() {
     assert_eq!((&why["tags"].as_array().unwrap().last().unwrap()["holder"]), "Ada", "{why}");
     assert!(why["unconfirmed_at"].as_array().unwrap().contains(&"T".into()), "{why}");
     assert_eq!([&why["silent"], &why["other_revision"]], [&serde_json::json!([]), &serde_json::json!(["T"])]);
+}
+
+/// The controllers can't tell the two worlds apart.
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_bypass_waits_for_a_yes_whether_or_not_a_tag_was_set_at_the_panel_of_its_dead_controller() {
+    let answers = [false, true].map(|is_tagged| {
+        let mut rack = Rack::up();
+        hear_n1(&rack);
+        rack.kill("N1");
+        rack.strike(Strike::RelayTag { switch: rack.index("N1"), hung: is_tagged });
+        await_silence_of_n1(&rack);
+        let answer = rack.larkspur("ask fleet bypass N1");
+        assert_eq!(rack.ask("switch T")["revision"], 1);
+        answer
+    });
+    assert_eq!(answers[0], answers[1]);
+    let (status, text) = &answers[0];
+    assert!(
+        *status == 1 && text.contains("nobody can see whether a crew has set the tag at the panel"),
+        "{text}"
+    );
 }

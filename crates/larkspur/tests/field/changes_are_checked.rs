@@ -1,9 +1,9 @@
 //! However a change of the grid is repeated, overlapped or reached, it gets the same checks.
 
 use crate::keys::{hand_out, hears, says};
-use crate::pushes::{PUSH, install, is_tagged_at, lift_changes, pole, start, up, with_load_on_s1};
+use crate::pushes::{ALL, PUSH, install, is_tagged_at, lift_changes, pole, start, up, with_load_on_s1};
 use crate::rack::{Rack, eventually, two_feeders};
-use larkspur_grid::{GridFile, Section, Switch};
+use larkspur_grid::{GridFile, Position, Section, Switch};
 use larkspur_operator::Roster;
 use std::net::UdpSocket;
 use std::process::Command;
@@ -293,4 +293,81 @@ fn the_end_of_a_bypass_tags_both_sections_once() {
     bypass(&mut rack, "N1");
     ["BN", "T"].into_iter().for_each(|id| rack.await_ready(id));
     says(&rack, "ask fleet tags", 0, "No tag hangs");
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn a_controller_that_has_lost_its_disk_knows_of_its_bypass_from_its_drivers_store() {
+    let mut rack = up(two_feeders());
+    bypass(&mut rack, "N1");
+    start(&mut rack, "N1");
+    eventually(|| rack.larkspur("ask poles/N1 open N1").1.contains("has been bypassed"));
+    eventually(|| pole(&rack, "N1").join("disk/bypassed").exists());
+    ["N1", "BN", "T"].into_iter().for_each(|id| rack.kill(id));
+    std::fs::remove_dir_all(pole(&rack, "N1").join("disk")).unwrap();
+    rack.commands();
+    start(&mut rack, "N1");
+    says(&rack, "ask poles/N1 open N1 --wait-ms 30000", 1, "has been bypassed");
+    assert_eq!(rack.commands(), []);
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn an_old_folder_is_shunned_though_every_neighbour_has_lost_its_disk() {
+    let mut rack = up(two_feeders());
+    let old_image = larkspur_files::folder::Folder::read(&pole(&rack, "T")).unwrap().files();
+    rack.provision(&with_load_on_s1(1400.0));
+    says(&rack, PUSH, 0, "in force at all 4");
+    ALL.into_iter().for_each(|id| rack.kill(id));
+    ALL.into_iter().for_each(|id| std::fs::remove_dir_all(pole(&rack, id).join("disk")).unwrap());
+    old_image.write(&pole(&rack, "T")).unwrap();
+    ALL.into_iter().for_each(|id| start(&mut rack, id));
+    let shuns = |rack: &Rack| rack.ask("switch N1")["neighbours"].to_string().contains("other_revision");
+    eventually(|| shuns(&rack) && rack.stderr("T").contains("this switch has run 2"));
+    says(&rack, PUSH, 0, "in force at all 4");
+    eventually(|| !shuns(&rack) && hears(&rack, "N1", "T"));
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn no_switch_joins_a_feeder_with_a_laxer_automation_setting() {
+    let rack = up(two_feeders());
+    let mut moved = two_feeders();
+    (moved.switches[1].normal, moved.switches[2].normal) = (Position::Open, Position::Closed);
+    let mut moved_back = two_feeders();
+    moved_back.name = "back".into();
+    assert_eq!(rack.order("automation off BS"), "done");
+    eventually(|| rack.ask("switch T")["automation_off"] == true);
+    // North's n2 joins South, which is stricter.
+    rack.write_inputs(&moved, |id| id);
+    says(&rack, PUSH, 0, "in force at all 4");
+    rack.write_inputs(&moved_back, |id| id);
+    for command in [PUSH.trim_end_matches(" --push"), PUSH] {
+        says(&rack, command, 2, "would lose that on the feeder that they join: \"N1\"");
+    }
+    assert_eq!(rack.order("automation on BS"), "done");
+    eventually(|| rack.ask("switch N1")["automation_off"] == false);
+    rack.provision(&moved_back);
+    assert_eq!(rack.order("automation off BS"), "done");
+    eventually(|| rack.ask("switch N1")["automation_off"] == true);
+    says(&rack, PUSH, 2, "would lose that");
+    assert_eq!(rack.order("automation off BN"), "done");
+    says(&rack, PUSH, 0, "in force at all 4");
+}
+
+#[test]
+#[ignore = "slow: .ci/checks/field.sh"]
+fn folders_that_an_earlier_release_never_pushed_are_not_called_a_new_grid() {
+    let rack = up(two_feeders());
+    // That release's `keys revoke` gave every folder the next revision, and left no note of the last provisioning.
+    says(&rack, &PUSH.replace("--push", "--revision 2"), 0, "");
+    let path = rack.fleet().join("revisions.json");
+    let mut revisions: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    revisions.as_object_mut().unwrap().remove("provisioned").unwrap();
+    std::fs::write(&path, revisions.to_string()).unwrap();
+    for command in ["keys fleet push", "keys fleet rotate"] {
+        says(&rack, command, 2, "may or may not hold another grid");
+    }
+    says(&rack, PUSH, 0, "in force at all 4");
+    says(&rack, "keys fleet push", 0, "Nobody is behind");
 }

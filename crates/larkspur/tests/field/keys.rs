@@ -166,7 +166,7 @@ fn a_rotation_that_the_disk_cuts_short_is_given_again_and_a_bypassed_controller_
     let mut rack = up(two_feeders());
     eventually(|| rack.ask("status")["conditions"] == json!([]));
     rack.kill("N1");
-    eventually(|| rack.larkspur("ask fleet bypass N1").1.contains("is bypassed"));
+    eventually(|| rack.larkspur("ask fleet bypass N1 --yes").1.contains("is bypassed"));
     let (old, obstacle) = (secrets(&rack, "BS"), rack.folder("T").join("links.json.new"));
     fs::create_dir(&obstacle).unwrap();
     assert_eq!(rack.larkspur("keys fleet rotate").0, 2);

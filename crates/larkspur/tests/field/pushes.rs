@@ -258,10 +258,10 @@ fn a_bypass_hinders_no_later_change_and_none_ends_it_by_accident() {
     let bypass = |rack: &Rack, id: &str| {
         let mut text = String::new();
         eventually(|| {
-            text = rack.larkspur(&format!("ask fleet bypass {id}")).1;
+            text = rack.larkspur(&format!("ask fleet bypass {id} --yes")).1;
             !text.contains("not silent")
         });
-        assert!(text.contains("is bypassed"), "{text}");
+        assert!(text.contains("is bypassed") && !text.contains("may stand"), "{text}");
     };
     rack.kill("X");
     rack.kill("N1");

@@ -4,7 +4,7 @@ use crate::output::{print, print_if_read, text_or_json};
 use larkspur_admin::Fleet;
 use larkspur_admin::keys::Keys;
 use larkspur_admin::provision::{
-    Action, Changed, Inspected, Rollout, folder_of, has_unlisted_steps, known_addresses, provision_knowing,
+    Action, Changed, Inspected, Rollout, folder_of, has_unlisted_steps, known_addresses, provision,
 };
 use larkspur_admin::push::{Pushed, push, refuse_waiting_change};
 use larkspur_files::Revisions;
@@ -26,7 +26,7 @@ pub struct Args {
     /// A crew has locked the switch in its normal position, and blocked its protection
     #[arg(long)]
     made_safe: bool,
-    /// Go on, though the holds and tags that are shown will become tags on the new sections
+    /// Go on: the holds and tags that are shown become tags, and no crew relies on a tag at the switch's panel
     #[arg(long)]
     yes: bool,
 }
@@ -94,7 +94,7 @@ fn write_folders(
         }
         matches!(printed, Ok(true))
     };
-    let rollout = provision_knowing(inspected, None, grid, &addresses, fleet, list).into_diagnostic()?;
+    let rollout = provision(inspected, None, grid, &addresses, fleet, list).into_diagnostic()?;
     printed?;
     let revisions = Revisions::read(fleet.path()).into_diagnostic()?;
     let changed = rollout.steps.iter().filter(|step| step.action != Action::Stop);
@@ -167,8 +167,7 @@ impl Args {
         guards.extend(
             ends.iter().map(|end| format!("A tag or a hold may stand on {end:?} at {:?}.", self.switch)),
         );
-        if !guards.is_empty() && !self.yes {
-            let cause = "these would become tags on the new sections, to be lifted with untag --unknown-holders. Give --yes to go on";
+        if let Some(cause) = self.needs_a_yes(is_bypass, !guards.is_empty()) {
             return Ok(Report { guards, ..refused(cause) });
         }
         let mut changed = Changed::default();
@@ -183,6 +182,25 @@ impl Args {
         let since = write_folders(fleet, &new, &inspected, &self.switch, json)?;
         let pushed = self.push(fleet, &new, if is_written { 0 } else { since }, is_bypass)?;
         Ok(Report { guards, pushed: Some(pushed), ..self.done(&new) })
+    }
+
+    fn needs_a_yes(&self, is_bypass: bool, has_guards: bool) -> Option<String> {
+        let mut causes = Vec::new();
+        if has_guards {
+            causes.push(
+                "these would become tags on the new sections, to be lifted with untag --unknown-holders"
+                    .into(),
+            );
+        }
+        // A crew that has locked the switch has seen its panel.
+        if is_bypass && !self.made_safe {
+            causes.push(format!(
+                "nobody can see whether a crew has set the tag at the panel of {:?} since its controller fell silent. \
+                 Such a tag would hold nothing, so ask the crews, and first tag the line that they work on",
+                self.switch
+            ));
+        }
+        (!causes.is_empty() && !self.yes).then(|| format!("{}. Give --yes to go on", causes.join(". Also, ")))
     }
 
     fn push(&self, fleet: &Fleet, new: &Grid, since: u64, is_bypass: bool) -> miette::Result<Pushed> {
