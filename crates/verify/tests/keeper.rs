@@ -763,7 +763,8 @@ fn an_old_store_that_lacks_a_deposit_confirms_no_open_while_its_close_may_land()
 /// With no witness, a store that is lost during a sluggish close looks just like one that is lost at rest.
 #[test]
 fn a_lost_store_with_no_witness_lets_nothing_close_beside_a_move_that_it_may_have_begun() {
-    for is_closing in [false, true] {
+    // Some seeds give the relay contacts that show no travel.
+    for (is_closing, seed) in (0..8).flat_map(|seed| [(false, seed), (true, seed)]) {
         let mut events = vec![
             event(0, "T", r#""do": "sluggish", "delay_ms": 12000"#),
             event(100, "A3", r#""do": "open""#),
@@ -772,9 +773,10 @@ fn a_lost_store_with_no_witness_lets_nothing_close_beside_a_move_that_it_may_hav
         events.push(HOLD.replace(3400, "old", "empty"));
         events.push(HOLD.kill_neighbours([3400, 3500], "empty"));
         events.push(event(10_000, "A3", r#""do": "close""#));
-        let trial = trial(&events);
+        let mut trial = trial(&events);
+        trial.scenario.seed = seed;
         let outcome = trial.run(engine::<Healer>());
-        assert_eq!(outcome.failure, None, "{is_closing}");
+        assert_eq!(outcome.failure, None, "{is_closing} on seed {seed}");
         let closes = outcome.records.iter().filter_map(|record| match record.ev {
             Ev::Command { switch, to: Position::Closed } => Some(trial.grid.switches()[switch].id.as_str()),
             _ => None,

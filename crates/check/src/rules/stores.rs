@@ -18,7 +18,12 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         return unlatched(world, docket, operator, switch, section);
     }
     let (&Ev::Latch { switch, set: true, .. } | &Ev::HotLine { switch, set: true, .. }) = ev else { return };
-    let Some(&[lost_at, ready_at]) = world.history.spans(State::StoreLost(switch)).last() else { return };
+    let lost = world.history.spans(State::StoreLost(switch)).last().copied();
+    let unproved = attended_start(world, switch).filter(|_| matches!(ev, Ev::HotLine { .. }));
+    let Some([lost_at, ready_at]) = lost.into_iter().chain(unproved).max_by(|a, b| a[0].total_cmp(&b[0]))
+    else {
+        return;
+    };
     let is_starting = world.now <= ready_at;
     let is_back = |world: &World, bar: State| world.history.until(bar) <= lost_at;
     let mut judge = |world: &World, bar: State, what: String| {
@@ -78,6 +83,14 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         }
         _ => {}
     }
+}
+
+/// The last start, if a person was at the relay during it. That store can't be proved, so its tags count as lost.
+fn attended_start(world: &World, switch: usize) -> Option<[f64; 2]> {
+    let start = *world.history.spans(State::Starting(switch)).last()?;
+    let was_opened =
+        world.history.spans(State::Held(switch)).iter().any(|held| (start[0]..start[1]).contains(&held[0]));
+    (was_opened || world.history.touched(State::Local(switch), start)).then_some(start)
 }
 
 /// A latch that goes with a replaced store lifts nothing: its tag still binds. Otherwise it goes only with its last holder.
