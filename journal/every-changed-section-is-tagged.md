@@ -61,7 +61,25 @@ sections' members, and a block on reclosing is lifted only once all are heard. T
 Each change of sections costs one `untag` for each section, and an `unbypass` costs two. A section that is dark as its manual switches change also waits for a repair report, where 0.7.0 could sometimes rule a fault out.
 A plain restart runs no new code. The checker now accepts the tags that follow an `unbypass`, so Restore is not judged through those two sections until they are lifted.
 
+## What a lost disk forgot
+
+Only notes on the controllers' disks knew of a bypass or of a later folder. The [dossier](the-dossier.md) now has the switch's highest revision and its bypass too. That store is proved current, and if it is lost with no witness the sections are tagged.
+So an old folder is known by its own store, or shunned by a neighbour, or stands behind tags. A controller on an old folder still runs, since it must take the push. It gives its links a digest that no neighbour has, so the wire is unchanged.
+
+## A setting that a change would lose
+
+A switch takes its feeder's automation setting, so a moved open point could turn a pilot's line on.
+
+| option | verdict |
+| --- | --- |
+| The switch stops its new feeder, as one that was turned off alone does | Not built. That gives "off", which is laxer than advise only, and it would stop a feeder with no word to whoever made the change. |
+| **`provision` and the push ask both feeders, and refuse** | Chosen. Nothing is lost, and the engineer decides which setting both are to have. |
+
+## A tag that nobody saw
+
+A relay's own tag that is set after its controller has died shows nowhere. To tag every bypassed section would stop the healing that a bypass is for, and its `untag` would say no more than a `--yes` does.
+So `bypass` is refused, with that doubt, until it has `--yes` or `--made-safe`.
+
 ## What is left
 
-An old folder is still believed if every neighbour has lost its note of the newer one and restarted. Its loads may then be too low. That looks just like a controller which was down during a push.
-A relay's own tag that is set after its controller has died is seen by nobody, so a bypass of live line can't keep it.
+Folders that are provisioned while the fleet is out of reach, and installed by hand, get only a warning about settings. A bypassed controller that has never been told can act for one round trip when it wakes.

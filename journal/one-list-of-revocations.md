@@ -23,10 +23,26 @@ Merging two lists is their union, so the order in which anyone hears anything do
 
 A link is shut by dropping its datagrams before the controller sees them, so the stolen computer simply falls silent.
 
-At first a controller whose folder had no public key asked nobody, so an image from before the upgrade honoured every key for good. It now asks, and takes no key's order if a neighbour has a list that it can't check.
-To adopt the neighbour's public key instead would let a stolen neighbour revoke anybody there, for good.
+To adopt a neighbour's public key would let a stolen neighbour revoke anybody there, for good. So an entry that a controller can't check is never taken, and only [stops its keys](#when-is-a-controller-sure).
 
 The signing key is not rotated. By itself it can do nothing, since an entry is taken only over a link or a call that is sealed with a secret, and a rotation replaces those.
+
+## When is a controller sure?
+
+At first any neighbour's answer was enough after a start. Trials on real processes let a revoked key in twice. Two neighbours that had both been down bore each other out.
+And a copy of `fleet` from 0.7.0 signs with a new key, so its entries were neither passed on nor compared.
+
+| option | verdict |
+| --- | --- |
+| Believe only a neighbour that has kept running | Not built. A new fleet, or one that has lost all power, would take no key until `keys push`. |
+| Wait for every neighbour | Not built. The breaker in the failing story had only one, and had heard it. |
+| Wait until all within so many hops have answered | Not built. It takes that many rounds on every link, and the middle of a long feeder could be sure before the ties' list reached it. |
+| **Gather up the feeder, and spread from whoever is sure** | Chosen. A switch tells its feeder once it has every neighbour's list and all below it have said the same. The breaker is then sure. It needs no number, and a plain restart still costs one exchange with a neighbour that is sure. |
+
+Each message also sums up the whole list, with the entries that can't be proved. Only an equal list vouches. A neighbour's list that differs and is no shorter must have an entry that this one lacks, so keys are refused until
+the administrator bears this one out. That replaced the special case for folders with no public key. A stolen controller can stop keys at its neighbours in this way, until it is revoked.
+
+It costs keys after a loss of power to a whole group of feeders, if each of them then has a dead controller. `keys push` ends that.
 
 ## A fresh key for each push
 
@@ -41,4 +57,4 @@ Refusing every command was rejected: a bypass and a revocation can't wait, and a
 
 ## What is left
 
-A controller that runs on while it is cut off from everyone honours a revoked key until it is back in touch. So does a whole group of tied feeders that was down during the revocation, until `keys push`. The command names them all.
+A controller that runs on while it is cut off from everyone honours a revoked key until it is back in touch. So does a whole feeder that was down during the revocation, with its ties and all their neighbours, until it hears another or gets `keys push`. The command names them all.

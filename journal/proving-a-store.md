@@ -63,10 +63,29 @@ A close waits for one more request to its relay. Of 300 runs on stalling lines, 
 - `a_relay_that_lags_by_a_shot_keeps_its_sensors` wanted a close within 10 s on each of 200 seeds, though its lines restart controllers at random. It misses that on 7 of 3,000 seeds with the pulses, and on 7 without.
   So any change of timing failed it one time in three. A restart now gives the close 5 s more.
 
+## Local mode
+
+Many relays refuse every control in local mode. A tag that was hung then left the counter level with an older image, and was lost if all the computers round it were restored.
+
+| option | verdict |
+| --- | --- |
+| Confirm no tag until a relay has counted it | Not built. Crews put every relay round their work in local mode, so such a tag would never be done. |
+| Let the relay's logic step the counter as it enters local mode | Not built. A current store would be discarded whenever a visit fell while its driver was down. |
+| **Distrust a store if a person has been at the relay since it was last served in remote** | Chosen. The store, the log and `panel_opens` each show that. The store is kept, and a running neighbour still vouches for it. |
+
+The driver also tries the pulse in local mode, one at a time, which is exact on a relay that takes it. On 250 runs of `switchgear` behind drivers, 19 failed with the rule and 19 without.
+The checker had not known of the tags that such a start hangs, and called the true answer about them false. It now judges them as a lost store's.
+
+## A move that is lost with its store
+
+A store that is lost during a sluggish close looks like one that is lost at rest, unless a neighbour heard of the close. With no witness both sections are tagged.
+We expected a parallel where the witnesses had run on but lost touch just before the command, and planned to have them compare the relay's count with the last that they had heard.
+In 84 aimed runs no second switch closed, by an order or by itself. Each time the dark section had become a suspect, with the store of the switch that had its key. So nothing was built, and both stories are tests.
+
 ## What is left
 
-- In local mode a relay takes no pulse. A start in local mode is therefore unproved. But a store that is put back after the relay has returned to remote, with the driver down all the while, passes. Only the neighbours' deposits then cover it, so a tag is lost if they are all restored too. That is a known issue.
-- A hold that darkened nothing, or a sluggish move that is not yet overdue, is lost with its store if no neighbour that kept running had heard of it.
+- A relay that refuses the pulse in local mode, and whose log no longer has that spell, still passes an old image if nobody opened it at its panel. DNP3 events are gone once they have been read. So does a read-only pilot's, but its tags were never confirmed.
+- A hold that darkened nothing is lost with its store if no neighbour that kept running had heard of it.
 - A tie whose store is lost relieves no overload until it has heard both its feeders' settings. That is a known issue.
 - Without the counter, versions can fall as before, and new stores at all the switches of a section look like a first start.
 

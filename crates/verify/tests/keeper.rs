@@ -787,3 +787,32 @@ fn a_lost_store_with_no_witness_lets_nothing_close_beside_a_move_that_it_may_hav
         assert_eq!(outcome.records.iter().filter(|record| is_tag(&record.ev)).count(), 2);
     }
 }
+
+/// The links fail once the key has reached the tie. On some seeds its close is granted by then, and on others not.
+#[test]
+fn nor_does_one_whose_witnesses_never_heard_whether_it_closed() {
+    let mut worlds = BTreeSet::new();
+    for seed in 0..24 {
+        let cut_at = 3100 + 6 * seed;
+        let cut =
+            |it| format!(r#"{{"at_ms": {cut_at}, "do": "cut", "between": ["T", "{it}"], "for_ms": 500}}"#);
+        let mut trial = trial(&[
+            event(0, "T", r#""do": "sluggish", "delay_ms": 12000"#),
+            event(100, "A3", r#""do": "open""#),
+            event(3000, "T", r#""do": "close""#),
+            HOLD.neighbours.map(cut).join(","),
+            HOLD.replace(3400, "old", "empty"),
+            event(10_000, "A3", r#""do": "close""#),
+        ]);
+        trial.scenario.seed = seed;
+        let outcome = trial.run(engine::<Healer>());
+        assert_eq!(outcome.failure, None, "seed {seed}");
+        let closed_at = |id| {
+            let close = Ev::Command { switch: trial.grid.switch_index(id).unwrap(), to: Position::Closed };
+            outcome.records.iter().find(|record| record.ev == close).map(|record| record.t)
+        };
+        assert_eq!(closed_at("A3"), None, "seed {seed}");
+        worlds.insert(closed_at("T").map(|t| t > cut_at as f64));
+    }
+    assert!(worlds.contains(&None) && worlds.contains(&Some(true)), "{worlds:?}");
+}

@@ -127,7 +127,9 @@ impl Rack {
         let (status, text) =
             self.larkspur("provision grid.json addresses.csv --out fleet --json --accept unstated-flag-ms,unstated-reclose-ms");
         assert_eq!(status, 0, "{text}");
-        serde_json::from_str::<Value>(&text).unwrap()["steps"].as_array().unwrap().clone()
+        // Any warning follows the steps.
+        let rollout: Value = serde_json::Deserializer::from_str(&text).into_iter().next().unwrap().unwrap();
+        rollout["steps"].as_array().unwrap().clone()
     }
 
     pub fn write_inputs(&self, file: &GridFile, installed: fn(&str) -> &str) {
