@@ -86,7 +86,7 @@ async fn be_master(options: &Options, addresses: Addresses) -> Result<(), Box<dy
     let mut config = master::Config::new(addresses);
     (config.response_timeout, config.stamps.report_delay) = (PATIENCE, 5 * PATIENCE);
     let mut master = Master::new(config, &[]);
-    let tls = options.tls_files().map(|files| TlsClient::new(&files, "station")).transpose()?;
+    let tls = options.tls_files().map(|files| TlsClient::new(&files, "station", None)).transpose()?;
     let mut orders = BufReader::new(tokio::io::stdin()).lines();
     let mut line = match options.serial_line() {
         Some(line) => line?,

@@ -72,11 +72,6 @@ impl Listener {
         self.tls.as_ref()
     }
 
-    /// See [`TlsServer::read_revocations`].
-    pub fn read_revocations(&mut self) -> Result<bool, Error> {
-        self.tls.as_mut().map_or(Ok(false), TlsServer::read_revocations)
-    }
-
     pub async fn accept(&self) -> Result<Incoming, Error> {
         let accepted = self.socket.accept().await;
         let (stream, address) = accepted.map_err(|cause| Error::Listen { address: self.address, cause })?;

@@ -1,9 +1,11 @@
 //! The lines that carry a [`Station`]: TCP, TLS and serial. They know nothing of the protocol.
 
 mod listener;
+mod revocations;
 mod tls;
 
 pub use listener::{Caller, Incoming, Listener, Protection};
+pub use revocations::RevocationFiles;
 pub use tls::{TlsClient, TlsFiles, TlsServer, read_certificate};
 
 use crate::{Station, Time};
@@ -15,6 +17,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_rustls::rustls::pki_types::CertificateDer;
 
 /// How long a connection or a handshake may take, and how long a line may refuse bytes.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -39,6 +42,9 @@ pub enum Error {
     /// The peer isn't trusted, doesn't trust us, or doesn't speak TLS 1.2 or 1.3.
     #[error("the TLS handshake with {address} failed: {cause}")]
     Handshake { address: SocketAddr, cause: io::Error },
+    /// A new list of revocations has come since the handshake.
+    #[error("its certificate is no longer trusted")]
+    Distrusted,
     /// The device can't be opened or set up.
     #[error("can't use the serial line {}: {cause}", path.display())]
     Serial { path: PathBuf, cause: io::Error },
@@ -74,6 +80,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 pub struct Line {
     stream: Box<dyn Stream>,
     unsent: Option<Unsent>,
+    /// With the certificates that the outstation showed.
+    tls: Option<(TlsClient, Vec<CertificateDer<'static>>)>,
 }
 
 struct Unsent {
@@ -83,7 +91,7 @@ struct Unsent {
 
 impl Line {
     pub fn over(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) -> Line {
-        Line { stream: Box::new(stream), unsent: None }
+        Line { stream: Box::new(stream), unsent: None, tls: None }
     }
 
     /// With `tls` there is no falling back to plain text.
@@ -98,10 +106,10 @@ impl Line {
         });
         let stream = connecting.await.map_err(|cause| Error::Connect { address, cause })?;
         let Some(tls) = tls else { return Ok(Line::over(stream)) };
-        in_time(tls.connect(stream))
-            .await
-            .map(Line::over)
-            .map_err(|cause| Error::Handshake { address, cause })
+        let stream =
+            in_time(tls.connect(stream)).await.map_err(|cause| Error::Handshake { address, cause })?;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        Ok(Line { tls: Some((tls.clone(), chain)), ..Line::over(stream) })
     }
 
     /// It must be called inside a Tokio runtime. Whatever was waiting in the device, either way, is thrown away.
@@ -126,6 +134,9 @@ impl Line {
     /// Take the station's outputs after each turn. After an error, drop the line and tell the station. A turn can be
     /// cancelled, as by `select!`, and nothing is lost.
     pub async fn turn(&mut self, station: &mut impl Station, clock: impl Fn() -> Time) -> Result<(), Error> {
+        if self.tls.as_mut().is_some_and(|(tls, chain)| tls.has_come_to_distrust(chain)) {
+            return Err(Error::Distrusted);
+        }
         self.send_the_rest(&clock).await?;
         let now = clock();
         if let Some(bytes) = station.poll_transmit(now) {

@@ -1,15 +1,17 @@
 //! TLS 1.2 or 1.3, with a certificate at both ends.
 
+use super::revocations::{self, Lists, RevocationFiles};
 use super::{Caller, Error};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio_rustls::rustls::client::WebPkiServerVerifier;
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{
-    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
-};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -30,101 +32,118 @@ pub struct TlsFiles {
 
 #[derive(Clone)]
 pub struct TlsClient {
-    connector: TlsConnector,
+    in_force: watch::Receiver<(TlsConnector, Arc<WebPkiServerVerifier>)>,
     name: ServerName<'static>,
 }
 
 #[derive(Clone)]
 pub struct TlsServer {
-    acceptor: TlsAcceptor,
-    verifier: Arc<dyn ClientCertVerifier>,
+    in_force: watch::Receiver<(TlsAcceptor, Arc<dyn ClientCertVerifier>)>,
+}
+
+/// All that the files hold. It is read once, so that a new list of revocations changes nothing else.
+struct Credentials {
     files: TlsFiles,
-    /// The file of revocations, and what it had when it was last read.
-    revocations: Option<Arc<(PathBuf, Option<Vec<u8>>)>>,
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+    /// The file to name if no verifier can be made.
+    basis: PathBuf,
 }
 
 impl TlsClient {
     /// The outstation's certificate must have `name` among its subject alternative names.
-    pub fn new(files: &TlsFiles, name: &str) -> Result<TlsClient, Error> {
+    pub fn new(
+        files: &TlsFiles,
+        name: &str,
+        revocations: Option<RevocationFiles>,
+    ) -> Result<TlsClient, Error> {
         let name = ServerName::try_from(name.to_owned()).map_err(|_| Error::BadName(name.into()))?;
-        let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .expect(HAS_VERSIONS)
-            .with_root_certificates(files.roots()?)
-            .with_client_auth_cert(certificates(&files.certificate)?, files.private_key()?)
-            .map_err(in_file(&files.key))?;
-        Ok(TlsClient { connector: Arc::new(config).into(), name })
+        let in_force = files.in_force(revocations, |own, lists| {
+            let provider = Arc::new(aws_lc_rs::default_provider());
+            let verifier = WebPkiServerVerifier::builder_with_provider(own.roots.clone(), provider.clone());
+            let verifier = verifier.with_crls(lists).build().map_err(in_file(&own.basis))?;
+            let config = ClientConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()
+                .expect(HAS_VERSIONS)
+                .with_webpki_verifier(verifier.clone())
+                .with_client_auth_cert(own.chain.clone(), own.key.clone_key())
+                .map_err(in_file(&own.files.key))?;
+            Ok((Arc::new(config).into(), verifier))
+        })?;
+        Ok(TlsClient { in_force, name })
     }
 
     pub(super) fn connect(&self, stream: TcpStream) -> Connect<TcpStream> {
-        self.connector.connect(self.name.clone(), stream)
+        self.in_force.borrow().0.connect(self.name.clone(), stream)
+    }
+
+    /// Whether a list that is new to this copy has come, and a handshake now would refuse this chain.
+    pub(super) fn has_come_to_distrust(&mut self, chain: &[CertificateDer]) -> bool {
+        let in_force = self.in_force.borrow_and_update();
+        let verify = |(own, links)| {
+            in_force.1.verify_server_cert(own, links, &self.name, &[], UnixTime::now()).is_ok()
+        };
+        in_force.has_changed() && !chain.split_first().is_some_and(verify)
     }
 }
 
 impl TlsServer {
-    /// `revocations` has the authorities' lists of revoked certificates, in PEM or, if there is one, in DER. A peer
-    /// whose authority has no list there is not trusted.
-    pub fn new(files: &TlsFiles, revocations: Option<&Path>) -> Result<TlsServer, Error> {
-        let revocations = revocations.map(|path| (path.to_owned(), std::fs::read(path).ok()));
-        TlsServer::with(files, revocations)
+    pub fn new(files: &TlsFiles, revocations: Option<RevocationFiles>) -> Result<TlsServer, Error> {
+        let in_force = files.in_force(revocations, |own, lists| {
+            let provider = Arc::new(aws_lc_rs::default_provider());
+            let verifier = WebPkiClientVerifier::builder_with_provider(own.roots.clone(), provider.clone());
+            let verifier = verifier.with_crls(lists).build().map_err(in_file(&own.basis))?;
+            let config = ServerConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()
+                .expect(HAS_VERSIONS)
+                .with_client_cert_verifier(verifier.clone())
+                .with_single_cert(own.chain.clone(), own.key.clone_key())
+                .map_err(in_file(&own.files.key))?;
+            Ok((Arc::new(config).into(), verifier))
+        })?;
+        Ok(TlsServer { in_force })
     }
 
-    fn with(files: &TlsFiles, revocations: Option<(PathBuf, Option<Vec<u8>>)>) -> Result<TlsServer, Error> {
-        let provider = Arc::new(aws_lc_rs::default_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(files.roots()?.into(), provider.clone());
-        let verifier = match &revocations {
-            Some((path, None)) => return Err(in_file(path)("it can't be read")),
-            Some((path, Some(bytes))) => {
-                let lists = revocation_lists(bytes).map_err(in_file(path))?;
-                verifier.with_crls(lists).build().map_err(in_file(path))?
-            }
-            None => verifier.build().map_err(in_file(&files.trusted))?,
+    /// Ends once a handshake would no longer take this caller's certificate. That is judged at each new list.
+    pub async fn until_distrusted(mut self, caller: &Caller) {
+        let is_refused = |(_, verifier): &(_, Arc<dyn ClientCertVerifier>)| {
+            let verify = |(own, links)| verifier.verify_client_cert(own, links, UnixTime::now()).is_ok();
+            !caller.chain.split_first().is_some_and(verify)
         };
-        let config = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .expect(HAS_VERSIONS)
-            .with_client_cert_verifier(verifier.clone())
-            .with_single_cert(certificates(&files.certificate)?, files.private_key()?)
-            .map_err(in_file(&files.key))?;
-        Ok(TlsServer {
-            acceptor: Arc::new(config).into(),
-            verifier,
-            files: files.clone(),
-            revocations: revocations.map(Arc::new),
-        })
-    }
-
-    /// Whether the file of revocations has changed, and is now in force. If it can't be used, the last one stays in
-    /// force, and the error is given once.
-    pub fn read_revocations(&mut self) -> Result<bool, Error> {
-        let Some((path, last)) = self.revocations.as_deref() else { return Ok(false) };
-        let read = (path.clone(), std::fs::read(path).ok());
-        if read.1 == *last {
-            return Ok(false);
+        let has_no_lists = self.in_force.wait_for(is_refused).await.is_err();
+        if has_no_lists {
+            std::future::pending().await
         }
-        self.revocations = Some(Arc::new(read.clone()));
-        *self = TlsServer::with(&self.files, Some(read))?;
-        Ok(true)
-    }
-
-    /// Whether a handshake now would take this caller's certificate.
-    pub fn trusts(&self, caller: &Caller) -> bool {
-        let verify = |(own, links)| self.verifier.verify_client_cert(own, links, UnixTime::now()).is_ok();
-        caller.chain.split_first().is_some_and(verify)
     }
 
     pub(super) fn accept(&self, stream: TcpStream) -> Accept<TcpStream> {
-        self.acceptor.accept(stream)
+        self.in_force.borrow().0.accept(stream)
     }
 }
 
-/// There is at least one, since a verifier with none checks nothing.
-fn revocation_lists(bytes: &[u8]) -> Result<Vec<CertificateRevocationListDer<'static>>, pem::Error> {
-    let lists = CertificateRevocationListDer::pem_slice_iter(bytes).collect::<Result<Vec<_>, _>>()?;
-    Ok(if lists.is_empty() { vec![bytes.to_vec().into()] } else { lists })
-}
-
 impl TlsFiles {
+    /// Each list gets a new configuration, with no sessions to resume.
+    fn in_force<T: Send + Sync + 'static>(
+        &self,
+        revocations: Option<RevocationFiles>,
+        build: fn(&Credentials, Lists) -> Result<T, Error>,
+    ) -> Result<watch::Receiver<T>, Error> {
+        let own = Credentials {
+            files: self.clone(),
+            roots: self.roots()?.into(),
+            chain: certificates(&self.certificate)?,
+            key: self.private_key()?,
+            basis: revocations.as_ref().map_or(&self.trusted, |files| &files.published).clone(),
+        };
+        match revocations {
+            Some(files) => {
+                revocations::follow(files, certificates(&self.trusted)?, move |lists| build(&own, lists))
+            }
+            None => Ok(watch::channel(build(&own, Lists::new())?).1),
+        }
+    }
+
     fn roots(&self) -> Result<RootCertStore, Error> {
         let mut roots = RootCertStore::empty();
         for certificate in certificates(&self.trusted)? {

@@ -63,7 +63,7 @@ async fn tls_needs_a_trusted_certificate_at_both_ends_and_the_right_name() {
     let folder = tempfile::tempdir().unwrap();
     let [masters, ..] = ["master", "station", "stranger"].map(|name| certify(folder.path(), name));
     let server = |own| Protection::Tls(TlsServer::new(&files(folder.path(), own, "master"), None).unwrap());
-    let client = |own, name| Some(TlsClient::new(&files(folder.path(), own, "station"), name).unwrap());
+    let client = |own, name| Some(TlsClient::new(&files(folder.path(), own, "station"), name, None).unwrap());
     assert_eq!(read_through(server("station"), client("master", "station")).await.unwrap(), Some(masters));
     for (server, client) in [
         (server("station"), client("stranger", "station")),

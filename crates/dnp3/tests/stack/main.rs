@@ -10,4 +10,5 @@ mod master_commands;
 mod master_events;
 mod outstation_commands;
 mod outstation_reads;
+mod revocations;
 mod scripted;

@@ -156,6 +156,8 @@ class Dnp3Relay(Relay):
         if self.tls:
             words += ["--tls-name", "station", "--tls-trust", f"{self.tls}/authority.pem"]
             words += ["--tls-certificate", f"{self.tls}/master.pem", "--tls-key", f"{self.tls}/master.key"]
+            if (self.tls / "revoked.pem").exists():
+                words += ["--tls-revoked", f"{self.tls}/revoked.pem"]
         return [*words, "--outstation", str(OUTSTATION), "--master", str(MASTER)]
 
     async def serve(self, port: int = 0) -> None:

@@ -39,6 +39,22 @@ async def a_fault_is_healed_over_tls(site: Site) -> None:
 
 
 @dnp3_case
+async def a_relay_whose_certificate_is_revoked_is_dropped(site: Site) -> None:
+    async def in_wiring(call: str) -> None:
+        program = f"from wiring import *; folder = Path(sys.argv[1]); {call}"
+        folder = EXAMPLES.parent / "crates/dnp3/tests/interop"
+        process = await asyncio.create_subprocess_exec(sys.executable, "-c", program, site.folder, cwd=folder)
+        assert await process.wait() == 0
+
+    await in_wiring("make_certificates(folder); revoke(folder)")
+    await heals_on_other_lines(site, tls=site.folder)
+    await in_wiring("revoke(folder, 'station')")
+    log = site.drivers["BN"].log
+    await site.until(lambda: "no longer trusted" in log.read_text(), "the driver drops its line")
+    await site.until(lambda: "Revoked" in log.read_text(), "the driver makes no other")
+
+
+@dnp3_case
 async def a_fault_is_healed_over_serial_lines(site: Site) -> None:
     await heals_on_other_lines(site, baud=9600)
 

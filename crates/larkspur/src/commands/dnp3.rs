@@ -1,6 +1,6 @@
 use super::driver::{self, LinkArgs};
 use larkspur_dnp3::Addresses;
-use larkspur_dnp3::line::{SerialParity, SerialSettings, TlsClient, TlsFiles};
+use larkspur_dnp3::line::{RevocationFiles, SerialParity, SerialSettings, TlsClient, TlsFiles};
 use larkspur_dnp3_driver::{Link, Options, Route};
 use larkspur_driver::Connect;
 use miette::IntoDiagnostic;
@@ -34,6 +34,9 @@ pub struct Dnp3 {
     /// That certificate's private key
     #[arg(long, value_name = "FILE", conflicts_with = "device", requires = "tls_trust")]
     tls_key: Option<PathBuf>,
+    /// The authority's list of revoked certificates (PEM or DER). A change takes effect within a second
+    #[arg(long, value_name = "FILE", conflicts_with = "device", requires = "tls_trust")]
+    tls_revoked: Option<PathBuf>,
     /// The name in the relay's certificate, if that is not its IP address
     #[arg(long, value_name = "NAME", conflicts_with = "device", requires = "tls_trust")]
     tls_name: Option<String>,
@@ -60,10 +63,12 @@ enum Parity {
 }
 
 impl Dnp3 {
-    fn route(&self) -> miette::Result<Route> {
+    fn route(&self, state: &Path) -> miette::Result<Route> {
         if let Some(relay) = self.relay {
             let name = self.tls_name.clone().unwrap_or_else(|| relay.ip().to_string());
-            let tls = self.tls_files().map(|files| TlsClient::new(&files, &name));
+            let kept = state.join("revoked.der");
+            let revocations = self.tls_revoked.clone().map(|published| RevocationFiles { published, kept });
+            let tls = self.tls_files().map(|files| TlsClient::new(&files, &name, revocations));
             return Ok(Route::Network(relay, tls.transpose().into_diagnostic()?));
         }
         let parity = match self.parity {
@@ -86,7 +91,7 @@ impl LinkArgs for Dnp3 {
 
     fn link(self, map: PathBuf, state: &Path, read_only: bool) -> miette::Result<impl Connect> {
         let addresses = Addresses::new(self.master, self.outstation).into_diagnostic()?;
-        let (route, state) = (self.route()?, state.to_owned());
+        let (route, state) = (self.route(state)?, state.to_owned());
         Ok(Link::new(Options { route, addresses, serial: self.serial, map, state, read_only }))
     }
 }

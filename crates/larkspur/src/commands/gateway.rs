@@ -1,5 +1,5 @@
 use crate::output::print_line;
-use larkspur_dnp3::line::{self, Protection, TlsFiles, TlsServer, read_certificate};
+use larkspur_dnp3::line::{self, Protection, RevocationFiles, TlsFiles, TlsServer, read_certificate};
 use larkspur_grid::Label;
 use larkspur_scada::{Commander, Gateway, Identity, Masters, NamedMaster, Protocol, Settings, Timers};
 use miette::{IntoDiagnostic, WrapErr, bail, ensure};
@@ -127,11 +127,13 @@ impl Dnp3 {
 }
 
 impl Security {
-    fn protection(&self) -> miette::Result<Protection> {
+    fn protection(&self, event_file: &Path) -> miette::Result<Protection> {
         let Ok([trusted, certificate, key]) = <[PathBuf; 3]>::try_from(self.tls.clone()) else {
             return Ok(if self.plain_text { Protection::PlainTextAnywhere } else { Protection::Loopback });
         };
-        let server = TlsServer::new(&TlsFiles { trusted, certificate, key }, self.revoked.as_deref());
+        let kept = event_file.with_added_extension("revoked");
+        let revocations = self.revoked.clone().map(|published| RevocationFiles { published, kept });
+        let server = TlsServer::new(&TlsFiles { trusted, certificate, key }, revocations);
         server.map(Protection::Tls).into_diagnostic()
     }
 }
@@ -202,12 +204,13 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             ("DNP3", if has_tls { 19999 } else { 20000 }, args.dnp3.protocol())
         }
     };
+    let event_file = args.events.clone().unwrap_or_else(|| args.points.with_added_extension("events"));
     let settings = Settings {
         masters: args.masters()?,
-        protection: args.security.protection()?,
+        protection: args.security.protection(&event_file)?,
         source: args.source,
         listen: args.listen.unwrap_or(([127, 0, 0, 1], port).into()),
-        event_file: args.events.unwrap_or_else(|| args.points.with_added_extension("events")),
+        event_file,
         point_list: args.points,
         poll_period: Duration::from_millis(args.poll_ms),
     };
