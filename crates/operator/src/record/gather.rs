@@ -39,8 +39,8 @@ impl Record {
         asked_at: Timestamp,
         told: impl Iterator<Item = (&'a Contact, Option<(Offset, Annals)>)>,
     ) -> Record {
-        let (events, lapses, clocks, gaps) = Default::default();
-        let mut record = Record { period, asked_at, events, lapses, clocks, gaps };
+        let (events, lapses, clocks, gaps, partly_lost) = Default::default();
+        let mut record = Record { period, asked_at, events, lapses, clocks, gaps, partly_lost };
         let told = Vec::from_iter(told);
         let names = event::Names::of(told.iter().map(|(contact, _)| *contact));
         for (contact, told) in told {
@@ -51,18 +51,22 @@ impl Record {
             };
             let [ahead_ms, error_ms] = [-offset.best_us(), offset.error_us()].map(|us| us as f64 / 1000.0);
             record.clocks.push(Clock { switch: contact.id.clone(), ahead_ms, error_ms });
-            record.gaps.extend(annals.troubles.iter().map(|why| gap(why)));
             let events = event::of(contact, &names, offset, &annals);
             let is_to_come = |it: &Event| it.at.duration_since(asked_at).as_secs_f64() * 1000.0 > it.error_ms;
             if !annals.operations.is_sorted_by_key(|it| it.at_us) || events.iter().any(is_to_come) {
                 record.gaps.push(gap("its clock has been set back, so the times from before that are wrong"));
             }
             let lost = events.iter().find(|it| it.event == Kind::Lost && it.at >= period.from);
-            record.gaps.extend(lost.map(|_| gap("its disk did not keep up")));
-            let losses = annals.happenings.iter().filter(|it| it.what == What::LogLost);
-            for at in losses.map(|it| event::date(offset, it.at_us)).filter(|&at| at >= period.from) {
-                record.gaps.push(gap(&format!("it restarted without its log at {at:.0}")));
+            let mut losses = annals.troubles.clone();
+            losses.extend(lost.map(|_| "its disk did not keep up".into()));
+            let restarts = annals.happenings.iter().filter(|it| it.what == What::LogLost);
+            for at in restarts.map(|it| event::date(offset, it.at_us)).filter(|&at| at >= period.from) {
+                losses.push(format!("it restarted without its log at {at:.0}"));
             }
+            if !losses.is_empty() {
+                record.partly_lost.insert(contact.id.clone());
+            }
+            record.gaps.extend(losses.iter().map(|why| gap(why)));
             if let Some(late) = events.iter().find(|it| lapses::may_belong_to(period, it)) {
                 record
                     .gaps

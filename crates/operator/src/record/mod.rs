@@ -18,7 +18,7 @@ use crate::inquiry::text;
 use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::{Switch, spreadsheet_text};
 use serde::Serialize;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 
 pub use jiff::Timestamp as Instant;
@@ -72,6 +72,8 @@ pub struct Record {
     lapses: HashMap<String, Vec<lapses::Lapse>>,
     clocks: Vec<Clock>,
     gaps: Vec<Gap>,
+    /// The switches whose controllers answered, and have lost part of their logs since the period began.
+    partly_lost: BTreeSet<String>,
 }
 
 #[derive(Serialize)]

@@ -82,15 +82,18 @@ impl Record {
     /// day's grid. One of at most `momentary_s` is momentary.
     pub fn outage_report<'a>(&'a self, grids: &'a Grids, momentary_s: f64) -> OutageReport<'a> {
         let (eras, mut tally, mut dark_at_start) = (grids.eras(self.period), Tally::default(), None);
-        // By breaker, the feeders with a controller whose log can't be fetched.
+        // By breaker, the feeders with a controller whose log can't be fetched whole.
         let (mut unfetched, mut blind_feeders) = (BTreeSet::new(), BTreeSet::new());
         for era in &eras {
             let all = self.interruptions(era.grid, momentary_s, None);
             dark_at_start.get_or_insert_with(|| self.dark_at_start(era.grid, &all));
             self.count(era, &all, momentary_s, &mut tally);
-            for (place, switch) in era.grid.switches().iter().enumerate().filter(|(_, it)| self.is_silent(it))
-            {
-                unfetched.insert(&*switch.id);
+            for (place, switch) in era.grid.switches().iter().enumerate() {
+                if self.is_silent(switch) {
+                    unfetched.insert(&*switch.id);
+                } else if !self.partly_lost.contains(&switch.id) {
+                    continue;
+                }
                 blind_feeders
                     .extend(era.grid.feeders_of(place).iter().map(|&feeder| breaker_of(era.grid, feeder)));
             }
@@ -101,6 +104,12 @@ impl Record {
             let switches = text::list(&Vec::from_iter(unfetched.iter().map(|&id| id.to_owned())));
             not_known.push(format!(
                 "no log can be fetched from {switches}, so an outage that began there is missing"
+            ));
+        }
+        if !self.partly_lost.is_empty() {
+            let switches = text::list(&Vec::from_iter(self.partly_lost.iter().cloned()));
+            not_known.push(format!(
+                "part of the log of {switches} is lacking, so an outage that began there may be missing"
             ));
         }
         let mut gaps = self.gaps_until(tally.last_end);

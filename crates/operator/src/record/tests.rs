@@ -183,6 +183,22 @@ fn a_silent_controller_and_a_clock_that_was_set_back_are_named() {
 }
 
 #[test]
+fn a_log_that_was_lost_since_the_period_began_leaves_the_indices_not_known() {
+    let story = Story {
+        moves: FAULT,
+        lines: &[(5000, "N1", Standing::default(), What::LogLost)],
+        ..Story::default()
+    };
+    let grids = only(grid());
+    for (from, to, is_known) in [(1, NOW_S, false), (1, 4000, false), (6000, NOW_S, true)] {
+        let record = story.record(from, to);
+        let report = record.outage_report(&grids, 300.0);
+        assert_eq!((report.total.known, report.not_known.is_empty()), (is_known, is_known));
+        assert_eq!(report.feeders.get("BN").map(|it| it.known), (!is_known).then_some(false));
+    }
+}
+
+#[test]
 fn a_step_that_rests_on_a_silent_switch_is_not_known() {
     let known = |moves, silent| {
         let (grid, record) = (grid(), Story { moves, silent, ..Story::default() }.record(1, NOW_S));
