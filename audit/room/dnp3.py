@@ -13,6 +13,7 @@ POLL_S = 0.1
 MASTER, OUTSTATION = 1, 10
 CONFIRM, READ, SELECT, OPERATE = 0, 1, 3, 4
 EVENTS, STATICS = bytes([60, 2, 6]), bytes([60, 1, 6])
+REQUEST_LINK_STATUS, LINK_STATUS = 0x49, 0x8B
 LATCH_ON, LATCH_OFF = 3, 4
 ONLINE, DONE, REFUSED, UNKNOWN = 1, 2, 3, 4
 TYPES = {1: "binary_input", 2: "binary_input", 30: "analog_input", 32: "analog_input"}
@@ -70,7 +71,10 @@ class Dnp3:
     async def _fragment(self) -> bytes:
         fragment = b""
         while True:
-            length = (await self._reader.readexactly(10))[2] - 5
+            head = await self._reader.readexactly(10)
+            if head[3] == REQUEST_LINK_STATUS:
+                self._writer.write(_checked(struct.pack("<BBBBHH", 5, 0x64, 5, LINK_STATUS, OUTSTATION, MASTER)))
+            length = head[2] - 5
             sizes = (min(16, length - at) for at in range(0, length, 16))
             data = b"".join([(await self._reader.readexactly(size + 2))[:size] for size in sizes])
             fragment += data[1:]
