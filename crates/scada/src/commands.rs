@@ -1,12 +1,10 @@
 //! Select before operate. A control has one selection or one command at a time, whichever master's it is.
 
-use crate::freezes::Freezes;
 use crate::kind::Verb;
 use crate::masters::Master;
 use larkspur_grid::Key;
 use larkspur_mesh::Time;
 use larkspur_operator::FirstAsked;
-use larkspur_port::clock::steady;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -28,6 +26,9 @@ pub struct Command {
     pub step: Step,
     /// On or off, unless something is wrong with it already.
     pub state: Result<bool, Rejection>,
+    /// The last moment at which the master is proved to have been up to date when it sent this. A select may have
+    /// waited in the network for any time, so its arrival doesn't date the dispatcher's decision.
+    pub up_to_date: FirstAsked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,7 +61,6 @@ pub struct Instruction {
 #[derive(Default)]
 pub struct Commands {
     stages: BTreeMap<Control, Stage>,
-    freezes: Freezes,
 }
 
 enum Stage {
@@ -78,14 +78,8 @@ enum Stage {
 }
 
 impl Commands {
-    /// To be called at every turn of the gateway. Returns the date of a select that is read now: a master may operate
-    /// as soon as that is confirmed, on a decision as old as the select.
-    pub fn note_running(&mut self) -> FirstAsked {
-        self.freezes.note_running(FirstAsked::now(), steady())
-    }
-
     pub fn handle(&mut self, now: Time, command: Command) -> Result<Option<Instruction>, Rejection> {
-        let Command { from, control, step, state } = command;
+        let Command { from, control, step, state, up_to_date } = command;
         // Whatever a master sends next uses up its selection.
         let selected = self.deselect(now, from, control);
         let on = state?;
@@ -95,13 +89,13 @@ impl Commands {
             None => {}
         }
         if step == Step::Select {
-            let (at, until) = (self.note_running(), now + SELECTION_LASTS);
+            let (at, until) = (up_to_date, now + SELECTION_LASTS);
             self.stages.insert(control, Stage::Selected { by: from, on, at, until, heirs: vec![] });
             return Ok(None);
         }
         let (_, selected_at) = selected.filter(|&(state, _)| state == on).ok_or(Rejection::NotSelected)?;
         self.stages.insert(control, Stage::Executing { on });
-        // A command may end only what stood at its select. One that protects outranks all until now.
+        // A command may end only what stood at its date. One that protects outranks all until now.
         let asked = match (control.1, on) {
             (Verb::Command, false) | (Verb::Tag, true) => FirstAsked::now(),
             // Each of these protects, and ends the other.
@@ -155,42 +149,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_mode_is_dated_from_its_select_and_one_that_protects_stands_from_its_arrival() {
-        for (verb, on, protects) in
-            [(Verb::Advise, true, true), (Verb::Automation, false, true), (Verb::Automation, true, false)]
+    fn a_command_is_dated_by_what_its_master_had_at_the_select_and_a_protection_stands_from_its_arrival() {
+        let [at_select, at_operate] = [60, 30].map(|seconds| FirstAsked::ago(Duration::from_secs(seconds)));
+        let date = |verb, on| {
+            let (mut commands, from) = (Commands::default(), crate::tests::master(1));
+            let [_, operated] =
+                [(Step::Select, at_select), (Step::Operate, at_operate)].map(|(step, up_to_date)| {
+                    let command =
+                        Command { from, control: (Key::of("BN"), verb), step, state: Ok(on), up_to_date };
+                    commands.handle(Time(0), command).unwrap()
+                });
+            operated.unwrap().asked
+        };
+        for verb in
+            [Verb::Command, Verb::Release, Verb::Automation, Verb::Approve, Verb::Normalize, Verb::Repaired]
         {
-            let mut commands = Commands::default();
-            let mut send = |step| {
-                let command = Command {
-                    from: crate::tests::master(1),
-                    control: (Key::of("BN"), verb),
-                    step,
-                    state: Ok(on),
-                };
-                commands.handle(Time(0), command).unwrap()
-            };
-            send(Step::Select);
-            std::thread::sleep(Duration::from_millis(2));
-            let between = FirstAsked::now();
-            let asked = send(Step::Operate).unwrap().asked;
-            assert!(asked < between);
-            assert_eq!(asked == asked.selected(), protects);
+            assert_eq!(date(verb, true), at_select);
         }
-    }
-
-    #[test]
-    fn a_close_whose_select_waited_in_a_freeze_is_older_than_all_that_came_meanwhile_and_an_open_is_not() {
-        for on in [true, false] {
-            let mut commands = Commands::default();
-            commands.note_running();
-            std::thread::sleep(Duration::from_millis(300));
-            let meanwhile = FirstAsked::ago(Duration::from_millis(150));
-            commands.note_running();
-            let (from, control) = (crate::tests::master(1), (Key::of("N1"), Verb::Command));
-            let [_, operated] = [Step::Select, Step::Operate].map(|step| {
-                commands.handle(Time(0), Command { from, control, step, state: Ok(on) }).unwrap()
-            });
-            assert_eq!(operated.unwrap().asked < meanwhile, on);
-        }
+        assert_eq!(date(Verb::Tag, false), at_select);
+        assert_eq!([date(Verb::Automation, false), date(Verb::Advise, true)], [at_select.selected(); 2]);
+        assert!(date(Verb::Command, false) > at_operate && date(Verb::Tag, true) > at_operate);
     }
 }

@@ -67,23 +67,22 @@ impl Database {
         database
     }
 
-    /// Takes up an earlier gateway's events, oldest first. Returns the controls whose commands it left under way.
-    pub fn recall(&mut self, changes: impl Iterator<Item = Change>) -> Vec<Control> {
+    /// Takes up an earlier gateway's events, oldest first. Returns the controls that had commands, each with whether
+    /// the last was left under way.
+    pub fn recall(&mut self, changes: impl Iterator<Item = Change>) -> Vec<(Control, bool)> {
         let last = BTreeMap::from_iter(changes.map(|change| (change.point, change.value)));
-        let mut interrupted = Vec::new();
+        let mut outcomes = Vec::new();
         for (point, value) in last {
             match point.kind {
                 _ if !self.points.serves(point) => {}
                 Kind::Outcome(verb) => {
                     self.set(point, Some(value.code), Moment::now());
-                    if value.code == Progress::UnderWay as u32 {
-                        interrupted.push((point.of, verb));
-                    }
+                    outcomes.push(((point.of, verb), value.code == Progress::UnderWay as u32));
                 }
                 _ => _ = self.recalled.insert(point, value),
             }
         }
-        interrupted
+        outcomes
     }
 
     /// A point that is no longer known keeps its value, marked invalid.
@@ -132,7 +131,7 @@ impl Database {
 
     /// Judges a select or an operate, and logs it.
     pub fn command(&mut self, now: Time, command: Command) -> Result<Option<Instruction>, Rejection> {
-        let Command { from, control, step, state: asked } = command;
+        let Command { from, control, step, state: asked, .. } = command;
         let state = match asked {
             _ if !from.may_command => Err(Rejection::NotPermitted),
             _ if control.1 == Verb::Tag && from.shares_holder => Err(Rejection::SharedHolder),

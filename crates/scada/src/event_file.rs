@@ -1,6 +1,7 @@
 //! The file that keeps the events, and each named master's place among them, across restarts.
 //!
 //! A line is a checksum, a space and some JSON. Lines are only added, until the file is written afresh.
+//! A file can't show that it has lost its end, so the count of its events is kept in another beside it.
 
 use crate::Error;
 use crate::events::{EVENTS_KEPT, Event, EventNumber};
@@ -19,6 +20,7 @@ use std::time::Duration;
 use tokio::sync::mpsc::UnboundedSender;
 
 const FORMAT: u32 = 1;
+const COUNT_EXTENSION: &str = "count";
 const MOST_LINES_ADDED: usize = 4 * EVENTS_KEPT;
 const TRY_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
@@ -76,7 +78,7 @@ pub struct EventFile {
 }
 
 impl EventFile {
-    /// A file that doesn't exist has no events. One that is not this gateway's is refused, and left alone.
+    /// A file that has never been written has no events. One that is not this gateway's is refused, and left alone.
     pub fn open(path: &Path, protocol: &str, source: &str) -> Result<Self, Error> {
         let refuse = |why: &str| Error::from(file_error(path, format!("{why}; name another with --events")));
         let lock_path = path.with_added_extension("lock");
@@ -86,34 +88,35 @@ impl EventFile {
             Err(TryLockError::WouldBlock) => return Err(refuse("has a running gateway's events")),
             Err(TryLockError::Error(cause)) => return Err(file_error(&lock_path, cause).into()),
         }
-        let bytes = match std::fs::read(path) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => Vec::new(),
-            read => read.in_file(path)?,
-        };
+        let bytes = read_if_any(path)?;
         let heading = Heading { gateway_events: FORMAT, protocol: protocol.into(), source: source.into() };
-        let mut lines = bytes.split_inclusive(|&byte| byte == b'\n');
-        match lines.next().map(decode::<Heading>) {
+        let count =
+            decode::<(Heading, EventNumber)>(&read_if_any(&path.with_added_extension(COUNT_EXTENSION))?);
+        let count = count.filter(|(found, _)| *found == heading).map(|(_, count)| count);
+        match bytes.split_inclusive(|&byte| byte == b'\n').next().map(decode::<Heading>) {
             None => {}
             Some(Some(found)) if found == heading => {}
             Some(Some(Heading { gateway_events: FORMAT, protocol, source })) => {
                 return Err(refuse(&format!("has the events of {source:?} for {protocol}")));
             }
+            // The count shows whose file it is.
+            Some(None) if count.is_some() => {}
             Some(_) => return Err(refuse("doesn't begin as this release's file of events does")),
         }
-        let (mut contents, mut damaged) = (Contents::default(), 0);
-        for line in lines {
+        let (mut contents, mut is_damaged) = (Contents::default(), false);
+        for line in bytes.split_inclusive(|&byte| byte == b'\n') {
             match decode(line) {
                 Some(entry) => contents.add(entry),
-                // A write was cut short, so no master was sent it.
-                None if !line.ends_with(b"\n") => {}
-                None => damaged += 1,
+                None => is_damaged |= decode::<Heading>(line).is_none(),
             }
         }
-        if damaged > 0 {
+        let written = count.unwrap_or(0);
+        if is_damaged || contents.next < written {
             notice!(
-                "{}: {damaged} lines are damaged. The masters are told that events are lost.",
+                "{}: it is damaged or cut short. The masters are told that events are lost.",
                 path.display()
             );
+            contents.next = contents.next.max(written);
             contents.add(Entry::Event(contents.next, Event::Loss { at: Timestamp::now() }));
         }
         Ok(Self { path: path.into(), heading, contents, lines_added: None, _in_use: lock })
@@ -156,6 +159,15 @@ impl EventFile {
 
     /// They are on the disk when this succeeds, with any that an earlier call failed to write.
     pub fn write(&mut self, entries: Vec<Entry>) -> Result<(), InputError> {
+        self.write_entries(entries)?;
+        // In place and with no sync. It only grows, and one that a loss of power leaves behind raises no false alarm.
+        let path = self.path.with_added_extension(COUNT_EXTENSION);
+        let count = encode(&(&self.heading, self.contents.next));
+        let mut file = File::options().write(true).create(true).truncate(false).open(&path).in_file(&path)?;
+        file.write_all(&count).and_then(|()| file.set_len(count.len() as u64)).in_file(&path)
+    }
+
+    fn write_entries(&mut self, entries: Vec<Entry>) -> Result<(), InputError> {
         let (bytes, count) = (Vec::from_iter(entries.iter().flat_map(encode)), entries.len());
         entries.into_iter().for_each(|entry| self.contents.add(entry));
         if let Some(added) = self.lines_added.take().filter(|&added| added < MOST_LINES_ADDED)
@@ -182,6 +194,13 @@ impl EventFile {
         }
         file.write_all(bytes)?;
         file.sync_data()
+    }
+}
+
+fn read_if_any(path: &Path) -> Result<Vec<u8>, InputError> {
+    match std::fs::read(path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        read => read.in_file(path),
     }
 }
 

@@ -1,7 +1,6 @@
 //! The gateway's settings, its start, and its loop.
 
 mod doorway;
-mod holds;
 mod hub;
 #[cfg(test)]
 mod tests;
@@ -20,7 +19,6 @@ use crate::station::{Station, Terms};
 use crate::substation::Substation;
 use crate::{Error, Timers, dnp3, iec104};
 use doorway::Doorway;
-use holds::Holds;
 use hub::Hub;
 use larkspur_dnp3::line::{Listener, Protection};
 use larkspur_files::notice;
@@ -139,9 +137,8 @@ fn join<S: Station>(
     }
     let (endings, ended) = mpsc::unbounded_channel();
     let orders = Orders { roster: substation.roster.clone(), endings };
-    let holds = Holds::new(substation.controllers.len());
     let conditions = Conditions::new(Arc::new(substation), settings.masters.holders());
-    (Hub::new(station, field, conditions, orders, holds, past), ended)
+    (Hub::new(station, field, conditions, orders, past), ended)
 }
 
 async fn serve<D: Door>(

@@ -8,7 +8,6 @@ mod database;
 mod dnp3;
 mod event_file;
 mod events;
-mod freezes;
 mod gateway;
 mod iec104;
 mod kind;

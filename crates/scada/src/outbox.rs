@@ -2,18 +2,25 @@
 //!
 //! A named master has a place, which only its own acknowledgements move. Any other client may be anybody, so it is
 //! sent every event that is kept, and takes none from another.
+//!
+//! A connection is proved to be up to date at a moment once it has answered something that was sent no earlier, and has
+//! acknowledged every event that the gateway had heard of by then. That dates its commands.
 
 use crate::event_file::Entry;
 use crate::events::{EVENTS_KEPT, Event, EventNumber};
 use crate::masters::Master;
 use larkspur_grid::Label;
 use larkspur_mesh::Time;
+use larkspur_operator::FirstAsked;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 use tokio::sync::mpsc::Sender;
 
 /// After this an event is sent though it is not on the disk. A stalled disk must not blind the control room.
 pub const WAITS_FOR_DISK: Duration = Duration::from_secs(1);
+
+/// The age of what nothing dates: an earlier gateway's events, and what a master knows before it has answered.
+const LONG_AGO: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 pub struct Outgoing<Unit> {
     pub unit: Unit,
@@ -29,16 +36,24 @@ pub struct Message<Unit> {
     pub holder: Option<Label>,
 }
 
+struct Numbered<Unit> {
+    number: EventNumber,
+    message: Message<Unit>,
+    /// When the gateway heard of it.
+    heard: FirstAsked,
+}
+
 pub struct Outbox<Unit> {
     /// Those that have been sent out, oldest first.
-    kept: VecDeque<(EventNumber, Message<Unit>)>,
+    kept: VecDeque<Numbered<Unit>>,
     /// Those that follow, and since when each has waited for the disk.
-    waiting: VecDeque<(EventNumber, Message<Unit>, Time)>,
+    waiting: VecDeque<(Numbered<Unit>, Time)>,
     next: EventNumber,
     /// The first event that each named master lacks.
     places: BTreeMap<Label, EventNumber>,
     started: HashMap<Master, Transfer<Unit>>,
     unwritten: Vec<Entry>,
+    long_ago: FirstAsked,
 }
 
 struct Transfer<Unit> {
@@ -46,6 +61,9 @@ struct Transfer<Unit> {
     /// None once it has fallen too far behind. Its link then ends, so that it never misses an event unawares.
     queue: Option<Sender<Outgoing<Unit>>>,
     unacknowledged: EventNumber,
+    /// When the newest thing that it has answered was sent.
+    reached: FirstAsked,
+    up_to_date: FirstAsked,
 }
 
 impl<Unit: Clone> Outbox<Unit> {
@@ -57,19 +75,27 @@ impl<Unit: Clone> Outbox<Unit> {
     ) -> Self {
         assert!(kept.len() < 2 * EVENTS_KEPT && places.values().all(|&place| place <= next));
         let (waiting, started, unwritten) = Default::default();
-        Self { kept, waiting, next, places, started, unwritten }
+        let long_ago = FirstAsked::ago(LONG_AGO);
+        let kept = kept.into_iter().map(|(number, message)| Numbered { number, message, heard: long_ago });
+        Self { kept: kept.collect(), waiting, next, places, started, unwritten, long_ago }
     }
 
     /// `loss` is sent first if events that this master lacks are no longer kept. Returns how many those are.
     pub fn start(&mut self, master: Master, queue: Sender<Outgoing<Unit>>, loss: Vec<Unit>) -> u64 {
         let first = master.name.and_then(|name| self.places.get(&name)).copied().unwrap_or(0);
-        let mut transfer = Transfer { holder: master.holder, queue: Some(queue), unacknowledged: first };
+        let mut transfer = Transfer {
+            holder: master.holder,
+            queue: Some(queue),
+            unacknowledged: first,
+            reached: self.long_ago,
+            up_to_date: self.long_ago,
+        };
         let oldest = self.oldest_kept();
         if first < oldest {
             transfer.send(&Message { units: loss, holder: None }, Some(oldest - 1));
         }
-        for (number, message) in self.kept.iter().skip_while(|&&(number, _)| number < first) {
-            transfer.send(message, Some(*number));
+        for event in self.kept.iter().skip_while(|event| event.number < first) {
+            transfer.send(&event.message, Some(event.number));
         }
         self.started.insert(master, transfer);
         oldest.saturating_sub(first)
@@ -82,6 +108,11 @@ impl<Unit: Clone> Outbox<Unit> {
     pub fn acknowledged(&mut self, master: Master, event: EventNumber) {
         let Some(transfer) = self.started.get_mut(&master) else { return };
         transfer.unacknowledged = event + 1;
+        let reached = transfer.reached;
+        if let Ok(place) = self.kept.binary_search_by_key(&event, |it| it.number) {
+            self.reached(master, self.kept[place].heard);
+        }
+        self.reached(master, reached);
         let Some(name) = master.name else { return };
         let place = self.places.entry(name).or_default();
         if *place <= event {
@@ -90,9 +121,22 @@ impl<Unit: Clone> Outbox<Unit> {
         }
     }
 
-    /// The first event that this connection may not have had.
-    pub fn first_unacknowledged(&self, master: Master) -> EventNumber {
-        self.started.get(&master).map_or(0, |transfer| transfer.unacknowledged)
+    /// The master has answered something that left at `sent`, or later.
+    pub fn reached(&mut self, master: Master, sent: FirstAsked) {
+        let oldest = self.oldest_kept();
+        let Some(transfer) = self.started.get_mut(&master) else { return };
+        let first = self.kept.partition_point(|event| event.number < transfer.unacknowledged);
+        let mut later = self.kept.range(first..).chain(self.waiting.iter().map(|(event, _)| event));
+        let lacked = later.find(|event| transfer.is_owed(&event.message));
+        transfer.reached = transfer.reached.max(sent);
+        if transfer.unacknowledged >= oldest && lacked.is_none_or(|event| sent < event.heard) {
+            transfer.up_to_date = transfer.up_to_date.max(sent);
+        }
+    }
+
+    /// The last moment at which this connection is proved to have been up to date.
+    pub fn up_to_date(&self, master: Master) -> FirstAsked {
+        self.started.get(&master).map_or(self.long_ago, |transfer| transfer.up_to_date)
     }
 
     pub fn reply(&mut self, master: Master, units: Vec<Unit>) {
@@ -106,11 +150,17 @@ impl<Unit: Clone> Outbox<Unit> {
         self.started.values_mut().for_each(|transfer| transfer.send(message, None));
     }
 
-    pub fn event(&mut self, now: Time, event: Event, message: Message<Unit>) -> EventNumber {
+    pub fn event(
+        &mut self,
+        now: Time,
+        heard: FirstAsked,
+        event: Event,
+        message: Message<Unit>,
+    ) -> EventNumber {
         let number = self.next;
         self.next += 1;
         self.unwritten.push(Entry::Event(number, event));
-        self.waiting.push_back((number, message, now));
+        self.waiting.push_back((Numbered { number, message, heard }, now));
         number
     }
 
@@ -120,9 +170,9 @@ impl<Unit: Clone> Outbox<Unit> {
 
     /// Sends the events before this one, for which the disk has done what it can.
     pub fn release(&mut self, next: EventNumber) {
-        while let Some((number, message, _)) = self.waiting.pop_front_if(|(number, ..)| *number < next) {
-            self.started.values_mut().for_each(|transfer| transfer.send(&message, Some(number)));
-            self.kept.push_back((number, message));
+        while let Some((event, _)) = self.waiting.pop_front_if(|(event, _)| event.number < next) {
+            self.started.values_mut().for_each(|transfer| transfer.send(&event.message, Some(event.number)));
+            self.kept.push_back(event);
             // In one step, so that a master which is dropped for them has room to catch up when it returns.
             if self.kept.len() == 2 * EVENTS_KEPT {
                 self.kept.drain(..EVENTS_KEPT);
@@ -135,20 +185,24 @@ impl<Unit: Clone> Outbox<Unit> {
 
     pub fn release_overdue(&mut self, now: Time) {
         let overdue = self.waiting.iter().take_while(|&&(.., since)| since + WAITS_FOR_DISK <= now);
-        if let Some(&(number, ..)) = overdue.last() {
-            self.release(number + 1);
+        if let Some((event, _)) = overdue.last() {
+            self.release(event.number + 1);
         }
     }
 
     fn oldest_kept(&self) -> EventNumber {
-        let numbers = self.kept.iter().map(|it| it.0).chain(self.waiting.iter().map(|it| it.0));
-        { numbers }.next().unwrap_or(self.next)
+        let oldest = self.kept.front().or(self.waiting.front().map(|(event, _)| event));
+        oldest.map_or(self.next, |event| event.number)
     }
 }
 
 impl<Unit: Clone> Transfer<Unit> {
+    fn is_owed(&self, message: &Message<Unit>) -> bool {
+        message.holder.is_none_or(|holder| holder == self.holder)
+    }
+
     fn send(&mut self, message: &Message<Unit>, event: Option<EventNumber>) {
-        if message.holder.is_some_and(|holder| holder != self.holder) {
+        if !self.is_owed(message) {
             return;
         }
         for (count, unit) in (1..).zip(&message.units) {

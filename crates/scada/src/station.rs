@@ -1,14 +1,20 @@
 //! What the gateway needs of a protocol's application layer. None of it does I/O.
 
-use crate::commands::{Control, Instruction, Rejection};
+use crate::commands::{Control, Instruction};
 use crate::database::{Change, Database};
 use crate::events::EventNumber;
 use crate::kind::Point;
 use crate::masters::Master;
 use crate::outbox::Outgoing;
 use larkspur_mesh::Time;
+use larkspur_operator::FirstAsked;
 use larkspur_operator::watch::Moment;
+use std::time::Duration;
 use tokio::sync::mpsc::Sender;
+
+/// How often the link of a master that may command is tested, so that its commands have a recent date however quiet the
+/// substation is.
+pub const TEST_LINK_EVERY: Duration = Duration::from_secs(1);
 
 pub trait Station {
     type Request;
@@ -23,7 +29,13 @@ pub trait Station {
     /// None for a point that the list doesn't have.
     fn unit(&self, change: Change) -> Option<Self::Unit>;
 
-    fn handle(&mut self, now: Time, from: Master, request: Self::Request) -> Response<Self::Unit>;
+    fn handle(
+        &mut self,
+        now: Time,
+        from: Master,
+        up_to_date: FirstAsked,
+        request: Self::Request,
+    ) -> Response<Self::Unit>;
 
     /// What tells that a control's command is over, besides its outcome's point.
     fn termination(&mut self, control: Control, done: bool) -> Option<Self::Unit>;
@@ -40,24 +52,12 @@ pub trait Station {
 
 pub struct Response<Unit> {
     pub replies: Vec<Unit>,
-    /// The request was a select of this, and was accepted.
-    pub selected: Option<Control>,
     pub order: Option<Instruction>,
 }
 
 impl<Unit> Response<Unit> {
     pub fn of(replies: Vec<Unit>) -> Self {
-        Self { replies, selected: None, order: None }
-    }
-
-    /// To a select or an operate.
-    pub fn to_command(
-        reply: Unit,
-        control: Control,
-        verdict: Result<Option<Instruction>, Rejection>,
-    ) -> Self {
-        let selected = matches!(verdict, Ok(None)).then_some(control);
-        Self { replies: vec![reply], selected, order: verdict.ok().flatten() }
+        Self { replies, order: None }
     }
 }
 
@@ -66,9 +66,11 @@ pub enum Notice<S: Station> {
     /// What is put in this queue is sent, until the transfer ends.
     Started(Sender<Outgoing<S::Unit>>),
     Ended,
-    /// It comes after every acknowledgement that the master sent before it, and before any that it sent later.
+    /// It comes after every answer that the master sent before it, and before any that it sent later.
     Request(S::Request),
     Acknowledged(EventNumber),
+    /// The master has answered something that was sent at this moment, so what it sends next is no older.
+    Reached(FirstAsked),
 }
 
 /// A connection's way to the gateway.

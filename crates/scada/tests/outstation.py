@@ -36,6 +36,9 @@ class Tap:
         self.ends: list[asyncio.StreamWriter] = []
         self.is_up = self.carries_answers = True
         self.last_operate = b""
+        # While this is clear, all that the master sends waits.
+        self.flows = asyncio.Event()
+        self.flows.set()
 
     async def dial(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         return await asyncio.open_connection("127.0.0.1", self.room.port, local_addr=self.address)
@@ -47,6 +50,8 @@ class Tap:
             is_request = reader is from_master
             with suppress(OSError):
                 while data := await reader.read(65536):
+                    if is_request:
+                        await self.flows.wait()
                     traffic.append((is_request, data))
                     if is_request and data[:2] == b"\x05\x64" and data[FUNCTION_AT:][:1] == bytes([OPERATE]):
                         self.last_operate = data
@@ -205,6 +210,26 @@ async def a_command_needs_a_right_and_a_select_and_acts_once(room: Room) -> None
     await room.shows(master, "T", held=0)
     assert room.site.moves() == {"N1": ["open", "close"]}, room.site.moves()
     assert room.log.read_text().count('`command` of "N1": 127.0.0.1 operates') == 1
+
+
+async def a_waiting_select_ends_no_renewed_hold_and_one_after_a_quiet_spell_does(room: Room) -> None:
+    room.start_gateway("--commands-from", "127.0.0.1", "--unsolicited-to", "127.0.0.1=101")
+    # It never polls, and a renewal makes no event, so only the tests of its link can date its commands.
+    (master, tap), site = await room.connect(poll_ms=None), room.site
+    assert await site.order("open N1") == "done"
+    await room.shows(master, "N1", held=1)
+    await asyncio.sleep(3)
+    tap.flows.clear()
+    closing = asyncio.create_task(room.order(master, "N1", "command", "close"))
+    await asyncio.sleep(0.5)
+    assert await site.order("open N1") == "done"
+    await asyncio.sleep(2)
+    tap.flows.set()
+    assert await closing == REFUSED
+    assert await site.order("open N1") == "done"
+    await asyncio.sleep(4)
+    assert await room.order(master, "N1", "command", "close") == DONE
+    assert site.moves() == {"N1": ["open", "close"]}, site.moves()
 
 
 async def the_alarms_are_those_of_status_and_unknown_without_a_witness(room: Room) -> None:
@@ -410,6 +435,7 @@ CASES = {
         the_alarms_are_those_of_status_and_unknown_without_a_witness,
         a_fault_is_worked_to_its_end,
         a_command_needs_a_right_and_a_select_and_acts_once,
+        a_waiting_select_ends_no_renewed_hold_and_one_after_a_quiet_spell_does,
         a_master_that_was_away_gets_every_event_in_order,
         so_does_one_that_never_polls,
         events_outlast_the_gateway_and_never_pass_for_the_present,

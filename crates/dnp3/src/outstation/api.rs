@@ -77,6 +77,8 @@ pub enum Rights {
 pub enum Output {
     /// Judge the command, and give the ticket to [`Outstation::answer`](super::Outstation::answer).
     Command(Command, Ticket),
+    /// The master has sent its link's status, after the commands that came out before this.
+    LinkStatus,
     /// The outstation has turned a request down by itself.
     Refused(Refusal),
     /// Something on the line was thrown away.

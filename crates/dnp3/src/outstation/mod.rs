@@ -142,6 +142,16 @@ impl Outstation {
         self.indications(&[])
     }
 
+    /// Whether it is connected, and has the master's link address.
+    pub fn knows_master(&self) -> bool {
+        self.session.is_some() && self.channel.knows_peer()
+    }
+
+    /// The standard's test of a connection. The answer comes as [`Output::LinkStatus`].
+    pub fn request_link_status(&mut self) {
+        self.channel.request_status();
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         // Noise is not queued, or it could fill the backlog and keep requests out.
         self.outputs.pop_front().or_else(|| self.channel.take_noise().map(Output::Noise))
@@ -239,6 +249,7 @@ impl Station for Outstation {
             match received {
                 _ if self.outputs.len() >= MAX_BACKLOG => return,
                 Received::Broadcast => self.outputs.push_back(Output::Refused(Refusal::Broadcast)),
+                Received::LinkStatus => self.outputs.push_back(Output::LinkStatus),
                 Received::Fragment(fragment) => {
                     if let Some(request) = Request::parse(&fragment) {
                         self.handle_request(now, request);

@@ -28,6 +28,7 @@ pub enum Noise {
 pub enum Received {
     Fragment(Vec<u8>),
     Broadcast,
+    LinkStatus,
 }
 
 pub struct Channel {
@@ -78,6 +79,14 @@ impl Channel {
         self.awaits_peer = true;
     }
 
+    pub fn knows_peer(&self) -> bool {
+        !self.awaits_peer
+    }
+
+    pub fn request_status(&mut self) {
+        self.link.status_request().write(&mut self.unsent);
+    }
+
     pub fn receive(&mut self, bytes: &[u8]) -> Vec<Received> {
         let all = [&self.unread, bytes].concat();
         let (mut rest, mut received) = (&all[..], Vec::new());
@@ -105,6 +114,9 @@ impl Channel {
         }
         if (frame.source, frame.destination) != (self.link.remote, self.link.local) {
             return Err(Noise::OtherStation { from: frame.source, to: frame.destination });
+        }
+        if Link::is_status(frame.control) {
+            return Ok(Some(Received::LinkStatus));
         }
         let reaction = self.link.react(frame.control);
         if let Some(reply) = reaction.reply.filter(|_| self.unsent.len() < MAX_UNSENT) {

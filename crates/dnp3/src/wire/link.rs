@@ -1,4 +1,4 @@
-//! The link layer. It sends only unconfirmed data, and answers whatever a peer may ask of a secondary station.
+//! The link layer. It sends only unconfirmed data and requests for status, and answers whatever a peer may ask of a secondary station.
 
 use super::frame::Frame;
 
@@ -77,6 +77,14 @@ impl Link {
 
     pub fn data_frame(&self, data: Vec<u8>) -> Frame {
         self.frame(PRIMARY | UNCONFIRMED_DATA, data)
+    }
+
+    pub fn status_request(&self) -> Frame {
+        self.frame(PRIMARY | REQUEST_STATUS, Vec::new())
+    }
+
+    pub fn is_status(control: u8) -> bool {
+        control & (PRIMARY | FUNCTION) == STATUS
     }
 
     fn frame(&self, control: u8, data: Vec<u8>) -> Frame {

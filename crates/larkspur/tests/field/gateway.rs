@@ -2,8 +2,9 @@
 
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_grid::Position;
+use larkspur_operator::{ROSTER_FILE, Roster};
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpStream, UdpSocket};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -73,14 +74,21 @@ impl Master {
         std::iter::from_fn(|| self.next_frame()).find(|frame| frame[0] != 0x01)
     }
 
+    fn answer(&mut self, frame: &[u8]) {
+        if frame == TEST {
+            return self.send(&TESTED);
+        }
+        self.1 = (u16::from_le_bytes([frame[0], frame[1]]) + 2).to_le_bytes();
+        self.send(&[[0x01, 0], self.1].concat());
+    }
+
     /// Acknowledges and returns each ASDU up to the first that `is_last`.
     fn read_until(&mut self, is_last: impl Fn(&[u8]) -> bool) -> Vec<Vec<u8>> {
         let mut units: Vec<Vec<u8>> = Vec::new();
         while !units.last().is_some_and(|unit| is_last(unit)) {
             let frame = self.receive().unwrap();
-            self.1 = (u16::from_le_bytes([frame[0], frame[1]]) + 2).to_le_bytes();
-            self.send(&[[0x01, 0], self.1].concat());
-            units.push(frame[4..].into());
+            self.answer(&frame);
+            units.extend((frame != TEST).then(|| frame[4..].into()));
         }
         units
     }
@@ -358,6 +366,117 @@ fn a_close_ends_only_a_hold_that_its_master_had_been_told_of_when_it_selected() 
     late.select(CLOSE);
     late.execute(CLOSE);
     assert!(late.is_terminated_as_done());
+}
+
+/// Its address in the point list.
+fn control(rack: &Rack, id: &str, point: &str) -> [u8; 2] {
+    let list = std::fs::read_to_string(rack.directory.path().join("points.csv")).unwrap();
+    let mut rows = list.lines().map(|line| Vec::from_iter(line.split(',')));
+    rows.find(|row| row.contains(&id) && row.contains(&point)).unwrap()[0]
+        .parse::<u16>()
+        .unwrap()
+        .to_le_bytes()
+}
+
+impl Master {
+    /// Acknowledges all that comes, until it has answered two tests of the link in a row. The second was sent after this began.
+    fn keep_up(&mut self) {
+        let mut tests = 0;
+        while tests < 2 {
+            let frame = self.receive().unwrap();
+            tests = if frame == TEST { tests + 1 } else { 0 };
+            self.answer(&frame);
+        }
+    }
+
+    /// Its `turn`th command. The select leaves before anything more is read. Returns whether it is done.
+    fn command(&mut self, turn: u8, [low, high]: [u8; 2], state: u8) -> bool {
+        self.send(&[4 * turn, 0, self.1[0], self.1[1], 46, 1, 6, 0, 1, 0, low, high, 0, 0x80 | state]);
+        assert_eq!(self.read_until(|unit| unit[0] == 46 && unit[2] & 0x3F == 7).last().unwrap()[2], 7);
+        self.send(&[4 * turn + 2, 0, self.1[0], self.1[1], 46, 1, 6, 0, 1, 0, low, high, 0, state]);
+        self.is_terminated_as_done()
+    }
+}
+
+/// The master's select waits in the network while `meanwhile` happens, and is refused. The same is then ordered
+/// again, and a command after a quiet spell is done the first time.
+fn a_select_waits(
+    mut rack: Rack,
+    before: Option<&str>,
+    meanwhile: &str,
+    (id, point, state): (&str, &str, u8),
+) {
+    before.into_iter().for_each(|order| drop(rack.ask(order)));
+    let address = start_gateway(&mut rack, &["--commands-from", "127.0.0.1", "--t1", "255", "--k", "100"]);
+    await_first_polls(&address);
+    let (mut master, control) = (Master::connect(&address), control(&rack, id, point));
+    master.keep_up();
+    rack.ask(meanwhile);
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!master.command(0, control, state), "it has ended what came after its select");
+    master.keep_up();
+    rack.ask(meanwhile);
+    std::thread::sleep(Duration::from_secs(1));
+    master.keep_up();
+    assert!(master.command(1, control, state));
+}
+
+#[test]
+fn a_waiting_select_ends_no_hold_that_was_renewed_meanwhile() {
+    a_select_waits(Rack::up(), Some("open N1 --as First"), "open N1 --as Second", ("N1", "command", CLOSE));
+}
+
+#[test]
+fn a_waiting_select_feeds_no_line_that_the_next_substation_has_darkened_meanwhile() {
+    a_select_waits(Rack::up(), None, "open BS", ("T", "command", CLOSE));
+}
+
+#[test]
+fn a_waiting_select_lifts_no_tag_that_was_hung_meanwhile() {
+    a_select_waits(Rack::up(), None, "tag n2 --holder SCADA", ("n2", "tag", OPEN));
+}
+
+#[test]
+fn a_waiting_select_turns_on_no_automation_that_was_turned_off_meanwhile() {
+    a_select_waits(Rack::up(), None, "automation BN off", ("BN", "automation", CLOSE));
+}
+
+#[test]
+fn a_waiting_select_reports_no_repair_of_a_fault_that_came_meanwhile() {
+    let mut rack = Rack::up();
+    let address = start_gateway(&mut rack, &["--commands-from", "127.0.0.1", "--t1", "255", "--k", "100"]);
+    await_first_polls(&address);
+    let (mut master, control) = (Master::connect(&address), control(&rack, "n1", "repaired"));
+    master.keep_up();
+    rack.fault("n1", true);
+    eventually(|| rack.commands().contains(&("T", Position::Closed)));
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!master.command(0, control, CLOSE));
+    rack.fault("n1", false);
+    master.keep_up();
+    assert!(master.command(1, control, CLOSE));
+}
+
+#[test]
+fn a_waiting_select_feeds_no_line_behind_a_hold_that_the_gateway_cannot_hear_of() {
+    let mut rack = Rack::up();
+    let (path, nobody) =
+        (rack.directory.path().join("fleet").join(ROSTER_FILE), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let roster = std::fs::read_to_string(&path).unwrap();
+    let n1 = Roster::read(path.parent().unwrap()).unwrap().find("N1").unwrap().address;
+    std::fs::write(&path, roster.replace(&n1.to_string(), &nobody.local_addr().unwrap().to_string()))
+        .unwrap();
+    let address = start_gateway(&mut rack, &["--commands-from", "127.0.0.1", "--t1", "255", "--k", "100"]);
+    std::fs::write(&path, roster).unwrap();
+    nobody.recv(&mut [0]).unwrap();
+    let (mut master, control) = (Master::connect(&address), control(&rack, "T", "command"));
+    (0..3).for_each(|_| master.keep_up());
+    rack.ask("open N1");
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!master.command(0, control, CLOSE));
+    assert_eq!(rack.commands(), [("N1", Position::Open)]);
+    master.keep_up();
+    assert!(master.command(1, control, CLOSE));
 }
 
 #[test]

@@ -5,15 +5,17 @@ use crate::commands::SELECTION_LASTS;
 use crate::events::EventNumber;
 use crate::masters::Master;
 use crate::outbox::Outgoing;
-use crate::station::{Notice, Terms};
+use crate::station::{Notice, TEST_LINK_EVERY, Terms};
 use larkspur_dnp3::line::{self, Line};
-use larkspur_dnp3::outstation::{Command, Config, Output, Point, Refusal, Rights, Ticket};
+use larkspur_dnp3::outstation::{Config, Output, Point, Refusal, Rights, Ticket};
 use larkspur_dnp3::{Class, Iin, Measurement, Outstation};
 use larkspur_files::notice;
+use larkspur_operator::FirstAsked;
 use larkspur_operator::watch::Moment;
 use larkspur_port::clock::monotonic;
 use std::collections::{BTreeSet, VecDeque};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
 
 /// A master that is set up wrongly makes the same mistake at every poll. So each is logged once, and only so many.
 const MISTAKES_LOGGED: usize = 16;
@@ -29,6 +31,7 @@ pub async fn serve(mut line: Line, master: Master, terms: Terms<Station>, config
     // It is the outbox that lets a state's event go, and never the outstation.
     let mut session =
         Session::new(Config { events_per_class: 2 * terms.queue_length, ..config }, points, master);
+    let mut test_due = Instant::now();
     let failure = loop {
         // Old events set their points, so no read may be served until the last of them is in.
         while let Ok(outgoing) = queue.try_recv() {
@@ -42,16 +45,15 @@ pub async fn serve(mut line: Line, master: Master, terms: Terms<Station>, config
                 }
                 None => break Some("it has left too many events unconfirmed".into()),
             },
+            () = sleep_until(test_due), if master.may_command && session.can_test() => {
+                test_due = Instant::now() + TEST_LINK_EVERY;
+                session.test();
+                Ok(())
+            }
             turn = line.turn(&mut session.outstation, monotonic) => turn,
         };
-        while let Some((command, confirmed_before)) = session.next_command() {
-            if let Some(event) = session.acknowledged(confirmed_before) {
-                tell(Notice::Acknowledged(event)).await;
-            }
-            tell(Notice::Request(command)).await;
-        }
-        if let Some(event) = session.acknowledged(session.outstation.first_unconfirmed(Class::One)) {
-            tell(Notice::Acknowledged(event)).await;
+        for notice in session.take_notices() {
+            tell(notice).await;
         }
         match turn {
             Ok(()) => {}
@@ -72,6 +74,8 @@ struct Session {
     /// Of the commands that await the gateway's answer.
     tickets: VecDeque<Ticket>,
     mistakes: BTreeSet<String>,
+    /// When the test of the link that has yet to be answered was sent. There is only one, so that its answer is no other's.
+    tested: Option<FirstAsked>,
 }
 
 /// What shows that the master has had an event.
@@ -100,7 +104,16 @@ impl Session {
         }
         outstation.handle_connected(if master.may_command { Rights::Command } else { Rights::Read });
         let (unacknowledged, tickets, mistakes) = Default::default();
-        Self { outstation, master, unacknowledged, tickets, mistakes }
+        Self { outstation, master, unacknowledged, tickets, mistakes, tested: None }
+    }
+
+    fn can_test(&self) -> bool {
+        self.tested.is_none() && self.outstation.knows_master()
+    }
+
+    fn test(&mut self) {
+        self.tested = Some(FirstAsked::now());
+        self.outstation.request_link_status();
     }
 
     fn take(&mut self, Outgoing { unit, event }: Outgoing<Unit>) {
@@ -144,14 +157,22 @@ impl Session {
         self.unacknowledged.drain(..count).next_back().map(|(event, _)| event)
     }
 
-    /// Logs whatever the outstation has turned down by itself. Also gives how far the master had confirmed by then.
-    fn next_command(&mut self) -> Option<(Command, u64)> {
-        loop {
-            let mistake = match self.outstation.poll_output()? {
+    /// What the master has sent, in its order. Logs whatever the outstation has turned down by itself.
+    fn take_notices(&mut self) -> Vec<Notice<Station>> {
+        let mut notices = Vec::new();
+        while let Some(output) = self.outstation.poll_output() {
+            let mistake = match output {
                 Output::Command(command, ticket) => {
-                    let confirmed_before = ticket.first_unconfirmed(Class::One);
+                    notices.extend(
+                        self.acknowledged(ticket.first_unconfirmed(Class::One)).map(Notice::Acknowledged),
+                    );
+                    notices.push(Notice::Request(command));
                     self.tickets.push_back(ticket);
-                    return Some((command, confirmed_before));
+                    continue;
+                }
+                Output::LinkStatus => {
+                    notices.extend(self.tested.take().map(Notice::Reached));
+                    continue;
                 }
                 Output::Refused(refusal @ Refusal::Control { .. }) => {
                     notice!("Rejected a command from {}: {refusal}.", self.master.address);
@@ -164,5 +185,8 @@ impl Session {
                 notice!("From the master at {}: {mistake}.", self.master.address);
             }
         }
+        let confirmed_before = self.outstation.first_unconfirmed(Class::One);
+        notices.extend(self.acknowledged(confirmed_before).map(Notice::Acknowledged));
+        notices
     }
 }

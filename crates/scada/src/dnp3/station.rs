@@ -10,6 +10,7 @@ use larkspur_dnp3::{Action, Class, Flags, Measurement, Stamp, Status, Value};
 use larkspur_files::notice;
 use larkspur_grid::Position;
 use larkspur_mesh::Time;
+use larkspur_operator::FirstAsked;
 use larkspur_operator::watch::{Moment, position_code};
 
 pub struct Station(pub Database);
@@ -55,7 +56,13 @@ impl station::Station for Station {
         Some(Unit::Event(Measurement { index, value, flags, stamp }, moment.is_some_and(|it| it.valid)))
     }
 
-    fn handle(&mut self, now: Time, from: Master, request: outstation::Command) -> Response<Unit> {
+    fn handle(
+        &mut self,
+        now: Time,
+        from: Master,
+        up_to_date: FirstAsked,
+        request: outstation::Command,
+    ) -> Response<Unit> {
         let outstation::Command { stage, index, action } = request;
         let Some(control @ (_, verb)) = self.0.points.control(index.into()) else {
             notice!("Rejected a command from {from}: output {index} is no longer served.");
@@ -69,7 +76,7 @@ impl station::Station for Station {
             Action::Pulse => Ok(true),
         };
         let step = if stage == Stage::Select { Step::Select } else { Step::Operate };
-        let verdict = self.0.command(now, Command { from, control, step, state });
+        let verdict = self.0.command(now, Command { from, control, step, state, up_to_date });
         let status = match verdict {
             Ok(_) => Status::SUCCESS,
             Err(Rejection::NotPermitted | Rejection::SharedHolder) => Status::NOT_AUTHORIZED,
@@ -79,7 +86,7 @@ impl station::Station for Station {
             Err(Rejection::NotSelected) => Status::NO_SELECT,
             Err(Rejection::Untimely) => Status::TIMEOUT,
         };
-        Response::to_command(Unit::Answer(status), control, verdict)
+        Response { replies: vec![Unit::Answer(status)], order: verdict.ok().flatten() }
     }
 
     fn termination(&mut self, _: Control, _: bool) -> Option<Unit> {

@@ -1,6 +1,5 @@
 //! Joins the masters' connections, the station and the controllers.
 
-use super::holds::{Finding, Holds};
 use crate::commands::Control;
 use crate::conditions::Conditions;
 use crate::event_file::Contents;
@@ -12,6 +11,7 @@ use crate::outbox::{Message, Outbox, Outgoing};
 use crate::station::{Notice, Station};
 use jiff::Timestamp;
 use larkspur_files::notice;
+use larkspur_operator::FirstAsked;
 use larkspur_operator::watch::{Field, Moment, News, Termination};
 use larkspur_port::clock::monotonic;
 
@@ -21,7 +21,8 @@ pub struct Hub<S: Station> {
     pub conditions: Conditions,
     orders: Orders,
     pub outbox: Outbox<S::Unit>,
-    holds: Holds,
+    /// When the news that is being told came. What came together has one date.
+    heard: FirstAsked,
 }
 
 impl<S: Station> Hub<S> {
@@ -31,17 +32,21 @@ impl<S: Station> Hub<S> {
         field: Field,
         conditions: Conditions,
         orders: Orders,
-        holds: Holds,
         past: &Contents,
     ) -> Self {
         let changes = past.events.iter().filter_map(|(_, event)| event.change());
-        let interrupted = station.database().recall(changes);
+        let outcomes = station.database().recall(changes);
         let kept = past.events.iter().map(|(number, event)| (*number, message(&station, event))).collect();
         let outbox = Outbox::new(kept, past.places.clone(), past.next);
-        let mut hub = Self { station, field, conditions, orders, outbox, holds };
+        let mut hub = Self { station, field, conditions, orders, outbox, heard: FirstAsked::now() };
         hub.record(Event::Restart { at: Timestamp::now() }, None);
-        for control in interrupted {
-            hub.finish(control, Termination::Unknown);
+        for (control, was_under_way) in outcomes {
+            if was_under_way {
+                hub.finish(control, Termination::Unknown);
+            } else {
+                // A later command may have been given, and never written down.
+                hub.tell_progress(control, Progress::NoneGiven, None);
+            }
         }
         hub
     }
@@ -62,6 +67,7 @@ impl<S: Station> Hub<S> {
                 self.station.database().commands.start(master);
             }
             Notice::Acknowledged(event) => self.outbox.acknowledged(master, event),
+            Notice::Reached(sent) => self.outbox.reached(master, sent),
             Notice::Request(request) => self.serve(master, request),
             Notice::Ended => {
                 self.outbox.end(master);
@@ -74,21 +80,16 @@ impl<S: Station> Hub<S> {
         // It may be the first thing that the gateway does after a freeze.
         self.spread_news();
         let now = monotonic();
-        let response = self.station.handle(now, master, request);
+        let response = self.station.handle(now, master, self.outbox.up_to_date(master), request);
         self.outbox.reply(master, response.replies);
-        if let Some(control) = response.selected {
-            self.holds.note_select(control, self.outbox.first_unacknowledged(master));
-        }
         let Some(instruction) = response.order else { return };
         self.tell_progress(instruction.control, Progress::UnderWay, None);
-        if let Some(instruction) = self.holds.screen(now, instruction) {
-            let id = self.station.database().points.id(instruction.control.0);
-            self.orders.give(now, &mut self.field, id, instruction);
-        }
+        let id = self.station.database().points.id(instruction.control.0);
+        self.orders.give(now, &mut self.field, id, instruction);
     }
 
     pub fn spread_news(&mut self) {
-        self.station.database().commands.note_running();
+        self.heard = FirstAsked::now();
         self.field.drop_old_statuses(monotonic());
         for news in std::mem::take(&mut self.field.news) {
             match news {
@@ -103,22 +104,10 @@ impl<S: Station> Hub<S> {
             let moment = self.conditions.date(point, value);
             self.tell(point, value.map(u32::from), moment, None);
         }
-        for finding in self.holds.look(&mut self.field) {
-            match finding {
-                Finding::Informed(instruction) => {
-                    let id = self.station.database().points.id(instruction.control.0);
-                    self.orders.give(monotonic(), &mut self.field, id, instruction);
-                }
-                Finding::Uninformed(control) => {
-                    let why = "the master selected before it had acknowledged the newest hold, or the gateway's start";
-                    self.station.database().log(control, why);
-                    self.finish(control, Termination::Refused);
-                }
-            }
-        }
     }
 
     pub fn finish(&mut self, control: Control, termination: Termination) {
+        self.heard = FirstAsked::now();
         self.station.database().finish(control, termination);
         // With the event, since another connection may have taken over from the one that gave the command.
         let unit = self.station.termination(control, termination == Termination::Done);
@@ -146,12 +135,9 @@ impl<S: Station> Hub<S> {
     }
 
     fn record(&mut self, event: Event, sequel: Option<S::Unit>) {
-        let (mut message, may_show_hold) = (message(&self.station, &event), Holds::may_be_shown_by(&event));
+        let mut message = message(&self.station, &event);
         message.units.extend(sequel);
-        let number = self.outbox.event(monotonic(), event, message);
-        if may_show_hold {
-            self.holds.note_shown(number);
-        }
+        self.outbox.event(monotonic(), self.heard, event, message);
     }
 }
 

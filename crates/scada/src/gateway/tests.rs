@@ -8,17 +8,15 @@ use crate::outbox::Outgoing;
 use crate::station::Notice;
 use crate::tests::{contact, master, named, substation};
 use larkspur_grid::Key;
+use larkspur_operator::FirstAsked;
 use larkspur_operator::watch::{Kind, Moment, News};
 use tokio::sync::mpsc::Receiver;
 
 const SELECT_OPEN: u8 = 0x81;
 const OPEN: u8 = 0x01;
-const SELECT_CLOSE: u8 = 0x82;
-const CLOSE: u8 = 0x02;
 const CONFIRMED: u8 = 7;
 const REFUSED: u8 = 0x47;
 const TERMINATED: u8 = 10;
-const TERMINATED_IN_VAIN: u8 = 0x4A;
 const RESTART: (u8, u8) = (70, 0);
 const POSITION: u8 = 31;
 const OUTCOME: u8 = 35;
@@ -191,19 +189,43 @@ fn a_command_that_the_gateways_restart_interrupts_has_an_unknown_outcome() {
     assert_eq!(told, [RESTART, (OUTCOME, 1), RESTART, (OUTCOME, 4)]);
 }
 
-/// A close that goes to the controller stays under way here, since none answers. The last case is also that of a
-/// select which waited inside its master, and which looks the same.
 #[test]
-fn a_close_is_refused_unless_its_master_had_acknowledged_the_hold_when_it_selected() {
-    for (before_select, before_operate, is_refused) in [(0, 0, true), (0, 1, true), (1, 1, false)] {
-        let mut hub = hub();
-        let (mut queue, _other) = (hub.start(master(1)), hub.start(master(2)));
-        hub.hear(Kind::Held, 1, Moment::now());
-        hub.handle(master(2), Notice::Acknowledged(1));
-        for (event, qualifier) in [(before_select, SELECT_CLOSE), (before_operate, CLOSE)] {
-            hub.handle(master(1), Notice::Acknowledged(event));
-            hub.command(master(1), qualifier);
-        }
-        assert_eq!(causes(&mut queue)[2..], [TERMINATED_IN_VAIN][..is_refused.into()]);
-    }
+fn the_outcome_of_an_earlier_gateways_command_never_passes_for_that_of_the_last() {
+    let mut first = hub();
+    let _queue = first.start(master(1));
+    [SELECT_OPEN, OPEN].into_iter().for_each(|qualifier| first.command(master(1), qualifier));
+    first.finish((Key::of("B"), crate::kind::Verb::Command), Termination::Refused);
+    let past = first.written();
+    // This one acts, and is never written down.
+    [SELECT_OPEN, OPEN].into_iter().for_each(|qualifier| first.command(master(1), qualifier));
+    let told = values(&mut hub_after(&past).start(master(1)));
+    assert_eq!(told, [RESTART, (OUTCOME, 1), (OUTCOME, 3), RESTART, (OUTCOME, 0)]);
+}
+
+fn a_moment() -> FirstAsked {
+    std::thread::sleep(Duration::from_millis(1));
+    let moment = FirstAsked::now();
+    std::thread::sleep(Duration::from_millis(1));
+    moment
+}
+
+/// The last date is also that of a select which waited inside its master, and which looks the same.
+#[test]
+fn a_master_is_up_to_date_only_as_far_as_it_has_answered_and_has_acknowledged_every_event() {
+    let (start, mut hub) = (a_moment(), hub());
+    let _queues = [1, 2].map(|id| hub.start(master(id)));
+    let before_hold = a_moment();
+    hub.handle(master(1), Notice::Reached(before_hold));
+    assert!(hub.outbox.up_to_date(master(1)) < start, "it has yet to hear of the restart");
+    hub.handle(master(1), Notice::Acknowledged(0));
+    assert_eq!(hub.outbox.up_to_date(master(1)), before_hold);
+
+    hub.hear(Kind::Held, 1, Moment::now());
+    let after_hold = a_moment();
+    hub.handle(master(2), Notice::Acknowledged(1));
+    hub.handle(master(1), Notice::Reached(after_hold));
+    assert_eq!(hub.outbox.up_to_date(master(1)), before_hold);
+    assert!(hub.outbox.up_to_date(master(2)) < after_hold, "an acknowledgement may have waited too");
+    hub.handle(master(1), Notice::Acknowledged(1));
+    assert_eq!(hub.outbox.up_to_date(master(1)), after_hold);
 }

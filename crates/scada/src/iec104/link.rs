@@ -5,10 +5,11 @@ use super::station::Station;
 use crate::events::EventNumber;
 use crate::masters::Master;
 use crate::outbox::Outgoing;
-use crate::station::{Notice, Terms};
+use crate::station::{Notice, TEST_LINK_EVERY, Terms};
 use iec104::apdu::{Apdu, Frame, SFrame, UFrame};
 use larkspur_dnp3::line::Stream;
 use larkspur_files::notice;
+use larkspur_operator::FirstAsked;
 use std::collections::VecDeque;
 use std::io::{Error, ErrorKind, Result};
 use std::time::Duration;
@@ -47,16 +48,25 @@ pub struct Link {
     received: u16,
     /// The requests that follow those.
     waiting: VecDeque<Waiting>,
-    /// When each unacknowledged frame was sent, and the event in it.
-    in_flight: VecDeque<(Instant, Option<EventNumber>)>,
-    testing: bool,
+    in_flight: VecDeque<InFlight>,
+    /// When the test frame that has yet to be answered was sent. There is only one, so that its answer is no other's.
+    tested: Option<FirstAsked>,
+    /// Nothing has come for t3.
+    is_idle: bool,
+}
+
+/// A frame that the master has yet to acknowledge.
+struct InFlight {
+    due: Instant,
+    sent: FirstAsked,
+    event: Option<EventNumber>,
 }
 
 struct Waiting {
     due: Instant,
     request: Unit,
-    /// The newest event that the master has acknowledged since it sent this. It may not have known of that then.
-    acknowledged_since: Option<EventNumber>,
+    /// What the master has answered since it sent this. It may not have known of that then.
+    answered_since: Vec<Notice<Station>>,
 }
 
 enum Transfer {
@@ -84,7 +94,8 @@ impl Link {
             received: 0,
             waiting: VecDeque::new(),
             in_flight: VecDeque::new(),
-            testing: false,
+            tested: None,
+            is_idle: false,
         };
         match link.exchange().await {
             // Few peers end TLS properly.
@@ -98,8 +109,10 @@ impl Link {
     async fn exchange(&mut self) -> Result<()> {
         let Timers { k, t1, t3 } = self.timers;
         let (mut inbound, mut idle) = (Vec::with_capacity(512), Instant::now() + t3);
+        let mut test_due = Instant::now();
         loop {
-            let unacknowledged = self.in_flight.front().map(|&(sent, _)| sent + t1);
+            let needs_dates = self.master.may_command && matches!(self.transfer, Transfer::Started(_));
+            let unacknowledged = self.in_flight.front().map(|frame| frame.due);
             let request_due = self.waiting.front().map(|waiting| waiting.due);
             tokio::select! {
                 read = self.stream.read_buf(&mut inbound) => {
@@ -119,33 +132,45 @@ impl Link {
                 () = sleep_until(unacknowledged.unwrap_or(idle)), if unacknowledged.is_some() => {
                     return Err(Error::other(format!("it acknowledged nothing for {t1:?}; --t1 must exceed its t2")));
                 }
+                () = sleep_until(test_due), if needs_dates && self.tested.is_none() => {
+                    test_due = Instant::now() + TEST_LINK_EVERY;
+                    self.test().await?;
+                }
                 () = sleep_until(idle) => {
-                    if std::mem::replace(&mut self.testing, true) {
+                    if std::mem::replace(&mut self.is_idle, true) {
                         return Err(Error::other("it didn't answer a test frame"));
                     }
                     idle = Instant::now() + t1;
-                    self.send(Frame::U(UFrame { test_fr_activation: true, ..UFrame::default() })).await?;
+                    self.test().await?;
                 }
             }
         }
     }
 
+    async fn test(&mut self) -> Result<()> {
+        if self.tested.is_some() {
+            return Ok(());
+        }
+        self.tested = Some(FirstAsked::now());
+        self.send(Frame::U(UFrame { test_fr_activation: true, ..UFrame::default() })).await
+    }
+
     /// Acknowledging only now lets the master's window slow it to the rate at which it is served.
     async fn serve_request(&mut self) -> Result<()> {
-        let Some(Waiting { request, acknowledged_since, .. }) = self.waiting.pop_front() else {
+        let Some(Waiting { request, answered_since, .. }) = self.waiting.pop_front() else {
             return Ok(());
         };
         self.received = (self.received + 1) & SEQUENCE_MASK;
         self.send(Frame::S(SFrame { receive_sequence_number: self.received })).await?;
         self.notify(Notice::Request(request)).await;
-        if let Some(event) = acknowledged_since {
-            self.notify(Notice::Acknowledged(event)).await;
+        for answer in answered_since {
+            self.notify(answer).await;
         }
         self.confirm_stop().await
     }
 
     async fn handle(&mut self, frame: Inbound) -> Result<()> {
-        self.testing = false;
+        self.is_idle = false;
         let expected = (self.received + self.waiting.len() as u16) & SEQUENCE_MASK;
         let started = matches!(self.transfer, Transfer::Started(_));
         match frame {
@@ -160,7 +185,7 @@ impl Link {
                 self.waiting.push_back(Waiting {
                     due: turn + PAUSE_BEFORE_ANSWER,
                     request: unit,
-                    acknowledged_since: None,
+                    answered_since: Vec::new(),
                 });
             }
             Inbound::Information { .. } => {
@@ -181,6 +206,11 @@ impl Link {
             Inbound::Control(Frame::U(frame)) if frame.test_fr_activation => {
                 self.send(Frame::U(UFrame { test_fr_confirmation: true, ..UFrame::default() })).await?;
             }
+            Inbound::Control(Frame::U(frame)) if frame.test_fr_confirmation => {
+                if let Some(sent) = self.tested.take() {
+                    self.pass_on(Notice::Reached(sent)).await;
+                }
+            }
             Inbound::Control(_) => {}
         }
         self.confirm_stop().await
@@ -200,20 +230,33 @@ impl Link {
         let outstanding = usize::from(self.sent.wrapping_sub(up_to) & SEQUENCE_MASK);
         let done = self.in_flight.len().checked_sub(outstanding);
         let done = done.ok_or_else(|| Error::other("it acknowledged a frame that was never sent"))?;
-        if let Some(event) = self.in_flight.drain(..done).filter_map(|(_, event)| event).max() {
-            match self.waiting.back_mut() {
-                Some(last) => last.acknowledged_since = Some(event),
-                None => self.notify(Notice::Acknowledged(event)).await,
-            }
+        let frames = Vec::from_iter(self.in_flight.drain(..done));
+        if let Some(event) = frames.iter().filter_map(|frame| frame.event).max() {
+            self.pass_on(Notice::Acknowledged(event)).await;
+        }
+        if let Some(newest) = frames.last() {
+            self.pass_on(Notice::Reached(newest.sent)).await;
         }
         Ok(())
+    }
+
+    /// Tells the gateway of an answer, after the requests that came before it.
+    async fn pass_on(&mut self, answer: Notice<Station>) {
+        match self.waiting.back_mut() {
+            Some(last) => last.answered_since.push(answer),
+            None => self.notify(answer).await,
+        }
     }
 
     async fn send_information(&mut self, Outgoing { unit, event }: Outgoing<Unit>) -> Result<()> {
         let [sent, received] = [self.sent, self.received].map(|number| (number << 1).to_le_bytes());
         let length = (CONTROL_BYTES + unit.bytes().len()) as u8;
         self.sent = (self.sent + 1) & SEQUENCE_MASK;
-        self.in_flight.push_back((Instant::now(), event));
+        self.in_flight.push_back(InFlight {
+            due: Instant::now() + self.timers.t1,
+            sent: FirstAsked::now(),
+            event,
+        });
         self.write(&[&[START_BYTE, length], &sent, &received, unit.bytes()].concat()).await
     }
 

@@ -15,6 +15,7 @@ use iec104::types_id::TypeId;
 use jiff::{SignedDuration, Timestamp};
 use larkspur_files::notice;
 use larkspur_mesh::Time;
+use larkspur_operator::FirstAsked;
 use larkspur_operator::watch::{self, Moment};
 use std::collections::BTreeMap;
 
@@ -59,11 +60,18 @@ impl station::Station for Station {
         asdu::values(self.heading(cause), point.kind, moment, &[(address, value)]).pop()
     }
 
-    fn handle(&mut self, now: Time, from: Master, mut request: Unit) -> Response<Unit> {
+    fn handle(
+        &mut self,
+        now: Time,
+        from: Master,
+        up_to_date: FirstAsked,
+        mut request: Unit,
+    ) -> Response<Unit> {
         if request.station() == EVERY_STATION && BROADCASTS.contains(&request.type_id()) {
             request.set_station(self.address);
         }
-        self.serve(now, from, &request).unwrap_or_else(|cause| request.mirror(cause, false).into())
+        self.serve(now, from, up_to_date, &request)
+            .unwrap_or_else(|cause| request.mirror(cause, false).into())
     }
 
     fn termination(&mut self, control: Control, done: bool) -> Option<Unit> {
@@ -105,7 +113,13 @@ impl Station {
     }
 
     /// The error is the cause with which to reject it.
-    fn serve(&mut self, now: Time, from: Master, request: &Unit) -> Result<Response<Unit>, Cot> {
+    fn serve(
+        &mut self,
+        now: Time,
+        from: Master,
+        up_to_date: FirstAsked,
+        request: &Unit,
+    ) -> Result<Response<Unit>, Cot> {
         let causes: &[Cot] = match request.type_id() {
             _ if request.station() != self.address => return Err(Cot::UnknownAsduAddress),
             TypeId::C_IC_NA_1 | TypeId::C_CS_NA_1 | TypeId::C_TS_TA_1 => &[Cot::Activation],
@@ -158,14 +172,10 @@ impl Station {
             Dpi::On => Ok(true),
         };
         let step = if qualifier.se == SelectExecute::Select { Step::Select } else { Step::Operate };
-        let verdict = self.database.command(now, Command { from, control, step, state });
+        let verdict = self.database.command(now, Command { from, control, step, state, up_to_date });
         let order = verdict.ok().flatten();
         self.executing.extend(order.map(|_| (control, request.clone())));
-        Ok(Response::to_command(
-            request.mirror(Cot::ActivationConfirmation, verdict.is_ok()),
-            control,
-            verdict,
-        ))
+        Ok(Response { replies: vec![request.mirror(Cot::ActivationConfirmation, verdict.is_ok())], order })
     }
 
     /// The standard gives these no time tags.

@@ -24,20 +24,37 @@ fn written(path: &Path) -> Vec<u8> {
 }
 
 #[test]
-fn a_write_that_was_cut_short_anywhere_loses_nothing_before_it_and_spoils_nothing_after() {
+fn a_file_that_has_lost_its_end_anywhere_keeps_all_before_it_tells_of_the_loss_and_spoils_nothing_after() {
+    let sample = tempfile::tempdir().unwrap();
+    let whole = written(&sample.path().join("events"));
+    let cuts =
+        (0..whole.len()).filter(|&end| end % 37 == 0 || whole[end] == b'\n' || whole[end - 1] == b'\n');
+    for (end, filler) in cuts.flat_map(|end| [(end, 0), (end, 1024)]) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("events");
+        written(&path);
+        std::fs::write(&path, [&whole[..end], &vec![0; filler]].concat()).unwrap();
+        let lines = whole[..end].iter().filter(|&&byte| byte == b'\n').count();
+        let kept = [0, 1].into_iter().take(lines.saturating_sub(1));
+        let mut file = open(&path);
+        assert_eq!(numbers(file.contents()), Vec::from_iter(kept.clone().chain([3])), "{end} {filler}");
+        assert!(matches!(file.contents().events.back().unwrap().1, Event::Loss { .. }));
+        assert_eq!(file.contents().places.len(), usize::from(lines > 3));
+        file.write(vec![event(4)]).unwrap();
+        drop(file);
+        assert_eq!(numbers(open(&path).contents()), Vec::from_iter(kept.chain([3, 4])));
+    }
+}
+
+#[test]
+fn a_file_that_is_removed_or_has_a_damaged_first_line_is_told_as_a_loss() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("events");
     let whole = written(&path);
-    let last_line = whole.split_inclusive(|&byte| byte == b'\n').next_back().unwrap().len();
-    for missing in [1, 2, last_line / 2, last_line - 1] {
-        std::fs::write(&path, &whole[..whole.len() - missing]).unwrap();
-        let mut file = open(&path);
-        assert_eq!((numbers(file.contents()), file.contents().next), (vec![0, 1], 2));
-        file.write(vec![event(2)]).unwrap();
-        drop(file);
-        assert_eq!(numbers(open(&path).contents()), [0, 1, 2]);
-        assert_eq!(Vec::from_iter(open(&path).contents().places.values()), [&1]);
-    }
+    std::fs::write(&path, [b"?", &whole[1..]].concat()).unwrap();
+    assert_eq!(numbers(open(&path).contents()), [0, 1, 2, 3]);
+    std::fs::remove_file(&path).unwrap();
+    assert!(matches!(open(&path).contents().events.clone().make_contiguous(), [(3, Event::Loss { .. })]));
 }
 
 #[test]

@@ -20,7 +20,12 @@ fn start(outbox: &mut Outbox, master: Master) -> Receiver<Outgoing> {
 
 fn unwritten_event(outbox: &mut Outbox, at: u64, holder: Option<&str>) -> u64 {
     let message = Message { units: vec!["event"], holder: holder.map(|it| it.parse().unwrap()) };
-    outbox.event(second(at), Event::Restart { at: Default::default() }, message)
+    outbox.event(
+        second(at),
+        larkspur_operator::FirstAsked::now(),
+        Event::Restart { at: Default::default() },
+        message,
+    )
 }
 
 fn events(outbox: &mut Outbox, count: usize) {

@@ -12,6 +12,7 @@ use iec104::cot::Cot;
 use jiff::{SignedDuration, Timestamp};
 use larkspur_grid::Key;
 use larkspur_mesh::{Order, Time};
+use larkspur_operator::FirstAsked;
 use larkspur_operator::watch::{Kind, Moment};
 use proptest::prelude::*;
 use std::collections::BTreeMap;
@@ -60,7 +61,8 @@ fn command(cause: u8, qualifier: u8) -> Unit {
 fn orders(steps: &[(u64, Master, u8, u8)]) -> Vec<Order> {
     let mut station = station(0);
     let step = |&(at, master, cause, qualifier): &(u64, Master, u8, u8)| {
-        let Response { replies, order, .. } = station.handle(second(at), master, command(cause, qualifier));
+        let Response { replies, order, .. } =
+            station.handle(second(at), master, FirstAsked::now(), command(cause, qualifier));
         assert_eq!(replies.len(), 1);
         order.map(|it| if it.on { Order::Close } else { Order::Open })
     };
@@ -119,7 +121,8 @@ fn the_event_with_the_newest_time_tag_has_the_present_value() {
 #[test]
 fn a_master_that_asked_before_the_first_poll_gets_the_value_as_a_background_scan() {
     let mut station = station(0);
-    let read = station.handle(Time(0), master(1), unit(&[102, 1, 5, 0, 1, 0, 1, 0, 0])).replies;
+    let read =
+        station.handle(Time(0), master(1), FirstAsked::now(), unit(&[102, 1, 5, 0, 1, 0, 1, 0, 0])).replies;
     assert_eq!(read, [unit(&[3, 1, 5, 0, 1, 0, 1, 0, 0, 0x80])]);
     let told = station.told(point("B", Kind::Position), Some(2), Moment::now());
     assert_eq!(told, Some(unit(&[3, 1, 2, 0, 1, 0, 1, 0, 0, 2])));
@@ -127,7 +130,9 @@ fn a_master_that_asked_before_the_first_poll_gets_the_value_as_a_background_scan
 
 #[test]
 fn a_read_of_a_sequence_of_one_point_is_answered_like_any_read() {
-    let read = station(0).handle(Time(0), master(1), unit(&[102, 0x81, 5, 0, 1, 0, 2, 0, 0])).replies;
+    let read = station(0)
+        .handle(Time(0), master(1), FirstAsked::now(), unit(&[102, 0x81, 5, 0, 1, 0, 2, 0, 0]))
+        .replies;
     assert_eq!(read, [unit(&[1, 1, 5, 0, 1, 0, 2, 0, 0, 0])]);
 }
 
@@ -146,7 +151,7 @@ fn a_current_is_told_once_it_has_drifted_from_what_any_master_was_given() {
     for amps in [200, 209] {
         assert_eq!(station.told(current, Some(amps), Moment::now()), None);
     }
-    station.handle(Time(0), master(2), unit(&[100, 1, 6, 0, 1, 0, 0, 0, 0, 20]));
+    station.handle(Time(0), master(2), FirstAsked::now(), unit(&[100, 1, 6, 0, 1, 0, 0, 0, 0, 20]));
     let told = [200, 199, 207]
         .into_iter()
         .filter(|&amps| station.told(current, Some(amps), Moment::now()).is_some());
@@ -165,6 +170,7 @@ fn a_time_tagged_command_acts_unless_its_tag_is_late_early_or_invalid() {
             station.handle(
                 Time(0),
                 master(1),
+                FirstAsked::now(),
                 unit(&[&[59, 1, 6, 0, 1, 0, 3, 0, 0, qualifier], &tag[..]].concat()),
             )
         });
@@ -186,14 +192,17 @@ fn what_is_not_served_is_mirrored_with_the_cause_and_a_broadcast_with_the_statio
         (&[46, 1, 6, 0, 1, 0, 3], 47, [1, 0]),
     ] {
         let expected = [&request[..2], &[0x40 | cause, 0], &address, &request[6..]].concat();
-        assert_eq!(station(0).handle(Time(0), master(1), unit(request)).replies, [unit(&expected)]);
+        assert_eq!(
+            station(0).handle(Time(0), master(1), FirstAsked::now(), unit(request)).replies,
+            [unit(&expected)]
+        );
     }
 }
 
 #[test]
 fn an_interrogation_gives_every_point_in_frames_that_fit() {
     let request = unit(&[100, 1, 6, 0, 0xFF, 0xFF, 0, 0, 0, 20]);
-    let replies = station(299).handle(Time(0), master(1), request).replies;
+    let replies = station(299).handle(Time(0), master(1), FirstAsked::now(), request).replies;
     let data = replies.iter().filter(|reply| reply.cause() == Some(Cot::InterrogationGeneral));
     assert!(data.clone().all(|reply| [1, 3, 11, 13].contains(&reply.bytes()[0])), "no type has a time tag");
     let objects = data.map(|reply| Asdu::parse(reply.bytes()).unwrap().information_objects.len());
@@ -263,7 +272,7 @@ proptest! {
         for (kind, length) in (0..=255).flat_map(|kind| (0..noise.len()).map(move |length| (kind, length))) {
             for count in [0, 1, 2, 0x7F, 0x80, 0x81, 0x82, 0xFF] {
                 let request = unit(&[&[kind, count, cause, 0, 1, 0], &noise[..length]].concat());
-                let response = station.handle(Time(0), master(1), request);
+                let response = station.handle(Time(0), master(1), FirstAsked::now(), request);
                 prop_assert!(response.order.is_none() && !response.replies.is_empty());
             }
         }
