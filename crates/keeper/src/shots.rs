@@ -1,5 +1,5 @@
 //! Keeps protection's shots for the log. One can be over before a driver has told of it, or come while the controller is
-//! down, but the relay counts its trip. It counts any other opening too, which shows a close that was undone at once.
+//! down, but the relay counts its trip. It counts any other opening too, which shows a move that was undone at once.
 
 use larkspur_grid::Position;
 use larkspur_mesh::{Automation, Command, Contacts, Effect, Reading};
@@ -50,7 +50,15 @@ impl Shots {
         let Some((was_at, trips)) = self.rest.replace((position, reading.trips)) else { return 0 };
         let is_one_shown = (was_at, position) == (Position::Closed, Position::Open);
         let is_one_undone = before.is_some_and(|before| reading.has_closed_and_opened(&before));
-        reading.trips.wrapping_sub(trips).saturating_sub(is_one_shown.into()).max(is_one_undone.into())
+        // The count of a driver that has lost its latches falls.
+        let openings = before.map(|before| reading.openings.wrapping_sub(before.openings));
+        let openings = openings.filter(|&rise| rise <= u8::MAX / 2).unwrap_or(0);
+        reading
+            .trips
+            .wrapping_sub(trips)
+            .max(openings)
+            .saturating_sub(is_one_shown.into())
+            .max(is_one_undone.into())
     }
 }
 
@@ -82,6 +90,21 @@ mod tests {
             pairs([(Closed, 0, None), (Open, 3, None), (Closed, 3, None), (Closed, 4, None)]),
             [0, 2, 0, 1]
         );
+    }
+
+    #[test]
+    fn so_is_each_other_opening() {
+        let mut shots = Shots::default();
+        let steps = [(Closed, 255), (Closed, 0), (Open, 1), (Closed, 2), (Open, 4)];
+        let pairs = steps.map(|(position, openings)| {
+            let mut effects = Vec::new();
+            shots.follow(
+                &Reading { openings, ..Reading::resting(Contacts::At(position), true) },
+                &mut effects,
+            );
+            effects.len()
+        });
+        assert_eq!(pairs, [0, 1, 0, 1, 1]);
     }
 
     #[test]

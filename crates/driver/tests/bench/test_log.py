@@ -2,7 +2,7 @@
 
 import asyncio
 
-from cases import QUIET_S, healed, logged_case, only_for, polled_case
+from cases import QUIET_S, case, healed, logged_case, only_for, polled_case
 from circuit import TRIP_S, later
 from modbus_relay import ModbusRelay
 from site_under_test import Site, eventually
@@ -105,6 +105,20 @@ async def a_panel_open_that_no_driver_saw_is_held_until_it_is_released(site: Sit
     assert site.moves() == {}, site.moves()
     assert await site.order("release BN") == "done"
     await site.answers("why n2", "state", "live")
+
+
+@case
+async def a_switch_that_a_person_opens_and_closes_between_two_readings_is_logged(site: Site) -> None:
+    await site.up()
+    site.relays["N1"].open_at_panel()
+    site.relays["N1"].place(True)
+
+    async def has_both_moves() -> bool:
+        log = (await site.ask("log N1")).get("operations", [])
+        assert all(it["why"] != "protection" for it in log), log
+        return sorted(it["position"] for it in log) == ["closed", "closed", "open"]
+
+    await eventually(has_both_moves, "the log lacks the person's moves")
 
 
 async def trip_in_a_gap(site: Site, mishap: str, cause: str) -> None:
