@@ -74,8 +74,9 @@ impl Conditions {
         });
         self.is_outdated = self.rings.values().any(|&sighting| sighting != Sighting::Confirmed);
         self.next_look = now + LOOKS_APART;
-        let mut values =
-            survey(&substation, &self.watches, field).map(|it| self.judge(now, &it)).unwrap_or_default();
+        let mut values = survey(&substation, &self.watches, field)
+            .map(|it| self.judge(now, &it, field))
+            .unwrap_or_default();
         for (section, boundary) in &self.boundaries {
             let testimony =
                 Testimony::new(section, boundary.iter().map(|(id, watch)| (&**id, field.status(*watch))));
@@ -96,7 +97,7 @@ impl Conditions {
         Moment { valid: was_known, ..Moment::now() }
     }
 
-    fn judge(&mut self, now: Time, survey: &Survey) -> Vec<(Point, Option<bool>)> {
+    fn judge(&mut self, now: Time, survey: &Survey, field: &Field) -> Vec<(Point, Option<bool>)> {
         let rings = self.rings.iter().flat_map(|(ring, &sighting)| {
             survey.of_ring(ring).into_iter().map(move |it| (it.subject, (it.kind, sighting)))
         });
@@ -106,11 +107,16 @@ impl Conditions {
             let is_block_too_new =
                 self.passing.too_new(now, points[0].1, &standing).contains(&fleet::Kind::RecloseBlocked);
             self.is_outdated |= is_block_too_new;
+            let has_lapsed = match points[0].1 {
+                Subject::Switch(switch) => self.watches[switch].is_some_and(|watch| field.has_lapsed(watch)),
+                _ => false,
+            };
             for &(id, subject, kind) in points {
                 let value = match rings.get(&subject).filter(|_| Kind::OF_TIE.contains(&kind)) {
                     Some(&(found, Sighting::Confirmed)) => Some(found == kind),
                     // Its switches are being asked again.
                     Some(_) => continue,
+                    None if has_lapsed && kind == fleet::Kind::Silent => None,
                     None if is_block_too_new && kind == fleet::Kind::RecloseBlocked => continue,
                     None if standing.iter().any(|it| it.kind == kind) => Some(true),
                     None => is_ruled_out(survey, subject, kind).then_some(false),

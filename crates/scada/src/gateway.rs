@@ -165,6 +165,9 @@ async fn serve<D: Door>(
             Some((control, termination)) = ended.recv() => hub.finish(control, termination),
             Some(next) = written.recv() => hub.outbox.release(next),
             _ = ticks.tick() => {
+                if !arrivals.is_empty() {
+                    hub.field.note_unread();
+                }
                 hub.field.tick(monotonic());
                 hub.outbox.release_overdue(monotonic());
             }

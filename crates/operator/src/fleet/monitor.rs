@@ -1,7 +1,7 @@
 //! Gives a [`Fleet`] its sockets and its clock.
 
 use super::{Fleet, FleetReport, Look};
-use crate::watch::{Sockets, TICK};
+use crate::watch::{Field, Sockets, TICK};
 use crate::{Error, GRID_FILE, ROSTER_FILE, Roster};
 use larkspur_files::Revisions;
 use larkspur_port::clock::steady;
@@ -16,6 +16,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A provisioning writes its two files one after the other, so they may disagree for this many looks.
 const LOOKS_AT_A_PROVISIONING: u32 = 100;
 const ARRIVALS_AT_ONCE: usize = 1024;
+/// In a flood, the ticks go on after this many tries at reading all.
+const MOST_READINGS: usize = 64;
 
 pub struct Monitor {
     pub fleet: Fleet,
@@ -77,6 +79,7 @@ impl Monitor {
         self.runtime.block_on(async {
             while steady() < until {
                 let mut next_tick = std::pin::pin!(tokio::time::sleep(TICK));
+                read_all(field, &mut self.arrivals).await;
                 field.tick(steady());
                 loop {
                     field.transmit(steady(), |address, bytes| self.sockets.send(address, bytes));
@@ -109,6 +112,22 @@ impl Monitor {
         self.report();
         self.fleet.survey().tags()
     }
+}
+
+/// Reads until two turns of the runtime bring nothing: one finds the sockets that are ready, and the next reads them.
+async fn read_all(field: &mut Field, arrivals: &mut mpsc::Receiver<Vec<u8>>) {
+    let mut empty_turns = 0;
+    for _ in 0..MOST_READINGS {
+        tokio::task::yield_now().await;
+        empty_turns = if arrivals.is_empty() { empty_turns + 1 } else { 0 };
+        if empty_turns == 2 {
+            return;
+        }
+        while let Ok(datagram) = arrivals.try_recv() {
+            field.receive(steady(), &datagram);
+        }
+    }
+    field.note_unread();
 }
 
 fn provisioned(directory: &Path) -> [Option<SystemTime>; 2] {

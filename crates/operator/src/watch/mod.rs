@@ -36,7 +36,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 use values::reason_code;
 
-/// A controller that leaves a poll unanswered for this long is unreachable.
+/// A controller that leaves a poll unanswered while this program watches for this long is unreachable.
 const POLL_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a controller's sight of voltage stands after another on that boundary has lost it.
 const CONFIRM_VOLTAGE_WITHIN: Duration = Duration::from_millis(300);
@@ -52,8 +52,8 @@ const OPERATIONS_PER_POLL: u16 = 16;
 /// While they restore a section, controllers pass through reasons why they can't. One that stands this long is real.
 const REFUSAL_STEADY_FOR: Duration = Duration::from_secs(1);
 
-/// A longer gap between two ticks shows that this program was held up.
-const HELD_UP_AFTER: Duration = Duration::from_millis(500);
+/// Whatever is over this between two ticks was not watched: this program was busy, or held up.
+const WATCHED_PER_TICK: Duration = Duration::from_millis(50);
 
 /// How often [`Field::tick`] is to be called.
 pub const TICK: Duration = Duration::from_millis(20);
@@ -79,8 +79,8 @@ pub struct Field {
     /// Names it among the controllers' subscribers.
     id: u32,
     last_tick: Time,
-    /// When this program last ran again after it had been held up.
-    woke_at: Time,
+    /// Datagrams that have come are still to be read, so the next tick proves no silence.
+    has_unread: bool,
     /// When the newest answer left its controller, or about then. The notices of earlier changes have come.
     heard_up_to: Time,
     /// When a controller was last asked only to test the link. None unless the link is being tested.
@@ -122,6 +122,10 @@ struct Watch {
     one_way: Duration,
     /// When its last poll ended. None before the first has.
     polled: Option<Time>,
+    /// How much of the time since its newest call began this program has not watched.
+    unwatched: Duration,
+    /// It has no status only because the last has grown too old.
+    has_lapsed: bool,
     /// None while it is unreachable.
     status: Option<Status>,
     /// For each side, when another controller showed a change of voltage there, if its own status is older than that.
@@ -195,6 +199,8 @@ impl Field {
             fell: [None; 2],
             refusing: [None; 2],
             ending: None,
+            unwatched: Duration::ZERO,
+            has_lapsed: false,
             status: None,
             told: None,
             trips_told: 0,
@@ -221,7 +227,7 @@ impl Field {
             period,
             id,
             last_tick: now,
-            woke_at: now,
+            has_unread: false,
             heard_up_to: now,
             link_tested: None,
             groups_tested: now,
@@ -233,6 +239,11 @@ impl Field {
     /// The status of the controller at this place among those given, unless it is silent.
     pub fn status(&self, watch: usize) -> Option<&Status> {
         self.watches[watch].status.as_ref()
+    }
+
+    /// Whether it lacks a status through this program's delay, and not its own silence.
+    pub fn has_lapsed(&self, watch: usize) -> bool {
+        self.watches[watch].has_lapsed
     }
 
     /// Polls this controller no more often than that, unless it gives notice.
@@ -269,18 +280,30 @@ impl Field {
 
     fn poll(&mut self, now: Time, watch: usize, request: Request, purpose: Purpose) {
         let call = self.switchboard.call(&self.watches[watch].contact, request);
-        self.watches[watch].poll = Poll::UnderWay(call);
+        (self.watches[watch].poll, self.watches[watch].unwatched) = (Poll::UnderWay(call), Duration::ZERO);
         self.calls.insert(call, Waiting { watch, until: now + POLL_PATIENCE, purpose });
     }
 
-    fn note_running(&mut self, now: Time) {
-        if now - self.last_tick > HELD_UP_AFTER {
-            self.woke_at = now;
+    /// To be called before a tick, unless every datagram that has come has been read.
+    pub fn note_unread(&mut self) {
+        self.has_unread = true;
+    }
+
+    /// This program's own delay shows nothing against a controller. It makes the picture old instead.
+    fn discount_delay(&mut self, now: Time) {
+        let watched = if std::mem::take(&mut self.has_unread) { Duration::ZERO } else { WATCHED_PER_TICK };
+        let unwatched = (now - self.last_tick).saturating_sub(watched);
+        for waiting in self.calls.values().filter(|waiting| !matches!(waiting.purpose, Purpose::Order(..))) {
+            let watch = &mut self.watches[waiting.watch];
+            watch.unwatched += unwatched;
+            if waiting.until <= now {
+                watch.changed_since.get_or_insert(watch.fresh_as_of);
+            }
         }
     }
 
     pub fn tick(&mut self, now: Time) {
-        self.note_running(now);
+        self.discount_delay(now);
         for (&call, waiting) in &mut self.calls {
             if self.switchboard.take_working(self.watches[waiting.watch].contact.key, call) {
                 waiting.until = match waiting.purpose {
@@ -290,8 +313,7 @@ impl Field {
                 };
             }
         }
-        while let Some((call, waiting)) = { self.calls.extract_if(|_, waiting| waiting.until <= now).next() }
-        {
+        while let Some((call, waiting)) = self.take_unanswered(now) {
             self.switchboard.hang_up(self.watches[waiting.watch].contact.key, call);
             self.conclude(now, waiting, None);
         }
@@ -305,13 +327,21 @@ impl Field {
         }
     }
 
+    fn take_unanswered(&mut self, now: Time) -> Option<(CallId, Waiting)> {
+        let is_over = |_: &CallId, waiting: &mut Waiting| match waiting.purpose {
+            Purpose::Order(..) => waiting.until <= now,
+            _ => waiting.until + self.watches[waiting.watch].unwatched <= now,
+        };
+        self.calls.extract_if(is_over).next()
+    }
+
     /// Drops each status that a poll should have replaced by now, as after a freeze of this program, and asks again.
     pub fn drop_old_statuses(&mut self, now: Time) {
         let is_old = |&watch: &usize| self.watches[watch].is_old(now) && !self.is_fetching_log(now, watch);
         let old = Vec::from_iter((0..self.watches.len()).filter(is_old));
         for &watch in &old {
             self.poll_afresh(now, watch);
-            self.watches[watch].status = None;
+            (self.watches[watch].status, self.watches[watch].has_lapsed) = (None, true);
             self.news.push(News::Status(self.watches[watch].contact.key));
         }
         old.into_iter().for_each(|watch| self.tell_status(now, watch));
@@ -336,34 +366,42 @@ impl Field {
     }
 
     pub fn receive(&mut self, now: Time, datagram: &[u8]) {
-        self.note_running(now);
         self.take_notice(now, datagram);
         if let Some((call, answer)) = self.switchboard.receive(datagram)
             && let Some(waiting) = self.calls.remove(&call)
         {
-            // An answer may have lain in the socket for as long as this program was held up.
-            let is_current = now < waiting.until || matches!(waiting.purpose, Purpose::Order(..));
-            self.conclude(now, waiting, is_current.then_some(answer));
+            self.take_answer(now, waiting, answer);
         }
     }
 
-    fn conclude(&mut self, now: Time, Waiting { watch, purpose, until }: Waiting, answer: Option<Answer>) {
-        if answer.is_none() && !matches!(purpose, Purpose::Order(..)) && self.was_held_up(watch) {
-            let Watch { changed_since, fresh_as_of, .. } = &mut self.watches[watch];
-            changed_since.get_or_insert(*fresh_as_of);
-            return self.poll_afresh(now, watch);
+    /// An answer may have lain in the socket for as long as this program was held up. It shows that its controller runs,
+    /// but it replaces no status, and is a first one only if it is no older than a status may be.
+    fn take_answer(&mut self, now: Time, waiting: Waiting, answer: Answer) {
+        if now < waiting.until || matches!(waiting.purpose, Purpose::Order(..)) {
+            return self.conclude(now, waiting, Some(answer));
         }
+        let (place, watch) = (waiting.watch, &self.watches[waiting.watch]);
+        if watch.status.is_none() && now < waiting.until + watch.period {
+            self.conclude(now, waiting, Some(answer));
+        }
+        let Watch { changed_since, fresh_as_of, .. } = &mut self.watches[place];
+        changed_since.get_or_insert(*fresh_as_of);
+        self.poll_afresh(now, place);
+    }
+
+    fn conclude(&mut self, now: Time, Waiting { watch, purpose, until }: Waiting, answer: Option<Answer>) {
         if matches!(purpose, Purpose::Status) && answer.is_some() {
             self.note_round_trip(now, watch);
         }
-        let Watch { contact, told, trips_told, before_start, ending, clock, status, polled, .. } =
-            &mut self.watches[watch];
+        let Watch {
+            contact, told, trips_told, before_start, ending, clock, status, polled, has_lapsed, ..
+        } = &mut self.watches[watch];
         let (answer, is_news) = match (answer, status) {
             (Some(Answer::Unchanged(meters)), Some(status)) => {
                 let update = Update { status: status.with_meters(meters), changes: Vec::new() };
                 (Some(Answer::Update(Box::new(update))), false)
             }
-            (None, None) => (None, polled.is_none()),
+            (None, None) => (None, polled.is_none() || *has_lapsed),
             (answer, _) => (answer, true),
         };
         let mut update = match (purpose, answer) {
@@ -410,12 +448,6 @@ impl Field {
         self.watches[watch].note(now, update.map(|(update, _)| update.status));
         self.tell_status(now, watch);
         self.settle_order(now, watch);
-    }
-
-    /// A poll that this program didn't watch throughout shows nothing against a controller that had been answering.
-    fn was_held_up(&self, watch: usize) -> bool {
-        let Watch { status, asked, .. } = &self.watches[watch];
-        status.is_some() && *asked < self.woke_at
     }
 
     /// Points that have had changes which are no longer kept are invalid for a moment, so that the gap shows.
@@ -530,7 +562,7 @@ impl Watch {
     }
 
     fn note(&mut self, now: Time, status: Option<Status>) {
-        self.polled = Some(now);
+        (self.polled, self.has_lapsed) = (Some(now), false);
         if let Some(Status { own: Some(own), life, reading, .. }) = status {
             (self.told, self.trips_told) = (Some((own, life)), reading.trips);
         }
