@@ -22,6 +22,30 @@ export function wayBack(network, section) {
   return `Its normal supply is clear. Return to normal at ${network.switches[breaker[section]].id} to feed it from there.`;
 }
 
+/** By a condition's kind, or else by the reason why it is dark. @type {Record<string, string>} */
+const NEXT_STEPS = {
+  faulted: "Have it repaired, and then report the repair.",
+  suspect: "Have it patrolled, and then report the repair.",
+  possible_fault: "Have it patrolled, and have the silent controller mended.",
+  unknown: "Treat it as live, and have its controllers or their links checked.",
+  no_path: "Have its normal supply repaired.",
+  no_capacity: "Have its normal supply repaired, or take load off a backup feeder.",
+  low_voltage: "Have its normal supply repaired, or take load off a backup feeder.",
+  unreachable: "Have the controller that can't be reached mended, or bypass it.",
+  switch_failed: "Send a crew to the switch that failed.",
+  held_open: "Find out whose hold, tag or setting it is, and lift it once every crew is clear.",
+  unsafe: "Select it, and settle the doubt that is named before you close onto it.",
+  busy: "Wait for the controllers.",
+};
+
+/** For a row of the outages. @param {Network} network @param {Note} note */
+export function nextStep(network, { kind, reason, item, known }) {
+  if (!known) return NEXT_STEPS.unknown;
+  if (kind !== "dark") return NEXT_STEPS[kind];
+  if (network.notesOf(item).some((note) => note.kind === "advice")) return "Check the advised moves, and approve them.";
+  return wayBack(network, item.at) || (NEXT_STEPS[reason ?? ""] ?? "Select it to see what is known.");
+}
+
 /**
  * A reason names one obstacle. Where that is a hold, its end would meet any tag on the line behind it.
  * @param {Network} network @param {Note} note @returns {Note}

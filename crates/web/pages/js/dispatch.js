@@ -1,6 +1,6 @@
 // The console's lists, which show what the controllers say: alarms first, then what waits for a dispatcher.
 
-import { withTags } from "larkspur/advice.js";
+import { nextStep, withTags } from "larkspur/advice.js";
 import { byId, count, el, fill, load, noun, withLocalTimes } from "larkspur/dom.js";
 import { list, row, showBackups, showOffNormal, tile, tiles } from "larkspur/panels.js";
 
@@ -47,6 +47,7 @@ function showNotes(map, id, notes, ifNone) {
       note.kw !== undefined && !note.alarm && el("span.number", load(note.kw, note.customers ?? 0)),
       !["not_ready", "advice", "dark"].includes(note.kind) && el(`span.chip.${tone(note)}`, note.title.toLowerCase()),
       (note.kind !== "faulted" || !note.known) && el("small", sentence(note)),
+      id === "outages" && el("small.next", `Next: ${nextStep(map.network, note)}`),
     );
   const isAnySilent = map.network.all("dead").length > 0;
   list(byId(id), notes, toRow, isAnySilent ? "None at the controllers that answer." : ifNone);

@@ -9,6 +9,7 @@ import { Inspector } from "larkspur/inspector.js";
 import { showLogin, showUser } from "larkspur/login.js";
 import { GridMap } from "larkspur/map.js";
 import { Network } from "larkspur/network.js";
+import { STOP, startAgain } from "larkspur/offers.js";
 import { showLists } from "larkspur/panels.js";
 
 const FOLLOW_MS = 100;
@@ -47,7 +48,7 @@ async function insist(path) {
 }
 
 /** The grid has changed, and with it the numbers of the selection. */
-function startAgain() {
+function reload() {
   history.replaceState(null, "");
   location.reload();
 }
@@ -63,7 +64,7 @@ async function follow(map, inspector) {
     clearTimeout(expiry);
     expiry = setTimeout(() => document.body.classList.contains("stale") || showLink(describe(null)), leftMs);
     const { isField } = map.network;
-    if (isField && update.firstCursor !== chart.edition) return startAgain();
+    if (isField && update.firstCursor !== chart.edition) return reload();
     const isCutOff = isField && map.network.all("dead").length === chart.switches.length;
     const whyBehind = update.cursor === chart.edition ? UNHEARD : BACKLOG;
     if (isCutOff) showLink(CUT_OFF);
@@ -96,7 +97,12 @@ showUser();
 export const map = new GridMap(byId("map"), new Network(chart));
 export const feed = new Feed();
 const inspector = new Inspector(map, feed);
-byId("stop").addEventListener("click", () => inspector.orders.selectStop());
+byId("stop").addEventListener("click", () => inspector.orders.selectForAll(STOP));
+byId("start").addEventListener("click", () => inspector.orders.selectForAll(startAgain(map.network)));
+// From the keyboard a row leads straight to its orders, past all the other rows.
+byId("lists").addEventListener("click", ({ detail, target }) => {
+  if (detail === 0 && target instanceof Element && target.matches(".row")) byId("inspector").focus();
+});
 map.keepPlace();
 follow(map, inspector);
 keepAsking(inspector);

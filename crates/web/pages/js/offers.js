@@ -19,6 +19,19 @@ export const STOP = {
     call("orders", { body: { do: "automation_off_everywhere" }, press, patienceMs: ORDER_PATIENCE_MS }),
 };
 
+/** @param {Network} network @returns {Offer} */
+export const startAgain = (network) => ({
+  label: "Automation on",
+  effect() {
+    const dark = network.darkSections().map((node) => network.nodes[node].id);
+    const risk = dark.length ? ` That may energize ${someOf(dark, 40)}. Every crew must be clear.` : "";
+    return `Each feeder that was stopped with all the others will restore load by itself again. One that was turned off by itself, or only advises, stays so.${risk}`;
+  },
+  ends: protections(network, "switch", network.breakers()),
+  operate: (press) =>
+    call("orders", { body: { do: "automation_on_everywhere" }, press, patienceMs: ORDER_PATIENCE_MS }),
+});
+
 /**
  * Sends nothing unless all the controllers that it needs are up.
  * @param {Network} network @param {Press} press @param {OrderRequest} request @param {number[]} needed

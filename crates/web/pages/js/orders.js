@@ -2,7 +2,7 @@
 
 import { describe, Refused } from "larkspur/api.js";
 import { button, byId, el, fill } from "larkspur/dom.js";
-import { offersFor, STOP } from "larkspur/offers.js";
+import { offersFor } from "larkspur/offers.js";
 import { Receipts } from "larkspur/receipts.js";
 
 /** A browser opens only six connections to a server, and the picture needs its own. */
@@ -13,6 +13,8 @@ const MOST_PENDING = 3;
 export class Orders {
   /** @type {Selected | null} */
   #selected = null;
+  /** What is offered while no item is selected. @type {Offer | null} */
+  #forAll = null;
   #receipts = new Receipts();
 
   /** @param {import("larkspur/map.js").GridMap} map @param {import("larkspur/feed.js").Feed} feed */
@@ -20,7 +22,7 @@ export class Orders {
     this.map = map;
     this.feed = feed;
     const resizes = new ResizeObserver(() => this.#keepOperateInView());
-    for (const id of ["facts", "controls", "inspector"]) resizes.observe(byId(id));
+    for (const id of ["facts", "controls", "selected"]) resizes.observe(byId(id));
   }
 
   cancel() {
@@ -28,11 +30,11 @@ export class Orders {
     this.refresh();
   }
 
-  /** The one order that is about no item. */
-  selectStop() {
+  /** For an order that is about no item. @param {Offer} offer */
+  selectForAll(offer) {
     this.map.select(null);
-    this.#selected = { label: STOP.label, effect: STOP.effect(), pictureMs: this.feed.pictureMs, hasLapsed: false };
-    this.refresh();
+    this.#forAll = offer;
+    this.#select(offer.label, [offer]);
   }
 
   refresh() {
@@ -54,12 +56,12 @@ export class Orders {
 
   #offers() {
     if (this.map.selection) return offersFor(this.map.network, this.map.selection);
-    return this.#selected ? [STOP] : [];
+    return this.#selected && this.#forAll ? [this.#forAll] : [];
   }
 
   /** @param {string} label */
-  #select(label) {
-    const offer = this.#offers().find((offer) => offer.label === label);
+  #select(label, offers = this.#offers()) {
+    const offer = offers.find((offer) => offer.label === label);
     const { pictureMs } = this.feed;
     // A name that is left from the last order must never lift a tag.
     for (const id of ["holder", "reference"]) input(id).value = "";
@@ -105,6 +107,7 @@ export class Orders {
     const press = { id: freshId(), selectedMs: this.#selected.pictureMs, cursor: this.feed.cursor };
     const [end, linesSince] = [this.#receipts.begin(this.#title()), this.feed.mark()];
     this.cancel();
+    byId("receipts").scrollTop = 0;
     const ending = await offer.operate(press, writtenCard()).catch(failure);
     // An order can fail halfway.
     if (offer.aftermath && ["refused", "unknown"].includes(ending.outcome)) {

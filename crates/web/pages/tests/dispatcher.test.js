@@ -92,6 +92,64 @@ describe("with every controller running", async () => {
   });
 });
 
+describe("in a stop of all automation", async () => {
+  const { page, url, ask, strike, quiet } = await room();
+
+  async function forAll(label, effect) {
+    await quiet();
+    await press(page, label);
+    await shows(page, "#confirm .effect", effect);
+    await press(page, "Operate");
+    await shows(page, ".receipt:first-child", "Done.");
+  }
+
+  test("every dark row says the next step, and the keyboard comes to it before the events", async () => {
+    await forAll("Stop all automation", "No feeder will restore");
+    strike({ do: "fault", section: "n2" });
+    await shows(page, "#outages .row", /^n2.*Next: Have it repaired, and then report the repair\.$/);
+    await shows(page, "#outages .row", /^n3.*Next: Find out whose/);
+    await quiet(2000);
+    await page.focus("#start");
+    const isIn = (selector) => page.evaluate((it) => Boolean(document.activeElement.closest(it)), selector);
+    for (let presses = 0; !(await isIn("#outages .row")); presses++) {
+      assert.ok(presses < 10 && !(await isIn("#events")));
+      await page.keyboard.press("Tab");
+    }
+    await page.keyboard.press("Enter");
+    await shows(page, "#facts h3", "n2");
+    assert.ok(await isIn("#inspector"));
+  });
+
+  test("an outcome is in view on a small screen, under whatever is selected", async () => {
+    const small = await open(url, 1280, 600);
+    await desk(small).operate("n2", "Hang a hot-line tag");
+    await desk(small).select("n2", "Lift the tag");
+    const isSeen = await small.$eval(".receipt strong", (it) => {
+      const { left, top, height } = it.getClientRects()[0];
+      return document.elementFromPoint(left + 2, top + height / 2) === it;
+    });
+    assert.ok(isSeen);
+    await small.close();
+    ask("untag", "n2");
+  });
+
+  test("starting again names what it may energize, and ends no stop that came after its select", async () => {
+    await quiet(2000);
+    const selectedMs = await page.evaluate(async () => (await import("larkspur/live.js")).feed.pictureMs);
+    ask("automation", "off", "--all");
+    const late = await page.evaluate(async (selectedMs) => {
+      const [{ call }, { feed }] = await Promise.all([import("larkspur/api.js"), import("larkspur/live.js")]);
+      const press = { id: 7, selectedMs, cursor: feed.cursor };
+      return call("orders", { body: { do: "automation_on_everywhere" }, press, patienceMs: 45_000 });
+    }, selectedMs);
+    assert.notEqual(late.outcome, "done");
+    await quiet(2000);
+    await lacks(page, "#lines", "T closes");
+    await forAll("Start again", /may energize .*n3/);
+    await shows(page, "#lines", "T closes");
+  });
+});
+
 describe("beside a dead controller", async () => {
   const { page, strike } = await room();
 

@@ -64,6 +64,7 @@ enum Request {
     AutomationOff,
     AutomationOffEverywhere,
     AutomationOn,
+    AutomationOnEverywhere,
     AdviseOnly,
     Approve,
 }
@@ -74,7 +75,7 @@ impl OrderRequest {
         let section = self.section.as_ref().and_then(|id| grid.section_index(id));
         let switch = self.switch.as_ref().and_then(|id| grid.switch_index(id));
         match self.r#do {
-            Request::AutomationOffEverywhere => None,
+            Request::AutomationOffEverywhere | Request::AutomationOnEverywhere => None,
             Request::Tag | Request::Untag | Request::Repaired => section.map(|it| Item::section(grid, it)),
             _ => switch.map(Item::Switch),
         }
@@ -95,6 +96,7 @@ impl fmt::Display for OrderRequest {
             Request::AutomationOff => ("automation off", &self.switch),
             Request::AutomationOffEverywhere => return f.write_str("automation off --all"),
             Request::AutomationOn => ("automation on", &self.switch),
+            Request::AutomationOnEverywhere => return f.write_str("automation on --all"),
             Request::AdviseOnly => ("automation advise", &self.switch),
             Request::Approve => ("approve", &self.switch),
         };
@@ -145,12 +147,15 @@ pub fn order(cluster: &Cluster, press: Press, user: OperatorName, request: &Orde
         Request::Untag => Order::HotLine(side, false),
         Request::Repaired => Order::Repaired(side),
         Request::AutomationOff | Request::AutomationOffEverywhere => Order::Automation(false),
-        Request::AutomationOn => Order::Automation(true),
+        Request::AutomationOn | Request::AutomationOnEverywhere => Order::Automation(true),
         Request::AdviseOnly => Order::AdviseOnly,
         Request::Approve => Order::Approve,
     };
-    if matches!(request.r#do, Request::AutomationOffEverywhere) {
+    if matches!(request.r#do, Request::AutomationOffEverywhere | Request::AutomationOnEverywhere) {
         let console = Console::new(Arc::clone(&cluster.roster), ORDER_PATIENCE).map_err(failure)?;
+        // A start ends no stop that came after its select.
+        let is_start = matches!(request.r#do, Request::AutomationOnEverywhere);
+        let console = if is_start { console.dated(press.date(cluster)) } else { console };
         let report = console.signed(user).set_automation_everywhere(id, order(Side::A));
         let said = report.to_string().replace('\n', " ");
         return Ok(if report.done { Ending::Done(said) } else { Ending::Partly(said) });
