@@ -31,6 +31,12 @@ Each event is a line of JSON with a checksum, and names its point, so an edited 
 - First values were going to be written too. A master that connects before the first polls would have added thousands of lines at each start, and they are not history.
 - The names of two gateways' files could have been chosen for them, by port or by the first one unlocked. Either can swap files at a restart and lose events in silence, so the second gateway is refused until it has `--events`.
 
+A tester then zeroed the file's last kilobyte, and no master was told of a loss: anything after the last newline passed for a write that was cut short. Counting every bad line as damage mends that, but a file that is cut at
+a line's end, emptied or removed can't show it. So a second file has the count of events. It is not synced, since that would double each event's wait, and a count that lags raises no false alarm. If both files go, it looks like a first start.
+
+The same tester found that a restarted gateway showed the last outcome in its file, "refused", after a later command had acted. Writing "under way" before giving the order would let a bad disk hold up an `open`.
+Showing every old outcome as unknown would raise an alarm for each control at each restart. An outcome of 0 now means no command since the gateway started, which is always true.
+
 ### Tags
 
 A named master's holder is its name, and `own_tag` has a value for each holder. A 0.7.0 command line with two commanders would still share `SCADA`. Refusing to start would blind a control room
@@ -44,15 +50,27 @@ A select was dated at its arrival, so one that waited in the network ended a hol
 | --- | --- |
 | Date it from the switch's last poll | That poll often begins within a round trip of the hold that it shows, so a fair close would be refused until the next one |
 | Reject the select while a hold is unacknowledged | It misses a hold that the gateway has yet to hear of |
-| **Note what the master had acknowledged at its select. At the operate, poll the substation, and refuse if any hold is newer** | Chosen |
+| Note what the master had acknowledged at its select. At the operate, poll the substation, and refuse if any hold is newer | Built first, and taken out again. It knew a hold only by its event, and a tester found three that make none: a renewal, one at the next substation, and one at a controller that the gateway can't reach. Nor did it cover tags, modes and repairs |
+| Date it from the master's last acknowledgement of an event | On a quiet link that is hours old, so the first command after any hold that made no event would be refused |
+| Date it from the answer to a DNP3 master's last poll | A master that gives up on an answer polls again, so a burst of stalled polls would pass for a live exchange |
+| **Date it from when the master was last proved up to date, and test the link every second** | Chosen |
 
-Both protocols say exactly what had been acknowledged when a request left: IEC 104 in the request's own frame, and DNP3 by the order of confirms. The links now pass acknowledgements and requests on in that order.
-It costs each close one round of polls, and a close is refused if any switch of the substation is held between its select and its operate.
+A master is proved up to date at a moment once it has answered something that was sent no earlier, and has acknowledged every event that the gateway had heard of by then. The date is when the thing was *sent*, since the answer may have waited beside the select.
+The tests are the standards' own: a test frame, and a request for link status. Neither has a number, so only one is outstanding. The links pass answers and requests on in the order in which they came.
+The controllers already refuse an order that may be older than what it would end, wherever that is, so the gateway judges nothing. Its screen of holds went, and so did its record of its own freezes, which a test of the link covers.
+
+It costs two small frames a second for each master that may command. A command is refused if something that makes no event was set up to a second before its select. A close no longer waits for a round of polls, and a new hold elsewhere in the substation no longer refuses it.
+The first rule promised that a master had been told of every hold. For a hold that the gateway has not heard of, the promise is now that of `ask`: the select left after it.
 A select that waits inside the master, while that master acknowledges the hold, looks like a later one. That is on the limits page.
 
 ### TLS
 
 IEC 104 now uses the listener that DNP3 had. The list of revocations is read every second, and connected masters are checked against a new one, since a master may stay connected for months.
+
+At first the file was simply the truth. An old copy readmitted a master, and one wrong bit in a signature locked all of them out, since rustls checks a list's signature only against a peer's chain and blames the peer.
+A list is now verified when it is read, with the handshake's own algorithms, so its authority's certificate must be among the trusted ones. The lists in force are kept on the disk, and the DNP3 driver uses the same code for its relay.
+Refusing every list with a lower number would ignore new revocations from an authority that has been restored from a backup. So an older list is refused only if it revokes less.
+
 c104 2.2.1 can't complete a handshake as a client, since it gives mbedTLS no host name (error -0x5d80, with or without validation). So the test carries its connection through OpenSSL.
 
 ## The console
@@ -67,12 +85,30 @@ A trial as a dispatcher found that the page said "Everything is normal" after a 
   On real processes it found nothing whenever the controllers had opened a switch lower down and closed the breaker again. It now begins at any open switch that carried the current.
 - **A parallel** is striped. The first stripes had gaps, and on the screen live line then looked like the dashes of dark line.
 - **The preview of `normalize`** leaves out load whose way home is barred. Two tests had expected a blink with the faults still standing, and now report the repairs first.
-- **Silence.** A poll that runs out while the watcher was held up is asked again, and makes the picture old. A controller that misses one poll is asked again at once, and not after 6 s.
-  One that a neighbour still hears is said to be perhaps running, and no bypass is advised. None of this has been measured on 12,000 processes, where up to 605 lines called running controllers silent.
+- **Silence.** See below for a watcher that is overloaded. A controller that misses one poll is asked again at once, and not after 6 s.
+  One that a neighbour still hears is said to be perhaps running, and no bypass is advised.
+
+### An overloaded watcher
+
+On 12,000 processes up to 605 lines called running controllers silent. The first cure excused a poll if the watcher had paused for over 500 ms and already had a status. That missed first polls, short pauses, and answers that lay unread.
+Now a poll's 2 s count only time that was watched: at most 50 ms for each tick, and none for a tick that leaves datagrams unread. A late answer never makes a controller silent. The picture is marked as old instead.
+
+`scripts/starve_watcher.py` stops and continues `ask status` beside 600 real controllers, all running, on four busy cores. Each figure is one run.
+
+| it runs, ms | then stops, ms | called silent before | now | time to its answer now, s |
+| --- | --- | --- | --- | --- |
+| 100 | 0 | 0 | 0 | 0.2 |
+| 5 | 95 | 600 | 0 | 1.3 |
+| 2 | 200 | 600 | 0 | 6.0 |
+| 5 | 450 | 446 | 0 | 10.5 |
+| 20 | 900 | 507 | 0 | 7.4 |
+| 50 | 2,500 | 286 | 0 | 7.7 |
+
+The cost is that an overloaded watcher is slower to call a dead controller silent. A controller that is itself too starved to answer for 2 s is still called silent, which is true. This has not been run on 12,000 processes.
 
 ## The report
 
-Each outage is played on the grid that had been provisioned when it began. A bypassed controller's log can't be fetched, and its neighbours' voltages could only suggest its moves, so the figures are then marked as not known.
+Each outage is played on the grid that had been provisioned when it began. A bypassed controller's log can't be fetched, and its neighbours' voltages could only suggest its moves, so the figures are then marked as not known. So they are if a controller answers, but has lost part of its log since the period began.
 
 A period that begins before the logs was first to be a gap at every controller. But the audits excuse a missing event wherever a gap is named, so that would have weakened them, and the default of 24 hours would have failed on every new fleet.
 It is a cause of its own, for `report` alone, and the default period now begins with the logs.
@@ -91,5 +127,5 @@ It is a cause of its own, for `report` alone, and the default period now begins 
 
 Two pairs of moves were not logged: a reclose that an `open` undoes with no supply, and a close of a dead switch that a handle undoes at once. No trip is counted and no voltage changes, so the reading showed neither.
 The driver already read the relay's count of openings, and now passes it on. A switch that was open, is open, and has counted an opening but no trip has closed in between.
-Going by that count everywhere, in place of the trips, was considered. Between two closed readings it can't say which of the openings were protection's, so it would have cost real shots their cause.
-A switch that a person opens and closes again between two readings therefore still leaves no line.
+A switch that a person opened and closed between two readings still left no line, on all three kinds of bench relay. Now every counted opening that no reading showed is a pair of moves.
+As many as the relay counted trips are protection's, and the rest are `not_recorded`. If both kinds fall between two readings, their order is not known, and neither has a valid time.

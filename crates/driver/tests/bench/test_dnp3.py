@@ -50,8 +50,7 @@ async def a_relay_whose_certificate_is_revoked_is_dropped(site: Site) -> None:
     await heals_on_other_lines(site, tls=site.folder)
     await in_wiring("revoke(folder, 'station')")
     log = site.drivers["BN"].log
-    await site.until(lambda: "no longer trusted" in log.read_text(), "the driver drops its line")
-    await site.until(lambda: "Revoked" in log.read_text(), "the driver makes no other")
+    await site.until(lambda: "Revoked" in log.read_text(), "the driver drops its line, and makes no other")
 
 
 @dnp3_case

@@ -363,6 +363,7 @@ fn a_close_ends_only_a_hold_that_its_master_had_been_told_of_when_it_selected() 
     early.execute(CLOSE);
     assert!(!early.is_terminated_as_done());
     assert_eq!(rack.commands(), [("N1", Position::Open)]);
+    late.keep_up();
     late.select(CLOSE);
     late.execute(CLOSE);
     assert!(late.is_terminated_as_done());
@@ -406,16 +407,16 @@ fn a_select_waits(
     meanwhile: &str,
     (id, point, state): (&str, &str, u8),
 ) {
-    before.into_iter().for_each(|order| drop(rack.ask(order)));
+    before.into_iter().for_each(|order| assert_eq!(rack.order(order), "done"));
     let address = start_gateway(&mut rack, &["--commands-from", "127.0.0.1", "--t1", "255", "--k", "100"]);
     await_first_polls(&address);
     let (mut master, control) = (Master::connect(&address), control(&rack, id, point));
     master.keep_up();
-    rack.ask(meanwhile);
+    assert_eq!(rack.order(meanwhile), "done");
     std::thread::sleep(Duration::from_secs(2));
     assert!(!master.command(0, control, state), "it has ended what came after its select");
     master.keep_up();
-    rack.ask(meanwhile);
+    assert_eq!(rack.order(meanwhile), "done");
     std::thread::sleep(Duration::from_secs(1));
     master.keep_up();
     assert!(master.command(1, control, state));
@@ -438,7 +439,7 @@ fn a_waiting_select_lifts_no_tag_that_was_hung_meanwhile() {
 
 #[test]
 fn a_waiting_select_turns_on_no_automation_that_was_turned_off_meanwhile() {
-    a_select_waits(Rack::up(), None, "automation BN off", ("BN", "automation", CLOSE));
+    a_select_waits(Rack::up(), None, "automation off BN", ("BN", "automation", CLOSE));
 }
 
 #[test]
