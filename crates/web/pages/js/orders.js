@@ -74,7 +74,10 @@ export class Orders {
   }
 
   #keepOperateInView() {
-    if (this.#selected) byId("confirm").scrollIntoView({ block: "nearest" });
+    if (!this.#selected) return;
+    byId("confirm").scrollIntoView({ block: "nearest" });
+    // A long preview may not fit whole.
+    byId("confirm").lastElementChild?.scrollIntoView({ block: "nearest" });
   }
 
   /** The selected offer, unless it would no longer do what was shown. @param {Offer[]} offers */

@@ -107,7 +107,7 @@ describe("in a stop of all automation", async () => {
     await forAll("Stop all automation", "No feeder will restore");
     strike({ do: "fault", section: "n2" });
     await shows(page, "#outages .row", /^n2.*Next: Have it repaired, and then report the repair\.$/);
-    await shows(page, "#outages .row", /^n3.*Next: Find out whose/);
+    await shows(page, "#outages .row", /^n1 and 3 more.*Next: Find out whose/);
     await quiet(2000);
     await page.focus("#start");
     const isIn = (selector) => page.evaluate((it) => Boolean(document.activeElement.closest(it)), selector);
