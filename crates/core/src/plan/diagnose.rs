@@ -222,6 +222,15 @@ impl Layout<'_> {
                 self.members(cell).find(is_in_the_way).map(|edge| self.why_automation_off(edge))
             })
             .or_else(|| stuck(State::JAMMED).map(|edge| Why::Jammed(name(edge))))
+            .or_else(|| {
+                // An overdue open may land at any moment, so it stops even a route that leaves it closed.
+                let gives_up = |&edge: &usize| {
+                    self.mark_by(edge, cell) == Mark::Unreachable
+                        && self.has(edge, State::JAMMED | State::OPENING)
+                };
+                let overdue = self.marker(cell, Mark::Jammed).and(self.members(cell).find(gives_up));
+                overdue.map(|edge| Why::Jammed(name(edge)))
+            })
     }
 
     /// The sections that closed switches join to this side of the own switch.
