@@ -26,6 +26,7 @@ pub enum Due {
     AfterRefusal { number: u64 },
     Reclose { device: usize, since: f64 },
     Overload { breaker: usize, since: f64 },
+    Blink { device: usize, since: f64 },
     Restart { controller: usize, since: f64 },
     Trip { section: usize, since: f64 },
     Move { switch: usize, since: f64 },

@@ -13,6 +13,7 @@ pub mod holds;
 pub mod hunting;
 pub mod operator;
 pub mod orders;
+pub mod other_load;
 pub mod overload;
 pub mod reasons;
 pub mod refuse;
