@@ -88,12 +88,53 @@ The checker no longer excuses Relieve for a sluggish close in the tie's island. 
 | Leaving the load alone for a minute after a blink | It was refused for lack of room, which was false. It now waits only until its supply has been back for 2 s, and has been measured again. |
 | Blinking only if the line has no block at all | The overdue close's own hold is booked as a block, so the blink came only when that close landed. Only a tag stops it now. |
 
-A device that could not close again doesn't blink, so with automation off above the tie the overload still lasts.
+### The blink as a handshake
 
-**A silent tie** had two faults. If it died as it closed, a switch beyond it took its own load for the normal layout's, and never relieved its overload. A tie that has been given up now counts as closed for that question.
-And nothing relieved the backup. A blink is no use there, since no word can pass the tie and nobody would open in the dark. The nearest cut is the switch above the tie, which can open under load.
-That gives up one section of the backup's own load, with whatever else it feeds, which Relieve's sentence doesn't allow for. We chose it over an overload with no end, and it is a known issue.
-Our first form remembered only the measured excess, and the breaker hunted in 53 of 4,000 runs. The switch now stays open until the tie answers, or for 15 minutes.
+The first blink inferred each step from voltage and timers, and a tester found three holes in a morning. The tie took any darkness for its blink, and stopped asking as soon as the excess ended, which is when the device opens.
+So a relay that read load for a moment longer, or an island of 2 s, let the device close again first. And a device that had just tripped was told to open, which cancelled its reclose.
+
+Now each step is a word. The tie says `Asked` while it carries the excess, and `CutIsOwed` until it is open. The device says `Made`, the tie opens only under that word, and the device stays open until no cut is owed, or for 3 s of darkness.
+A device in a dead time neither blinks nor passes the ask on.
+
+A blink must never become an outage, so the checker now judges "No other load is given up" (rules/other_load.rs). An open that nobody ordered, and that darkens the backup's own load beside an overload, must be a breaker's or a recloser's,
+with a move held up or the tie silent. That load must be back in 5 s, and lack of room is no excuse. That and the wider `overloads` showed three ways to leave a healthy feeder dark:
+
+| how | the rule |
+| --- | --- |
+| The tie, as it opened, booked its whole load from the dark backup, and could not use it. The breaker then had no room, for good. | A switch that may not close books nothing. |
+| A recloser blinked for load that had risen above it, and was then denied. | The ask carries the planned load that the cut frees. A device blinks only if that covers the excess above it, and what its own load may gain by going cold. Otherwise it passes the ask up. |
+| A silence lay on the device's way to the source, so its close could get no answer. Argued only. | It doesn't blink. |
+
+Our first figure for what the cut frees was the tie's booking. That includes the overdue close, which draws nothing, and a test left a section dark by just that much.
+A device may now blink twice in a minute, where it was once, since only a third close is hunting.
+
+**Where no device can blink,** as with automation off, two worlds look the same: the overdue close lands on healthy line, or on a fault just as the tie opens. The tie waits, and `ask why` says so and names the `open`.
+
+### A silent tie
+
+If a tie died as it closed, a switch beyond it took its own load for the normal layout's, and never relieved its overload. A tie that has been given up now counts as closed for that question.
+
+Nothing relieves the backup. We first opened the switch above the tie, and kept it open until the tie answered. That gave up the backup's own section, which Relieve doesn't allow, and behind a relay the tie's load could even come back in its place.
+The last commit that has it is 2211d41c. Its first form remembered only the measured excess, and the breaker hunted in 53 of 4,000 runs.
+
+The contract grants a blink there, but we found no use for one. The only cuts that spare the backup's own load are the tie and the switches beyond it, and no word reaches those. They would see only darkness, which a dead time or a dip also brings, and Ride-through forbids them to move in those.
+So the overload lasts until the tie answers, which Relieve's conditions excuse. `ask why` tells of it for the section that feeds the tie, and names both remedies. Word could go round the tie in records where there is another route, and we did not build that.
+
+### A source's other breakers
+
+Three finds had one cause: a close passed a source's capacity as a cut link healed, another as a slow one recovered, and load that had been given up came back until the tie hunted.
+Each switch judges an ask by its own flow at that moment. But a source's asks are judged by one of its breakers, which heard of another's load above its plan only once that had stood for a second. A stale booking had hidden it until just before the ask.
+A breaker now tells the others of that flow at once, and asks that it would not fit wait until it has stood or gone. **Our first try changed nothing:** the word came in the same datagram as the ask, and the interlock judged that by the forecast of the step before.
+
+### A tie with a new store
+
+It has no setting until it has heard both its feeders, and so gave up nothing beside a dead controller. To relieve on one feeder's word would open it unasked where the other only advises.
+Its neighbours now remember whether its last setting let it give up load, and hand that back. That is as old as a kept store would be. If they have all restarted too, the tie waits and says why.
+
+### Reasons beside an overdue move
+
+A switch whose close was overdue stopped showing its sides as dark, so the search for a route took its far side for a supply, and blamed a hold on the way there. With two overdue closes in a story, that was 17 of 2,000 runs. It now shows them.
+Line beyond an overdue open stayed `busy`, since its route left that switch closed and so met no obstacle: 7 of those runs.
 
 ## Opens that could meet a close
 

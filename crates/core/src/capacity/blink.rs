@@ -1,94 +1,151 @@
 //! Relief above an overdue close. That may land on a fault at any moment, so no plain switch above it may open under load.
 //!
-//! The switch that chose the cut asks for a **blink**. The nearest breaker or recloser above it opens, the chooser opens in
-//! the dark, and restoration closes that device again. All that the chooser carried is given up, so one blink is enough.
-//! It then picks up what fits, as after any relief.
+//! A **blink** is a handshake. The switch that chose the cut asks up the line. The nearest breaker or recloser that could
+//! close again opens, and says so down the line. The chooser opens in that darkness and in no other, and the device stays
+//! open until the chooser has. Restoration then closes it. All that the chooser carried is given up, so one blink is enough.
 
 use crate::capacity::lately::Lately;
 use crate::capacity::waits::{DARK_CUT_IS_MADE_IN, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN};
+use crate::messages::load::Blink;
 use crate::situation::{Situation, Wishes};
 use larkspur_grid::{Kind, Side};
 use larkspur_interlock::{Blocks, Stance};
-use larkspur_mesh::{Automation, Motive};
+use larkspur_mesh::{Automation, Motive, Time};
 
-/// The chooser's part. Generation can hold the line up after the overload has gone, so it remembers that it asked.
-#[derive(Clone, Copy, Debug, Default, Hash)]
-pub struct DarkCut {
-    asked: Lately,
-    /// The side of its supply, from its opening in the dark until that has been back for a while.
-    awaits: Option<Side>,
+/// What the switch finds of the load that it carries.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Strain {
+    /// It has chosen a cut, which an overdue close holds up. With as much of its flow as is planned.
+    pub held_up_watts: Option<u32>,
+    /// The excess above it that would be left if all the load beyond it were within its plan.
+    pub excess_above_watts: u32,
+    /// Word from the source may not reach it.
+    pub is_unheard: bool,
 }
 
-impl DarkCut {
-    pub fn follow(&mut self, at: &Situation, is_held_up: bool) {
-        self.asked.follow(is_held_up, DARK_CUT_IS_MADE_IN, at.clock);
-        if at.stance() == Stance::Open {
-            self.asked = Lately::No;
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Blinks {
+    /// As the chooser. The excess ends as the device opens, which may be before word of that comes.
+    asked: Lately,
+    /// As the chooser: the side of its supply, from the blink until that has been back for a while.
+    awaits_supply: Option<Side>,
+    device: Device,
+    /// As the device: when its last two blinks began. A third within the minute would be hunting.
+    began_at: [Option<Time>; 2],
+}
+
+/// The part of a breaker or recloser, with the side that it feeds.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+enum Device {
+    #[default]
+    Idle,
+    Willing(Side),
+    /// It has been told to open, and the cut has yet to be made.
+    Blinking(Side),
+}
+
+impl Blinks {
+    /// Returns its word for each side.
+    pub fn step(&mut self, at: &Situation, strain: Strain, wishes: &mut Wishes) -> [Blink; 2] {
+        let mut words = [Blink::None; 2];
+        let own = self.as_chooser(at, strain.held_up_watts, wishes);
+        self.as_device(at, strain, wishes);
+        match (self.device, at.lock.feeds()) {
+            (Device::Blinking(fed), _) => words[fed] = Blink::Made,
+            // In a dead time, the outage is protection's.
+            (Device::Idle, Some(fed)) if !at.reading.reclosing => {
+                words[fed.other()] = own.max(heard_below(at, fed));
+                words[fed] = if is_made(at, fed.other()) { Blink::Made } else { Blink::None };
+            }
+            _ => {}
         }
-        if self.is_due(at) {
-            self.awaits = at.lock.feeds().map(Side::other);
-        }
-        self.awaits.take_if(|&mut supply| {
+        words
+    }
+
+    fn as_chooser(&mut self, at: &Situation, held_up_watts: Option<u32>, wishes: &mut Wishes) -> Blink {
+        self.awaits_supply.take_if(|&mut supply| {
             let has_stood = at.is_live(supply) && at.clock.waited(at.peers[supply].changed_at, LOAD_FALLS_IN);
-            has_stood || at.dark_for(supply, GIVEN_UP_TWICE_FOR)
+            (has_stood && !is_made(at, supply)) || at.dark_for(supply, GIVEN_UP_TWICE_FOR)
         });
+        let Some(fed) = at.lock.feeds().filter(|_| !at.is_jammed()) else {
+            self.asked = Lately::No;
+            return Blink::None;
+        };
+        let is_answered = self.asked.was_so() && is_made(at, fed.other());
+        self.asked.follow(held_up_watts.is_some() || is_answered, DARK_CUT_IS_MADE_IN, at.clock);
+        if is_answered {
+            self.awaits_supply = Some(fed.other());
+            if !at.is_live(fed) {
+                wishes.open(at, Motive::Overload);
+            }
+        }
+        match held_up_watts {
+            Some(watts) => Blink::Asked { watts },
+            _ if self.asked.was_so() => Blink::CutIsOwed,
+            _ => Blink::None,
+        }
+    }
+
+    fn as_device(&mut self, at: &Situation, strain: Strain, wishes: &mut Wishes) {
+        self.device = match (self.device, at.stance()) {
+            (Device::Willing(fed), Stance::Opening) => {
+                self.began_at = [self.began_at[1], Some(at.clock.now)];
+                Device::Blinking(fed)
+            }
+            (Device::Blinking(fed), Stance::Opening | Stance::Open) => {
+                let is_over = heard_below(at, fed) == Blink::None || at.dark_for(fed, DARK_CUT_IS_MADE_IN);
+                if is_over { Device::Idle } else { Device::Blinking(fed) }
+            }
+            _ => at
+                .lock
+                .feeds()
+                .filter(|&fed| self.may_blink(at, fed, strain))
+                .map_or(Device::Idle, Device::Willing),
+        };
+        if let Device::Willing(_) = self.device {
+            wishes.open(at, Motive::Overload);
+        }
+    }
+
+    /// Its own close will need room, and an answer from the source.
+    fn may_blink(&self, at: &Situation, fed: Side, strain: Strain) -> bool {
+        let Blink::Asked { watts: freed_watts } = heard_below(at, fed) else { return false };
+        let cooling_watts = at.layout().cooling_watts(fed, DARK_CUT_IS_MADE_IN);
+        freed_watts >= strain.excess_above_watts.saturating_add(cooling_watts)
+            && !strain.is_unheard
+            && could_close_again(at, fed)
+            && self.began_at[0].is_none_or(|began| at.clock.waited(began, GIVEN_UP_TWICE_FOR))
     }
 
     /// The blink has wiped out what the switches above had measured, so no ask would be judged by it yet.
-    pub fn keeps_it_open(self) -> bool {
-        self.awaits.is_some()
+    pub fn keeps_chooser_open(self) -> bool {
+        self.awaits_supply.is_some()
     }
 
-    /// The line has gone dark for it.
-    pub fn is_due(self, at: &Situation) -> bool {
-        self.asked.was_so() && at.lock.feeds().is_some_and(|fed| !at.is_live(fed))
-    }
-
-    pub fn needs_blink(self, at: &Situation) -> bool {
-        self.asked == Lately::Now || self.is_due(at)
+    /// It has opened for a blink, and the cut has yet to open.
+    pub fn awaits_cut(self) -> bool {
+        matches!(self.device, Device::Blinking(_))
     }
 }
 
-/// The part of each switch above the chooser.
-#[derive(Clone, Copy, Debug, Default, Hash)]
-pub struct Blinker {
-    /// It has opened for a blink. A cut that fails in the dark must not set it hunting.
-    blinked: Lately,
+/// A word stands through a change of voltage, which the members don't all see at once.
+fn heard<'a>(at: &Situation<'a>, side: Side) -> impl Iterator<Item = Blink> + use<'a> {
+    at.others(side).filter(|(.., peer)| !peer.is_missing()).map(|(.., peer)| peer.notice.load.blink)
 }
 
-impl Blinker {
-    /// Returns whether it passes the ask on to its supply.
-    pub fn step(&mut self, at: &Situation, wishes: &mut Wishes) -> bool {
-        let asker = at.lock.feeds().filter(|&fed| is_asked(at, fed));
-        let is_blinking = asker.is_some() && at.stance() == Stance::Opening;
-        self.blinked.follow(is_blinking, GIVEN_UP_TWICE_FOR, at.clock);
-        let Some(fed) = asker else { return false };
-        if at.slice().edge().kind != Kind::Switch && !self.blinked.was_so() && could_close_again(at, fed) {
-            wishes.open(at, Motive::Overload);
-            return false;
-        }
-        !is_blinking
-    }
-
-    /// It is not to close again just yet.
-    pub fn awaits_cut(self, at: &Situation) -> bool {
-        let is_dark_for_cut =
-            |side: Side| !at.is_live(side) && is_asked(at, side) && !at.dark_for(side, DARK_CUT_IS_MADE_IN);
-        self.blinked.was_so() && Side::BOTH.into_iter().any(is_dark_for_cut)
-    }
+fn heard_below(at: &Situation, fed: Side) -> Blink {
+    heard(at, fed).filter(|&word| word != Blink::Made).max().unwrap_or_default()
 }
 
-/// In the dark, a member's word stands until it has told of that outage.
-fn is_asked(at: &Situation, fed: Side) -> bool {
-    at.others(fed).any(|(_, member, peer)| {
-        let stands = !at.is_live(fed) || at.section(fed).members.is_current(member);
-        peer.notice.load.needs_blink && stands && !peer.is_missing()
-    })
+fn is_made(at: &Situation, supply: Side) -> bool {
+    heard(at, supply).any(|word| word == Blink::Made)
 }
 
-/// Nothing is known that would turn the blink into an outage.
+/// It can break fault current, and nothing is known that would turn the blink into an outage.
 fn could_close_again(at: &Situation, fed: Side) -> bool {
-    at.stance() == Stance::Closed
+    at.slice().edge().kind != Kind::Switch
+        && at.stance() == Stance::Closed
+        && !at.reading.reclosing
         && at.is_live(fed)
         && at.mode() == Automation::On
         && !at.is_jammed()

@@ -74,7 +74,10 @@ impl GivenUp {
 
 /// The members' words, by side and place.
 #[derive(Clone, Debug, Hash)]
-pub struct Copies([Vec<Option<Kept>>; 2]);
+pub struct Copies {
+    loads: [Vec<Option<Kept>>; 2],
+    was_free: [Vec<bool>; 2],
+}
 
 #[derive(Clone, Copy, Debug, Hash)]
 struct Kept {
@@ -86,12 +89,21 @@ struct Kept {
 
 impl Copies {
     pub fn new(members: [usize; 2]) -> Self {
-        Copies(members.map(|count| vec![None; count]))
+        let loads = members.map(|count| vec![None; count]);
+        Copies { loads, was_free: members.map(|count| vec![false; count]) }
+    }
+
+    /// Returns whether the member has lost a setting that let it give up load unasked.
+    pub fn follow_setting(&mut self, at: &Situation, side: Side, member: usize) -> bool {
+        let (kept, said) =
+            (&mut self.was_free[side][member], at.peers[side].all[member].notice.load.is_free_to_give_up);
+        *kept = said.unwrap_or(*kept);
+        *kept && said.is_none()
     }
 
     /// Follows one member's word, and returns what to hand back to it.
     pub fn follow(&mut self, at: &Situation, side: Side, member: usize) -> Option<GivenUpLoad> {
-        let (copy, life) = (&mut self.0[side][member], at.section(side).members[member].incarnation);
+        let (copy, life) = (&mut self.loads[side][member], at.section(side).members[member].incarnation);
         if let Some(load) = at.peers[side].all[member].notice.load.given_up {
             let known = copy.filter(|kept| kept.word.load == load).map(|kept| kept.word);
             let word = known.unwrap_or(Dated { load, at: at.clock.now });

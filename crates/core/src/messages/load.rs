@@ -3,7 +3,7 @@
 use larkspur_grid::Key;
 use serde::{Deserialize, Serialize};
 
-/// All of it is zero but `idle_watts` and `generated_watts`, unless some load exceeds its plan, a breaker has just restarted
+/// All of it is zero but `idle_watts`, `generated_watts` and the last, unless some load exceeds its plan, a breaker has just restarted
 /// or the section has a manual switch with a rating.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LoadNotice {
@@ -28,12 +28,26 @@ pub struct LoadNotice {
     pub excess_watts: u32,
     /// The switch at or beyond that section which is to open, or to choose a cut beyond itself.
     pub give_up: Option<Key>,
-    /// To its supply: a cut at or beyond it can be made only in the dark.
-    pub needs_blink: bool,
+    pub blink: Blink,
     /// From a switch with a share of a rating in the section: how far the section's own load has stood above its plan.
     pub section_excess_watts: Option<u32>,
     /// For the members to keep.
     pub given_up: Option<GivenUpLoad>,
+    /// For them to keep too: its setting lets it give up load unasked. None while it has no setting.
+    pub is_free_to_give_up: Option<bool>,
+}
+
+/// A switch's part in making a cut in the dark. Of several words from below, the greatest goes on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Blink {
+    #[default]
+    None,
+    /// To its supply: a switch at or beyond it has lately asked, and has yet to open.
+    CutIsOwed,
+    /// To its supply: that switch carries an excess now, with this much planned load.
+    Asked { watts: u32 },
+    /// To the section that it feeds: a device at or above it has opened for that.
+    Made,
 }
 
 /// "Is everybody from here to the source awake?"

@@ -1,11 +1,12 @@
 //! The switching that a feeder on advise only would carry out: in words, and as this switch's own part in it.
 
+use crate::capacity::unrelieved::Unrelieved;
 use crate::messages::record::Detail;
 use crate::messages::why::Why;
 use crate::plan::Advice;
 use crate::situation::Situation;
 use crate::waits::DIAGNOSIS_GAP;
-use larkspur_grid::Side;
+use larkspur_grid::{Reason, Side};
 use larkspur_interlock::Stance;
 use larkspur_mesh::{Refusal, Time};
 
@@ -18,28 +19,25 @@ pub struct Advisor {
     /// What follows the reason why the section is dark.
     pub sentences: String,
     has_moves: bool,
-    /// The section is live, and is to be given up for an overload once that is approved.
+    /// The section is live, and its supply has an overload that only an operator can end.
     pub relief: Option<Refusal>,
+    /// An approval would end it.
+    is_relief_advised: bool,
     /// The view's count of changes when that was written, and the time.
     basis: Option<(u64, Time)>,
 }
 
 impl Advisor {
     pub fn moves(&self) -> Option<&str> {
-        let relief = self.relief.as_ref().map(|relief| relief.detail.as_str());
+        let relief =
+            self.relief.as_ref().filter(|_| self.is_relief_advised).map(|relief| relief.detail.as_str());
         relief.or(self.has_moves.then(|| self.sentences.trim_start()))
     }
 
-    pub fn advise_relief(&mut self, at: &Situation, side: Side, is_advised: bool) {
-        self.relief = (is_advised && at.lock.feeds() == Some(side)).then(|| {
-            let mut advice = at.refusal(at.layout().why_automation_off(at.slice().own.into()));
-            advice.detail = format!(
-                "Its supply is overloaded. {} Its controllers would open {}, which cuts it off.",
-                advice.detail,
-                at.slice().edge().id
-            );
-            advice
-        });
+    pub fn advise_relief(&mut self, at: &Situation, side: Side, unrelieved: Option<Unrelieved>) {
+        self.is_relief_advised = unrelieved == Some(Unrelieved::Advised);
+        self.relief =
+            unrelieved.filter(|_| at.lock.feeds() == Some(side)).map(|why| tell_of_overload(at, why));
     }
 
     pub fn step(&mut self, at: &Situation, side: Side, why: Option<Why>) {
@@ -102,6 +100,36 @@ impl OwnClose {
     pub fn watches_view(&self) -> bool {
         self.basis.is_some()
     }
+}
+
+fn tell_of_overload(at: &Situation, why: Unrelieved) -> Refusal {
+    let id = &at.slice().edge().id;
+    let (reason, detail) = match why {
+        Unrelieved::Advised => {
+            let ban = at.refusal(at.layout().why_automation_off(at.slice().own.into()));
+            (ban.reason, format!("{} Its controllers would open {id}, which cuts it off.", ban.detail))
+        }
+        Unrelieved::HeldUp => (
+            Reason::NoCapacity,
+            format!(
+                "A close beyond {id} is overdue. The controllers can't rule out that it lands on a fault as {id} opens, \
+                 and no breaker or recloser above can blink. `open {id}` cuts the load off, at that risk."
+            ),
+        ),
+        Unrelieved::LacksSetting => (
+            Reason::NoCapacity,
+            format!("{id} can't rule out that its feeder only advises. `open {id}` cuts the load off."),
+        ),
+        Unrelieved::SilentTie(tie) => (
+            Reason::Unreachable,
+            format!(
+                "{} It may be feeding another feeder from here. Have a crew open it, or `open {id}`, which cuts this \
+                 section off too.",
+                at.refusal(Why::Silent(tie)).detail
+            ),
+        ),
+    };
+    Refusal { reason, detail: format!("Its supply is overloaded. {detail}") }
 }
 
 fn listed(mut ids: Vec<&str>) -> String {

@@ -4,6 +4,8 @@ use super::layout::Layout;
 use crate::messages::record::State;
 use larkspur_grid::walk::{Visit, walk};
 use larkspur_grid::{CellKind, Key, Kind, Position, Side};
+use larkspur_interlock::{Need, cold_lead};
+use std::time::Duration;
 
 impl Layout<'_> {
     /// Of the switches at or beyond this one whose load would be enough, the one with the lowest priority beyond it,
@@ -62,6 +64,20 @@ impl Layout<'_> {
             enough.min_by_key(|visit| beyond[visit.cell]).or(cuts.max_by_key(|visit| beyond[visit.cell].1));
         // With nothing that may open by itself, this switch's own opening is advised.
         cut.map(|visit| visit.edge).or(self.has(self.own, State::ADVISES).then_some(self.own))
+    }
+
+    /// What its own feeder's load on this side would gain by going cold, in an outage that long.
+    pub fn cooling_watts(&self, fed: Side, dark_for: Duration) -> u32 {
+        let booked_from_ms = (dark_for + cold_lead(self.domain)).as_secs_f64() * 1000.0;
+        let gain = |visit: &Visit| match &self.domain.cells[visit.cell].kind {
+            kind @ CellKind::Section { cold_load: Some(cold), .. }
+                if cold.after_ms <= booked_from_ms && self.is_on_normal_supply(visit.cell) =>
+            {
+                Need::cold(kind).watts.saturating_sub(self.load(visit.cell).watts)
+            }
+            _ => 0,
+        };
+        self.tree_beyond(fed).iter().map(gain).fold(0, u32::saturating_add)
     }
 
     pub fn is_shown_jammed(&self, name: Key) -> bool {

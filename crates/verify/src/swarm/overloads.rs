@@ -1,8 +1,10 @@
 //! A feeder is picked up through a tie, and load then rises until the backup is overloaded. Meanwhile switches are
-//! sluggish, an operator's close is overdue, or a controller on the way dies or freezes.
+//! sluggish, an operator's close is overdue, or a controller on the way dies or freezes. Half the grids also have some of
+//! generation, cold load, impedances, reclosing and a third feeder, and those stories have more going wrong.
 
+use super::equipment::{add_cold_load, add_generation};
 use super::pick::pick;
-use larkspur_grid::{Feeder, Grid, GridFile, Kind, Position, Section, Source, Switch};
+use larkspur_grid::{End, Feeder, Grid, GridFile, Kind, Position, Section, Source, Switch};
 use larkspur_scenario::{Action, Disk, Event, Network, Scenario};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -31,7 +33,37 @@ pub fn grid(seed: u64, rng: &mut ChaCha8Rng) -> Grid {
         2 if backup > 1 => file.switches[breaker + 1].rating_kw = limit_kw(picked_up + backup - 1),
         _ => file.switches[breaker].rating_kw = limit_kw(picked_up + backup),
     }
+    if is_varied(seed) {
+        vary(&mut file, rng);
+    }
     Grid::new(file).expect("the normal layout fits")
+}
+
+fn is_varied(seed: u64) -> bool {
+    seed % 2 == 1
+}
+
+fn vary(file: &mut GridFile, rng: &mut ChaCha8Rng) {
+    if rng.random() {
+        let sections = rng.random_range(1..=2);
+        add_feeder(file, "c", "S", sections, rng);
+        file.sources[1].capacity_kw = file.sources[1].capacity_kw.map(|kw| kw + sections as f64 * LOAD_KW);
+    }
+    if rng.random() {
+        add_generation(file, rng);
+    }
+    if rng.random_bool(0.4) {
+        add_cold_load(file, rng);
+    }
+    if rng.random_bool(0.4) {
+        for switch in &mut file.switches {
+            switch.r_ohm = pick(rng, &[0.1, 0.3, 0.6]);
+            switch.x_ohm = 2.0 * switch.r_ohm;
+        }
+    }
+    for device in file.switches.iter_mut().filter(|it| it.kind != Kind::Switch && it.id.starts_with('B')) {
+        device.reclose_ms = pick::<&[f64]>(rng, &[&[], &[], &[500.0], &[300.0, 1500.0]]).to_vec();
+    }
 }
 
 /// Every section but the first lies beyond the second.
@@ -80,6 +112,16 @@ pub fn story(grid: &Grid, seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
             _ => story.silence_any_controller(),
         }
     }
+    if is_varied(seed) {
+        story.start_generation();
+        match story.rng.random_range(0..6) {
+            0 => story.raise_load(),
+            1 => story.trouble_a_link(),
+            2 => story.strike_the_backup(),
+            3 => story.order_a_sluggish_close(),
+            _ => {}
+        }
+    }
     let mut events = story.events;
     events.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
     let network = Network::default();
@@ -93,6 +135,29 @@ impl Story<'_> {
         let mean_kw = sections.iter().map(|it| it.load_kw).sum::<f64>() / sections.len() as f64;
         let kw = sections[section].load_kw + (mean_kw * self.rng.random_range(1.0..6.0)).round();
         self.events.push(Event::at(self.rises_at_ms, Action::Load { section, kw }));
+    }
+
+    fn start_generation(&mut self) {
+        for (section, data) in self.grid.sections().iter().enumerate().filter(|(_, it)| it.der_kw > 0.0) {
+            let island_ms = pick(self.rng, &[0.0, 500.0, 2000.0]);
+            self.events.push(Event::at(0.0, Action::Solar { section, kw: data.der_kw, island_ms }));
+        }
+    }
+
+    fn trouble_a_link(&mut self) {
+        let section = self.rng.random_range(0..self.grid.sections().len());
+        let &[a, b, ..] = self.grid.members(End::Section(section)) else { return };
+        let slow = Action::Slow { between: [a, b], delay_ms: pick(self.rng, &[600.0, 1500.0, 3600.0]) };
+        let cut = Action::Cut { between: [a, b], one_way: self.rng.random() };
+        let trouble = Event::at(self.near_the_rise(), pick(self.rng, &[slow, cut]));
+        self.events.push(Event { for_ms: Some(self.rng.random_range(1000..12_000).into()), ..trouble });
+    }
+
+    /// About when a blink would be due.
+    fn strike_the_backup(&mut self) {
+        let Some(backup) = self.grid.feeders().get(1) else { return };
+        let at_ms = self.rises_at_ms + f64::from(self.rng.random_range(1500..5000));
+        self.events.push(Event::at(at_ms, Action::fault(pick(self.rng, &backup.sections))));
     }
 
     fn make_a_switch_sluggish(&mut self) {

@@ -1,7 +1,15 @@
-//! Relief waits neither for an overdue close nor for a silent tie.
+//! Relief above an overdue close or a silent tie, which costs the backup's own load a blink at most.
 
-use crate::play::{grid, play};
-use serde_json::Value;
+use crate::play::{events, grid, play, play_breaking, play_on};
+use crate::questioned::{questioned, said_of_overloads};
+use larkspur_check::Promise;
+use larkspur_core::Healer;
+use larkspur_grid::Grid;
+use larkspur_lab::engine;
+use larkspur_scenario::Scenario;
+use larkspur_verify::Trial;
+use serde_json::{Value, json};
+use std::sync::Arc;
 
 const L3_IS_OVERDUE: &str =
     "100 open switch=L3; 1500 fault section=a1; 5000 sluggish switch=L3 delay_ms=40000; 6000 close switch=L3";
@@ -30,11 +38,74 @@ fn the_nearest_device_that_can_break_fault_current_blinks_once_and_the_overload_
     }
 }
 
+/// Only in the second world would T part under fault current, and nothing tells them apart until L3 lands.
 #[test]
-fn a_breaker_that_may_not_close_again_does_not_blink() {
-    let events = format!("{L3_IS_OVERDUE}; 7000 automation_off switch=BB; 9000 load section=l0 kw=550");
-    for run in play(&spur("switch"), &events, 13_900) {
+fn a_breaker_that_may_not_close_again_does_not_blink_and_the_tie_says_why_it_waits() {
+    for beyond_l3 in ["", "; 8000 fault section=l3"] {
+        let events =
+            format!("{L3_IS_OVERDUE}; 7000 automation_off switch=BB; 9000 load section=l0 kw=550{beyond_l3}");
+        for run in play_breaking(Some(Promise::Relieve), questioned, &spur("switch"), &events, 20_000) {
+            assert_eq!(run.moves_since(9000), [""; 0]);
+        }
+        let [said] = &said_of_overloads()[..] else { panic!("not one answer") };
+        assert!(
+            said.contains("can't rule out that it lands on a fault") && said.contains("`open T`"),
+            "{said}"
+        );
+    }
+}
+
+#[test]
+fn the_order_that_the_tie_names_ends_that_overload() {
+    let events = format!(
+        "{L3_IS_OVERDUE}; 7000 automation_off switch=BB; 9000 load section=l0 kw=550; 13000 open switch=T"
+    );
+    for run in play(&spur("switch"), &events, 20_000) {
+        assert_eq!(run.moves_since(9000), ["opens T"]);
+    }
+}
+
+#[test]
+fn a_device_that_would_have_no_room_to_close_again_leaves_the_blink_to_one_above() {
+    let events = format!("{L3_IS_OVERDUE}; 9000 load section=b1 kw=800");
+    for run in play(&spur("recloser"), &events, 20_000) {
+        assert_eq!(run.moves_since(9000)[..3], ["opens BB", "opens T", "closes BB"]);
+    }
+}
+
+#[test]
+fn nothing_blinks_if_the_backups_own_load_would_not_fit_once_cold() {
+    let mut grid = spur("switch");
+    for own in [3, 4] {
+        grid["sections"][own]["cold_load"] = json!({"after_ms": 300, "factor": 5, "for_ms": 600_000});
+    }
+    let events = format!("{L3_IS_OVERDUE}; 9000 load section=l0 kw=550");
+    for run in play_breaking(Some(Promise::Relieve), questioned, &grid, &events, 20_000) {
         assert_eq!(run.moves_since(9000), [""; 0]);
+    }
+}
+
+/// Solar hides the trip from the tie, which goes on asking.
+#[test]
+fn a_breaker_that_has_just_tripped_recloses_and_does_not_blink() {
+    let grid = grid(
+        "S1; S2",
+        "a1 200; a2 200 der_kw=80; a3 200; sp 200 der_kw=80; b1 200; b2 200 der_kw=80; b3 200",
+        "BA S1 a1 3000; A2 a1 a2; A3 a2 a3; P a2 sp; BB S2 b1 1250 reclose_ms=[500]; B2 b1 b2; B3 b2 b3; T a3 b3",
+    );
+    let grid = Arc::new(Grid::from_json(&grid.to_string()).unwrap());
+    for strikes_ms in (11_800..12_100).step_by(10) {
+        let story = format!(
+            "0 solar section=b2 kw=80 island_ms=2000; 500 fault section=sp; 4000 fault section=a1; \
+             8000 sluggish switch=P delay_ms=30000 for_ms=3000; 8100 repair section=sp; \
+             8673 load section=a3 kw=716; {strikes_ms} fault section=b2"
+        );
+        let scenario = json!({"seed": strikes_ms, "duration_ms": 16_000, "events": events(&story)});
+        let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
+        let report = Trial { grid: grid.clone(), scenario }.run(engine::<Healer>()).report;
+        // A fault that the blink's opening ends is only suspected, which is a known issue.
+        let broken = report.violations.iter().find(|it| it.promise != Promise::Locate);
+        assert!(broken.is_none(), "at {strikes_ms} ms: {broken:?}");
     }
 }
 
@@ -49,19 +120,19 @@ fn a_switch_relieves_its_own_overload_though_its_tie_died_as_it_closed() {
 }
 
 #[test]
-fn the_switch_above_a_silent_tie_opens_and_stays_open_until_that_answers() {
+fn a_backup_gives_up_none_of_its_own_load_for_a_silent_tie_and_says_that_it_is_overloaded() {
     let grid = grid(
         "N; S",
         "a1 100; a2 100; b1 100; b2 100",
         "BA N a1 4000; A1 a1 a2; T a2 b2; B1 b1 b2; BB S b1 600",
     );
     let events = "1000 fault section=a1; 5000 kill switch=T for_ms=30000; 9000 load section=a2 kw=500";
-    for run in play(&grid, events, 45_000) {
-        assert_eq!(run.dark_at(14_000), ["a1", "a2", "b2"]);
-        assert_eq!(run.dark_at(34_900), ["a1", "a2", "b2"]);
-        assert_eq!(run.moves_since(9000).iter().filter(|it| *it == "opens B1").count(), 1);
+    for run in play_on(questioned, &grid, events, 45_000) {
+        assert_eq!(run.dark_at(34_900), ["a1"]);
         assert_eq!(run.dark_at(45_000), ["a1", "a2"]);
     }
+    let [said] = &said_of_overloads()[..] else { panic!("not one answer") };
+    assert!(said.contains("The controller of T does not answer") && said.contains("`open B1`"), "{said}");
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod normalize;
 mod notices;
 mod overloads;
 mod play;
+mod questioned;
 mod reasons;
 mod relief;
 mod revisions;
