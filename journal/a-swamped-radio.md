@@ -3,14 +3,14 @@
 ## The problem
 
 CI refused the gate's first rules for one storm on the imported case533. On 14 of 40 network seeds, running controllers were said not to answer, against none in 0.7.0.
-The same false reason had long been known [on sections of 32 switches](../known-issues/README.md), where the radios stayed congested for 20 s after a storm.
+The same false reason had long been known on sections of 32 switches, where the radios stayed congested for 20 s after a storm.
 
 **Wrong guess.** We looked for a rule that had changed the answer. None had. The switch that was blamed joins two sections of six and seven switches, and its radio was already nearly full in 0.7.0.
 [Hails](lateness-and-silence.md) gave it 15% more signals to send, and that tipped it over. Its radio was then 99 to 102% busy for ten seconds.
 
 Three things made the overload feed itself:
 
-- The radio served its links by strict priority. Copies of urgent signals, up to three of each, took 72% of its bytes and starved its answers.
+- The radio served its links by strict priority. Urgent signals, up to three copies of each, took 78% of its bytes and starved its answers.
 - A neighbour whose answer was late asked again, and then called it silent, which made more signals.
 - Once six signals had gone unacknowledged, each further one went whole and not as a difference.
 
@@ -28,7 +28,7 @@ The first three changes were tried on all of case533's events, and eight seeds. 
 | The first two, and a link that has waited 150 ms goes first | 1 of 6 | 1,773 to 2,785 | 660,000 |
 | The same, after 300 ms | 0 of 6 | 1,227 to 2,062 | 468,000 |
 | The same as the first of those, going by the longest wait and not by how long the radio has been busy | 1 of 6 | 2,136 to 2,640 | 540,000 |
-| **The same, and each datagram tells that wait** | 1 of 6, for a `busy` that had another cause | **0** | 362,000 |
+| **The same, and each datagram tells that wait** | 1 of 6, for a `busy` and not a silence | **0** | 362,000 |
 
 Fair turns alone made the wide sections worse. A hub with 62 links takes about 500 ms to go round them, which is just over the time after which it counts as silent.
 No order of service can mend that. The neighbours have to know, and they can't measure it, since a round trip leaves out the time for which the answer was held.
