@@ -16,7 +16,7 @@ fn grid(fields: &str) -> Result<Grid, InputError> {
 
 #[track_caller]
 fn assert_refused(fields: &str, cause: &str) {
-    let error = grid(fields).err().expect("it was accepted").to_string();
+    let error = grid(fields).expect_err("it was accepted").to_string();
     assert!(error.contains("\"M\"") && error.contains(cause), "{error}");
 }
 

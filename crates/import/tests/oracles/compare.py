@@ -44,7 +44,7 @@ def differences(grid_path: Path, truth: Truth) -> list[str]:
     voltages = json.loads(solved)["voltages"]
     if set(sections) != set(truth.sections) or set(opened) != truth.ties:
         return [f"sections {sorted(sections)} and ties {opened}, not {sorted(truth.sections)} and {truth.ties}"]
-    found = []
+    found, kv = [], grid["sources"][0]["kv"]
     for id, real in truth.sections.items():
         power = complex(sections[id]["load_kw"], sections[id].get("load_kvar", 0))
         if abs(power - real.power) > 0.05 + MOST_RELATIVE_ERROR * abs(real.power):
@@ -54,6 +54,12 @@ def differences(grid_path: Path, truth: Truth) -> list[str]:
         switch = switches[real.switch]
         least_kw, most_kw = rating_range_kw(real, truth, is_breaker=switch["kind"] == "breaker")
         kw = switch.get("rating_kw", math.inf)
+        # Amperes at this switch, or at the one that passes a transfer on, take over from the worst power factor.
+        beside = [it for it in switches.values() if id in it["ends"]]
+        if any(it.get("rating_amps", math.inf) * math.sqrt(3) * kv <= real.limit_kva + 0.1 for it in beside):
+            if switch.get("export_kw", kw) > most_kw * (1 + MOST_RELATIVE_ERROR) and not switch.get("rating_assumed"):
+                found.append(f"{real.switch} may export more than {most_kw:.0f} kW")
+            most_kw = real.limit_kva
         if not switch.get("rating_assumed") and not least_kw <= kw <= most_kw * (1 + MOST_RELATIVE_ERROR):
             found.append(f"{real.switch} is rated {kw:.0f} kW, not {least_kw:.0f} to {most_kw:.0f}")
     return found

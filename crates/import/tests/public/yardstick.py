@@ -36,16 +36,16 @@ class Model:
 
 
 MODELS = [
-    Model("opendss/ieee9500/Master-unbal-initial-config.dss", 60_521, 0.0, 60),
-    Model("opendss/ieee123/123Bus/IEEE123Switches.dss", 640, 0.0, 40),
-    Model("pandapower/mv_oberrhein.json", 857_970, 0.0, 60),
-    Model("pandapower/simbench_1-MV-urban--0-sw.json", 559_122, 0.0, 60),
-    Model("pandapower/simbench_1-MV-rural--0-sw.json", 236_900, 0.0, 60),
-    Model("matpower/case16ci.m", 25_900, 0.0, 20),
-    Model("matpower/case33bw.m", 18_300, 0.0, 20),
-    Model("matpower/case70da.m", 12_539, 0.0, 20),
-    Model("matpower/case136ma.m", 107_384, 0.0, 20),
-    Model("matpower/case533mt_hi.m", 132_980, 0.0, 20),
+    Model("opendss/ieee9500/Master-unbal-initial-config.dss", 60_521, 0.6, 60),
+    Model("opendss/ieee123/123Bus/IEEE123Switches.dss", 640, 0.99, 10),
+    Model("pandapower/mv_oberrhein.json", 857_970, 0.94, 60),
+    Model("pandapower/simbench_1-MV-urban--0-sw.json", 559_122, 0.965, 60),
+    Model("pandapower/simbench_1-MV-rural--0-sw.json", 236_900, 0.965, 60),
+    Model("matpower/case16ci.m", 25_900, 0.55, 20),
+    Model("matpower/case33bw.m", 18_300, 0.93, 20),
+    Model("matpower/case70da.m", 12_539, 0.99, 20),
+    Model("matpower/case136ma.m", 107_384, 0.87, 20),
+    Model("matpower/case533mt_hi.m", 132_980, 0.99, 20),
 ]
 # The ids of the closed switches.
 Layout = frozenset[str]

@@ -1,0 +1,83 @@
+# Real networks: amperes in the controllers, and phases in the import
+
+## The problem
+
+On the public models, release 0.7.0 restored 88.8% of the load beyond a fault that can safely come back, and 6.8% on IEEE 9500, where five of seven ties imported at 0 kW.
+Our own `study` said 99%, since it measured against what the grid file allowed. The goals were 95% pooled and 85% on IEEE 9500, with no unsafe layout. **Both shares are missed**, and the last section says what bounds them.
+
+## The yardstick
+
+For a fault on each section, a search tried the radial layouts that move no live load, and OpenDSS or pandapower solved the best on the original model. `crates/import/tests/public/safety.py` has the limits.
+The share leaves out load that returns through its own breaker. The search is a heuristic, so true shares may be lower. It takes about ten minutes of processor time on IEEE 9500 alone, and its results don't depend on our figures.
+So CI keeps only its totals, and the search is in commit 125a95cc. CI solves the layout that each fault ends in, and random storms of up to six faults, refilled in a random order to the grid's limits.
+
+The [manual](../docs/import.md#how-it-is-checked) has today's shares. Release 0.7.0 had the same on the five MATPOWER cases and on SimBench rural, 0% on IEEE 123, 90.7% on Oberrhein and 90.3% on SimBench urban.
+
+## What each change gained
+
+Gains are cumulative. The first four are patches to the import alone.
+
+| change | effect |
+| --- | --- |
+| 1. Count only the kvar within a rating's reach, in each direction | IEEE 9500: 6.8% to 28.2%. A line of 4,860 kVA had been worth 489 kW. |
+| 2. Convert amperes at the lowest voltage that a line can be full at | Urban: 90.3% to 96.4%. Oberrhein: 90.8% to 93.6%. **Taken out again.** |
+| 3. Don't hold a feeder's voltage for a line that export overloads at any voltage | IEEE 9500: 57.6%, with 4 of 578 storms unsafe. |
+| 4. Keep half the margin for single-phase load in a section that reads low | IEEE 9500: 43.1%. The whole margin gave 34.0%. **Taken out again.** |
+| 5. `rating_amps` and `export_kw` in place of 2, on line switches | Oberrhein: 94.4%. Urban fell to 94.5%, since its breakers were then the limit. |
+| 6. The same on breakers | Urban: 97.1%. |
+| 7. Solve each phase at peak, in place of 4 and of the margin | IEEE 9500: 55.3%. |
+| 8. Solve export and capacitors too, and start from each line's normal rating | IEEE 9500: 69.8%, but 32 of 211 layouts added 3% to a line that export already overloads. |
+| 9. Hold such a line to its normal current, phase by phase | 51.8%, and none of 200 unsafe. |
+| 10. Blame no transfer for what its faults do, allow that line 1%, and let a tie become one-way | 54.8%. |
+| 11. Count what a tie does round a fault on its own feeder | 63.5%. Such a tie had seemed worthless, and so was the cheapest to tighten. |
+
+The ceiling of 1.1 p.u. cost nothing: at step 8 the share was 69.4% without it. Differences of a few points between steps 8 to 11 are partly the search's luck.
+
+## Amperes
+
+A need already says "fed at this voltage or more, I draw at most this". A rating in amperes is then one more floor, since a load keeps within a current wherever the voltage is high enough.
+So a need has no new field, and a datagram no new byte. Two flags say why the voltage is wanted, so that the refusal is `no_capacity` and not `low_voltage`.
+A rating in kVA is checked at its switch. Where only a normal part's bound on losses passes it, the breaker refuses any transfer to that feeder.
+
+The slice's old flag for a guessed rating became an enum whose first two cases have the flag's bytes. Old slices open as they are, and a grid with none of the new fields gives the same slices.
+
+Change 2 did nearly as well without touching the controllers. It lost since its figures held only for the loads and ratings that it had seen, so each edit needed a new import or an option.
+Controllers measure only kW, so relief still goes by `rating_kw`. The import sets that to what the line carries at its normal voltage and power factor.
+
+## Phases
+
+Change 4 was tuned on one model. We wrote seeded models with single-phase laterals, loads between phases, and regulators (`oracles/unbalanced.py`), and had OpenDSS judge their storms.
+
+| import | models | layouts | unsafe | worst | kW won back |
+| --- | --- | --- | --- | --- | --- |
+| Changes 1 to 4 | 0 to 39 | 459 | 10 | A line at 137%, a transformer at 123%, 0.898 p.u. | 201,466 |
+| Change 7 | 0 to 39 | 461 | 6 | The transformer, which the flow had left out | 201,441 |
+| Change 9, with each phase of the station | 0 to 199 | 2,378 | 1 | 1.106 p.u., behind a three-phase regulator that sensed its lowest phase | 1,092,350 |
+| All changes, on models that no step had seen | 1000 to 1059 | 699 | 0 | | 346,340 |
+
+So the margin was wrong in kind: it did nothing for the current in one phase. It stays, whole, only for formats whose lines' matrices we don't read, and with `--manual`.
+
+We considered three phases in each need, and did not build it. A grant must hold while other granted load is not yet connected, so a need can take no credit for the way that load on one phase raises another.
+By hand, for three equal laterals on ordinary overhead line, that bound is about twice the true fall, which is the margin that we already had.
+
+Instead the import searches, and writes what it finds in figures that the controllers already keep. **It is no bound.** Its evidence is the table above, and the storms on IEEE 9500.
+The ceiling on voltage is part of that search, so a balanced model has none. A ceiling in the controllers would need a new field in each need, and would restore nothing.
+
+## Wrong guesses
+
+- We expected the lack of credit for capacitors to bound IEEE 9500. With them all off, a shorter search found 63,133 kW safe, which is more than with them on.
+- Making every regulator reversible took change 3 from 57.6% to 38.2%. Ignoring generation took it only to 60.7%, and a floor of 0.9 p.u. to 59.6%.
+- Counting on generation to stay off for its first 300 s would break Capacity, since it returns by itself while relief needs a live controller.
+
+## What bounds the rest
+
+**Oberrhein's substation.** Its transformer holds 23,880 kW at 98.8% in the best layout, and is at 101.9% with the same load if the cables' charging is left out. The import gives charging no credit, and rates it at 23,358 kW.
+The controllers' bound on losses takes 300 kW of that. This is 43,000 of the model's missing 47,000 kW. A sound credit must assume the shortest cables that could carry the load, and by hand wins back about a fifth.
+
+**Pooled.** The breakers of case16ci and case136ma have no rating, and the yardstick takes them to have no limit. The import guesses 1.5 times their flow, which costs 24,800 kW, or 1.2 points.
+A higher guess would meet the goal, and would be a claim about lines that nobody has rated. `study` now names those guesses.
+
+**IEEE 9500.** The third substation's feeder is at its floor in our flow before it takes any load, since its capacitors get no credit and its steam plant may absorb 1,080 kvar. So it backs up nothing.
+Several of the best layouts also feed a regulator backwards, or export half as much again as a line's rating, which holds only since the yardstick has no ceiling on voltage under export.
+
+**The load of the day** was only estimated, from SimBench's year. Planning for the month's peak plus 10% would restore 10% more on the urban model and Oberrhein, and 1% more on the rural one. It waits for a later round.
