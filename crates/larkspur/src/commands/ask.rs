@@ -3,11 +3,13 @@ mod bypass;
 mod fleet;
 mod record;
 mod repair;
+mod work;
 
 use crate::output::{print, text_or_json};
 use larkspur_grid::{Holder, Label, Side};
 use larkspur_mesh::{Order, OrderId};
 use larkspur_operator::Error;
+use larkspur_operator::inquiry::work::Job;
 use larkspur_operator::inquiry::{Console, OrdersReport};
 use larkspur_operator::{Client, Contact, FirstAsked, GivenId, OperatorName};
 use miette::IntoDiagnostic;
@@ -27,7 +29,7 @@ pub struct Args {
     /// Print the answer as JSON
     #[arg(long, global = true)]
     json: bool,
-    /// How long to wait for each answer [default: 3000 for a question, 10000 for an order, 35000 to transfer, normalize or approve]
+    /// How long to wait for each answer [default: 3000 for a question, 10000 for an order, 35000 to transfer, normalize or approve, and for each step of planned work]
     #[arg(long, global = true, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=600_000))]
     wait_ms: Option<u64>,
     /// Who gives the order, for the operations log. It is only a claim [default: the key's name, or $USER]
@@ -51,6 +53,8 @@ enum What {
     Question(Question),
     #[command(flatten)]
     Order(Instruction),
+    #[command(flatten)]
+    Work(work::Work),
     /// Make a dead controller's switch manual, so that its two sections heal as one
     Bypass(bypass::Args),
     /// Give a bypassed switch back to its controller, which must be running
@@ -95,6 +99,8 @@ enum Instruction {
         open: String,
         /// The open switch that is to feed it
         close: String,
+        #[command(flatten)]
+        trial: work::Trial,
         #[command(flatten)]
         id: Id,
     },
@@ -235,13 +241,18 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
                 repair::warn(&of.section, *yes)?;
                 asked = FirstAsked::now();
             }
-            let name = if console.has_key() { args.name.unwrap_or_default() } else { operator(args.name) };
-            give(console.signed(name).dated(asked), instruction, args.json)
+            give(signed(console, args.name).dated(asked), instruction, args.json)
         }
+        What::Work(work) => work.run(signed(console(35_000)?, args.name).dated(FirstAsked::now()), args.json),
     };
     let (text, went_well) = answer.into_diagnostic()?;
     print(text)?;
     Ok(if went_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn signed(console: Console, given: Option<OperatorName>) -> Console {
+    let name = if console.has_key() { given.unwrap_or_default() } else { operator(given) };
+    console.signed(name)
 }
 
 fn operator(given: Option<OperatorName>) -> OperatorName {
@@ -278,7 +289,12 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(S
         Instruction::Open(of) => of.give(console, Order::Open),
         Instruction::Close(of) => of.give(console, Order::Close),
         Instruction::Release(of) => of.give(console, Order::Release),
-        Instruction::Transfer { open, close, id } => id.date(console).transfer(&open, &close, id.or_fresh()),
+        Instruction::Transfer { open, close, trial, .. } if trial.dry_run => {
+            return work::run(console, &Job::Transfer { open, close }, true, json);
+        }
+        Instruction::Transfer { open, close, id, .. } => {
+            id.date(console).transfer(&open, &close, id.or_fresh())
+        }
         Instruction::Normalize(of) => of.give(console, Order::Normalize),
         Instruction::Automation { mode, all: true, of } => {
             let report = console.set_automation_everywhere(of.id.or_fresh(), mode.order());

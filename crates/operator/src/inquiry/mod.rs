@@ -16,6 +16,7 @@ mod testimony;
 pub(crate) mod text;
 mod topology;
 mod view;
+pub mod work;
 
 pub use agreement::{Agreement, Difference};
 pub use bypass::{Inspection, Legacy};
@@ -96,9 +97,7 @@ impl Console {
             (Some(id), all) => {
                 let found = self.roster.find(id).cloned();
                 found.ok_or_else(|| match self.grid().is_some_and(|grid| grid.manual_switch(id).is_some()) {
-                    true => Error::Invalid(format!(
-                        "{id:?} is manual or bypassed, so only a crew can see or move it"
-                    )),
+                    true => manual(id),
                     false => unknown("switch", id, all.iter().map(|contact| &contact.id)),
                 })
             }
@@ -116,9 +115,7 @@ impl Console {
             if let Some(grid) = self.grid()
                 && let Some(merged) = grid.section_holding(section).map(|merged| &grid.sections()[merged].id)
             {
-                return Err(Error::Invalid(format!(
-                    "{section:?} is part of the section {merged:?}, across a manual or bypassed switch; name {merged:?}"
-                )));
+                return Err(part_of(section, merged));
             }
             return Err(unknown(
                 "section",
@@ -128,6 +125,16 @@ impl Console {
         }
         Ok(boundary)
     }
+}
+
+fn manual(switch: &str) -> Error {
+    Error::Invalid(format!("{switch:?} is manual or bypassed, so only a crew can see or move it"))
+}
+
+fn part_of(section: &str, merged: &str) -> Error {
+    Error::Invalid(format!(
+        "{section:?} is part of the section {merged:?}, across a manual or bypassed switch; name {merged:?}"
+    ))
 }
 
 fn unknown<'a>(noun: &str, id: &str, known: impl Iterator<Item = &'a String>) -> Error {

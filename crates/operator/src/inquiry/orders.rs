@@ -42,9 +42,7 @@ impl Console {
     pub fn transfer(&mut self, open: &str, close: &str, id: OrderId) -> Result<OrdersReport, Error> {
         let (open, close) = (self.contact(Some(open))?, self.contact(Some(close))?);
         if open.id == close.id {
-            return Err(Error::Invalid(
-                "name two switches: the one to open, and then the one to close".into(),
-            ));
+            return Err(super::work::same_switch_twice());
         }
         self.order(&open, id, Order::Transfer(Key::of(&close.id)))
     }

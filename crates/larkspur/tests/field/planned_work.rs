@@ -1,0 +1,113 @@
+//! `transfer`, `isolate`, `return` and `unload`, on real controllers.
+
+use crate::keys::{hand_out, says};
+use crate::rack::{Rack, eventually, two_feeders};
+use larkspur_grid::Position::{Closed, Open};
+use larkspur_lab::Strike;
+use serde_json::{Value, json};
+
+#[track_caller]
+fn done(rack: &Rack, command: &str) -> Value {
+    let report = rack.ask(command);
+    assert_eq!(report["outcome"], "done", "{report:#}");
+    report
+}
+
+#[test]
+fn a_section_is_taken_out_and_put_back_with_one_order_each() {
+    let rack = Rack::up();
+    says(&rack, "ask fleet isolate n1 --holder Ana --dry-run", 0, "transfer N1 T");
+    assert_eq!(rack.commands(), []);
+    let report = done(&rack, "isolate n1 --holder Ana --ref WO-7");
+    assert_eq!(report["sheet"]["blinks"]["sections"], json!(["n2"]));
+    assert_eq!(rack.commands(), [("N1", Open), ("T", Closed), ("BN", Open)]);
+    assert_eq!(rack.ask("tags")["tags"][0]["reference"], "WO-7");
+    assert_eq!(rack.order("close BN"), "refused held_open");
+    done(&rack, "return n1 --holder Ana");
+    assert_eq!(rack.commands()[3..], [("BN", Closed), ("T", Open), ("N1", Closed)]);
+    assert_eq!(rack.ask("tags")["tags"], json!([]));
+    done(&rack, "return n1 --holder Ana");
+    assert_eq!(rack.commands().len(), 6);
+}
+
+#[test]
+fn what_does_not_fit_darkens_nobody_unless_that_is_asked_for() {
+    let rack = Rack::up();
+    says(&rack, "ask fleet transfer BN T --dry-run", 1, "700 kW short, at BS");
+    says(&rack, "ask fleet transfer BN T", 1, "700 kW short, at BS");
+    says(&rack, "ask fleet unload North", 1, "It would leave n1 (0 customers, 900 kW) dark");
+    assert_eq!(rack.commands(), []);
+    assert_eq!(done(&rack, "unload North --drop")["sheet"]["stays_dark"]["sections"], json!(["n1"]));
+    assert_eq!(rack.commands(), [("N1", Open), ("T", Closed), ("BN", Open)]);
+    assert_eq!([rack.order("release BN"), rack.order("normalize BN")], ["done"; 2]);
+}
+
+#[test]
+fn a_job_that_stops_says_what_stands_and_is_finished_when_given_again() {
+    let rack = Rack::up();
+    let jam = |jammed| rack.strike(Strike::Jam { switch: rack.index("BN"), jammed });
+    jam(true);
+    let report = rack.ask("isolate n1 --holder Ana");
+    assert_eq!(report["outcome"], "stopped", "{report:#}");
+    assert_eq!(report["standing"]["sections"], json!([{"section": "n1", "live": true, "tags": []}]));
+    assert_eq!(report["standing"]["switches"][1], json!({"switch": "N1", "position": "open", "held": true}));
+    jam(false);
+    assert_eq!(done(&rack, "isolate n1 --holder Ana")["sheet"]["blinks"]["sections"], json!([]));
+}
+
+#[test]
+fn a_faulted_section_is_tagged_and_then_returned_with_its_repair() {
+    let rack = Rack::up();
+    rack.fault("n1", true);
+    eventually(|| rack.position("T") == "closed");
+    done(&rack, "isolate n1 --holder Ana");
+    rack.fault("n1", false);
+    says(&rack, "ask fleet return n1 --holder Ana", 1, "--repaired");
+    done(&rack, "return n1 --holder Ana --repaired");
+    assert_eq!(["BN", "N1", "T"].map(|id| rack.position(id)), ["closed", "closed", "open"]);
+}
+
+#[test]
+fn a_shutoff_is_ended_with_one_order() {
+    let rack = Rack::up();
+    done(&rack, "isolate n1 n2 --holder Fire --drop");
+    assert_eq!(
+        done(&rack, "return n1 n2 --holder Fire")["sheet"]["comes_back"]["sections"],
+        json!(["n1", "n2"])
+    );
+    assert_eq!(rack.commands(), [("BN", Open), ("N1", Open), ("BN", Closed), ("N1", Closed)]);
+}
+
+#[test]
+fn a_transfer_needs_an_operators_key_and_is_on_record_with_its_giver() {
+    let rack = Rack::up();
+    hand_out(&rack, "Vic", "viewer");
+    hand_out(&rack, "Ola", "operator");
+    says(&rack, "ask Vic transfer N1 T", 1, "refused");
+    says(&rack, "ask Vic isolate n1 --holder Vic", 1, "viewer's key");
+    says(&rack, "ask Vic isolate n1 --holder Vic --dry-run", 0, "transfer N1 T");
+    assert_eq!(rack.commands(), []);
+    says(&rack, "ask Ola transfer N1 T", 0, "N1: done");
+    says(&rack, "ask fleet log N1 --last 1", 0, "Ola");
+    says(&rack, "ask fleet log T --last 1", 0, "transfer");
+    says(&rack, "ask fleet events", 0, "transfer to T");
+    let began = &rack.ask("report")["outages"][0]["began"];
+    assert!(began["switch"] == "N1" && began.to_string().contains("Ola"), "{began}");
+}
+
+#[test]
+fn bad_input_is_an_error_before_anything_is_asked() {
+    let rack = Rack::install(two_feeders());
+    rack.provision(&two_feeders());
+    for (command, words) in [
+        ("transfer N1 N1", "name two switches"),
+        ("transfer N1 TT", "the nearest is \"T\""),
+        ("isolate n1", "--holder"),
+        ("isolate n1 n22 --holder Ana", "the nearest is \"n2\""),
+        ("isolate North --holder Ana", "`unload` takes a source"),
+        ("isolate n1 --holder Ana --avoid X9", "no switch \"X9\""),
+        ("return BN --holder Ana", "no section \"BN\""),
+    ] {
+        says(&rack, &format!("ask fleet {command}"), 2, words);
+    }
+}

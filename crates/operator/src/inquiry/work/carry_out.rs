@@ -1,0 +1,197 @@
+//! Gives a sheet's orders in turn, stops at the first that is not done, and reads back what stands.
+
+use super::layout::LiveLayout;
+use super::report::{Ending, SectionStanding, Standing, StepResult, SwitchStanding, WorkReport};
+use super::sheet::{Action, Load, Sheet};
+use super::{Job, find_switch};
+use crate::inquiry::section_orders::LOOK_AGAIN_AFTER;
+use crate::inquiry::{Console, OrdersReport};
+use crate::{Client, Error, Roster};
+use larkspur_grid::{Grid, Holder, Position};
+use larkspur_mesh::Order;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+/// Generation can keep a line live for 2 s after its switches have opened.
+const SETTLES_IN: Duration = Duration::from_secs(3);
+
+impl Console {
+    /// The copy of the grid that lies beside the roster, which every plan needs.
+    pub fn read_grid(&self) -> Result<Grid, Error> {
+        let directory =
+            self.directory.as_ref().ok_or(Error::Invalid("no copy of the grid is at hand".into()))?;
+        Roster::read_grid(directory).map_err(|error| Error::Invalid(error.to_string()))
+    }
+
+    /// Plans from the live layout, and changes nothing.
+    pub fn dry_run(&mut self, grid: &Grid, job: &Job) -> Result<WorkReport, Error> {
+        // A wrong name is told at once, and not after a wait for silent controllers.
+        job.plan(&LiveLayout::normal(grid, []))?;
+        let sheet = job.plan(&self.layout_near(grid, &job.switches(grid)?))?;
+        let outcome = if sheet.obstacles.is_empty() { Ending::Planned } else { Ending::Refused };
+        let (results, problems) = (Vec::new(), Vec::new());
+        Ok(WorkReport { done: false, outcome, dry_run: true, sheet, results, problems, standing: None })
+    }
+
+    /// Carries out a sheet that [`Console::dry_run`] has made for this job. Date the console from before that, and no
+    /// step will end a protection that the sheet did not know of.
+    pub fn carry_out(&mut self, grid: &Grid, job: &Job, sheet: Sheet) -> Result<WorkReport, Error> {
+        let (mut results, mut problems) = (Vec::<StepResult>::new(), Vec::new());
+        if !self.roster.may_order() {
+            problems.push("This is a viewer's key, which can give no orders.".into());
+        }
+        let mut has_looked_again = false;
+        for step in sheet.steps.iter().filter(|_| sheet.obstacles.is_empty()) {
+            if problems.is_empty()
+                && !step.darkens.is_empty()
+                && !std::mem::replace(&mut has_looked_again, true)
+            {
+                problems.extend(self.unplanned_outage(grid, job, &sheet)?);
+            }
+            if !problems.is_empty() || results.last().is_some_and(|last| !last.done) {
+                break;
+            }
+            results.push(self.give_step(&step.action));
+        }
+        let has_changed_nothing = results.first().is_none_or(StepResult::is_refused);
+        let is_stopped =
+            !sheet.obstacles.is_empty() || !problems.is_empty() || results.iter().any(|it| !it.done);
+        if is_stopped && has_changed_nothing {
+            let outcome = Ending::Refused;
+            return Ok(WorkReport {
+                done: false,
+                outcome,
+                dry_run: false,
+                sheet,
+                results,
+                problems,
+                standing: None,
+            });
+        }
+        let began = Instant::now();
+        let standing = loop {
+            let standing = self.standing(grid, job, &sheet)?;
+            let flaws = if is_stopped { Vec::new() } else { flaws(job, &sheet, &standing) };
+            if flaws.is_empty() || began.elapsed() >= SETTLES_IN {
+                problems.extend(flaws);
+                break standing;
+            }
+            std::thread::sleep(LOOK_AGAIN_AFTER);
+        };
+        let done = !is_stopped && problems.is_empty() && sheet.unmet.is_empty();
+        let outcome = if done { Ending::Done } else { Ending::Stopped };
+        Ok(WorkReport { done, outcome, dry_run: false, sheet, results, problems, standing: Some(standing) })
+    }
+
+    fn give_step(&mut self, action: &Action) -> StepResult {
+        let began = Instant::now();
+        let answer = self.give_action(action);
+        let took_ms = began.elapsed().as_millis() as u64;
+        match answer {
+            Ok(OrdersReport { done, orders, .. }) => StepResult { done, took_ms, orders, error: None },
+            Err(error) => {
+                StepResult { done: false, took_ms, orders: Vec::new(), error: Some(error.to_string()) }
+            }
+        }
+    }
+
+    fn give_action(&mut self, action: &Action) -> Result<OrdersReport, Error> {
+        let id = Client::fresh_order_id();
+        // These last from one order to the next, and are only for those about a section.
+        self.client.write_on_tags(Default::default());
+        self.client.expect_boundary(None);
+        let (switch, order) = match action {
+            Action::Transfer { open, close } => return self.transfer(open, close, id),
+            Action::Tag { section, holder, reference } => {
+                return self.tag(section, None, id, Holder::Named(*holder), *reference);
+            }
+            Action::Untag { section, holder } => {
+                return self.untag(section, None, id, Holder::Named(*holder));
+            }
+            Action::Repaired { section } => {
+                return self.order_for_section(section, None, id, Order::Repaired);
+            }
+            Action::Open { switch } => (switch, Order::Open),
+            Action::Close { switch } => (switch, Order::Close),
+            Action::Release { switch } => (switch, Order::Release),
+        };
+        self.order(&self.contact(Some(switch))?, id, order)
+    }
+
+    /// A fault or another operator may have brought other load onto the line since the sheet was made.
+    fn unplanned_outage(&mut self, grid: &Grid, job: &Job, sheet: &Sheet) -> Result<Option<String>, Error> {
+        let switches = job.switches(grid)?;
+        let layout = self.layout_near(grid, &switches);
+        let feeds = layout.feeds();
+        let planned = BTreeSet::from_iter(sheet.taken_out.sections.iter().chain(&sheet.stays_dark.sections));
+        let own = job.sections(grid)?;
+        let unplanned = feeds.sections().filter(|&section| {
+            feeds.way_up(section).any(|(_, feed)| switches.contains(&feed))
+                && !planned.contains(&grid.sections()[section].id)
+                && !own.contains(&section)
+        });
+        let unplanned = Load::of(grid, unplanned);
+        Ok((!unplanned.is_empty()).then(|| {
+            format!("The layout has changed, and the next steps would darken {} too.", unplanned.briefly())
+        }))
+    }
+
+    fn standing(&mut self, grid: &Grid, job: &Job, sheet: &Sheet) -> Result<Standing, Error> {
+        let mut switches = BTreeSet::from_iter(job.switches(grid)?);
+        for step in &sheet.steps {
+            if let Action::Transfer { open, close } = &step.action {
+                switches.extend([find_switch(grid, open)?, find_switch(grid, close)?]);
+            }
+        }
+        let answers = self.statuses_of(grid, switches.iter().copied());
+        let layout = LiveLayout::new(grid, answers.iter().map(|(&switch, status)| (switch, status.as_ref())));
+        let switch = |switch: usize| {
+            let facts = Some(layout.switch(switch)).filter(|facts| facts.heard);
+            let at_rest = facts.filter(|facts| !facts.moving);
+            SwitchStanding {
+                switch: layout.switch_id(switch).into(),
+                position: at_rest.map(|facts| if facts.closed { Position::Closed } else { Position::Open }),
+                held: facts.map(|facts| facts.held),
+            }
+        };
+        let section = |section: usize| {
+            let facts = layout.section(section);
+            SectionStanding {
+                section: layout.section_id(section).into(),
+                live: facts.live,
+                tags: facts.tags.clone(),
+            }
+        };
+        let sections = job.sections(grid)?.into_iter().map(section).collect();
+        Ok(Standing { switches: switches.into_iter().map(switch).collect(), sections })
+    }
+}
+
+/// Every step was done, but something may have undone one since.
+fn flaws(job: &Job, sheet: &Sheet, standing: &Standing) -> Vec<String> {
+    let mut flaws = Vec::new();
+    for SwitchStanding { switch, position, held } in &standing.switches {
+        let was_opened =
+            sheet.steps.iter().any(|step| step.action == Action::Open { switch: switch.clone() });
+        if was_opened && (*position, *held) != (Some(Position::Open), Some(true)) {
+            flaws.push(format!("{switch} is not seen to be open and held."));
+        }
+    }
+    for SectionStanding { section, live, tags } in &standing.sections {
+        match job {
+            Job::Isolate { .. } if *live == Some(true) => {
+                flaws.push(format!("{section} shows voltage, so something else feeds it."));
+            }
+            Job::Isolate { holder, .. }
+                if !tags.iter().any(|tag| tag.holder == Some(*holder) && tag.confirmed) =>
+            {
+                flaws.push(format!("The tag on {section} is not confirmed."));
+            }
+            Job::Return { .. } if *live == Some(false) && sheet.comes_back.sections.contains(section) => {
+                flaws.push(format!("{section} is dark again. Ask `why {section}`."));
+            }
+            _ => {}
+        }
+    }
+    flaws
+}

@@ -1,0 +1,222 @@
+//! The sheet that puts sections back in service.
+//!
+//! A hold has no holder. So this ends only the holds round its own sections, and none beside line that is still tagged,
+//! faulted or switched off by another hold.
+
+use super::fit::{Margin, Trial};
+use super::layout::{Feeds, LiveLayout};
+use super::moves::Move;
+use super::sheet::{Action, Draft, Sheet};
+use crate::inquiry::TagRow;
+use larkspur_grid::{End, Label};
+use std::collections::BTreeSet;
+
+struct Plan<'g> {
+    draft: Draft<'g>,
+    /// The sections that no tag hangs on once the holder's are lifted.
+    free: BTreeSet<usize>,
+    /// The switches round them.
+    own: BTreeSet<usize>,
+}
+
+pub(super) fn plan(layout: &LiveLayout, sections: &[usize], holder: Label, repaired: bool) -> Sheet {
+    let mut plan = Plan { draft: Draft::new(layout), free: BTreeSet::new(), own: BTreeSet::new() };
+    sections.iter().for_each(|&section| plan.lift(section, holder, repaired));
+    if plan.free.is_empty()
+        && !plan.draft.sheet.steps.iter().any(|it| matches!(it.action, Action::Untag { .. }))
+    {
+        let obstacle = format!("{:?} has no tag there, so there is nothing to lift.", holder.as_str());
+        plan.draft.sheet.obstacles.push(obstacle);
+    }
+    plan.own = plan.free.iter().flat_map(|&section| layout.boundary(section)).collect();
+    let switches = BTreeSet::from_iter(sections.iter().flat_map(|&section| layout.boundary(section)));
+    for switch in switches {
+        let (facts, id) = (layout.switch(switch), layout.switch_id(switch));
+        if !facts.heard {
+            plan.draft.sheet.obstacles.extend(layout.why_immovable(switch));
+        } else if facts.handle_down && plan.own.contains(&switch) && !plan.borders_barred_line(switch) {
+            plan.draft
+                .sheet
+                .obstacles
+                .push(format!("The lockout handle of {id} is down, and must be raised first."));
+        }
+    }
+    if plan.draft.sheet.obstacles.is_empty() {
+        plan.feed();
+        plan.end_holds();
+        plan.send_load_home();
+    }
+    plan.draft.finish(&BTreeSet::new())
+}
+
+impl Plan<'_> {
+    /// A repair is reported first, while the tag still keeps the section dark.
+    fn lift(&mut self, section: usize, holder: Label, repaired: bool) {
+        let id = self.draft.layout.section_id(section);
+        let facts = self.draft.layout.section_mut(section);
+        let had_tag = facts.tags.extract_if(.., |tag| tag.holder == Some(holder)).count() > 0;
+        let (was_faulted, others) = (facts.faulted, facts.tags.clone());
+        facts.faulted &= !repaired;
+        if was_faulted && repaired {
+            self.draft.add(Action::Repaired { section: id.into() });
+        }
+        if had_tag {
+            self.draft.add(Action::Untag { section: id.into(), holder });
+        }
+        let sheet = &mut self.draft.sheet;
+        if !others.is_empty() {
+            sheet
+                .notes
+                .push(format!("{id} stays as it is, since it is still tagged by {}.", TagRow::list(&others)));
+        } else if was_faulted && !repaired {
+            sheet.obstacles.push(format!(
+                "{id} is faulted or suspected. Give --repaired if it has been repaired, or `untag` to lift only the tag."
+            ));
+        } else {
+            sheet.notes.extend((!had_tag).then(|| format!("No tag hangs on {id}.")));
+            self.free.insert(section);
+        }
+    }
+
+    fn borders_barred_line(&self, switch: usize) -> bool {
+        self.draft.layout.sections_at(switch).any(|section| self.draft.layout.why_barred(section).is_some())
+    }
+
+    /// Each dark section is fed as normal if it can be, and otherwise from any side.
+    fn feed(&mut self) {
+        loop {
+            let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
+            let closes = self
+                .closes(&feeds)
+                .into_iter()
+                .filter(|&(switch, fed)| self.weigh(&feeds, switch, fed).is_ok());
+            let is_abnormal =
+                |&(switch, fed): &(usize, usize)| layout.grid().normal_branch(fed).switch != switch;
+            let Some((switch, _)) = closes.min_by_key(is_abnormal) else { break };
+            self.draft.operate(switch, true);
+        }
+        let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
+        let mut left = BTreeSet::from_iter(self.free.iter().copied().filter(|&section| !feeds.has(section)));
+        left.extend(self.closes(&feeds).into_iter().map(|(_, fed)| fed));
+        for section in left {
+            let normal_feed = layout.grid().normal_branch(section).switch;
+            let why = self.weigh(&feeds, normal_feed, section).err().unwrap_or_default();
+            let is_anothers =
+                !self.free.contains(&section) && self.why_kept_dark(normal_feed, section).is_some();
+            let remarks = if is_anothers { &mut self.draft.sheet.notes } else { &mut self.draft.sheet.unmet };
+            remarks.push(format!("{} stays dark. {why}", layout.section_id(section)));
+        }
+    }
+
+    /// Its own open switches, each with a dark section that it might feed. Other line is fed only as normal.
+    fn closes(&self, feeds: &Feeds) -> Vec<(usize, usize)> {
+        let layout = &self.draft.layout;
+        let open = self.own.iter().copied().filter(|&switch| !layout.is_closed(switch));
+        let mut closes = Vec::from_iter(open.flat_map(|it| layout.sections_at(it).map(move |fed| (it, fed))));
+        closes.retain(|&(switch, fed)| {
+            !feeds.has(fed) && (self.free.contains(&fed) || layout.grid().normal_branch(fed).switch == switch)
+        });
+        closes
+    }
+
+    fn weigh(&self, feeds: &Feeds, close: usize, fed: usize) -> Result<f64, String> {
+        let layout = &self.draft.layout;
+        self.why_kept_dark(close, fed).or_else(|| layout.why_immovable(close)).map_or(Ok(()), Err)?;
+        let supply = layout.grid().across(close, End::Section(fed));
+        let breaker = match supply {
+            End::Source(source) => layout.is_source_on(source).then_some(close),
+            End::Section(section) => feeds.way_up(section).last().map(|(_, breaker)| breaker),
+        };
+        let breaker = breaker.ok_or_else(|| format!("{} has no supply.", layout.grid().end_id(supply)))?;
+        Trial { layout, open: None, close, margin: Margin::None }.spare_kw(breaker)
+    }
+
+    /// An operator's close would overrule another hold, which may be a crew's.
+    fn why_kept_dark(&self, close: usize, fed: usize) -> Option<String> {
+        let layout = &self.draft.layout;
+        let island = layout.island(fed, close);
+        let mut closed_onto = island.iter().copied().chain(layout.sections_at(close));
+        closed_onto.find_map(|section| layout.why_barred(section)).or_else(|| {
+            let mut round = island.iter().flat_map(|&section| layout.boundary(section));
+            let held = round.find(|switch| layout.switch(*switch).held && !self.own.contains(switch))?;
+            let [held, close] = [held, close].map(|switch| layout.switch_id(switch));
+            Some(format!(
+                "{held} is held open beside that line. Find out why, and then give `close {close}`."
+            ))
+        })
+    }
+
+    fn end_holds(&mut self) {
+        let feeds = self.draft.layout.feeds();
+        for switch in self.own.clone() {
+            let layout = &self.draft.layout;
+            let (facts, id) = (layout.switch(switch), layout.switch_id(switch));
+            if facts.closed || !facts.held {
+                continue;
+            }
+            if self.borders_barred_line(switch)
+                || layout.sections_at(switch).any(|section| !feeds.has(section))
+            {
+                self.draft
+                    .sheet
+                    .notes
+                    .push(format!("{id} stays held, since line beside it is dark or tagged."));
+                continue;
+            }
+            self.draft.layout.switch_mut(switch).held = false;
+            self.draft.add(Action::Release { switch: id.into() });
+        }
+    }
+
+    /// From the breaker down, so that no section blinks twice.
+    fn send_load_home(&mut self) {
+        loop {
+            let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
+            let mut homeward = self.homeward(&feeds).into_iter();
+            let Some(transfer) = homeward.find(|it| it.weigh(layout, &feeds, Margin::None).is_ok()) else {
+                break;
+            };
+            self.draft.transfer(transfer);
+        }
+        let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
+        for transfer in self.homeward(&feeds) {
+            let why = transfer.weigh(layout, &feeds, Margin::None).err().unwrap_or_default();
+            let beyond = feeds.fed_by(transfer.open).map(|first| layout.island(first, transfer.open));
+            let is_anothers = layout.switch(transfer.close).held
+                || self.borders_barred_line(transfer.close)
+                || beyond.into_iter().flatten().any(|section| layout.why_barred(section).is_some());
+            let remarks = if is_anothers { &mut self.draft.sheet.notes } else { &mut self.draft.sheet.unmet };
+            remarks.push(format!("The load on {} can't go home. {why}", layout.switch_id(transfer.open)));
+        }
+        let off_normal = self
+            .switches_of_feeders()
+            .filter(|&it| layout.is_closed(it) != layout.grid().is_normally_closed(it));
+        let off_normal = Vec::from_iter(off_normal.map(|switch| layout.switch_id(switch)));
+        if !off_normal.is_empty() {
+            self.draft.sheet.notes.push(format!("These stay off normal: {}.", off_normal.join(", ")));
+        }
+    }
+
+    fn switches_of_feeders(&self) -> impl Iterator<Item = usize> + use<> {
+        let grid = self.draft.layout.grid();
+        let feeders = self.free.iter().map(|&section| &grid.feeders()[grid.feeder_of(section)]);
+        BTreeSet::from_iter(feeders.flat_map(|feeder| feeder.switches.iter().copied())).into_iter()
+    }
+
+    /// For each section that is off its normal feed, and whose normal supply is fed as normal, the transfer that mends that.
+    fn homeward(&self, feeds: &Feeds) -> Vec<Move> {
+        let (layout, grid) = (&self.draft.layout, self.draft.layout.grid());
+        let concerned = BTreeSet::from_iter(self.switches_of_feeders());
+        let is_normal = |(section, feed): (usize, usize)| grid.normal_branch(section).switch == feed;
+        let home = |section: usize| {
+            let close = Some(grid.normal_branch(section).switch).filter(|&close| !layout.is_closed(close))?;
+            let supply = grid.across(close, End::Section(section)).section();
+            let is_ready =
+                supply.is_none_or(|supply| feeds.has(supply) && feeds.way_up(supply).all(is_normal));
+            let (_, open) = feeds.way_up(section).find(|&(_, feed)| !grid.is_normally_closed(feed))?;
+            let is_concerned = concerned.contains(&open) || concerned.contains(&close);
+            (is_ready && is_concerned).then_some(Move { open, close })
+        };
+        feeds.sections().filter_map(home).collect()
+    }
+}

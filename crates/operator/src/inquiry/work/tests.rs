@@ -1,0 +1,247 @@
+use super::*;
+use crate::inquiry::{TagRow, Whose};
+use serde_json::json;
+
+/// A -BA- a1 -A2- a2 -A3- a3 -A4- a4 -TB- b1 -BB- B, and a3 -TC- c1 -BC- C. Each section draws 100 kW.
+fn grid(b_kw: u32, c_kw: u32) -> Grid {
+    let switch = |id, a, b, normal| json!({"id": id, "ends": [a, b], "kind": "switch", "normal": normal});
+    let breaker = |id, a, b, kw: u32| json!({"id": id, "ends": [a, b], "kind": "breaker", "normal": "closed", "rating_kw": kw});
+    let sections =
+        ["a1", "a2", "a3", "a4", "b1", "c1"].map(|id| json!({"id": id, "load_kw": 100, "customers": 10}));
+    let switches = [
+        breaker("BA", "A", "a1", 1000),
+        switch("A2", "a1", "a2", "closed"),
+        switch("A3", "a2", "a3", "closed"),
+        switch("A4", "a3", "a4", "closed"),
+        switch("TB", "a4", "b1", "open"),
+        switch("TC", "a3", "c1", "open"),
+        breaker("BB", "B", "b1", b_kw),
+        breaker("BC", "C", "c1", c_kw),
+    ];
+    let sources = ["A", "B", "C"].map(|id| json!({"id": id}));
+    Grid::from_json(&json!({"sources": sources, "sections": sections, "switches": switches}).to_string())
+        .unwrap()
+}
+
+fn normal(grid: &Grid) -> LiveLayout<'_> {
+    LiveLayout::normal(grid, 0..grid.switches().len())
+}
+
+fn names(ids: &str) -> Vec<String> {
+    ids.split_whitespace().map(String::from).collect()
+}
+
+fn isolate(sections: &str, holder: &str, drop: bool) -> Job {
+    let leeway = Leeway { drop, avoid: Vec::new() };
+    Job::Isolate { sections: names(sections), holder: holder.parse().unwrap(), reference: None, leeway }
+}
+
+fn put_back(sections: &str, holder: &str) -> Job {
+    Job::Return { sections: names(sections), holder: holder.parse().unwrap(), repaired: false }
+}
+
+fn facts<'a>(layout: &'a mut LiveLayout, id: &str) -> &'a mut SwitchFacts {
+    layout.switch_mut(layout.grid().switch_index(id).unwrap())
+}
+
+fn section<'a>(layout: &'a mut LiveLayout, id: &str) -> &'a mut SectionFacts {
+    layout.section_mut(layout.grid().section_index(id).unwrap())
+}
+
+fn orders(sheet: &Sheet) -> String {
+    let order = |step: &Step| step.action.to_string().split(" --").next().unwrap().to_owned();
+    Vec::from_iter(sheet.steps.iter().map(order)).join("; ")
+}
+
+fn apply(layout: &mut LiveLayout, steps: &[Step]) {
+    for step in steps {
+        match &step.action {
+            Action::Transfer { open, close } => {
+                facts(layout, open).closed = false;
+                facts(layout, close).closed = true;
+            }
+            Action::Open { switch } | Action::Close { switch } | Action::Release { switch } => {
+                facts(layout, switch).closed = matches!(step.action, Action::Close { .. });
+                facts(layout, switch).held = matches!(step.action, Action::Open { .. });
+            }
+            Action::Tag { section: id, holder, .. } => section(layout, id).tags.push(TagRow {
+                section: id.clone(),
+                switch: "A2".into(),
+                whose: Whose::Named,
+                holder: Some(*holder),
+                reference: None,
+                since: None,
+                confirmed: true,
+                handed_on: false,
+                kept_by: None,
+            }),
+            Action::Untag { section: id, holder } => {
+                section(layout, id).tags.retain(|it| it.holder != Some(*holder))
+            }
+            Action::Repaired { section: id } => section(layout, id).faulted = false,
+        }
+    }
+}
+
+#[track_caller]
+fn work(layout: &mut LiveLayout, job: &Job) -> Sheet {
+    let sheet = job.plan(layout).unwrap();
+    assert!(sheet.obstacles.is_empty() && sheet.unmet.is_empty(), "{sheet}");
+    apply(layout, &sheet.steps);
+    sheet
+}
+
+fn is_normal(layout: &LiveLayout) -> bool {
+    let untouched = normal(layout.grid());
+    layout.asked().all(|switch| layout.switch(switch) == untouched.switch(switch))
+}
+
+#[test]
+fn a_section_is_taken_out_after_its_load_has_moved_and_is_put_back() {
+    let grid = grid(1000, 500);
+    let mut layout = normal(&grid);
+    let sheet = work(&mut layout, &isolate("a2", "Ana", false));
+    assert_eq!(orders(&sheet), "transfer A3 TB; open A3; open A2; tag a2");
+    assert_eq!(sheet.blinks, Load { sections: names("a3 a4"), kw: 200.0, customers: 20 });
+    assert_eq!((sheet.taken_out.sections, sheet.stays_dark.sections), (names("a2"), names("")));
+    assert_eq!(
+        orders(&work(&mut layout, &put_back("a2", "Ana"))),
+        "untag a2; close A2; release A3; transfer TB A3"
+    );
+    assert!(is_normal(&layout));
+}
+
+#[test]
+fn load_that_fits_no_one_tie_is_split_and_blinks_once_each_way() {
+    let grid = grid(200, 200);
+    let mut layout = normal(&grid);
+    assert!(
+        orders(&work(&mut layout, &isolate("a2", "Ana", false)))
+            .starts_with("transfer A4 TB; transfer A3 TC; open")
+    );
+    assert!(orders(&work(&mut layout, &put_back("a2", "Ana"))).ends_with("transfer TC A3; transfer TB A4"));
+    assert!(is_normal(&layout));
+}
+
+#[test]
+fn load_is_left_dark_only_with_drop_and_comes_back_with_the_section() {
+    let grid = grid(200, 150);
+    let mut layout = normal(&grid);
+    let refused = isolate("a2", "Ana", false).plan(&layout).unwrap();
+    assert!(refused.obstacles[0].contains("leave a3 (10 customers, 100 kW) dark"), "{refused}");
+    assert!(refused.notes.iter().any(|note| note.contains("50 kW short, at BC")), "{refused}");
+    assert_eq!(work(&mut layout, &isolate("a2", "Ana", true)).stays_dark.sections, ["a3"]);
+    assert_eq!(work(&mut layout, &put_back("a2", "Ana")).comes_back.sections, ["a2", "a3"]);
+    assert!(is_normal(&layout));
+}
+
+#[test]
+fn a_job_that_stopped_at_any_step_is_finished_when_it_is_given_again() {
+    let grid = grid(200, 200);
+    let (take_out, mut isolated) = (isolate("a2", "Ana", false), normal(&grid));
+    let there = work(&mut isolated, &take_out).steps;
+    for done in 0..there.len() {
+        let mut layout = normal(&grid);
+        apply(&mut layout, &there[..done]);
+        work(&mut layout, &take_out);
+        assert!(layout.asked().all(|switch| layout.switch(switch) == isolated.switch(switch)));
+    }
+    let back = put_back("a2", "Ana").plan(&isolated).unwrap().steps;
+    for done in 0..=back.len() {
+        let mut layout = isolated.clone();
+        apply(&mut layout, &back[..done]);
+        assert_eq!(work(&mut layout, &put_back("a2", "Ana")).steps, back[done..]);
+    }
+}
+
+#[test]
+fn a_section_stays_out_until_its_last_holder_returns_it() {
+    let grid = grid(1000, 500);
+    let mut layout = normal(&grid);
+    work(&mut layout, &isolate("a2", "Ana", false));
+    work(&mut layout, &isolate("a2", "Bo", false));
+    assert!(put_back("a2", "Anna").plan(&layout).unwrap().obstacles[0].contains("has no tag"));
+    assert_eq!(orders(&work(&mut layout, &put_back("a2", "Ana"))), "untag a2");
+    work(&mut layout, &put_back("a2", "Bo"));
+    assert!(is_normal(&layout));
+}
+
+#[test]
+fn the_switch_between_two_crews_stays_held_until_both_are_clear() {
+    let grid = grid(1000, 500);
+    for [first, last] in [["a2", "a3"], ["a3", "a2"]] {
+        let mut layout = normal(&grid);
+        work(&mut layout, &isolate("a2", "a2", false));
+        work(&mut layout, &isolate("a3", "a3", false));
+        work(&mut layout, &put_back(first, first));
+        assert!(facts(&mut layout, "A3").held);
+        work(&mut layout, &put_back(last, last));
+        assert!(is_normal(&layout), "{first}");
+    }
+}
+
+#[test]
+fn line_that_another_hold_may_have_darkened_is_not_energized() {
+    let grid = grid(1000, 500);
+    let mut layout = normal(&grid);
+    work(&mut layout, &isolate("a2", "Ana", false));
+    apply(&mut layout, &[Step::bare(Action::Open { switch: "TB".into() })]);
+    let sheet = work(&mut layout, &put_back("a2", "Ana"));
+    assert_eq!(orders(&sheet), "untag a2; close A2");
+    assert!(sheet.notes[0].contains("TB is held open"), "{sheet}");
+}
+
+#[test]
+fn a_fault_or_a_handle_refuses_a_return_before_any_tag_is_lifted() {
+    let grid = grid(1000, 500);
+    let mut layout = normal(&grid);
+    work(&mut layout, &isolate("a2", "Ana", false));
+    section(&mut layout, "a2").faulted = true;
+    assert!(put_back("a2", "Ana").plan(&layout).unwrap().obstacles[0].contains("--repaired"));
+    let repaired = Job::Return { sections: names("a2"), holder: "Ana".parse().unwrap(), repaired: true };
+    assert!(orders(&repaired.plan(&layout).unwrap()).starts_with("repaired a2; untag a2; close A2"));
+    facts(&mut layout, "A3").handle_down = true;
+    assert!(repaired.plan(&layout).unwrap().obstacles[0].contains("handle of A3"));
+}
+
+#[test]
+fn a_tie_that_the_controllers_would_not_close_is_passed_over() {
+    let grid = grid(1000, 500);
+    let troubles: [fn(&mut SwitchFacts); 4] =
+        [|it| it.held = true, |it| it.heard = false, |it| it.refuses_moves = true, |it| it.automatic = false];
+    for trouble in troubles {
+        let mut layout = normal(&grid);
+        trouble(facts(&mut layout, "TB"));
+        let sheet = isolate("a2", "Ana", false).plan(&layout).unwrap();
+        assert!(!orders(&sheet).contains("TB"), "{sheet}");
+    }
+}
+
+#[test]
+fn a_silent_switch_of_the_section_refuses_its_isolation() {
+    let grid = grid(1000, 500);
+    let mut layout = normal(&grid);
+    facts(&mut layout, "TB").heard = false;
+    assert!(isolate("a4", "Ana", true).plan(&layout).unwrap().obstacles[0].contains("TB does not answer"));
+}
+
+#[test]
+fn a_shutoff_of_many_sections_holds_the_ties_first_and_opens_from_the_supply_down() {
+    let grid = grid(1000, 500);
+    let sheet = work(&mut normal(&grid), &isolate("a4 a2 a3", "PSPS", true));
+    assert_eq!(orders(&sheet), "open TB; open TC; open A2; open A3; open A4; tag a4; tag a2; tag a3");
+}
+
+#[test]
+fn a_whole_source_is_unloaded_over_several_ties() {
+    let grid = grid(200, 400);
+    let sheet = work(&mut normal(&grid), &Job::Unload { names: names("A"), leeway: Leeway::default() });
+    assert_eq!(orders(&sheet), "transfer A4 TB; transfer BA TC; open BA");
+}
+
+#[test]
+fn a_wrong_name_is_an_error_that_gives_the_nearest() {
+    let grid = grid(1000, 500);
+    let error = isolate("a22", "Ana", false).plan(&normal(&grid)).unwrap_err().to_string();
+    assert!(error.contains("the nearest is \"a2\""), "{error}");
+}
