@@ -24,10 +24,10 @@ fn a_section_is_taken_out_and_put_back_with_one_order_each() {
     assert_eq!(rack.ask("tags")["tags"][0]["reference"], "WO-7");
     assert_eq!(rack.order("close BN"), "refused held_open");
     done(&rack, "return n1 --holder Ana");
-    assert_eq!(rack.commands()[3..], [("BN", Closed), ("T", Open), ("N1", Closed)]);
+    assert_eq!(rack.commands(), [("BN", Closed), ("T", Open), ("N1", Closed)]);
     assert_eq!(rack.ask("tags")["tags"], json!([]));
     done(&rack, "return n1 --holder Ana");
-    assert_eq!(rack.commands().len(), 6);
+    assert_eq!(rack.commands(), []);
 }
 
 #[test]

@@ -72,12 +72,13 @@ pub(super) fn date(offset: Offset, stamp_us: u64) -> Timestamp {
     offset.date(stamp_us).map_or(Timestamp::MAX, |moment| moment.at)
 }
 
-/// The ids of all of today's sections. A switch may once have bordered any of them, across a bypassed one.
+/// The ids of all of today's sections and switches. A switch may once have bordered any section, across a bypassed one.
 pub(super) struct Names<'a>(HashMap<Key, &'a str>);
 
 impl<'a> Names<'a> {
     pub fn of(contacts: impl Iterator<Item = &'a Contact>) -> Self {
-        Names(contacts.flat_map(|contact| &contact.sections).map(|id| (Key::of(id), id.as_str())).collect())
+        let ids = contacts.flat_map(|contact| contact.sections.iter().chain([&contact.id]));
+        Names(ids.map(|id| (Key::of(id), id.as_str())).collect())
     }
 
     fn get(&self, section: Key) -> String {
@@ -169,7 +170,9 @@ fn command(names: &Names, order: Order, writing: Writing) -> String {
         Order::Close => "close",
         Order::Release => "release",
         Order::Normalize => "normalize",
-        Order::Transfer(to) => return format!("transfer to {}", names.get(to)),
+        Order::Transfer(to) => {
+            return format!("transfer to {}", names.0.get(&to).unwrap_or(&"a switch of an earlier grid"));
+        }
         Order::Repaired(_) => "repaired",
         Order::TagOf(_, false, Holder::Unknown) => "untag --unknown-holders",
         Order::HotLine(_, true) | Order::TagOf(_, true, _) => "tag",

@@ -33,6 +33,9 @@ pub fn begun(grid: &Grid, t: f64, action: Action) -> Entry {
         let order = match action.holder() {
             Some(Holder::Named(name)) => format!("{order}, for {:?}", name.as_str()),
             Some(Holder::Unknown) => format!("{order}, for its unknown holders"),
+            _ if let Action::Transfer { to, .. } = action => {
+                format!("hand its load to {}", grid.switches()[to].id)
+            }
             _ => order,
         };
         return entry(format!("An operator asks {asked} to {order}"));

@@ -3,7 +3,7 @@
 use crate::Status;
 use crate::inquiry::{TagRow, Testimony};
 use larkspur_grid::{End, Grid, Position, Side};
-use larkspur_mesh::{Automation, Contacts};
+use larkspur_mesh::{Automation, Contacts, HoldCause};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,6 +15,8 @@ pub struct SwitchFacts {
     pub moving: bool,
     pub held: bool,
     pub handle_down: bool,
+    /// For each side, whether the switch is known not to have been feeding it when it last carried power.
+    pub was_not_feeding: [bool; 2],
     /// It is in local mode, or its driver is read-only.
     pub refuses_moves: bool,
     pub automatic: bool,
@@ -242,6 +244,11 @@ fn facts_of(status: &Status, is_normally_closed: bool) -> SwitchFacts {
         moving: position.is_none() || reading.reclosing || reading.overdue.is_some(),
         held: reading.hold.is_some(),
         handle_down: reading.handle_down,
+        was_not_feeding: Side::BOTH.map(|side| match reading.interruption {
+            _ if reading.hold.is_some_and(|hold| hold.cause == HoldCause::NewStore) => false,
+            Some(last) => last.fed == Some(side.other()),
+            None => !is_normally_closed,
+        }),
         refuses_moves: reading.local || reading.read_only,
         automatic: reading.automation.in_effect() == Automation::On,
     }

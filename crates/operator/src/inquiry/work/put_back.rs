@@ -137,13 +137,22 @@ impl Plan<'_> {
         let island = layout.island(fed, close);
         let mut closed_onto = island.iter().copied().chain(layout.sections_at(close));
         closed_onto.find_map(|section| layout.why_barred(section)).or_else(|| {
-            let mut round = island.iter().flat_map(|&section| layout.boundary(section));
-            let held = round.find(|switch| layout.switch(*switch).held && !self.own.contains(switch))?;
+            let mut round =
+                island.iter().flat_map(|&section| layout.boundary(section).map(move |it| (it, section)));
+            let (held, _) = round.find(|&(switch, section)| self.may_keep_dark(switch, section))?;
             let [held, close] = [held, close].map(|switch| layout.switch_id(switch));
             Some(format!(
                 "{held} is held open beside that line. Find out why, and then give `close {close}`."
             ))
         })
+    }
+
+    /// A hold beside tagged line is there for that line, which stays open on every side.
+    fn may_keep_dark(&self, switch: usize, section: usize) -> bool {
+        let (layout, facts) = (&self.draft.layout, self.draft.layout.switch(switch));
+        let is_for_other_line = facts.was_not_feeding[layout.grid().side_at(switch, End::Section(section))]
+            || layout.sections_at(switch).any(|beside| !layout.section(beside).tags.is_empty());
+        facts.held && !self.own.contains(&switch) && (facts.handle_down || !is_for_other_line)
     }
 
     fn end_holds(&mut self) {

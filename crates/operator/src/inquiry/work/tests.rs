@@ -181,6 +181,23 @@ fn the_switch_between_two_crews_stays_held_until_both_are_clear() {
 }
 
 #[test]
+fn load_that_was_dropped_between_two_crews_comes_back_with_the_first_that_can_feed_it() {
+    let grid = grid(100, 100);
+    let mut layout = normal(&grid);
+    work(&mut layout, &isolate("a2", "Ana", true));
+    work(&mut layout, &isolate("a4", "Bo", true));
+    let mut bo_first = layout.clone();
+    assert_eq!(work(&mut layout, &put_back("a2", "Ana")).comes_back.sections, ["a2", "a3"]);
+
+    let sheet = put_back("a4", "Bo").plan(&bo_first).unwrap();
+    assert_eq!(sheet.unmet, ["a4 stays dark. a3 has no supply."]);
+    apply(&mut bo_first, &sheet.steps);
+    facts(&mut bo_first, "A4").was_not_feeding = [true, false];
+    assert_eq!(work(&mut bo_first, &put_back("a2", "Ana")).comes_back.sections, ["a2", "a3"]);
+    assert_eq!(work(&mut bo_first, &put_back("a4", "Bo")).comes_back.sections, ["a4"]);
+}
+
+#[test]
 fn line_that_another_hold_may_have_darkened_is_not_energized() {
     let grid = grid(1000, 500);
     let mut layout = normal(&grid);
