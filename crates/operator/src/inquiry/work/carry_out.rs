@@ -53,6 +53,12 @@ impl Console {
             }
             results.push(self.give_step(&step.action));
         }
+        if let Some(failed) = results.iter().position(|result| !result.done)
+            && let Action::Transfer { close, .. } = &sheet.steps[failed].action
+            && !matches!(job, Job::Return { .. })
+        {
+            problems.push(format!("To plan without that transfer, add --avoid {close}."));
+        }
         let has_changed_nothing = results.first().is_none_or(StepResult::is_refused);
         let is_stopped =
             !sheet.obstacles.is_empty() || !problems.is_empty() || results.iter().any(|it| !it.done);

@@ -6,19 +6,20 @@ use larkspur_grid::{End, Flow, Grid, Phases};
 const ROUNDING_KW: f64 = 1e-6;
 
 /// The controllers count losses and drops in voltage at the most that they could be, so a plan prefers to leave some room.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Margin {
-    None,
-    ForLosses,
+#[derive(Clone, Copy)]
+pub(super) struct Margin {
+    share_of_rating: f64,
+    voltage_pu: f64,
 }
 
 impl Margin {
-    fn share_of_rating(self) -> f64 {
-        if self == Margin::ForLosses { 0.9 } else { 1.0 }
-    }
+    pub const NONE: Margin = Margin { share_of_rating: 1.0, voltage_pu: 0.0 };
+    /// With this much the controllers promise to close.
+    pub const AMPLE: Margin = Margin { share_of_rating: 0.9, voltage_pu: 0.01 };
 
-    fn voltage_pu(self) -> f64 {
-        if self == Margin::ForLosses { 0.01 } else { 0.0 }
+    /// The least that a plan leaves.
+    pub fn least(grid: &Grid) -> Margin {
+        if grid.has_impedances() { Margin { share_of_rating: 0.98, voltage_pu: 0.002 } } else { Margin::NONE }
     }
 }
 
@@ -76,7 +77,7 @@ impl Trial<'_, '_> {
 
     fn within(self, id: &str, kw: f64, export_kw: f64, limit_kw: Option<f64>) -> Result<(), String> {
         let Some(limit_kw) = limit_kw else { return Ok(()) };
-        let short_kw = kw - limit_kw * self.margin.share_of_rating();
+        let short_kw = kw - limit_kw * self.margin.share_of_rating;
         if short_kw > ROUNDING_KW {
             return Err(format!("It is {:.0} kW short, at {id}.", short_kw.ceil()));
         }
@@ -92,7 +93,7 @@ impl Trial<'_, '_> {
     fn check_voltage(self, flow: &Flow, is_fresh: &[bool]) -> Result<(), String> {
         let grid = self.layout.grid();
         for (branch, &is_fresh) in flow.branches.iter().zip(is_fresh) {
-            let margin_pu = if is_fresh { self.margin.voltage_pu() } else { 0.0 };
+            let margin_pu = if is_fresh { self.margin.voltage_pu } else { 0.0 };
             if flow.collapsed || branch.voltage_pu < grid.floor_pu(branch.section) + margin_pu - 1e-9 {
                 return Err(format!(
                     "The voltage on {} would fall too low.",

@@ -81,7 +81,16 @@ impl<'g> LiveLayout<'g> {
     pub fn normal(grid: &'g Grid, switches: impl IntoIterator<Item = usize>) -> Self {
         let facts = |switch| {
             let closed = grid.is_normally_closed(switch);
-            (switch, SwitchFacts { heard: true, closed, automatic: true, ..SwitchFacts::default() })
+            (
+                switch,
+                SwitchFacts {
+                    heard: true,
+                    closed,
+                    automatic: true,
+                    was_not_feeding: [!closed; 2],
+                    ..SwitchFacts::default()
+                },
+            )
         };
         let switches = switches.into_iter().map(facts).collect();
         LiveLayout { grid, switches, sections: BTreeMap::new(), sources_off: BTreeSet::new() }

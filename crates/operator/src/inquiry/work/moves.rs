@@ -125,13 +125,12 @@ impl Cut<'_> {
 
     /// The transfers that leave the least load to be darkened, by priority.
     pub fn best_moves(&self, layout: &LiveLayout) -> Vec<Move> {
-        let careful = layout.grid().has_impedances().then(|| self.search(layout, Margin::ForLosses));
+        let least = Margin::least(layout.grid());
+        let careful = layout.grid().has_impedances().then(|| self.search(layout, Margin::AMPLE));
         match careful {
             Some((loss, moves)) if is_nothing(&loss) => moves,
-            Some(careful) => {
-                std::cmp::min_by(careful, self.search(layout, Margin::None), |a, b| a.0.cmp(&b.0)).1
-            }
-            None => self.search(layout, Margin::None).1,
+            Some(careful) => std::cmp::min_by(careful, self.search(layout, least), |a, b| a.0.cmp(&b.0)).1,
+            None => self.search(layout, least).1,
         }
     }
 

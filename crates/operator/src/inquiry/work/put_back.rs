@@ -42,9 +42,10 @@ pub(super) fn plan(layout: &LiveLayout, sections: &[usize], holder: Label, repai
         }
     }
     if plan.draft.sheet.obstacles.is_empty() {
-        plan.feed();
-        plan.end_holds();
-        plan.send_load_home();
+        // Load that goes home may leave room for a section that could not be fed before.
+        while plan.feed_one() || plan.end_one_hold() || plan.send_one_home() {}
+        plan.tell_what_stays_dark();
+        plan.tell_what_stays_off_normal();
     }
     plan.draft.finish(&BTreeSet::new())
 }
@@ -82,39 +83,25 @@ impl Plan<'_> {
         self.draft.layout.sections_at(switch).any(|section| self.draft.layout.why_barred(section).is_some())
     }
 
-    /// Each dark section is fed as normal if it can be, and otherwise from any side.
-    fn feed(&mut self) {
-        loop {
-            let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
-            let closes = self
-                .closes(&feeds)
-                .into_iter()
-                .filter(|&(switch, fed)| self.weigh(&feeds, switch, fed).is_ok());
-            let is_abnormal =
-                |&(switch, fed): &(usize, usize)| layout.grid().normal_branch(fed).switch != switch;
-            let Some((switch, _)) = closes.min_by_key(is_abnormal) else { break };
-            self.draft.operate(switch, true);
-        }
+    /// Each dark section is fed as normal if it can be. Returns whether it found a step.
+    fn feed_one(&mut self) -> bool {
         let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
-        let mut left = BTreeSet::from_iter(self.free.iter().copied().filter(|&section| !feeds.has(section)));
-        left.extend(self.closes(&feeds).into_iter().map(|(_, fed)| fed));
-        for section in left {
-            let normal_feed = layout.grid().normal_branch(section).switch;
-            let why = self.weigh(&feeds, normal_feed, section).err().unwrap_or_default();
-            let is_anothers =
-                !self.free.contains(&section) && self.why_kept_dark(normal_feed, section).is_some();
-            let remarks = if is_anothers { &mut self.draft.sheet.notes } else { &mut self.draft.sheet.unmet };
-            remarks.push(format!("{} stays dark. {why}", layout.section_id(section)));
-        }
+        let closes =
+            self.closes(&feeds).into_iter().filter(|&(switch, fed)| self.weigh(&feeds, switch, fed).is_ok());
+        let is_abnormal = |&(switch, fed): &(usize, usize)| layout.grid().normal_branch(fed).switch != switch;
+        closes.min_by_key(is_abnormal).map(|(switch, _)| self.draft.operate(switch, true)).is_some()
     }
 
-    /// Its own open switches, each with a dark section that it might feed. Other line is fed only as normal.
+    /// Its own open switches, each with a dark section that it might feed. Other line is fed only as normal, or as it was.
     fn closes(&self, feeds: &Feeds) -> Vec<(usize, usize)> {
-        let layout = &self.draft.layout;
+        let (layout, grid) = (&self.draft.layout, self.draft.layout.grid());
         let open = self.own.iter().copied().filter(|&switch| !layout.is_closed(switch));
         let mut closes = Vec::from_iter(open.flat_map(|it| layout.sections_at(it).map(move |fed| (it, fed))));
         closes.retain(|&(switch, fed)| {
-            !feeds.has(fed) && (self.free.contains(&fed) || layout.grid().normal_branch(fed).switch == switch)
+            let may_have_fed =
+                !layout.switch(switch).was_not_feeding[grid.side_at(switch, End::Section(fed))];
+            !feeds.has(fed)
+                && (self.free.contains(&fed) || grid.normal_branch(fed).switch == switch || may_have_fed)
         });
         closes
     }
@@ -128,7 +115,7 @@ impl Plan<'_> {
             End::Section(section) => feeds.way_up(section).last().map(|(_, breaker)| breaker),
         };
         let breaker = breaker.ok_or_else(|| format!("{} has no supply.", layout.grid().end_id(supply)))?;
-        Trial { layout, open: None, close, margin: Margin::None }.spare_kw(breaker)
+        Trial { layout, open: None, close, margin: Margin::NONE }.spare_kw(breaker)
     }
 
     /// An operator's close would overrule another hold, which may be a crew's.
@@ -155,41 +142,60 @@ impl Plan<'_> {
         facts.held && !self.own.contains(&switch) && (facts.handle_down || !is_for_other_line)
     }
 
-    fn end_holds(&mut self) {
-        let feeds = self.draft.layout.feeds();
-        for switch in self.own.clone() {
-            let layout = &self.draft.layout;
-            let (facts, id) = (layout.switch(switch), layout.switch_id(switch));
-            if facts.closed || !facts.held {
-                continue;
-            }
-            if self.borders_barred_line(switch)
-                || layout.sections_at(switch).any(|section| !feeds.has(section))
-            {
-                self.draft
-                    .sheet
-                    .notes
-                    .push(format!("{id} stays held, since line beside it is dark or tagged."));
-                continue;
-            }
-            self.draft.layout.switch_mut(switch).held = false;
-            self.draft.add(Action::Release { switch: id.into() });
-        }
+    /// One of its own, between two live lines.
+    fn end_one_hold(&mut self) -> bool {
+        let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
+        let is_needless = |&switch: &usize| {
+            !self.borders_barred_line(switch) && layout.sections_at(switch).all(|section| feeds.has(section))
+        };
+        let Some(switch) = self.held().find(is_needless) else { return false };
+        self.draft.add(Action::Release { switch: layout.switch_id(switch).into() });
+        self.draft.layout.switch_mut(switch).held = false;
+        true
+    }
+
+    fn held(&self) -> impl Iterator<Item = usize> {
+        let layout = &self.draft.layout;
+        self.own.iter().copied().filter(|&switch| layout.switch(switch).held && !layout.is_closed(switch))
     }
 
     /// From the breaker down, so that no section blinks twice.
-    fn send_load_home(&mut self) {
-        loop {
-            let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
-            let mut homeward = self.homeward(&feeds).into_iter();
-            let Some(transfer) = homeward.find(|it| it.weigh(layout, &feeds, Margin::None).is_ok()) else {
-                break;
-            };
-            self.draft.transfer(transfer);
+    fn send_one_home(&mut self) -> bool {
+        let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
+        let transfer =
+            self.homeward(&feeds).into_iter().find(|it| it.weigh(layout, &feeds, Margin::NONE).is_ok());
+        transfer.map(|transfer| self.draft.transfer(transfer)).is_some()
+    }
+
+    /// Line that a tag or a fault keeps dark is somebody else's job. Any other leaves this one unfinished.
+    fn tell_what_stays_dark(&mut self) {
+        let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
+        let normal_feed = |section: usize| layout.grid().normal_branch(section).switch;
+        let mut left = BTreeSet::from_iter(self.free.iter().copied().filter(|&section| !feeds.has(section)));
+        left.extend(
+            self.closes(&feeds).into_iter().filter(|&(it, fed)| it == normal_feed(fed)).map(|(_, fed)| fed),
+        );
+        for section in left {
+            let why = self.weigh(&feeds, normal_feed(section), section).err().unwrap_or_default();
+            let mut island = layout.island(section, normal_feed(section)).into_iter();
+            let is_anothers =
+                !self.free.contains(&section) && island.any(|it| layout.why_barred(it).is_some());
+            let remarks = if is_anothers { &mut self.draft.sheet.notes } else { &mut self.draft.sheet.unmet };
+            remarks.push(format!("{} stays dark. {why}", layout.section_id(section)));
         }
+        let held = Vec::from_iter(self.held().map(|switch| layout.switch_id(switch)));
+        if !held.is_empty() {
+            self.draft
+                .sheet
+                .notes
+                .push(format!("These stay held, beside dark or tagged line: {}.", held.join(", ")));
+        }
+    }
+
+    fn tell_what_stays_off_normal(&mut self) {
         let (layout, feeds) = (&self.draft.layout, self.draft.layout.feeds());
         for transfer in self.homeward(&feeds) {
-            let why = transfer.weigh(layout, &feeds, Margin::None).err().unwrap_or_default();
+            let why = transfer.weigh(layout, &feeds, Margin::NONE).err().unwrap_or_default();
             let beyond = feeds.fed_by(transfer.open).map(|first| layout.island(first, transfer.open));
             let is_anothers = layout.switch(transfer.close).held
                 || self.borders_barred_line(transfer.close)

@@ -14,7 +14,7 @@ pub(super) fn transfer(layout: &LiveLayout, open: usize, close: usize) -> Sheet 
         let feeds = layout.feeds();
         beside.into_iter().any(|section| feeds.way_up(section).any(|(_, feed)| feed == close))
     };
-    match transfer.weigh(layout, &layout.feeds(), Margin::None) {
+    match transfer.weigh(layout, &layout.feeds(), Margin::NONE) {
         Ok(_) => draft.transfer(transfer),
         Err(_) if is_in_effect => draft.sheet.notes.push("The switches already stand so.".into()),
         Err(why) => draft.sheet.obstacles.push(why),
@@ -72,7 +72,7 @@ fn explain_dark(draft: &mut Draft, cut: &Cut, may_drop: bool) {
     }
     let ways = cut.ways_out(layout, &feeds);
     for smallest in ways.iter().filter_map(|moves| moves.last()) {
-        let why = smallest.weigh(layout, &feeds, Margin::None).err().unwrap_or_default();
+        let why = smallest.weigh(layout, &feeds, Margin::least(layout.grid())).err().unwrap_or_default();
         draft.sheet.notes.push(format!(
             "{} can take none of the load that is left. {why}",
             layout.switch_id(smallest.close)

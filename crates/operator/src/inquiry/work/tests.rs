@@ -203,9 +203,10 @@ fn line_that_another_hold_may_have_darkened_is_not_energized() {
     let mut layout = normal(&grid);
     work(&mut layout, &isolate("a2", "Ana", false));
     apply(&mut layout, &[Step::bare(Action::Open { switch: "TB".into() })]);
-    let sheet = work(&mut layout, &put_back("a2", "Ana"));
+    facts(&mut layout, "TB").was_not_feeding = [false, true];
+    let sheet = put_back("a2", "Ana").plan(&layout).unwrap();
     assert_eq!(orders(&sheet), "untag a2; close A2");
-    assert!(sheet.notes[0].contains("TB is held open"), "{sheet}");
+    assert!(sheet.unmet[0].contains("TB is held open"), "{sheet}");
 }
 
 #[test]
