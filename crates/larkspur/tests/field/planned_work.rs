@@ -91,6 +91,7 @@ fn a_transfer_needs_an_operators_key_and_is_on_record_with_its_giver() {
     says(&rack, "ask fleet log N1 --last 1", 0, "Ola");
     says(&rack, "ask fleet log T --last 1", 0, "transfer");
     says(&rack, "ask fleet events", 0, "transfer to T");
+    assert!(rack.larkspur("ask fleet report").1.contains("on an order (transfer to T)"));
     let began = &rack.ask("report")["outages"][0]["began"];
     assert!(began["switch"] == "N1" && began.to_string().contains("Ola"), "{began}");
 }

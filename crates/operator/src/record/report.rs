@@ -49,6 +49,8 @@ pub struct Indices {
 #[derive(Serialize)]
 pub struct Outage<'a> {
     pub began: &'a Event,
+    /// The order that its switch opened for, as `events` words it.
+    pub ordered: Option<&'a str>,
     pub steps: Vec<Step<'a>>,
 }
 
@@ -127,6 +129,7 @@ impl Record {
         };
         let outage = |(began, steps): (usize, BTreeMap<_, Step<'a>>)| Outage {
             began: &self.events[began],
+            ordered: self.order_behind(began),
             steps: steps.into_values().collect(),
         };
         OutageReport {
@@ -139,6 +142,14 @@ impl Record {
             not_known,
             gaps,
         }
+    }
+
+    fn order_behind(&self, place: usize) -> Option<&str> {
+        let Event { switch, order, .. } = &self.events[place];
+        let mut earlier = order.map(|_| self.events[..place].iter().rev())?;
+        let ordered =
+            earlier.find(|it| it.event == Kind::Ordered && (&it.switch, &it.order) == (switch, order))?;
+        Some(&ordered.detail)
     }
 
     /// Adds those of `all` that began in this era.
@@ -288,8 +299,9 @@ impl fmt::Display for OutageReport<'_> {
                 (text::plain(&it.switch), it.event.to_string().replace("source_", "saw its source go "));
             format!("{switch} {what} at {:.3}{}", it.at, if it.timed { "" } else { " OR BEFORE" })
         };
-        for Outage { began, steps } in &self.outages {
-            writeln!(f, "{}:", when(began))?;
+        for Outage { began, ordered, steps } in &self.outages {
+            let order = ordered.map(|order| format!(", on an order ({})", text::plain(order)));
+            writeln!(f, "{}{}:", when(began), order.unwrap_or_default())?;
             for Step { ended, known, minutes, sustained, customers, kw, .. } in steps {
                 let length =
                     if *sustained { format!("{minutes:.2} min") } else { format!("{:.1} s", minutes * 60.0) };

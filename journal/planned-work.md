@@ -1,0 +1,63 @@
+# Planned work is one new order and a sheet of old ones
+
+## The problem
+
+A dispatcher who tried release 0.7.0 had no way to move live load. `close` of a tie was refused with both sides live, so the only way was `open` and then `close`.
+That darkened 796 customers, and only then showed that the tie had no room. Taking a section out took an order for each switch and each tag, in a sequence that nothing checked.
+
+## `transfer`
+
+The order goes to the switch that is to open. A tie already hands its island over in a return to normal: it plans, every part prepares, the new supply is booked, and only then does it open.
+That code (`orders/normal/opening.rs`) now takes an aim, which is the normal layout or one named switch. The interlock is unchanged, and there is no new wait.
+A refusal stands for the 2 s that a view may lag before it is given. The load blinks once at most: if it comes back, the answer is "outcome unknown" and the operator decides.
+
+The close is the controllers' own, and overrules no hold. **So a transfer needs automation on**, as `normalize` does, and the checker accepts that as a reason.
+An operator's authority for the close was weighed and not built. With automation off nothing could take the load back if that close failed, so a jam would leave customers dark after an order that promises a blink.
+
+The swarm's profile `transfers` found each of these.
+
+| failure | cause | rule |
+| --- | --- | --- |
+| Refused for room that was there, 5 of 1,000 runs | The other breakers of a full source count the load that is to move in what they report | The plan takes it off their reports |
+| Refused though the layout was as asked | A fault just after the close kept the voltage from bearing it out | It is done once the view shows the other switch go from open to closed |
+| Done, with the other switch open | The first cure trusted any record that showed it closed, and one was a dead controller's | A record that was never seen to change needs the voltage too |
+| "No cause is known", 5 of 3,000 | A second transfer moved the load on within 100 ms, before word of the close had come | A switch starts no transfer until its own close is logged, and takes part in none until its own is answered |
+| Done, with its own switch closed | A try at the last cure counted a switch that had opened and closed again as open | Taken out |
+| A fault was blamed, and the other switch had closed | Its controller froze between the close and its record | While its last word is that it is about to close, that is the answer |
+
+After these, 9 of 4,000 runs failed. Each was a refusal that the bound on losses or voltage causes, where the load would just have fitted, and each says that it is presumed. An operator's `close` has the same limit.
+Behind a driver, 1 of 1,000 failed. It was a late restoration beside a dead controller, in a run whose only transfer had been refused.
+Runs with no transfer are untouched: 500 seeds of `operators` print the same counts as before, so no storm was measured.
+
+A wrong guess: the rule that calls off a refused transfer was thought to be for a switch that jams. Its mutant survived a sweep of jams, since a jam ends the job by itself. It matters when the obstacle clears just before the refusal, while a new try is preparing.
+
+## `isolate`, `return` and `unload`
+
+They run in the client, as orders that exist. A sequence in the controllers would have to outlast restarts and span domains. In the client there is no state at all: the plan is a function of the live layout, so a job that stopped is finished by planning again.
+
+| choice | why |
+| --- | --- |
+| All transfers come before any opening | A refusal then leaves everybody live. The cost is that a section to be isolated, which lies within moved load, needs room on the tie for a moment |
+| Explicit transfers bring load home, and not `normalize` | The sheet can say who blinks, and it works while another crew is still on the feeder |
+| `close` energizes, and not `release` | A switch that was opened in the dark can't be released into its line. But a `close` overrules other holds, so the plan itself keeps off line that another hold may have darkened |
+| A refused transfer stops the job | Trying another tie would depart from a sheet that a second person has checked. `--avoid` asks for that |
+| The layout is read again before the first step that darkens | A fault may have brought other load onto the line since the plan |
+
+The search for transfers is depth first, largest first, and goes back on its choices for 5,000 trials. On the generated grid of 12,000 controllers with impedances, planning alone took 0.5 ms at the median of 297 sections and 0.7 s at worst.
+A whole substation took 0.25 s, and a shutoff of 300 sections 0.5 s. No fleet of that size was run.
+
+### What overlapping jobs showed
+
+Random pairs of jobs on one feeder, on 120 real processes, were returned in either order. The first rules passed every test of single jobs, and left load dark in the third round.
+
+| what was left | cause | rule |
+| --- | --- | --- |
+| Dropped load between two crews | Any other hold beside it stopped the close, even the second crew's | A hold beside tagged line, or on a switch that was not feeding that line, doesn't count |
+| Load that had been fed backwards when it was dropped | Other line was fed only as normal | A switch may also feed what it was feeding |
+| "Done", with dropped load still dark | That was only a note | It leaves the job unfinished, unless a tag or a fault explains it |
+| A job that could never finish | The plan's exact flow fitted, and the controllers' bound was 2 kW short | With impedances a plan leaves 10% of each rating if it can, and 2% at least |
+
+With these, 77 jobs on three grids all ended with every section live and every switch normal, and the checker found every promise held. Five returns had to be given again, after the crew above had finished.
+
+On bench relays, with a switch of 400 ms and a recloser of 60 ms, the two blinks of a job were 0.27 and 0.60 s over Modbus, and 0.31 and 0.66 s over DNP3.
+Behind a simulated driver, one transfer whose key had to cross several sections blinked for 1.6 s. Each switch that turns round waits for its driver.
