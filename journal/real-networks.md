@@ -72,12 +72,12 @@ The ceiling on voltage is part of that search, so a balanced model has none. A c
 ## What bounds the rest
 
 **Oberrhein's substation.** Its transformer holds 23,880 kW at 98.8% in the best layout, and is at 101.9% with the same load if the cables' charging is left out. The import gives charging no credit, and rates it at 23,358 kW.
-The controllers' bound on losses takes 300 kW of that. This is 43,000 of the model's missing 47,000 kW. A sound credit must assume the shortest cables that could carry the load, and by hand wins back about a fifth.
+The controllers' bound on losses takes 300 kW of that. That capacity alone refuses 38,500 of the model's missing 47,700 kW. A sound credit must assume the shortest cables that could carry the load, and by hand wins back about a fifth.
 
 **Pooled.** The breakers of case16ci and case136ma have no rating, and the yardstick takes them to have no limit. The import guesses 1.5 times their flow, which costs 24,800 kW, or 1.2 points.
 A higher guess would meet the goal, and would be a claim about lines that nobody has rated. `study` now names those guesses.
 
 **IEEE 9500.** The third substation's feeder is at its floor in our flow before it takes any load, since its capacitors get no credit and its steam plant may absorb 1,080 kvar. So it backs up nothing.
-Several of the best layouts also feed a regulator backwards, or export half as much again as a line's rating, which holds only since the yardstick has no ceiling on voltage under export.
+Several of the best layouts also feed a regulator backwards, which the import allows only where the user says so and the load can turn it round.
 
 **The load of the day** was only estimated, from SimBench's year. Planning for the month's peak plus 10% would restore 10% more on the urban model and Oberrhein, and 1% more on the rural one. It waits for a later round.
