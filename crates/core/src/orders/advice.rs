@@ -5,7 +5,7 @@ use crate::messages::record::Detail;
 use crate::messages::why::Why;
 use crate::plan::Advice;
 use crate::situation::Situation;
-use crate::waits::DIAGNOSIS_GAP;
+use crate::waits::{ADVISE_AFTER, DIAGNOSIS_GAP};
 use larkspur_grid::{Reason, Side};
 use larkspur_interlock::Stance;
 use larkspur_mesh::{Refusal, Time};
@@ -42,6 +42,9 @@ impl Advisor {
 
     pub fn step(&mut self, at: &Situation, side: Side, why: Option<Why>) {
         let Some(Why::AdviseOnly(breaker)) = why else { return *self = Advisor::default() };
+        if !at.dark_for(side, ADVISE_AFTER) {
+            return;
+        }
         let changes = at.view.changes();
         if self.basis.is_some_and(|(last, when)| last == changes || !at.clock.waited(when, DIAGNOSIS_GAP)) {
             return;
@@ -85,6 +88,9 @@ impl OwnClose {
             || Side::BOTH.into_iter().filter(|&side| !at.is_live(side) && at.section(side).bus.is_none());
         if at.stance() != Stance::Open || dark().next().is_none() {
             return *self = OwnClose::default();
+        }
+        if !is_pressing && !dark().any(|side| at.dark_for(side, ADVISE_AFTER)) {
+            return;
         }
         let basis = (at.view.changes(), at.detail);
         let will_do = |(last, when)| last == basis || (!is_pressing && !at.clock.waited(when, DIAGNOSIS_GAP));

@@ -6,9 +6,9 @@ use crate::messages::why::{Id, Why};
 use crate::plan::Clear;
 use crate::reasons::waits::{DIAGNOSE_AFTER, LOOK_BEYOND_AFTER};
 use crate::situation::{Condition, Situation};
-use crate::waits::DIAGNOSIS_GAP;
+use crate::waits::{ADVISE_AFTER, DIAGNOSIS_GAP};
 use larkspur_grid::Side;
-use larkspur_mesh::Time;
+use larkspur_mesh::{Automation, Time};
 
 #[derive(Clone, Copy, Debug, Hash)]
 pub struct Search {
@@ -43,11 +43,15 @@ struct Basis {
     view_changes: u64,
     own: Detail,
     clear: Clear,
+    may_advise: bool,
 }
 
 impl Basis {
     fn of(at: &Situation, clear: Clear) -> Basis {
-        Basis { view_changes: at.view.changes(), own: at.detail, clear }
+        // The wait is timed only where there is advice, so that no other outage is woken for it.
+        let may_advise = at.mode() != Automation::AdviseOnly
+            || Side::BOTH.into_iter().any(|side| at.dark_for(side, ADVISE_AFTER));
+        Basis { view_changes: at.view.changes(), own: at.detail, clear, may_advise }
     }
 }
 
@@ -77,8 +81,10 @@ impl Search {
         }
         let layout = at.layout();
         let beyond = for_others.then(|| layout.look_beyond(side, at.is_live(side)));
-        let best =
-            for_itself.then(|| layout.past_approval(side, Clear::Any, layout.diagnose(side, Clear::Any)));
+        let best = for_itself.then(|| layout.diagnose(side, Clear::Any)).map(|found| match basis.may_advise {
+            true => layout.past_approval(side, Clear::Any, found),
+            false => found,
+        });
         let next_best = best
             .filter(|&(why, _)| why == Why::Working && clear == Clear::Offered)
             .map(|_| layout.diagnose(side, Clear::Offered))
