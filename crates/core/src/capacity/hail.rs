@@ -192,7 +192,6 @@ fn heard<'a>(at: &'a Situation) -> impl Iterator<Item = (Side, Key, Hail)> + 'a 
 fn must_answer(at: &Situation, supply: Side, member: usize) -> bool {
     let section = at.section(supply);
     match section.bus {
-        Some(_) if at.peers[supply].all[member].is_missing() && !super::tries("") => false,
         Some(_) => section.members[member].status.stake.draw != Draw::Nothing,
         None => section.ledger().is_none() && section.members.holder() == Some(member),
     }
