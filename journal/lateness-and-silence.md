@@ -149,7 +149,9 @@ The open for a late handle already waits for its notice. We swept the handle acr
 Each controller of a feeder that only advises planned the whole restoration again for each side, each purpose and each change of its view, and every reason that it published changed the others' views.
 It now remembers each island's plan by a hash of what plans read, which leaves the reasons out.
 On 120 real processes and three cores, the 10 s after a fault took 22 s of processor before and 4.6 s after, against 0.7 s with automation on. Those are single runs on a busy machine, and the later two are of a development build.
-In the simulator it went from 7.3 s to 2.5 s, against 0.5 s. What is left is that each of the feeder's 30 controllers plans every island about twice, as the view settles. Only one would need to, if the others could hear its advice.
+In the simulator it went from 7.3 s to 2.5 s, against 0.5 s. Each of the feeder's 30 controllers still planned every island twice, and the first plan, from before the ties had offered their room, could name other switches than the second.
+Advice now waits until the line has been dark for a second, unless an approval is on its way. The simulator then took 1.1 s, against 2.0 s just before, and the real processes 1.5 s, against 0.5 s with automation on.
+Only one controller would need to plan, if the others could hear its advice. We did not build that, since it needs a list of moves in the records, and a second way for when that controller is silent.
 
 ## The grid file
 

@@ -89,6 +89,7 @@ fn check_switch(switch: &Switch) -> Result<(), String> {
     within("x_ohm", switch.x_ohm, OHM)?;
     within("ratio", switch.ratio, 0.5..=2.0)?;
     within("operate_ms", switch.operate_ms, MS)?;
+    within("reach", switch.reach.map(f64::from), 1.0..=2.0)?;
     within("flag_ms", switch.flag_ms, 0.0..=60_000.0)?;
     if switch.rating_assumed && switch.rating_kw.is_none() {
         return Err("rating_assumed is true, but there is no rating_kw".into());

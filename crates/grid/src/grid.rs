@@ -153,11 +153,16 @@ impl Grid {
         sorted_set(members.copied().filter(|&other| other != switch))
     }
 
-    /// The neighbours' neighbours that it can also talk to, if the radios reach that far, in the file's order.
+    pub fn reach(&self, switch: usize) -> u8 {
+        self.switches()[switch].reach.unwrap_or(self.file().reach)
+    }
+
+    /// The neighbours' neighbours that it can also talk to, if both radios reach that far, in the file's order.
     pub fn second_hops(&self, switch: usize) -> Vec<usize> {
-        let between = if self.file().reach >= 2 { self.neighbours(switch) } else { Vec::new() };
+        let between = if self.reach(switch) >= 2 { self.neighbours(switch) } else { Vec::new() };
         let beyond = between.into_iter().flat_map(|neighbour| self.neighbours(neighbour));
-        sorted_set(beyond.filter(|&other| other != switch && !self.are_neighbours(switch, other)))
+        let reaching = beyond.filter(|&other| self.reach(other) >= 2);
+        sorted_set(reaching.filter(|&other| other != switch && !self.are_neighbours(switch, other)))
     }
 
     pub fn are_neighbours(&self, a: usize, b: usize) -> bool {

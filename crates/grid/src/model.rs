@@ -107,6 +107,9 @@ pub struct Switch {
     pub operate_ms: Option<f64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comms: Option<Comms>,
+    /// 2 if its radio can skip a hop, and 1 if not. It takes the place of the grid's.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reach: Option<u8>,
     /// The dead times after which protection closes it again, before it locks out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reclose_ms: Vec<f64>,
@@ -223,6 +226,7 @@ impl Switch {
             phases: Phases::ABC,
             operate_ms: None,
             comms: None,
+            reach: None,
             reclose_ms: Vec::new(),
             flag_ms: 0.0,
             one_way: false,

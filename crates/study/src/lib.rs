@@ -3,6 +3,7 @@
 pub mod bench;
 mod contender;
 pub mod planning;
+pub mod reach;
 mod sheet;
 mod table;
 mod trial;

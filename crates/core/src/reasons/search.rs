@@ -81,10 +81,11 @@ impl Search {
         }
         let layout = at.layout();
         let beyond = for_others.then(|| layout.look_beyond(side, at.is_live(side)));
-        let best = for_itself.then(|| layout.diagnose(side, Clear::Any)).map(|found| match basis.may_advise {
-            true => layout.past_approval(side, Clear::Any, found),
-            false => found,
-        });
+        let best =
+            for_itself.then(|| layout.diagnose(side, Clear::Any)).map(|found| match basis.may_advise {
+                true => layout.past_approval(side, Clear::Any, found),
+                false => found,
+            });
         let next_best = best
             .filter(|&(why, _)| why == Why::Working && clear == Clear::Offered)
             .map(|_| layout.diagnose(side, Clear::Offered))

@@ -27,6 +27,11 @@ impl Situation<'_> {
 
     /// In place of `Silent`, what is really known of the member whose word is lacking.
     pub(super) fn witnessed(&self, why: Why) -> Why {
+        if why == Why::NoAnswerThrough(self.name()) {
+            // A breaker knows which of its source's other breakers it waits for.
+            let source = Side::BOTH.into_iter().find(|&side| self.section(side).bus.is_some());
+            return source.and_then(|source| self.why_stranded(source)).unwrap_or(why);
+        }
         let Why::Silent(named) = why else { return why };
         let edges = &self.slice().domain.edges;
         // Only another domain can have seen it.

@@ -2,6 +2,7 @@ use crate::output::{make_folder, print_line};
 use larkspur_grid::Grid;
 use larkspur_scenario::Network;
 use larkspur_study::planning::{Options, study};
+use larkspur_study::reach::ReachStudy;
 use larkspur_study::worth::{Assumptions, Worth};
 use miette::IntoDiagnostic;
 use std::path::PathBuf;
@@ -26,6 +27,9 @@ pub struct Args {
     /// Rank the places where another controller or tie saves the most customer-minutes
     #[arg(long)]
     candidates: bool,
+    /// Kill each controller on a backup in turn, and say what radios that skip a hop would win back
+    #[arg(long)]
+    reach: bool,
     /// How long a crew takes to isolate a fault and re-feed the rest by hand
     #[arg(long, value_name = "MINUTES", default_value_t = 60.0, value_parser = amount)]
     switching_minutes: f64,
@@ -69,6 +73,12 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             candidates.write_csv(&path).into_diagnostic()?;
             print_line(format_args!("{candidates}Every candidate is in {}.", path.display()))?;
         }
+    }
+    if args.reach {
+        let reach = ReachStudy::new(&grid, &options, &study).into_diagnostic()?;
+        let path = args.out.join("reach.csv");
+        reach.write_csv(&path).into_diagnostic()?;
+        print_line(format_args!("{reach}Every such controller is in {}.", path.display()))?;
     }
     Ok(ExitCode::from(u8::from(study.broke_a_promise())))
 }

@@ -105,7 +105,7 @@ struct Simulated<'a> {
 }
 
 /// By when these switches have brought back all that they can without waiting for load to warm up.
-fn step_ms(grid: &Grid, switches: impl Iterator<Item = usize>) -> f64 {
+pub(crate) fn step_ms(grid: &Grid, switches: impl Iterator<Item = usize>) -> f64 {
     let slowest_ms = switches.map(|switch| grid.operate_ms(switch)).fold(0.0, f64::max);
     DEADLINES_MS + grid.longest_wait_ms() + MOVES_IN_A_ROW * (slowest_ms - 400.0).max(0.0)
 }

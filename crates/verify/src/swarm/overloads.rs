@@ -1,6 +1,6 @@
 //! A feeder is picked up through a tie, and load then rises until the backup is overloaded. Meanwhile switches are
 //! sluggish, an operator's close is overdue, or a controller on the way dies or freezes. Half the grids also have some of
-//! generation, cold load, impedances, reclosing and a third feeder, and those stories have more going wrong.
+//! generation, cold load, impedances, reclosing, radios that skip a hop and a third feeder, and those stories have more going wrong.
 
 use super::equipment::{add_cold_load, add_generation};
 use super::pick::pick;
@@ -63,6 +63,9 @@ fn vary(file: &mut GridFile, rng: &mut ChaCha8Rng) {
     }
     for device in file.switches.iter_mut().filter(|it| it.kind != Kind::Switch && it.id.starts_with('B')) {
         device.reclose_ms = pick::<&[f64]>(rng, &[&[], &[], &[500.0], &[300.0, 1500.0]]).to_vec();
+    }
+    if rng.random_bool(0.3) {
+        file.switches.iter_mut().for_each(|switch| switch.reach = Some(pick(rng, &[1, 2, 2])));
     }
 }
 

@@ -239,3 +239,17 @@ fn on_a_feeder_that_only_advises_an_overload_is_relieved_once_that_is_approved()
         assert_eq!(run.moves_since(4000), [""; 0], "an approval covers no later overload");
     }
 }
+
+/// The other breakers read the same in both worlds. In the second, even putting back less than was lost would not fit.
+#[test]
+fn no_breaker_closes_again_beside_a_dead_one_and_the_reason_names_it() {
+    let switches = "BB S b1 4000; BA S a1 4000; BC S c1 4000; A1 a1 a2";
+    let grid = grid("S capacity_kw=4500", "a1 900; a2 600; b1 1000; c1 1000", switches);
+    for b1_kw in [1000, 2800] {
+        let events = format!("3000 kill switch=BB; 4000 load section=b1 kw={b1_kw}; 12000 fault section=a2");
+        for run in play(&grid, &events, 20_000) {
+            assert_eq!(run.dark_at(20_000), ["a1", "a2"]);
+            assert_eq!(run.last_reason_for("a1"), "The controller of BB does not answer.");
+        }
+    }
+}
