@@ -18,6 +18,7 @@ mod provisioning;
 mod pushes;
 mod questions;
 mod rack;
+mod reach;
 mod real_switchgear;
 mod repairs;
 mod repeats;
