@@ -5,6 +5,7 @@ use super::layout::Layout;
 use super::loading::Loading;
 use super::region::Region;
 use super::routes::{self, Clear};
+use crate::messages::jam::Jam;
 use crate::messages::record::{Account, Beyond, Mark, State};
 use crate::messages::why::Why;
 use larkspur_grid::walk::{Visit, is_section, side_at, walk};
@@ -229,7 +230,12 @@ impl Layout<'_> {
                         && self.has(edge, State::JAMMED | State::OPENING)
                 };
                 let overdue = self.marker(cell, Mark::Jammed).and(self.members(cell).find(gives_up));
-                overdue.map(|edge| Why::Jammed(name(edge)))
+                // So does an overdue close, whose load no cut can keep off the route.
+                let is_closing = |&edge: &usize| {
+                    let jam = self.details[edge].accounts[Side::A].and_then(|account| account.jam);
+                    !self.closed[edge] && jam == Some(Jam::Overdue)
+                };
+                overdue.or(self.members(cell).find(is_closing)).map(|edge| Why::Jammed(name(edge)))
             })
     }
 
