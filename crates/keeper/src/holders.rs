@@ -3,7 +3,7 @@
 //! The holders are in the dossier, so they are saved with the latch, and an order is done only once that has been. A new
 //! holder's is done only once the section's members keep a later deposit too, by which an old copy of the store shows.
 
-use larkspur_grid::{Card, Holder, Key, Label, Reason, Side};
+use larkspur_grid::{Card, Holder, Key, Reason, Side};
 use larkspur_mesh::{Asked, Order, OrderId, Refusal, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -237,8 +237,8 @@ impl Holders {
         let is_named = |holder| matches!(holder, Holder::Named(_));
         let is_full = self.register.cards.iter().filter(|card| is_named(card.holder)).count() >= MAX_NAMED;
         let (errand, order) = match hang {
-            true if let Some(first) = offered.and_then(|card| self.other_permit(card)) => {
-                self.turned_away.push((id, second_permit(holder, first)));
+            true if let Some(first) = self.other_permit(offered.unwrap_or(Card::blank(holder))) => {
+                self.turned_away.push((id, second_permit(first)));
                 return None;
             }
             true if self.has(holder) => {
@@ -262,20 +262,19 @@ impl Holders {
         Some(order)
     }
 
-    /// The reference under which its holder has a tag already, if that is another. One lift would end both permits.
-    fn other_permit(&self, new: Card) -> Option<Label> {
-        let hung = self.register.cards.iter().find(|card| card.holder == new.holder)?.writing.reference?;
-        (new.writing.reference? != hung).then_some(hung)
+    /// The tag that its holder has already, unless both have the same reference or none. One lift would end both permits.
+    fn other_permit(&self, new: Card) -> Option<Card> {
+        let hung = self.register.cards.iter().find(|card| card.holder == new.holder)?;
+        (hung.writing.reference != new.writing.reference).then_some(*hung)
     }
 
-    /// A holder has one tag. A second order keeps its time, and may give it a reference if it had none.
+    /// A holder has one tag. A second order keeps its time.
     fn renew(&mut self, new: Card) {
         // It may be from an old copy, and a later copy that lacks this holder must not pass for whole.
         let was_distrusted = self.register.distrusted.extract_if(.., |it| *it == new.holder).count() > 0;
         self.joins = (self.joins + u32::from(was_distrusted)).max(1);
         for card in self.register.cards.iter_mut().filter(|card| card.holder == new.holder) {
             card.writing.name = new.writing.name.or(card.writing.name);
-            card.writing.reference = new.writing.reference.or(card.writing.reference);
         }
         for earlier in self.under_way.iter_mut().filter(|it| it.holder == new.holder) {
             if let Errand::Hang { is_first } = &mut earlier.errand {
@@ -400,15 +399,17 @@ fn unsaved_lift() -> Refusal {
     Refusal { reason: Reason::Unreachable, detail: detail.to_owned() }
 }
 
-fn second_permit(holder: Holder<Key>, first: Label) -> Refusal {
-    let (whose, name) = match holder {
+fn second_permit(first: Card) -> Refusal {
+    let (whose, name) = match first.holder {
         Holder::Named(_) => ("That holder's tag", "another"),
         _ => ("A tag with no holder", "its holder's"),
     };
+    let permit = match first.writing.reference {
+        Some(reference) => format!("under the reference {:?}", reference.as_str()),
+        None => "with no reference".to_owned(),
+    };
     let detail = format!(
-        "{whose} hangs here under the reference {:?}, and one lift would end both, so this one was not hung. Hang it in \
-         {name} name.",
-        first.as_str()
+        "{whose} hangs here {permit}, and one lift would end both, so this one was not hung. Hang it in {name} name."
     );
     Refusal { reason: Reason::HeldOpen, detail }
 }

@@ -422,9 +422,9 @@ fn remaining(section: &str, round: &Round) -> TagsReport {
     report
 }
 
-/// The reference of that holder's tag at this switch.
-fn permit_of(holder: Holder<Key>, witness: &Witness) -> Option<Label> {
-    witness.says().holders.iter().find(|card| card.holder == holder)?.writing.reference
+/// What is written on that holder's tag at this switch.
+fn permit_of(holder: Holder<Key>, witness: &Witness) -> Option<Writing> {
+    Some(witness.says().holders.iter().find(|card| card.holder == holder)?.writing)
 }
 
 /// Each switch compares only its own tags, so one holder may have a permit at each of two. One lift must not end both.
@@ -437,12 +437,13 @@ fn refuse_two_permits(
     let witnesses = round.testimony(section).witnesses;
     let mut permits = witnesses.iter().filter_map(|witness| Some((witness.id, permit_of(holder, witness)?)));
     let (at, permit) = permits.next()?;
-    let (other_at, other) = permits.find(|&(_, other)| other != permit)?;
+    let (other_at, other) = permits.find(|&(_, other)| other.reference != permit.reference)?;
+    let quoted = |it: Writing| it.reference.map_or("none".to_owned(), |it| format!("{:?}", it.as_str()));
     let detail = format!(
-        "That holder's tags hang under the references {:?} at {at} and {:?} at {other_at}, so they may be two crews'. \
+        "That holder's tags hang under the references {} at {at} and {} at {other_at}, so they may be two crews'. \
          Lift each with `untag --at` once its crew is clear.",
-        permit.as_str(),
-        other.as_str()
+        quoted(permit),
+        quoted(other)
     );
     let report = OrdersReport::of(vec![OrderReport::new(id, at, refused(Reason::HeldOpen, &detail))]);
     Some(OrdersReport { remaining: Some(remaining(section, round)), ..report })
