@@ -54,7 +54,7 @@ fn in_section(at: &Situation, side: Side) -> Option<Stall> {
         // Its holder grants a join that is not on its boundary.
         Verdict::Faulted { .. } if is_asked_for_a_join_beyond(at, side) => (0..peers.len()).find_map(silent),
         Verdict::Faulted { .. } | Verdict::Doubtful(_) | Verdict::Unsensed => {
-            (0..peers.len()).find_map(silent).or(Some(Why::NearFault(section.name)))
+            (0..peers.len()).find_map(silent).or(Some(at.why_unsound(side)))
         }
         Verdict::Sound => None,
     });
