@@ -94,10 +94,15 @@ class Build:
         command = [*wrapper, str(self.program), *map(str, words)]
         return subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL, check=False)
 
-    def report(self, trial: Trial, trace: Path) -> Json | None:
+    def report(self, trial: Trial, trace: Path, *options: str) -> Json | None:
         """None if this checker can't read the files."""
-        printed = self.run("check", "--json", *trial.files, trace).stdout
+        printed = self.run("check", "--json", *options, *trial.files, trace).stdout
         return json.loads(printed) if printed else None
+
+    def own_report(self, trial: Trial, trace: Path) -> Json | None:
+        """Of its own `sim`. A build that can play the remedies of presumed reasons does so."""
+        seed = [] if trial.seed is None else ["--seed", str(trial.seed)]
+        return self.report(trial, trace, "--remedies", *seed) or self.report(trial, trace)
 
     def play(self, trial: Trial, judge: "Build | None" = None) -> set[Failure] | None:
         """None if this build can't read the files. It judges the run itself if the other checker can't."""
@@ -109,7 +114,7 @@ class Build:
             if ran.returncode == 2 and not (out / "trace.jsonl").exists():
                 return None
             has_ended = (out / "report.html").exists()
-            report = has_ended and ((judge and judge.report(trial, out)) or self.report(trial, out))
+            report = has_ended and ((judge and judge.report(trial, out)) or self.own_report(trial, out))
         return failures_in(report) if report else {Failure(Kind.ALWAYS, STOPPED, " ".join(ran.stderr.split()))}
 
 
