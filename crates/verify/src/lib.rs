@@ -12,6 +12,7 @@ mod trial;
 
 pub use findings::{Example, Findings};
 pub use luck::Luck;
+pub use remedy::try_presumed_reasons;
 pub use shrink::shrink;
 pub use threads::with_threads;
 pub use trial::{Failure, Flaw, Gravity, Outcome, Trial};

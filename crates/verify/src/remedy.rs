@@ -3,25 +3,30 @@
 use crate::cases::outcome::plant_at;
 use crate::trial::Trial;
 use larkspur_check::{Excuse, Presumed, Report, Violation, check};
-use larkspur_grid::{Grid, GridFile, Holder, Reason};
+use larkspur_grid::{Feeder, Grid, GridFile, Holder, Reason};
 use larkspur_lab::Engine;
-use larkspur_scenario::{Action, Ev, Event, Record, Request, Scenario};
+use larkspur_scenario::{Action, Ev, Event, Record, Refusal, Request, Scenario};
 use std::sync::Arc;
 
 /// How soon after the reason its remedy is played.
 const REACTION_MS: f64 = 300.0;
-/// An order has 5 s, and the reason that replaces this one has 6 s more.
-const PLAYS_ON_MS: f64 = 15_000.0;
+/// Each of its two tries has 5 s, and the reason that replaces this one has 6 s more.
+const PLAYS_ON_MS: f64 = 20_000.0;
+const GIVEN_AGAIN_MS: f64 = 5_500.0;
 const LONGEST_ORDER_MS: f64 = 31_000.0;
 /// Far more than any grid of the searches draws.
 const AMPLE_KW: f64 = 1e6;
+const RELAYS_TAG: &str = " has a hot-line tag at its own panel";
 
 /// A dark section's presumed reason is pardoned if its remedy ends it. An order's then counts only as a missed deadline,
-/// since the order was owed all the same. It stops at the first that stays, since the run has then failed.
-pub(crate) fn try_presumed_reasons(trial: &Trial, engine: Engine, report: &mut Report) {
+/// since the order was owed all the same. It stops at the first that is false, since the run has then failed.
+pub fn try_presumed_reasons(trial: &Trial, engine: Engine, report: &mut Report) {
     for violation in report.violations.clone() {
         let Some(presumed) = &violation.presumed else { continue };
         if !(Replay { trial, engine, presumed, told_ms: violation.t_ms }).bears_it_out() {
+            if violation.late {
+                continue;
+            }
             return;
         }
         match presumed.order {
@@ -39,53 +44,89 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    /// By any one of the orders that its remedy names. If that names none, the doubt must pass by itself.
+    /// By any one of the orders that its remedy names, and sooner than it ends with none. If that names none, the doubt must pass by itself.
     fn bears_it_out(&self) -> bool {
         if matches!(self.presumed.reason, Reason::NoCapacity | Reason::LowVoltage) {
             return self.lacked_only_room();
         }
         let remedy = self.presumed.detail.rsplit("can't rule out").next().unwrap_or_default();
         let orders = Vec::from_iter(remedy.split('`').skip(1).step_by(2));
-        if orders.is_empty() {
-            self.is_ended_by("")
-        } else {
-            orders.into_iter().any(|order| self.is_ended_by(order))
+        if orders.is_empty() && !self.presumed.detail.contains(RELAYS_TAG) {
+            return self.ended_at(None).is_some();
         }
+        let unaided_ms = self.ended_unaided_at(&orders).unwrap_or(f64::INFINITY);
+        let is_ended_by = |order| self.ended_at(Some(order)).is_some_and(|at_ms| at_ms < unaided_ms);
+        if orders.is_empty() { is_ended_by("") } else { orders.into_iter().any(is_ended_by) }
     }
 
     /// With more room and all else the same, the section would have been back by then, or the order done.
     fn lacked_only_room(&self) -> bool {
-        let Ok(grid) = Grid::new(with_room(self.trial.grid.file().clone(), &self.presumed.detail)) else {
+        let Ok(grid) = Grid::new(with_room(&self.trial.grid, self.presumed)) else {
             return false;
         };
         let scenario = up_to(&self.trial.scenario, self.told_ms, self.told_ms + PLAYS_ON_MS);
         let Some(records) = self.play(Arc::new(grid), scenario) else { return false };
         match self.presumed.order {
-            Some((_, given_ms)) => self.answer_after(given_ms, &records) == Some(Ok(())),
+            Some((_, given_ms)) => self.answer_after(given_ms, &records).is_some_and(|answer| answer.is_ok()),
             None => self.is_live(&records, self.told_ms),
         }
     }
 
-    fn is_ended_by(&self, remedy: &str) -> bool {
-        let (played_ms, grid) = (self.told_ms + REACTION_MS, &self.trial.grid);
-        let (again_ms, end_ms) = (played_ms + PLAYS_ON_MS, played_ms + PLAYS_ON_MS + self.order_takes_ms());
-        let mut scenario = up_to(&self.trial.scenario, self.told_ms, end_ms);
-        give(remedy, grid, played_ms, &mut scenario.events);
-        lift_relays_tag(&self.presumed.detail, grid, played_ms, &mut scenario.events);
-        scenario.events.extend(self.refused_order().map(|action| event(again_ms, action)));
-        let Some(records) = self.play(grid.clone(), scenario.clone()) else { return false };
-        // What takes its place must be true.
-        let is_false = |it: &Violation| it.t_ms > played_ms && !it.late && it.presumed.is_none();
-        if check(grid, &scenario, &records).violations.iter().any(is_false) {
-            return false;
+    /// None if it is the remedy that ends it after all, because somebody had just given that order.
+    fn ended_unaided_at(&self, orders: &[&str]) -> Option<f64> {
+        let grid = &self.trial.grid;
+        let (_, records) = self.play_on(None)?;
+        // A silence only hides a doubt.
+        let ended_ms = self.end_in(&records, |refusal| refusal.reason != Reason::Unreachable)?;
+        let remedies =
+            Vec::from_iter(orders.iter().flat_map(|it| actions(it, grid)).filter_map(|it| it.request(grid)));
+        let is_served = |record: &Record| {
+            matches!(record.ev, Ev::Served { by, request, .. } if remedies.contains(&(request, by)))
+                && (self.told_ms..=ended_ms).contains(&record.t)
+        };
+        (!records.iter().any(is_served)).then_some(ended_ms)
+    }
+
+    /// What takes the reason's place must be true.
+    fn ended_at(&self, remedy: Option<&str>) -> Option<f64> {
+        let (scenario, records) = self.play_on(remedy)?;
+        let is_false =
+            |it: &Violation| it.t_ms > self.told_ms + REACTION_MS && !it.late && it.presumed.is_none();
+        let is_true = || !check(&self.trial.grid, &scenario, &records).violations.iter().any(is_false);
+        self.end_in(&records, |_| true).filter(|_| is_true())
+    }
+
+    /// When the reason ends for good. An order's ends with the answer to its next try.
+    fn end_in(&self, records: &[Record], may_replace: impl Fn(&Refusal) -> bool) -> Option<f64> {
+        let is_another = |it: &Refusal| !it.detail.contains(self.remedy_sentence()) && may_replace(it);
+        if self.presumed.order.is_some() {
+            let answer = self.answer_after(self.next_try_ms(), records)?;
+            return answer.err().is_none_or(is_another).then_some(self.next_try_ms());
         }
-        let is_another = |detail: &str| !detail.contains(self.remedy_sentences());
-        match self.presumed.order {
-            Some(_) => self
-                .answer_after(again_ms, &records)
-                .is_some_and(|answer| answer.err().is_none_or(is_another)),
-            None => self.is_live(&records, end_ms) || self.last_word(&records).is_some_and(is_another),
+        self.replaced_at(records, is_another).into_iter().chain(self.fed_at(records)).reduce(f64::min)
+    }
+
+    fn next_try_ms(&self) -> f64 {
+        self.told_ms + REACTION_MS + PLAYS_ON_MS
+    }
+
+    /// The steps that the sentence puts first are taken with the remedy or without. A radio may lose the remedy, so it is
+    /// given twice.
+    fn play_on(&self, remedy: Option<&str>) -> Option<(Scenario, Vec<Record>)> {
+        let (grid, began_ms) = (&self.trial.grid, self.told_ms + REACTION_MS);
+        let mut scenario =
+            up_to(&self.trial.scenario, self.told_ms, self.next_try_ms() + self.order_takes_ms());
+        let first = prior_steps(&self.presumed.detail, grid, &scenario.events);
+        scenario.events.extend(first.into_iter().map(|action| event(began_ms, action)));
+        if let Some(remedy) = remedy {
+            for at_ms in [began_ms, began_ms + GIVEN_AGAIN_MS] {
+                scenario.events.extend(actions(remedy, grid).into_iter().map(|action| event(at_ms, action)));
+            }
+            lift_relays_tag(&self.presumed.detail, grid, began_ms, &mut scenario.events);
         }
+        scenario.events.extend(self.refused_order().map(|action| event(self.next_try_ms(), action)));
+        let records = self.play(grid.clone(), scenario.clone())?;
+        Some((scenario, records))
     }
 
     fn order_takes_ms(&self) -> f64 {
@@ -93,9 +134,10 @@ impl Replay<'_> {
     }
 
     /// The doubt and its remedy, which stay the same however the rest is worded.
-    fn remedy_sentences(&self) -> &str {
-        let detail = self.presumed.detail.split(" Outcome unknown").next().unwrap_or_default();
-        detail.rsplit("can't rule out").next().unwrap_or_default()
+    fn remedy_sentence(&self) -> &str {
+        let doubt = self.presumed.detail.rsplit("can't rule out").next().unwrap_or_default();
+        let mut ends = doubt.match_indices(". ").map(|(end, _)| end);
+        &doubt[..ends.nth(1).unwrap_or(doubt.len())]
     }
 
     fn refused_order(&self) -> Option<Action> {
@@ -113,26 +155,35 @@ impl Replay<'_> {
         outcome.failure.is_none().then_some(outcome.records)
     }
 
-    /// The first answer since then to such an order at that switch, with the sentence of a refusal.
-    fn answer_after<'r>(&self, since_ms: f64, records: &'r [Record]) -> Option<Result<(), &'r str>> {
+    /// The first answer since then to such an order at that switch.
+    fn answer_after<'r>(&self, since_ms: f64, records: &'r [Record]) -> Option<Result<(), &'r Refusal>> {
         let (kind, _) = self.presumed.order?;
         let switch = self.trial.grid.switch_index(&self.presumed.place)?;
         records.iter().filter(|record| record.t >= since_ms).find_map(|record| match &record.ev {
             Ev::Served { by, request, .. } if (*by, *request) == (switch, kind) => Some(Ok(())),
-            Ev::Refused(it) if (it.by, it.request) == (switch, Some(kind)) => Some(Err(it.detail.as_str())),
+            Ev::Refused(it) if (it.by, it.request) == (switch, Some(kind)) => Some(Err(&**it)),
             _ => None,
         })
     }
 
-    /// What the section was last told after that reason. A verdict has no sentence.
-    fn last_word<'r>(&self, records: &'r [Record]) -> Option<&'r str> {
+    /// Since when all that the section was told has been something else.
+    fn replaced_at(&self, records: &[Record], is_another: impl Fn(&Refusal) -> bool) -> Option<f64> {
         let is_it = |section: &usize| self.trial.grid.sections()[*section].id == self.presumed.place;
-        let mut later = records.iter().rev().take_while(|record| record.t > self.told_ms);
-        later.find_map(|record| match &record.ev {
-            Ev::Refused(refusal) if refusal.sections.iter().any(is_it) => Some(refusal.detail.as_str()),
-            Ev::Located { section, .. } if is_it(section) => Some(""),
+        let later = records.iter().rev().take_while(|record| record.t > self.told_ms);
+        let words = later.filter_map(|record| match &record.ev {
+            Ev::Refused(refusal) if refusal.sections.iter().any(is_it) => {
+                Some((record.t, is_another(refusal)))
+            }
+            Ev::Located { section, .. } if is_it(section) => Some((record.t, true)),
             _ => None,
-        })
+        });
+        words.take_while(|&(_, is_another)| is_another).last().map(|(at_ms, _)| at_ms)
+    }
+
+    /// Since when the section has been live.
+    fn fed_at(&self, records: &[Record]) -> Option<f64> {
+        let later = records.iter().rev().map(|record| record.t).take_while(|&at_ms| at_ms > self.told_ms);
+        later.take_while(|&at_ms| self.is_live(records, at_ms)).last()
     }
 
     fn is_live(&self, records: &[Record], at_ms: f64) -> bool {
@@ -141,28 +192,50 @@ impl Replay<'_> {
     }
 }
 
-/// With that much more room at the place that the sentence names. If it gives no figure, with no limits at all.
-fn with_room(mut file: GridFile, detail: &str) -> GridFile {
-    let figure = detail.split_once(" kW short, at ").and_then(|(before, place)| {
-        let kw: f64 = before.rsplit(' ').next()?.parse().ok()?;
-        Some((kw, place))
-    });
-    let raised = |id: &str, limit_kw: f64| match figure {
-        Some((kw, place)) if place.strip_prefix(id).is_some_and(|rest| rest.starts_with(['.', ','])) => {
-            limit_kw + kw
-        }
-        Some(_) => limit_kw,
-        None => AMPLE_KW,
-    };
-    for source in &mut file.sources {
-        source.capacity_kw = source.capacity_kw.map(|kw| raised(&source.id, kw));
+/// With that much more room at the place that the sentence names. With no figure, the supply that it names has all the
+/// room, or else all the voltage, that it could need. No other supply gains anything.
+fn with_room(grid: &Grid, Presumed { reason, detail, .. }: &Presumed) -> GridFile {
+    let mut file = grid.file().clone();
+    let sentence = detail.split(". ").next().unwrap_or_default();
+    let is_named = |id: &str| sentence.split([' ', ',']).any(|word| word == id);
+    let figure = sentence
+        .split_once(" kW short")
+        .and_then(|(before, _)| before.rsplit(' ').next()?.parse::<f64>().ok());
+    let named =
+        Vec::from_iter((0..grid.switches().len()).filter(|&switch| is_named(&grid.switches()[switch].id)));
+    let mut switches = named.clone();
+    let mut sources =
+        Vec::from_iter((0..grid.sources().len()).filter(|&source| is_named(&grid.sources()[source].id)));
+    if figure.is_none() {
+        let supplies = |(ix, feeder): &(usize, &Feeder)| {
+            sources.contains(&feeder.source)
+                || named.iter().any(|&switch| grid.feeders_of(switch).contains(ix))
+        };
+        let feeders = Vec::from_iter(grid.feeders().iter().enumerate().filter(supplies));
+        // The supply runs on through the line that it would pick up, which may be any feeder's that is tied to it.
+        let is_supplying =
+            |switch: &usize| feeders.iter().any(|(ix, _)| grid.feeders_of(*switch).contains(ix));
+        let reached = Vec::from_iter(
+            (0..grid.switches().len()).filter(is_supplying).flat_map(|it| grid.feeders_of(it)),
+        );
+        let is_on_the_way = |switch: &usize| {
+            let is_picked_up =
+                |feeder: &usize| reached.contains(&feeder) && grid.feeders()[*feeder].breaker != *switch;
+            is_supplying(switch) || grid.feeders_of(*switch).iter().all(is_picked_up)
+        };
+        switches = Vec::from_iter((0..grid.switches().len()).filter(is_on_the_way));
+        sources = Vec::from_iter(feeders.iter().map(|(_, feeder)| feeder.source));
     }
-    for switch in &mut file.switches {
-        switch.rating_kw = switch.rating_kw.map(|kw| raised(&switch.id, kw));
-        if figure.is_none() {
-            (switch.r_ohm, switch.x_ohm) = (0.0, 0.0);
+    if *reason == Reason::LowVoltage {
+        for switch in switches {
+            (file.switches[switch].r_ohm, file.switches[switch].x_ohm) = (0.0, 0.0);
         }
+        return file;
     }
+    let raise =
+        |limit_kw: &mut Option<f64>| *limit_kw = limit_kw.map(|kw| figure.map_or(AMPLE_KW, |more| kw + more));
+    sources.into_iter().for_each(|source| raise(&mut file.sources[source].capacity_kw));
+    switches.into_iter().for_each(|switch| raise(&mut file.switches[switch].rating_kw));
     file
 }
 
@@ -176,8 +249,8 @@ fn up_to(scenario: &Scenario, last_ms: f64, duration_ms: f64) -> Scenario {
     Scenario { events, duration_ms, ..*scenario }
 }
 
-fn give(order: &str, grid: &Grid, at_ms: f64, events: &mut Vec<Event>) {
-    let actions = match order.split_once(' ') {
+fn actions(order: &str, grid: &Grid) -> Vec<Action> {
+    match order.split_once(' ') {
         Some(("release", id)) => {
             Vec::from_iter(grid.switch_index(id).map(|switch| Action::Release { switch }))
         }
@@ -187,16 +260,36 @@ fn give(order: &str, grid: &Grid, at_ms: f64, events: &mut Vec<Event>) {
         }
         Some(("untag", rest)) => lifts_of_unknown_holders(grid, rest.trim_end_matches(" --unknown-holders")),
         _ => Vec::new(),
-    };
-    events.extend(actions.into_iter().map(|action| event(at_ms, action)));
+    }
+}
+
+/// What the sentence says must be done before its remedy. `events` show who may have a tag.
+fn prior_steps(detail: &str, grid: &Grid, events: &[Event]) -> Vec<Action> {
+    let mut steps = Vec::new();
+    for step in detail.split(" Before that, ").skip(1) {
+        let step = step.split(". ").next().unwrap_or_default().trim_end_matches('.');
+        let Some((what, id)) = step.rsplit_once(' ') else { continue };
+        if what.ends_with("repaired") {
+            steps.extend(actions(&format!("repaired {id}"), grid));
+            continue;
+        }
+        steps.extend(lifts_of_unknown_holders(grid, id));
+        for event in events {
+            if let Action::Tag { section, switch, holder } = event.action
+                && grid.sections()[section].id == id
+            {
+                steps.push(Action::Untag { section, switch, holder });
+            }
+        }
+    }
+    steps
 }
 
 /// If the reason is such a tag, which is lifted at its panel and by no order.
 fn lift_relays_tag(detail: &str, grid: &Grid, at_ms: f64, events: &mut [Event]) {
     for event in events {
-        let is_named = |switch: usize| {
-            detail.starts_with(&format!("{} has a hot-line tag at its own", grid.switches()[switch].id))
-        };
+        let is_named =
+            |switch: usize| detail.starts_with(&format!("{}{RELAYS_TAG}", grid.switches()[switch].id));
         if matches!(event.action, Action::RelayTag { switch } if is_named(switch)) {
             event.for_ms = Some(event.for_ms.unwrap_or(f64::INFINITY).min(at_ms - event.at_ms));
         }

@@ -195,6 +195,6 @@ pub struct Presumed {
     #[serde(skip)]
     pub order: Option<(Request, f64)>,
     pub reason: Reason,
-    /// Without any second cause.
+    /// The one cause that is presumed, where the refusal gave two.
     pub detail: String,
 }

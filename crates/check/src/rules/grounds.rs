@@ -7,7 +7,6 @@ use larkspur_grid::Reason;
 
 /// A sentence rounds its kW.
 const STATED_KW: f64 = 1.0;
-pub const OF_A_SECOND_CAUSE: &str = "with a second cause";
 
 #[derive(Clone, Default)]
 pub struct Grounds {
@@ -66,10 +65,12 @@ pub fn has_word(text: &str, word: &str) -> bool {
 }
 
 /// A refusal's first cause, and any second one with its own reason.
-pub fn causes(detail: &str) -> (&str, Option<(Reason, &str)>) {
-    let second = |rest: &'_ str| serde_json::from_value(rest.into()).ok();
-    let Some((first, rest)) = detail.split_once(" Also in the way (") else { return (detail, None) };
-    (first, rest.split_once("): ").and_then(|(reason, detail)| Some((second(reason)?, detail))))
+pub fn causes(reason: Reason, detail: &str) -> impl Iterator<Item = (Reason, &str)> {
+    let (first, rest) = detail.split_once(" Also in the way (").unwrap_or((detail, ""));
+    let second = rest
+        .split_once("): ")
+        .and_then(|(reason, detail)| Some((serde_json::from_value(reason.into()).ok()?, detail)));
+    [(reason, first)].into_iter().chain(second)
 }
 
 pub fn is_presumed(cause: &str) -> bool {
@@ -135,14 +136,9 @@ impl Grounds {
         self.evidence_lost |= other.evidence_lost;
     }
 
-    /// What is wrong with a refusal's reason, as the end of a sentence. A second cause must hold too, if it is told as seen.
+    /// What is wrong with a refusal's reason, as the end of a sentence. A second cause must hold too.
     pub fn flaw(&self, world: &World, reason: Reason, detail: &str) -> Option<String> {
-        let (first, second) = causes(detail);
-        let second_flaw = || {
-            let (reason, detail) = second.filter(|(_, detail)| !is_presumed(detail))?;
-            Some(format!("{OF_A_SECOND_CAUSE} {}", self.flaw_of_one(world, reason, detail)?))
-        };
-        second_flaw().or_else(|| self.flaw_of_one(world, reason, first))
+        causes(reason, detail).find_map(|(reason, detail)| self.flaw_of_one(world, reason, detail))
     }
 
     fn flaw_of_one(&self, world: &World, reason: Reason, detail: &str) -> Option<String> {

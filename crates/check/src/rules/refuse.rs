@@ -2,7 +2,7 @@
 
 use super::HEARING_MS;
 use super::faults::Faults;
-use super::grounds::{Grounds, OF_A_SECOND_CAUSE, causes, has_word, is_presumed};
+use super::grounds::{Grounds, causes, has_word, is_presumed};
 use super::reasons::grounds;
 use super::routes;
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
@@ -156,17 +156,20 @@ impl Refuse {
             {
                 spell.record(docket, at, finding);
             }
-            let finding = judge_reason(world, faults, section, refusal);
-            if finding == Finding::Held {
-                spell.truly_refused = true;
-            } else if matches!(reason, Reason::NoCapacity | Reason::LowVoltage) {
-                self.numbered += 1;
-                spell.suspects += 1;
-                let (spell, at, detail) = (spell.number, world.now, detail.clone());
-                self.suspects.insert(self.numbered, Suspect { section, spell, at, reason, detail, finding });
-                docket.schedule(world.now + LOOK_AGAIN_MS, Due::Reason { number: self.numbered });
-            } else {
-                spell.record_reason(docket, world.now, finding, presumed(world, section, reason, detail));
+            for (reason, detail) in causes(reason, detail) {
+                let finding = judge_reason(world, faults, section, by, reason, detail);
+                if finding == Finding::Held {
+                    spell.truly_refused = true;
+                } else if matches!(reason, Reason::NoCapacity | Reason::LowVoltage) {
+                    self.numbered += 1;
+                    spell.suspects += 1;
+                    let (spell, at, detail) = (spell.number, world.now, detail.to_owned());
+                    self.suspects
+                        .insert(self.numbered, Suspect { section, spell, at, reason, detail, finding });
+                    docket.schedule(world.now + LOOK_AGAIN_MS, Due::Reason { number: self.numbered });
+                } else {
+                    spell.record_reason(docket, world.now, finding, presumed(world, section, reason, detail));
+                }
             }
         }
     }
@@ -176,9 +179,7 @@ impl Refuse {
         let Suspect { section, at, reason, ref detail, .. } = suspect;
         let Some(spell) = self.spells.get_mut(&section).filter(|spell| spell.number == suspect.spell) else {
             let is_overtaken = world.history.until(State::Faulted(section)) > at;
-            return match presumed(world, section, reason, detail)
-                .filter(|_| is_of_first_cause(&suspect.finding))
-            {
+            return match presumed(world, section, reason, detail).filter(|_| suspect.finding.is_broken()) {
                 _ if is_overtaken => docket.excuse(Promise::Refuse, Excuse::Superseded),
                 Some(presumed) => docket.presumed(at, suspect.finding, presumed),
                 None => docket.record(Promise::Refuse, at, suspect.finding),
@@ -269,7 +270,13 @@ impl Refuse {
                 None => format!("{id:?} has been dark since {since:.0} ms, and no refusal names it."),
             }
         });
-        let presumed = given.last().and_then(|last| presumed(world, section, last.reason, &last.detail));
+        // It can be pardoned only if no cause that is told as seen has gone out of date.
+        let stale = given.last().into_iter().flat_map(|last| causes(last.reason, &last.detail));
+        let presumed = stale
+            .filter(|&(reason, detail)| grounds.flaw(world, reason, detail).is_some())
+            .map(|(reason, detail)| presumed(world, section, reason, detail))
+            .reduce(|first, second| second.and(first))
+            .flatten();
         spell.record_reason(docket, world.now, finding, presumed);
     }
 
@@ -282,26 +289,20 @@ impl Refuse {
     }
 }
 
-/// None if the cause that gives the reason is told as seen.
-fn presumed(world: &World, section: usize, reason: Reason, detail: &str) -> Option<Presumed> {
-    let (first, _) = causes(detail);
-    is_presumed(first).then(|| Presumed {
+/// None if the cause is told as seen.
+fn presumed(world: &World, section: usize, reason: Reason, cause: &str) -> Option<Presumed> {
+    is_presumed(cause).then(|| Presumed {
         place: world.section_id(section).to_owned(),
         order: None,
         reason,
-        detail: first.to_owned(),
+        detail: cause.to_owned(),
     })
-}
-
-/// It is a complaint, and not about a second cause.
-fn is_of_first_cause(finding: &Finding) -> bool {
-    matches!(finding, Finding::Broken(complaint) | Finding::Late(complaint) if !complaint.contains(OF_A_SECOND_CAUSE))
 }
 
 impl Spell {
     /// A presumed reason may yet be pardoned, so it hides no other complaint. Each is filed once.
     fn record_reason(&mut self, docket: &mut Docket, t: f64, finding: Finding, presumed: Option<Presumed>) {
-        let Some(presumed) = presumed.filter(|_| is_of_first_cause(&finding)) else {
+        let Some(presumed) = presumed.filter(|_| finding.is_broken()) else {
             return self.record(docket, t, finding);
         };
         self.counted = true;
@@ -334,8 +335,14 @@ fn flaw(
 }
 
 /// News takes time to travel, so a reason may have held a moment ago, or longer where the way is hindered.
-fn judge_reason(world: &World, faults: &Faults, section: usize, refusal: &Refusal) -> Finding {
-    let Refusal { by, reason, ref detail, .. } = *refusal;
+fn judge_reason(
+    world: &World,
+    faults: &Faults,
+    section: usize,
+    by: usize,
+    reason: Reason,
+    detail: &str,
+) -> Finding {
     let Some(wrong) = flaw(world, faults, section, reason, detail, world.now - HEARING_MS) else {
         return Finding::Held;
     };
@@ -364,8 +371,8 @@ fn judge_fall_back(world: &World, faults: &Faults, section: usize, given: &Given
     })
 }
 
-/// What the reason named has rightly been seen to end. A hold has been released, or automation is being turned on. Or a
-/// hold, a fault or a source's outage has ended, and word of the next one there may still be on its way.
+/// What the reason named has rightly been seen to end. A hold has been released, the switch that waited for an operator has
+/// closed, or automation is being turned on. Or a hold, a fault or a source's outage has ended, and word of the next one there may still be on its way.
 fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given) -> bool {
     let (history, names) = (&world.history, |id: &str| has_word(detail, id));
     let began_again = |state| history.spans(state).last().map(|span| span[0]).filter(|&began| began > at);
@@ -374,6 +381,10 @@ fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given)
         let held = State::Held(switch);
         ((at..=world.now).contains(&history.until(held)) || began_again(held).is_some_and(is_news))
             && names(&format!("{} is held", world.switch_id(switch)))
+    };
+    let is_closed_as_asked = |switch: usize| {
+        world.circuit.closed_at[switch] > at
+            && names(&format!("until an operator closes {}", world.switch_id(switch)))
     };
     let is_turning_on = |(ix, feeder): (usize, &Feeder)| {
         history.holds(State::TurningOn(ix))
@@ -390,7 +401,7 @@ fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given)
     };
     match reason {
         Reason::HeldOpen => {
-            (0..world.grid.switches().len()).any(is_released)
+            (0..world.grid.switches().len()).any(|switch| is_released(switch) || is_closed_as_asked(switch))
                 || world.grid.feeders().iter().enumerate().any(is_turning_on)
         }
         Reason::NoPath => {
