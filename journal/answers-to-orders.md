@@ -31,6 +31,11 @@ The value is in effect a holder named "the fleet", so named holders can take its
 
 **Two permits in one name** could have been two tags, with `untag --ref`. That changes the stored roll and every client. Refusing the second needs neither, and an unnamed holder's second permit was refused already.
 
+At first a tag with no reference matched any other, so that a second order could add one. A tester hung two permits that way, and lifted both at once. Two tags are now the same only if their references are equal.
+
+**The repeat of a protection that has been lifted** fetched its first answer, "done". The client could have read the tags back, but each client would need that, and a member that was only told of the order has no tag to show.
+The controller already remembers its orders in turn. So if a later one that was not refused would end this one, the repeat's outcome is unknown.
+
 **A repeat that is older than the controller's memory** used to set its protection, since a crew might be waiting. But no crew was told "done" by it, and its giver is at the keyboard reading the answer. It now moves nothing.
 The first attempt changed only the controller, and the test still failed: `ask` gave each repeated `open` and `tag` a fresh date. Now it keeps the date, and the controller dates the protection itself from the arrival, so that no order asked in between ends it.
 

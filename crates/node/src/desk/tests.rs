@@ -154,6 +154,33 @@ fn a_repeated_order_acts_once_and_hears_its_outcome_after_a_restart_too() {
 }
 
 #[test]
+fn the_repeat_of_a_protection_that_has_been_lifted_is_not_done() {
+    let tag = |side, hang| Order::HotLine(side, hang);
+    for (guard, later, is_ended) in [
+        (Order::Open, Order::Close, true),
+        (Order::Open, Order::Release, true),
+        (Order::Automation(false), Order::Automation(true), true),
+        (tag(Side::A, true), tag(Side::A, false), true),
+        (tag(Side::A, true), tag(Side::B, false), false),
+        (Order::Automation(false), Order::Resume, false),
+    ] {
+        for (result, is_ended) in [(Ok(()), is_ended), (Err(Reason::HeldOpen), false)] {
+            let mut pair = Pair::new();
+            pair.restart(vec![
+                OrderRecord::Taken(OrderId(1), guard),
+                OrderRecord::Served(OrderId(1), Ok(())),
+                OrderRecord::Taken(OrderId(2), later),
+                OrderRecord::Served(OrderId(2), result),
+            ]);
+            pair.call(Request::Order(OrderId(1), guard));
+            assert_eq!(is_told_unknown(&pair), is_ended, "{guard:?}, {later:?}: {:?}", pair.answers);
+            assert_eq!(pair.answers == [Answer::Order(Outcome::Done)], !is_ended);
+            assert!(pair.acted_on().is_empty());
+        }
+    }
+}
+
+#[test]
 fn an_order_cut_off_by_a_restart_is_not_acted_on_again() {
     let mut pair = Pair::new();
     pair.call(OPEN);
