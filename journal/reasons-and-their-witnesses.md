@@ -69,3 +69,35 @@ These are from `larkspur bench quick --rows faults,whole,reclosing,dead --seed 7
 
 Of 6,300 fresh runs (`all`, `switchgear`, `sensors`, `holds`, and `all` behind a relay, from seed 7,300,000), one gave a false answer, which 0.7.0 gives too. Twenty presumed reasons were pardoned by a replay.
 That run and three from the usual seeds are in the known issues, under `swarm`.
+
+## The false answers that were left
+
+CI's 66,900 runs outside `islands` still had 51 with a false answer, by the judge of that time. Each was shrunk and read. Most came from five causes, and each of those got a rule.
+
+| what was said | runs | the cause | the rule |
+| --- | --- | --- | --- |
+| "There is a fault at or beyond X, or there may be" | 14 | Any verdict that let no close in was told as a fault, and so was another member's suspect. | A fault is seen only once it is located. Anything less is presumed, and names `repaired`. |
+| "The best supply is N kW short" | 5 | The best route was barred only by a doubt about a crew. A hold ranks as graver than a shortfall, so the search told of a worse route. | On one route the gravest thing stops it. Between routes, one that only a doubt bars is nearest to clear. |
+| A hold, a tag or a spare supply, told as seen | 4 | The section's own word was only presumed, and an order or a tag took its sentence from elsewhere. | A reason is no surer than the section's own word. |
+| A hold, a relay's tag or a silence that had passed or never mattered | 4 | A record said less than its switch knew, or the search took stale word for fresh. | A switch whose close is overdue still tells which sides are dark. A tie is in touch with both its sides. A relay's tag behind a silence is told as that silence. |
+| A remedy that was refused | 3 | A lost store leaves a hold, a tag and a doubt at one switch, and the reason named only the hold. | The reason lists what must be done first (`reasons/prior.rs`), which also covers a pulled handle. |
+
+Three more were the checker's error. It held that "dark until an operator closes X" was still true after an operator had closed X, and so objected to the `busy` that followed.
+
+**A hold's age had one byte.** The driver tells how old a hold was when it first showed it. A trip that took 520 ms to tell was therefore dated 265 ms late, and a close that came 30 ms after it was refused as possibly older.
+That was the `held_open` on 2 of 200 seeds which the second reading found. Six spare bits of the same word now hold the rest, so a driver that writes only the byte works as before.
+
+**A close that gave way to a later `open`** was always put down to earlier orders. Now its time is simply up, and it answers as any late close does.
+
+### The judge
+
+The second reading found the replay laxer than the promise in three ways, and each is mended.
+
+- **A control.** The run is also played with no remedy, and the remedy must end the reason sooner. The first version of this called two true reasons false. In one a silence hid the doubt in the control, and in the other an operator had just given the very order. Neither counts as ending unaided now.
+- **A shortfall with no figure** gives more only to the supply that it names, and only of what it says is lacking.
+- **A second cause** goes through the same judge as the first, which deleted the code that told the two apart.
+
+CI's comparison had judged by `check`, which can't replay, so it counted every presumed reason as false. It now uses `check --remedies`.
+
+**Following a refused remedy** was weighed for the lost stores: the replay would do whatever the refusal named, and try again. That is a kinder judge, and a dispatcher would learn of each step only by being refused. So the sentence lists the steps.
+The first attempt named the tag in place of the hold, where the interlock marks it as standing for lost holds. It cured nothing, since the keeper's precaution is an ordinary tag to the interlock.

@@ -34,6 +34,7 @@ impl Why {
             | Why::RecordLost(section)
             | Why::PastSuspect(section)
             | Why::Unsensed(section)
+            | Why::Uncleared(section)
             | Why::Blind(Doubt { section, .. }) => Presumption::of_fault(name(section)),
             Why::MayBeHeld(switch) => Presumption::new(
                 "that it darkened this line",

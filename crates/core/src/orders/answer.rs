@@ -60,9 +60,6 @@ impl Pending {
         let dark = Side::BOTH.into_iter().filter(|&side| !at.is_live(side));
         let jam = dark.filter(|_| why == Why::Unanswered && self.order == Order::Close);
         let mut refusal = at.refusal({ jam }.find_map(|side| at.layout().jam_in_island(side)).unwrap_or(why));
-        if why == Why::Held(at.name()) && at.reading.handle_down {
-            refusal.detail += " Its lockout handle is down, and must be raised first.";
-        }
         if newer.is_some() {
             refusal.detail +=
                 " That may be newer than this order, so find out who set it before you order again.";

@@ -128,6 +128,11 @@ impl Layout<'_> {
         self.silence_in(cell).is_none() || self.members(cell).all(answers)
     }
 
+    pub fn has_ordered_tag(&self, cell: usize) -> bool {
+        let is_tagged = |edge| self.has(edge, State::tags(side_at(&self.domain.edges[edge], cell)));
+        self.members(cell).any(is_tagged) && self.why_tag_on(cell) == Why::Tagged(self.domain.cells[cell].key)
+    }
+
     /// A tag that an order hung is lifted at its section, and a relay's own at that relay.
     pub fn why_tag_on(&self, cell: usize) -> Why {
         let tags = |edge: &usize| self.has(*edge, State::tags(side_at(&self.domain.edges[*edge], cell)));
@@ -147,7 +152,11 @@ impl Layout<'_> {
                 let above = usize::from(ends[side.other()]);
                 let covers = self.has(edge, State::COVERS) && self.has(edge, State::tags(side));
                 if covers && self.has(edge, State::PANEL_TAG) {
-                    return Why::RelayTag(*key);
+                    // It may have been lifted since a controller on the way fell silent.
+                    return cells
+                        .iter()
+                        .find_map(|&cell| self.silence_in(cell))
+                        .unwrap_or(Why::RelayTag(*key));
                 } else if covers && !cells.contains(&above) {
                     cells.push(above);
                     let is_tagged_above = self.has(edge, State::tags(side.other()));
@@ -169,10 +178,30 @@ impl Layout<'_> {
         )
     }
 
+    /// From this section to its source, in the normal layout.
+    fn way_home(&self, cell: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(cell), |&cell| Some(self.across(self.normal_feeders[cell]?.into(), cell)))
+    }
+
+    /// A doubt about a crew that keeps the section on this side from its normal supply.
+    pub fn presumed_bar_on_way_home(&self, side: Side) -> Option<Why> {
+        // A switch with supply tells no account of its dark side, since no route needs one.
+        let awaits_close = |cell: usize| {
+            let feed = usize::from(self.normal_feeders[cell]?);
+            let has_supply = !self.closed[feed] && !self.reads_dark(feed, self.across(feed, cell));
+            (has_supply && self.mark_by(feed, cell) == Mark::Barred)
+                .then(|| Why::AwaitsClose(self.domain.edges[feed].key))
+        };
+        let stop = self
+            .way_home(self.cell_on(side))
+            .find_map(|cell| self.stop_in(cell).or_else(|| awaits_close(cell)));
+        stop.filter(|why| why.is_presumed_bar())
+    }
+
     /// Each switch copies its automation setting from the one above, so one that is on may be stuck behind a silence.
     fn who_hides_setting(&self, cell: usize) -> Option<Why> {
         let feed = |cell: usize| self.normal_feeders[cell].map(usize::from);
-        let way_up = || std::iter::successors(Some(cell), |&cell| Some(self.across(feed(cell)?, cell)));
+        let way_up = || self.way_home(cell);
         let is_on_above = way_up()
             .filter_map(feed)
             .any(|edge| !self.has(edge, State::AUTOMATION_OFF) && !self.unheard[edge]);
@@ -186,13 +215,15 @@ impl Layout<'_> {
             let held = self.domain.edges[self.marker(cell, Mark::Held)?].key;
             Some(bars().find(|&why| why == Why::MayBeHeld(held)).unwrap_or(Why::Held(held)))
         };
-        (self.silence_in(cell).or_else(|| bars().find(|why| why.is_doubt())))
-            .or_else(held)
-            .or_else(|| self.ban_in(cell))
-            .or_else(|| bars().next())
-            .or_else(|| {
-                self.members(cell).find_map(|edge| self.account(edge, cell).unrecorded_jam).map(Why::Jammed)
-            })
+        (self
+            .silence_in(cell)
+            .or_else(|| bars().find(|why| why.is_doubt() || matches!(why, Why::PastSuspect(_)))))
+        .or_else(held)
+        .or_else(|| self.ban_in(cell))
+        .or_else(|| bars().next())
+        .or_else(|| {
+            self.members(cell).find_map(|edge| self.account(edge, cell).unrecorded_jam).map(Why::Jammed)
+        })
     }
 
     /// What keeps the switches of a dark section from being set so that `feed` feeds it, and it feeds only `onward`.

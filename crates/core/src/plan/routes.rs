@@ -40,7 +40,7 @@ struct Routes<'a> {
     in_touch: Vec<bool>,
 }
 
-/// Of two things on one route, the greater is what stops it. Of two routes, the lesser says why the section is dark.
+/// Of two things on one route, the greater is what stops it.
 fn gravity(why: Why) -> u8 {
     match why {
         Why::Working => 0,
@@ -57,6 +57,16 @@ fn gravity(why: Why) -> u8 {
             Reason::Unreachable => 7,
             Reason::NoPath => 11,
         },
+    }
+}
+
+/// For the choice between routes. One that only a doubt about a crew bars may well be clear, and an order would show
+/// that. So its doubt says more than what another route lacks.
+fn distance_from_clear(why: Why) -> u8 {
+    match why {
+        Why::Working => 0,
+        _ if why.is_presumed_bar() => 1,
+        _ => 1 + gravity(why),
     }
 }
 
@@ -88,12 +98,14 @@ pub enum Clear {
 /// What stops the most promising route to `root` that carries these phases too, and avoids the barred sections.
 pub fn best(layout: &Layout, root: usize, also: Phases, barred: &[bool], clear: Clear) -> Beyond {
     let (backups, mut in_touch) = (Backups::new(layout, root), vec![false; layout.domain.cells.len()]);
-    walk(
-        layout.domain,
-        Visit { cell: root, edge: layout.own, from: None },
-        &mut in_touch,
-        |Visit { cell, .. }, _| !backups.is_live(cell) && layout.passes_word(cell),
-    );
+    for cell in layout.domain.edges[layout.own].ends.map(usize::from) {
+        walk(
+            layout.domain,
+            Visit { cell, edge: layout.own, from: None },
+            &mut in_touch,
+            |Visit { cell, .. }, _| !backups.is_live(cell) && layout.passes_word(cell),
+        );
+    }
     let start = Trail {
         cell: root,
         back: None,
@@ -111,19 +123,19 @@ impl Routes<'_> {
         let mut best = Beyond::near(Why::NoPath { fault: None });
         let rank = |found: &Beyond| match found.why {
             Why::BackupShort { lack: Shortfall::Watts(watts) | Shortfall::Export(watts), .. } => {
-                (gravity(found.why), 0, watts)
+                (distance_from_clear(found.why), 0, watts)
             }
             // A shortfall that the connected load shows will outlast it.
-            Why::RoomBooked(_) => (gravity(found.why), u8::MAX, u32::MAX),
-            why => (gravity(why), found.ties, u32::MAX),
+            Why::RoomBooked(_) => (distance_from_clear(found.why), u8::MAX, u32::MAX),
+            why => (distance_from_clear(why), found.ties, u32::MAX),
         };
         let mut sorts = vec![Vec::new(); layout.domain.cells.len()];
         let mut queue = BinaryHeap::from([self.enter(start)]);
         while let Some(Reverse((.., last))) = queue.pop() {
             let trail @ Trail { cell, phases: [needed, carried], .. } = self.trails[last];
-            let sort = (needed, gravity(trail.stop), trail.is_overloaded);
+            let sort = (needed, distance_from_clear(trail.stop), trail.is_overloaded);
             let tried = sorts[cell].iter().filter(|&&tried| tried == sort).count();
-            if tried == ROUTES_OF_A_SORT || sort.1 > gravity(best.why) {
+            if tried == ROUTES_OF_A_SORT || sort.1 > distance_from_clear(best.why) {
                 continue;
             }
             sorts[cell].push(sort);

@@ -3,6 +3,7 @@
 pub mod account;
 pub mod explain;
 mod obstacles;
+mod prior;
 mod search;
 mod sightings;
 mod silence;

@@ -5,6 +5,7 @@
 
 use crate::messages::jam::Jam;
 use crate::messages::why::{Id, Why};
+use crate::reasons::prior::PriorSteps;
 use crate::reasons::waits::{RETRY_TAKES, STEADY_FOR};
 use larkspur_grid::{Reason, Slice};
 use larkspur_interlock::Clock;
@@ -18,20 +19,23 @@ pub struct Answer {
     pub id: Option<Id>,
     /// For a jammed switch that has said why.
     pub jam: Option<Jam>,
+    pub prior: PriorSteps,
     /// Word that goes round a ring of feeders is never steady, because this grows.
     pub ties: u8,
 }
 
 impl Answer {
     pub fn of(why: Why) -> Answer {
-        Answer { why, id: None, jam: None, ties: 0 }
+        Answer { why, id: None, jam: None, prior: PriorSteps::default(), ties: 0 }
     }
 
     pub fn refusal(self, slice: &Slice) -> Refusal {
-        match self.jam.zip(self.id) {
+        let mut refusal = match self.jam.zip(self.id) {
             Some((jam, switch)) => Refusal { reason: self.why.reason(), detail: jam.sentence(switch) },
             None => self.why.refusal(slice, self.id),
-        }
+        };
+        refusal.detail += &self.prior.sentences(self.why, slice);
+        refusal
     }
 
     pub fn without_figure(self) -> Answer {

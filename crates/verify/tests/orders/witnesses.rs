@@ -83,6 +83,15 @@ fn a_shortfall_names_normalize_once_the_sections_own_feeder_is_sound() {
 }
 
 #[test]
+fn every_section_behind_a_pulled_handle_is_told_that_it_must_be_raised() {
+    let names_handle =
+        |sentence: &String| sentence.contains("A1's lockout handle is down, and must be raised first.");
+    let (pulled, tripped) = (run(&line(3), "0 hand_open A1"), run(&line(3), "0 trip A1"));
+    assert!(pulled.sentences.len() > 1 && pulled.sentences.iter().all(names_handle), "{pulled:?}");
+    assert!(tripped.has_said("A1 is held open") && !tripped.has_said("handle"), "{tripped:?}");
+}
+
+#[test]
 fn a_doubt_names_the_sensor_that_has_failed_and_the_section_to_patrol() {
     let story = run(&line(3), r#"0 blind A2 {"known":true}; 1000 fault a2"#);
     assert!(story.has_said("The fault sensor of A2 has failed"), "{story:?}");

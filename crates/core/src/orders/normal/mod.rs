@@ -121,7 +121,9 @@ impl Closing {
                 // The section's own reason may be that of another route.
                 let is_cut_off = at.room(fed.other()) == Some(Room::Unreachable);
                 let own_route = is_cut_off.then_some(Why::NoAnswerThrough(at.name()));
-                let dark = own_route.or_else(|| at.layout().why_barred(fed)).or(why_dark);
+                // The order would part the section from a hold elsewhere in its island, so that is no surer than its own word.
+                let doubt = why_dark.filter(|why| why.is_presumed_bar());
+                let dark = own_route.or(doubt).or_else(|| at.layout().why_barred(fed)).or(why_dark);
                 let dark = dark.filter(|&why| supply.live && !at.is_live(fed) && why != Why::Working);
                 at.why_held()
                     .or(at.why_tagged())

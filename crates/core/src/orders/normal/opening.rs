@@ -169,7 +169,8 @@ impl Opening {
             return (why != Why::Working).then_some(why);
         }
         let may_yet_clear = !at.clock.waited(self.since, ROOM_PATIENCE) && awaits_another(&at.layout());
-        (!may_yet_clear).then_some(Why::SoleBackup(at.name()))
+        let doubt = || at.layout().presumed_bar_on_way_home(side.other());
+        (!may_yet_clear).then(|| doubt().unwrap_or(Why::SoleBackup(at.name())))
     }
 }
 
