@@ -23,7 +23,8 @@ const RELAYS_TAG: &str = " has a hot-line tag at its own panel";
 pub fn try_presumed_reasons(trial: &Trial, engine: Engine, report: &mut Report) {
     for violation in report.violations.clone() {
         let Some(presumed) = &violation.presumed else { continue };
-        if !(Replay { trial, engine, presumed, told_ms: violation.t_ms }).bears_it_out() {
+        let replay = Replay { trial, engine, presumed, told_ms: violation.t_ms, first_cause: None };
+        if !replay.bears_it_out() && !replay.bears_out_a_second_cause() {
             if violation.late {
                 continue;
             }
@@ -41,10 +42,13 @@ struct Replay<'a> {
     engine: Engine,
     presumed: &'a Presumed,
     told_ms: f64,
+    /// The cause that was given before this one, if that is to be mended.
+    first_cause: Option<&'a str>,
 }
 
 impl Replay<'_> {
-    /// By any one of the orders that its remedy names, and sooner than it ends with none. If that names none, the doubt must pass by itself.
+    /// By any one of the orders that its remedy names, and sooner than it ends with none. If that names none, the
+    /// doubt must pass by itself.
     fn bears_it_out(&self) -> bool {
         if matches!(self.presumed.reason, Reason::NoCapacity | Reason::LowVoltage) {
             return self.lacked_only_room();
@@ -57,6 +61,25 @@ impl Replay<'_> {
         let unaided_ms = self.ended_unaided_at(&orders).unwrap_or(f64::INFINITY);
         let is_ended_by = |order| self.ended_at(Some(order)).is_some_and(|at_ms| at_ms < unaided_ms);
         if orders.is_empty() { is_ended_by("") } else { orders.into_iter().any(is_ended_by) }
+    }
+
+    /// The remedy of a second cause may have to wait until the first has gone.
+    fn bears_out_a_second_cause(&self) -> bool {
+        let so_far = up_to(&self.trial.scenario, self.told_ms, self.told_ms + REACTION_MS);
+        let records = self.play(self.trial.grid.clone(), so_far).unwrap_or_default();
+        let first_cause = records.iter().rev().find_map(|record| match &record.ev {
+            Ev::Refused(refusal)
+                if record.t <= self.told_ms && refusal.sections.iter().any(|&it| self.is_about(it)) =>
+            {
+                refusal.detail.strip_suffix(&self.presumed.detail)
+            }
+            _ => None,
+        });
+        first_cause.is_some_and(|cause| !cause.is_empty()) && Replay { first_cause, ..*self }.bears_it_out()
+    }
+
+    fn is_about(&self, section: usize) -> bool {
+        self.trial.grid.sections()[section].id == self.presumed.place
     }
 
     /// With more room and all else the same, the section would have been back by then, or the order done.
@@ -118,6 +141,9 @@ impl Replay<'_> {
             up_to(&self.trial.scenario, self.told_ms, self.next_try_ms() + self.order_takes_ms());
         let first = prior_steps(&self.presumed.detail, grid, &scenario.events);
         scenario.events.extend(first.into_iter().map(|action| event(began_ms, action)));
+        if let Some(cause) = self.first_cause {
+            mend(cause, grid, began_ms, &mut scenario.events);
+        }
         if let Some(remedy) = remedy {
             for at_ms in [began_ms, began_ms + GIVEN_AGAIN_MS] {
                 scenario.events.extend(actions(remedy, grid).into_iter().map(|action| event(at_ms, action)));
@@ -168,7 +194,7 @@ impl Replay<'_> {
 
     /// Since when all that the section was told has been something else.
     fn replaced_at(&self, records: &[Record], is_another: impl Fn(&Refusal) -> bool) -> Option<f64> {
-        let is_it = |section: &usize| self.trial.grid.sections()[*section].id == self.presumed.place;
+        let is_it = |section: &usize| self.is_about(*section);
         let later = records.iter().rev().take_while(|record| record.t > self.told_ms);
         let words = later.filter_map(|record| match &record.ev {
             Ev::Refused(refusal) if refusal.sections.iter().any(is_it) => {
@@ -285,13 +311,37 @@ fn prior_steps(detail: &str, grid: &Grid, events: &[Event]) -> Vec<Action> {
     steps
 }
 
+/// Ends the fault, the loss of a source or the silence that a cause tells of.
+fn mend(cause: &str, grid: &Grid, at_ms: f64, events: &mut Vec<Event>) {
+    for event in events.iter_mut() {
+        let is_told_of = match event.action {
+            Action::SourceOff { source } => cause.contains(&format!("{} is off", grid.sources()[source].id)),
+            Action::Kill { .. } | Action::Pause { .. } | Action::Cut { .. } => {
+                cause.contains("does not answer")
+            }
+            _ => false,
+        };
+        if is_told_of {
+            end_by(at_ms, event);
+        }
+    }
+    let is_faulted = |&section: &usize| cause.contains(&format!("fault on {} ", grid.sections()[section].id));
+    events.extend(
+        (0..grid.sections().len()).filter(is_faulted).map(|section| event(at_ms, Action::Repair { section })),
+    );
+}
+
+fn end_by(at_ms: f64, event: &mut Event) {
+    event.for_ms = Some(event.for_ms.unwrap_or(f64::INFINITY).min(at_ms - event.at_ms));
+}
+
 /// If the reason is such a tag, which is lifted at its panel and by no order.
 fn lift_relays_tag(detail: &str, grid: &Grid, at_ms: f64, events: &mut [Event]) {
     for event in events {
         let is_named =
             |switch: usize| detail.starts_with(&format!("{}{RELAYS_TAG}", grid.switches()[switch].id));
         if matches!(event.action, Action::RelayTag { switch } if is_named(switch)) {
-            event.for_ms = Some(event.for_ms.unwrap_or(f64::INFINITY).min(at_ms - event.at_ms));
+            end_by(at_ms, event);
         }
     }
 }
@@ -322,8 +372,14 @@ mod tests {
     fn is_borne_out(reason: Reason, remedy: &str) -> bool {
         let detail = format!("The controllers can't rule out something. {remedy}");
         let presumed = Presumed { place: "a2".into(), order: None, reason, detail };
-        Replay { trial: &held_line(), engine: engine::<Healer>(), presumed: &presumed, told_ms: 5000.0 }
-            .bears_it_out()
+        Replay {
+            trial: &held_line(),
+            engine: engine::<Healer>(),
+            presumed: &presumed,
+            told_ms: 5000.0,
+            first_cause: None,
+        }
+        .bears_it_out()
     }
 
     #[test]
@@ -333,6 +389,48 @@ mod tests {
             remedies.map(|remedy| is_borne_out(Reason::HeldOpen, remedy)),
             [true, false, false, false]
         );
+    }
+
+    #[test]
+    fn an_order_does_not_bear_out_a_reason_that_ends_as_soon_without_it() {
+        let mut trial = held_line();
+        let detail = "The controllers can't rule out something. `repaired a1`".to_owned();
+        let presumed = Presumed { place: "a2".into(), order: None, reason: Reason::HeldOpen, detail };
+        trial.scenario.events.push(event(5000.0, Action::Close { switch: 1 }));
+        let replay = Replay {
+            trial: &trial,
+            engine: engine::<Healer>(),
+            presumed: &presumed,
+            told_ms: 5000.0,
+            first_cause: None,
+        };
+        assert!(replay.ended_at(Some("repaired a1")).is_some() && !replay.bears_it_out());
+    }
+
+    #[test]
+    fn a_shortfall_with_no_figure_gains_only_what_it_lacks_and_only_on_the_supply_that_it_names() {
+        let breaker = |id, section| {
+            format!(
+                r#"{{"id": "{id}", "ends": ["S", "{section}"], "kind": "breaker", "normal": "closed", "rating_kw": 99}}"#
+            )
+        };
+        let sections = r#"[{"id": "a", "load_kw": 9}, {"id": "b", "load_kw": 9}]"#;
+        let (one, other) = (breaker("A", "a"), breaker("B", "b"));
+        let grid = format!(
+            r#"{{"sources": [{{"id": "S"}}], "sections": {sections}, "switches": [{one}, {other}]}}"#
+        );
+        let ratings = |reason| {
+            let detail =
+                "The best supply comes through B, and has too little. The controllers can't rule out more."
+                    .into();
+            let file = with_room(
+                &Grid::from_json(&grid).unwrap(),
+                &Presumed { place: "a".into(), order: None, reason, detail },
+            );
+            Vec::from_iter(file.switches.iter().filter_map(|switch| switch.rating_kw))
+        };
+        assert_eq!(ratings(Reason::NoCapacity), [99.0, AMPLE_KW]);
+        assert_eq!(ratings(Reason::LowVoltage), [99.0, 99.0]);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What is really in the way of a section or an order, and whether a refusal says so.
 
+use super::HEARING_MS;
 use super::holds::may_leave_in_doubt;
 use crate::world::World;
 use crate::world::history::{STILL, State};
@@ -77,6 +78,17 @@ pub fn is_presumed(cause: &str) -> bool {
     cause.contains("The controllers can't rule out")
 }
 
+/// A tag that must be lifted before a remedy need not be on the section's own way, but it must hang.
+fn untagged_section_in<'d>(world: &World, prior_steps: &'d str) -> Option<&'d str> {
+    let hangs = |section| {
+        let latches = world.boundary(section).map(|switch| State::HotLineLatch(switch, section));
+        world.history.obstacle(latches).until > world.now - HEARING_MS
+    };
+    let named = prior_steps.split("lift its tag on ").skip(1);
+    let mut ids = named.filter_map(|rest| rest.split(". ").next()).map(|id| id.trim_end_matches('.'));
+    ids.find(|id| !world.grid.section_index(id).is_some_and(hangs))
+}
+
 /// The N of "N kW short".
 fn stated_shortfall_kw(detail: &str) -> Option<f64> {
     let (before, _) = detail.split_once(" kW short")?;
@@ -142,6 +154,10 @@ impl Grounds {
     }
 
     fn flaw_of_one(&self, world: &World, reason: Reason, detail: &str) -> Option<String> {
+        let (detail, prior_steps) = detail.split_at(detail.find(" Before that, ").unwrap_or(detail.len()));
+        if let Some(id) = untagged_section_in(world, prior_steps) {
+            return Some(format!("but no tag hangs on {id:?}"));
+        }
         let names_doubt = |&switch: &usize| {
             detail.contains(&format!("until an operator closes {}.", world.switch_id(switch)))
         };

@@ -99,6 +99,13 @@ impl Layout<'_> {
         bars.find(|why| why.is_doubt())
     }
 
+    /// No close may touch it until it is reported repaired.
+    pub fn needs_patrol(&self, cell: usize) -> bool {
+        self.is_faulted(cell)
+            || self.members(cell).any(|edge| self.account(edge, cell).suspected)
+            || self.doubt_about(self.domain.cells[cell].key).is_some()
+    }
+
     /// Of two members that are cut apart each gives the other up, and this controller is not the one to blame.
     pub(super) fn silence_in(&self, cell: usize) -> Option<Why> {
         let is_member = self.members(cell).any(|edge| edge == self.own);

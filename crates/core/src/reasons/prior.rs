@@ -29,7 +29,7 @@ impl PriorSteps {
         PriorSteps {
             is_handle_down,
             is_tagged: cells.map(|cell| layout.has_ordered_tag(cell)),
-            is_in_doubt: cells.map(|cell| layout.doubt_about(layout.domain.cells[cell].key).is_some()),
+            is_in_doubt: cells.map(|cell| layout.needs_patrol(cell)),
         }
     }
 

@@ -197,7 +197,7 @@ impl Opening {
             return (why != Why::Working).then_some(why);
         }
         let may_yet_clear = !at.clock.waited(self.since, ROOM_PATIENCE) && awaits_another(&at.layout());
-        let doubt = || at.layout().presumed_bar_on_way_home(side.other());
+        let doubt = || at.layout().presumed_bar_on_way_home(self.fed?);
         (!may_yet_clear).then(|| doubt().unwrap_or(Why::SoleBackup(at.name())))
     }
 }
