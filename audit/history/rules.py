@@ -254,9 +254,16 @@ class Judge:
             restarted = (report["outcome"], report["reason"]) == ("interrupted", None) and world.troubled(
                 [report["by"]], order.sent, call["got"], "kill"
             )
+            # A protection that another order has ended is no longer called done.
+            other_verbs = {verb for verb, _ in self.given} - {order.verb}
+            is_ended = (
+                was["outcome"] == "done"
+                and "another has been given since to end it" in (report.get("detail") or "")
+                and bool(self.pending(order.target, other_verbs, order.sent, call["got"]))
+            )
             self.case(
                 "O6",
-                (report["outcome"], report["reason"]) == (was["outcome"], was["reason"]),
+                is_ended or (report["outcome"], report["reason"]) == (was["outcome"], was["reason"]),
                 call["sent"],
                 f"{text} got {report}, after {was}",
                 restarted,
