@@ -208,8 +208,10 @@ impl Replay<'_> {
 
     /// Since when the section has been live.
     fn fed_at(&self, records: &[Record]) -> Option<f64> {
-        let later = records.iter().rev().map(|record| record.t).take_while(|&at_ms| at_ms > self.told_ms);
-        later.take_while(|&at_ms| self.is_live(records, at_ms)).last()
+        let later = records.iter().rev().take_while(|record| record.t > self.told_ms);
+        let changes =
+            later.filter(|record| matches!(record.ev, Ev::Position { .. } | Ev::Event(_) | Ev::End(_)));
+        changes.map(|record| record.t).take_while(|&at_ms| self.is_live(records, at_ms)).last()
     }
 
     fn is_live(&self, records: &[Record], at_ms: f64) -> bool {

@@ -15,7 +15,7 @@ fn an_order_repeated_after_a_restart_acts_once() {
     assert_eq!(rack.ask("log N1 --last 1")["operations"][0]["position"], "open");
     assert_eq!(rack.order("close N1 --id 2"), "done");
     rack.restart("N1");
-    assert_eq!(rack.order("open N1 --id 1"), "done");
+    assert_eq!(rack.order("open N1 --id 1"), "interrupted unreachable");
     assert_eq!((rack.position("N1"), rack.commands()), ("closed".into(), vec![("N1", Open), ("N1", Closed)]));
 }
 

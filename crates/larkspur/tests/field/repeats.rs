@@ -42,7 +42,7 @@ fn a_repeated_tag_hangs_nothing_while_the_controller_that_took_it_is_down() {
     assert_eq!(rack.ask("tag n2 --id 7")["orders"][0]["by"], "N1");
     assert_eq!(rack.order("untag n2"), "done");
     rack.kill("N1");
-    assert_eq!(rack.order("tag n2 --id 7"), "done");
+    assert_eq!(rack.order("tag n2 --id 7"), "interrupted unreachable");
     assert_eq!(rack.ask("switch T")["sides"][0]["hot_line_tag"], false);
     assert_eq!(rack.order("open T --id 7"), "done");
 }

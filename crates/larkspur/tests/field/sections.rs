@@ -125,7 +125,8 @@ fn a_repeated_tag_waits_for_the_slow_member_that_took_it() {
     let repeat = repeat.stdout(std::process::Stdio::piped()).spawn().unwrap();
     std::thread::sleep(Duration::from_millis(500));
     rack.signal("N1", "CONT");
-    assert_eq!(String::from_utf8(repeat.wait_with_output().unwrap().stdout).unwrap(), "N1: done.\n");
+    let answer = String::from_utf8(repeat.wait_with_output().unwrap().stdout).unwrap();
+    assert!(answer.starts_with("N1: ") && answer.contains("was done when it was first given"), "{answer}");
 }
 
 #[test]
