@@ -53,6 +53,9 @@ impl Replay<'_> {
         if matches!(self.presumed.reason, Reason::NoCapacity | Reason::LowVoltage) {
             return self.lacked_only_room();
         }
+        if self.presumed.detail.contains("an open manual switch") {
+            return self.was_for_a_manual_switch();
+        }
         let remedy = self.presumed.detail.rsplit("can't rule out").next().unwrap_or_default();
         let orders = Vec::from_iter(remedy.split('`').skip(1).step_by(2));
         if orders.is_empty() && !self.presumed.detail.contains(RELAYS_TAG) {
@@ -95,14 +98,31 @@ impl Replay<'_> {
         }
     }
 
-    /// None if it is the remedy that ends it after all, because somebody had just given that order.
+    /// No scenario can close a manual switch. So it is never opened, and then the reason must never be given.
+    fn was_for_a_manual_switch(&self) -> bool {
+        let mut scenario = up_to(&self.trial.scenario, self.told_ms, self.told_ms + PLAYS_ON_MS);
+        let bypassed = |event: &Event| {
+            if let Action::Bypass { switch, .. } = event.action { Some(switch) } else { None }
+        };
+        let manual = Vec::from_iter(scenario.events.iter().filter_map(bypassed));
+        scenario
+            .events
+            .retain(|it| !matches!(it.action, Action::HandOpen { switch } if manual.contains(&switch)));
+        let says_it = |record: &Record| matches!(&record.ev, Ev::Refused(it) if it.detail.contains(self.remedy_sentence()));
+        self.play(self.trial.grid.clone(), scenario).is_some_and(|records| !records.iter().any(says_it))
+    }
+
+    /// None if it is the remedy that ends it after all, because somebody had just given that order, or the refused one is it.
     fn ended_unaided_at(&self, orders: &[&str]) -> Option<f64> {
         let grid = &self.trial.grid;
+        let remedies =
+            Vec::from_iter(orders.iter().flat_map(|it| actions(it, grid)).filter_map(|it| it.request(grid)));
+        if self.refused_order().and_then(|it| it.request(grid)).is_some_and(|it| remedies.contains(&it)) {
+            return None;
+        }
         let (_, records) = self.play_on(None)?;
         // A silence only hides a doubt.
         let ended_ms = self.end_in(&records, |refusal| refusal.reason != Reason::Unreachable)?;
-        let remedies =
-            Vec::from_iter(orders.iter().flat_map(|it| actions(it, grid)).filter_map(|it| it.request(grid)));
         let is_served = |record: &Record| {
             matches!(record.ev, Ev::Served { by, request, .. } if remedies.contains(&(request, by)))
                 && (self.told_ms..=ended_ms).contains(&record.t)

@@ -1,5 +1,6 @@
 //! Why a switch can't be moved, by its own word.
 
+use larkspur_mesh::Refusal;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -9,6 +10,8 @@ pub enum Jam {
     WasOverdue,
     LocalMode,
     UnreadSupply,
+    /// The same, where an open manual switch may have cut its supply off.
+    UnreadBehindManual,
 }
 
 impl Jam {
@@ -22,6 +25,11 @@ impl Jam {
                 )
             }
             Jam::LocalMode => format!("{switch} is in local mode. Put it back in remote at its panel."),
+            Jam::UnreadBehindManual => format!(
+                "{switch} reads no voltage from a section that other switches read as live, so it can't close. {} an open \
+                 manual switch between it and its source. If a crew finds none, the voltage sensor of {switch} has failed.",
+                Refusal::PRESUMES
+            ),
             Jam::UnreadSupply => {
                 format!(
                     "{switch} has a failed voltage sensor on its live side, and can't close until that is mended."

@@ -21,6 +21,14 @@ impl Presumption {
         Presumption::new(format!("a fault in {section}"), remedy)
     }
 
+    /// For a hold that has stopped an order only because it may be the newer of the two.
+    pub fn of_newer_hold(order: &str) -> Presumption {
+        Presumption::new(
+            "a crew that this order did not know of",
+            format!("Once you know of none, a new `{order}` ends the doubt."),
+        )
+    }
+
     pub fn sentences(&self) -> String {
         format!(" {} {}. {}", Refusal::PRESUMES, self.doubt, self.remedy)
     }

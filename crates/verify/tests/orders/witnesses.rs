@@ -181,3 +181,44 @@ fn a_controller_that_has_just_died_is_called_silent_though_no_record_says_so_yet
         assert!(story.sentences[0].starts_with("The controller of A3 does not answer."), "{story:?}");
     }
 }
+
+#[test]
+fn a_close_just_after_a_trip_is_done_however_late_the_driver_shows_that_trip() {
+    for seed in 1..=200 {
+        let story = run_with(
+            json!({"seed": seed, "skew_ms": 100, "stamp_ms": 4}),
+            &line(1),
+            "0 trip A1; 30 close A1",
+        );
+        assert_eq!(story.answers, ["A1 close: done"], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_kill_while_a_stalling_relay_has_yet_to_show_an_isolation_holds_nothing() {
+    for (seed, kill_ms) in (1..=4).flat_map(|seed| (1200..3600).step_by(100).map(move |ms| (seed, ms))) {
+        let scenario =
+            json!({"seed": seed, "skew_ms": 100, "stamp_ms": 4, "network": {"relay_lines": "stalling"}});
+        let events = format!(r#"1000 fault a1; {kill_ms} kill A2 {{"disk":"kept","for_ms":100}}"#);
+        let (story, failure) = play(scenario, &line(2), &events);
+        assert!(!story.has_said("A2 is held open"), "seed {seed}, {events}: {story:?}");
+        assert!(failure.is_none_or(|it| !it.contains("has held it")), "seed {seed}, {events}");
+    }
+}
+
+#[test]
+fn a_close_that_an_open_undoes_round_a_start_or_a_slow_disk_is_truly_answered() {
+    let troubles = [
+        r#"kill A2 {"disk":"kept","for_ms":200}"#,
+        r#"disk A2 {"state":"slow","delay_ms":2500,"for_ms":6000}"#,
+    ];
+    for (trouble, trouble_ms) in
+        troubles.into_iter().flat_map(|it| (2600..4000).step_by(100).map(move |ms| (it, ms)))
+    {
+        for open_ms in [3050, 3300, 3500, 3900] {
+            let events = format!("0 open A2; {trouble_ms} {trouble}; 3000 close A2; {open_ms} open A2");
+            let (story, failure) = play(json!({"seed": 1}), &line(2), &events);
+            assert_eq!(failure, None, "{events}: {story:?}");
+        }
+    }
+}
