@@ -57,8 +57,8 @@ pub struct FaultRecord {
     pub quiet_ms: Option<u16>,
     /// How long its last live spell was, at least. It is 0 only if none has been watched since a reset or a gap.
     pub live_ms: u16,
-    /// How many separate currents its last live spell had, since it last had no record. If they went in, only those that
-    /// may have lasted a whole shot: the polls on its way out can miss a flicker.
+    /// How many separate currents its last live spell had, with any that came after its sensors read dark. If they went
+    /// in and the points lag, only those that may have lasted a whole shot: the polls on its way out can miss a flicker.
     #[serde(default)]
     pub pickups: u8,
     /// The relay is picked up now.

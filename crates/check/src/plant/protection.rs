@@ -37,8 +37,13 @@ impl Plant<'_> {
         if !world.circuit.reclosing.contains(&device) {
             temporary::make_lasting(&mut world.circuit, device, true);
         } else if !may_be_tagged(world.grid, &world.history, device, world.now) {
-            temporary::spent(&world.circuit, device).into_iter().for_each(|section| self.burn_clear(section));
+            self.burn_spent_faults(device);
         }
+    }
+
+    /// The device's last trip did not lock out. Where a hold or a tag was on its way, only its latch or its reclose shows that.
+    pub fn burn_spent_faults(&mut self, device: usize) {
+        temporary::spent(&self.world.circuit, device).into_iter().for_each(|section| self.burn_clear(section));
     }
 
     pub(super) fn reclose(&mut self, device: usize) -> Change {
@@ -51,10 +56,7 @@ impl Plant<'_> {
                 format!("{id:?} reclosed, though a hold or a hot-line tag on it should have locked it out.");
             self.docket.broken(Promise::Holds, self.world.now, sentence);
         }
-        // Where a tag was on its way, only the reclose shows that the last trip had not locked out.
-        temporary::spent(&self.world.circuit, device)
-            .into_iter()
-            .for_each(|section| self.burn_clear(section));
+        self.burn_spent_faults(device);
         let world = &mut self.world;
         temporary::note_reclose(&mut world.circuit, device);
         let is_dark_above = |&side: &usize| !world.is_live(side) && world.circuit.supply[side].feed != device;

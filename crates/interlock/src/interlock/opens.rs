@@ -140,9 +140,10 @@ impl Interlock {
     }
 }
 
-/// Nothing closes towards it until it has been repaired, so its boundary opens at once.
+/// Nothing closes towards it until it has been repaired, so its boundary opens at once. That is a lease: no repair counts
+/// until it has run out, so word of the fault that has lain in a socket opens nothing into a close.
 fn is_freshly_faulted(section: &Section) -> bool {
     matches!(section.verdict, Verdict::Faulted { .. })
         && !section.is_repaired()
-        && !section.since_change.trip_is_old
+        && !section.since_change.is_settled
 }
