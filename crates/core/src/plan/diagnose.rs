@@ -76,15 +76,13 @@ impl Layout<'_> {
             && !self.members(cell).any(|edge| self.account(edge, cell).repaired)
     }
 
-    /// For a section that counts as faulted. One member that has located the fault is enough to call it one.
+    /// For a section that counts as faulted. Only one member may know why it is no more than a suspect.
     pub(super) fn why_no_path_through(&self, cell: usize) -> Why {
         let key = self.domain.cells[cell].key;
-        let has_located =
-            |edge: usize| self.mark_by(edge, cell) == Mark::Faulted && !self.account(edge, cell).suspected;
-        if self.members(cell).any(has_located) {
-            Why::NoPath { fault: Some(key) }
-        } else {
+        if self.members(cell).any(|edge| self.account(edge, cell).suspected) {
             Why::PastSuspect(key)
+        } else {
+            Why::NoPath { fault: Some(key) }
         }
     }
 

@@ -48,14 +48,16 @@ fn gravity(why: Why) -> u8 {
         _ if why.is_doubt() => 6,
         Why::FaultUnheard(_) => 8,
         Why::SourceOff(_) => 9,
-        Why::NoPath { fault: Some(_) } | Why::PastSuspect(_) => 10,
+        // A suspect may be healthy, so "no healthy path" needs a located fault on every route.
+        Why::PastSuspect(_) => 10,
+        Why::NoPath { fault: Some(_) } => 11,
         _ => match why.reason() {
             Reason::NoCapacity => 1,
             Reason::LowVoltage => 2,
             Reason::SwitchFailed | Reason::Unsafe | Reason::Busy => 4,
             Reason::HeldOpen => 5,
             Reason::Unreachable => 7,
-            Reason::NoPath => 11,
+            Reason::NoPath => 12,
         },
     }
 }

@@ -3,6 +3,7 @@
 //! Other witnesses date that current: its load, its length, and the members on either side. Where they disagree with the
 //! relay, the current is only a doubt.
 
+use crate::evidence::fault::count_exits;
 use crate::evidence::timing::load::LoadSince;
 use crate::members::Members;
 use larkspur_switchgear::{Age, FaultRecord, Flag, Length, Reading, TIMING_POLL_EVERY};
@@ -27,7 +28,7 @@ impl Witnesses<'_> {
         let Some((flag, age)) = record.seen.filter(|_| !record.flowing) else { return record };
         let age = self.by_load(age);
         let dated = |age| FaultRecord { seen: Some((flag, age)), ..record };
-        match (self.earlier_exit().filter(|_| age.is_fresh()), flag) {
+        match (self.earlier_exit(record.pickups).filter(|_| age.is_fresh()), flag) {
             (Some(exit), _) if self.was_fed_cleanly() => dated(exit),
             (Some(_), Flag::Into) => FaultRecord { seen: None, missed_into: Some(age), ..record },
             (Some(_), Flag::OutOf) => FaultRecord { seen: None, missed_out_of: Some(age), ..record },
@@ -50,8 +51,12 @@ impl Witnesses<'_> {
         }
     }
 
-    /// The last current to leave the section beyond, if that ended before the outage. This one may be the same.
-    fn earlier_exit(&self) -> Option<Age> {
+    /// The last current to leave the section beyond, if that ended before the outage. This one may be the same, unless
+    /// this switch has had more `pickups` than all the exits.
+    fn earlier_exit(&self, pickups: u8) -> Option<Age> {
+        if u32::from(pickups) > count_exits(self.beyond).max(1) {
+            return None;
+        }
         let others = self.beyond.others().filter(|(_, member)| self.beyond.is_current(member));
         let exits = others.filter_map(|(_, member)| member.status.stake.record?.seen(Flag::OutOf));
         exits.min_by_key(|age| age.rank()).filter(|age| age.spells == 0 && !age.is_fresh())
