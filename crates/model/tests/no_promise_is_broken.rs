@@ -55,6 +55,11 @@ fn when_a_switch_in_held_line_misses_a_spell_of_voltage() {
 }
 
 #[test]
+fn when_a_tie_s_sensor_dies_as_it_closes_onto_a_fault() {
+    assert_holds_without(&[], "junction", |grids, menu| walk(grids, menu, 9_450_058..9_450_059));
+}
+
+#[test]
 fn when_a_fault_overtakes_an_open_that_waits() {
     for (name, seed) in [("parallel", 16_260), ("three-islands", 1829), (Grids::RANDOM, 3319)] {
         assert_holds(name, |grids, menu| walk(grids, menu, seed..seed + 1));

@@ -47,9 +47,9 @@ fn gravity(why: Why) -> u8 {
         // It may be faulted, and then nothing else on the route matters.
         _ if why.is_doubt() => 6,
         Why::FaultUnheard(_) => 8,
-        Why::SourceOff(_) => 9,
-        // A suspect may be healthy, so "no healthy path" needs a located fault on every route.
-        Why::PastSuspect(_) => 10,
+        // A suspect may be healthy, so "no healthy path" needs a dead source or a located fault on every route.
+        Why::PastSuspect(_) => 9,
+        Why::SourceOff(_) => 10,
         Why::NoPath { fault: Some(_) } => 11,
         _ => match why.reason() {
             Reason::NoCapacity => 1,

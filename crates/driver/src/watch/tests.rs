@@ -895,4 +895,5 @@ fn a_trip_just_after_its_current_has_ended_is_no_second_current() {
 fn a_trip_long_after_the_last_pickup_is_a_current_that_the_sensor_missed() {
     let [_, record] = logged_records(&[(1000, Current(true)), (1080, Current(false)), (1230, LOCKOUT)]);
     assert!(record.seen(Flag::Into).is_some_and(Age::is_present), "{record:?}");
+    assert_eq!(record.pickups, 0, "that makes it no more than a suspect");
 }

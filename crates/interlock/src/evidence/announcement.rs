@@ -57,7 +57,8 @@ impl Announcement {
     pub fn tell(&mut self, side: Side, outage: u32) -> Option<Output> {
         let found = self.untold.take_if(|_| self.is_saved).filter(|found| found.outage == outage)?;
         self.told = Some(found);
-        self.is_end_news |= !self.is_presumed;
+        // A suspect may have been healthy all along, and then has nothing to be cleared of.
+        self.is_end_news |= found.finding == Finding::Located && !self.is_presumed;
         Some(match found.finding {
             Finding::Suspect => Output::Suspected(side),
             Finding::Located => Output::Located(side),
@@ -69,7 +70,7 @@ impl Announcement {
         self.is_end_news = true;
     }
 
-    /// The current has been shown to have passed through. A mere suspect then had nothing to repair.
+    /// The current has been shown to have passed through, so a suspect that an earlier life named had nothing to repair.
     pub fn acquit_suspect(&mut self) {
         self.is_end_news &= self.told.is_none_or(|told| told.finding == Finding::Located);
     }

@@ -47,8 +47,10 @@ impl Interlock {
             let awaits_beyond = self.passes_on_from(side) && !beyond.is_answered;
             let awaits_trip = self.partings.last_close != LastClose::Over
                 && (self.is_unsure() || self.passes_on_from(side));
+            // The switch that gave notice may have no sensor left to show it this dead time.
+            let will_reclose = reading.reclosing && self.feeds() == Some(side);
             let part = &mut self.partings.sides[side];
-            part.stands_back = !awaits_beyond && !awaits_trip;
+            part.stands_back = !awaits_beyond && !awaits_trip && !will_reclose;
             part.is_held_back = part.hears(Closes::Into, &self.sections[side])
                 || beyond.hears(Closes::OutOf, &self.sections[side.other()]);
         }

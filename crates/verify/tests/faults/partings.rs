@@ -105,3 +105,20 @@ fn a_switch_that_opens_for_a_late_handle_does_not_meet_the_tie_s_close() {
         });
     }
 }
+
+#[test]
+fn a_switch_that_wakes_to_old_word_of_a_fault_does_not_open_into_the_close_that_follows_its_repair() {
+    let grid = grid("N", "a1 100; a2 100", "BA N a1 5000 operate_ms=400; A1 a1 a2");
+    for (repaired_ms, late_ms, seed) in [1300, 1600, 2000, 4000]
+        .into_iter()
+        .flat_map(|at| (2..20).step_by(4).flat_map(move |late| (1..=3).map(move |seed| (at, late, seed))))
+    {
+        let script = format!(
+            "1000 fault section=a1; 1083 pause switch=A1 for_ms={}; 1200 fault section=a2; {repaired_ms} repair section=a1",
+            repaired_ms + late_ms - 1083
+        );
+        let story = story(&grid, Gear::Direct, seed, &script, 8000);
+        let (landed, parted) = (story.moves("BA", Closed)[0], story.moves("A1", Open));
+        assert!(!parted.iter().any(|at| (landed..landed + 80.0).contains(at)), "{script}, seed {seed}");
+    }
+}

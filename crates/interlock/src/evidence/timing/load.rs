@@ -1,7 +1,7 @@
 //! A closed switch with no voltage sensor dates a fault current by its load current, which ends with the voltage.
 
 use super::scene::Scene;
-use super::waits::SHOT_SHOWS_FOR;
+use super::waits::{DRIVER_TELLS_IN, SHOT_SHOWS_FOR};
 use crate::switch::Stance;
 use larkspur_grid::Side;
 use larkspur_switchgear::{Age, Time};
@@ -58,6 +58,8 @@ pub struct LastLoad {
     /// The count of spells of load, and whether any current was flowing.
     seen: Option<(u32, bool)>,
     ended_at: Option<Time>,
+    was_reclosing: bool,
+    reclosed_at: Option<Time>,
 }
 
 impl LastLoad {
@@ -68,6 +70,16 @@ impl LastLoad {
         if has_ended && at.sections.iter().all(|section| !section.live) {
             self.ended_at = Some(at.clock.now);
         }
+        if std::mem::replace(&mut self.was_reclosing, at.reading.reclosing) && !at.reading.reclosing {
+            self.reclosed_at = Some(at.clock.now);
+        }
+    }
+
+    /// Only its load can show whether its own reclose has held, and a driver tells of that last.
+    pub fn awaits_load_of_reclose(self, at: &Scene) -> bool {
+        let has_no_sensor = at.reading.sides.iter().all(|side| side.voltage_failed);
+        let is_blind = at.reading.is_late && at.stance == Stance::Closed && has_no_sensor;
+        is_blind && self.reclosed_at.is_some_and(|then| !at.clock.waited(then, DRIVER_TELLS_IN))
     }
 
     pub fn is_older_than(self, at: &Scene, wait: Duration) -> bool {
