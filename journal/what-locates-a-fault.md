@@ -53,10 +53,51 @@ unless its shot went uncounted. Fresh seeds and aimed stories showed three more 
 - **Doubting every vague exit, whatever the relay.** A map that accepts `coarse_stamps` has chosen to close by itself, and would then never restore the line above a fault. The doubt binds only where the relay is unfit.
   The swarm's `--polled` counts each relay as fit, so it now stands for that waiver.
 
-## Two worlds that remain
+## Ages are not enough
 
-Sensors that die at just the right moment can make a wrong age look right. The nearer of two faults is then closed onto once. Behind the ordinary relay that took 1 run in 1,000,
-and is [a known issue](../known-issues/core/sensors-that-die-in-an-island-make-two-currents-look-like-one/about.txt).
+Testers then found three ways to close onto a nearer fault, and `islands` behind the ordinary relay found two more in 2,000 runs. In all five an exit's age agreed with its entry's, though they were two currents.
+Two trips can lie within the stamps' error, and sensors that die can date a fall anywhere in an island's 2 s.
+
+**An exit accounts for an entry only if nothing else shows a second current.** Two things do.
+
+- **The count.** More currents went in than left. Polled relays already had this rule. The recorder now keeps its count for as long as any relay can recall a record, and through currents that come after its sensors read dark.
+  That deleted the entry's borrowing of its other side's count. It also cured a known issue in which a slow indicator lost the count, so that a recloser's supply stayed in doubt.
+- **A recloser that the current passed.** It would have cleared that fault itself, so a trip above it may be a nearer fault's. That word goes up with the exits' reports, so no close waits longer for it.
+
+| two faults in an island, at 7 spacings, 2 stamp errors and 10 seeds: closes onto the nearer | with a recloser | with none |
+| --- | --- | --- |
+| Before | 36 | 13 |
+| With the count, and the recloser's word | 17 | 13 |
+| No record is reset until that word can have come | 5 | 13 |
+| The word outlasts the reset of the record beyond | 0 | 13 |
+
+We first applied the count everywhere. In 3 of 1,000 runs of `faults` a flicker in a section, and then a fault beyond it, left that section in doubt. The count now binds only where the ages can be wrong:
+beside generation, behind polls, or where their bounds have room for a whole shot.
+
+### What remains
+
+With no recloser and one pickup, a takeover in an island between two and four times `stamp_ms` before the trip leaves the logs of a single fault. It is [a known issue](../known-issues/core/a-takeover-in-an-island-is-hidden-by-the-stamps/about.txt), and the contract does not excuse it.
+Such a takeover makes the exit both older and shorter than the entry, but only by any amount above zero. With independent errors a single fault does that in about a third of the sections above it, and all those would stay dark.
+The lab's sags would tell the two apart, since there only line at or beyond a fault sags. On a real feeder all of it does, so we did not use them.
+
+## Smaller rules that came with it
+
+| rule | what it ended |
+| --- | --- |
+| A free key heads an outage only once that has stood, whoever holds it. | A census gave a tie the key in a dead time, and its hint opened a switch. |
+| Beside generation, an opening that carried any fault current may have followed a trip. | A handle in the instant of a trip passed for the end of the outage. |
+| A boundary opens with no notice only in the first 700 ms, and no repair counts in the first 950. | A frozen switch woke to old word of a fault, and opened into the close after its repair. Finding freezes would have needed a heartbeat. A lease needs none, and covers late datagrams too. |
+| A device in its dead time does not stand back for a notice. A blind recloser waits for its own load to show. | Two openings by switches with no sensors, one in a dead time and one after a reclose that had held. |
+| A switch that is closing from a section that reads dark may have lost its sensor, so a verdict gives it 700 ms. | The model's wrong verdict beside a dead sensor. 20,000 walks of `junction` showed it once, at seed 9450058, and no close onto a fault. |
+| A trip vouches for a branch's current in an island only if no other branch shared the shot, or the stamps are fine. | A fault that went in the shot was located. |
+| A trip or an indicator with no pickup in the log makes only a suspect. | A late trip, or a false pulse, located a healthy section. |
+| Beside generation, an unfit relay's blind opening leaves a doubt. | With no sags, an order closed onto the fault that it had cut off. |
+| A suspect that ends with no repair report is not `cleared`. | `cleared` for a section that was never faulted. |
+
+**False reasons.** 4% of the runs of `islands` gave one. Nearly all said "no healthy path" where a path was shut only by a suspect. The account that planners read still used the old test for a suspect.
+One member's doubt now makes it one, and a route past a suspect is told ahead of one past a located fault or a dead source. Runs that break Refuse fell from 78 to 16 in 2,000. Those left name a hold or a silence.
+
+**The checker** kept a passing fault if a hold might have locked its device out, though the trace showed that device reclosing. It now reads that latch. Four closes "onto a fault" were this.
 
 ## The cost
 

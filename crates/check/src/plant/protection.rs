@@ -43,7 +43,9 @@ impl Plant<'_> {
 
     /// The device's last trip did not lock out. Where a hold or a tag was on its way, only its latch or its reclose shows that.
     pub fn burn_spent_faults(&mut self, device: usize) {
-        temporary::spent(&self.world.circuit, device).into_iter().for_each(|section| self.burn_clear(section));
+        temporary::spent(&self.world.circuit, device)
+            .into_iter()
+            .for_each(|section| self.burn_clear(section));
     }
 
     pub(super) fn reclose(&mut self, device: usize) -> Change {

@@ -73,7 +73,8 @@ fn a_verdict_waits_for_a_close_that_is_on_its_way() {
     }
     // No driver has saved anything either, so the lack of an announcement would show nothing.
     assert!(matches!(bench.locks[A2].sections()[B].verdict, larkspur_interlock::Verdict::Awaiting(_)));
-    bench.idle(300);
+    // T's sensor may have died as it set off, so its report is given time to change.
+    bench.idle(700);
     assert!(bench.has_located(A2, B) || bench.has_located(T, A));
 }
 

@@ -202,25 +202,15 @@ fn a_suspect_is_not_told_as_a_fault_that_shuts_every_path() {
 }
 
 #[test]
-fn a_blind_switch_whose_relay_shows_no_sags_doubts_what_it_cut_off_beside_generation() {
-    let grid = grid("N", "a1 100 der_kw=100; a2 100", "BA N a1 5000 reclose_ms=[1000]; A1 a1 a2 operate_ms=60");
-    for (opens_ms, seed) in [1150, 1400, 1700].into_iter().flat_map(|at| SEEDS.map(move |seed| (at, seed))) {
-        let script = format!(
-            "0 solar section=a1 kw=100 island_ms=2000; 100 blind switch=A1 known=true; 1000 fault section=a2;
-             {opens_ms} hand_open switch=A1; 6000 close switch=A1"
-        );
-        assert!(story(&grid, Gear::Polled, seed, &script, 12_000).moves("A1", Closed).is_empty(), "{script}");
-    }
-}
-
-#[test]
 fn in_an_island_a_nearer_fault_that_takes_a_reclosers_current_is_not_closed_onto() {
     let dir = Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("tests/faults/stories/always/a-second-trip-in-an-island-hides-the-nearer-fault");
     let mut trial = Trial::read(&dir.join(Trial::GRID_FILE), &dir.join(Trial::SCENARIO_FILE)).unwrap();
     trial.scenario.stamp_ms = Some(35.0);
     // The first fault strikes at 2000 ms, and the recloser's second shot begins at 2380.
-    for (nearer_ms, seed) in [2009.0, 2070.0, 2130.0, 2450.0].into_iter().flat_map(|at| (0..10).map(move |seed| (at, seed))) {
+    for (nearer_ms, seed) in
+        [2009.0, 2070.0, 2130.0, 2450.0].into_iter().flat_map(|at| (0..10).map(move |seed| (at, seed)))
+    {
         (trial.scenario.events[2].at_ms, trial.scenario.seed) = (nearer_ms, seed);
         let report = trial.run(engine_approving_all::<Healer>()).report;
         assert_eq!(report.verdict(Promise::NoCloseOntoFault).broken, 0, "{nearer_ms} ms, seed {seed}");

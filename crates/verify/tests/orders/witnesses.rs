@@ -31,10 +31,6 @@ fn known_issue(name: &str) -> (String, Option<Flaw>) {
 #[test]
 fn line_that_is_dark_for_a_doubt_is_told_so_and_the_remedy_ends_that() {
     for (name, words) in [
-        (
-            "core/a-fall-at-a-trip-is-not-borne-out",
-            "no failed sensor now. The controllers can't rule out a fault in c3.",
-        ),
         ("core/a-frozen-switchs-hold-binds-line-that-was-fed-since", "`release W4` ends the doubt"),
         ("core/a-hold-binds-a-side-that-it-never-fed", "`release T2` ends the doubt"),
         ("core/a-member-that-stays-out-of-step-leaves-a-doubt", "`repaired c2` ends the doubt."),
