@@ -61,6 +61,16 @@ sections' members, and a block on reclosing is lifted only once all are heard. T
 Each change of sections costs one `untag` for each section, and an `unbypass` costs two. A section that is dark as its manual switches change also waits for a repair report, where 0.7.0 could sometimes rule a fault out.
 A plain restart runs no new code. The checker now accepts the tags that follow an `unbypass`, so Restore is not judged through those two sections until they are lifted.
 
+## 20,000 fresh runs
+
+| `bypass`, from seed | runs | commit | failed | breaks of an "always" promise |
+| --- | --- | --- | --- | --- |
+| 9700000 | 12,000 | 2211d41c | 149 | 0 |
+| 9712000 | 8,000 | 0a8077a5 | 90 | 1, and 1 run that the harness called invalid |
+
+No verdict was wrong, of 52,979. The break is of Capacity, by 0.1 kW, on seed 9712599. Release 0.7.0 has it too, and it is a known issue.
+On seed 9713612 the checker and the plant disagree on which dead time a breaker is in, after a fault that is repaired and strikes again within 50 ms. No bypass is needed for that, and it was not traced.
+
 ## What a lost disk forgot
 
 Only notes on the controllers' disks knew of a bypass or of a later folder. The [dossier](the-dossier.md) now has the switch's highest revision and its bypass too. That store is proved current, and if it is lost with no witness the sections are tagged.

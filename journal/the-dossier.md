@@ -33,7 +33,7 @@ Two quick restarts no longer give a tag unknown holders either, since the store'
 Release 0.7.0's programs ran four poles on the bench, with two named tags, a hold and a feeder that only advised. This release then took over their files, over Modbus and over DNP3, and had every name, reference, hold and mode, with no new tag.
 Without `store_count` in the map it also hung tags on all three sections, as it should.
 
-With the dossier, 13,000 fresh runs of `stores` broke no "always" promise: 3,000 from seed 7200000, and 5,000 each from 7310000 and 7320000. The goal of 20,000 has not been run.
+With the dossier, 13,000 fresh runs of `stores` broke no "always" promise: 3,000 from seed 7200000, and 5,000 each from 7310000 and 7320000. Nor did 20,000 more from 7400000: 8,000 on commit 2211d41c, and 12,000 on e8890f9a.
 About 29% of them failed only for a `release` that was refused in doubt, and about 1% in other ways. We read four of those. In each the answer was true, and the checker had lost track of a precaution or of an order to a dead controller.
 
 The first form counted only the lift of unknown holders against a deposit that came back late. A lost disk had always added those, and now a lifted tag came back. So the lift of a last holder counts too, if the store had every holder of that deposit.
