@@ -3,10 +3,12 @@
 mod assumed;
 mod outcome;
 mod summary;
+mod ties;
 mod warming;
 mod warnings;
 
 pub use outcome::{Load, Outcome};
+pub use ties::{Figure, Refusal};
 pub use warnings::{Concern, Warning};
 
 use crate::{Error, progress, trial};
@@ -52,6 +54,7 @@ pub fn study(grid: &Grid, options: &Options) -> Result<Study, Error> {
                 .zip(&without)
                 .for_each(|(outcome, lifted)| outcome.compare_with_lifted(&area, lifted));
         }
+        outcomes.iter_mut().for_each(|outcome| outcome.refusals = ties::refusals(grid, outcome));
         Ok(outcomes)
     };
     let by_feeder: Result<Vec<Vec<Outcome>>, Error> =
@@ -105,7 +108,7 @@ struct Simulated<'a> {
 }
 
 /// By when these switches have brought back all that they can without waiting for load to warm up.
-fn step_ms(grid: &Grid, switches: impl Iterator<Item = usize>) -> f64 {
+pub(crate) fn step_ms(grid: &Grid, switches: impl Iterator<Item = usize>) -> f64 {
     let slowest_ms = switches.map(|switch| grid.operate_ms(switch)).fold(0.0, f64::max);
     DEADLINES_MS + grid.longest_wait_ms() + MOVES_IN_A_ROW * (slowest_ms - 400.0).max(0.0)
 }
