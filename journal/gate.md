@@ -3,67 +3,50 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**69 rows are left: 22 of the first 155 (7 M, 3 L, 12 W), and 47 new finds (21 M, 4 L, 4 S, 18 W).**
+**30 rows are left: 15 M, 15 W.** Of those, 10 are among the first 155, and the others were found since.
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
-| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 89 |
-| 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 25 |
-| 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 12 |
-| 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 2 |
+| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 135 |
+| 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 27 |
+| 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 14 |
+| 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 5 |
 | 5 | It was settled by a decision, which the limits page has. Nor is that a fix. | 5 |
 
-## New finds that are open
+## Open
 
-| row | class |
-| --- | --- |
-| [a-waiting-select-ends-a-renewed-hold](../known-issues/control-room/a-waiting-select-ends-a-renewed-hold/about.txt) | M |
-| [a-waiting-select-feeds-line-behind-a-hold-that-the-gateway-cannot-hear](../known-issues/control-room/a-waiting-select-feeds-line-behind-a-hold-that-the-gateway-cannot-hear/about.txt) | M |
-| [a-waiting-select-feeds-line-behind-the-next-substations-hold](../known-issues/control-room/a-waiting-select-feeds-line-behind-the-next-substations-hold/about.txt) | M |
-| [a-restart-in-a-dead-time-gives-a-hint-too-soon](../known-issues/core/a-restart-in-a-dead-time-gives-a-hint-too-soon/about.txt) | M |
-| [a-second-trip-in-an-island-hides-the-nearer-fault](../known-issues/core/a-second-trip-in-an-island-hides-the-nearer-fault/about.txt) | M |
-| [sensors-that-die-in-an-island-make-two-currents-look-like-one](../known-issues/core/sensors-that-die-in-an-island-make-two-currents-look-like-one/about.txt) | M |
-| [two-trips-close-together-hide-the-nearer-fault](../known-issues/core/two-trips-close-together-hide-the-nearer-fault/about.txt) | M |
-| [a-frozen-isolator-opens-into-a-close](../known-issues/interlock/a-frozen-isolator-opens-into-a-close/about.txt) | M |
-| [a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time](../known-issues/interlock/a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time/about.txt) | M |
-| [a-tie-with-a-lost-store-relieves-nothing](../known-issues/provisioning/a-tie-with-a-lost-store-relieves-nothing/about.txt) | M |
-| [a-blink-behind-a-relay-ends-before-its-cut](../known-issues/restoration/a-blink-behind-a-relay-ends-before-its-cut/about.txt) | M |
-| [a-blink-is-commanded-in-a-dead-time](../known-issues/restoration/a-blink-is-commanded-in-a-dead-time/about.txt) | M |
-| [a-close-passes-a-capacity-as-a-cut-link-heals](../known-issues/restoration/a-close-passes-a-capacity-as-a-cut-link-heals/about.txt) | M |
-| [a-tie-closes-onto-known-overload-as-a-slow-link-recovers](../known-issues/restoration/a-tie-closes-onto-known-overload-as-a-slow-link-recovers/about.txt) | M |
-| [an-island-outlasts-the-blink](../known-issues/restoration/an-island-outlasts-the-blink/about.txt) | M |
-| [an-overdue-close-stops-relief-with-automation-off](../known-issues/restoration/an-overdue-close-stops-relief-with-automation-off/about.txt) | M |
-| [load-that-was-given-up-comes-back-above-an-overdue-close](../known-issues/restoration/load-that-was-given-up-comes-back-above-an-overdue-close/about.txt) | M |
-| A close in the dark frees line beyond another open, held switch. The contract can be read to allow it, and the crews' page warns of it | M |
-| A SCADA command to lift a tag, report a repair or turn automation on is dated by its arrival. Read, and not played | M |
-| Line that was joined in the dark and later left is not dated by the newer hold. Read, and not played | M |
-| [A join in the dark meets an older close](bugs/lab-and-checks/a-join-in-the-dark-meets-an-older-close.md), in one walk of the model | M |
-| [damage-at-the-end-of-the-event-file-is-not-told](../known-issues/control-room/damage-at-the-end-of-the-event-file-is-not-told/about.txt) | L |
-| [a-tag-in-local-mode-is-lost-to-old-images](../known-issues/provisioning/a-tag-in-local-mode-is-lost-to-old-images/about.txt) | L |
-| A switch that a person opens and closes between two readings leaves no line in the log. Read, and not played | L |
-| A holder's second tag is accepted if either has no reference, and one lift ends both | L |
-| [an-old-fleets-revocation-is-not-passed-on](../known-issues/provisioning/an-old-fleets-revocation-is-not-passed-on/about.txt) | S |
-| [two-neighbours-that-missed-a-revocation-obey-the-key](../known-issues/provisioning/two-neighbours-that-missed-a-revocation-obey-the-key/about.txt) | S |
-| The DNP3 driver checks no list of revoked certificates for its relay | S |
-| An older list of revoked certificates, put back at the gateway, readmits a master | S |
-| [a-damaged-list-of-revocations-locks-every-master-out](../known-issues/control-room/a-damaged-list-of-revocations-locks-every-master-out/about.txt) | W |
-| [a-report-calls-its-figures-known-after-a-lost-log](../known-issues/control-room/a-report-calls-its-figures-known-after-a-lost-log/about.txt) | W |
-| [a-restarted-gateway-calls-a-command-that-acted-refused](../known-issues/control-room/a-restarted-gateway-calls-a-command-that-acted-refused/about.txt) | W |
-| [a-repair-in-a-shot-is-lost-in-an-island](../known-issues/core/a-repair-in-a-shot-is-lost-in-an-island/about.txt) | W |
-| [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W |
-| [a-switch-that-missed-a-spell-names-a-hold-that-has-ended](../known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended/about.txt) | W |
-| [sensors-that-die-in-an-opening-hide-what-it-darkened](../known-issues/interlock/sensors-that-die-in-an-opening-hide-what-it-darkened/about.txt) | W |
-| [a-pulled-handle-is-told-as-a-hold-that-a-release-would-end](../known-issues/orders/a-pulled-handle-is-told-as-a-hold-that-a-release-would-end/about.txt) | W |
-| [the-repeat-of-a-lifted-tag-is-done](../known-issues/orders/the-repeat-of-a-lifted-tag-is-done/about.txt) | W |
-| [a-hold-below-is-named-for-the-line-above-an-overdue-close](../known-issues/restoration/a-hold-below-is-named-for-the-line-above-an-overdue-close/about.txt) | W |
-| [a-close-that-gives-way-is-called-busy](../known-issues/swarm/a-close-that-gives-way-is-called-busy/about.txt) | W |
-| [a-hold-is-blamed-while-its-close-is-overdue](../known-issues/swarm/a-hold-is-blamed-while-its-close-is-overdue/about.txt) | W |
-| [a-mode-is-blamed-while-a-fault-shuts-the-route](../known-issues/swarm/a-mode-is-blamed-while-a-fault-shuts-the-route/about.txt) | W |
-| [a-release-is-refused-for-a-fault-that-is-not-there](../known-issues/swarm/a-release-is-refused-for-a-fault-that-is-not-there/about.txt) | W |
-| [a-release-is-refused-for-a-relays-tag-that-is-not-in-its-way](../known-issues/swarm/a-release-is-refused-for-a-relays-tag-that-is-not-in-its-way/about.txt) | W |
-| About 5% of `islands` runs, and some aimed stories of held line, give a false reason. Untraced | W |
-| `a-log-dates-a-trip-before-an-order` gives a false `held_open` on 2 of 200 seeds. Untraced | W |
-| `keys push` says that a grid is waiting, after 0.7.0's `keys revoke` has reached nobody | W |
+| row | class | how it stands |
+| --- | --- | --- |
+| U7 seven untraced breaks of Holds | M | Not replayed: it needs 12,000 starved processes |
+| U11 blind opening in an island, no sags | M | A relay with no sag points is now unfit unless its map accepts `no_sags`: bench test_defaults.py `a_relay_that_hides_its_handle_its_tag_or_its_sags...`. The story itself was not played, and an approved close is still exposed |
+| Walk `junction` 9450974 | M | It shows neither on 0.7.0 nor now, since it was found on the prototype of held line, whose walks differ. Not traced |
+| Dead-time stories 9470205, 9471370 | M | Read as the checker's error, not wrong moves (in 9471370 nothing trips; 9470205 is argued): it keeps a temporary fault that the plant burnt clear. The checker is not mended |
+| [a-restart-in-a-dead-time-gives-a-hint-too-soon](../known-issues/core/a-restart-in-a-dead-time-gives-a-hint-too-soon/about.txt) | M | Not reached |
+| [a-second-trip-in-an-island-hides-the-nearer-fault](../known-issues/core/a-second-trip-in-an-island-hides-the-nearer-fault/about.txt) | M | Not reached |
+| [sensors-that-die-in-an-island-make-two-currents-look-like-one](../known-issues/core/sensors-that-die-in-an-island-make-two-currents-look-like-one/about.txt) | M | Not reached |
+| [two-trips-close-together-hide-the-nearer-fault](../known-issues/core/two-trips-close-together-hide-the-nearer-fault/about.txt) | M | Not reached |
+| [a-frozen-isolator-opens-into-a-close](../known-issues/interlock/a-frozen-isolator-opens-into-a-close/about.txt) | M | Not reached |
+| [a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time](../known-issues/interlock/a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time/about.txt) | M | Not reached |
+| A close in the dark frees line beyond another open, held switch. The contract can be read to allow it, and the crews' page warns of it | M | Not reached |
+| Line that was joined in the dark and later left is not dated by the newer hold. Read, and not played | M | Not reached |
+| A join in the dark meets an older close, in one walk of the model | M | Not reached |
+| [a-close-lowers-the-voltage-and-a-full-branch-passes-its-rating](../known-issues/provisioning/a-close-lowers-the-voltage-and-a-full-branch-passes-its-rating/about.txt) | M | New, and in 0.7.0 too. known-issues/provisioning. Capacity breaks by 0.1 kW, once in 20,000 runs of `bypass` (seed 9712599), so issue 58's count of no breaks is not met |
+| The same for an unbalanced CIM, pandapower or table model, or with `--manual` (new) | M | They keep the margin on voltage, which does nothing for one phase's current. docs/import.md and docs/limits.md say so. |
+| U74a dark for a hold that was not in its way | W | The run was not kept. known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended is a kind of it |
+| U14 wrong verdict in the model | W | Traced on 0.7.0: a breaker opens 0.2 ms after a tie, whose supply sensor has just died, closes onto a fault. 40 aimed simulator runs don't show it on either build, and are not kept. The walk's seed has moved. Not shown to be fixed |
+| U43 healthy section located | W | Dead sensors: way 1, evidence `no_story_of_failed_sensors...`. A false pulse in a log, and a trip over 140 ms late, were not played; the limits page has them as assumptions |
+| a-kill-in-a-stall-holds-the-controllers-own-open | W | Not yet played |
+| U60 a misdated trip, and closes wrongly answered | W | Not yet played |
+| U45 false low voltage on case533 (with U46) | W | Untraced. Such a refusal is now worded as a bound |
+| [a-repair-in-a-shot-is-lost-in-an-island](../known-issues/core/a-repair-in-a-shot-is-lost-in-an-island/about.txt) | W | Not reached |
+| [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W | Not reached |
+| [a-switch-that-missed-a-spell-names-a-hold-that-has-ended](../known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended/about.txt) | W | Not reached |
+| sensors-that-die-in-an-opening-hide-what-it-darkened | W | Not reached |
+| About 5% of `islands` runs, and some aimed stories of held line, give a false reason. Untraced | W | Not reached |
+| [a-bypassed-handle-is-told-as-a-failed-sensor](../known-issues/provisioning/a-bypassed-handle-is-told-as-a-failed-sensor/about.txt) | W | New. known-issues/provisioning. The sentence must name both causes. About 5 runs in 4,000 of `bypass` give it |
+| [a-store-lost-in-a-held-switchs-close-is-told-as-busy](../known-issues/provisioning/a-store-lost-in-a-held-switchs-close-is-told-as-busy/about.txt) | W | New. known-issues/provisioning. Not traced |
+| Other false reasons in `bypass` and `stores` | W | New, with no folder and not traced. On 2211d41c the checker called a reason false in 13 of 4,000 `bypass` runs (from seed 9700000) and 39 of 4,000 `stores` runs (from 7400000), most of those a presumed hold or tag. Seeds 9702586, 9703887, 9700726 and 9702827 of `bypass` still failed on 0a8077a5 |
+| The checker and the plant disagree on a dead time | W | New, with no folder and not traced. `bypass` seed 9713612 on 0a8077a5 is called invalid ("reclosed -1500 ms from the end of its dead time"). It shrinks to two switches and no bypass |
 
 ## [Holds](held-line.md)
 
@@ -76,14 +59,12 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U2 the same, after an island and a restart | M | 3 | Regressions `a-restart-after-a-held-island-skips-the-call-round`, `a-switch-opened-in-a-held-island-skips-the-call-round`; profile `held-line` (30% with islands) |
 | U4 a census turns a switch round and loses a hold | M | 1 | Regression `a-switch-that-was-long-cut-off-is-turned-in-an-island`; profile `turned-line`. 152 of 600 aimed stories broke Holds before the fix, and none after |
 | U5 a hold is missed as a close lands | M | 3 | rest_of_a_held_line.rs `a_hold_binds_line_that_a_blind_close_lit_only_for_an_instant`, and 1,800 aimed stories. Relays with no log were not played |
-| U7 seven untraced breaks of Holds | M | **open** | Not replayed: it needs 12,000 starved processes |
 | a-refusal-tells-of-a-hold-that-never-was | W | 1 | Regression of that name; crates/verify/tests/reasons.rs `a_hold_that_only_a_silence_could_hide_is_not_told_as_a_fact`. The sentence now says only that a person may have |
 | a-close-that-lands-in-the-dark-leaves-its-warning | W | 1 | Regression `a-close-over-a-hold-lands-in-the-dark`. The line stays dark by the contract, with a true reason |
 | a-frozen-tie-tells-of-an-old-part-feed | W | 1 | The first row's test, fourth story. Dark by the contract, with a true reason |
 | a-refused-close-is-told-as-a-part-feed | W | 1 | The first row's test, third story. Dark by the contract, with a true reason |
 | a-section-is-told-as-left-to-an-operator | W | 2 | Regression of that name. The sentence is true, and doubt is listed: known-issues/interlock/*-left-in-doubt |
 | U61 a refused or old close counts as a part feed | W | 3 | Part feeds are no longer counted. The first row's test |
-| U74a dark for a hold that was not in its way | W | **open** | The run was not kept. known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended is a kind of it |
 | U93 `busy` after a `release` | W | 3 | rest_of_a_held_line.rs `a_released_line_is_not_called_busy_after_every_controller_has_restarted` |
 | A turned switch restarts in held line, and drops the hold | M | 1 | The prototype's regression, and `a-turned-switch-restarts-twice-in-held-line`, which failed first; profile `turned-line` |
 | a-late-close-overrules-a-renewal-beyond-live-line | M | 1 | Regression of that name, which failed first |
@@ -98,7 +79,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | an-old-store-holds-a-switch-whose-close-is-under-way | M | 1 | crates/verify/regressions/an-old-store-holds-a-switch-whose-close-is-under-way (the same). Needs `store_count`: without it the old store is mended and not discarded, which was not played |
 | known-a-tag-is-lost-with-every-copy | L | 1 | crates/driver/tests/bench/test_stores.py, both protocols, with and without the counter. The failure before is the known issue's script; the new cases were not run on 0.7.0 |
 | a-tag-is-lost-with-every-copy | L | 1 | crates/verify/regressions/a-tag-is-lost-with-every-copy (the known issue's own files) |
-| U27 a move is lost with its store | L | **open** | Cured for an ordinary close: crates/verify/regressions/a-close-is-lost-with-its-store-and-every-witness failed on 2 of 6 seeds before. Left: a sluggish move that is not yet overdue, with no running witness. It is on docs/limits.md, with no test of the two worlds |
+| U27 a move is lost with its store | L | 4 | verify/tests/keeper.rs a_lost_store_with_no_witness_lets_nothing_close_beside_a_move_that_it_may_have_begun and nor_does_one_whose_witnesses_never_heard_whether_it_closed have both worlds. The dark section is tagged or suspected, the controller warns that it can't tell (no test reads that sentence), and docs/limits.md has the line |
 | U28 two old images stay on | L | 1 | crates/verify/tests/keeper.rs, old_images_in_a_row_below_a_dead_breaker_move_nothing_on_a_feeder_that_only_advises. The same scenario gives 2 commands on 0.7.0. Needs `store_count` |
 | a-new-computer-on-a-slow-link-starts-its-versions-again | W | 1 | keeper.rs, no_version_falls_with_a_new_computer_on_a_slow_link. The failure before is the known issue's script; the test was not run without eras. Needs `store_count` |
 | an-old-disk-lists-a-lifted-tag-as-confirmed | W | 1 | crates/keeper/tests/dossiers.rs, the_holders_are_the_stores_whatever_disk_is_found; field lost_latches::a_disk_from_before_one_holders_lift_brings_no_holder_back. The known script still showed the bug in the CI run before the dossier |
@@ -113,11 +94,11 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a-refused-push-from-an-old-copy-wakes-a-bypassed-controller | M | 1 | larkspur/tests/field/restored_fleet.rs a_push_from_a_copy_that_knows_of_no_bypass_does_not_wake_the_bypassed_controller. Its known-issue script was seen to show the bug on 0.7.0; this test, which tells the same story, was not run on it. |
 | a-restored-fleet-leaves-a-tag-behind-a-removed-jumper | M | 1 | field/restored_fleet.rs a_copy_that_overrules_another_tags_each_section_that_the_other_has_changed_and_no_more. Its known-issue script was seen to show the bug on 0.7.0; this test, which tells the same story, was not run on it. |
 | a-standing-tag-blocks-no-recloser-just-after-its-unbypass | M | 1 | verify/regressions, same name. Seen to break Holds on 0.7.0. A recloser that was never told of its bypass is not covered |
-| U8 a bypassed controller acts on an old folder | M | **open** | Narrowed: its note now outlasts any folder but an unbypass's (bypass_note.rs). With a lost disk it still acts until it is told, one round trip. No test of its own |
+| U8 a bypassed controller acts on an old folder | M | 1 | field/changes_are_checked.rs a_controller_that_has_lost_its_disk_knows_of_its_bypass_from_its_drivers_store, which failed on 2211d41c. With its store lost too it has no automation setting, and so moves only on an order until it is told |
 | U9 a restored `fleet` ends a bypass | M | 1 | field/restored_fleet.rs a_copy_overrules_nothing_while_no_controller_beside_a_switch_answers. The same story was seen by hand to go wrong on 0.7.0; the test itself was not run on it. |
-| U26 an old folder is believed | M | **open** | Unchanged: one neighbour that remembers is enough, but if all lost their notes it looks like a controller that is behind. Needs a way-4 test and a line on the limits page |
-| U6 changes of grid lose tags, holds and modes | L | **open** | Tags and holds: every changed section is tagged (admin/tests/admin/moved_line.rs no_edits_leave_a_piece_untagged_among_other_switches_or_pieces, not run on 0.7.0). Modes: a switch that joins another feeder still takes that feeder's setting once its tag is lifted |
-| U10 a bypass misses a relay's own tag | L | **open** | One set after the controller died is seen by nobody, and a bypass of live line hangs no tag. A candidate for way 4 or 5; docs/bypass.md says so |
+| U26 an old folder is believed | M | 1 | field/changes_are_checked.rs an_old_folder_is_shunned_though_every_neighbour_has_lost_its_disk, which failed on 2211d41c. If its own store is lost as well, its sections are tagged and it warns; that is on docs/limits.md |
+| U6 changes of grid lose tags, holds and modes | L | 1 | Modes: field/changes_are_checked.rs no_switch_joins_a_feeder_with_a_laxer_automation_setting, which failed on 2211d41c. Folders that are provisioned while the fleet is out of reach and installed by hand get only a warning. Tags and holds: admin/tests/admin/moved_line.rs |
+| U10 a bypass misses a relay's own tag | L | 4 | field/bypasses.rs a_bypass_waits_for_a_yes_whether_or_not_a_tag_was_set_at_the_panel_of_its_dead_controller has both worlds, and failed on 2211d41c. The bypass is refused with that doubt until a person gives `--yes` or `--made-safe`; docs/limits.md has the line |
 | a-normalize-just-after-an-unbypass-is-done-with-a-switch-open | W | 1 | verify/regressions, same name. Seen to break True answers on 0.7.0 |
 | a-close-that-lands-after-its-bypass-gets-a-healthy-section-located | W | 1 | verify/regressions, same name. Seen to break Right verdicts on 0.7.0. `ask` waits out the move and the lab refuses; the wait has no test on real processes, and a sluggish move can outlast it |
 | a-revocation-is-not-retried | S | 1 | field/revocations.rs a_controller_that_was_down_hears_of_a_revocation_from_its_neighbours. Its known-issue script was seen to show the bug on 0.7.0; this test, which tells the same story, was not run on it. |
@@ -126,7 +107,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U35a new secrets travel under the old | S | 1 | files/src/folder/parcel.rs a_parcel_opens_only_with_both_the_operator_secret_and_the_key_of_its_own_push. It can't be compiled against 0.7.0, whose parcel opens with the old secret alone, so it was not seen to fail |
 | U36 a computer that 0.6.0 revoked is readmitted | S | 1 | field/restored_fleet.rs a_fleet_with_secrets_from_0_6_0_takes_no_new_grid_until_it_has_rotated. Seen to fail on a build that ended the demand before `--finish`; not run on 0.7.0, which has no such refusal. The hole stays open until that rotation is finished |
 | U37 a new disk lets a revoked key in | S | 1 | field/revocations.rs an_old_folder_on_a_new_disk_lets_no_revoked_key_in. The same story was seen by hand to go wrong on 0.7.0; the test itself was not run on it. |
-| The wrong verdicts in `bypass` | W | **open** | 8,000 fresh runs (seed 9600000) broke 7 'always' promises. Three wrong `cleared` (one traced, also on 0.7.0; mended in interlock voltage.rs) and three misjudged `release` (checker) hold now on their seeds. One Ride-through (no bypass in it) no longer shows now, on its own seed or 30 others; it was never traced. No swarm was run after those fixes, so 20,000 clean runs are not shown, and the open-switch half of the voltage.rs fix has no regression |
+| The wrong verdicts in `bypass` | W | 3 | CI keeps the `bypass` swarm as the test. The earlier fixes in interlock's voltage.rs stand: 20,000 fresh runs from seed 9700000 (12,000 on 2211d41c, 8,000 on 0a8077a5) gave no wrong verdict in 52,979, where 8,000 had given three. The open-switch half of that fix still has no regression of its own |
 | `provision` takes a recloser with no `reclose_ms` | M | 1 | field/provisioning.rs a_breaker_or_recloser_is_provisioned_only_with_its_dead_times_stated. 0.7.0 was seen to take a grid with none; the test itself was not run on it. `--accept unstated-reclose-ms` states it for all. |
 | `keys revoke` and `bypass` push a waiting grid | M | 1 | field/changes_are_checked.rs no_bypass_or_rotation_pushes_a_grid_that_was_only_provisioned; field/revocations.rs a_key_and_a_computer_are_revoked_at_once_beside_a_waiting_grid_which_stays_unpushed. 0.7.0's `revoke` was seen by hand to push a waiting grid, and its own test had `bypass --yes` do so; these tests were not run on it. |
 | The example DNP3 unit doesn't start read-only | M | 1 | driver/src/site.rs each_drivers_unit_starts_it_read_only (both units). Not seen to fail; the old units plainly lack the option |
@@ -141,7 +122,6 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | polls-miss-what-a-log-shows | M | 2 | Second fault: two_worlds.rs `behind_polled_relays_no_approval_feeds...` (0.7.0 closed onto it in 5 of 8). The folder stays as dark load. The handle is way 5: `a_handle_holds_a_polled_switch_unless...`. A polled map with skew_ms of about 35 or less gives records that are not vague, and is trusted as an ordinary relay is |
 | a-breaker-closes-onto-a-healthy-section-that-is-still-located | M | 1 | verify/regressions/a-standing-verdict-is-closed-onto |
 | a-breaker-opens-for-a-lost-source-as-automation-goes-off | M | 1 | verify/regressions/ of that name |
-| U11 blind opening in an island, no sags | M | **open** | A relay with no sag points is now unfit unless its map accepts `no_sags`: bench test_defaults.py `a_relay_that_hides_its_handle_its_tag_or_its_sags...`. The story itself was not played, and an approved close is still exposed |
 | U12a sensor missing, fails or recovers | M | 1, 5 | Where the failure shows: evidence `no_story_of_failed_sensors...`, regressions/a-shot-ends-a-blind-doubt. Where it never shows: limits page |
 | U12b under 5 ms, last poll | M | 5 | limits page; two_worlds.rs |
 | U13 healthy suspect energized | M | 1 | evidence `a_breaker_that_has_disproved_a_current_awaits...` (0.7.0 closes at 2,645 ms). The walk 8301144 passes, but the wire change also moved it |
@@ -151,17 +131,13 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a-restart-confirms-a-healthy-suspect-beside-generation | W | 1 | evidence `a_restart_does_not_confirm_a_suspect` |
 | a-restart-hides-a-shot-from-a-switch-with-no-sensors | W | 1 | verify/regressions/ of that name |
 | a-passing-fault-is-isolated-when-its-source-fails | W | 2 | evidence `a_reclose_with_no_supply_leaves_only_a_suspect...`. The folder stays as dark load |
-| U14 wrong verdict in the model | W | **open** | Traced on 0.7.0: a breaker opens 0.2 ms after a tie, whose supply sensor has just died, closes onto a fault. 40 aimed simulator runs don't show it on either build, and are not kept. The walk's seed has moved. Not shown to be fixed |
 | U16 count of shots fooled | W | 1 | evidence `a_dip_that_is_counted_as_a_shot...` (a brief reclose was not played; failed before the dip stopped counting) |
-| U43 healthy section located | W | **open** | Dead sensors: way 1, evidence `no_story_of_failed_sensors...`. A false pulse in a log, and a trip over 140 ms late, were not played; the limits page has them as assumptions |
 | U44 the same, past a frozen controller | W | 3 | evidence `dead_voltage_sensors_and_a_freeze_through_the_shot...`; 48 runs show it on neither build |
 | U48 new store's suspect is `cleared` | W | 1 | evidence `a_restart_as_the_voltage_returns...` (0.7.0: 5 of 12) |
 | a-shot-ends-a-blind-doubt | M | 1 | verify/regressions/ of that name |
 | cases/islands (4 cases, and wrong verdicts) | M | 1 | evidence `no_story_of_failed_sensors...`; profile `islands`. One kind is left: see the new finds |
 | Healthy section located behind an 8 ms relay | W | 1 | bench test_late_elements.py (`a_stamp_ms_that_nobody_has_proved...` seen to fail); two_worlds.rs `one_fault_is_located_and_healed_however_late...` |
-| Walk `junction` 9450974 | M | **open** | It shows neither on 0.7.0 nor now, since it was found on the prototype of held line, whose walks differ. Not traced |
 | Dead-time story 9470008 | M | 1 | faults/stories/always/a-handle-and-dead-sensors-cut-a-dead-time-short |
-| Dead-time stories 9470205, 9471370 | M | **open** | Read as the checker's error, not wrong moves (in 9471370 nothing trips; 9470205 is argued): it keeps a temporary fault that the plant burnt clear. The checker is not mended |
 | `dnp3 check` calls a relay fit with no handle, hot-line or sag points | M | 1 | bench test_defaults.py `a_relay_that_hides_its_handle...`, both protocols. Not run on 0.7.0, which has no such lack |
 
 ## [Ratings](lateness-and-silence.md)
@@ -176,10 +152,10 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U19 a floor kept only by a capacitor | M | 1 | crates/grid/tests/manual_switches_are_folded_away.rs `such_a_grid_is_not_fit_to_provision_and_the_error_names_the_section` (a new check, so the test could not run before). A fleet that already runs such a grid keeps it until it is next provisioned |
 | U20 an allowance has no age limit | M | 1 | capacity/hails.rs `a_grant_that_lay_in_a_frozen_controller_is_not_closed_on`; its sweep broke Capacity in 11 of 45 runs on 0.7.0 |
 | U21 revisions or a silence hide an overload | M | 3 | pushes.rs `mixed_revisions_hide_no_overload` (passes; not run on 0.7.0). The silence is U20's and U22's |
-| U22 no relief if the tie's controller dies | M | 1 | capacity/blinks.rs `a_switch_relieves_its_own_overload_though_its_tie_died_as_it_closed` (its script gave no relief on 0.7.0), and `the_switch_above_a_silent_tie_opens_and_stays_open_until_that_answers` |
+| U22 no relief if the tie's controller dies | M | 1 for a switch beyond the tie; open for the backup | Beyond: `a_switch_relieves_its_own_overload_though_its_tie_died_as_it_closed`. The backup is NOT relieved until the tie answers: no word reaches any cut that spares its own load, so a blink is no use. Relieve's conditions excuse it, and `ask why` tells of it with two remedies (the test above). It fits none of the five ways unless it is settled under Decisions |
 | U24 stale room from an escrow or a loan | M | 1 | Escrow is deleted. capacity/hails.rs `nor_is_a_loan_that_lay_in_its_frozen_lender`; its script broke Capacity on 0.7.0 |
 | U25 a busbar sags more than the import allowed | M | 1 | crates/import/tests/shared_limits.rs `load_with_a_worse_power_factor_can_not_take_the_place_of_a_soft_busbar_s_own`; seen to fail without the bound. Not solved in OpenDSS |
-| advice-for-a-whole-feeder-fills-the-processor | W | **open** | Mostly fixed: 22 s of processor became 4.6 s (0.7 s with automation on), and `approve` was done. The case's script wants under 2 s, so it still exits 1, and the refused `approve` did not show on 0.7.0 on three cores either. Unit test: crates/core/src/plan/memory.rs |
+| advice-for-a-whole-feeder-fills-the-processor | W | 1 | The case's script on 120 real processes now exits 0: 1.5 s of processor against 0.5 s with automation on, and `approve` is done. It exited 1 at 4.6 s before. One run, and no test in the tree times it; crates/core/src/plan/memory.rs has the unit test. Each controller still plans once |
 | `study` gives "100%"; `faults.csv` omits moves | W | 1 | crates/study/tests/a_study_answers_for_every_fault.rs `it_lists_every_move_that_a_trace_shows`; failed without the fix on small grid 204. The summary now says "that this grid file allows" (no test of the wording) |
 
 ## [The record and the gateway](the-record.md)
@@ -192,15 +168,14 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U32 DNP3 drops a change, or misses a restart | L | 4 (change), 1 (restart) | dnp3/tests/stack/master_events.rs `a_bounce_that_comes_again_with_the_same_stamp_is_a_gap_and_a_pulse_with_two_stamps_is_a_repeat` (DNP3 numbers no events, so it is a gap), `a_read_only_master_that_pauses_for_as_long_as_a_restart_takes_the_bit_for_a_new_one`. Both failed without the fix |
 | U49 an `open` and a reclose are not logged | L | 1 | driver/src/watch/tests.rs `an_open_that_meets_a_reclose_with_no_supply_shows_the_reclose_too` (failed without), node/src/log/moves.rs `so_is_one_that_fed_nothing_and_that_only_the_count_of_openings_shows`. Unit tests only; the lab's ideal gear counts no openings |
 | report-uses-todays-grid | W | 1 | larkspur/tests/field/reports.rs `a_past_outage_keeps_its_customers_when_the_grid_gets_more`, `the_figures_are_not_known_once_a_bypass_has_taken_a_log_away`. The failure before is the known issue's script; these tests were not run on 0.7.0. The bypassed controller's outage is NOT KNOWN, not recovered |
-| a-kill-in-a-stall-holds-the-controllers-own-open | W | **open** | The console, `status` and the manual no longer state that it was opened elsewhere (fleet/tests.rs `a_hold_of_unknown_cause_may_be_an_overdue_commands`). The hold stays, and its cause is not traced to the end. The folder stopped showing probably by timing |
 | U50 a close is put down to protection | W | 1 | node/src/log/moves.rs `a_close_that_was_counted_while_the_controller_was_down_has_no_cause`, `nor_has_one_that_was_counted_while_it_was_frozen` (failed without) |
 | U53 a move is logged under an approver's name | W | 1 | node/src/desk/tests.rs `neither_a_waiting_close_nor_an_approval_gives_its_name_to_an_opening_with_the_same_id` (failed without) |
 | U58 the console shows one feed of a parallel | W | 1 | web/pages/tests/dispatcher.test.js `a parallel shows every feed` (failed on 0.7.0; the page is told of the parallel, since the lab makes none) |
 | U95 a late time marked valid (with U96) | W | 3 | driver/tests/bench/test_dnp3_makes.py `a_trip_over_a_slow_serial_line_is_timed_truly_or_not_at_all`: 730 ms late, and not timed. It reads `events`, which shares its rule with SCADA |
-| U3 a waiting SCADA select ends a later hold | M | **open** | Cured for a new hold in the gateway's own substation. A tester found three other ways, which are new finds above. field/gateway.rs `a_close_ends_only_a_hold_that_its_master_had_been_told_of_when_it_selected` (failed on 0.7.0); scada/src/gateway/tests.rs `a_close_is_refused_unless_its_master_had_acknowledged_the_hold_when_it_selected` has the two worlds; docs/limits.md. A hold that is only renewed makes no event, so only its date protects it |
+| U3 a waiting SCADA select ends a later hold | M | 1 | larkspur/tests/field/gateway.rs `a_waiting_select_ends_no_hold_that_was_renewed_meanwhile`; DNP3: scada/tests/outstation.py `a_waiting_select_ends_no_renewed_hold_and_one_after_a_quiet_spell_does` (failed without the fix). Each also has a command done the first time on a quiet link. A select that waits inside its master stays under Decisions |
 | U33 IEC 104 is open; DNP3 checks no revocation | S | 1 | outstation.py `with_tls_a_certificate_gives_the_right_to_command` (its revocation failed on 0.7.0), c104_master.py `a_certificate_gives_the_right_to_command_until_it_is_revoked`, field/gateway.rs `beyond_loopback_plain_text_must_be_asked_for`. The DNP3 *driver* still checks no list for its relay's certificate |
 | U38 masters share one tag | S | 1 | outstation.py `each_master_has_its_own_tag` (failed on 0.7.0). Two gateways whose masters have no names still share `SCADA` |
-| U51a the console calls running controllers silent | W | **open** | Three causes are fixed, and it is not measured at 12,000. operator/src/watch/tests.rs `a_poll_that_runs_out_while_the_watcher_is_held_up_...`, `a_controller_that_misses_one_poll_is_asked_again_at_once`; fleet/tests.rs `a_controller_that_a_neighbour_still_hears_is_not_told_as_dead` (all failed without) |
+| U51a the console calls running controllers silent | W | 1 | scripts/starve_watcher.py on 600 real controllers: 286 to 600 called silent at five levels of starvation before, and none after. operator/src/watch/tests.rs `a_starved_watcher_calls_no_controller_silent_...`, `an_answer_that_is_read_late_makes_no_controller_silent`. It plays `ask status`, which shares the console's watcher. Not run at 12,000 |
 | U55 SCADA shows "unknown" as a refusal | W | 1 | outstation.py `a_command_to_a_controller_that_dies_has_an_unknown_outcome` (failed on 0.7.0); gateway/tests.rs `a_refusal_and_an_unknown_outcome_have_values_of_their_own` |
 | a-year-with-no-log-reports-zero | W | 1 | field/reports.rs `a_year_from_before_the_fleet_started_is_not_known`; the case's script says BUG on 0.7.0, and now gets exit 1 |
 | The console hides a bypassed switch; "0 faults"; a blink for a refused `normalize`; a `release` without its tag | W | 1 | dispatcher.test.js, four tests (all failed on 0.7.0) |
@@ -212,14 +187,13 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | --- | --- | --- | --- |
 | `automation on --all` turns on a feeder that somebody else turned off | M | 1 | orders/modes.rs on_for_all_undoes_only_off_for_all; field/status.rs on_for_all_leaves_a_feeder_off_…. The same orders turned it on under 0.7.0's programs; the tests themselves were not run on the old code |
 | A second `tag` in one name replaces the first permit | L | 1 | field/holders.rs a_second_permit_in_one_name_…. The same orders replaced P-1 under 0.7.0's programs |
-| a-loop-behind-a-later-hold-is-called-busy | W | **open** | Its script relied on the old `release`, and went with it. Its cause has not been played since |
+| a-loop-behind-a-later-hold-is-called-busy | W | 2 | Its script is now crates/verify/true-answers/a-loop-behind-a-later-hold-has-a-reason. 0.7.0 calls the loop busy there. Now it is left to an operator, as the promise has it |
 | a-refused-close-leaves-another-switch-open | W | 2 | orders/answers.rs a_close_that_fails_after_its_ring_was_cut_names_the_cut. Folder renamed a-failed-close-leaves-another-switch-open |
 | a-repeated-tag-hangs-again-at-another-switch | W | 1 | field/repeats.rs the_repeat_of_a_lifted_tag_… (seen to fail with half the fix) |
 | an-approve-is-done-in-vain-after-dead-voltage-sensors | W | 2 | orders/answers.rs an_approve_is_not_done_if_…. Folder renamed an-approve-is-refused-after-dead-voltage-sensors. Only this cause is read back: an approve that a newer outage or repair has spent is still "done" |
 | automation-goes-off-again-when-a-link-heals | W | 2 | orders/answers.rs a_setting_that_is_not_confirmed_…. The answer no longer foretells; the feeder still goes off again, as the manual says, so no folder |
 | U47 the repeat of a done `untag` is refused | W | 1 | field/holders.rs the_repeat_of_a_done_untag_is_not_refused_… (seen to fail) |
 | U57 an opening races a refusal of `normalize` | W | 3 | orders/answers.rs a_fault_that_opens_a_tie_as_a_return_to_normal_is_refused_… (20 offsets, one grid) |
-| U60 a misdated trip, and closes wrongly answered | W | **open** | The falsely served close is probably the next row. The misdated trip and the slow disks were not played |
 | a-close-is-served-after-its-trip | W | 1 | regressions/a-close-is-served-after-its-trip (fails on 0.7.0) |
 | A close that a handle undoes within 20 ms is "outcome unknown" | W | 4 | Two worlds, and it says that it does not know: orders/answers.rs a_close_that_may_have_landed_…. The checker still counts it against True answers behind a relay |
 | a-restart-with-an-overdue-close-is-called-a-silence | W | 1 | orders/witnesses.rs a_close_that_is_overdue_across_a_restart_…. The old folder's script is what failed on 0.7.0 |
@@ -236,14 +210,13 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | merged-section-reads-too-low | W | 2 | Every shortfall on a grid with impedances is told as a bound (orders/witnesses.rs an_order_that_may_fit_…). Its own script was not played again |
 | ties-pay-twice-for-a-compensators-lift | W | 2 | the same |
 | a-relays-tag-lingers-in-a-dark-ring | W | 2 | Played: `tags` lists it as not confirmed; field/handed_on_tags.rs. SCADA still shows the sections as tagged, which they are for the interlock |
-| advise-only-is-told-as-a-hold-on-another-branch | W | **open** | Its script relied on the old `release`, and went with it. Its cause has not been played since |
+| advise-only-is-told-as-a-hold-on-another-branch | W | 3 | Its script is now crates/verify/true-answers/advise-only-is-not-told-as-a-hold-on-another-branch. 0.7.0 gives the false reason there. Now the first `release` is refused for the handle, so the state that had it is not reached |
 | a-sensor-that-dies-at-a-trip-hides-the-next-fault | W | 2 | A doubt no longer blames a sound fault sensor (orders/witnesses.rs). Locate still breaks |
 | a-normalize-is-refused-for-load-that-would-stay-warm | W | 2 | orders/witnesses.rs an_order_that_may_fit_is_told_what_was_counted |
 | the-bound-on-losses-refuses-an-order-that-fits | W | 2 | the same |
-| radios-congest-on-the-largest-sections | W | **open** | A silence now needs a link with no answer, which a congested radio is. The limit on a section was not lowered |
+| radios-congest-on-the-largest-sections | W | 1 | [A swamped radio says so](a-swamped-radio.md). mesh/tests/suite/radio.rs `a_swamped_radio_is_not_taken_for_a_dead_one_and_a_dead_one_is_still_found`, seen to fail without it. Its own storm gave no false answer on four seeds |
 | a-fault-last-heard-of-falls-back-to-busy | W | 1 | regressions/ of that name (fails on 0.7.0) |
 | a-last-trip-is-told-as-about-to-reclose | W | 1 | regressions/ of that name (fails on 0.7.0). It passes as presumed, by replay |
-| U45 false low voltage on case533 (with U46) | W | **open** | Untraced. Such a refusal is now worded as a bound |
 | U56 `unreachable` blames nobody, or a running member | W | 1 | orders/witnesses.rs a_close_that_is_overdue_… plays both halves. With no cause, it now says so. A stalled census is now told as a lacking report (`why_stranded`), which has no test of its own |
 | U59 a kept cover is called a relay's tag | W | 1 | crates/operator/src/fleet/tests.rs a_cover_that_no_panel_has_… (its old expectation was the false answer); field/handed_on_tags.rs |
 | U63 a loop stays `busy` | W | 3 | orders/witnesses.rs an_outage_as_the_tie_of_a_loop_first_starts_… (20 offsets, one grid). `busy` also now says that no cause is known |
@@ -252,10 +225,56 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | dark-after-the-repair | W | 2 | orders/witnesses.rs a_shortfall_names_normalize_…. Not blinking live load is by design, so no folder |
 | false-no-capacity | W | 1 | regressions/a-shortfall-for-load-that-has-just-fallen (fails on 0.7.0). The source's excess had ended 3 s before, and was still counted. It passes as presumed, by replay |
 | no-refusal-behind-a-stalling-relay | W | 2 | Played: nothing false is said, and the refusal is 0.1 s late. It is lateness, of the kind in modbus/a-stalling-relay-misses-deadlines. No new test |
-| New: ties recall each other by old records after a `normalize` is over (switchgear 2307) | M | 1 | orders/swaps.rs the_record_of_a_frozen_tie_recalls_nobody_…. Its first story moved T on the build before the fix; the variant with a third feeder was run only after |
+| ties recall each other by old records after a `normalize` is over (switchgear 2307) | M | 1 | orders/swaps.rs the_record_of_a_frozen_tie_recalls_nobody_…. Its first story moved T on the build before the fix; the variant with a third feeder was run only after |
 
 ## [The checker](comparing-with-the-last-landing.md)
 
 | row | class | way | evidence |
 | --- | --- | --- | --- |
 | the-checker-blames-a-normalize-for-the-next | W | 1 | crates/verify/regressions/one-normalize-blinks-load-just-after-another (0.7.0's `sim` says "Broken: True answers" on it; passes now) |
+
+## Found since, and closed
+
+| row | class | way | evidence |
+| --- | --- | --- | --- |
+| a-waiting-select-ends-a-renewed-hold | M | 1 | The same two tests |
+| a-waiting-select-feeds-line-behind-a-hold-that-the-gateway-cannot-hear | M | 1 | field/gateway.rs `a_waiting_select_feeds_no_line_behind_a_hold_that_the_gateway_cannot_hear_of` (failed without the fix) |
+| a-waiting-select-feeds-line-behind-the-next-substations-hold | M | 1 | field/gateway.rs `a_waiting_select_feeds_no_line_that_the_next_substation_has_darkened_meanwhile` (failed without the fix) |
+| a-tie-with-a-lost-store-relieves-nothing | M | 1 | The regression of that name, which failed before. Its neighbours hand its last setting back. If they have all restarted too it waits, and `ask why` says so (no test of that) |
+| a-blink-behind-a-relay-ends-before-its-cut | M | 1 | crates/verify/regressions/ of that name, which failed before. The blink is now a handshake |
+| a-blink-is-commanded-in-a-dead-time | M | 1 | capacity/blinks.rs `a_breaker_that_has_just_tripped_recloses_and_does_not_blink`; seen to fail without the rule. On other network seeds its story has the blink end the fault's current, and that fault is only suspected (a-fault-that-a-blink-ends-is-only-suspected, lateness) |
+| a-close-passes-a-capacity-as-a-cut-link-heals | M | 1 | The regression of that name, which failed before. The same cause |
+| a-tie-closes-onto-known-overload-as-a-slow-link-recovers | M | 1 | The regression of that name, which failed before. The same cause |
+| an-island-outlasts-the-blink | M | 1 | The regression of that name, which failed before |
+| an-overdue-close-stops-relief-with-automation-off | M | 4 | capacity/blinks.rs `a_breaker_that_may_not_close_again_does_not_blink_and_the_tie_says_why_it_waits` has both worlds (the close lands on healthy line, or on a fault) and the answer; `the_order_that_the_tie_names_ends_that_overload`; docs/limits.md. Relieve is still missed, and the folder stays |
+| load-that-was-given-up-comes-back-above-an-overdue-close | M | 1 | The regression of that name, which failed before. A source's breakers now tell each other at once of load above its plan |
+| A SCADA command to lift a tag, report a repair or turn automation on is dated by its arrival. Read, and not played | M | 1 | field/gateway.rs `a_waiting_select_lifts_no_tag_...`, `a_waiting_select_reports_no_repair_...`, `a_waiting_select_turns_on_no_automation_...` (failed without the fix) |
+| damage-at-the-end-of-the-event-file-is-not-told | L | 1 | scada/src/tests/event_file.rs `a_file_that_has_lost_its_end_anywhere_...`, `a_file_that_is_removed_or_has_a_damaged_first_line_is_told_as_a_loss`. Its known-issue script showed the bug before, and not in five tries after; these tests were not run on the old code. If the count beside the file is lost too, it looks like a first start |
+| a-tag-in-local-mode-is-lost-to-old-images | L | 1 | driver/tests/bench/test_stores.py a_tag_that_was_hung_in_local_mode_outlasts_old_images_of_every_computer, which failed on 2211d41c over Modbus, and passes over DNP3 too. It rests on a relay that counts in local mode, or whose log or `panel_opens` shows the spell; docs/limits.md lists that assumption |
+| A switch that a person opens and closes between two readings leaves no line in the log. Read, and not played | L | 1 | driver/tests/bench/test_log.py `a_switch_that_a_person_opens_and_closes_between_two_readings_is_logged` (failed without the fix on DNP3, Modbus and polled Modbus). It needs the relay's count of openings, and a running controller; a controller's restart is named as a gap |
+| A holder's second tag is accepted if either has no reference, and one lift ends both | L | 1 | Two tags are one only if their references are equal. crates/larkspur/tests/field/holders.rs `a_tag_with_no_reference_is_another_permit_than_one_that_has_one`; its first two orders, played by hand on the build before, were both done. Two tags of one holder that both lack a reference are still one tag, as the manual says |
+| an-old-fleets-revocation-is-not-passed-on | S | 1 | field/revocations.rs a_controller_that_missed_the_revocation_of_a_fleet_with_no_signing_key_takes_no_key, which failed on 2211d41c |
+| two-neighbours-that-missed-a-revocation-obey-the-key | S | 1 | field/revocations.rs two_neighbours_that_missed_a_revocation_take_no_key_while_they_hear_only_each_other, which failed on 2211d41c. A whole feeder that was down with its ties and all their neighbours still honours the key until it hears another; docs/keys.md says so |
+| The DNP3 driver checks no list of revoked certificates for its relay | S | 1 | driver/tests/bench/test_dnp3.py `a_relay_whose_certificate_is_revoked_is_dropped`; dnp3/tests/stack/revocations.rs. Before the fix the driver had no option for a list, so the test could not start it |
+| An older list of revoked certificates, put back at the gateway, readmits a master | S | 1 | dnp3/tests/stack/revocations.rs `only_a_newer_list_readmits_a_peer_even_after_a_restart`, at both ends of the line. The same story on a real gateway readmitted the master before the fix, and not after; the test itself was not run on the old code |
+| a-damaged-list-of-revocations-locks-every-master-out | W | 1 | dnp3/tests/stack/revocations.rs `a_list_that_the_authority_did_not_sign_locks_nobody_out`. Its known-issue script showed the bug before, and not in five tries after; this test was not run on the old code |
+| a-report-calls-its-figures-known-after-a-lost-log | W | 1 | operator/src/record/tests.rs `a_log_that_was_lost_since_the_period_began_leaves_the_indices_not_known`. Its known-issue script showed the bug before, and not in five tries after; this test was not run on the old code |
+| a-restarted-gateway-calls-a-command-that-acted-refused | W | 1 | scada/src/gateway/tests.rs `the_outcome_of_an_earlier_gateways_command_never_passes_for_that_of_the_last`. An outcome of 0 now means no command since the gateway started. Its known-issue script showed the bug before, and not in five tries after; this test was not run on the old code |
+| a-pulled-handle-is-told-as-a-hold-that-a-release-would-end | W | 1 | Its script showed it before, and not after. orders/witnesses.rs `every_section_behind_a_pulled_handle_is_told_that_it_must_be_raised`. A held switch outside the speaker's domain is still named with no word of its handle |
+| the-repeat-of-a-lifted-tag-is-done | W | 1 | Its script showed it before, and not after. crates/node/src/desk/tests.rs `the_repeat_of_a_protection_that_has_been_lifted_is_not_done`, and three field tests that used to expect "done" |
+| a-hold-below-is-named-for-the-line-above-an-overdue-close | W | 1 | The regression of that name, which failed before |
+| a-close-that-gives-way-is-called-busy | W | 1 | crates/verify/true-answers/a-close-that-gives-way-names-its-own-cause, which failed before |
+| a-hold-is-blamed-while-its-close-is-overdue | W | 1 | crates/verify/true-answers, under the same name. It failed before |
+| a-mode-is-blamed-while-a-fault-shuts-the-route | W | 1 | crates/verify/true-answers, under the same name. It failed on 4 of 30 seeds before |
+| a-release-is-refused-for-a-fault-that-is-not-there | W | 2 | The answer is presumed, and its remedy ends it: crates/verify/true-answers, under the same name, which failed before. The release is still not done, so the known issue stays |
+| a-release-is-refused-for-a-relays-tag-that-is-not-in-its-way | W | 1 | crates/verify/true-answers/a-relays-tag-is-behind-a-silence, which failed before |
+| `a-log-dates-a-trip-before-an-order` gives a false `held_open` on 2 of 200 seeds. Untraced | W | 1 | A hold's age had one byte. crates/verify/true-answers/a-trip-that-is-shown-late-keeps-its-date, which failed before |
+| `keys push` says that a grid is waiting, after 0.7.0's `keys revoke` has reached nobody | W | 1 | field/changes_are_checked.rs folders_that_an_earlier_release_never_pushed_are_not_called_a_new_grid, which failed on 2211d41c. It is still refused, and now says that it can't tell what those folders hold |
+| An import of an unbalanced OpenDSS model lets a transfer overload one phase (new) | M | 1 | crates/import/tests/oracles/unbalanced.py: 10 of 459 storm layouts were unsafe with the margin (a line at 137%), and 0 of 699 on unseen models with the search. Also crates/import/tests/unbalance.rs. It is a search and no bound, and docs/limits.md says so. |
+| a-silent-tie-costs-the-backup-its-own-section | M | 1 | capacity/blinks.rs `a_backup_gives_up_none_of_its_own_load_for_a_silent_tie_and_says_that_it_is_overloaded`; the test that it replaces asserted the opposite. silent_tie.rs is deleted, and the checker judges "No other load is given up" |
+| a-silent-tie-takes-the-room-of-the-backups-own-load | M | 1 | The same test: no switch opens above a silent tie |
+| a blink's chooser books the backup's room, and leaves its feeder dark (new) | M | 1 | The regression a-blinks-chooser-books-the-backups-room, shrunk from a run that failed without the fix |
+| a recloser blinks with no room to close again (new) | M | 1 | capacity/blinks.rs `a_device_that_would_have_no_room_to_close_again_leaves_the_blink_to_one_above`; seen to fail |
+| line beyond an overdue open stays `busy` (new) | W | 1 | The regression line-beyond-an-overdue-open-stays-busy, shrunk from a run that failed without the fix |
+| line through the section of an overdue close stays `busy` (new) | W | 1 | The regression line-through-an-overdue-closes-section-stays-busy, shrunk from a run that failed without the fix |
+| A running controller is said not to answer in the storm on case533 | W | 1 | The same rule and test. It was on 14 of 40 seeds, and then on none of 10 |
