@@ -68,6 +68,9 @@ pub struct Section {
     /// The most that its solar and other generation can give. No plan counts on it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub der_kw: f64,
+    /// In place of the grid's.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub min_voltage_pu: Option<f64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub cold_load: Option<ColdLoad>,
     /// How often it has a lasting fault, and how long the repair takes. Only a study uses these two.
@@ -98,6 +101,14 @@ pub struct Switch {
     #[serde(default, skip_serializing_if = "is_default")]
     pub rating_kw: Option<f64>,
     #[serde(default, skip_serializing_if = "is_default")]
+    pub rating_kva: Option<f64>,
+    /// In each phase of the balanced flow.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rating_amps: Option<f64>,
+    /// What export must fit, in place of the three ratings.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub export_kw: Option<f64>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub r_ohm: f64,
     #[serde(default, skip_serializing_if = "is_default")]
     pub x_ohm: f64,
@@ -107,6 +118,9 @@ pub struct Switch {
     pub operate_ms: Option<f64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comms: Option<Comms>,
+    /// 2 if its radio can skip a hop, and 1 if not. It takes the place of the grid's.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reach: Option<u8>,
     /// The dead times after which protection closes it again, before it locks out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reclose_ms: Vec<f64>,
@@ -218,11 +232,15 @@ impl Switch {
             kind,
             normal,
             rating_kw: None,
+            rating_kva: None,
+            rating_amps: None,
+            export_kw: None,
             r_ohm: 0.0,
             x_ohm: 0.0,
             phases: Phases::ABC,
             operate_ms: None,
             comms: None,
+            reach: None,
             reclose_ms: Vec::new(),
             flag_ms: 0.0,
             one_way: false,
