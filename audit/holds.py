@@ -26,14 +26,38 @@ def judge_holds(record: Record) -> None:
             _judge_last_fed(record, hold, energizers)
 
 
+def _join(record: Record, opening: Move) -> Move | None:
+    """The next close of that switch, if it landed in the dark."""
+    closes = (move for move in record.plant.moves_of[opening.switch] if move.to == "closed" and move.t > opening.t)
+    close = next(closes, None)
+    return close if close and not close.energized else None
+
+
+def _joined_line(record: Record, opening: Move) -> list[str]:
+    """What that close joined to another outage. Line beyond another open switch is no part of it."""
+    join, grid = _join(record, opening), record.grid
+    if not join:
+        return []
+    line = [end for end in grid.switches[opening.switch].ends if end in opening.darkened]
+
+    def joins(name: str) -> bool:
+        later = (move for move in record.plant.moves_of[name] if move.t > join.t and not move.energized)
+        is_closed_later = any(move.to == "closed" and record.restrictions.is_operators(move) for move in later)
+        return record.plant.position[name].at(join.t) == "closed" or is_closed_later
+
+    for section in line:
+        beyond = {grid.switches[name].other(section) for name in grid.boundary[section] if joins(name)}
+        line += sorted(beyond & opening.darkened - set(line))
+    return line
+
+
 def _heirs(record: Record, opening: Move, energizers: dict[str, list[Move]]) -> tuple[set[str], float]:
     """The switches whose release may feed what this opening darkened, and when the controllers get that line back.
 
     A close of the held switch in the dark makes its line part of the outage that it joins, which may be another hold's.
     """
-    closes = (move for move in record.plant.moves_of[opening.switch] if move.to == "closed" and move.t > opening.t)
-    join = next(closes, None)
-    if not join or join.energized:
+    join = _join(record, opening)
+    if not join:
         return {opening.switch}, inf
     supplies = set(record.grid.switches[opening.switch].ends) - opening.darkened
     for other in (hold.opening for hold in record.restrictions.holds if hold.opening and hold.opening.cause != "trip"):
@@ -48,8 +72,10 @@ def _heirs(record: Record, opening: Move, energizers: dict[str, list[Move]]) -> 
 def _judge_darkened(record: Record, hold: Hold, opening: Move, energizers: dict[str, list[Move]]) -> None:
     """The line stays an operator's after the hold has ended."""
     heirs, freed = _heirs(record, opening, energizers)
+    joined = _joined_line(record, opening)
     for section in opening.darkened:
-        move = next((move for move in energizers[section] if opening.t < move.t < freed), None)
+        until = freed if section in joined else inf
+        move = next((move for move in energizers[section] if opening.t < move.t < until), None)
         if not move:
             record.verdicts.hold("Holds")
             continue

@@ -1,12 +1,9 @@
-# A join in the dark meets an older close, and the model calls Holds broken
+# A join in the dark meets an older close
 
-**Open, and not traced.** One of 5,000 walks on one grid shows it:
+One of 5,000 walks of the model on `one-tie` broke Holds, with seed 2740 and no faults.
 
-```sh
-larkspur-model walk --grid one-tie --seed 2740 --seeds 1 --without fault,blind,flag_reset
-```
+The tie T had been allowed to join held line in the dark, and had then given that line's key away. An operator's close of A1, above it, asked for the dates of its bars, and T could name none.
+While A1 travelled, the line came live and was held again. T got the key back and closed on its old allowance, so A1 energized line whose hold was newer than A1's order.
 
-An operator's close of A1 is travelling towards a dark section. The breaker BB then opens and is held. Another operator's close of the tie T joins BB's dark line to A1's section. When A1 lands, it energizes both.
-
-The checker lays that at A1's order, which is older than the hold. T's order is newer, and a newer order may feed held line. But a close between two dark sections ends no other switch's hold.
-So either T must wait for a close that is on its way, or the checker must date that line by T's order. Until that is settled it counts as a wrong move, and `known-issues/expected.txt` lists it.
+An allowance to join over a bar now stands only while the switch has the key. To get another, it must ask a switch that grants none while its own close is under way.
+`an_allowance_to_join_over_a_bar_goes_with_the_key` in crates/interlock/tests/rules/held_lines.rs tests that.

@@ -1,7 +1,7 @@
 //! Its part in telling whether a bar is newer than an operator's close. `crate::bars::dates` has the rule.
 
 use crate::allowance::Booking;
-use crate::bars::dates::{Above, Addressee, Newest, Outage, Overrules};
+use crate::bars::dates::{Above, Addressee, Bar, Newest, Outage, Overrules};
 use crate::evidence::interruption::{fed_last, fell_together};
 use crate::evidence::timing::scene::Moment;
 use crate::evidence::timing::waits::ms;
@@ -61,13 +61,21 @@ impl Interlock {
         let newest = self.newest_bar_in(fed)?;
         let unheard =
             if let Above::Silent { hold, .. } = self.word_needed_from_above(fed) { hold } else { None };
-        let dated = newest.hold.filter(|_| self.may_be_newer_than_close(newest));
+        let dated = match newest.hold {
+            Some(Bar::Held(hold)) if self.may_be_newer_than_close(newest) => Some(hold),
+            _ => None,
+        };
         dated.or(unheard).filter(|&hold| hold != self.site.name)
     }
 
-    /// This side was left to an operator in an outage that may be newer than the close, so that close can never go.
-    pub fn is_left_since_close(&self, fed: Side) -> bool {
-        self.stays_left(fed) && self.may_be_newer_than_close(self.date_of_wait_for_leave(fed))
+    /// The switch whose line, on this side, was left to an operator in an outage that may be newer than the close. That
+    /// close can never go.
+    pub fn left_since_close(&self, fed: Side) -> Option<Key> {
+        let bars = [Some(self.date_of_wait_for_leave(fed)), self.newest_bar_in(fed)].into_iter().flatten();
+        bars.filter(|&bar| self.may_be_newer_than_close(bar)).find_map(|bar| match bar.hold? {
+            Bar::Left(switch) => Some(switch),
+            Bar::Held(_) => None,
+        })
     }
 
     /// An answer that it has given rests on its members' answers, so it must know if they fall silent.
@@ -106,7 +114,7 @@ impl Interlock {
             return Newest::default();
         }
         let Outage { began_by, renewed_by, hold, .. } = self.bars.dates.sides[side].outage;
-        let hold = hold.filter(|_| !self.awaits_operator(side));
+        let hold = if self.stays_left(side) { Some(Bar::Left(self.site.name)) } else { hold.map(Bar::Held) };
         let set_by = renewed_by.unwrap_or(began_by);
         let own = Newest { set_by, hold, may_follow_outage: renewed_by.is_some(), above: Above::Dated };
         let call = self.bars.dates.sides[side].call_up.map(|(_, call)| call);
@@ -123,7 +131,7 @@ impl Interlock {
         let may_follow_outage = !dates.sides[side].outage.follows_hold;
         Newest {
             set_by: dates.hold_set_by,
-            hold: Some(self.site.name),
+            hold: Some(Bar::Held(self.site.name)),
             may_follow_outage,
             above: Above::Dated,
         }
@@ -266,7 +274,7 @@ impl Interlock {
             // A hold that is newer than the line's outage did not cause it, unless it is an older one given again.
             let is_renewed =
                 dates.is_hold_renewed && reading.hold.is_some() && self.stance() != Stance::Closed;
-            let hold = Some(self.site.name);
+            let hold = Some(Bar::Held(self.site.name));
             is_renewed.then_some(Newest {
                 set_by: dates.hold_set_by,
                 hold,

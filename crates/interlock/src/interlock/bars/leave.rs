@@ -183,7 +183,8 @@ impl Interlock {
         {
             Ruling::Answer(Ground::Dark)
         } else if self.sections[side.other()].bus.is_some() {
-            at_source
+            // A source that is lost for good is as a trip, so the switches below have leave before they open.
+            if self.sections[side.other()].outage_stands() { Ruling::Answer(Ground::Dark) } else { at_source }
         } else if is_early && above.own.is_some_and(|own| own.asked == Asked::OnWatch) {
             // The answer to its own question will do for this one too.
             Ruling::Wait

@@ -27,6 +27,7 @@ impl Interlock {
     /// Call it with the driver's own first reading.
     pub(in crate::interlock) fn recall_marks(&mut self, raw: &Reading) {
         let saved = Saved::decode(raw.bars, raw.hold.is_some());
+        self.bars.has_forgotten = saved.is_none();
         self.bars.marks_before = self.bars.watch.resume(saved.unwrap_or_default(), raw);
         self.bars.marks = saved.map(|it| it.marks).unwrap_or_else(|| {
             // Either alone may be out of date, so the memo and the driver must agree that another switch fed it.
@@ -39,6 +40,7 @@ impl Interlock {
                 ..Marks::default()
             })
         });
+        self.bars.changes_seen = raw.sides.map(|side| Memo::decode(side.memo).changes);
         // Somebody has closed it at its panel and opened it again, while no controller ran.
         for side in Side::BOTH {
             if raw.hold.is_some() && self.bars.marks[side].spared && is_darkened_by_opening(raw, side) {
@@ -128,7 +130,7 @@ impl Interlock {
         for side in Side::BOTH {
             if self.is_darkened_by_hold(side, reading) {
                 self.bars.marks[side] = Marks { is_left: true, has_leave: false, ..self.bars.marks[side] };
-                self.bars.ways[side].live_at = None;
+                (self.bars.ways[side].live_at, self.bars.has_forgotten) = (None, false);
             }
         }
     }
@@ -157,6 +159,7 @@ impl Interlock {
     /// The marks as they must be saved before a close is commanded.
     pub(in crate::interlock) fn set_off_marks(&mut self, fed: Side, reading: &Reading) {
         Side::BOTH.into_iter().for_each(|side| self.bars.put_marks_by(side));
+        self.bars.marks[fed].is_rejoined |= self.is_darkened_by_hold(fed, reading);
         self.bars.marks = self.bars.marks.map(|marks| Marks {
             has_leave: false,
             was_dark: false,
@@ -193,7 +196,13 @@ impl Interlock {
         self.bars
             .was_opening_at
             .take_if(|&mut then| reading.hold.is_some() || moment.clock.now - then >= LEAVE_IS_LATE_AFTER);
+        self.bars.has_forgotten &= self.stance() == Stance::Open && reading.hold.is_some();
+        if reading.hold.is_none() {
+            self.bars.openings_in_dead_time = reading.reclosing.then_some(reading.openings);
+        }
+        self.give_up_blind_join();
         for side in Side::BOTH {
+            self.follow_join(side, moment.clock.now, reading);
             self.bars.marks[side].spared |= self.is_shown_spared(side, reading);
             self.bars.marks[side].awaits_voltage &= !sees_voltage(reading, side);
         }
@@ -202,13 +211,16 @@ impl Interlock {
             let supply = self.supply_of(side, reading);
             self.follow_way(side, moment.clock.now, reading);
             let has_clear_way = self.trace_way(side, supply, moment.clock.now, reading);
-            self.bars.marks[side].is_left &= !has_clear_way;
-            let is_given = has_clear_way
+            let is_shown_late = has_clear_way | self.hear_last_words(side.other(), reading);
+            self.bars.marks[side].is_left &= !is_shown_late;
+            let is_given = is_shown_late
                 || (is_open && !self.bars.marks[side].is_left && self.is_given_leave(side, supply, reading));
             let is_unheld = reading.hold.is_none() && !self.switch.is_busy(reading);
             let is_travelling = matches!(self.stance(), Stance::Closing | Stance::Moving);
-            // A shot and a person's opening can both come between two polls, so a recloser's trip shows nothing of its hold.
-            let has_locked_out = self.saw_trip(reading) && !fell_together(reading) && !self.recloses();
+            // A shot and a person's opening can both come between two polls, but the relay counts that opening.
+            let has_made_no_shot =
+                !self.recloses() || self.bars.openings_in_dead_time == Some(reading.openings);
+            let has_locked_out = self.saw_trip(reading) && !fell_together(reading) && has_made_no_shot;
             let marks = &mut self.bars.marks[side];
             marks.set_off_free &= is_travelling;
             marks.has_leave = is_open && (marks.has_leave || is_given);
@@ -239,6 +251,8 @@ impl Interlock {
         let is_unvouched =
             is_answered && (self.is_count_short(supply) || (needs_witness && !self.is_vouched_for(supply)));
         match (changes, sensed.live, self.sections[supply].members.lead().0) {
+            // It stood open when its supply was joined to another outage.
+            _ if self.bars.marks[supply].is_rejoined && !self.bars.marks[side].is_rejoined => Supply::Unknown,
             // It has just cut off a load current, and only an answer can show the supply.
             _ if self.bars.watch.had_unseen_supply[supply]
                 && !sees_voltage(reading, supply)

@@ -1,15 +1,18 @@
 //! The switch's part in bars. `crate::bars` has the rules, and nothing outside this module can touch their state.
 //!
 //! `marking` keeps the marks, `leave` and `ways` ask and answer for leave, and `dating` and `calls` tell how old a bar is.
+//! `joins` follows the closes that land in the dark.
 
 mod calls;
 mod dating;
+mod joins;
 mod leave;
 mod marking;
 mod ways;
 
 use crate::bars::OpenFor;
 use crate::bars::dates::{Dates, Dating, Overrules};
+use crate::bars::last_words::LastWords;
 use crate::bars::leave::Inquiry;
 use crate::bars::marks::Marks;
 use crate::bars::silences::Silences;
@@ -31,6 +34,13 @@ pub struct Bars {
     /// For each side, the questions that it asks and answers there.
     inquiries: [Inquiry; 2],
     ways: [Way; 2],
+    last_words: [LastWords; 2],
+    /// It started with no marks, and has stood open and held since.
+    has_forgotten: bool,
+    /// Each side's count of voltage changes at its last look, in this life or the last.
+    changes_seen: [u32; 2],
+    /// The count of openings when it last saw its own dead time, with no hold.
+    openings_in_dead_time: Option<u8>,
     /// For each side: the other side's count of voltage changes when the switch last joined the two, or last had leave.
     supply_counts: [Option<u32>; 2],
     dates: Dates,
@@ -77,6 +87,10 @@ impl Bars {
 
     pub fn way_answer_to(&self, side: Side, member: usize) -> Option<WayAnswer> {
         self.ways[side].given_to(member)
+    }
+
+    pub fn was_free(&self, side: Side, members: &Members, member: usize) -> bool {
+        self.last_words[side].was_free(members, member)
     }
 
     pub fn dating(&self, side: Side, ends_line: bool) -> Dating {

@@ -1,5 +1,7 @@
-//! Its part in showing, after the event, that no hold darkened a line. `crate::bars::way` has the rule.
+//! Its part in showing, after the event, that no hold darkened a line. `crate::bars::way` and
+//! `crate::bars::last_words` have the rules.
 
+use crate::bars::last_words::Beyond;
 use crate::bars::watch::sees_voltage;
 use crate::bars::way::Asker;
 use crate::bars::{OpenFor, Supply};
@@ -46,6 +48,30 @@ impl Interlock {
         let Some(heard) = heard else { return false };
         way.ask_for(Vec::new());
         way.live_at.take_if(|_| is_own_due).is_some_and(|live_at| now - live_at < heard)
+    }
+
+    /// Notes what the members on this side say. Returns whether one of them gives it back its leave for the other side.
+    pub(super) fn hear_last_words(&mut self, side: Side, reading: &Reading) -> bool {
+        let section = &self.sections[side];
+        let spell = sees_voltage(reading, side).then(|| section.changes());
+        self.bars.last_words[side].follow(&section.members, spell);
+        self.bars.has_forgotten
+            && self.shows_supply(side, reading)
+            && self.bars.watch.changes_since_parting(reading, side) == 0
+            && section.members.others().any(|(_, member)| member.reply.was_free)
+    }
+
+    /// What it tells the members on this side of the line on its other side.
+    pub(in crate::interlock) fn beyond(&self, side: Side, reading: &Reading) -> Beyond {
+        let (fed, marks) = (side.other(), self.bars.marks[side.other()]);
+        let is_feeding = self.conducts_to(fed, reading) && self.is_fed(fed, reading);
+        if !marks.spared && (marks.has_leave || is_feeding) {
+            Beyond::Free
+        } else if self.bars.has_forgotten && self.lacks_leave(fed) {
+            Beyond::Forgotten
+        } else {
+            Beyond::Nothing
+        }
     }
 
     /// No other answer can give it leave for this side any longer.
