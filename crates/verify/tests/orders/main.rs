@@ -10,6 +10,7 @@ mod rest_of_a_held_line;
 mod short_outages;
 mod slow_moves;
 mod swaps;
+mod transfers;
 mod witnesses;
 
 use larkspur_core::Healer;
