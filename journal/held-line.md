@@ -11,11 +11,11 @@ In a utility nothing comes live by itself after a person has switched it off. Wi
 ## The rules
 
 1. Every open switch bars what it may have fed until it has leave, as before.
-2. Voltage that comes back is never leave. A switch that still lacks leave then is **left** to an operator, and bars its line until that has been live.
+2. Voltage that comes back is never leave. A switch that still lacks leave then is **left** to an operator, and bars its line until that has been live, or until the way to the source has been vouched for.
 3. An answer gives leave only if it is about this outage. The key's holder and whoever answered must have counted the same changes of voltage, unless the controllers opened the switch a moment ago.
 4. A switch that carried the fault answers during the dead time.
 5. The end of a hold frees nothing. A `release` is a close of its own switch that overrules no other bar. A hold that darkened nothing is only lifted.
-6. A close of the held switch that lands in the dark makes its line part of the outage that it joins. The switch gives up the leave that it had, so a hold above binds that line too.
+6. A close of the held switch that lands in the dark makes its line part of the outage that it joins. The switch gives up the leave that it had, so a hold above binds that line too. Line beyond another open switch is not joined.
 
 Dating stays. Deleting its call up the line saved 250 more lines, but late closes then overruled renewed holds.
 
@@ -96,10 +96,9 @@ The oracle found no wrong move that the checker missed. About one story in 1,100
 
 The model's interlocks never came to rest on a dark ring, where the names of holds chased each other. An outage now takes only 16 names from above.
 
-In the audit's two storms, a switch opens during a 600 ms dip and is left in doubt. Its `close` was asked 1 ms before the dip, so it may not overrule whoever began that outage. It used to wait 4 s and blame the supply. It is now refused
-in about a second, for the doubt. The section stays dark on 4 of 8 network seeds, and `known-issues/expected.txt` lists it for both storms. Letting that close go would be unsafe: the hold that darkened the line may still stand, off the path that feeds the supply now.
+In the audit's two storms, a switch opened during a 600 ms dip and was left in doubt, on 4 of 8 network seeds. Two other storms were late, since a join travelled through a shot. The way, and the rule for joins, cured all four.
 
-## What it costs
+## What it cost at first
 
 | on time, 4 storms from 9410000 | `faults` | `whole` | `reclosing` | `dead` |
 | --- | --- | --- | --- | --- |
@@ -122,8 +121,53 @@ Nearly all of the last column is a `release` that is refused in doubt, after whi
 **Behind a driver it costs more load.** In CI's swarms, runs with load left dark rose from 0 to 7 of 300 in `faults`, and from 1 to 22 of 1,000 in `switchgear`. All 13 such runs that were replayed name a switch in doubt, and why it had no leave was not traced.
 They rose from 2 to 14 of 1,000 in `sensors` and from 3 to 7 in `all`, and by 4, 3 and 2 of 300 in `worn`, `failures` and `reboots`. Those were not replayed.
 
-Three ideas for winning that back are untried. The driver could count load that outlasts the voltage, so that its record of a lost supply proves a dark line to a controller that was down.
-The marks could keep the supply's count through a restart. And a breaker could answer that its source only dipped, for a switch that opened meanwhile.
+## Winning back the line that was left in doubt
+
+Tracing the runs showed four causes. Only the first is the rule's own.
+
+| cause | cure | what it gained |
+| --- | --- | --- |
+| The supply came back before the answer did | **The way.** Each key's holder says for how long it has had that key with no hold, and the question climbs to the source. If that reaches back to when the line was last live, no hold darkened it | The dip, the short dead time, and both of the audit's storms |
+| A relay showed a shot's load 90 ms after the trip. The breaker took that for a spell that its sensor had missed, so it vouched for no answer | Load that comes within 250 ms of a spell which had shown none belongs to that spell | All five `faults` runs behind a driver that were traced had this. With the way, 7 of 300 became 0 |
+| A join was in travel while its supply had a shot | Line that was behind no hold as the close set off joins whatever outage it lands in | The storm on 600 controllers, which had failed on 34 of 40 seeds, and the one on case533 |
+| A lost source gave no leave to a closed switch, so a tie could close before the first answer | A source that has been ridden through answers as a trip does | One run in 300 of `dense` |
+
+The way uses no count of outages, so dead sensors can't fool it as they did rule 3. It fails safe: a restart above, or a key that has changed hands, vouches for nothing.
+
+Three other designs were weighed, and not built.
+
+| design | why not |
+| --- | --- |
+| No close may pass a bar until its outage is 2 s old, so a shorter outage is no person's | It needs no message, but delays every quick `close`, and covers no longer dip |
+| Each live spell says whether an order began it | A shot is over before the word has run down, and it rests on counts |
+| The way, over a fixed window | The window must be longer than a dead time, and shorter than the time since the last restoration |
+
+The guess had been that a driver's lag made the answers late. It did not: in every traced run the answer came in time, and was thrown away.
+
+### A `release` in doubt
+
+| cause | cure | what it gained |
+| --- | --- | --- |
+| A new store has lost its leave | A member of its supply repeats what it last said, if that supply has been live ever since | With the next row, 63 of 200 `stores` runs became 8 |
+| The close would have been refused anyway | That obstacle is named first, as the contract allows | With the next row, 16 of 300 `dense` runs became 9 |
+| A hold came in a recloser's dead time | The relay's count of openings shows that no shot came between | 21 of 1,000 `dead-times` runs became 7 of 500 |
+| Load outlasted the voltage by a poll, so the watch had to last 250 ms | A member of the supply that has seen the same fall proves the watch at once. Every watch behind a driver now needs that proof | It also ends a false "done", where both sensors died in an opening |
+
+What is left is a switch whose sensors are both dead, one that opened in an island, a tie with a new store, and a new store on a feeder whose automation is off.
+The neighbour could also repeat that the hold had darkened the line. That was not built: it can miss a close and a second opening, and a `release` would then close with automation off.
+
+## Joins
+
+A close in the dark changes no voltage, so nothing told the switches below that their outage had become another. That was three wrong moves.
+
+| wrong move | cure |
+| --- | --- |
+| A switch that stood open in held line took leave from the outage that had been joined | The closer latches that a hold had darkened its line. That word runs down the closed switches with the answers, and a switch that stood open is left |
+| A switch that opened in joined line dated its bar from the first outage, so an older close overruled the newer hold. This had only been read, and the first story that was aimed at it broke Holds | The same word dates the bar |
+| [A tie joined held line on an old allowance](bugs/lab-and-checks/a-join-in-the-dark-meets-an-older-close.md) | That allowance goes with the key |
+
+A first form left every switch that lacked leave once it had heard the word. That stranded one which had been closed at the join, and whose question a bar below had stopped.
+The word also outlasted a live spell that its switch had been down for, until the saved count of changes ended it.
 
 ## One place for a close's checks
 
@@ -140,7 +184,7 @@ It still grants more than the promises do:
 - The 2 s excuse for a new hold covers joined line, with no dagger.
 - `may_leave_in_doubt` accepts any open switch that fed the dark line, and no replay tries that remedy.
 
-Rule 6 frees all that the hold darkened, even beyond a switch that was opened and held since. The crews' page says so. That line should stay dark.
+A join frees only the line that it reaches through closed switches, or that a second close in the dark then adds. The audit's judge does the same.
 
 ## Stores
 

@@ -601,7 +601,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A bench case stopped its feeder too soon](lab-and-checks/a-bench-case-stops-its-feeder-too-soon.md)
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
 - [The checker blames `busy` for a hold that has only just returned](lab-and-checks/a-hold-that-returns-is-called-busy.md)
-- [A join in the dark meets an older close, and the model calls Holds broken](lab-and-checks/a-join-in-the-dark-meets-an-older-close.md)
+- [A join in the dark meets an older close](lab-and-checks/a-join-in-the-dark-meets-an-older-close.md)
 - [A new rule hid an old one from its test](lab-and-checks/a-new-rule-hides-an-old-one-from-its-test.md)
 - [A page test outwaits its dead controller](lab-and-checks/a-page-test-outwaits-its-dead-controller.md)
 - [A page test takes an earlier opening for its own](lab-and-checks/a-page-test-takes-an-earlier-opening-for-its-own.md)
