@@ -4,6 +4,7 @@ use crate::bars::OpenFor;
 use crate::bars::leave::{Asked, Question, Relayed};
 use crate::bars::watch::{has_parted_early, measures_load, sees_voltage};
 use crate::evidence::interruption::{fed_last, fell_together};
+use crate::evidence::timing::waits::{DRIVER_TELLS_IN, setting};
 use crate::interlock::Interlock;
 use crate::message::{Ground, Query};
 use crate::switch::Stance;
@@ -184,7 +185,13 @@ impl Interlock {
             Ruling::Answer(Ground::Dark)
         } else if self.sections[side.other()].bus.is_some() {
             // A source that is lost for good is as a trip, so the switches below have leave before they open.
-            if self.sections[side.other()].outage_stands() { Ruling::Answer(Ground::Dark) } else { at_source }
+            // Every driver has by then told of a hold that came first.
+            let is_ridden_long = setting(self.site.slice.domain.ride_through_ms) >= DRIVER_TELLS_IN;
+            if is_ridden_long && self.sections[side.other()].outage_stands() {
+                Ruling::Answer(Ground::Dark)
+            } else {
+                at_source
+            }
         } else if is_early && above.own.is_some_and(|own| own.asked == Asked::OnWatch) {
             // The answer to its own question will do for this one too.
             Ruling::Wait
