@@ -127,12 +127,14 @@ Tracing the runs showed four causes. Only the first is the rule's own.
 
 | cause | cure | what it gained |
 | --- | --- | --- |
-| The supply came back before the answer did | **The way.** Each key's holder says for how long it has had that key with no hold, and the question climbs to the source. If that reaches back to when the line was last live, no hold darkened it | The dip, the short dead time, and both of the audit's storms |
+| The supply came back before the answer did | **The way.** Each key's holder says for how long it has had that key without opening under a hold, and the question climbs to the source. If that reaches back to when the line was last live, no hold darkened it | The dip, the short dead time, and both of the audit's storms |
 | A relay showed a shot's load 90 ms after the trip. The breaker took that for a spell that its sensor had missed, so it vouched for no answer | Load that comes within 250 ms of a spell which had shown none belongs to that spell | All five `faults` runs behind a driver that were traced had this. With the way, 7 of 300 became 0 |
 | A join was in travel while its supply had a shot | Line that was behind no hold as the close set off joins whatever outage it lands in | The storm on 600 controllers, which had failed on 34 of 40 seeds, and the one on case533 |
 | A lost source gave no leave to a closed switch, so a tie could close before the first answer | A source that has been ridden through answers as a trip does | One run in 300 of `dense` |
 
 The way uses no count of outages, so dead sensors can't fool it as they did rule 3. It fails safe: a restart above, or a key that has changed hands, vouches for nothing.
+
+At first a holder vouched only from the end of its hold. In the audit's storms the line is live for 126 ms between a close and the dip, which the answer's own delay used up on some seeds.
 
 Three other designs were weighed, and not built.
 

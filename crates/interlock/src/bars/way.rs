@@ -1,7 +1,7 @@
 //! The question "For how long has no hold darkened this section?", which still has an answer once the outage is over.
 //!
-//! Only the holder of a section's key can feed it. So the holder vouches for as long as it has had that key with no hold of
-//! its own, and for no longer than its other side is vouched for. The question thus climbs to a source. If the answer reaches
+//! Only the holder of a section's key can feed it. So the holder vouches for as long as it has had that key and has not opened
+//! under a hold, and for no longer than its other side is vouched for. The question thus climbs to a source. If the answer reaches
 //! back to when the asker last saw its line live, no hold above darkened that line. No count of outages comes into it.
 //!
 //! No clock is shared, so an answer is a length of time. Any delay only makes it seem to reach less far back.
@@ -39,7 +39,7 @@ pub enum Asker {
 pub struct Way {
     /// The side was live at this time or later. None once nothing is to be won by asking.
     pub live_at: Option<Time>,
-    /// Since then it has had the side's key, and no hold.
+    /// Since then it has had the side's key, and has not opened under a hold.
     unheld_since: Option<Time>,
     /// It has fed the side in that time.
     has_fed: bool,

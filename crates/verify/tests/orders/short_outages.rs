@@ -21,6 +21,13 @@ fn its_line_is_restored_if_a_source_only_dipped() {
 }
 
 #[test]
+fn its_line_is_restored_if_the_dip_came_just_after_a_hold_had_ended() {
+    let relit = r#"300 open A1; 3000 close A1; 3150 source_off SA {"for_ms":600}"#;
+    let story = run(&line(4), &format!("{SLOW}; {relit}; 3600 trip A3; 8000 release A3"));
+    assert_eq!(story.moves_from(8000.0).len(), 1);
+}
+
+#[test]
 fn its_line_is_restored_if_a_recloser_only_cleared_a_fault() {
     let fault = r#"3000 fault a1 {"trips":1}"#;
     let story = run(&reclosing(), &format!("{SLOW}; {fault}; 3300 trip A3; 8000 release A3"));
@@ -42,6 +49,21 @@ fn its_line_is_left_to_an_operator_if_a_person_caused_the_outage() {
         let events = format!("{trouble}; {outage}; 12000 release A3");
         let (story, _) = play(json!({"seed": 1}), &line(4), &events);
         assert_eq!(story.moves_from(0.0), [format!("{held} closed")], "{events}");
+    }
+}
+
+#[test]
+fn voltage_in_a_held_island_shows_nothing_of_the_way() {
+    let mut grid = line(4);
+    grid["sections"][3]["der_kw"] = 900.into();
+    for opens_at in [3500, 4000, 4400] {
+        let island = r#"0 solar a4 {"kw":900,"island_ms":1900}; 3000 trip A1"#;
+        let (story, _) = play(
+            json!({"seed": 1}),
+            &grid,
+            &format!("{island}; {opens_at} open A3; 6000 close A1; 12000 release A3"),
+        );
+        assert_eq!(story.moves_from(0.0), ["A3 open", "A1 closed"], "{opens_at}");
     }
 }
 

@@ -17,8 +17,15 @@ impl Interlock {
         let shows_power = reading.has_load() || sees_voltage(reading, side.other());
         let is_feeding = self.conducts_to(side, reading) && (shows_power || sees_voltage(reading, side));
         let has_key = self.sections[side].ledger().is_some();
+        // Line that is live after a held switch has opened, and any island has fallen, has been fed again.
+        let may_darken = match self.stance() {
+            Stance::Opening | Stance::Moving => true,
+            Stance::Open => self.bars.open_for < self.voltage_counts_after(),
+            Stance::Closing | Stance::Closed => self.bars.dates.hold_seen != Some(reading.hold),
+        };
+        let is_darkening = reading.hold.is_some() && may_darken;
         let way = &mut self.bars.ways[side];
-        way.follow(has_key && reading.hold.is_none(), is_feeding, now);
+        way.follow(has_key && !is_darkening, is_feeding, now);
         if is_feeding && !reading.event_untold {
             let lag = if reading.is_late { DRIVER_TELLS_IN } else { Duration::ZERO };
             way.live_at = Some(now.before(reading.behind() + lag));
