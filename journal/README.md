@@ -18,6 +18,9 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 ## One rule for each family of bugs
 
 - [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
+- [A dead breaker stops its substation, and Capacity demands that](a-dead-breaker.md)
+- [Real networks: amperes in the controllers, and phases in the import](real-networks.md)
+- [Planned work is one new order and a sheet of old ones](planned-work.md)
 - [A swamped radio says so](a-swamped-radio.md)
 - [What the gate cost](what-the-gate-cost.md)
 - [Line that a person darkened comes back only by an order](held-line.md)

@@ -1,5 +1,6 @@
 //! What is really in the way of a section or an order, and whether a refusal says so.
 
+use super::HEARING_MS;
 use super::holds::may_leave_in_doubt;
 use crate::world::World;
 use crate::world::history::{STILL, State};
@@ -7,7 +8,6 @@ use larkspur_grid::Reason;
 
 /// A sentence rounds its kW.
 const STATED_KW: f64 = 1.0;
-pub const OF_A_SECOND_CAUSE: &str = "with a second cause";
 
 #[derive(Clone, Default)]
 pub struct Grounds {
@@ -66,14 +66,27 @@ pub fn has_word(text: &str, word: &str) -> bool {
 }
 
 /// A refusal's first cause, and any second one with its own reason.
-pub fn causes(detail: &str) -> (&str, Option<(Reason, &str)>) {
-    let second = |rest: &'_ str| serde_json::from_value(rest.into()).ok();
-    let Some((first, rest)) = detail.split_once(" Also in the way (") else { return (detail, None) };
-    (first, rest.split_once("): ").and_then(|(reason, detail)| Some((second(reason)?, detail))))
+pub fn causes(reason: Reason, detail: &str) -> impl Iterator<Item = (Reason, &str)> {
+    let (first, rest) = detail.split_once(" Also in the way (").unwrap_or((detail, ""));
+    let second = rest
+        .split_once("): ")
+        .and_then(|(reason, detail)| Some((serde_json::from_value(reason.into()).ok()?, detail)));
+    [(reason, first)].into_iter().chain(second)
 }
 
 pub fn is_presumed(cause: &str) -> bool {
     cause.contains("The controllers can't rule out")
+}
+
+/// A tag that must be lifted before a remedy need not be on the section's own way, but it must hang.
+fn untagged_section_in<'d>(world: &World, prior_steps: &'d str) -> Option<&'d str> {
+    let hangs = |section| {
+        let latches = world.boundary(section).map(|switch| State::HotLineLatch(switch, section));
+        world.history.obstacle(latches).until > world.now - HEARING_MS
+    };
+    let named = prior_steps.split("lift its tag on ").skip(1);
+    let mut ids = named.filter_map(|rest| rest.split(". ").next()).map(|id| id.trim_end_matches('.'));
+    ids.find(|id| !world.grid.section_index(id).is_some_and(hangs))
 }
 
 /// The N of "N kW short".
@@ -135,17 +148,16 @@ impl Grounds {
         self.evidence_lost |= other.evidence_lost;
     }
 
-    /// What is wrong with a refusal's reason, as the end of a sentence. A second cause must hold too, if it is told as seen.
+    /// What is wrong with a refusal's reason, as the end of a sentence. A second cause must hold too.
     pub fn flaw(&self, world: &World, reason: Reason, detail: &str) -> Option<String> {
-        let (first, second) = causes(detail);
-        let second_flaw = || {
-            let (reason, detail) = second.filter(|(_, detail)| !is_presumed(detail))?;
-            Some(format!("{OF_A_SECOND_CAUSE} {}", self.flaw_of_one(world, reason, detail)?))
-        };
-        second_flaw().or_else(|| self.flaw_of_one(world, reason, first))
+        causes(reason, detail).find_map(|(reason, detail)| self.flaw_of_one(world, reason, detail))
     }
 
     fn flaw_of_one(&self, world: &World, reason: Reason, detail: &str) -> Option<String> {
+        let (detail, prior_steps) = detail.split_at(detail.find(" Before that, ").unwrap_or(detail.len()));
+        if let Some(id) = untagged_section_in(world, prior_steps) {
+            return Some(format!("but no tag hangs on {id:?}"));
+        }
         let names_doubt = |&switch: &usize| {
             detail.contains(&format!("until an operator closes {}.", world.switch_id(switch)))
         };
