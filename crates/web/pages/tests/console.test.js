@@ -105,7 +105,8 @@ test("a setting outlasts every other that was selected before it stood", async (
 const tagFor = (holder, ...more) => lab.ask("tag", "s1", "--at", "BS", "--holder", holder, ...more);
 
 test("a selected lift knows of other holders, and lapses when a tag is renewed", async () => {
-  for (const holder of ["Ana", "Bo"]) tagFor(holder);
+  tagFor("Ana", "--ref", "WO-8");
+  tagFor("Bo");
   await select("s1", "Lift the tag");
   const [preview] = await texts(page, "#confirm .effect");
   tagFor("Ana", "--ref", "WO-8");
