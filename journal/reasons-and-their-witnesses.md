@@ -101,3 +101,15 @@ CI's comparison had judged by `check`, which can't replay, so it counted every p
 
 **Following a refused remedy** was weighed for the lost stores: the replay would do whatever the refusal named, and try again. That is a kinder judge, and a dispatcher would learn of each step only by being refused. So the sentence lists the steps.
 The first attempt named the tag in place of the hold, where the interlock marks it as standing for lost holds. It cured nothing, since the keeper's precaution is an ordinary tag to the interlock.
+
+### Two more presumptions
+
+**A hold that may be newer than a `close`** was told as seen, with a caveat. Where the controllers could not date a hold that was in fact older, that was false. It is now presumed, and its remedy is a new `close`. If that hold has ended, the answer names the switch that waits for an operator instead.
+The replay keeps an old order's date for its next try, or the control would have ended the reason just by being new. Such a refusal still counts as late, so the hold's age has a test of its own, on 200 seeds.
+
+**An open manual switch** looks like a failed sensor, to its own section and then to all the line beyond. The first attempt looked only at the tie's own section, and missed a tie three sections down. Now the records carry the doubt.
+No scenario can close a manual switch, so the replay leaves it closed, and the reason must then never be given.
+
+**Tried and taken out:** a `close` that a handle cuts short was answered `held_open` in place of `unreachable`. That is right if the contacts never met, and broke True answers where they had.
+
+Nine kinds are left, each in one run, and each is a known issue. So CI can't yet refuse every false answer.

@@ -170,7 +170,7 @@ impl Replay<'_> {
             }
             lift_relays_tag(&self.presumed.detail, grid, began_ms, &mut scenario.events);
         }
-        scenario.events.extend(self.refused_order().map(|action| event(self.next_try_ms(), action)));
+        scenario.events.extend(self.next_try());
         let records = self.play(grid.clone(), scenario.clone())?;
         Some((scenario, records))
     }
@@ -184,6 +184,15 @@ impl Replay<'_> {
         let doubt = self.presumed.detail.rsplit("can't rule out").next().unwrap_or_default();
         let mut ends = doubt.match_indices(". ").map(|(end, _)| end);
         &doubt[..ends.nth(1).unwrap_or(doubt.len())]
+    }
+
+    /// An order that came with an earlier date keeps it, since that may be what stopped it.
+    fn next_try(&self) -> Option<Event> {
+        let (action, (_, given_ms)) = self.refused_order().zip(self.presumed.order)?;
+        let mut events = self.trial.scenario.events.iter();
+        let dated = events.find(|it| it.action == action && it.at_ms == given_ms && it.age_ms > 0.0);
+        let age_ms = dated.map_or(0.0, |first| first.age_ms + self.next_try_ms() - given_ms);
+        Some(Event { age_ms, ..event(self.next_try_ms(), action) })
     }
 
     fn refused_order(&self) -> Option<Action> {

@@ -8,11 +8,10 @@ use super::travel::Travel;
 use super::{close, normal};
 use crate::messages::presumption::Presumption;
 use crate::messages::why::Why;
-use crate::orders::waits::NEWS_PATIENCE;
 use crate::plan::Fate;
 use crate::situation::{Situation, Wishes};
 use larkspur_grid::{Position, Reason, Side};
-use larkspur_interlock::{Blocks, has_ordered_tag};
+use larkspur_interlock::has_ordered_tag;
 use larkspur_mesh::{Automation, Effect, Order, Refusal};
 
 const MOST_CHANGES_TOLD: usize = 4;
@@ -59,15 +58,6 @@ impl Pending {
         if newer.is_some_and(|newer| newer.is_for_restart) && !at.reading.handle_down {
             return at.refusal(Why::Restarted(at.name()));
         }
-        // An old close needs word that no hold is newer, and a new one doesn't.
-        let is_barred = |side| at.draw(side).is_some_and(|draw| draw.blocks.contains(Blocks::HELD));
-        let is_old = self.given_at - self.asked.earliest > NEWS_PATIENCE;
-        if (why, self.order) == (Why::Unanswered, Order::Close)
-            && is_old
-            && Side::BOTH.into_iter().any(is_barred)
-        {
-            return self.cause(Why::AwaitsClose(at.name()), at);
-        }
         // A jam nearby need not stop a close, so it is named only once nothing else has explained a whole wait.
         let dark = Side::BOTH.into_iter().filter(|&side| !at.is_live(side));
         let jam = dark.filter(|_| why == Why::Unanswered && self.order == Order::Close);
@@ -112,9 +102,7 @@ impl Pending {
         }
         // A mechanism may be quicker than its figure, and on a dead line a close leaves no trace.
         let is_dead = Side::BOTH.into_iter().all(|side| !at.is_live(side));
-        if self.travel == Travel::Failed(Why::CloseUnlogged)
-            || (self.travel == Travel::Failed(Why::Held(at.name())) && is_dead)
-        {
+        if why == Why::CloseUnlogged || (self.travel == Travel::Failed(Why::Held(at.name())) && is_dead) {
             changes.push(Change::CloseUnseen);
         }
         let cuts = at.slice().neighbours.iter().filter(|it| self.cuts.contains(&Some(it.key)));

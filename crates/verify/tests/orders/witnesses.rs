@@ -1,6 +1,6 @@
 //! A reason says only what the controllers have a witness for. One that is presumed says so, and names its remedy.
 
-use super::{line, play, run, with, with_lateral};
+use super::{line, play, run, run_with, with, with_lateral};
 use larkspur_check::Promise;
 use larkspur_core::Healer;
 use larkspur_lab::engine_approving_all;
