@@ -57,7 +57,9 @@ async def heal_and_put_back(site: Site, section: str, wanted: set[str], breakers
 
     circuit.faults.clear()
     assert await site.order(f"repaired {section}") == "done"
-    await site.until(lambda: set(sections) <= set(circuit.paths), f"{section} is live again")
+    # What found no room may have to wait until the load that the ties took has gone home.
+    due = set(sections) if wanted == restorable(site, section) else wanted | {section}
+    await site.until(lambda: due <= set(circuit.paths), f"{section} is live again")
     for breaker in breakers:
         await site.ask(f"normalize {breaker}", 35_000)
     normal = {it["id"]: it["normal"] == "closed" for it in site.grid["switches"]}
