@@ -55,7 +55,7 @@ Change 4 was tuned on one model. We wrote seeded models with single-phase latera
 | Change 9, with each phase of the station | 0 to 199 | 2,378 | 1 | 1.106 p.u., behind a three-phase regulator that sensed its lowest phase | 1,092,350 |
 | All changes, on models that no step had seen | 1000 to 1059 | 699 | 0 | | 346,340 |
 
-So the margin was wrong in kind: it did nothing for the current in one phase. It stays, whole, only for formats whose lines' matrices we don't read, and with `--manual`.
+So the margin was wrong in kind: it did nothing for the current in one phase. It is deleted. Formats whose matrices we don't read are searched with an assumed way back, and no other program has checked those on seeded models.
 
 We considered three phases in each need, and did not build it. A grant must hold while other granted load is not yet connected, so a need can take no credit for the way that load on one phase raises another.
 By hand, for three equal laterals on ordinary overhead line, that bound is about twice the true fall, which is the margin that we already had.

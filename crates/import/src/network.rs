@@ -42,8 +42,8 @@ pub struct Network {
     pub may_hold_default_amps: bool,
     /// Its ratings limit power, and not current, so they hold at any voltage.
     pub rates_power: bool,
-    /// Its lines have their [`Branch::coupling`], and its unbalanced loads their [`Load::connection`].
-    pub tells_phases: bool,
+    /// Its lines have their [`Branch::coupling`].
+    pub has_coupling: bool,
 }
 
 impl Network {
@@ -65,7 +65,7 @@ impl Network {
             levels_kv: vec![],
             may_hold_default_amps: false,
             rates_power: false,
-            tells_phases: false,
+            has_coupling: false,
         }
     }
 
@@ -295,7 +295,8 @@ pub struct Load {
     pub customers: u32,
     /// It draws the same on all three phases.
     pub balanced: bool,
-    pub connection: Option<Connection>,
+    /// If not, the part of its power that each phase gives. What these leave is spread over its bus's phases.
+    pub shares: [Complex64; 3],
 }
 
 /// The phases that a load is on.
@@ -307,6 +308,17 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Of a load that has this much from each phase to neutral or, in delta, from each phase to the next.
+    pub fn shares_of_parts(parts: [Complex64; 3], is_delta: bool) -> [Complex64; 3] {
+        let (whole, mut shares) = (parts.iter().sum::<Complex64>(), [Complex64::ZERO; 3]);
+        for (phase, part) in parts.into_iter().enumerate().filter(|_| whole != Complex64::ZERO) {
+            let phases = Phases(1 << phase | u8::from(is_delta) << ((phase + 1) % 3));
+            let own = Connection { phases, spans_phases: is_delta }.shares();
+            shares.iter_mut().zip(own).for_each(|(share, own)| *share += own * part / whole);
+        }
+        shares
+    }
+
     /// The part of its power that each phase gives. Between two phases, the one current leads one voltage and lags the other.
     pub fn shares(self) -> [Complex64; 3] {
         let on: Vec<usize> = (0..3).filter(|phase| self.phases.contains(Phases(1 << phase))).collect();
@@ -325,7 +337,7 @@ impl Connection {
 impl Load {
     /// Balanced, with no count of customers.
     pub fn new(id: impl Into<String>, place: Place, bus: usize, power: Complex64) -> Load {
-        Load { id: id.into(), place, bus, power, customers: 0, balanced: true, connection: None }
+        Load { id: id.into(), place, bus, power, customers: 0, balanced: true, shares: [Complex64::ZERO; 3] }
     }
 }
 

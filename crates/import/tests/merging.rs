@@ -93,23 +93,6 @@ fn crowded_sections_and_sources_are_brought_within_the_limits_with_no_load_lost(
 }
 
 #[test]
-fn where_phases_are_not_solved_the_floor_rises_with_the_share_of_single_phase_load_unless_it_is_given() {
-    let floor = |parts: &str, min_voltage_pu| {
-        let (parts, manual) = (format!("{parts}; switch M d stub"), vec!["M".into()]);
-        circuit(&parts, &Options { min_voltage_pu, manual, ..Options::default() })
-            .unwrap()
-            .grid
-            .file()
-            .min_voltage_pu
-    };
-    let on_one_phase = |kw| format!("New Load.single bus1=d.1 phases=1 kv=5.8 kw={kw} pf=1");
-    assert_eq!(floor(TRUNK, None), 0.9);
-    assert_eq!(floor(&format!("{TRUNK}; {}", on_one_phase(500)), None), 0.917);
-    let all_single = format!("switch B sub a; line l a d 200; {}", on_one_phase(500));
-    assert_eq!([floor(&all_single, None), floor(&all_single, Some(0.92))], [0.95, 0.92]);
-}
-
-#[test]
 fn only_a_rating_that_the_import_made_up_is_marked_as_assumed() {
     let is_assumed = |parts: &str, id: &str| by_default(parts).unwrap().switch(id).rating_assumed;
     assert!(!is_assumed(TRUNK, "B") && !is_assumed(TRUNK, "S"));
@@ -182,18 +165,4 @@ fn a_loop_of_switchgear_alone_is_left_out() {
     let jumper = |name, ends| format!("New Line.{name} {ends} r1=1e-4 x1=0 r0=1e-4 x0=0 length=1");
     let jumpers = [jumper("p", "a b"), jumper("q", "a m"), jumper("r", "m b")].join(";");
     by_default(&format!("switch B sub a; {jumpers}; load b 1000")).unwrap().noted("close a loop", "r");
-}
-
-#[test]
-fn load_that_no_section_has_does_not_lower_the_floor() {
-    let floor_pu = |more: &str| {
-        let parts =
-            format!("switch B sub a; New Load.a bus1=a.1 phases=1 kv=5.77 kw=1000; switch M a stub; {more}");
-        circuit(&parts, &Options { manual: vec!["M".into()], ..Options::default() })
-            .unwrap()
-            .grid
-            .file()
-            .min_voltage_pu
-    };
-    assert_eq!(["", "load sub 1000", "line l x y 100; load y 1000"].map(floor_pu), [0.95; 3]);
 }

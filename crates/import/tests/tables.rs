@@ -121,10 +121,9 @@ fn a_switch_with_no_controller_keeps_its_rating() {
 }
 
 #[test]
-fn a_single_phase_section_passes_on_one_phase_and_raises_the_floor() {
+fn a_single_phase_section_passes_on_one_phase() {
     let ring = tables("id,load_kw,phases\nn,300,\ns,200,\nfar,500,A", RING).unwrap();
     assert_eq!(ring.switch("T").phases.to_string(), "A");
-    assert_eq!(ring.grid.file().min_voltage_pu, 0.933);
 }
 
 #[test]

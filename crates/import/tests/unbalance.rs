@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Imported, by_default, circuit};
+use common::{Imported, by_default, circuit, import_files};
 use larkspur_import::Options;
 
 /// The tie `T` can feed `n2` from the end of one line. `loads` are at `n2`, each with its nodes and its kW.
@@ -86,4 +86,29 @@ fn a_rating_that_the_user_names_stays_and_another_figure_refuses_the_transfer() 
     let model = circuit(&parts("r1=2 x1=0 r0=8 x0=0", &[(".1", 900)]), &options).unwrap();
     assert_eq!(model.switch("T").rating_kw, Some(5000.0));
     assert!(!model.can_feed("T", "N1"));
+}
+
+#[test]
+fn a_switch_that_is_kept_as_manual_does_not_end_the_search() {
+    let options = Options { manual: vec!["M".into()], ..Options::default() };
+    let can_feed = |loads: &[(&str, u32)]| {
+        let parts = format!("{}; switch M s1 stub", parts("r1=2 x1=0 r0=8 x0=0", loads));
+        circuit(&parts, &options).unwrap().can_feed("T", "N1")
+    };
+    assert!(can_feed(&SPREAD) && !can_feed(&[(".1", 900)]));
+}
+
+/// As balanced load it would take 1.8%, and on one phase with no way back 5.7%.
+#[test]
+fn a_line_with_no_matrix_is_taken_to_have_a_long_way_back() {
+    let can_feed = |phases: &str| {
+        let sections = format!(
+            "id,kind,load_kw,phases,kv\nN,source,,,10\nS,source,,,10\nn1,,100,,\nn2,,900,{phases},\ns1,,1,,"
+        );
+        let switches = "id,from,to,normal,rating_kw,r_ohm\nBN,N,n1,closed,5000,\nN1,n1,n2,closed,,\n\
+                        BS,S,s1,closed,5000,2\nT,n2,s1,open,,";
+        let files = [("sections.csv", sections.as_bytes()), ("switches.csv", switches.as_bytes())];
+        import_files(&files, &Options::default()).unwrap().can_feed("T", "N1")
+    };
+    assert!(can_feed("ABC") && !can_feed("A"));
 }

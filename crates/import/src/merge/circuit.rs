@@ -4,7 +4,7 @@ use super::levels;
 use super::link::Link;
 use super::parallel;
 use crate::demand::{Demand, Output};
-use crate::network::{Branch, Bus, Connection, Generator, Hazard, Load, Network, Supply};
+use crate::network::{Branch, Bus, Generator, Hazard, Load, Network, Supply};
 use crate::{Error, Place, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
@@ -22,7 +22,7 @@ pub struct Circuit {
     pub hazards: Vec<Hazard>,
     pub fuses: Vec<[usize; 2]>,
     pub rates_power: bool,
-    pub tells_phases: bool,
+    pub has_coupling: bool,
     links_at: Vec<Vec<usize>>,
 }
 
@@ -68,9 +68,9 @@ impl Node {
         Node::new(Bus { id: id.into(), auxiliary: true, ..self.bus.clone() })
     }
 
-    /// Notes that this much of its load is so connected.
-    pub fn connect(&mut self, load: Complex64, connection: Connection) {
-        self.by_phase.iter_mut().zip(connection.shares()).for_each(|(sum, share)| *sum += load * share);
+    /// Notes that this much of its load is on the phases in these shares.
+    pub fn connect(&mut self, load: Complex64, shares: [Complex64; 3]) {
+        self.by_phase.iter_mut().zip(shares).for_each(|(sum, share)| *sum += load * share);
     }
 
     /// With its generation off.
@@ -120,7 +120,7 @@ impl Circuit {
             } else if load.power != Complex64::ZERO {
                 node.load += load.power;
                 node.unbalanced_kw += if load.balanced { 0.0 } else { load.power.re };
-                load.connection.into_iter().for_each(|connection| node.connect(load.power, connection));
+                node.connect(load.power, load.shares);
                 node.load_place.get_or_insert(load.place);
             }
         }
@@ -137,7 +137,7 @@ impl Circuit {
             hazards,
             fuses,
             rates_power,
-            tells_phases: network.tells_phases,
+            has_coupling: network.has_coupling,
             links_at: vec![],
         };
         circuit.index();

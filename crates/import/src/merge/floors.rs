@@ -47,11 +47,9 @@ pub fn rises_pu(model: &Model) -> Vec<f64> {
 }
 
 pub fn make_up(grid: Grid, model: &Model, report: &mut Report) -> GridFile {
-    // Such a section would lose any margin for single-phase load too.
-    let least_pu = model.floor_pu.max(grid.file().min_voltage_pu);
     let mut gaps_pu = vec![];
     for (section, lowest_pu) in lowest_loads_pu(model).into_iter().enumerate() {
-        let gap_pu = lowest_pu.min(least_pu) - grid.normal_branch(section).voltage_pu;
+        let gap_pu = lowest_pu.min(model.floor_pu) - grid.normal_branch(section).voltage_pu;
         gaps_pu.push(if gap_pu > LEAST_GAP_PU { gap_pu } else { 0.0 });
     }
     let mut added = vec![];

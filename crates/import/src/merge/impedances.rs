@@ -37,7 +37,7 @@ pub fn sags(model: &Model) -> Vec<Leg> {
 /// As [`equivalent::legs`].
 pub fn halves(model: &Model) -> Vec<[Leg; 2]> {
     let Model { circuit, tree, .. } = model;
-    let is_solved = unbalance::can_solve(model);
+    let is_solved = unbalance::applies(model);
     let (mut sections, mut can_sag) = (vec![], vec![]);
     for (part, interior) in tree.parts.iter().zip(&model.interiors) {
         let needed = model.phases[part.buses[0].0];

@@ -35,7 +35,7 @@ pub fn add_to_loads(
             let connection = Connection { phases: link.phases, spans_phases: link.spans_phases };
             let by_phase = std::mem::take(&mut circuit.nodes[bus].by_phase);
             if link.is_transformer && link.phases != Phases::ABC {
-                circuit.nodes[from].connect(load + lost, connection);
+                circuit.nodes[from].connect(load + lost, connection.shares());
             } else {
                 circuit.nodes[from].by_phase.iter_mut().zip(by_phase).for_each(|(sum, more)| *sum += more);
             }

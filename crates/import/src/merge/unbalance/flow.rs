@@ -23,6 +23,8 @@ const ROUNDING: f64 = 1e-4;
 const OVERLOADED_MORE: f64 = 0.01;
 /// A bus that is normally near or above the ceiling may rise by this much.
 const OVER_NORMAL_PU: f64 = 0.01;
+/// As a multiple of the positive sequence, which is on the high side for overhead line with a neutral.
+const ASSUMED_ZERO_SEQUENCE: f64 = 4.0;
 const SETTLED_PU: f64 = 2e-5;
 const MOST_SWEEPS: usize = 40;
 
@@ -88,8 +90,8 @@ struct Solved<'a> {
     currents: Each<Complex64>,
 }
 
-fn diagonal(z: Complex64) -> Matrix {
-    from_fn(|row| from_fn(|column| if row == column { z } else { Complex64::ZERO }))
+fn symmetric(own: Complex64, mutual: Complex64) -> Matrix {
+    from_fn(|row| from_fn(|column| if row == column { own } else { mutual }))
 }
 
 impl Hop {
@@ -97,11 +99,11 @@ impl Hop {
         let link = &model.circuit.links[index];
         let leg = link.leg_from(link.across(bus));
         // The link's own figure is that of a balanced branch that carries the same power.
-        let z = link
-            .coupling
-            .as_deref()
-            .copied()
-            .unwrap_or_else(|| diagonal(leg.z * phase_count(link.phases) / 3.0));
+        let own = leg.z * phase_count(link.phases) / 3.0;
+        let is_unknown =
+            !model.circuit.has_coupling && !link.is_transformer && phase_count(link.phases) > 1.0;
+        let mutual = if is_unknown { own * (ASSUMED_ZERO_SEQUENCE - 1.0) / 3.0 } else { Complex64::ZERO };
+        let z = link.coupling.as_deref().copied().unwrap_or_else(|| symmetric(own + mutual, mutual));
         Hop { from, bus, link: Some(index), z, gain: leg.gain, taps: Taps::of(link, bus), draws: draws[bus] }
     }
 

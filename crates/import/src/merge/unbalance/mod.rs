@@ -12,10 +12,14 @@ mod tightening;
 mod trials;
 
 use super::Model;
+use super::circuit::Circuit;
 use super::link::Link;
+use super::sections::Tree;
+use super::sources::Stations;
 use crate::Report;
 use flow::Lines;
-use larkspur_grid::{Grid, GridFile};
+use larkspur_grid::{Grid, GridFile, Phases};
+use num_complex::Complex64;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -24,12 +28,24 @@ use trials::{Finding, Trial, Trier};
 
 /// For each feeder, in each round.
 const FILLS: u64 = 400;
+/// In a grid with more feeders than this, only as many sound trials are kept as these would have.
+const FEEDERS_KEPT: f64 = 20.0;
 const MOST_ROUNDS: u64 = 30;
 
-/// Otherwise the floor has a margin for unbalance: see [`super::voltage`].
-pub fn can_solve(model: &Model) -> bool {
-    let has_manual = model.circuit.links.iter().any(Link::is_kept);
-    model.unbalanced_share > 0.0 && model.circuit.tells_phases && !has_manual
+pub fn applies(model: &Model) -> bool {
+    model.unbalanced_share > 0.0
+}
+
+/// The share of the sections' load that is not spread evenly over three phases, or that three phases don't reach.
+pub fn share(circuit: &Circuit, stations: &Stations, tree: &Tree) -> f64 {
+    let (mut total_kw, mut unbalanced_kw) = (0.0, 0.0);
+    let reaching = circuit.phases_from(&stations.busbars());
+    for (node, phases) in tree.outwards().map(|(bus, _)| (&circuit.nodes[bus], reaching[bus])) {
+        let lacks_a_phase = phases != Phases::ABC && phases != Phases::NONE;
+        total_kw += node.load.re;
+        unbalanced_kw += if lacks_a_phase { node.load.re } else { node.unbalanced_kw };
+    }
+    if total_kw > 0.0 { unbalanced_kw / total_kw } else { 0.0 }
 }
 
 /// Such a model's ratings start from what its lines carry at their normal voltage and power factor.
@@ -58,12 +74,23 @@ pub fn tighten(
     is_stated: &dyn Fn(usize) -> bool,
     report: &mut Report,
 ) -> GridFile {
-    let (lines, mut limits) = (Lines::new(model, &grid, links, stations_kva), Limits::new(&grid, is_stated));
+    let all = &model.circuit.links;
+    if all.iter().all(|link| link.z == Complex64::ZERO && link.kva.is_infinite()) {
+        return grid.into_file();
+    }
+    if !model.circuit.has_coupling {
+        report.assume("To solve each phase, a line's zero-sequence impedance was taken as four times its positive-sequence one.");
+    }
+    // Manual switches lower what their sections read, and a raised floor could then refuse the normal layout.
+    let keeps_floors = all.iter().any(Link::is_kept);
+    let kept_share = FEEDERS_KEPT / grid.feeders().len() as f64;
+    let (lines, mut limits) =
+        (Lines::new(model, &grid, links, stations_kva), Limits::new(&grid, is_stated, keeps_floors));
     let mut sound: Vec<Vec<Trial>> = vec![vec![]; grid.feeders().len()];
     let mut unsettled: Vec<usize> = (0..sound.len()).collect();
     let mut unmended = vec![];
     for round in 0..MOST_ROUNDS {
-        let trier = Trier { grid: &grid, lines: &lines, limits: &limits };
+        let trier = Trier { grid: &grid, lines: &lines, limits: &limits, kept_share };
         let try_feeder = |&feeder: &usize| -> Vec<Finding> {
             let dice = |fill| ChaCha8Rng::seed_from_u64(round * FILLS + fill);
             (0..FILLS).into_par_iter().map(|fill| trier.fill(feeder, &mut dice(fill))).collect()

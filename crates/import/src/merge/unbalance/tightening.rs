@@ -48,11 +48,12 @@ fn readings(trial: &Trial) -> impl Iterator<Item = (Field, usize, f64)> {
 }
 
 impl Limits {
-    pub fn new(grid: &Grid, is_stated: &dyn Fn(usize) -> bool) -> Limits {
+    pub fn new(grid: &Grid, is_stated: &dyn Fn(usize) -> bool, keeps_floors: bool) -> Limits {
         let figure = |now, tightest| Figure { now, at_first: now, tightest };
         let (sections, switches) = (0..grid.sections().len(), 0..grid.switches().len());
-        let floors =
-            sections.clone().map(|it| figure(-grid.floor_pu(it), -grid.normal_branch(it).voltage_pu));
+        let highest_pu =
+            |it: usize| if keeps_floors { grid.floor_pu(it) } else { grid.normal_branch(it).voltage_pu };
+        let floors = sections.clone().map(|it| figure(-grid.floor_pu(it), -highest_pu(it)));
         let of_switch = |switch: usize, kw: Option<f64>| {
             figure(kw.unwrap_or(UNLIMITED_KW), if is_stated(switch) { f64::INFINITY } else { 0.0 })
         };

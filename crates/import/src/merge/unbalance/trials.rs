@@ -38,6 +38,8 @@ pub struct Trier<'a> {
     pub grid: &'a Grid,
     pub lines: &'a Lines,
     pub limits: &'a Limits,
+    /// Of the sound trials. 1 or more keeps them all.
+    pub kept_share: f64,
 }
 
 /// A tree as it grows.
@@ -85,7 +87,7 @@ impl Trier<'_> {
             trials.extend(self.feed(&mut growth, (switch, from), fed, moved_kw));
         }
         let mut finding = self.judge(trials, dice);
-        finding.sound.retain(|_| count <= 1);
+        finding.sound.retain(|_| count <= 1 && dice.random::<f64>() < self.kept_share);
         finding
     }
 

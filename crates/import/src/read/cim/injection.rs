@@ -3,7 +3,7 @@
 use super::rdf::Object;
 use super::{Reader, ohms, phases_named};
 use crate::demand::{Demand, Output, at_kvar_limits, at_nameplate};
-use crate::network::{ABSURD_KW, Capacitor, Generator, Load, Shunt, Supply};
+use crate::network::{ABSURD_KW, Capacitor, Connection, Generator, Load, Shunt, Supply};
 use crate::{Error, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
@@ -76,9 +76,35 @@ impl<'a> Reader<'a> {
         self.network.loads.push(Load {
             customers,
             balanced,
+            shares: if balanced { Default::default() } else { self.shares(object)? },
             ..Load::new(object.name(), object.place.clone(), bus, power)
         });
         Ok(())
+    }
+
+    /// By its records for each phase, or else by its terminal's phases. Records with no power have equal parts.
+    fn shares(&self, load: &Object) -> Result<[Complex64; 3], Error> {
+        let is_delta = load.choice("phaseConnection") == Some("D");
+        let (mut parts, mut equal_parts) = ([Complex64::ZERO; 3], [Complex64::ZERO; 3]);
+        for record in PHASE_CLASSES.iter().flat_map(|class| self.graph.parts(load, class)) {
+            let Some(phase) = ["A", "B", "C"].iter().position(|&it| record.choice("phase") == Some(it))
+            else {
+                continue;
+            };
+            parts[phase] +=
+                Complex64::new(record.number("p")?.unwrap_or(0.0), record.number("q")?.unwrap_or(0.0));
+            equal_parts[phase] = Complex64::ONE;
+        }
+        if let Some(parts) = [parts, equal_parts].into_iter().find(|parts| parts.iter().any(|it| it.re > 0.0))
+        {
+            return Ok(Connection::shares_of_parts(parts, is_delta));
+        }
+        let codes = self.graph.parts(load, "Terminal").filter_map(|terminal| terminal.choice("phases"));
+        Ok(Connection {
+            phases: codes.map(phases_named).fold(Phases::NONE, Phases::union),
+            spans_phases: is_delta,
+        }
+        .shares())
     }
 
     /// Returns whether the shunt draws power. If not, it is a capacitor.

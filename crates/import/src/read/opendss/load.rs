@@ -178,11 +178,11 @@ impl Reader<'_> {
         let customers =
             if load.class == "load" { script.number(load, "numcust").unwrap_or(1.0) as u32 } else { 0 };
         let balanced = script.number(load, "phases").is_none_or(|phases| phases >= 3.0);
-        let connection = (!balanced).then(|| self.connection(load));
+        let shares = if balanced { Default::default() } else { self.connection(load).shares() };
         self.network.loads.push(Load {
             customers,
             balanced,
-            connection,
+            shares,
             ..Load::new(&load.name, place, bus, power)
         });
     }

@@ -61,7 +61,7 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
     let name = name.ok_or_else(|| file.error("there is no `New Circuit` here: name the master file"))?;
     let levels_kv = script.history.options.voltage_bases_kv.clone();
     let network =
-        Network { levels_kv, may_hold_default_amps: true, tells_phases: true, ..Network::new(name, &file) };
+        Network { levels_kv, may_hold_default_amps: true, has_coupling: true, ..Network::new(name, &file) };
     let mut reader = Reader {
         script: &script,
         switching: Switching::read(&script, report)?,

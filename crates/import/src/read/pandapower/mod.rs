@@ -8,8 +8,8 @@ mod tables;
 use super::files::Allowance;
 use crate::demand::{Demand, Output, at_kvar_limits};
 use crate::network::{
-    Branch, Bus, Capacitor, Duty, Generator, Impedance, Load, Network, Rating, Regulation, Supply, Switch,
-    Transformer,
+    Branch, Bus, Capacitor, Connection, Duty, Generator, Impedance, Load, Network, Rating, Regulation,
+    Supply, Switch, Transformer,
 };
 use crate::{Error, Place, Report};
 use demand::{Profiles, at_full_output};
@@ -305,7 +305,17 @@ impl<'a> Reader<'a> {
 
     fn add_load(&mut self, row: &Row, bus: usize, power: Complex64) {
         let balanced = !row.table.starts_with("asymmetric");
-        self.network.loads.push(Load { balanced, ..Load::new(row.id(), row.place.clone(), bus, power) });
+        let part = |phase: &str| {
+            let [mw, mvar] = [format!("p_{phase}_mw"), format!("q_{phase}_mvar")]
+                .map(|it| row.optional(&it).unwrap_or(0.0));
+            Complex64::new(mw, mvar)
+        };
+        let shares = Connection::shares_of_parts(["a", "b", "c"].map(part), row.text("type") == "delta");
+        self.network.loads.push(Load {
+            balanced,
+            shares,
+            ..Load::new(row.id(), row.place.clone(), bus, power)
+        });
     }
 
     fn add_generator(&mut self, row: &Row, bus: usize, output: Output) {
