@@ -12,6 +12,7 @@
 //!   A capacitor offsets no kvar that must cross such a line to reach it, unless the normal layout is valid only if it does.
 //! - **Rating.** The switches beyond a manual switch that lead to a tie share its spare capacity. That also bounds what any
 //!   of them can send back through it. Each is told of the whole, as a [`SharedRating`].
+//!   Where a lower voltage would take its losses past its rating, the section gets a higher floor.
 
 use crate::{Branch, ColdLoad, End, Grid, GridFile, InputError, Section, SharedRating, Switch};
 use std::collections::BTreeMap;
@@ -19,8 +20,11 @@ use std::collections::BTreeMap;
 /// A line's losses at its rating are bounded with this power factor and this voltage.
 const WORST_POWER_FACTOR: f64 = 0.8;
 const WORST_VOLTAGE_PU: f64 = 0.85;
+/// Loads draw more as their voltage falls, so a line's far end falls further than its near end, by up to this many times.
+const FAR_END_FALLS: f64 = 1.1;
 const ROUNDING: f64 = 1e-9;
 /// The most that a grid file allows.
+const MOST_PU: f64 = 1.5;
 const MOST_KW: f64 = 1e9;
 
 /// The grid with its manual switches, and where its objects are in the controllers' grid.
@@ -88,6 +92,11 @@ fn fold_into(
     let mut shared_ratings = Vec::new();
     for merged in joined() {
         let moved = merged.move_ratings(built, &unrated, &leads_to_tie, &mut file.switches)?;
+        let section = &mut file.sections[built.sections[merged.parts[0]]];
+        let least_pu = merged.least_voltage_pu(real);
+        if least_pu > section.min_voltage_pu.unwrap_or(file.min_voltage_pu) {
+            section.min_voltage_pu = Some(least_pu);
+        }
         shared_ratings.extend(moved.into_iter().map(|shared| (built.sections[merged.parts[0]], shared)));
     }
     let folded = Grid::unfolded(file).map_err(once_folded)?;
@@ -271,6 +280,22 @@ impl Merged {
             if sum(some) > 0.0 { sum(some) / sum(&self.parts).max(sum(some)) } else { 0.0 }
         };
         share(|part| part.load_kw).max(share(|part| part.load_kvar))
+    }
+
+    /// The voltage below which the losses beyond one of its manual switches could take that past its `rating_kw`. Losses rise
+    /// as the squared voltage falls, and a transfer to any part of the feeder lowers that.
+    fn least_voltage_pu(&self, grid: &Grid) -> f64 {
+        let least_pu = |&fed: &usize| {
+            let (flow, manual) = (grid.normal_flow(grid.feeder_of(fed)), grid.normal_branch(fed));
+            let beyond =
+                || flow.branches.iter().filter(|it| grid.ancestry(it.section).any(|above| above == fed));
+            let spare_kw = grid.switches()[manual.switch].rating_kw? - manual.kw;
+            let lost_kw = manual.kw - beyond().map(|it| grid.sections()[it.section].load_kw).sum::<f64>();
+            let lowest_pu = beyond().map(|it| it.voltage_pu).fold(f64::INFINITY, f64::min);
+            let may_fall = lowest_pu.powi(2) * spare_kw / (lost_kw + spare_kw) / FAR_END_FALLS;
+            (lost_kw > ROUNDING * manual.kw).then(|| (manual.voltage_pu.powi(2) - may_fall).max(0.0).sqrt())
+        };
+        self.parts[1..].iter().filter_map(least_pu).fold(0.0, f64::max).min(MOST_PU)
     }
 
     /// One figure for a manual switch's load and export alike. Its limits in kVA and amperes go to every switch round the

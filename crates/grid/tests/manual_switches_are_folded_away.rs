@@ -158,3 +158,19 @@ fn only_the_bypass_that_would_need_a_capacitors_credit_is_refused() {
     inherited.with_manual(&["Mstrong"], true).unwrap();
     inherited.with_manual(&["Mweak"], false).unwrap();
 }
+
+/// It carries 503.4 kW at 0.993 p.u. Its losses would take it to 504 kW at 0.919 p.u.
+#[test]
+fn a_manual_switch_that_its_losses_nearly_fill_raises_its_section_s_floor() {
+    let floor_pu = |rating_kw: f64| {
+        let grid = larkspur_grid::Grid::from_json(&format!(
+            r#"{{"sources": [{{"id": "N"}}], "sections": [{{"id": "a", "load_kw": 1}}, {{"id": "b", "load_kw": 500}}],
+            "switches": [{{"id": "B", "ends": ["N", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 900}},
+            {{"id": "M", "ends": ["a", "b"], "kind": "switch", "normal": "closed", "manual": true, "r_ohm": 2.1,
+              "rating_kw": {rating_kw}}}]}}"#
+        ));
+        grid.unwrap().floor_pu(0)
+    };
+    assert_eq!(floor_pu(505.0), 0.9);
+    assert!((0.919..0.93).contains(&floor_pu(504.0)), "{}", floor_pu(504.0));
+}
