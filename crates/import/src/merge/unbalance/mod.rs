@@ -58,7 +58,9 @@ pub fn raise(
     is_stated: &dyn Fn(usize) -> bool,
 ) {
     for (index, switch) in file.switches.iter_mut().enumerate() {
-        let (link, normal_kw) = (links[index], limits.links[links[index]].normal_kw);
+        let link = links[index];
+        let normal_kw =
+            limits.links[link].normal_kw.min(model.circuit.links[link].stated_kw.unwrap_or(f64::INFINITY));
         if model.routes[link] && normal_kw.is_finite() && !is_stated(index) {
             switch.rating_kw = switch.rating_kw.map(|kw| kw.max(normal_kw.floor()));
         }
