@@ -279,6 +279,8 @@ impl Lines {
             };
             let drawn: Vec<(usize, Each<f64>)> =
                 feeders.clone().map(|(number, it)| (it.breaker, normal(number))).collect();
+            let mut tied = feeders.clone().flat_map(|(_, it)| &it.tied).map(|&it| grid.feeders()[it].breaker);
+            let is_tied_elsewhere = tied.any(|breaker| station_of(breaker) != Some(station));
             let ways =
                 feeders.filter(|(_, it)| it.switches.iter().any(|&it| !grid.is_normally_closed(it))).count();
             let on_busbar = |&bus: &usize| {
@@ -289,7 +291,12 @@ impl Lines {
                 - model.stations.sources[station].buses.iter().map(on_busbar).sum::<f64>();
             let spare: Each<f64> =
                 from_fn(|phase| (left - drawn.iter().map(|it| it.1[phase]).sum::<f64>()).max(0.0));
-            let share = |own: Each<f64>| from_fn(|phase| own[phase] + spare[phase] / ways.max(1) as f64);
+            // Load that only moves among its own feeders leaves their sum as it is, but for the losses.
+            let all: Each<f64> = from_fn(|phase| drawn.iter().map(|it| it.1[phase]).sum());
+            let share = |own: Each<f64>| {
+                let base = if is_tied_elsewhere { own } else { all };
+                from_fn(|phase| base[phase] + spare[phase] / ways.max(1) as f64)
+            };
             shares.extend(drawn.iter().map(|&(breaker, own)| (breaker, share(own))));
         }
         shares
