@@ -48,7 +48,7 @@ A whole substation took 0.25 s, and a shutoff of 300 sections 0.5 s. No fleet of
 
 ### What overlapping jobs showed
 
-Random pairs of jobs on one feeder, on 120 real processes, were returned in either order. The first rules passed every test of single jobs, and left load dark in the third round.
+Random pairs of jobs on one feeder, on 120 real processes, were returned in either order. The first rules passed every test of single jobs, and left load dark at the third job.
 
 | what was left | cause | rule |
 | --- | --- | --- |

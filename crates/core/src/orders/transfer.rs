@@ -17,6 +17,7 @@ use larkspur_mesh::{Motive, Order, Time};
 pub struct Transfer {
     opening: Opening,
     failing_since: Option<Time>,
+    as_asked_since: Option<Time>,
     /// The view has shown the other switch open, so word that it is closed is no older than that.
     has_seen_it_open: bool,
     /// The last thing that was seen to keep the other switch from taking the load, once this one had opened.
@@ -54,21 +55,34 @@ impl Orders {
 
 impl Transfer {
     fn new(now: Time) -> Transfer {
-        Transfer { opening: Opening::new(now), failing_since: None, has_seen_it_open: false, setback: None }
+        Transfer {
+            opening: Opening::new(now),
+            failing_since: None,
+            as_asked_since: None,
+            has_seen_it_open: false,
+            setback: None,
+        }
     }
 
     fn step(&mut self, at: &Situation, to: Key, executor: &mut Executor) -> Turn {
         let Some(through) = place(at, to) else { return Turn::Over(Err(Why::NoWayIn(to))) };
         let obstacle = self.advance(at, through, executor);
-        if self.is_done(at, through) {
+        let shown = at.view.get(through as EdgeIx).map(|known| known.position);
+        self.has_seen_it_open |= shown == Some(Position::Open);
+        let is_as_asked = at.stance() == Stance::Open && shown == Some(Position::Closed);
+        // Unless this order brought that about, the two may never have stood so at once.
+        let is_sure = at.clock.lasted(is_as_asked, &mut self.as_asked_since, VIEW_LAGS_BY)
+            || (is_as_asked && self.has_seen_it_open && self.opening.has_let_go_of().is_some());
+        if is_sure && (self.has_seen_it_open || feeds_a_side(at, through)) {
             return Turn::Over(Ok(()));
         }
         // What is in the way may be old news, and a switch that is travelling has yet to show how the order ends.
         let is_travelling = at.stance() == Stance::Opening && at.reading.overdue.is_none();
-        let has_failed = at.clock.lasted(obstacle.is_some(), &mut self.failing_since, VIEW_LAGS_BY);
+        let is_failing = obstacle.is_some() && !is_travelling;
+        let has_failed = at.clock.lasted(is_failing, &mut self.failing_since, VIEW_LAGS_BY);
         match obstacle {
             _ if is_travelling => Turn::Committed,
-            Some(why) if has_failed => Turn::Over(Err(why)),
+            Some(why) if has_failed && (is_sure || !is_as_asked) => Turn::Over(Err(why)),
             why => Turn::Waiting(why.unwrap_or(Why::Unanswered)),
         }
     }
@@ -79,6 +93,13 @@ impl Transfer {
         let has_yet_to_begin = executor.is_idle() && at.stance() == Stance::Closed && !self.has_moved();
         if has_yet_to_begin && (at.log_failed || at.position_unlogged) {
             return (at.log_failed || at.log_stalled).then_some(Why::LogFailed);
+        }
+        // Its load has gone dark by itself, so an opening would only cut protection's reclosing short.
+        let is_dark = Side::BOTH.into_iter().any(|side| !at.is_live(side));
+        if is_dark && at.stance() == Stance::Closed && self.opening.has_let_go_of().is_none() {
+            executor.withdraw(at, Purpose::Transfer);
+            self.opening = Opening::new(at.clock.now);
+            return self.obstacle_at_rest(at, through);
         }
         let progress = self.opening.step(at, Aim::Through(through), executor);
         if let Some(fed) = self.opening.has_let_go_of() {
@@ -94,18 +115,6 @@ impl Transfer {
             Ok(_) if executor.is_idle() => self.obstacle_at_rest(at, through),
             Ok(_) => None,
         }
-    }
-
-    fn is_done(&mut self, at: &Situation, through: usize) -> bool {
-        let shown = at.view.get(through as EdgeIx).map(|known| known.position);
-        self.has_seen_it_open |= shown == Some(Position::Open);
-        // A record from before the order may be a dead controller's, so the voltage has to bear it out.
-        let is_borne_out = |side: Side| {
-            at.is_live(side) && at.section(side).bus.is_none() && at.layout().is_fed_through(side, through)
-        };
-        at.stance() == Stance::Open
-            && shown == Some(Position::Closed)
-            && (self.has_seen_it_open || Side::BOTH.into_iter().any(is_borne_out))
     }
 
     fn has_moved(&self) -> bool {
@@ -157,4 +166,10 @@ impl Transfer {
 
 fn place(at: &Situation, switch: Key) -> Option<usize> {
     at.slice().domain.edges.iter().position(|edge| edge.key == switch && switch != at.name())
+}
+
+/// A record that has not been seen to change may be a dead controller's, so the voltage has to bear it out.
+fn feeds_a_side(at: &Situation, through: usize) -> bool {
+    let is_fed = |side: Side| at.is_live(side) && at.section(side).bus.is_none();
+    Side::BOTH.into_iter().any(|side| is_fed(side) && at.layout().is_fed_through(side, through))
 }

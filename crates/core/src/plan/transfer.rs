@@ -9,13 +9,16 @@ use crate::messages::record::State;
 use crate::messages::why::Why;
 use larkspur_grid::walk::{Visit, is_section};
 use larkspur_grid::{CellKind, Side};
-use larkspur_interlock::Need;
+use larkspur_interlock::{Need, Shortfall};
 
 impl Layout<'_> {
     pub fn plan_transfer(mut self, goal: Goal, through: usize) -> Result<SwitchingOrder, Why> {
         let goal = Goal { through: Some(through), ..goal };
         let inlet = self.way_in(goal.root, through).filter(|_| !self.closed[through]);
-        let inlet = inlet.ok_or(Why::NoWayIn(self.domain.edges[through].key))?;
+        // A silent switch may have moved, and changed what the island is.
+        let no_way_in =
+            || self.silence_in_island(goal.root).unwrap_or(Why::NoWayIn(self.domain.edges[through].key));
+        let inlet = inlet.ok_or_else(no_way_in)?;
         if let Some(why) = self.why_not_taken(goal.root, through) {
             return Err(why);
         }
@@ -105,6 +108,10 @@ impl Layout<'_> {
             return stuck();
         }
         let need = region.cells.iter().map(|it| region.loads[it.cell]).fold(Need::default(), Need::plus);
+        if need.watts == u32::MAX {
+            let unknown = Why::Short(self.domain.edges[self.own].key, Shortfall::Unknown);
+            return self.jam_in_island(goal.root).or(Some(unknown));
+        }
         let way = region.inlet(inlet.edge, inlet.cell)?;
         let short =
             || region.base.shortfall(&[(way.visit, need)], way.room).map(|(at, lack)| Why::Short(at, lack));

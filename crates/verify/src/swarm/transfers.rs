@@ -14,8 +14,17 @@ use rand_chacha::ChaCha8Rng;
 const LAST_ANSWER_MS: f64 = 36_000.0;
 
 pub fn story(grid: &Grid, seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
-    let kinds =
-        pick(rng, &[Profile::Faults, Profile::Reboots, Profile::Failures, Profile::Operators, Profile::All]);
+    let kinds = pick(
+        rng,
+        &[
+            Profile::Faults,
+            Profile::Reboots,
+            Profile::Failures,
+            Profile::Operators,
+            Profile::All,
+            Profile::Switchgear,
+        ],
+    );
     let (network, struck_share) = (network::draw(kinds, rng), pick(rng, &[0.0, 0.3, 0.8]));
     let mut script = Script::new(grid, kinds, rng);
     // The layout if every transfer so far was done. Where one was not, later ones are bad orders, which is a test too.
