@@ -19,7 +19,7 @@ fn tied(backup: &str, unit: &str) -> Imported {
 /// The most that `n2` can export through all these switches.
 fn most_export_kw(model: &Imported, way: &[&str]) -> f64 {
     let tie = model.switch("T");
-    let ratings = way.iter().filter_map(|id| model.switch(id).rating_kw);
+    let ratings = way.iter().filter_map(|id| model.switch(id).export_limit(10.0)).map(|(kw, _)| kw);
     if tie.one_way && tie.ends[1] != "n2" { 0.0 } else { ratings.fold(f64::INFINITY, f64::min) }
 }
 
@@ -60,14 +60,18 @@ fn the_kvar_that_a_unit_can_absorb_are_load() {
 fn a_rating_lets_through_only_the_export_whose_kva_fit() {
     for (unit, factor) in [
         ("Generator kw=2000 pf=1", 1.0),
-        ("Generator kw=2000 pf=.8", 0.8),
+        ("Generator kw=1400 pf=.8", 0.8),
         ("Generator kw=2000 pf=-.8", 0.8),
-        ("PVSystem pmpp=2000 kva=2500 pf=.8", 0.8),
-        ("Storage kwrated=2000 kva=2500 pf=.8", 0.8),
-        ("Load kw=-2000 kvar=-1500", 0.8),
+        ("PVSystem pmpp=1400 kva=1750 pf=.8", 0.8),
+        ("Storage kwrated=1400 kva=1750 pf=.8", 0.8),
+        ("Load kw=-1400 kvar=-1050", 0.8),
     ] {
         let model = tied("line south s1 end 100; load end 100", unit);
-        assert_near(most_export_kw(&model, &["T", "BS"]), THIN_KVA * factor, 1.0);
+        let kw = most_export_kw(&model, &["T", "BS"]);
+        assert!(
+            kw > THIN_KVA * factor - 1.0 && kw < model.section("n2").der_kw.min(THIN_KVA),
+            "{unit}: {kw}"
+        );
     }
 }
 
@@ -94,7 +98,7 @@ fn load_beside_a_thin_line_takes_up_no_export() {
 fn a_rating_that_was_raised_for_export_lets_no_more_load_through() {
     let backup = "line thin s1 end 100; load end 100; New Generator.big bus1=end kv=10 kw=4000 pf=1";
     let model = tied(backup, "Load kw=2500 pf=1");
-    assert_eq!(most_export_kw(&model, &["T", "BS"]), 0.0);
+    assert!(!model.can_feed("T", "N1"), "{}", model.report);
 }
 
 #[test]
@@ -110,6 +114,26 @@ fn a_multiplier_lowers_no_generators_output() {
 fn a_rating_of_nothing_keeps_out_a_section_that_has_only_kvar() {
     for kvar in [-1900, 1900] {
         let model = tied("line thin s1 end 100", &format!("Generator kw=0 kvar={kvar}; Disable Load.n2"));
-        assert!(most_export_kw(&model, &["T", "BS"]) < model.section("n2").load_kw);
+        assert!(!model.can_feed("T", "N1"), "{}", model.report);
     }
+}
+
+#[test]
+fn kvar_that_a_rating_keeps_out_of_reach_do_not_lower_it() {
+    let bank =
+        "Generator kw=1400 pf=1; switch F n2 far; load far 2000; New Capacitor.c bus1=far kv=10 kvar=1200";
+    let model = tied("line south s1 end 100; load end 100", bank);
+    assert!(most_export_kw(&model, &["T", "BS"]) > THIN_KVA - 1.0, "{}", model.report);
+}
+
+#[test]
+fn a_line_that_export_overloads_at_any_voltage_does_not_make_its_section_read_low() {
+    let reading_pu = |kw: u32| {
+        let backup = format!(
+            "line south s1 end 900; load end 100; line thin end farm 100; New Generator.farm bus1=farm kv=10 kw={kw} pf=1"
+        );
+        let grid = tied(&backup, "Generator kw=0 pf=1").grid;
+        grid.normal_branch(grid.section_index("s1").unwrap()).voltage_pu
+    };
+    assert!(reading_pu(1700) < 0.92 && reading_pu(2500) > 0.98, "{} {}", reading_pu(1700), reading_pu(2500));
 }

@@ -5,6 +5,7 @@ use super::layout::Layout;
 use super::loading::Loading;
 use super::region::Region;
 use super::routes::{self, Clear};
+use crate::messages::jam::Jam;
 use crate::messages::record::{Account, Beyond, Mark, State};
 use crate::messages::why::Why;
 use larkspur_grid::walk::{Visit, is_section, side_at, walk};
@@ -99,6 +100,13 @@ impl Layout<'_> {
         bars.find(|why| why.is_doubt())
     }
 
+    /// No close may touch it until it is reported repaired.
+    pub fn needs_patrol(&self, cell: usize) -> bool {
+        self.is_faulted(cell)
+            || self.members(cell).any(|edge| self.account(edge, cell).suspected)
+            || self.doubt_about(self.domain.cells[cell].key).is_some()
+    }
+
     /// Of two members that are cut apart each gives the other up, and this controller is not the one to blame.
     pub(super) fn silence_in(&self, cell: usize) -> Option<Why> {
         let is_member = self.members(cell).any(|edge| edge == self.own);
@@ -128,6 +136,11 @@ impl Layout<'_> {
         self.silence_in(cell).is_none() || self.members(cell).all(answers)
     }
 
+    pub fn has_ordered_tag(&self, cell: usize) -> bool {
+        let is_tagged = |edge| self.has(edge, State::tags(side_at(&self.domain.edges[edge], cell)));
+        self.members(cell).any(is_tagged) && self.why_tag_on(cell) == Why::Tagged(self.domain.cells[cell].key)
+    }
+
     /// A tag that an order hung is lifted at its section, and a relay's own at that relay.
     pub fn why_tag_on(&self, cell: usize) -> Why {
         let tags = |edge: &usize| self.has(*edge, State::tags(side_at(&self.domain.edges[*edge], cell)));
@@ -147,7 +160,11 @@ impl Layout<'_> {
                 let above = usize::from(ends[side.other()]);
                 let covers = self.has(edge, State::COVERS) && self.has(edge, State::tags(side));
                 if covers && self.has(edge, State::PANEL_TAG) {
-                    return Why::RelayTag(*key);
+                    // It may have been lifted since a controller on the way fell silent.
+                    return cells
+                        .iter()
+                        .find_map(|&cell| self.silence_in(cell))
+                        .unwrap_or(Why::RelayTag(*key));
                 } else if covers && !cells.contains(&above) {
                     cells.push(above);
                     let is_tagged_above = self.has(edge, State::tags(side.other()));
@@ -169,10 +186,30 @@ impl Layout<'_> {
         )
     }
 
+    /// From this section to its source, in the normal layout.
+    fn way_home(&self, cell: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(cell), |&cell| Some(self.across(self.normal_feeders[cell]?.into(), cell)))
+    }
+
+    /// A doubt about a crew that keeps the section on this side from its normal supply.
+    pub fn presumed_bar_on_way_home(&self, side: Side) -> Option<Why> {
+        // A switch with supply tells no account of its dark side, since no route needs one.
+        let awaits_close = |cell: usize| {
+            let feed = usize::from(self.normal_feeders[cell]?);
+            let has_supply = !self.closed[feed] && !self.reads_dark(feed, self.across(feed, cell));
+            (has_supply && self.mark_by(feed, cell) == Mark::Barred)
+                .then(|| Why::AwaitsClose(self.domain.edges[feed].key))
+        };
+        let stop = self
+            .way_home(self.cell_on(side))
+            .find_map(|cell| self.stop_in(cell).or_else(|| awaits_close(cell)));
+        stop.filter(|why| why.is_presumed_bar())
+    }
+
     /// Each switch copies its automation setting from the one above, so one that is on may be stuck behind a silence.
     fn who_hides_setting(&self, cell: usize) -> Option<Why> {
         let feed = |cell: usize| self.normal_feeders[cell].map(usize::from);
-        let way_up = || std::iter::successors(Some(cell), |&cell| Some(self.across(feed(cell)?, cell)));
+        let way_up = || self.way_home(cell);
         let is_on_above = way_up()
             .filter_map(feed)
             .any(|edge| !self.has(edge, State::AUTOMATION_OFF) && !self.unheard[edge]);
@@ -186,13 +223,15 @@ impl Layout<'_> {
             let held = self.domain.edges[self.marker(cell, Mark::Held)?].key;
             Some(bars().find(|&why| why == Why::MayBeHeld(held)).unwrap_or(Why::Held(held)))
         };
-        (self.silence_in(cell).or_else(|| bars().find(|why| why.is_doubt())))
-            .or_else(held)
-            .or_else(|| self.ban_in(cell))
-            .or_else(|| bars().next())
-            .or_else(|| {
-                self.members(cell).find_map(|edge| self.account(edge, cell).unrecorded_jam).map(Why::Jammed)
-            })
+        (self
+            .silence_in(cell)
+            .or_else(|| bars().find(|why| why.is_doubt() || matches!(why, Why::PastSuspect(_)))))
+        .or_else(held)
+        .or_else(|| self.ban_in(cell))
+        .or_else(|| bars().next())
+        .or_else(|| {
+            self.members(cell).find_map(|edge| self.account(edge, cell).unrecorded_jam).map(Why::Jammed)
+        })
     }
 
     /// What keeps the switches of a dark section from being set so that `feed` feeds it, and it feeds only `onward`.
@@ -229,7 +268,12 @@ impl Layout<'_> {
                         && self.has(edge, State::JAMMED | State::OPENING)
                 };
                 let overdue = self.marker(cell, Mark::Jammed).and(self.members(cell).find(gives_up));
-                overdue.map(|edge| Why::Jammed(name(edge)))
+                // So does an overdue close, whose load no cut can keep off the route.
+                let is_closing = |&edge: &usize| {
+                    let jam = self.details[edge].accounts[Side::A].and_then(|account| account.jam);
+                    !self.closed[edge] && jam == Some(Jam::Overdue)
+                };
+                overdue.or(self.members(cell).find(is_closing)).map(|edge| Why::Jammed(name(edge)))
             })
     }
 

@@ -2,6 +2,7 @@ use crate::output::{make_folder, print_line};
 use larkspur_grid::Grid;
 use larkspur_scenario::Network;
 use larkspur_study::planning::{Options, study};
+use larkspur_study::reach::ReachStudy;
 use larkspur_study::worth::{Assumptions, Worth};
 use miette::IntoDiagnostic;
 use std::path::PathBuf;
@@ -26,6 +27,9 @@ pub struct Args {
     /// Rank the places where another controller or tie saves the most customer-minutes
     #[arg(long)]
     candidates: bool,
+    /// Kill each controller on a backup in turn, and say what radios that skip a hop would win back
+    #[arg(long)]
+    reach: bool,
     /// How long a crew takes to isolate a fault and re-feed the rest by hand
     #[arg(long, value_name = "MINUTES", default_value_t = 60.0, value_parser = amount)]
     switching_minutes: f64,
@@ -55,11 +59,14 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let network = Network { loss: args.loss, ..Network::default() };
     let options = Options { seed: args.seed, network, whole_grid: args.whole_grid };
     let study = study(&grid, &options).into_diagnostic()?;
-    let [faults, warnings] = ["faults.csv", "warnings.txt"].map(|name| args.out.join(name));
+    let [faults, ties, warnings] = ["faults.csv", "ties.csv", "warnings.txt"].map(|name| args.out.join(name));
     study.write_csv(&faults).into_diagnostic()?;
     study.write_warnings(&warnings).into_diagnostic()?;
-    let [faults, warnings] = [faults.display(), warnings.display()];
-    print_line(format_args!("{study}Every fault is in {faults}, and every warning in {warnings}."))?;
+    study.write_refusals(&ties).into_diagnostic()?;
+    let [faults, ties, warnings] = [faults.display(), ties.display(), warnings.display()];
+    print_line(format_args!(
+        "{study}Every fault is in {faults}, every refused tie in {ties}, and every warning in {warnings}."
+    ))?;
     if let Some(worth) = Worth::new(&grid, &options, &study, assumptions).into_diagnostic()? {
         let path = args.out.join("reliability.csv");
         worth.write_csv(&path).into_diagnostic()?;
@@ -69,6 +76,12 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
             candidates.write_csv(&path).into_diagnostic()?;
             print_line(format_args!("{candidates}Every candidate is in {}.", path.display()))?;
         }
+    }
+    if args.reach {
+        let reach = ReachStudy::new(&grid, &options, &study).into_diagnostic()?;
+        let path = args.out.join("reach.csv");
+        reach.write_csv(&path).into_diagnostic()?;
+        print_line(format_args!("{reach}Every such controller is in {}.", path.display()))?;
     }
     Ok(ExitCode::from(u8::from(study.broke_a_promise())))
 }
