@@ -27,6 +27,11 @@ The swarm's profile `transfers` found each of these.
 
 After these, 9 of 4,000 runs failed. Each was a refusal that the bound on losses or voltage causes, where the load would just have fitted, and each says that it is presumed. An operator's `close` has the same limit.
 Behind a driver, 1 of 1,000 failed. It was a late restoration beside a dead controller, in a run whose only transfer had been refused.
+
+The profile then got reclosing, dead sensors and one-way switches, and found more. A transfer that had prepared during a recloser's shot opened it in the next dead time, so one is now called off if its load goes dark first.
+Switches that already stood as asked gave "done" on a record 30 ms stale, so that must now last as long as a view may lag. And the checker took four queued transfers for hunting.
+With those mended, 22 of 4,000 runs fail, and 7 of 1,000 behind a driver. Thirteen gave a false reason, and one behind a driver broke Ride-through after a mass restart. Those kinds are known issues, in `known-issues/orders`. The rest missed a deadline, most of them for the bound on losses.
+
 Runs with no transfer are untouched: 500 seeds of `operators` print the same counts as before, so no storm was measured.
 
 A wrong guess: the rule that calls off a refused transfer was thought to be for a switch that jams. Its mutant survived a sweep of jams, since a jam ends the job by itself. It matters when the obstacle clears just before the refusal, while a new try is preparing.
