@@ -63,6 +63,11 @@ By hand, for three equal laterals on ordinary overhead line, that bound is about
 Instead the import searches, and writes what it finds in figures that the controllers already keep. **It is no bound.** Its evidence is the table above, and the storms on IEEE 9500.
 The ceiling on voltage is part of that search, so a balanced model has none. A ceiling in the controllers would need a new field in each need, and would restore nothing.
 
+## A manual switch that is off the way
+
+The `bypass` swarm broke Capacity by 0.1 kW, once in 20,000 runs. A bypassed switch was within 1% of its rating, and a transfer elsewhere on its feeder lowered the voltage, which raised its losses.
+A controller guards against that by asking for a higher voltage, and a manual switch has none. So its merged section now gets that voltage as its own floor.
+
 ## Wrong guesses
 
 - We expected the lack of credit for capacitors to bound IEEE 9500. With them all off, a shorter search found 63,133 kW safe, which is more than with them on.
@@ -78,6 +83,7 @@ The controllers' bound on losses takes 300 kW of that. That capacity alone refus
 A higher guess would meet the goal, and would be a claim about lines that nobody has rated. `study` now names those guesses.
 
 **IEEE 9500.** The third substation's feeder is at its floor in our flow before it takes any load, since its capacitors get no credit and its steam plant may absorb 1,080 kvar. So it backs up nothing.
+At step 9, a plant that could not absorb took the share from 51.8% to 56.1%, and naming every regulator in `--reverse` changed nothing.
 Several of the best layouts also feed a regulator backwards, which the import allows only where the user says so and the load can turn it round.
 
 **The load of the day** was only estimated, from SimBench's year. Planning for the month's peak plus 10% would restore 10% more on the urban model and Oberrhein, and 1% more on the rural one. It waits for a later round.
