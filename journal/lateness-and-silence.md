@@ -97,12 +97,13 @@ Now each step is a word. The tie says `Asked` while it carries the excess, and `
 A device in a dead time neither blinks nor passes the ask on.
 
 A blink must never become an outage, so the checker now judges "No other load is given up" (rules/other_load.rs). An open that nobody ordered, and that darkens the backup's own load beside an overload, must be a breaker's or a recloser's,
-with a move held up or the tie silent. That load must be back in 5 s, and lack of room is no excuse. That and the wider `overloads` showed three ways to leave a healthy feeder dark:
+with a move held up or the tie silent. That load must be back in 5 s, and lack of room is no excuse. That and the wider `overloads` showed four ways to leave a healthy feeder dark:
 
 | how | the rule |
 | --- | --- |
 | The tie, as it opened, booked its whole load from the dark backup, and could not use it. The breaker then had no room, for good. | A switch that may not close books nothing. |
 | A recloser blinked for load that had risen above it, and was then denied. | The ask carries the planned load that the cut frees. A device blinks only if that covers the excess above it, and what its own load may gain by going cold. Otherwise it passes the ask up. |
+| The tie was sluggish itself, and no close may meet its open. | A switch whose move was overdue in the last minute doesn't ask. The first slow move can't be foreseen, and the checker excuses it, as the contract does. |
 | A silence lay on the device's way to the source, so its close could get no answer. Argued only. | It doesn't blink. |
 
 Our first figure for what the cut frees was the tie's booking. That includes the overdue close, which draws nothing, and a test left a section dark by just that much.
@@ -125,6 +126,11 @@ So the overload lasts until the tie answers, which Relieve's conditions excuse. 
 Three finds had one cause: a close passed a source's capacity as a cut link healed, another as a slow one recovered, and load that had been given up came back until the tie hunted.
 Each switch judges an ask by its own flow at that moment. But a source's asks are judged by one of its breakers, which heard of another's load above its plan only once that had stood for a second. A stale booking had hidden it until just before the ask.
 A breaker now tells the others of that flow at once, and asks that it would not fit wait until it has stood or gone. **Our first try changed nothing:** the word came in the same datagram as the ask, and the interlock judged that by the forecast of the step before.
+
+### Generation two hops down
+
+The wider profile broke Capacity once in 5,000 runs. Solar two sections below a breaker hid load above its plan, and word of it waited at each hop: 1 s for the excess to stand, and then 2.5 s for the generation.
+Beside a known excess a switch told its generation at once, but only as far as its flow was below its booking. It now counts the excess too.
 
 ### A tie with a new store
 

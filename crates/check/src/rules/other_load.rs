@@ -19,6 +19,7 @@ struct Blink {
     dark: Vec<usize>,
     /// All the sections that the device fed or was fed through, and their source.
     ends: Vec<End>,
+    ties: Vec<usize>,
 }
 
 /// By the device that opened.
@@ -56,7 +57,7 @@ impl OtherLoad {
         let ends = circuit.upstream(fed).chain(beyond.iter().copied()).map(End::Section).chain([source]);
         let generates = beyond.iter().any(|&section| world.generated_kw(section) > 0.0);
         let due_at = world.now + BLINK_MS + if generates { ISLAND_MS } else { 0.0 };
-        self.0.insert(switch, Blink { since: world.now, dark, ends: ends.collect() });
+        self.0.insert(switch, Blink { since: world.now, dark, ends: ends.collect(), ties });
         docket.schedule(due_at, Due::Blink { device: switch, since: world.now });
     }
 
@@ -75,7 +76,9 @@ impl OtherLoad {
                 }
             };
             let troubles = blink.ends.iter().map(|end| trouble(end).or(world.cut_off(*end)));
-            let in_the_way = Obstacle::latest(troubles).or(world.close_barred(device));
+            // No deadline binds for the island of a sluggish move, and nobody could know that the cut would be one.
+            let slow_cut = world.history.obstacle(blink.ties.iter().map(|&tie| State::MovingSlowly(tie)));
+            let in_the_way = Obstacle::latest(troubles).or(world.close_barred(device)).or(slow_cut);
             Finding::miss(in_the_way.after(since).or(world.harsh_network()), || {
                 let (id, section) = (world.switch_id(device), world.section_id(section));
                 format!("{id:?} opened for a blink at {since:.0} ms, and {section:?}, which no tie fed, is still dark.")

@@ -67,7 +67,8 @@ impl Blinks {
             let has_stood = at.is_live(supply) && at.clock.waited(at.peers[supply].changed_at, LOAD_FALLS_IN);
             (has_stood && !is_made(at, supply)) || at.dark_for(supply, GIVEN_UP_TWICE_FOR)
         });
-        let Some(fed) = at.lock.feeds().filter(|_| !at.is_jammed()) else {
+        // An open that is late would keep the device open, and its feeder dark, for as long.
+        let Some(fed) = at.lock.feeds().filter(|_| !at.is_jammed() && !at.was_overdue) else {
             self.asked = Lately::No;
             return Blink::None;
         };

@@ -221,7 +221,11 @@ impl Layout<'_> {
         let bars = || self.members(cell).filter_map(|edge| self.account(edge, cell).bar);
         let held = || {
             let held = self.domain.edges[self.marker(cell, Mark::Held)?].key;
-            Some(bars().find(|&why| why == Why::MayBeHeld(held)).unwrap_or(Why::Held(held)))
+            Some(
+                bars()
+                    .find(|why| [Why::MayBeHeld(held), Why::Jammed(held)].contains(why))
+                    .unwrap_or(Why::Held(held)),
+            )
         };
         (self
             .silence_in(cell)

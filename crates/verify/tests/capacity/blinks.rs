@@ -85,6 +85,15 @@ fn nothing_blinks_if_the_backups_own_load_would_not_fit_once_cold() {
     }
 }
 
+#[test]
+fn a_tie_whose_own_move_was_just_overdue_asks_for_no_blink() {
+    let events = "100 open switch=L3; 200 sluggish switch=T delay_ms=4000; 1500 fault section=a1; \
+                  8000 sluggish switch=L3 delay_ms=40000; 8500 close switch=L3; 12000 load section=l0 kw=550";
+    for run in play_breaking(Some(Promise::Relieve), questioned, &spur("switch"), events, 22_000) {
+        assert_eq!(run.moves_since(12_000), [""; 0]);
+    }
+}
+
 /// Solar hides the trip from the tie, which goes on asking.
 #[test]
 fn a_breaker_that_has_just_tripped_recloses_and_does_not_blink() {
