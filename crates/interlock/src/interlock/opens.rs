@@ -47,8 +47,10 @@ impl Interlock {
             let awaits_beyond = self.passes_on_from(side) && !beyond.is_answered;
             let awaits_trip = self.partings.last_close != LastClose::Over
                 && (self.is_unsure() || self.passes_on_from(side));
+            // The switch that gave notice may have no sensor left to show it this dead time.
+            let will_reclose = reading.reclosing && self.feeds() == Some(side);
             let part = &mut self.partings.sides[side];
-            part.stands_back = !awaits_beyond && !awaits_trip;
+            part.stands_back = !awaits_beyond && !awaits_trip && !will_reclose;
             part.is_held_back = part.hears(Closes::Into, &self.sections[side])
                 || beyond.hears(Closes::OutOf, &self.sections[side.other()]);
         }
@@ -140,9 +142,10 @@ impl Interlock {
     }
 }
 
-/// Nothing closes towards it until it has been repaired, so its boundary opens at once.
+/// Nothing closes towards it until it has been repaired, so its boundary opens at once. That is a lease: no repair counts
+/// until it has run out, so word of the fault that has lain in a socket opens nothing into a close.
 fn is_freshly_faulted(section: &Section) -> bool {
     matches!(section.verdict, Verdict::Faulted { .. })
         && !section.is_repaired()
-        && !section.since_change.trip_is_old
+        && !section.since_change.is_settled
 }
