@@ -165,3 +165,8 @@ A merged section that keeps its floor only by a capacitor's credit is refused by
 
 A soft busbar's capacity allowed for load on top of its own, but not for worse load in place of its own. The import now bounds that too, and keeps ties from bringing load to a busbar that can't take it.
 Our first bound replaced all of the station's load, and cut a test's spare from over 1,000 kW to 121. A section matters only while it is live, so its own load now stays. The first bound changed none of 11 public models, and the second is looser.
+
+## What the handshake and its companions cost
+
+On `larkspur bench quick --rows faults,dead --runs 3 --seed 9810000`, against 2211d41c and with other work merged between, `faults` stayed at 99.99% on time and `dead` went from 90.29% to 90.24%. `whole` and `reclosing` were not measured.
+The wider `overloads` is not yet clean. Of the last 1,500 fresh runs with no driver, one broke Capacity as a frozen tie thawed, one gave a false reason, one missed Locate and 22 missed Restore. The first two are known issues.
