@@ -29,7 +29,7 @@ pub struct Unplanned {
 impl Unplanned {
     /// A new booking hides it as a fall in load would, so it is slow to fall unless the flow has, and
     /// quickest if nothing else has changed.
-    pub fn follow(&mut self, at: &Situation, flow_watts: u32, booked_watts: u32) {
+    pub fn follow(&mut self, at: &Situation, flow_watts: u32, booked_watts: u32, has_unheard_booking: bool) {
         let watts = flow_watts.saturating_sub(booked_watts);
         // A close that lands as the load falls shows no fall, but the flow has then risen to all that is booked.
         let is_all_flowing = flow_watts >= booked_watts - booked_watts / SLACK_IS_ONE_IN;
@@ -49,6 +49,8 @@ impl Unplanned {
         let was_booked = std::mem::replace(&mut self.booked_watts, booked_watts);
         below.take_if(|_| self.has_fallen && was_booked < booked_then && booked_watts > was_booked);
         below.take_if(|_| has_caught_up && (!had_fallen || booked_watts > was_booked));
+        // A silent member's booking may never have flowed, and can hide it for any length of time.
+        let may_fall = self.has_fallen || !has_unheard_booking;
         if below.is_none() || watts >= self.highest.0 {
             self.highest = (watts, flow_watts);
         }
@@ -58,7 +60,7 @@ impl Unplanned {
             None => (at.clock.now, (watts, flow_watts)),
         });
         if at.clock.lasted(watts > self.watts, above, LOAD_STANDS_IN)
-            | at.clock.lasted(watts < self.watts, below, falls_in)
+            | at.clock.lasted(watts < self.watts && may_fall, below, falls_in)
             | (watts == self.watts)
         {
             // It falls only as far as has stood for the whole wait. A booking may have come just now.
