@@ -169,5 +169,6 @@ Our first bound replaced all of the station's load, and cut a test's spare from 
 ## What the handshake and its companions cost
 
 On `larkspur bench quick --rows faults,dead --runs 3 --seed 9810000`, against 2211d41c and with other work merged between, `faults` stayed at 99.99% on time and `dead` went from 90.29% to 90.24%. `whole` and `reclosing` were not measured.
-The wider `overloads` is not yet clean. Of the last 1,500 fresh runs with no driver, one broke Capacity as a frozen tie thawed, one gave a false reason, one missed Locate and 22 missed Restore. The false reason is a known issue.
+The wider `overloads` is not yet clean. Of 1,500 fresh runs with no driver, one broke Capacity as a frozen tie thawed, one gave a false reason, one missed Locate and 22 missed Restore. The false reason is a known issue.
 The frozen tie's unused booking had stopped counting as idle, and after 15 s the switch above took the load that it hid to have fallen. Beside a silent member's booking, that figure now falls only if the flow does.
+In 1,500 more, none broke an "always" promise, 22 missed Restore, one missed Relieve, and one refused an order that fitted, for the margin on losses.
