@@ -287,6 +287,11 @@ impl Holders {
         self.register.cards.iter().all(|card| card.holder == holder)
     }
 
+    /// Whose tag this order is about, if it is under way.
+    pub(crate) fn holder_of(&self, id: OrderId) -> Option<Holder<Key>> {
+        self.under_way.iter().find(|it| it.id == id).map(|it| it.holder)
+    }
+
     /// The protocol has answered an order, which may be about anything.
     pub(crate) fn end(&mut self, side: Side, id: OrderId, outcome: &Outcome) -> Sequel {
         let Some(place) = self.under_way.iter().position(|it| it.id == id) else { return Sequel::Tell };

@@ -438,6 +438,24 @@ fn a_waiting_select_lifts_no_tag_that_was_hung_meanwhile() {
 }
 
 #[test]
+fn a_waiting_select_lifts_its_own_older_tag_whatever_other_crews_did_meanwhile() {
+    let (tag, untag) = ("tag n2 --at N1 --holder Ana", "untag n2 --holder Ana");
+    let again = "tag n2 --at N1 --holder SCADA";
+    for (meanwhile, is_done) in [(vec![tag], true), (vec![tag, untag], true), (vec![again, tag], false)] {
+        let mut rack = Rack::up();
+        assert_eq!(rack.order(again), "done");
+        let address =
+            start_gateway(&mut rack, &["--commands-from", "127.0.0.1", "--t1", "255", "--k", "100"]);
+        await_first_polls(&address);
+        let (mut master, control) = (Master::connect(&address), control(&rack, "n2", "tag"));
+        master.keep_up();
+        meanwhile.iter().for_each(|order| assert_eq!(rack.order(order), "done"));
+        assert_eq!(master.command(0, control, OPEN), is_done, "{meanwhile:?}");
+        assert_eq!(rack.ask("tags").to_string().contains("SCADA"), !is_done, "{meanwhile:?}");
+    }
+}
+
+#[test]
 fn a_waiting_select_turns_on_no_automation_that_was_turned_off_meanwhile() {
     a_select_waits(Rack::up(), None, "automation off BN", ("BN", "automation", CLOSE));
 }
