@@ -97,12 +97,13 @@ Now each step is a word. The tie says `Asked` while it carries the excess, and `
 A device in a dead time neither blinks nor passes the ask on.
 
 A blink must never become an outage, so the checker now judges "No other load is given up" (rules/other_load.rs). An open that nobody ordered, and that darkens the backup's own load beside an overload, must be a breaker's or a recloser's,
-with a move held up or the tie silent. That load must be back in 5 s, and lack of room is no excuse. That and the wider `overloads` showed three ways to leave a healthy feeder dark:
+with a move held up or the tie silent. That load must be back in 5 s, and lack of room is no excuse. That and the wider `overloads` showed four ways to leave a healthy feeder dark:
 
 | how | the rule |
 | --- | --- |
 | The tie, as it opened, booked its whole load from the dark backup, and could not use it. The breaker then had no room, for good. | A switch that may not close books nothing. |
 | A recloser blinked for load that had risen above it, and was then denied. | The ask carries the planned load that the cut frees. A device blinks only if that covers the excess above it, and what its own load may gain by going cold. Otherwise it passes the ask up. |
+| The tie was sluggish itself, and no close may meet its open. | A switch whose move was overdue in the last minute doesn't ask. The first slow move can't be foreseen, and the checker excuses it, as the contract does. |
 | A silence lay on the device's way to the source, so its close could get no answer. Argued only. | It doesn't blink. |
 
 Our first figure for what the cut frees was the tie's booking. That includes the overdue close, which draws nothing, and a test left a section dark by just that much.
@@ -125,6 +126,11 @@ So the overload lasts until the tie answers, which Relieve's conditions excuse. 
 Three finds had one cause: a close passed a source's capacity as a cut link healed, another as a slow one recovered, and load that had been given up came back until the tie hunted.
 Each switch judges an ask by its own flow at that moment. But a source's asks are judged by one of its breakers, which heard of another's load above its plan only once that had stood for a second. A stale booking had hidden it until just before the ask.
 A breaker now tells the others of that flow at once, and asks that it would not fit wait until it has stood or gone. **Our first try changed nothing:** the word came in the same datagram as the ask, and the interlock judged that by the forecast of the step before.
+
+### Generation two hops down
+
+The wider profile broke Capacity once in 5,000 runs. Solar two sections below a breaker hid load above its plan, and word of it waited at each hop: 1 s for the excess to stand, and then 2.5 s for the generation.
+Beside a known excess a switch told its generation at once, but only as far as its flow was below its booking. It now counts the excess too.
 
 ### A tie with a new store
 
@@ -159,3 +165,10 @@ A merged section that keeps its floor only by a capacitor's credit is refused by
 
 A soft busbar's capacity allowed for load on top of its own, but not for worse load in place of its own. The import now bounds that too, and keeps ties from bringing load to a busbar that can't take it.
 Our first bound replaced all of the station's load, and cut a test's spare from over 1,000 kW to 121. A section matters only while it is live, so its own load now stays. The first bound changed none of 11 public models, and the second is looser.
+
+## What the handshake and its companions cost
+
+On `larkspur bench quick --rows faults,dead --runs 3 --seed 9810000`, against 2211d41c and with other work merged between, `faults` stayed at 99.99% on time and `dead` went from 90.29% to 90.24%. `whole` and `reclosing` were not measured.
+The wider `overloads` is not yet clean. Of 1,500 fresh runs with no driver, one broke Capacity as a frozen tie thawed, one gave a false reason, one missed Locate and 22 missed Restore. The false reason is a known issue.
+The frozen tie's unused booking had stopped counting as idle, and after 15 s the switch above took the load that it hid to have fallen. Beside a silent member's booking, that figure now falls only if the flow does.
+In 1,500 more, none broke an "always" promise, 22 missed Restore, one missed Relieve, and one refused an order that fitted, for the margin on losses.
