@@ -63,6 +63,22 @@ By hand, for three equal laterals on ordinary overhead line, that bound is about
 Instead the import searches, and writes what it finds in figures that the controllers already keep. **It is no bound.** Its evidence is the table above, and the storms on IEEE 9500.
 The ceiling on voltage is part of that search, so a balanced model has none. A ceiling in the controllers would need a new field in each need, and would restore nothing.
 
+## On bench relays
+
+IEEE 9500 heals through its ties on real controllers and drivers, over DNP3, behind relays whose elements are 35 ms late. With 26 controllers, all nine faults that close a tie healed in 2.7 to 2.8 s,
+with no wrong verdict and no unsafe move, and each was repaired and put back to normal:
+
+```sh
+python crates/driver/tests/bench/imported.py target/release/larkspur dnp3 ieee9500/Master-unbal-initial-config.dss \
+  --controllers 'A8645*,V7173*,A333*,TSW320328*,TSW803273*,TSW568613*,LN0653457*,HVMV69S2B2*,HVMV69S3B2*,LN0077781*,LN4641075*,LN4651075*,LN5472335*,LN4586093*,LN0170302*,LN0141147*,LN3693186*,A8869*,V7041*,L5437*,V9111*,LN0895780*,LN0742811*,LN0863704*,LN5001CHP*' \
+  --faults e203026,N1140519,D6108141-1_INT,m1047300,D5472350-1_INT,D6138608-3_INT,D6170302-1_INT,D6077791-3_INT,D5860423-3_INT
+```
+
+We tried all 88 switches three times, on four cores, with one process playing every relay. On a quiet machine three faults healed in 2.8 to 2.9 s, one of them through three ties.
+That run then stopped, since the script expected all the line back before `normalize`, and some had no room until then.
+On a busy machine both runs failed at the first fault: the controllers also opened the switches of healthy sections on its path, and left some dark. In one the drivers lost the relays, which had stopped answering.
+The other logged no such loss. Relays later than `skew_ms` would explain it, and **we did not trace it**.
+
 ## A manual switch that is off the way
 
 The `bypass` swarm broke Capacity by 0.1 kW, once in 20,000 runs. A bypassed switch was within 1% of its rating, and a transfer elsewhere on its feeder lowered the voltage, which raised its losses.
