@@ -43,6 +43,8 @@ A radio's **backlog** is the longest that any of its links has been waiting for 
 
 So load falls as the backlog grows, and a silence always spans about five of the neighbour's turns. A radio that isn't swamped behaves as before.
 
+With this and [leave for a close in the dark](held-line.md), the whole storm on case533 kept every promise on ten network seeds. Before, 4 of 16 broke Agree, which was an old known issue. That issue's own six storms kept it too, so it is deleted.
+
 On six `whole` storms from seed 9900000, 96.52% was on time before and 97.01% after, with medians of 2.71 and 2.79 s and the same datagrams. That is within the noise.
 
 ## What it costs, and what is left
