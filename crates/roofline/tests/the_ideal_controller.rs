@@ -60,3 +60,19 @@ fn it_wins_nothing_by_joining_sources_or_overloading() {
     }
     assert!(report.figures.on_time_share().unwrap() > 0.9);
 }
+
+#[test]
+fn behind_relays_it_waits_out_their_lag_for_the_fault_and_half_of_it_for_the_open() {
+    let grid = two_feeders();
+    let scenario = Scenario { skew_ms: Some(100.0), stamp_ms: Some(35.0), ..fault_and(&grid, "") };
+    let (_, dark_s) = shares(&grid, &scenario);
+    // The trip takes 80 ms of that wait anyway.
+    assert!((dark_s - (0.135 + 0.025 - 0.080 + 1.123 + 0.050)).abs() < 0.005, "{dark_s}");
+}
+
+#[test]
+fn an_open_whose_controller_dies_on_the_way_lets_no_tie_close() {
+    let grid = two_feeders();
+    let (curve, _) = shares(&grid, &fault_and(&grid, r#"{"at_ms": 3300, "do": "kill", "switch": "N1"}, "#));
+    assert_eq!(curve, [0.0; 4]);
+}

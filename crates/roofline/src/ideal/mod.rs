@@ -327,7 +327,8 @@ impl Ideal<'_> {
             if let (Some(cone), true) = (&self.cone, self.faults[index].heard.is_empty()) {
                 let near = [self.live.head(section), section].map(|n| self.sections[n].last[0]);
                 let may_pass = |w| !self.rules.domain || near.iter().any(|&it| self.grid.in_domain(it, w));
-                self.faults[index].heard = cone.flood(&members, at + cone.hop_ms(members[0]), &may_pass);
+                let known_at = at + cone.current_shows_ms + cone.hop_ms(members[0]);
+                self.faults[index].heard = cone.flood(&members, known_at, &may_pass);
             }
             if zone.len() == 1
                 && let Some(&by) = members.iter().find(|&&w| self.down_since[w].is_none())
