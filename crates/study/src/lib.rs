@@ -4,11 +4,13 @@ pub mod bench;
 mod contender;
 pub mod planning;
 mod sheet;
+mod switchgear;
 mod table;
 mod trial;
 pub mod worth;
 
 pub use contender::Contender;
+pub use switchgear::Switchgear;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use std::path::{Path, PathBuf};

@@ -35,6 +35,8 @@ pub struct Args {
     /// The repair time of each section for which the grid gives none
     #[arg(long, value_name = "HOURS", value_parser = amount)]
     repair_hours: Option<f64>,
+    #[command(flatten)]
+    relays: super::bench::Relays,
 }
 
 fn amount(text: &str) -> Result<f64, &'static str> {
@@ -53,7 +55,8 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     );
     make_folder(&args.out)?;
     let network = Network { loss: args.loss, ..Network::default() };
-    let options = Options { seed: args.seed, network, whole_grid: args.whole_grid };
+    let switchgear = args.relays.switchgear();
+    let options = Options { seed: args.seed, network, switchgear, whole_grid: args.whole_grid };
     let study = study(&grid, &options).into_diagnostic()?;
     let [faults, warnings] = ["faults.csv", "warnings.txt"].map(|name| args.out.join(name));
     study.write_csv(&faults).into_diagnostic()?;

@@ -1,9 +1,11 @@
 //! What dead controllers cost. The checker's divisor shrinks as they die, so these figures have one that doesn't.
 
 use super::case::Inputs;
+use super::misses::Moves;
 use crate::{Contender, Error, trial};
 use larkspur_grid::{End, Grid, Position};
 use larkspur_lab::Fleet;
+use larkspur_roofline::Curve;
 use larkspur_scenario::{Action, Ev, Event, Record, Scenario};
 use std::collections::BTreeSet;
 
@@ -17,6 +19,10 @@ pub(super) struct Damage {
     pub unhurt_kw: f64,
     /// Of that, what was then on time.
     pub unhurt_on_time_kw: f64,
+    /// The outages of the sections that are never faulted, less the time in which orders want them off.
+    pub dark_kw_s: f64,
+    /// The same with nobody dead.
+    pub unhurt_dark_kw_s: f64,
     /// Load that is dark at the end, if all has been repaired by then.
     pub dark_kw: Option<f64>,
     /// Of that, the load with a path to a live section through switches that are bypassed or whose controllers run, whether it fits or not.
@@ -34,13 +40,16 @@ impl Damage {
         if unhurt.events.len() == scenario.events.len() {
             return Ok(Damage::default());
         }
-        let figures = trial::judge(Contender::Keys, &Fleet::new(grid), &unhurt, |_| {})
+        let mut moves = Moves::default();
+        let figures = trial::judge(Contender::Keys, &Fleet::new(grid), &unhurt, |record| moves.watch(record))
             .map_err(|cause| Error::Sim { run: format!("seed {} with nobody dead", scenario.seed), cause })?
             .figures;
         let left = ends_repaired(scenario).then(|| left_dark(grid, scenario, positions));
         Ok(Damage {
             unhurt_kw: figures.restorable_kw,
             unhurt_on_time_kw: figures.on_time_kw,
+            dark_kw_s: Curve::of(grid, scenario, positions).dark_kw_s,
+            unhurt_dark_kw_s: Curve::of(grid, &unhurt, moves.records()).dark_kw_s,
             dark_kw: left.map(|[dark_kw, ..]| dark_kw),
             stranded_kw: left.map_or(0.0, |[_, stranded_kw, _]| stranded_kw),
             unbarred_kw: left.map_or(0.0, |[.., unbarred_kw]| unbarred_kw),
@@ -50,6 +59,8 @@ impl Damage {
     pub fn add(&mut self, other: Damage) {
         self.unhurt_kw += other.unhurt_kw;
         self.unhurt_on_time_kw += other.unhurt_on_time_kw;
+        self.dark_kw_s += other.dark_kw_s;
+        self.unhurt_dark_kw_s += other.unhurt_dark_kw_s;
         self.dark_kw = self.dark_kw.into_iter().chain(other.dark_kw).reduce(|a, b| a + b);
         self.stranded_kw += other.stranded_kw;
         self.unbarred_kw += other.unbarred_kw;

@@ -110,7 +110,7 @@ pub(super) fn goals(bench: &Bench, results: &Results) -> Result<String, Error> {
         row("Feeders with a move, fewest", AtLeast(spec.feeders as f64), fewest_feeders, count),
         row("Idle radio, mean kbit/s", AtMost(4.0), idle_kbps(&fleet, &spec), decimal),
         row(
-            "Simulated s for each real s, whole storm, one core",
+            "Simulated s for each real s, whole storm, one core, ideal switchgear",
             AtLeast(1.0),
             pace(&fleet, &storm(&grid, &spec)?.scenario),
             decimal,

@@ -94,8 +94,9 @@ pub fn limits(bench: &Bench, storms: usize) -> Result<Findings, Error> {
             (sweep.set)(value, &mut spec, &mut grid);
             let (spec, kind) =
                 if series.whole_storm { (spec, "whole") } else { (spec.faults_only(), "plain") };
+            let inputs = Inputs::new(grid, &spec)?.behind(bench.switchgear);
             bench
-                .run(&Inputs::new(grid, &spec)?, series.contender, &format!("{kind}-{}-{value}", sweep.name))
+                .run(&inputs, series.contender, &format!("{kind}-{}-{value}", sweep.name))
                 .inspect(|_| bar.inc(1))
         };
         Pool::gather(0..storms, one)
@@ -108,9 +109,9 @@ pub fn limits(bench: &Bench, storms: usize) -> Result<Findings, Error> {
     drop(bar);
 
     let mut markdown = format!(
-        "## Limits: {storms} storms at each point, on {} controllers, from seed {}\n\nEach cell is the on-time share, \
+        "## Limits: {storms} storms at each point, on {} controllers {}, from seed {}\n\nEach cell is the on-time share, \
          the median time to restore, and the broken cases of the promises that always hold and of the deadlines.\n",
-        bench.controllers, bench.seed
+        bench.controllers, bench.switchgear, bench.seed
     );
     let (mut named, mut broken) = (Vec::new(), false);
     for (sweep, pools) in SWEEPS.iter().zip(&results) {

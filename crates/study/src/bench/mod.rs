@@ -22,7 +22,7 @@ pub use real::real;
 pub use scale::scale;
 pub use storms::storms;
 
-use crate::Error;
+use crate::{Error, Switchgear};
 use larkspur_generate::{UtilitySpec, utility};
 use larkspur_grid::Grid;
 use std::path::PathBuf;
@@ -34,6 +34,8 @@ pub struct Bench {
     pub controllers: usize,
     /// The rows of `storms` and `quick`.
     pub cases: Vec<Case>,
+    /// For all but `real` and `scale`, which have ideal switchgear.
+    pub switchgear: Switchgear,
     /// Also run the textbook protocol, and its one-pass form.
     pub rival: bool,
     /// Also run the ideal controllers.

@@ -53,7 +53,7 @@ pub fn real(bench: &Bench, program: &Path, runs: usize) -> Result<Findings, Erro
     }
     rows.extend([row("all", "run", &pools[0]), row("all", "sim", &pools[1])]);
     let markdown = format!(
-        "## The whole storm on {} real processes\n\n{}\n{notes}",
+        "## The whole storm on {} real processes, with ideal switchgear\n\n{}\n{notes}",
         bench.controllers,
         table(&HEADER, rows)
     );

@@ -44,8 +44,10 @@ pub fn scale(bench: &Bench, program: &Path, largest: usize) -> Result<Findings, 
     let header = ["command", "controllers", "s", "peak MiB", "µs a controller", "KiB a controller"];
     let costs = table(&header, costs.into_iter().map(|(_, row)| row));
     let header = ["controllers", "faults", "on time", "restore p50", "restore p99", "radio kbit/s", "broken"];
-    let markdown =
-        format!("## Scale: faults and reboots, seed {seed}\n\n{costs}\n\n{}\n", table(&header, healing));
+    let markdown = format!(
+        "## Scale: faults and reboots with ideal switchgear, seed {seed}\n\n{costs}\n\n{}\n",
+        table(&header, healing)
+    );
     bench.publish("scale", markdown, broken)
 }
 

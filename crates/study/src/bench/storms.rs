@@ -51,7 +51,7 @@ pub fn storms(bench: &Bench, faults: usize) -> Result<Findings, Error> {
     let run = |case: Case, contender: Contender, storms: Range<usize>| {
         bar.inc_length(storms.len() as u64);
         Pool::gather(storms, |storm| {
-            let inputs = case.inputs(bench.controllers, bench.seed_of(storm))?;
+            let inputs = case.inputs(bench.controllers, bench.seed_of(storm))?.behind(bench.switchgear);
             bench.run(&inputs, contender, &case.name()).inspect(|_| bar.inc(1))
         })
     };
@@ -66,7 +66,10 @@ pub fn storms(bench: &Bench, faults: usize) -> Result<Findings, Error> {
     drop(bar);
 
     let section = |(title, table): (&str, String)| format!("\n### {title}\n\n{table}\n");
-    let mut markdown = format!("## Storms on {} controllers, from seed {}\n", bench.controllers, bench.seed);
+    let mut markdown = format!(
+        "## Storms on {} controllers {}, from seed {}\n",
+        bench.controllers, bench.switchgear, bench.seed
+    );
     markdown.extend([("Goals", goals(bench, &results)?), ("Results", summary(results.named()))].map(section));
     markdown += &comparisons(results.named(), bench.roofline);
     crate::write(&bench.out.join("results.md"), &markdown)?;

@@ -9,7 +9,7 @@ mod warnings;
 pub use outcome::{Load, Outcome};
 pub use warnings::{Concern, Warning};
 
-use crate::{Error, progress, trial};
+use crate::{Error, Switchgear, progress, trial};
 use larkspur_check::Move;
 use larkspur_core::Healer;
 use larkspur_grid::Grid;
@@ -28,6 +28,7 @@ const FAULTS_PER_START_UP: usize = 32;
 pub struct Options {
     pub seed: u64,
     pub network: Network,
+    pub switchgear: Switchgear,
     /// Simulate every controller for every fault, and not only those that the fault can involve.
     pub whole_grid: bool,
 }
@@ -83,7 +84,8 @@ fn fault_each(
     options: &Options,
     progress: impl Fn() + Sync,
 ) -> Result<Vec<Outcome>, Error> {
-    let quiet = &Scenario { seed: options.seed, network: options.network, ..Scenario::quiet(0.0) };
+    let quiet = &mut Scenario { seed: options.seed, network: options.network, ..Scenario::quiet(0.0) };
+    options.switchgear.put_into(quiet);
     let warming_ms = step_ms(grid, 0..grid.switches().len());
     let hastened = warming::hastened(grid, warming_ms);
     let simulated = Simulated { grid: hastened.as_ref().unwrap_or(grid), warming_ms };
