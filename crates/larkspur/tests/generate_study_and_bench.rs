@@ -75,13 +75,30 @@ fn the_benchmark_prints_its_tables_and_draws_its_plots() {
     let folder = folder.path();
     let text = succeeds(
         folder,
-        "bench storms limits scale --rows faults,dead --controllers 60 --faults 5 --runs 1 --largest 600 --seed 1",
+        "bench storms limits scale --ideal --rows faults,dead --controllers 60 --faults 5 --runs 1 --largest 600 --seed 1",
     );
     for expected in ["promises, all storms | at most 0 | 0 | yes |", "| dead, textbook |", "| sim | 600 |"] {
         assert!(text.contains(expected), "{expected}: {text}");
     }
     let plot = std::fs::read_to_string(folder.join("bench/loss.svg")).unwrap();
     assert!(plot.contains("datagrams lost") && plot.contains("textbook"));
+}
+
+#[test]
+fn the_ordinary_relay_is_the_default_and_slower_than_ideal_switchgear() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    succeeds(folder, "generate small --out grid.json");
+    let median_s = |options: &str| -> f64 {
+        let text = succeeds(folder, &format!("study grid.json{options}"));
+        text.split("median ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap()
+    };
+    assert!(median_s("") > median_s(" --ideal") + 0.1);
+    for (option, has_relays) in [("", true), (" --ideal", false)] {
+        succeeds(folder, &format!("bench inputs --rows dead --controllers 60 --runs 1 --seed 1{option}"));
+        let scenario = std::fs::read_to_string(folder.join("bench/inputs/dead-1/scenario.json")).unwrap();
+        assert_eq!(scenario.contains(r#""skew_ms": 100, "stamp_ms": 35"#), has_relays);
+    }
 }
 
 #[test]

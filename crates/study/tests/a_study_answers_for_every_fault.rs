@@ -3,6 +3,7 @@ use larkspur_generate::{UtilitySpec, small_grid, utility};
 use larkspur_grid::{Grid, Reason};
 use larkspur_lab::Fleet;
 use larkspur_scenario::{Action, Cause, Ev, Event, Record, Scenario};
+use larkspur_study::Switchgear;
 use larkspur_study::planning::{Concern, Load, Options, Outcome, study};
 
 const GRID: &str = r#"{
@@ -64,7 +65,8 @@ fn it_warns_of_switchgear_too_slow_for_the_deadline() {
 fn answers(grid: &Grid, whole_grid: bool) -> Vec<(String, f64, f64, usize)> {
     let answer =
         |outcome: Outcome| (outcome.section, outcome.restored.kw, outcome.best_kw, outcome.violations.len());
-    study(grid, &Options { whole_grid, ..Options::default() })
+    // A relay's lags are drawn by its place in the grid, and can decide a race.
+    study(grid, &Options { whole_grid, switchgear: Switchgear::Ideal, ..Options::default() })
         .unwrap()
         .outcomes
         .into_iter()
@@ -128,7 +130,9 @@ fn it_lists_every_move_that_a_trace_shows() {
         for outcome in study(&grid, &options).unwrap().outcomes {
             let fault = Event::at(0.0, Action::fault(grid.section_index(&outcome.section).unwrap()));
             let (seed, network) = (options.seed, options.network);
-            let scenario = Scenario { seed, network, events: vec![fault], ..Scenario::quiet(7000.0) };
+            let [skew_ms, stamp_ms] = [Switchgear::SKEW_MS, Switchgear::STAMP_MS].map(|ms| Some(ms.into()));
+            let scenario =
+                Scenario { seed, network, skew_ms, stamp_ms, events: vec![fault], ..Scenario::quiet(7000.0) };
             let mut records: Vec<Record> = Vec::new();
             Fleet::new(&grid).run::<Healer>(&scenario, &mut records).unwrap();
             let is_commanded =
