@@ -8,8 +8,9 @@ use crate::point::Image;
 use crate::spool::Spool;
 use larkspur_dnp3::line::{self, Line};
 use larkspur_dnp3::master::{Config, Error, Gap, Outcome, Output, Receipt, Report, Request};
-use larkspur_dnp3::{Master, Measurement, Stamp, Time, Value};
+use larkspur_dnp3::{Iin, Master, Measurement, Stamp, Time, Value};
 use larkspur_driver::{Failure, Lease};
+use larkspur_files::notice;
 use larkspur_grid::InputError;
 use larkspur_port::clock::boottime;
 use std::cell::RefCell;
@@ -43,6 +44,7 @@ pub struct Exchange {
     pub byte_time: Duration,
     /// The last confirm waited in vain for as long as any may.
     is_disk_stalled: bool,
+    has_named_stuck_bit: bool,
     /// How many events of the heartbeat have come with stamps.
     pub stamped_beats: u64,
 }
@@ -50,8 +52,6 @@ pub struct Exchange {
 enum Heard {
     /// Every event that the relay had is in the spool, and the image is new.
     Poll,
-    /// The relay says that its queue has overflowed, though it has no event left.
-    Overflow,
     Outcome(Outcome),
     Other,
 }
@@ -67,6 +67,7 @@ impl Exchange {
     ) -> Exchange {
         let mut master = Master::new(config, &spool.borrow().events());
         master.tell_time_by(map.stamped_points());
+        master.need_only(map.polled_kinds());
         master.handle_connected();
         let (image, arriving) = (Image::new(), Image::new());
         let (lease, line) = (Lease::begin(), Ok(line));
@@ -83,6 +84,7 @@ impl Exchange {
             receipt: None,
             byte_time: Duration::ZERO,
             is_disk_stalled: false,
+            has_named_stuck_bit: false,
             stamped_beats: 0,
         }
     }
@@ -114,7 +116,6 @@ impl Exchange {
         loop {
             match self.hear()? {
                 Heard::Poll => break,
-                Heard::Overflow => return Err(Failure::Gap(Gap::Overflow.to_string())),
                 Heard::Outcome(_) | Heard::Other => {}
             }
             if boottime() > deadline {
@@ -207,11 +208,18 @@ impl Exchange {
         }
         let mut spool = self.spool.borrow_mut();
         if report.whole_until.is_some() {
+            if report.iin.has(Iin::OVERFLOW) && !std::mem::replace(&mut self.has_named_stuck_bit, true) {
+                notice!(
+                    "The relay's overflow bit stays set, so each new connection and each burst of events is a gap"
+                );
+            }
             spool.save(Duration::ZERO)?;
             self.receipt = Some((receipt, report.events.len() + report.repeats));
             return Ok(Heard::Poll);
         }
-        let has_events = !report.events.is_empty() || report.repeats > 0;
+        let may_hide_events =
+            report.awaits_confirm && report.gaps.iter().any(|gap| matches!(gap, Gap::Unreadable(_)));
+        let has_events = !report.events.is_empty() || report.repeats > 0 || may_hide_events;
         if has_events && !spool.is_on_disk() {
             return Err(unusable(
                 "it has more events than can be read without taking them from it, and there is no store to keep \
@@ -221,8 +229,7 @@ impl Exchange {
         // The relay says no more until it has this confirm.
         spool.save(Duration::MAX)?;
         self.master.saved(boottime(), receipt);
-        let is_stuck = report.gaps.contains(&Gap::Overflow) && !has_events && !report.values.is_empty();
-        Ok(if is_stuck { Heard::Overflow } else { Heard::Other })
+        Ok(Heard::Other)
     }
 
     fn take_event(&self, event: &Measurement, awaits_confirm: bool) -> Result<(), Failure> {

@@ -78,6 +78,10 @@ impl Map {
         self.points.points["heartbeat"].id()
     }
 
+    pub fn polled_kinds(&self) -> Vec<dnp3::Kind> {
+        BTreeSet::from_iter(self.polled.iter().map(|(_, id, _)| id.kind)).into_iter().collect()
+    }
+
     /// The points whose stamps have been proved. Any other may be scanned slowly, or have a clock of its own.
     pub fn stamped_points(&self) -> BTreeSet<PointId> {
         let is_logged = |id: &PointId| id.kind == dnp3::Kind::Binary && self.meanings.knows(id.index.into());

@@ -88,13 +88,14 @@ pub enum Gap {
     /// IIN1.7 is set.
     #[error("the outstation has restarted")]
     Restart,
-    /// IIN2.3 is set.
+    /// IIN2.3 is set. Once it has stood over an empty queue, it counts only with 32 events or more in two polls.
     #[error("the outstation's event queue has overflowed")]
     Overflow,
     /// A stamp breaks the [`StampBounds`], or the master has set the clock. Stamps across it can't be compared.
     #[error("the outstation's clock has stepped, or an event came later than it should")]
     ClockStep,
-    /// The rest of the fragment may hide events. It is not confirmed, so the outstation keeps them.
+    /// The rest of the fragment may hide events. It is not confirmed, so the outstation keeps them, except after
+    /// [`Master::need_only`](super::Master::need_only).
     #[error("part of an answer can't be read: {0}")]
     Unreadable(ParseError),
     /// This outstation has sent events without asking for a confirm, so it won't repeat those that were lost.

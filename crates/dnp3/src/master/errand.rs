@@ -1,6 +1,7 @@
 //! A submitted request, step by step. Each step is sent at most once.
 
 use super::response::Response;
+use super::scope::Scope;
 use super::{ClockProcedure, Error, Outcome, Request};
 use crate::wire::{function, group};
 use crate::{Control, Iin, Stamp, Status, Time};
@@ -74,13 +75,13 @@ impl Step {
         self.function() == function::WRITE
     }
 
-    pub fn write_objects(self, now: Time, out: &mut Vec<u8>) {
+    pub fn write_objects(self, now: Time, scope: &Scope, out: &mut Vec<u8>) {
         match self {
             Step::Select(control) | Step::Operate(control) | Step::DirectOperate(control) => {
                 control.write(out)
             }
             Step::ReadSerialNumber => out.extend([group::ATTRIBUTE, group::SERIAL_NUMBER, 0x00, 0, 0]),
-            Step::ReadValues => out.extend([group::CLASS, 1, 0x06]),
+            Step::ReadValues => out.extend(scope.values()),
             Step::ReadClock => out.extend([group::TIME, 1, 0x07, 1]),
             Step::RecordTime(_) | Step::MeasureDelay(_) => {}
             Step::WriteRecordedTime(stamp) => {

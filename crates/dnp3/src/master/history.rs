@@ -3,6 +3,7 @@
 use super::clock::ClockWatch;
 use super::repeats::{Repeats, Sifted};
 use super::response::Response;
+use super::stuck::Stuck;
 use super::{Gap, Report, StampBounds};
 use crate::{Iin, Measurement, ParseError, PointId, Stamp, Time};
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ pub struct History {
     continuity: Continuity,
     repeats: Repeats,
     clock: ClockWatch,
+    stuck: Stuck,
     /// Gaps that no response has shown, for the next report.
     untold: Vec<Gap>,
     /// The restart bit is set, and has been told since the last break in the answers.
@@ -50,6 +52,7 @@ impl History {
             continuity: Continuity::Broken,
             repeats,
             clock: ClockWatch::new(stamps),
+            stuck: Stuck::default(),
             untold: Vec::new(),
             has_told_restart: false,
             last_answer_at: Time(0),
@@ -100,7 +103,11 @@ impl History {
     }
 
     pub fn take_in(&mut self, now: Time, response: &mut Response, poll: Option<Poll>) -> Report {
-        let Response { head, iin, flaw, .. } = *response;
+        let Response { head, iin: shown, flaw, .. } = *response;
+        let is_sound = flaw.is_none() && !shown.has(Iin::REJECTED);
+        let is_whole_poll = poll.is_some() && is_sound && head.is_first && head.is_final;
+        let queued = response.objects.events.len() + response.objects.unused_events;
+        let iin = self.stuck.sift(shown, poll.is_some(), is_whole_poll.then_some(queued));
         // A bit that was set already can't show another restart, and a serial line has no connection for one to end.
         self.has_told_restart &= now - std::mem::replace(&mut self.last_answer_at, now) < RESTART_TAKES;
         self.note_indications(iin);
@@ -110,7 +117,6 @@ impl History {
         let sent = &response.objects.events;
         self.drops_events_when_sent |= !sent.is_empty() && !head.wants_confirm;
 
-        let is_sound = flaw.is_none() && !iin.has(Iin::REJECTED);
         if !is_sound && poll.is_some() {
             self.continuity = Continuity::Broken;
         }
@@ -140,7 +146,7 @@ impl History {
             events,
             values: std::mem::take(&mut response.objects.values),
             awaits_confirm: head.wants_confirm,
-            iin,
+            iin: shown,
             ends_integrity,
             whole_until: emptied_at.filter(|_| self.is_whole()),
         }

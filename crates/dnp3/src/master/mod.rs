@@ -14,16 +14,19 @@ mod errand;
 mod history;
 mod repeats;
 mod response;
+mod scope;
+mod stuck;
 
 pub use api::{
     ClockProcedure, Config, Error, Gap, Outcome, Output, Receipt, Report, Request, StampBounds, SubmitError,
 };
 
 use crate::wire::{Channel, Head, Received, Sequence, function, group};
-use crate::{Class, Iin, Measurement, ParseError, PointId, Stamp, Station, Time};
+use crate::{Iin, Kind, Measurement, ParseError, PointId, Stamp, Station, Time};
 use errand::{Progress, Step};
 use history::{History, Poll};
 use response::Response;
+use scope::{Scope, event_classes};
 use std::collections::{BTreeSet, VecDeque};
 
 /// With this many reports unsaved, or outputs untaken, further fragments are dropped as if the line had lost them.
@@ -33,6 +36,7 @@ pub struct Master {
     config: Config,
     channel: Channel,
     history: History,
+    scope: Scope,
     state: State,
     /// The next request's.
     sequence: Sequence,
@@ -103,6 +107,7 @@ impl Master {
             config,
             channel: Channel::of_master(config.addresses),
             history: History::new(config.stamps, already_saved),
+            scope: Scope::default(),
             state: State::Disconnected,
             sequence: Sequence::default(),
             chores: Chores::default(),
@@ -116,6 +121,12 @@ impl Master {
     /// Only these points' stamps are held to the [`StampBounds`], and only they show the outstation's clock.
     pub fn tell_time_by(&mut self, points: BTreeSet<PointId>) {
         self.history.tell_time_by(points);
+    }
+
+    /// Lets it go on past objects that it can't read, for a user that needs only the values of these kinds, and the
+    /// binary events. Other events may then be lost, in a [`Gap::Unreadable`].
+    pub fn need_only(&mut self, kinds: Vec<Kind>) {
+        self.scope.kinds = kinds;
     }
 
     /// Keep one master for all connections to an outstation, so that it knows the repeats.
@@ -135,6 +146,7 @@ impl Master {
             State::Idle | State::Asking(_) => self.end_errand(Outcome::NotDone(Error::Disconnected)),
         }
         self.channel.reset();
+        self.scope.begin_again();
         self.history.answer_lost();
         self.unsaved.iter_mut().for_each(|unsaved| unsaved.confirm = None);
     }
@@ -216,8 +228,11 @@ impl Master {
             _ if chores.must_clear_restart => (Task::ClearRestart, chores.not_before),
             Some(step) => (Task::Errand(step), Time(0)),
             None => {
-                let is_integrity = !self.history.is_whole() || chores.integrity_at <= now;
-                (Task::Poll { is_integrity }, chores.poll_at.max(chores.not_before))
+                let is_due = !self.history.is_whole() || chores.integrity_at <= now;
+                (
+                    Task::Poll { is_integrity: is_due && self.scope.may_read_values() },
+                    chores.poll_at.max(chores.not_before),
+                )
             }
         })
     }
@@ -226,7 +241,7 @@ impl Master {
         let sequence = self.sequence;
         self.sequence = sequence.next();
         self.channel.take_noise();
-        self.channel.send(&task.request(now, sequence));
+        self.channel.send(&task.request(now, sequence, &self.scope));
         let deadline = Some(now + self.config.response_timeout);
         self.state = State::Asking(Exchange { task, asked_at: now, sequence, is_first: true, deadline });
         match task {
@@ -253,7 +268,7 @@ impl Master {
             return self.history.answer_lost();
         }
         if head.is_unsolicited {
-            self.report(now, &mut response, None);
+            self.report(now, &mut response, None, false);
             if let Some(flaw) = response.flaw {
                 self.outputs.push_back(Output::Failed(flaw.into()));
             }
@@ -273,8 +288,11 @@ impl Master {
             Task::Poll { is_integrity } => Some(Poll { asked_at: exchange.asked_at, is_integrity }),
             _ => None,
         };
-        self.report(now, &mut response, poll);
-        match response.flaw {
+        let is_unreadable = response.flaw.is_some_and(|flaw| flaw != ParseError::SecureAuthentication);
+        let is_given_up = is_unreadable && poll.is_some() && self.scope.is_clearing();
+        self.report(now, &mut response, poll, is_given_up);
+        match response.flaw.filter(|_| !is_given_up) {
+            Some(_) if is_unreadable && self.go_round(exchange.task) => self.state = State::Idle,
             Some(flaw) => self.fail(now, exchange.task, flaw.into()),
             None if head.is_final => self.finish(now, exchange, response),
             None if poll.is_none() => self.fail(now, exchange.task, Error::WrongAnswer),
@@ -290,7 +308,20 @@ impl Master {
         }
     }
 
-    fn report(&mut self, now: Time, response: &mut Response, poll: Option<Poll>) {
+    /// Returns whether the task will be done in another way.
+    fn go_round(&mut self, task: Task) -> bool {
+        match (task, &mut self.errand) {
+            (Task::Poll { .. }, _) => self.scope.go_round_in_poll(),
+            (Task::Errand(step @ Step::ReadValues), Some(errand)) if self.scope.go_round_in_values() => {
+                errand.next = Some(step);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// What is given up is confirmed, though it could not be read.
+    fn report(&mut self, now: Time, response: &mut Response, poll: Option<Poll>, is_given_up: bool) {
         let report = self.history.take_in(now, response, poll);
         if report.gaps.contains(&Gap::Restart) && !self.config.read_only {
             self.chores.must_disable_unsolicited = true;
@@ -299,8 +330,8 @@ impl Master {
         if response.head.is_final && report.iin.has(Iin::EVENTS_WAITING) && !report.events.is_empty() {
             self.chores.poll_at = now;
         }
-        let confirm =
-            (response.head.wants_confirm && response.flaw.is_none()).then(|| response.head.confirm());
+        let confirm = (response.head.wants_confirm && (response.flaw.is_none() || is_given_up))
+            .then(|| response.head.confirm());
         let has_news = !(report.gaps.is_empty() && report.events.is_empty() && report.values.is_empty());
         if has_news || poll.is_some() || confirm.is_some() {
             let receipt = self.next_receipt;
@@ -321,7 +352,7 @@ impl Master {
             Task::Poll { .. } if iin.has(Iin::REJECTED) => {
                 self.fail(now, exchange.task, Error::Rejected { function: function::READ, iin });
             }
-            Task::Poll { .. } => {}
+            Task::Poll { .. } => self.scope.poll_ended(!response.objects.events.is_empty()),
             Task::Errand(step) => {
                 let errand = self.errand.as_mut().expect("an errand lasts until its step is answered");
                 match step.answered(exchange.asked_at, now, response) {
@@ -342,6 +373,7 @@ impl Master {
         }
         self.outputs.push_back(Output::Failed(error));
         self.history.answer_lost();
+        self.scope.begin_again();
         // Clearing waits until the bit is seen again, since by then it may stand for another restart.
         self.chores.must_clear_restart = false;
         self.chores.must_disable_unsolicited = !self.config.read_only;
@@ -401,22 +433,19 @@ impl Station for Master {
 }
 
 impl Task {
-    fn request(self, now: Time, sequence: Sequence) -> Vec<u8> {
-        let event_classes = Class::ALL.map(|class| [group::CLASS, class.variation(), 0x06]).concat();
+    fn request(self, now: Time, sequence: Sequence, scope: &Scope) -> Vec<u8> {
         let (function, objects) = match self {
-            Task::DisableUnsolicited => (function::DISABLE_UNSOLICITED, event_classes),
+            Task::DisableUnsolicited => (function::DISABLE_UNSOLICITED, event_classes()),
             Task::ClearRestart => (
                 function::WRITE,
                 vec![group::INDICATIONS, 1, 0x00, group::RESTART_BIT, group::RESTART_BIT, 0],
             ),
-            Task::Poll { is_integrity: false } => (function::READ, event_classes),
+            Task::Poll { is_integrity: false } => (function::READ, scope.events()),
             // Events first, so that none is older than the value before it.
-            Task::Poll { is_integrity: true } => {
-                (function::READ, [event_classes, vec![group::CLASS, 1, 0x06]].concat())
-            }
+            Task::Poll { is_integrity: true } => (function::READ, [scope.events(), scope.values()].concat()),
             Task::Errand(step) => {
                 let mut objects = Vec::new();
-                step.write_objects(now, &mut objects);
+                step.write_objects(now, scope, &mut objects);
                 (step.function(), objects)
             }
         };

@@ -1,6 +1,6 @@
 //! Parsing a response.
 
-use crate::wire::{Head, Layout, ParseError, Reader, function, group};
+use crate::wire::{Head, Layout, ParseError, Range, Reader, function, group};
 use crate::{Control, Iin, Measurement, Stamp, Status};
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ pub struct Response {
 #[derive(Default)]
 pub struct Objects {
     pub events: Vec<Measurement>,
+    /// How many objects were passed over that may have waited in the queue of events.
+    pub unused_events: usize,
     pub values: Vec<Measurement>,
     pub controls: Vec<(Control, Status)>,
     pub serial_number: Option<String>,
@@ -45,6 +47,18 @@ impl Objects {
     fn read(&mut self, reader: &mut Reader) -> Result<(), ParseError> {
         let mut common_time = None;
         while let Some(header) = reader.header()? {
+            // Files and data sets say how long each object is.
+            if let Range::Sized { count, size_bytes } = header.range {
+                if Layout::kind_of(header.group).is_some() {
+                    return Err(header.bad_qualifier());
+                }
+                for _ in 0..count {
+                    let size = reader.unsigned(size_bytes.into())?;
+                    reader.take(size as usize)?;
+                }
+                self.unused_events += usize::from(count);
+                continue;
+            }
             if let Some(layout) = Layout::find(header.group, header.variation) {
                 let into = if layout.is_event { &mut self.events } else { &mut self.values };
                 layout.read(header, reader, common_time, into)?;
@@ -66,7 +80,8 @@ impl Objects {
                     (group::DELAY, 1) => self.delay = Some(Duration::from_secs(reader.unsigned(2)?)),
                     (group::DELAY, 2) => self.delay = Some(Duration::from_millis(reader.unsigned(2)?)),
                     (group, variation) => {
-                        _ = reader.take(unused_length(group, variation).ok_or(header.unknown())?)?
+                        reader.take(unused_length(group, variation).ok_or(header.unknown())?)?;
+                        self.unused_events += usize::from(matches!(group, 13 | 33 | 43 | 111 | 113));
                     }
                 }
                 Ok(())

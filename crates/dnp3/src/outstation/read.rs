@@ -39,6 +39,9 @@ impl<'a> Selection<'a> {
     pub fn add_all(&mut self, objects: &[u8]) -> Result<(), Refusal> {
         let (mut reader, mut verdict) = (Reader(objects), Ok(()));
         while let Some(header) = reader.header()? {
+            if let Range::Sized { .. } = header.range {
+                return Err(header.bad_qualifier().into());
+            }
             let mut indexes = Vec::new();
             if let Range::Indexed { .. } = header.range {
                 reader.each(header, |index, _| {
@@ -102,6 +105,7 @@ impl<'a> Selection<'a> {
             Range::All => vec![(0, u16::MAX)],
             Range::Span { start, stop } => vec![(start, stop)],
             Range::Count(count) => count.checked_sub(1).map(|stop| (0, stop)).into_iter().collect(),
+            Range::Sized { .. } => return Err(header.bad_qualifier().into()),
             Range::Indexed { .. } => indexes.iter().map(|&index| (index, index)).collect(),
         };
         let mut verdict = Ok(());
@@ -146,6 +150,8 @@ fn limit(header: Header) -> Result<usize, Refusal> {
     match header.range {
         Range::All => Ok(usize::MAX),
         Range::Count(count) => Ok(count.into()),
-        Range::Span { .. } | Range::Indexed { .. } => Err(header.bad_qualifier().into()),
+        Range::Span { .. } | Range::Indexed { .. } | Range::Sized { .. } => {
+            Err(header.bad_qualifier().into())
+        }
     }
 }

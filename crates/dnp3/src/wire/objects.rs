@@ -82,6 +82,7 @@ impl<'a> Reader<'a> {
             (index_bytes @ (1 | 2), code @ (7 | 8)) => {
                 Range::Indexed { count: field(code - 6)?, index_bytes }
             }
+            (code @ (4 | 5), 0x0b) => Range::Sized { count: field(1)?, size_bytes: code - 3 },
             _ => return Err(ParseError::BadQualifier { group, variation, qualifier }),
         };
         Ok(Some(Header { group, variation, qualifier, range }))
@@ -94,7 +95,7 @@ impl<'a> Reader<'a> {
         mut read: impl FnMut(u16, &mut Self) -> Result<(), ParseError>,
     ) -> Result<(), ParseError> {
         match header.range {
-            Range::All => Err(header.bad_qualifier()),
+            Range::All | Range::Sized { .. } => Err(header.bad_qualifier()),
             Range::Span { start, stop } => (start..=stop).try_for_each(|index| read(index, self)),
             Range::Count(count) => (0..count).try_for_each(|index| read(index, self)),
             Range::Indexed { count, index_bytes } => {
@@ -124,6 +125,11 @@ pub enum Range {
     Indexed {
         count: u16,
         index_bytes: u8,
+    },
+    /// Each object has its size in front of it.
+    Sized {
+        count: u16,
+        size_bytes: u8,
     },
 }
 

@@ -3,7 +3,7 @@
 use crate::framing::{addresses, hex};
 use crate::scripted::Scripted;
 use larkspur_dnp3::master::{Config, Error, Gap, Report, Request, SubmitError};
-use larkspur_dnp3::{Action, Control, DoubleBit, Flags, Iin, Master, ParseError, Stamp, Time, Value};
+use larkspur_dnp3::{Action, Control, DoubleBit, Flags, Iin, Kind, Master, ParseError, Stamp, Time, Value};
 
 const CLASSES: &str = "3c0206 3c0306 3c0406";
 
@@ -128,6 +128,81 @@ fn an_overflow_is_a_gap_until_an_integrity_poll_meets_none() {
 }
 
 #[test]
+fn an_overflow_bit_that_has_stood_over_an_empty_queue_is_a_gap_only_if_the_queue_may_have_filled() {
+    let mut master = Scripted::started();
+    let mut ms = 0;
+    let mut gaps_with = |count: usize| {
+        let events = (0..count).map(|_| {
+            ms += 1;
+            event(0, ms % 2 == 0, ms)
+        });
+        let report = master.serve(format!("0008 {}", events.collect::<String>()).trim()).reports.remove(0);
+        assert_eq!(report.whole_until.is_some(), report.gaps.is_empty());
+        report.gaps.len()
+    };
+    // Events that await their confirm take up room, so two polls count together.
+    assert_eq!(
+        [1, 0, 0, 0, 31, 0, 32, 0, 0, 16, 16, 0].map(&mut gaps_with),
+        [1, 1, 1, 0, 0, 0, 1, 1, 0, 0, 1, 0]
+    );
+    poll(&mut master, "");
+    assert_eq!(
+        master.serve("0008").reports[0].gaps,
+        [Gap::Overflow],
+        "it is believed again once it has cleared"
+    );
+}
+
+#[test]
+fn a_bit_that_says_that_events_wait_is_not_believed_for_ever() {
+    let mut master = Scripted::started();
+    let answers = ["0400", "0400", "0400", &format!("0400 {}", event(0, true, 5)), "0400"];
+    let is_whole = answers.map(|answer| master.serve(answer).reports[0].whole_until.is_some());
+    assert_eq!(is_whole, [false, false, true, false, true]);
+}
+
+/// Checks the next request's objects, and answers it. Gives the report, and whether it was confirmed.
+#[track_caller]
+fn asks_for(master: &mut Scripted<Master>, objects: &str, answer: &str) -> (Report, bool) {
+    assert_eq!(master.next_request()[2..], hex(objects));
+    master.hears(&format!(
+        "{:02x} 81 0000 {answer}",
+        if answer.is_empty() { 0xc0 } else { 0xe0 } | master.sequence
+    ));
+    let mut news = master.news();
+    assert_eq!(news.failures, []);
+    (news.reports.remove(0), !master.sent().is_empty())
+}
+
+const MAKERS_OWN: &str = "c80317 01 00 414243";
+
+#[test]
+fn an_event_that_cannot_be_read_is_confirmed_only_once_the_binary_events_behind_it_are_out() {
+    let mut master = Scripted::started();
+    master.station.need_only(vec![Kind::Binary]);
+    let hidden = event(0, true, 5);
+    assert!(!asks_for(&mut master, CLASSES, &format!("{MAKERS_OWN} {hidden}")).1);
+    assert_eq!(states(&asks_for(&mut master, "020006", &hidden).0), [true]);
+    asks_for(&mut master, "020006", "");
+    let (report, is_confirmed) = asks_for(&mut master, CLASSES, MAKERS_OWN);
+    assert!(is_confirmed && matches!(report.gaps[..], [Gap::Unreadable(_)]));
+    assert!(asks_for(&mut master, &format!("{CLASSES} 3c0106"), "").0.whole_until.is_some());
+}
+
+#[test]
+fn a_value_that_cannot_be_read_is_avoided_by_naming_the_groups() {
+    let mut master = Scripted::started();
+    master.station.need_only(vec![Kind::Binary, Kind::Analog]);
+    master.wait_ms(10_000);
+    for _ in 0..2 {
+        asks_for(&mut master, &format!("{CLASSES} 3c0106"), MAKERS_OWN);
+        asks_for(&mut master, "020006", "");
+        asks_for(&mut master, CLASSES, "");
+    }
+    assert!(asks_for(&mut master, &format!("{CLASSES} 010006 1e0006"), "").0.whole_until.is_some());
+}
+
+#[test]
 fn a_clock_step_either_way_is_a_gap_but_drift_is_not() {
     for (step_ms, gaps) in [(0, vec![]), (3000, vec![Gap::ClockStep]), (-3000, vec![Gap::ClockStep])] {
         let mut master = Scripted::started();
@@ -199,6 +274,9 @@ fn standard_events_of_no_use_are_passed_over_and_confirmed() {
         "0d0217 01 00 80 000000000000",
         "210217 01 00 01 0000",
         "2b0317 01 00 00 00000000 000000000000",
+        // A file's status, and two snapshots of a data set.
+        "46045b 01 0300 414243",
+        "58014b 02 01 41 02 4142",
     ];
     for object in unused {
         let news = Scripted::started().serve(&format!("0000 {object} {}", event(0, true, 5)));

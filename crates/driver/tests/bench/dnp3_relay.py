@@ -96,7 +96,10 @@ class Dnp3Relay(Relay):
         self.functions: set[int] = set()
         # Called with each request's function and control, before the relay has it.
         self.on_request: Callable[[int, str], None] = lambda function, control: None
-        self.values = b""
+        self.values = self.first_in_class_0 = b""
+        # It leads its queue, so a read of the classes shows nothing else until it is confirmed.
+        self.unreadable_event = b""
+        self.has_sent_unreadable = False
         self.restart()
 
     def restart(self) -> None:
@@ -120,11 +123,11 @@ class Dnp3Relay(Relay):
         if (headers[0].group, headers[0].variation) == (0, 248):
             text = str(self.serial).encode()
             return object_header(0, 248, start=0, stop=0) + bytes([1, len(text)]) + text
-        if headers[0].group != 60:
+        if headers[0].group not in (1, 60):
             raise UnknownObject
         if not self.frozen:
             self.values = self.class_0()
-        return self.values
+        return (self.first_in_class_0 if headers[0].group == 60 else b"") + self.values
 
     def class_0(self) -> bytes:
         self.log.shown[BINARIES["battery_low"]] = self.battery_low
@@ -217,6 +220,12 @@ class Dnp3Relay(Relay):
             return challenge(request[1] & 0x0F)
         self.log.follow(self.statuses())
         self.log.queue_what_is_due()
+        if self.has_sent_unreadable and function == CONFIRM:
+            self.unreadable_event = b""
+        self.has_sent_unreadable = bool(self.unreadable_event) and request[2:5] == bytes([READ, 60, 2])
+        if self.has_sent_unreadable:
+            fragment = bytes([0xE0 | request[1] & 0x0F, 129, 0, 0]) + self.unreadable_event
+            return link.build(0x44, MASTER, OUTSTATION, b"\xc0" + fragment)
         answer = self.session.receive(link.build(frame.control, frame.destination, frame.source, frame.payload))
         if move:
             self.on_move(move, True)

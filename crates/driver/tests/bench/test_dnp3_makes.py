@@ -14,7 +14,10 @@ from py1815.control import CommandStatus
 from site_under_test import Site
 from slow_disk import SlowDisk
 from test_dnp3 import dnp3_case, is_refused
-from test_log import gap_is_named
+from test_log import gap_is_named, start_drivers, stop_drivers
+
+FILE_STATUS = bytes([70, 4, 0x5B, 1, 13, 0]) + bytes(13)
+MAKERS_OWN = bytes([200, 3, 0x17, 1, 0]) + b"ABC"
 
 
 def change_class_0(relay: Dnp3Relay, change: Callable[[bytes], bytes]) -> None:
@@ -124,15 +127,58 @@ async def outputs_that_are_offline_in_local_mode_stop_nothing(site: Site) -> Non
 
 
 @dnp3_case
-async def an_overflow_bit_that_stays_set_is_named_and_floods_nothing(site: Site) -> None:
+async def an_overflow_bit_that_stays_set_is_named_and_stops_no_healing(site: Site) -> None:
     await site.up()
     relay = site.relay("N1", Dnp3Relay)
     vars(relay.log.queue)["overflowed"] = lambda: True
-    await gap_is_named(site, "N1", "overflow")
+    await gap_is_named(site, "N1", "overflow bit stays set")
     requests: list[int] = []
     relay.on_request = lambda function, _: requests.append(function)
     await asyncio.sleep(2)
     assert len(requests) < 300, len(requests)
+    await site.all_ready()
+    site.circuit.fault("n1")
+    await healed(site)
+
+
+@dnp3_case
+async def a_true_overflow_behind_a_bit_that_stays_set_is_a_gap(site: Site) -> None:
+    await site.up()
+    relay = site.relay("N1", Dnp3Relay)
+    vars(relay.log.queue)["overflowed"] = lambda: True
+    await has_connected(site, "N1", 2)
+    await site.all_ready()
+    connections = site.drivers["N1"].log.read_text().count("Connected")
+    for _ in range(300):
+        relay.log.add("other")
+    await has_connected(site, "N1", connections + 1)
+
+
+@dnp3_case
+async def a_file_or_a_makers_own_object_among_the_values_stops_nothing(site: Site) -> None:
+    await site.install()
+    for switch, foreign in [("BN", FILE_STATUS), ("N1", MAKERS_OWN), ("T", MAKERS_OWN)]:
+        site.relay(switch, Dnp3Relay).first_in_class_0 = foreign
+    await site.start()
+    await heals_with_no_gap(site)
+
+
+@dnp3_case
+async def a_makers_own_event_is_a_gap_and_hides_no_handle(site: Site) -> None:
+    await site.up()
+    relay = site.relay("T", Dnp3Relay)
+    await stop_drivers(site, "T")
+    relay.unreadable_event = MAKERS_OWN
+    relay.pull_handle()
+    relay.raise_handle()
+    start_drivers(site)
+    await gap_is_named(site, "T", "group 200 variation 3")
+    await site.answers("switch T", "held", True)
+    assert not relay.unreadable_event
+    assert await site.order("release T") == "done"
+    await site.all_ready()
+    site.circuit.fault("n1")
+    await healed(site)
 
 
 @dnp3_case
