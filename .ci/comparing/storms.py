@@ -54,7 +54,9 @@ def compare(pair: Pair, policy: Policy, rows: list[str], runs: int, first: int) 
     out = pair.fresh_folder("storms")
     # The rows have ideal switchgear, which 0.7.0 draws with no option.
     ideal = ["--ideal"] if "--ideal" in pair.landing.run("bench", "--help").stdout else []
-    drawn = pair.landing.run("bench", "inputs", *ideal, "--rows", ",".join(rows), "--runs", runs, "--seed", first, "--out", out)
+    drawn = pair.landing.run(
+        "bench", "inputs", *ideal, "--rows", ",".join(rows), "--runs", runs, "--seed", first, "--out", out
+    )
     if drawn.returncode != 0:
         raise Unusable(f"the storms could not be drawn: {drawn.stderr}")
     places = [(row, seed) for row in rows for seed in range(first, first + runs)]
