@@ -74,7 +74,7 @@ twice the stamp error, may go unseen, unless it turns one point's stamps backwar
 
 **What can't be parsed is not confirmed.** Objects have no length, so an unknown one hides the rest. Confirming would
 keep the polls going and lose whatever was hidden. The master tells a gap that names the object, and stays in it until the
-relay is set up otherwise. That stops the driver, which is the safe side.
+relay is set up otherwise. That stopped the driver, so [the driver now has the master go round it](asking-less-of-a-relay.md).
 
 **A command waits for a save.** Any new request makes the outstation give up on its confirm. Letting commands pass would
 need a second set of states, and would send a close on older news than the master has. So one rule holds all requests,

@@ -65,3 +65,20 @@ These are for 0.4.0 and the roofline in the whole storm. They are upper estimate
 
 So loss costs nothing, and trips cost most. Count a design's trips before building it. Asking the breaker in place of the binding limit cost the roofline 0.09 ±0.09, and priorities cost it nothing.
 An early rung waited for every spur that an operator was opening, and lost 0.4. Other such slack may remain.
+
+## Three corrections
+
+A study of late restorations found the roofline of `whole` too kind, and one of dead controllers found that of `slow-boots` out of reach. Figures are of 4 storms from seed 2,470,000.
+
+| change | row | before | after |
+| --- | --- | --- | --- |
+| News keeps to the shortest way and waits for a reboot, and a restart costs a handshake of 75 ms. It goes round only a controller that is down for over 2 s. | `whole`, p50 | 1.47 s | 1.85 s |
+| An open is not made if its controller dies before it can tell of it. | `slow-boots`, curve at 5 s | 86.5% | 79.3% |
+| It pays for the ordinary relay: the whole lag once for a fault, since only that shows that a switch saw no current, and half of `skew_ms` for each open that a close waits for. | `faults`; `whole`, p50 | 0.91 s; 1.85 s | 1.06 s; 2.03 s |
+
+The first two were measured together, each on the row that it is meant for. `dead` did not move. The study had 1.41 and 1.68 s for the first, on more storms and without the second.
+
+We first looked for a command to a dead switch, and there was none. The kills of `slow-boots` come just after the fault, so the ideal controller had started the open in time. It then took news that could never arrive as news that it need not wait for.
+Such a switch now counts as stuck closed. The offline model's ceiling was 61 to 80%.
+
+`days` still has no roofline. Each row with dead controllers now gives the kW·s dark of its healthy sections, beside the same storm with nobody dead. One storm of `days` on 3,000 controllers, behind the ordinary relay, had 1,234,000 against 441,000.

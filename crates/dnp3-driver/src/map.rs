@@ -56,7 +56,7 @@ impl Map {
         let trips = switch.kind != larkspur_grid::Kind::Switch
             || map.points.contains_key("trips")
             || log.events.contains_key("trip");
-        let pulses = [(Change::Trip, trips), (Change::PanelOpen, map.points.contains_key("panel_opens"))];
+        let pulses = [(Change::Trip, trips), (Change::PanelOpen, map.model().has_panel_opens)];
         let pulses: Vec<_> =
             pulses.into_iter().filter_map(|(pulse, is_needed)| is_needed.then_some(pulse)).collect();
         let meanings = log.meanings(&map.points, &pulses).map_err(|error| error.in_file(path))?;

@@ -40,7 +40,7 @@ pub use lease::Lease;
 pub use log::{Change, Entry, Excerpt, Mark, Salvage, Status};
 pub use map::{MapLog, Meanings, PointMap};
 pub use point::{MapPoint, Role, Way, check_fields, never_null};
-pub use relay::{Answer, Connect, Control, Look, MOST_SKEW, Model, Polled, Power, Relay};
+pub use relay::{Answer, Connect, Control, Look, MOST_SKEW, Model, Omitted, Polled, Power, Relay};
 pub use sample::{Counters, Sample};
 pub use site::{Settings, commission, end_move, has_store, trust_log};
 

@@ -4,10 +4,10 @@ use crate::fitness::Lack;
 use crate::group::Groups;
 use crate::log::{Change, Status};
 use crate::point::{MapPoint, Role};
-use crate::relay::{Control, MOST_SKEW, Model, Polled};
+use crate::relay::{Control, MOST_SKEW, Model, Omitted, Polled};
 use crate::sample::{Counters, Sample};
 use larkspur_files::notice;
-use larkspur_grid::{Edge, InputError, Kind, json};
+use larkspur_grid::{Edge, InputError, Kind, Side, json};
 use larkspur_switchgear::ELEMENTS_LAG;
 use serde::de::{self, DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -38,8 +38,8 @@ const POINTS: [(&str, Role, Needed); 42] = [
     ("closed", Role::Status, Needed::Always),
     ("open", Role::Status, Needed::Always),
     ("local", Role::Status, Needed::Always),
-    ("source_live", Role::Status, Needed::Always),
-    ("load_live", Role::Status, Needed::Always),
+    ("source_live", Role::Status, Needed::Never),
+    ("load_live", Role::Status, Needed::Never),
     ("fault_current", Role::Status, Needed::Always),
     ("fault_towards_source", Role::Status, Needed::Always),
     ("fault_towards_load", Role::Status, Needed::Always),
@@ -77,6 +77,12 @@ const POINTS: [(&str, Role, Needed); 42] = [
     ("allow_reclosing", Role::Control, Needed::IfItRecloses),
     ("group_towards_load", Role::Control, Needed::IfItHasGroups),
     ("group_towards_source", Role::Control, Needed::IfItHasGroups),
+];
+
+/// For each terminal: its `live` point, and then those that come from the same sensor.
+const VOLTAGE_POINTS: [[&str; 4]; 2] = [
+    ["source_live", "source_sagged", "source_voltage_failed", "source_changes"],
+    ["load_live", "load_sagged", "load_voltage_failed", "load_changes"],
 ];
 
 /// A protocol's `log` in a point map.
@@ -235,11 +241,20 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
             unread_log: None,
             inputs: self.inputs().map(|(name, _)| name).collect(),
             has_serial: self.points.contains_key("serial"),
-            has_panel_opens: self.points.contains_key("panel_opens"),
+            has_panel_opens: self.points.contains_key("panel_opens") || self.omitted().panel_count,
+            omitted: self.omitted(),
             accepted: self.accept.clone(),
             groups: self.groups,
             counters_outlast_restart: self.counters_outlast_restart,
             can_block_reclosing: self.control(Control::BlockReclosing(true)).is_some(),
+        }
+    }
+
+    fn omitted(&self) -> Omitted {
+        let is_logged = self.log.as_ref().is_some_and(|log| log.events().contains_key("panel_open"));
+        Omitted {
+            sensor: Side::BOTH.into_iter().find(|&side| !self.points.contains_key(VOLTAGE_POINTS[side][0])),
+            panel_count: is_logged && !self.points.contains_key("panel_opens"),
         }
     }
 
@@ -282,13 +297,26 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
             || POINTS.iter().any(|&(name, _, needed)| needed == Needed::IfItRecloses && is_given(name));
         let is_counter = |needed| matches!(needed, Needed::IfItCounts | Needed::IfItCountsAndTrips);
         let counts = POINTS.iter().any(|&(name, _, needed)| is_counter(needed) && is_given(name));
-        for (name, _, needed) in POINTS.into_iter().filter(|(name, ..)| !is_given(name)) {
+        let unsensed = self.omitted().sensor.map(|side| VOLTAGE_POINTS[side]);
+        if let Some([live, others @ ..]) = unsensed {
+            if !VOLTAGE_POINTS.iter().any(|[live, ..]| is_given(live)) {
+                return Err(self.error(live, "is missing, and every relay needs it or `load_live`".into()));
+            } else if let Some(other) = others.into_iter().find(|other| is_given(other)) {
+                return Err(self.error(live, format!("is missing, and `{other}` needs it")));
+            }
+        }
+        let is_lacking =
+            |name: &str| !is_given(name) && !unsensed.is_some_and(|points| points.contains(&name));
+        for (name, _, needed) in POINTS.into_iter().filter(|(name, ..)| is_lacking(name)) {
             let who = match needed {
                 Needed::Always => "every relay",
                 Needed::IfItCounts if P::NEEDS_COUNTERS => "every relay",
                 Needed::IfItCounts if counts => "a map with any of the other counters",
                 Needed::IfItCountsAndTrips if counts && switch.kind != Kind::Switch => {
                     "a breaker or a recloser"
+                }
+                Needed::Never if name == "panel_opens" && counts && self.omitted().panel_count => {
+                    "a map with `panel_open` and any of the other counters"
                 }
                 Needed::IfItRecloses if recloses => "a relay that recloses",
                 Needed::IfItHasGroups if self.groups.is_some() => "a map with `groups`",
@@ -367,12 +395,16 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
     pub fn decode(&self, image: &P::Image) -> Polled {
         let status = |name: &str| self.points.get(name).is_some_and(|point| point.status(image));
         let counter = |name: &str| self.points.get(name).map_or(0, |point| point.counter(image));
-        let sags = ["source_sagged", "load_sagged"];
+        let (sags, omitted) = (["source_sagged", "load_sagged"], self.omitted());
+        let is_unsensed = |side: Side| omitted.sensor == Some(side);
+        let has_sags =
+            Side::BOTH.into_iter().all(|side| is_unsensed(side) || self.points.contains_key(sags[side]));
         let sample = Sample {
             position: Sample::position(status("open"), status("closed")),
             live: ["source_live", "load_live"].map(status),
-            sagged: sags.iter().all(|&name| self.points.contains_key(name)).then(|| sags.map(status)),
-            voltage_failed: ["source_voltage_failed", "load_voltage_failed"].map(status),
+            sagged: has_sags.then(|| sags.map(status)),
+            // The controllers know how to do without a sensor that has failed.
+            voltage_failed: Side::BOTH.map(|side| is_unsensed(side) || status(VOLTAGE_POINTS[side][2])),
             fault_current: status("fault_current"),
             fault_towards: ["fault_towards_source", "fault_towards_load"].map(status),
             fault_at_loss: self
@@ -390,7 +422,11 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
                 openings: counter("openings"),
                 trips: counter("trips"),
             },
-            panel_opens: self.points.get("panel_opens").map(|point| point.counter(image)),
+            panel_opens: self
+                .points
+                .get("panel_opens")
+                .map(|point| point.counter(image))
+                .or(omitted.panel_count.then_some(0)),
         };
         Polled {
             sample,
@@ -403,6 +439,7 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
                 .and_then(|point| u8::try_from(point.number(image)?.round() as i64).ok()),
             dead_times_ms: ["dead_time_1", "dead_time_2", "dead_time_3", "dead_time_4"]
                 .map(|name| Some(self.points.get(name)?.number(image)?.round() as u32)),
+            omitted,
             lacks_counters: !self.points.contains_key("openings"),
             reclosing_blocked: self.points.get("reclosing_blocked").map(|point| point.status(image)),
         }

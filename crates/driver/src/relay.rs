@@ -60,6 +60,7 @@ pub struct Model {
     pub has_serial: bool,
     /// It counts the opens that neither the driver nor overcurrent protection asked for.
     pub has_panel_opens: bool,
+    pub omitted: Omitted,
     /// What the map's author has agreed to close without.
     pub accepted: Vec<Lack>,
     /// Its counters keep their values when it restarts.
@@ -68,16 +69,27 @@ pub struct Model {
     pub groups: Option<Groups>,
 }
 
+/// What a map leaves out, and the driver makes up for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Omitted {
+    /// The terminal that has no voltage sensor.
+    pub sensor: Option<Side>,
+    /// The opens at its panel are counted from its log alone.
+    pub panel_count: bool,
+}
+
 impl Model {
     /// What keeps it from closing with nobody's say.
     pub fn unaccepted(&self) -> impl Iterator<Item = Lack> {
         let has = |point| self.inputs.contains(&point);
+        let lacks_sag = |side, point| self.omitted.sensor != Some(side) && !has(point);
         let lacks = [
             (Lack::NoSerial, !self.has_serial),
             (Lack::NoPanelOpens, !self.has_panel_opens),
             (Lack::NoHandle, !has("handle_down")),
             (Lack::NoHotLine, !has("hot_line")),
-            (Lack::NoSags, !has("source_sagged") || !has("load_sagged")),
+            (Lack::OneSided, self.omitted.sensor.is_some()),
+            (Lack::NoSags, lacks_sag(Side::A, "source_sagged") || lacks_sag(Side::B, "load_sagged")),
             (Lack::NoLog, self.stamp_error.is_none()),
             (Lack::CoarseStamps, self.stamp_error > Some(MOST_STAMP_ERROR)),
         ];
@@ -117,6 +129,8 @@ pub struct Polled {
     /// The sample's counters mean nothing, so they are counted from the log alone.
     #[serde(default)]
     pub lacks_counters: bool,
+    #[serde(default)]
+    pub omitted: Omitted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,7 +153,18 @@ impl Polled {
         if self.lacks_counters {
             self.sample.counters = last.counters.jumped();
         }
+        // Nor can anything show that nobody asked for an open meanwhile.
+        if self.omitted.panel_count {
+            self.sample.panel_opens = Some(last.panel_opens.map_or(0, |count| count.wrapping_add(1)));
+        }
         self
+    }
+
+    /// A relay with no counters of its own is taken to have counted as its log does.
+    pub(crate) fn counted_as(&self, logged: &Sample) -> Sample {
+        let counters = if self.lacks_counters { logged } else { &self.sample }.counters;
+        let panel_opens = if self.omitted.panel_count { logged } else { &self.sample }.panel_opens;
+        Sample { counters, panel_opens, ..self.sample }
     }
 
     pub(crate) fn is_loaded(&self) -> bool {

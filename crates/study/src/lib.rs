@@ -11,7 +11,7 @@ mod trial;
 pub mod worth;
 
 pub use contender::Contender;
-pub use switchgear::Switchgear;
+pub use switchgear::{OneSided, Switchgear};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use std::path::{Path, PathBuf};

@@ -1,6 +1,8 @@
 //! What stands between each controller and its switch in a simulated run.
 
-use larkspur_scenario::Scenario;
+use clap::ValueEnum;
+use larkspur_grid::{Grid, Kind};
+use larkspur_scenario::{Action, Event, Scenario};
 use std::fmt;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,5 +43,31 @@ impl fmt::Display for Switchgear {
             }
             Switchgear::Ideal => formatter.write_str("with ideal switchgear"),
         }
+    }
+}
+
+/// The switches that sense voltage only on the side of their normal supply. A tie senses its first end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum OneSided {
+    /// Each breaker senses only its bus
+    Breakers,
+    /// Each load-break switch too, ties included
+    Switches,
+}
+
+impl OneSided {
+    /// The controllers have taken in what they lack by then.
+    pub(crate) const KNOWN_BY_MS: f64 = 3000.0;
+
+    /// A driver shows a sensor that its relay lacks as one that has failed.
+    pub(crate) fn events(self, grid: &Grid) -> Vec<Event> {
+        let lack = |switch: usize| {
+            let kind = grid.switches()[switch].kind;
+            let is_one_sided = kind == Kind::Breaker || (kind == Kind::Switch && self == OneSided::Switches);
+            let sections = grid.ends(switch).into_iter().filter_map(|end| end.section());
+            let section = sections.max_by_key(|&section| grid.normal_branch(section).switch == switch)?;
+            is_one_sided.then_some(Event::at(0.0, Action::DeadVoltageSensor { switch, section, known: true }))
+        };
+        (0..grid.switches().len()).filter_map(lack).collect()
     }
 }

@@ -3,8 +3,8 @@ use larkspur_generate::{UtilitySpec, small_grid, utility};
 use larkspur_grid::{Grid, Reason};
 use larkspur_lab::Fleet;
 use larkspur_scenario::{Action, Cause, Ev, Event, Record, Scenario};
-use larkspur_study::Switchgear;
 use larkspur_study::planning::{Concern, Load, Options, Outcome, study};
+use larkspur_study::{OneSided, Switchgear};
 
 const GRID: &str = r#"{
   "sources": [{"id": "North"}, {"id": "South"}],
@@ -120,6 +120,18 @@ fn fault_rates_weigh_the_weak_spots() {
     // A fault on the first leaves the spur's 70 customers and 50 kW dark, and one on s1 a single customer.
     assert_eq!(first_spot(1.0), "=1+1 0.100 7.0 28 20");
     assert_eq!(first_spot(8.0), "s1 8.000 8.0");
+}
+
+#[test]
+fn sensors_on_one_side_only_cost_load_and_break_no_promise() {
+    let restored_kw = |one_sided| -> f64 {
+        let studies = (0..20)
+            .map(|seed| study(&small_grid(seed), &Options { one_sided, ..Options::default() }).unwrap());
+        let studies = studies.inspect(|study| assert!(!study.broke_a_promise()));
+        studies.flat_map(|study| study.outcomes).map(|outcome| outcome.restored.kw).sum()
+    };
+    let [both, one] = [None, Some(OneSided::Switches)].map(restored_kw);
+    assert!(both / 2.0 < one && one < both, "{one} of {both}");
 }
 
 /// Some of these move load that has just come back, to let other load in.

@@ -18,6 +18,9 @@ const DEAD_TIME_STEP_MS: f64 = 10.0;
 const POWER_MARGIN: f64 = 1.25;
 const DEAD_TIMES: [&str; 4] = ["dead_time_1", "dead_time_2", "dead_time_3", "dead_time_4"];
 
+const UNCOUNTED: &str = "They are counted from the log. So if the switch stands open after a gap, such as a restart of \
+                         the relay, it is held until an operator releases it.";
+
 type Outcome = (Verdict, String);
 
 pub(super) struct Subject<'c> {
@@ -55,6 +58,8 @@ impl Subject<'_> {
             tests: tests
                 .into_iter()
                 .chain(self.model.groups.map(|groups| ("settings group", self.group(groups))))
+                .chain(self.model.omitted.sensor.map(|terminal| ("one side", self.one_side(terminal))))
+                .chain(self.model.omitted.panel_count.then(|| ("panel opens", (Untested, UNCOUNTED.into()))))
                 .map(|(test, (verdict, detail))| Finding { test, verdict, detail })
                 .collect(),
         }
@@ -120,6 +125,17 @@ impl Subject<'_> {
             ),
         };
         (verdict, detail.into())
+    }
+
+    fn one_side(&self, terminal: Side) -> Outcome {
+        let cost = format!(
+            "It senses no voltage on {:?}, which the controllers take as a failed sensor. More load will wait for an \
+             operator, and `study --one-sided` shows how much. See at the pole that its sensor is on {:?}. If it is \
+             open at its first start, it is held until an operator releases it.",
+            self.end(terminal),
+            self.end(terminal.other())
+        );
+        (Untested, cost)
     }
 
     fn heartbeat(&self) -> Outcome {

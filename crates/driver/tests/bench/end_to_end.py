@@ -22,6 +22,7 @@ import test_driver  # noqa: F401
 import test_groups  # noqa: F401
 import test_islands  # noqa: F401
 import test_late_elements  # noqa: F401
+import test_lesser_relays  # noqa: F401
 import test_log  # noqa: F401
 import test_persons  # noqa: F401
 import test_planned_work  # noqa: F401

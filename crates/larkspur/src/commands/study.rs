@@ -1,6 +1,7 @@
 use crate::output::{make_folder, print_line};
 use larkspur_grid::Grid;
 use larkspur_scenario::Network;
+use larkspur_study::OneSided;
 use larkspur_study::planning::{Options, study};
 use larkspur_study::reach::ReachStudy;
 use larkspur_study::worth::{Assumptions, Worth};
@@ -39,6 +40,9 @@ pub struct Args {
     /// The repair time of each section for which the grid gives none
     #[arg(long, value_name = "HOURS", value_parser = amount)]
     repair_hours: Option<f64>,
+    /// These sense voltage only on the side of their normal supply
+    #[arg(long, value_enum, value_name = "WHICH")]
+    one_sided: Option<OneSided>,
     #[command(flatten)]
     relays: super::bench::Relays,
 }
@@ -60,7 +64,13 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     make_folder(&args.out)?;
     let network = Network { loss: args.loss, ..Network::default() };
     let switchgear = args.relays.switchgear();
-    let options = Options { seed: args.seed, network, switchgear, whole_grid: args.whole_grid };
+    let options = Options {
+        seed: args.seed,
+        network,
+        switchgear,
+        one_sided: args.one_sided,
+        whole_grid: args.whole_grid,
+    };
     let study = study(&grid, &options).into_diagnostic()?;
     let [faults, ties, warnings] = ["faults.csv", "ties.csv", "warnings.txt"].map(|name| args.out.join(name));
     study.write_csv(&faults).into_diagnostic()?;

@@ -11,7 +11,7 @@ pub use outcome::{Load, Outcome};
 pub use ties::{Figure, Refusal};
 pub use warnings::{Concern, Warning};
 
-use crate::{Error, Switchgear, progress, trial};
+use crate::{Error, OneSided, Switchgear, progress, trial};
 use larkspur_check::Move;
 use larkspur_core::Healer;
 use larkspur_grid::Grid;
@@ -31,6 +31,7 @@ pub struct Options {
     pub seed: u64,
     pub network: Network,
     pub switchgear: Switchgear,
+    pub one_sided: Option<OneSided>,
     /// Simulate every controller for every fault, and not only those that the fault can involve.
     pub whole_grid: bool,
 }
@@ -89,6 +90,7 @@ fn fault_each(
 ) -> Result<Vec<Outcome>, Error> {
     let quiet = &mut Scenario { seed: options.seed, network: options.network, ..Scenario::quiet(0.0) };
     options.switchgear.put_into(quiet);
+    quiet.events.extend(options.one_sided.into_iter().flat_map(|which| which.events(grid)));
     let warming_ms = step_ms(grid, 0..grid.switches().len());
     let hastened = warming::hastened(grid, warming_ms);
     let simulated = Simulated { grid: hastened.as_ref().unwrap_or(grid), warming_ms };
@@ -125,10 +127,11 @@ fn fault(
     let section = grid.section_index(id).expect("a neighbourhood holds its own feeder");
     let feeder = grid.feeder_of(section);
     let step_ms = step_ms(grid, grid.feeders()[feeder].switches.iter().copied());
+    let at_ms = if quiet.events.is_empty() { 0.0 } else { OneSided::KNOWN_BY_MS };
     // Also gives how long to run for one more step, if there may be one.
     let run = |duration_ms: f64| -> Result<(Outcome, Option<f64>), Error> {
-        let scenario =
-            Scenario { duration_ms, events: vec![Event::at(0.0, Action::fault(section))], ..*quiet };
+        let events = quiet.events.iter().cloned().chain([Event::at(at_ms, Action::fault(section))]).collect();
+        let scenario = Scenario { duration_ms, events, ..*quiet };
         let mut moves = Vec::new();
         let note_move = |record: &Record| {
             if let Ev::Position { switch, to, cause } = record.ev {
@@ -155,7 +158,7 @@ fn fault(
         let next_ms = by_ms.zip(warming_ms).filter(|_| outcome.lacks_room()).map(|(by_ms, ms)| by_ms + ms);
         Ok((outcome, next_ms))
     };
-    let (mut outcome, mut next_ms) = run(step_ms)?;
+    let (mut outcome, mut next_ms) = run(at_ms + step_ms)?;
     while let Some(duration_ms) = next_ms {
         let (later, after_ms) = run(duration_ms)?;
         if later.dark_sections.len() >= outcome.dark_sections.len() {
