@@ -33,7 +33,16 @@ The first two answers of each connection are still a gap. To keep the finding ac
 
 It must be accepted as `one_sided`, since one unreported failure then leaves the switch with no voltage at all. An open switch with a new store holds itself once, as it can't see that its far side is live. We had not foreseen that, and left it, since it is the safe side.
 
-FIGURES
+We replayed 756 of the small regressions and stories behind relays, 3 s later and with the sensors failed from the start. They are the hardest cases that we have. The checker excuses more beside a failed sensor, so the count is a least.
+
+| sensors | runs that break an "always" promise | kW restored by `study`: case16ci; case33bw; case70da |
+| --- | --- | --- |
+| Both sides | 0 | 85,200; 108,810; 75,267 |
+| Breakers sense only their bus | 2 | 85,200; 109,020; 75,267 |
+| Line switches sense only their supply too | 4 | 78,200; 105,280; 71,725 |
+
+So a bus sensor alone cost no load after single faults, and one-sided line switches 3 to 8%. On case136ma they cost 14%, and on IEEE 123 nothing. In the replays reclosers were one-sided too, and one more run broke a rule of the harness.
+**Not every promise is kept.** Each of the four needs another sensor to fail unreported. Three give a wrong verdict, and one closes onto a fault. They were there before for any sensor that had failed, and are now known issues, but a missing sensor makes them likelier. That is why such a feeder only advises by default.
 
 ## Counts
 
