@@ -42,7 +42,7 @@ We replayed 756 of the small regressions and stories behind relays, 3 s later an
 | Line switches sense only their supply too | 4 | 78,200; 105,280; 71,725 |
 
 So a bus sensor alone cost no load after single faults, and one-sided line switches 3 to 8%. On case136ma they cost 14%, and on IEEE 123 nothing. In the replays reclosers were one-sided too, and one more run broke a rule of the harness.
-**Not every promise is kept.** Each of the four needs another sensor to fail unreported. Three give a wrong verdict, and one closes onto a fault. They were there before for any sensor that had failed, and are now known issues, but a missing sensor makes them likelier. That is why such a feeder only advises by default.
+**Not every promise is kept.** Each of the four needs another sensor to fail unreported. Three give a wrong verdict, and one closes onto a fault. They were there before for any sensor that had failed, but a missing sensor makes them likelier. One no longer shows after other changes to the verdicts, and three are known issues. That is why such a feeder only advises by default.
 
 ## Counts
 
