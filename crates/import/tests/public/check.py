@@ -81,7 +81,8 @@ def check_import(model: Model, published_kw: float) -> list[str]:
 
 
 def study(model: Model) -> tuple[str, list[str]]:
-    run = larkspur("study", model.grid, "--out", model.folder)
+    # The yardstick's least shares were measured with ideal switchgear.
+    run = larkspur("study", model.grid, "--ideal", "--out", model.folder)
     if run.returncode == 2:
         return f"| {model.name} | failed |", [run.stderr]
     with (model.folder / "faults.csv").open(encoding="utf-8-sig") as file:
@@ -90,7 +91,7 @@ def study(model: Model) -> tuple[str, list[str]]:
     bounds = sum(fault["best_is_exact"] != "true" for fault in faults)
     row = f"| {model.name} | {len(faults)} | {restored:,.0f} | {best:,.0f} | {restored / best:.2%} | {bounds} |"
     broken = sum(bool(fault["broken_how"]) for fault in faults)
-    return row, [f"larkspur study {model.grid}  # {broken} faults break a promise"] if run.returncode else []
+    return row, [f"larkspur study {model.grid} --ideal  # {broken} faults break a promise"] if run.returncode else []
 
 
 def fault(model: Model, number: int, section: str) -> tuple[dict[str, bool], list[str]]:
