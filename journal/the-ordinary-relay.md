@@ -52,7 +52,7 @@ nearer fault's own Locate and Isolate and one close onto it, and lets a suspect 
 
 `bench` and `study` now run behind this relay, and `--ideal` is the comparison. `real` and `scale` stay ideal: the lab's real processes have no simulated relays, and `scale` measures the commands as `generate` feeds them.
 
-- Single faults on the public models restore the same load, but for 0.2% on case33bw, and break no promise. The median is 0.2 to 0.8 s later. A study takes two to four times as long.
+- Single faults on 13 public models restore the same load, but for 0.2% on case33bw, and break no promise. That loss takes case33bw to 92.6% of the yardstick, below its least of 93%, so CI's yardstick keeps the ideal switchgear on which it was set. case533mt_hi was not run behind relays. The median is 0.2 to 0.8 s later. A study takes two to four times as long.
 - A study of a feeder's neighbourhood no longer always equals that of the whole grid. Lags are drawn by a switch's index, and in one of about 200 faults they decided a race for 186 kW. That test keeps ideal switchgear.
 - The benchmark's own small test exits 1 behind relays, so it keeps ideal switchgear too. One dead controller on the fault's path strands the line beyond the fault, and a `release` is refused in doubt.
 - The ideal plant had hidden most of what a damaged fleet costs. `slow-boots` has 36% on time by the fixed divisor, where it had about 62%.
