@@ -56,7 +56,7 @@ impl Map {
         let trips = switch.kind != larkspur_grid::Kind::Switch
             || map.points.contains_key("trips")
             || log.events.contains_key("trip");
-        let pulses = [(Change::Trip, trips), (Change::PanelOpen, map.points.contains_key("panel_opens"))];
+        let pulses = [(Change::Trip, trips), (Change::PanelOpen, map.model().has_panel_opens)];
         let pulses: Vec<_> =
             pulses.into_iter().filter_map(|(pulse, is_needed)| is_needed.then_some(pulse)).collect();
         let meanings = log.meanings(&map.points, &pulses).map_err(|error| error.in_file(path))?;
@@ -76,6 +76,10 @@ impl Map {
 
     pub fn heartbeat(&self) -> Option<PointId> {
         self.points.points["heartbeat"].id()
+    }
+
+    pub fn polled_kinds(&self) -> Vec<dnp3::Kind> {
+        BTreeSet::from_iter(self.polled.iter().map(|(_, id, _)| id.kind)).into_iter().collect()
     }
 
     /// The points whose stamps have been proved. Any other may be scanned slowly, or have a clock of its own.

@@ -4,6 +4,7 @@ use larkspur_grid::{Grid, Reason};
 use larkspur_lab::Fleet;
 use larkspur_scenario::{Action, Cause, Ev, Event, Record, Scenario};
 use larkspur_study::planning::{Concern, Load, Options, Outcome, study};
+use larkspur_study::{OneSided, Switchgear};
 
 const GRID: &str = r#"{
   "sources": [{"id": "North"}, {"id": "South"}],
@@ -64,7 +65,8 @@ fn it_warns_of_switchgear_too_slow_for_the_deadline() {
 fn answers(grid: &Grid, whole_grid: bool) -> Vec<(String, f64, f64, usize)> {
     let answer =
         |outcome: Outcome| (outcome.section, outcome.restored.kw, outcome.best_kw, outcome.violations.len());
-    study(grid, &Options { whole_grid, ..Options::default() })
+    // A relay's lags are drawn by its place in the grid, and can decide a race.
+    study(grid, &Options { whole_grid, switchgear: Switchgear::Ideal, ..Options::default() })
         .unwrap()
         .outcomes
         .into_iter()
@@ -120,6 +122,18 @@ fn fault_rates_weigh_the_weak_spots() {
     assert_eq!(first_spot(8.0), "s1 8.000 8.0");
 }
 
+#[test]
+fn sensors_on_one_side_only_cost_load_and_break_no_promise() {
+    let restored_kw = |one_sided| -> f64 {
+        let studies = (0..20)
+            .map(|seed| study(&small_grid(seed), &Options { one_sided, ..Options::default() }).unwrap());
+        let studies = studies.inspect(|study| assert!(!study.broke_a_promise()));
+        studies.flat_map(|study| study.outcomes).map(|outcome| outcome.restored.kw).sum()
+    };
+    let [both, one] = [None, Some(OneSided::Switches)].map(restored_kw);
+    assert!(both / 2.0 < one && one < both, "{one} of {both}");
+}
+
 /// Some of these move load that has just come back, to let other load in.
 #[test]
 fn it_lists_every_move_that_a_trace_shows() {
@@ -128,7 +142,9 @@ fn it_lists_every_move_that_a_trace_shows() {
         for outcome in study(&grid, &options).unwrap().outcomes {
             let fault = Event::at(0.0, Action::fault(grid.section_index(&outcome.section).unwrap()));
             let (seed, network) = (options.seed, options.network);
-            let scenario = Scenario { seed, network, events: vec![fault], ..Scenario::quiet(7000.0) };
+            let [skew_ms, stamp_ms] = [Switchgear::SKEW_MS, Switchgear::STAMP_MS].map(|ms| Some(ms.into()));
+            let scenario =
+                Scenario { seed, network, skew_ms, stamp_ms, events: vec![fault], ..Scenario::quiet(7000.0) };
             let mut records: Vec<Record> = Vec::new();
             Fleet::new(&grid).run::<Healer>(&scenario, &mut records).unwrap();
             let is_commanded =
