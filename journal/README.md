@@ -18,6 +18,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 ## One rule for each family of bugs
 
 - [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
+- [Asking less of a relay](asking-less-of-a-relay.md)
 - [A dead breaker stops its substation, and Capacity demands that](a-dead-breaker.md)
 - [Real networks: amperes in the controllers, and phases in the import](real-networks.md)
 - [Planned work is one new order and a sheet of old ones](planned-work.md)

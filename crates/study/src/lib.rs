@@ -5,11 +5,13 @@ mod contender;
 pub mod planning;
 pub mod reach;
 mod sheet;
+mod switchgear;
 mod table;
 mod trial;
 pub mod worth;
 
 pub use contender::Contender;
+pub use switchgear::{OneSided, Switchgear};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use std::path::{Path, PathBuf};
