@@ -6,7 +6,9 @@
 use super::pending::Pending;
 use super::travel::Travel;
 use super::{close, normal};
+use crate::messages::presumption::Presumption;
 use crate::messages::why::Why;
+use crate::plan::Fate;
 use crate::situation::{Situation, Wishes};
 use larkspur_grid::{Position, Reason, Side};
 use larkspur_interlock::has_ordered_tag;
@@ -59,10 +61,20 @@ impl Pending {
         // A jam nearby need not stop a close, so it is named only once nothing else has explained a whole wait.
         let dark = Side::BOTH.into_iter().filter(|&side| !at.is_live(side));
         let jam = dark.filter(|_| why == Why::Unanswered && self.order == Order::Close);
+        // What a hold darkened waits for a newer order, even once that hold has ended.
+        let has_ended =
+            newer.is_some() && why != Why::Held(at.name()) && at.layout().fate_of(why) == Fate::Lifted;
+        if has_ended && self.order == Order::Close {
+            return self.cause(Why::AwaitsClose(at.name()), at);
+        }
         let mut refusal = at.refusal({ jam }.find_map(|side| at.layout().jam_in_island(side)).unwrap_or(why));
         if newer.is_some() {
             refusal.detail +=
                 " That may be newer than this order, so find out who set it before you order again.";
+        }
+        if newer.is_some() && self.order == Order::Close && !self.is_release && !at.reading.handle_down {
+            refusal.detail +=
+                &Presumption::of_newer_hold(&format!("close {}", at.slice().edge().id)).sentences();
         }
         refusal.detail += match self.order {
             Order::Close => close::way_round(at, why, self.is_too_old),
