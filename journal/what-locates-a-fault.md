@@ -92,12 +92,15 @@ The lab's sags would tell the two apart, since there only line at or beyond a fa
 | A trip vouches for a branch's current in an island only if no other branch shared the shot, or the stamps are fine. | A fault that went in the shot was located. |
 | A trip or an indicator with no pickup in the log makes only a suspect. | A late trip, or a false pulse, located a healthy section. |
 | Beside generation, an unfit relay's blind opening leaves a doubt. | With no sags, an order closed onto the fault that it had cut off. |
+| A switch with no sensors counts its currents on whichever side has more. | A reset had zeroed one count, and an old exit then cleared a new fault. |
+| Beside generation, an entry that outlasts a recent exit is confirmed only by a second pickup. | Both its sensors died at the trip, and a healthy section was located. |
 | A suspect that ends with no repair report is not `cleared`. | `cleared` for a section that was never faulted. |
 
 **False reasons.** 4% of the runs of `islands` gave one. Nearly all said "no healthy path" where a path was shut only by a suspect. The account that planners read still used the old test for a suspect.
 One member's doubt now makes it one, and a route past a suspect is told ahead of one past a located fault or a dead source. Runs that break Refuse fell from 78 to 16 in 2,000. Those left name a hold or a silence.
 
 **The checker** kept a passing fault if a hold might have locked its device out, though the trace showed that device reclosing. It now reads that latch. Four closes "onto a fault" were this.
+It also went on counting the shots of a device whose fault had gone in mid-shot, while current flowed on to a recloser below, and then called the plant wrong.
 
 ## The cost
 

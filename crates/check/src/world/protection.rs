@@ -73,6 +73,11 @@ impl Protection {
         self.reclosed.remove(&device);
     }
 
+    /// So does that of each device whose fault has gone before it could trip again, though current flows on to a recloser below.
+    pub fn follow_faults(&mut self, circuit: &Circuit) {
+        self.reclosed.retain(|&device, _| !circuit.tripping_faults(device).is_empty());
+    }
+
     /// Returns whether the device was reclosing.
     pub fn lock_out(&mut self, causes: &mut Causes, device: usize, now: f64) -> bool {
         self.dead_times.remove(&device).map(|dead| causes.locked_out(dead.outage, now)).is_some()
