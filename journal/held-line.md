@@ -158,6 +158,21 @@ The guess had been that a driver's lag made the answers late. It did not: in eve
 What is left is a switch whose sensors are both dead, one that opened in an island, a tie with a new store, and a new store on a feeder whose automation is off.
 The neighbour could also repeat that the hold had darkened the line. That was not built: it can miss a close and a second opening, and a `release` would then close with automation off.
 
+### What is left of the cost
+
+These are `.ci/compare.py`'s counts, from 0.7.0 to this tree, with every other rule in. The late runs of `dense` and `driver-switchgear` include verdicts that come late.
+
+| swarm | runs | dark | late |
+| --- | --- | --- | --- |
+| `all`, `holds` | 500 each | 0 to 0 | 0 to 1 |
+| `dense` | 500 | 0 to 2 | 0 to 31 |
+| `stores` | 500 | 2 to 2 | 4 to 27 |
+| `driver-faults`, `driver-holds` | 300 each | 0 to 0 | 0 to 2 |
+| `driver-all` | 500 | 0 to 0 | 0 to 2 |
+| `driver-switchgear` | 500 | 1 to 3 | 1 to 9 |
+| `driver-dense` | 300 | 0 to 2 | 1 to 24 |
+| `driver-sensors`, `-worn`, `-failures`, `-reboots`, before the cures for `release` | 300 each | 1 to 3 | 2 to 7 |
+
 ## Joins
 
 A close in the dark changes no voltage, so nothing told the switches below that their outage had become another. That was three wrong moves.
@@ -169,7 +184,21 @@ A close in the dark changes no voltage, so nothing told the switches below that 
 | [A tie joined held line on an old allowance](bugs/lab-and-checks/a-join-in-the-dark-meets-an-older-close.md) | That allowance goes with the key |
 
 A first form left every switch that lacked leave once it had heard the word. That stranded one which had been closed at the join, and whose question a bar below had stopped.
+A storm on starved controllers then found that a switch which had restarted closed, and had no key yet, took leave without passing the word on. It now goes to every side that is not spared.
 The word also outlasted a live spell that its switch had been down for, until the saved count of changes ended it.
+
+## Starved controllers
+
+On 0.5.0 the checker had counted seven breaks of Holds on 12,000 starved processes, which read like late orders that it had matched wrongly. Orders now have ids.
+`crates/verify/tests/orders/starved.rs` plays storms on 120 controllers in virtual time. Each is frozen about half the time, for up to 8 s, and one switch in six is held. Its first four storms found the hole in the rule for joins, and nothing else.
+About 1,100 such stories on two small feeders broke no hold.
+
+## Holds that had ended, and were still named
+
+A switch behind a hold hears of its end only from a neighbour, and an idle controller took 7 s to find that neighbour silent. One that names another's hold now probes every 1.5 s. In `missed-spells`, 9 of 2,000 runs had kept the old reason too long, and none of 1,400 do.
+A switch that wakes to find that its members have counted a later outage also starts its reason afresh.
+
+Two cures for a `release` that is done after an unseen spell were tried and taken out, since its known issue still showed. They were a wait of 250 ms for a late load, and no proof of a watch from a stand-in's count.
 
 ## One place for a close's checks
 

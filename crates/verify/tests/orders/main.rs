@@ -9,6 +9,7 @@ mod others_holds;
 mod rest_of_a_held_line;
 mod short_outages;
 mod slow_moves;
+mod starved;
 mod swaps;
 mod transfers;
 mod witnesses;

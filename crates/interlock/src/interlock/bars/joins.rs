@@ -18,8 +18,9 @@ impl Interlock {
         let has_been_live = (1..LEAP).contains(&changes.wrapping_sub(before));
         let is_said = members.others().any(|(_, it)| it.status.is_rejoined && !members.is_out_of_date(it));
         let is_closed = matches!(self.stance(), Stance::Closed | Stance::Opening);
+        // It goes wherever leave could, though the switch has been turned or has lost its key.
         let is_passed_on =
-            is_closed && self.feeds() == Some(side) && self.bars.marks[side.other()].is_rejoined;
+            is_closed && !self.bars.marks[side].spared && self.bars.marks[side.other()].is_rejoined;
         let is_dark = self.sections[side].bus.is_none() && !self.is_fed(side, reading);
         let marks = &mut self.bars.marks[side];
         let was_rejoined = marks.is_rejoined && !has_been_live;
