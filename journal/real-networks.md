@@ -55,13 +55,18 @@ Change 4 was tuned on one model. We wrote seeded models with single-phase latera
 | Change 9, with each phase of the station | 0 to 199 | 2,378 | 1 | 1.106 p.u., behind a three-phase regulator that sensed its lowest phase | 1,092,350 |
 | All changes, on models that no step had seen | 1000 to 1059 | 699 | 0 | | 346,340 |
 
-So the margin was wrong in kind: it did nothing for the current in one phase. It stays, whole, only for formats whose lines' matrices we don't read, and with `--manual`.
+So the margin was wrong in kind: it did nothing for the current in one phase. It is deleted. Formats whose matrices we don't read are searched with an assumed way back, and no other program has checked those on seeded models.
 
 We considered three phases in each need, and did not build it. A grant must hold while other granted load is not yet connected, so a need can take no credit for the way that load on one phase raises another.
 By hand, for three equal laterals on ordinary overhead line, that bound is about twice the true fall, which is the margin that we already had.
 
 Instead the import searches, and writes what it finds in figures that the controllers already keep. **It is no bound.** Its evidence is the table above, and the storms on IEEE 9500.
 The ceiling on voltage is part of that search, so a balanced model has none. A ceiling in the controllers would need a new field in each need, and would restore nothing.
+
+## A manual switch that is off the way
+
+The `bypass` swarm broke Capacity by 0.1 kW, once in 20,000 runs. A bypassed switch was within 1% of its rating, and a transfer elsewhere on its feeder lowered the voltage, which raised its losses.
+A controller guards against that by asking for a higher voltage, and a manual switch has none. So its merged section now gets that voltage as its own floor.
 
 ## Wrong guesses
 
@@ -78,6 +83,7 @@ The controllers' bound on losses takes 300 kW of that. That capacity alone refus
 A higher guess would meet the goal, and would be a claim about lines that nobody has rated. `study` now names those guesses.
 
 **IEEE 9500.** The third substation's feeder is at its floor in our flow before it takes any load, since its capacitors get no credit and its steam plant may absorb 1,080 kvar. So it backs up nothing.
+At step 9, a plant that could not absorb took the share from 51.8% to 56.1%, and naming every regulator in `--reverse` changed nothing.
 Several of the best layouts also feed a regulator backwards, which the import allows only where the user says so and the load can turn it round.
 
 **The load of the day** was only estimated, from SimBench's year. Planning for the month's peak plus 10% would restore 10% more on the urban model and Oberrhein, and 1% more on the rural one. It waits for a later round.
