@@ -3,13 +3,13 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**30 rows are left: 15 M, 15 W.** Of those, 10 are among the first 155, and the others were found since.
+**34 rows are left: 3 M, 31 W.** Of those, 3 are among the first 155, and the others were found since.
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
-| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 135 |
-| 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 27 |
-| 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 14 |
+| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 170 |
+| 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 28 |
+| 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 17 |
 | 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 5 |
 | 5 | It was settled by a decision, which the limits page has. Nor is that a fix. | 5 |
 
@@ -17,36 +17,40 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 
 | row | class | how it stands |
 | --- | --- | --- |
-| U7 seven untraced breaks of Holds | M | Not replayed: it needs 12,000 starved processes |
-| U11 blind opening in an island, no sags | M | A relay with no sag points is now unfit unless its map accepts `no_sags`: bench test_defaults.py `a_relay_that_hides_its_handle_its_tag_or_its_sags...`. The story itself was not played, and an approved close is still exposed |
-| Walk `junction` 9450974 | M | It shows neither on 0.7.0 nor now, since it was found on the prototype of held line, whose walks differ. Not traced |
-| Dead-time stories 9470205, 9471370 | M | Read as the checker's error, not wrong moves (in 9471370 nothing trips; 9470205 is argued): it keeps a temporary fault that the plant burnt clear. The checker is not mended |
-| [a-restart-in-a-dead-time-gives-a-hint-too-soon](../known-issues/core/a-restart-in-a-dead-time-gives-a-hint-too-soon/about.txt) | M | Not reached |
-| [a-second-trip-in-an-island-hides-the-nearer-fault](../known-issues/core/a-second-trip-in-an-island-hides-the-nearer-fault/about.txt) | M | Not reached |
-| [sensors-that-die-in-an-island-make-two-currents-look-like-one](../known-issues/core/sensors-that-die-in-an-island-make-two-currents-look-like-one/about.txt) | M | Not reached |
-| [two-trips-close-together-hide-the-nearer-fault](../known-issues/core/two-trips-close-together-hide-the-nearer-fault/about.txt) | M | Not reached |
-| [a-frozen-isolator-opens-into-a-close](../known-issues/interlock/a-frozen-isolator-opens-into-a-close/about.txt) | M | Not reached |
-| [a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time](../known-issues/interlock/a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time/about.txt) | M | Not reached |
-| A close in the dark frees line beyond another open, held switch. The contract can be read to allow it, and the crews' page warns of it | M | Not reached |
-| Line that was joined in the dark and later left is not dated by the newer hold. Read, and not played | M | Not reached |
-| A join in the dark meets an older close, in one walk of the model | M | Not reached |
-| [a-close-lowers-the-voltage-and-a-full-branch-passes-its-rating](../known-issues/provisioning/a-close-lowers-the-voltage-and-a-full-branch-passes-its-rating/about.txt) | M | New, and in 0.7.0 too. known-issues/provisioning. Capacity breaks by 0.1 kW, once in 20,000 runs of `bypass` (seed 9712599), so issue 58's count of no breaks is not met |
-| The same for an unbalanced CIM, pandapower or table model, or with `--manual` (new) | M | They keep the margin on voltage, which does nothing for one phase's current. docs/import.md and docs/limits.md say so. |
-| U74a dark for a hold that was not in its way | W | The run was not kept. known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended is a kind of it |
-| U14 wrong verdict in the model | W | Traced on 0.7.0: a breaker opens 0.2 ms after a tie, whose supply sensor has just died, closes onto a fault. 40 aimed simulator runs don't show it on either build, and are not kept. The walk's seed has moved. Not shown to be fixed |
-| U43 healthy section located | W | Dead sensors: way 1, evidence `no_story_of_failed_sensors...`. A false pulse in a log, and a trip over 140 ms late, were not played; the limits page has them as assumptions |
-| a-kill-in-a-stall-holds-the-controllers-own-open | W | Not yet played |
-| U60 a misdated trip, and closes wrongly answered | W | Not yet played |
+| If a transfer's opening lands in a dead time and its controller restarts, a switch beside it can open before the reclose | M | New. known-issues/orders/a-restart-after-a-transfer-in-a-dead-time-isolates-too-soon; 1 of 1,000 runs behind a driver; not traced, resembles core/a-restart-in-a-dead-time-gives-a-hint-too-soon |
+| [a-one-sided-reclosers-sensor-dies-at-its-trip](../known-issues/core/a-one-sided-reclosers-sensor-dies-at-its-trip/about.txt) | M | New. Two voltage sensors known to be failed or missing, and a third that dies unreported. known-issues/core; cause not traced |
+| [a-takeover-in-an-island-is-hidden-by-the-stamps](../known-issues/core/a-takeover-in-an-island-is-hidden-by-the-stamps/about.txt) | M | New. Two worlds: in an island the errors of two relays add up, so the contract's twice `stamp_ms` is four times there. The safer action would leave a third of the line above every fault dark, and is not taken. It needs a decision |
+| U74a dark for a hold that was not in its way | W | The run was not kept. Its known kind is fixed, but the last row has others like it |
+| U60 a misdated trip, and closes wrongly answered | W | The close that an open undoes round a start or a slow disk was played 112 ways in the simulator, and doesn't show: orders/witnesses.rs `a_close_that_an_open_undoes_round_a_start_or_a_slow_disk_is_truly_answered`. The misdated trip and the slow disks were not played on real processes |
 | U45 false low voltage on case533 (with U46) | W | Untraced. Such a refusal is now worded as a bound |
-| [a-repair-in-a-shot-is-lost-in-an-island](../known-issues/core/a-repair-in-a-shot-is-lost-in-an-island/about.txt) | W | Not reached |
-| [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W | Not reached |
-| [a-switch-that-missed-a-spell-names-a-hold-that-has-ended](../known-issues/interlock/a-switch-that-missed-a-spell-names-a-hold-that-has-ended/about.txt) | W | Not reached |
-| sensors-that-die-in-an-opening-hide-what-it-darkened | W | Not reached |
+| [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W | It still shows on 1 of 30 network seeds: no poll catches the load, both sensors are dead, and the source is lost before the opening is told |
 | About 5% of `islands` runs, and some aimed stories of held line, give a false reason. Untraced | W | Not reached |
+| a-store-lost-in-a-held-switchs-close-is-told-as-busy | W | New. known-issues/provisioning. Not traced |
 | [a-bypassed-handle-is-told-as-a-failed-sensor](../known-issues/provisioning/a-bypassed-handle-is-told-as-a-failed-sensor/about.txt) | W | New. known-issues/provisioning. The sentence must name both causes. About 5 runs in 4,000 of `bypass` give it |
-| [a-store-lost-in-a-held-switchs-close-is-told-as-busy](../known-issues/provisioning/a-store-lost-in-a-held-switchs-close-is-told-as-busy/about.txt) | W | New. known-issues/provisioning. Not traced |
 | Other false reasons in `bypass` and `stores` | W | New, with no folder and not traced. On 2211d41c the checker called a reason false in 13 of 4,000 `bypass` runs (from seed 9700000) and 39 of 4,000 `stores` runs (from 7400000), most of those a presumed hold or tag. Seeds 9702586, 9703887, 9700726 and 9702827 of `bypass` still failed on 0a8077a5 |
-| The checker and the plant disagree on a dead time | W | New, with no folder and not traced. `bypass` seed 9713612 on 0a8077a5 is called invalid ("reclosed -1500 ms from the end of its dead time"). It shrinks to two switches and no bypass |
+| A `release` is refused for a tag that is not in its way; an old `close` for a doubt that its remedy doesn't end | W | New, untraced and with no folder. Seed 310 of `stores`, 351 of `holds` behind the ordinary relay, and 101 of `held-line` behind a driver |
+| [a-close-that-a-handle-cuts-short-is-called-unreachable](../known-issues/orders/a-close-that-a-handle-cuts-short-is-called-unreachable/about.txt) | W | New. A `close` in the dark that a handle cuts short can be told as `unreachable`, though nothing is down. known-issues/orders/a-close-that-a-handle-cuts-short-is-called-unreachable |
+| [a-close-in-the-dark-just-after-a-trip-gets-no-cause](../known-issues/orders/a-close-in-the-dark-just-after-a-trip-gets-no-cause/about.txt) | W | New. A `close` just after a trip, below a held breaker, can wait until its time is up and be told as `unreachable`. known-issues/orders/a-close-in-the-dark-just-after-a-trip-gets-no-cause |
+| [a-hold-is-named-past-a-cut-link-after-it-has-ended](../known-issues/swarm/a-hold-is-named-past-a-cut-link-after-it-has-ended/about.txt) | W | New. A hold that has ended can still be named by a controller whose link to that switch is cut. known-issues/swarm/a-hold-is-named-past-a-cut-link-after-it-has-ended |
+| [a-source-is-called-off-behind-a-stalled-relay](../known-issues/swarm/a-source-is-called-off-behind-a-stalled-relay/about.txt) | W | New. A source that has come back can be called off while the line to its breaker's relay stalls. known-issues/swarm/a-source-is-called-off-behind-a-stalled-relay |
+| [a-repair-does-not-end-a-doubt-beside-a-cut-link](../known-issues/swarm/a-repair-does-not-end-a-doubt-beside-a-cut-link/about.txt) | W | New. Behind polled relays, `repaired` may not end the doubt that it is said to end. known-issues/swarm/a-repair-does-not-end-a-doubt-beside-a-cut-link |
+| [a-remedy-does-not-end-a-lost-stores-hold](../known-issues/swarm/a-remedy-does-not-end-a-lost-stores-hold/about.txt) | W | New. The steps that are given for a lost store's hold may not end it while its source is off. known-issues/swarm/a-remedy-does-not-end-a-lost-stores-hold |
+| [a-shortfall-is-not-borne-out-past-a-hidden-fault](../known-issues/swarm/a-shortfall-is-not-borne-out-past-a-hidden-fault/about.txt) | W | New. A presumed low voltage is not borne out if, with more voltage, the restoration meets a fault that nobody knew of. known-issues/swarm/a-shortfall-is-not-borne-out-past-a-hidden-fault |
+| [a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker](../known-issues/swarm/a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker/about.txt) | W | New. After restarts on a slow disk a switch can tag its sections by itself, and the checker calls that reason false. known-issues/swarm/a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker |
+| [a-dead-breaker-is-blamed-for-line-beyond-a-suspect](../known-issues/core/a-dead-breaker-is-blamed-for-line-beyond-a-suspect/about.txt) | W | New. With generation and a dead breaker controller, line beyond a suspected fault stays dark and is put down to that silence. known-issues/core/a-dead-breaker-is-blamed-for-line-beyond-a-suspect |
+| A `transfer` is refused as a pair that makes no transfer, when a tie has closed and its controller died before it said so | W | New. known-issues/orders/a-transfer-beside-a-dead-tie-is-called-a-bad-pair; 5 of 4,000 runs. Nothing moves |
+| A `transfer` whose load comes back can end as `unreachable` with no cause | W | New. known-issues/orders/a-transfer-whose-load-comes-back-names-no-cause; 4 of 4,000 runs |
+| A `transfer` beside a frozen controller can be refused for room | W | New. known-issues/orders/a-transfer-beside-a-frozen-switch-is-refused-for-room; 1 of 4,000 runs; not traced |
+| False reasons in aimed stories of held line | W | A hold that had ended behind a silent neighbour is cured: 9 of 2,000 `missed-spells` runs, and now 0 of 1,400. Left: about 4 in 2,000 of `held-line` refuse an old `close` for a hold that is not in its way, about 4 fall back to `busy`, and about 3 in 1,400 of `missed-spells` give a false reason. `held-line` 720842, 721156, 721163, 721489; `missed-spells` 170, 504, 1021 |
+| line-beyond-a-retried-open-stays-busy (new) | W | Its known-issues folder. Not traced |
+| a-silence-is-still-told-through-a-second-fault (new) | W | Its known-issues folder. Not traced |
+| booked-room-is-told-just-before-a-close (new) | W | Its known-issues folder. Not traced |
+| a close that fits is refused for the margin on losses, beside load above its plan (new) | W | About 1 in 2,000 runs of `overloads` (seed 9400359). The answer is presumed, and the checker rejects it under Operator. No folder; it looks like the-bound-on-losses-refuses-an-order-that-fits |
+| [a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section](../known-issues/core/a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section/about.txt) | W | New. known-issues/core; cause not traced |
+| [one-sided-switches-and-a-dead-sensor-locate-a-healthy-section](../known-issues/core/one-sided-switches-and-a-dead-sensor-locate-a-healthy-section/about.txt) | W | New. known-issues/core; cause not traced |
+| About 5% of `islands` runs ... give a false reason | W | The main kind is fixed: evidence.rs `a_suspect_is_not_told_as_a_fault_that_shuts_every_path`. Of 1,500 fresh runs 8 still give a false reason with no driver, and 16 behind the ordinary relay. Nearly all name a hold or a silence |
+| a-release-in-an-island-is-done-with-its-line-dark | W | New, and not traced. It breaks True answers in 3 of 3,000 runs of `islands` behind the ordinary relay, so that swarm has not joined CI |
+| The checker calls a lockout causeless just after a hold ends (`islands` behind the ordinary relay, 9102734) | W | New, with no folder and not traced. The breaker tripped 17 ms after its hold's latch went, and did not reclose |
 
 ## [Holds](held-line.md)
 
@@ -59,6 +63,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U2 the same, after an island and a restart | M | 3 | Regressions `a-restart-after-a-held-island-skips-the-call-round`, `a-switch-opened-in-a-held-island-skips-the-call-round`; profile `held-line` (30% with islands) |
 | U4 a census turns a switch round and loses a hold | M | 1 | Regression `a-switch-that-was-long-cut-off-is-turned-in-an-island`; profile `turned-line`. 152 of 600 aimed stories broke Holds before the fix, and none after |
 | U5 a hold is missed as a close lands | M | 3 | rest_of_a_held_line.rs `a_hold_binds_line_that_a_blind_close_lit_only_for_an_instant`, and 1,800 aimed stories. Relays with no log were not played |
+| U7 seven untraced breaks of Holds | M | 3 | crates/verify/tests/orders/starved.rs: four storms on 120 controllers that are frozen half the time, and about 1,100 small stories. They showed only the next row. It was not played on 12,000 |
 | a-refusal-tells-of-a-hold-that-never-was | W | 1 | Regression of that name; crates/verify/tests/reasons.rs `a_hold_that_only_a_silence_could_hide_is_not_told_as_a_fact`. The sentence now says only that a person may have |
 | a-close-that-lands-in-the-dark-leaves-its-warning | W | 1 | Regression `a-close-over-a-hold-lands-in-the-dark`. The line stays dark by the contract, with a true reason |
 | a-frozen-tie-tells-of-an-old-part-feed | W | 1 | The first row's test, fourth story. Dark by the contract, with a true reason |
@@ -122,6 +127,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | polls-miss-what-a-log-shows | M | 2 | Second fault: two_worlds.rs `behind_polled_relays_no_approval_feeds...` (0.7.0 closed onto it in 5 of 8). The folder stays as dark load. The handle is way 5: `a_handle_holds_a_polled_switch_unless...`. A polled map with skew_ms of about 35 or less gives records that are not vague, and is trusted as an ordinary relay is |
 | a-breaker-closes-onto-a-healthy-section-that-is-still-located | M | 1 | verify/regressions/a-standing-verdict-is-closed-onto |
 | a-breaker-opens-for-a-lost-source-as-automation-goes-off | M | 1 | verify/regressions/ of that name |
+| U11 blind opening in an island, no sags | M | 1 | verify/tests/two_worlds.rs `beside_generation_no_order_feeds_what_a_blind_switch_with_no_sags_cut_off_until_it_is_patrolled` (its story closed onto the fault before). A map that accepts `no_sags` keeps that risk, as docs/relays.md says |
 | U12a sensor missing, fails or recovers | M | 1, 5 | Where the failure shows: evidence `no_story_of_failed_sensors...`, regressions/a-shot-ends-a-blind-doubt. Where it never shows: limits page |
 | U12b under 5 ms, last poll | M | 5 | limits page; two_worlds.rs |
 | U13 healthy suspect energized | M | 1 | evidence `a_breaker_that_has_disproved_a_current_awaits...` (0.7.0 closes at 2,645 ms). The walk 8301144 passes, but the wire change also moved it |
@@ -131,13 +137,17 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a-restart-confirms-a-healthy-suspect-beside-generation | W | 1 | evidence `a_restart_does_not_confirm_a_suspect` |
 | a-restart-hides-a-shot-from-a-switch-with-no-sensors | W | 1 | verify/regressions/ of that name |
 | a-passing-fault-is-isolated-when-its-source-fails | W | 2 | evidence `a_reclose_with_no_supply_leaves_only_a_suspect...`. The folder stays as dark load |
+| U14 wrong verdict in the model | W | 1 | model/tests/no_promise_is_broken.rs `when_a_tie_s_sensor_dies_as_it_closes_onto_a_fault` (walk 9450058 of `junction` failed before) |
 | U16 count of shots fooled | W | 1 | evidence `a_dip_that_is_counted_as_a_shot...` (a brief reclose was not played; failed before the dip stopped counting) |
+| U43 healthy section located | W | 1 | interlock/tests/rules/faults.rs `a_trip_or_an_indicator_with_no_pickup_in_the_log_names_only_a_suspect`, and driver watch/tests.rs `a_trip_long_after_the_last_pickup...`. Neither was run against the old code, which has no such test of pickups. An invented pickup is outside the contract |
 | U44 the same, past a frozen controller | W | 3 | evidence `dead_voltage_sensors_and_a_freeze_through_the_shot...`; 48 runs show it on neither build |
 | U48 new store's suspect is `cleared` | W | 1 | evidence `a_restart_as_the_voltage_returns...` (0.7.0: 5 of 12) |
 | a-shot-ends-a-blind-doubt | M | 1 | verify/regressions/ of that name |
 | cases/islands (4 cases, and wrong verdicts) | M | 1 | evidence `no_story_of_failed_sensors...`; profile `islands`. One kind is left: see the new finds |
 | Healthy section located behind an 8 ms relay | W | 1 | bench test_late_elements.py (`a_stamp_ms_that_nobody_has_proved...` seen to fail); two_worlds.rs `one_fault_is_located_and_healed_however_late...` |
+| Walk `junction` 9450974 | M | 3 | 20,000 walks of `junction` from 9440000, with every kind of event, close onto no fault. They showed one wrong verdict, which is U14. The prototype's own walk was not replayed |
 | Dead-time story 9470008 | M | 1 | faults/stories/always/a-handle-and-dead-sensors-cut-a-dead-time-short |
+| Dead-time stories 9470205, 9471370 | M | 1 | The checker's error, now mended: it reads the `reclosing` latch. evidence.rs stories `a-hold-in-a-dead-time-...` (4 and 3 of 5 before) |
 | `dnp3 check` calls a relay fit with no handle, hot-line or sag points | M | 1 | bench test_defaults.py `a_relay_that_hides_its_handle...`, both protocols. Not run on 0.7.0, which has no such lack |
 
 ## [Ratings](lateness-and-silence.md)
@@ -168,6 +178,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U32 DNP3 drops a change, or misses a restart | L | 4 (change), 1 (restart) | dnp3/tests/stack/master_events.rs `a_bounce_that_comes_again_with_the_same_stamp_is_a_gap_and_a_pulse_with_two_stamps_is_a_repeat` (DNP3 numbers no events, so it is a gap), `a_read_only_master_that_pauses_for_as_long_as_a_restart_takes_the_bit_for_a_new_one`. Both failed without the fix |
 | U49 an `open` and a reclose are not logged | L | 1 | driver/src/watch/tests.rs `an_open_that_meets_a_reclose_with_no_supply_shows_the_reclose_too` (failed without), node/src/log/moves.rs `so_is_one_that_fed_nothing_and_that_only_the_count_of_openings_shows`. Unit tests only; the lab's ideal gear counts no openings |
 | report-uses-todays-grid | W | 1 | larkspur/tests/field/reports.rs `a_past_outage_keeps_its_customers_when_the_grid_gets_more`, `the_figures_are_not_known_once_a_bypass_has_taken_a_log_away`. The failure before is the known issue's script; these tests were not run on 0.7.0. The bypassed controller's outage is NOT KNOWN, not recovered |
+| a-kill-in-a-stall-holds-the-controllers-own-open | W | 3 | 96 aimed runs on stalling lines hold nothing: orders/witnesses.rs `a_kill_while_a_stalling_relay_has_yet_to_show_an_isolation_holds_nothing`. Nor does its old script, on 100 network seeds. The aimed runs were not tried on 0.7.0, and the cause was never traced |
 | U50 a close is put down to protection | W | 1 | node/src/log/moves.rs `a_close_that_was_counted_while_the_controller_was_down_has_no_cause`, `nor_has_one_that_was_counted_while_it_was_frozen` (failed without) |
 | U53 a move is logged under an approver's name | W | 1 | node/src/desk/tests.rs `neither_a_waiting_close_nor_an_approval_gives_its_name_to_an_opening_with_the_same_id` (failed without) |
 | U58 the console shows one feed of a parallel | W | 1 | web/pages/tests/dispatcher.test.js `a parallel shows every feed` (failed on 0.7.0; the page is told of the parallel, since the lab makes none) |
@@ -240,6 +251,12 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a-waiting-select-ends-a-renewed-hold | M | 1 | The same two tests |
 | a-waiting-select-feeds-line-behind-a-hold-that-the-gateway-cannot-hear | M | 1 | field/gateway.rs `a_waiting_select_feeds_no_line_behind_a_hold_that_the_gateway_cannot_hear_of` (failed without the fix) |
 | a-waiting-select-feeds-line-behind-the-next-substations-hold | M | 1 | field/gateway.rs `a_waiting_select_feeds_no_line_that_the_next_substation_has_darkened_meanwhile` (failed without the fix) |
+| a-restart-in-a-dead-time-gives-a-hint-too-soon | M | 1 | The same test, story of that name (5 of 5 before). Its `inherited` line is deleted |
+| a-second-trip-in-an-island-hides-the-nearer-fault | M | 1 | The same test and story (4 of 5 before), and `in_an_island_a_nearer_fault_that_takes_a_reclosers_current_is_not_closed_onto`. With no recloser and one pickup it remains, as the next row |
+| sensors-that-die-in-an-island-make-two-currents-look-like-one | M | 1 | evidence.rs `no_story_of_failed_sensors...`, story of that name (4 of 5 before) |
+| two-trips-close-together-hide-the-nearer-fault | M | 1 | crates/verify/tests/faults/evidence.rs `no_story_of_failed_sensors_breaks_an_always_promise`, story of that name (failed on 1 of its 5 seeds before). Exits are counted against entries |
+| a-frozen-isolator-opens-into-a-close | M | 1 | faults/partings.rs `a_switch_that_wakes_to_old_word_of_a_fault_does_not_open_into_the_close_that_follows_its_repair`. It was the known issue's script that was seen to fail before and pass after |
+| a-handle-at-a-trip-in-an-island-isolates-in-the-dead-time | M | 1 | The same test, story of that name (5 of 5 before) |
 | a-tie-with-a-lost-store-relieves-nothing | M | 1 | The regression of that name, which failed before. Its neighbours hand its last setting back. If they have all restarted too it waits, and `ask why` says so (no test of that) |
 | a-blink-behind-a-relay-ends-before-its-cut | M | 1 | crates/verify/regressions/ of that name, which failed before. The blink is now a handshake |
 | a-blink-is-commanded-in-a-dead-time | M | 1 | capacity/blinks.rs `a_breaker_that_has_just_tripped_recloses_and_does_not_blink`; seen to fail without the rule. On other network seeds its story has the blink end the fault's current, and that fault is only suspected (a-fault-that-a-blink-ends-is-only-suspected, lateness) |
@@ -248,7 +265,10 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | an-island-outlasts-the-blink | M | 1 | The regression of that name, which failed before |
 | an-overdue-close-stops-relief-with-automation-off | M | 4 | capacity/blinks.rs `a_breaker_that_may_not_close_again_does_not_blink_and_the_tie_says_why_it_waits` has both worlds (the close lands on healthy line, or on a fault) and the answer; `the_order_that_the_tie_names_ends_that_overload`; docs/limits.md. Relieve is still missed, and the folder stays |
 | load-that-was-given-up-comes-back-above-an-overdue-close | M | 1 | The regression of that name, which failed before. A source's breakers now tell each other at once of load above its plan |
+| A close in the dark frees line beyond another open, held switch. The contract can be read to allow it, and the crews' page warns of it | M | 1 | crates/verify/tests/orders/rest_of_a_held_line.rs `a_close_in_the_dark_hands_over_nothing_beyond_a_switch_that_stands_open`, which fails without the rule. The checker and the audit now forbid it |
 | A SCADA command to lift a tag, report a repair or turn automation on is dated by its arrival. Read, and not played | M | 1 | field/gateway.rs `a_waiting_select_lifts_no_tag_...`, `a_waiting_select_reports_no_repair_...`, `a_waiting_select_turns_on_no_automation_...` (failed without the fix) |
+| Line that was joined in the dark and later left is not dated by the newer hold. Read, and not played | M | 1 | Same file, `line_that_was_joined_to_a_newer_hold_is_not_fed_by_an_older_close`. Its story broke Holds before the rule |
+| A join in the dark meets an older close, in one walk of the model | M | 1 | The walk broke Holds before the rule, and passes now. crates/interlock/tests/rules/held_lines.rs `an_allowance_to_join_over_a_bar_goes_with_the_key` was not itself run without it |
 | damage-at-the-end-of-the-event-file-is-not-told | L | 1 | scada/src/tests/event_file.rs `a_file_that_has_lost_its_end_anywhere_...`, `a_file_that_is_removed_or_has_a_damaged_first_line_is_told_as_a_loss`. Its known-issue script showed the bug before, and not in five tries after; these tests were not run on the old code. If the count beside the file is lost too, it looks like a first start |
 | a-tag-in-local-mode-is-lost-to-old-images | L | 1 | driver/tests/bench/test_stores.py a_tag_that_was_hung_in_local_mode_outlasts_old_images_of_every_computer, which failed on 2211d41c over Modbus, and passes over DNP3 too. It rests on a relay that counts in local mode, or whose log or `panel_opens` shows the spell; docs/limits.md lists that assumption |
 | A switch that a person opens and closes between two readings leaves no line in the log. Read, and not played | L | 1 | driver/tests/bench/test_log.py `a_switch_that_a_person_opens_and_closes_between_two_readings_is_logged` (failed without the fix on DNP3, Modbus and polled Modbus). It needs the relay's count of openings, and a running controller; a controller's restart is named as a gap |
@@ -260,6 +280,9 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a-damaged-list-of-revocations-locks-every-master-out | W | 1 | dnp3/tests/stack/revocations.rs `a_list_that_the_authority_did_not_sign_locks_nobody_out`. Its known-issue script showed the bug before, and not in five tries after; this test was not run on the old code |
 | a-report-calls-its-figures-known-after-a-lost-log | W | 1 | operator/src/record/tests.rs `a_log_that_was_lost_since_the_period_began_leaves_the_indices_not_known`. Its known-issue script showed the bug before, and not in five tries after; this test was not run on the old code |
 | a-restarted-gateway-calls-a-command-that-acted-refused | W | 1 | scada/src/gateway/tests.rs `the_outcome_of_an_earlier_gateways_command_never_passes_for_that_of_the_last`. An outcome of 0 now means no command since the gateway started. Its known-issue script showed the bug before, and not in five tries after; this test was not run on the old code |
+| a-repair-in-a-shot-is-lost-in-an-island | W | 2 | evidence.rs story of that name (3 of 5 before). a4 is now only a suspect, and stays dark until it is reported repaired, as in a-suspect-outlasts-its-fault |
+| a-switch-that-missed-a-spell-names-a-hold-that-has-ended | W | 1 | Regression `a-switch-wakes-after-a-spell-that-it-missed`, which failed first. One run in 1,400 of `missed-spells` still names such a hold, under the last row |
+| sensors-that-die-in-an-opening-hide-what-it-darkened | W | 1 | Regression `sensors-die-in-an-opening`, which failed on 28 of 31 seeds before, and on none after |
 | a-pulled-handle-is-told-as-a-hold-that-a-release-would-end | W | 1 | Its script showed it before, and not after. orders/witnesses.rs `every_section_behind_a_pulled_handle_is_told_that_it_must_be_raised`. A held switch outside the speaker's domain is still named with no word of its handle |
 | the-repeat-of-a-lifted-tag-is-done | W | 1 | Its script showed it before, and not after. crates/node/src/desk/tests.rs `the_repeat_of_a_protection_that_has_been_lifted_is_not_done`, and three field tests that used to expect "done" |
 | a-hold-below-is-named-for-the-line-above-an-overdue-close | W | 1 | The regression of that name, which failed before |
@@ -268,13 +291,33 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a-mode-is-blamed-while-a-fault-shuts-the-route | W | 1 | crates/verify/true-answers, under the same name. It failed on 4 of 30 seeds before |
 | a-release-is-refused-for-a-fault-that-is-not-there | W | 2 | The answer is presumed, and its remedy ends it: crates/verify/true-answers, under the same name, which failed before. The release is still not done, so the known issue stays |
 | a-release-is-refused-for-a-relays-tag-that-is-not-in-its-way | W | 1 | crates/verify/true-answers/a-relays-tag-is-behind-a-silence, which failed before |
-| `a-log-dates-a-trip-before-an-order` gives a false `held_open` on 2 of 200 seeds. Untraced | W | 1 | A hold's age had one byte. crates/verify/true-answers/a-trip-that-is-shown-late-keeps-its-date, which failed before |
+| `a-log-dates-a-trip-before-an-order` gives a false `held_open` on 2 of 200 seeds. Untraced | W | 1 | A hold's age had one byte. crates/verify/true-answers/a-trip-that-is-shown-late-keeps-its-date failed before, and orders/witnesses.rs `a_close_just_after_a_trip_is_done_however_late_the_driver_shows_that_trip` plays 200 seeds |
 | `keys push` says that a grid is waiting, after 0.7.0's `keys revoke` has reached nobody | W | 1 | field/changes_are_checked.rs folders_that_an_earlier_release_never_pushed_are_not_called_a_new_grid, which failed on 2211d41c. It is still refused, and now says that it can't tell what those folders hold |
+| Other kinds of false reason in CI's swarms | W | 1 | New, and cured. Each has a folder in crates/verify/true-answers that failed before. One was the checker's own error |
+| a-close-lowers-the-voltage-and-a-full-branch-passes-its-rating | M | 1 | The merged section gets the floor at which the manual switch's losses still fit. crates/verify/regressions/a-close-lowers-the-voltage-and-a-full-branch-passes-its-rating broke Capacity before, and holds now. crates/grid/tests/manual_switches_are_folded_away.rs `a_manual_switch_that_its_losses_nearly_fill_raises_its_section_s_floor`. |
+| The checker and the plant disagree on a dead time | W | 1 | The checker's error. verify/regressions/a-sequence-starts-afresh-while-current-flows-on (failed before) |
+| A switch that restarts closed passes no word of a join, so line beyond an open switch is fed | M | 1 | New. starved.rs `no_hold_is_broken_in_a_storm_on_starved_controllers` failed first |
 | An import of an unbalanced OpenDSS model lets a transfer overload one phase (new) | M | 1 | crates/import/tests/oracles/unbalanced.py: 10 of 459 storm layouts were unsafe with the margin (a line at 137%), and 0 of 699 on unseen models with the search. Also crates/import/tests/unbalance.rs. It is a search and no bound, and docs/limits.md says so. |
+| The same for an unbalanced CIM, pandapower or table model, or with `--manual` (new) | M | 1 | The margin is deleted, and every unbalanced model gets the search. crates/import/tests/cim.rs `a_load_s_records_say_which_phases_a_transfer_loads`; unbalance.rs `a_line_with_no_matrix_is_taken_to_have_a_long_way_back` and `a_switch_that_is_kept_as_manual_does_not_end_the_search`. These three were not run without the fix: the failure was seen only on OpenDSS models, with the same margin. A line with no matrix has an assumed zero sequence, and pandapower's asymmetric loads have no test of their phases. |
 | a-silent-tie-costs-the-backup-its-own-section | M | 1 | capacity/blinks.rs `a_backup_gives_up_none_of_its_own_load_for_a_silent_tie_and_says_that_it_is_overloaded`; the test that it replaces asserted the opposite. silent_tie.rs is deleted, and the checker judges "No other load is given up" |
 | a-silent-tie-takes-the-room-of-the-backups-own-load | M | 1 | The same test: no switch opens above a silent tie |
 | a blink's chooser books the backup's room, and leaves its feeder dark (new) | M | 1 | The regression a-blinks-chooser-books-the-backups-room, shrunk from a run that failed without the fix |
 | a recloser blinks with no room to close again (new) | M | 1 | capacity/blinks.rs `a_device_that_would_have_no_room_to_close_again_leaves_the_blink_to_one_above`; seen to fail |
 | line beyond an overdue open stays `busy` (new) | W | 1 | The regression line-beyond-an-overdue-open-stays-busy, shrunk from a run that failed without the fix |
 | line through the section of an overdue close stays `busy` (new) | W | 1 | The regression line-through-an-overdue-closes-section-stays-busy, shrunk from a run that failed without the fix |
+| generation two hops down hides load from a close (new) | M | 1 | The regression generation-two-hops-down-hides-load-from-a-close, shrunk from a run that failed without the fix |
+| a tie that thaws passes its source's capacity (new) | M | 1 | The regression a-tie-that-thaws-passes-its-sources-capacity, which failed without the fix |
+| a sluggish tie's blink keeps the backup dark (new) | M | 1 in part | capacity/blinks.rs `a_tie_whose_own_move_was_just_overdue_asks_for_no_blink` (the swarm run failed without the rule; this test was not run without it). A tie's first slow move can't be foreseen, and the backup is then dark until it lands; the checker excuses that as a sluggish move |
+| a hold is presumed though its close is overdue (new) | W | 1 | The regression a-hold-is-presumed-though-its-close-is-overdue, which failed without the fix |
+| A DNP3 file, data set or maker's own object stops the driver (untested list, Hangs) | L | 1 | driver/tests/bench/test_dnp3_makes.py `a_file_or_a_makers_own_object_among_the_values_stops_nothing`, `a_makers_own_event_is_a_gap_and_hides_no_handle`; both failed on 2211d41c |
+| An overflow bit that sticks keeps its controller down (untested list, Hangs) | L | 1 | test_dnp3_makes.py `an_overflow_bit_that_stays_set_is_named_and_stops_no_healing`, `a_true_overflow_behind_a_bit_that_stays_set_is_a_gap`; both failed on 2211d41c |
+| A shot in the dark passes for the one before; an old exit dates a new current (`islands` 741, 1617) | M | 1 | New. evidence.rs stories `a-shot-in-the-dark-passes-for-the-one-before`, `an-old-exit-dates-a-new-current` |
+| A switch with no sensors opens in a dead time, or after its reclose has held (`islands` 2643, 2579) | M | 1 | New. evidence.rs stories `a-blind-switch-opens-in-a-later-dead-time`, `a-blind-recloser-opens-before-its-load-shows` (5 of 5 before) |
+| A suspect that was never faulted is `cleared` (`islands` 2508) | W | 1 | New. evidence.rs story `a-healthy-suspect-is-cleared` (5 of 5 before its fix). A suspect that an earlier life named can still be `cleared` when voltage ends it |
+| An old exit clears a new fault after a reset (`islands` behind the ordinary relay, 9101129) | M | 1 | New. evidence.rs story `a-reset-hides-that-an-exit-is-old` (its first seed failed before) |
+| Both sensors of an entry die at the trip, and a healthy section is located (9101275) | W | 1 | New. evidence.rs story `both-sensors-of-an-entry-die-at-the-trip` (its first seed failed before) |
+| SCADA can't lift its own tag just after another crew's | W | 1 | New since 0.7.0. scada/tests/outstation.py a_fault_is_worked_to_its_end, which failed before. Each holder's tag now has its own date. field/gateway.rs a_waiting_select_lifts_its_own_older_tag_whatever_other_crews_did_meanwhile also has the stale lift |
+| A revoked intermediate authority still admits its masters | S | 1 | New. dnp3/tests/stack/revocations.rs a_revoked_authority_admits_nobody_though_it_is_trusted_and_its_own_list_is_old. The failure before the fix was seen on a real gateway, not with that test |
+| One authority's old list holds up another's revocation | S | 1 | New. The same test. The failure before the fix was seen on a real gateway |
+| An old copy of the event file, or a missing line, loses events in silence | L | 1 | New. scada/src/tests/event_file.rs an_old_copy_that_is_put_back_under_a_running_gateway_loses_nothing and a_whole_line_that_is_missing_is_told_as_a_loss_once. The failures before the fix were seen on a real gateway |
 | A running controller is said not to answer in the storm on case533 | W | 1 | The same rule and test. It was on 14 of 40 seeds, and then on none of 10 |
