@@ -41,12 +41,22 @@ impl Interlock {
             })
         });
         self.bars.changes_seen = raw.sides.map(|side| Memo::decode(side.memo).changes);
-        // Somebody has closed it at its panel and opened it again, while no controller ran.
+        self.heed_unseen_close(raw);
+    }
+
+    /// Somebody may have closed it at its panel and opened it again, while no controller looked.
+    fn heed_unseen_close(&mut self, reading: &Reading) {
         for side in Side::BOTH {
-            if raw.hold.is_some() && self.bars.marks[side].spared && is_darkened_by_opening(raw, side) {
+            if reading.hold.is_some() && self.bars.marks[side].spared && is_darkened_by_opening(reading, side)
+            {
                 self.bars.marks[side] = Marks::default();
             }
         }
+    }
+
+    /// Its hold has been set, renewed or ended since the last look.
+    pub(super) fn is_hold_news(&self, reading: &Reading) -> bool {
+        self.bars.dates.hold_seen != Some(reading.hold)
     }
 
     pub(in crate::interlock) fn to_save(&self, reading: &Reading) -> Saved {
@@ -177,6 +187,9 @@ impl Interlock {
     pub(in crate::interlock) fn weigh_bars(&mut self, moment: Moment, reading: &Reading) {
         for side in Side::BOTH {
             self.bars.silences[side].follow(&self.sections[side].members, moment);
+        }
+        if self.bars.open_for > OpenFor::AMoment && self.is_hold_news(reading) {
+            self.heed_unseen_close(reading);
         }
         // Its own close would have ended the leave first, so somebody has closed it at its panel.
         if self.is_unsure() && self.bars.marks.iter().any(|marks| marks.has_leave) {

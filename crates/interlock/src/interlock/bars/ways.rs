@@ -21,9 +21,10 @@ impl Interlock {
         let may_darken = match self.stance() {
             Stance::Opening | Stance::Moving => true,
             Stance::Open => self.bars.open_for < self.voltage_counts_after(),
-            Stance::Closing | Stance::Closed => self.bars.dates.hold_seen != Some(reading.hold),
+            Stance::Closing | Stance::Closed => false,
         };
-        let is_darkening = reading.hold.is_some() && may_darken;
+        // A person may have moved it at its panel, and moved it back, between two looks.
+        let is_darkening = reading.hold.is_some() && (may_darken || self.is_hold_news(reading));
         let way = &mut self.bars.ways[side];
         way.follow(has_key && !is_darkening, is_feeding, now);
         if is_feeding && !reading.event_untold {
