@@ -258,6 +258,7 @@ class Judge:
             other_verbs = {verb for verb, _ in self.given} - {order.verb}
             is_ended = (
                 was["outcome"] == "done"
+                and report["reason"] == "unreachable"
                 and "another has been given since to end it" in (report.get("detail") or "")
                 and bool(self.pending(order.target, other_verbs, order.sent, call["got"]))
             )

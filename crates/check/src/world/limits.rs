@@ -55,7 +55,7 @@ impl<'a> Limits<'a> {
 
     /// With the margins that the deadlines leave to the controllers.
     pub fn with_margin(self) -> Self {
-        if self.has_impedances { Limits { rating_share: 0.9, margin_pu: 0.01, ..self } } else { self }
+        if self.grid.has_impedances() { Limits { rating_share: 0.9, margin_pu: 0.01, ..self } } else { self }
     }
 
     pub fn with_voltage_margin(self) -> Self {
