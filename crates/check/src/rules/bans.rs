@@ -53,6 +53,13 @@ impl Ban {
     }
 }
 
+fn begin(world: &mut World, ban: State) {
+    world.history.set(ban, true, world.now);
+    if let State::Tagged(section) = ban {
+        world.history.set(State::UnprovedTag(section), false, world.now);
+    }
+}
+
 fn follow_lifts<'a>(world: &mut World, ban: State, mut states: impl Iterator<Item = &'a Ban>) {
     if let State::AutomationOff(feeder) = ban {
         world.history.set(State::TurningOn(feeder), states.any(Ban::is_being_lifted), world.now);
@@ -160,7 +167,7 @@ impl Bans {
                     .entry((breaker, holder_of(asked)))
                     .or_default()
                     .is_unasked = true;
-                world.history.set(ban, true, world.now);
+                begin(world, ban);
             }
         }
         if let (Holder::Unknown, Some(section)) = (asked.holder, asked.section) {
@@ -175,7 +182,7 @@ impl Bans {
             if set {
                 (state.set_asked, state.claims) = (asked.number, state.claims + 1);
                 state.date(asked);
-                world.history.set(ban, true, world.now);
+                begin(world, ban);
             } else if !state.is_newer_than(asked) {
                 state.lifts_since_served.iter_mut().for_each(|lifts| *lifts += 1);
                 (state.lift_asked, state.binding) = (asked.number, false);
@@ -227,7 +234,7 @@ impl Bans {
         let holder = if matches!(ban, State::Tagged(_)) { Holder::Unknown } else { Holder::Unnamed };
         self.bans.entry(ban).or_default().entry((controller, holder)).or_default().is_unasked = true;
         self.changed_at.insert(controller, world.now);
-        world.history.set(ban, true, world.now);
+        begin(world, ban);
     }
 
     pub fn follow_fitness(&mut self, world: &mut World, docket: &mut Docket, switch: usize, is_unfit: bool) {
@@ -239,7 +246,7 @@ impl Bans {
         self.fit_since.remove(&switch);
         for ban in bans_of_unfit(world, switch) {
             self.bans.entry(ban).or_default().entry((switch, Holder::Unknown)).or_default().is_unasked = true;
-            world.history.set(ban, true, world.now);
+            begin(world, ban);
         }
     }
 

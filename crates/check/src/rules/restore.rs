@@ -1,7 +1,7 @@
 //! Restore: a healthy dark section is live again once one path to it has lasted 5 s.
 
 use super::HEARING_MS;
-use super::routes::{self, Route, step_obstacle};
+use super::routes::{self, Route, step_excuse};
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
 use crate::report::{Excuse, Promise};
 use crate::world::World;
@@ -71,13 +71,13 @@ impl Restore {
             section,
             STILL,
             |switch, section, kw| {
-                kw <= limits.rating_kw(switch) && !step_obstacle(world, section, switch).stands()
+                kw <= limits.rating_kw(switch) && !step_excuse(world, section, switch).stands()
             },
         );
         usable.routes.iter_mut().for_each(|route| route.sight = Sight::Hind);
         let mut oldest: Option<(Obstacle, &Route)> = None;
         for route in usable.routes.iter().filter(|route| route.too_slow(world).is_none()) {
-            let obstacle = route.obstacle(world);
+            let obstacle = route.excuse(world);
             if obstacle.until < oldest.map_or(STILL, |(oldest, _)| oldest.until) {
                 let obstacle = obstacle
                     .or(Obstacle { until: route.short_until(world, from), excuse: Excuse::PathCameLate });
@@ -115,7 +115,7 @@ impl Restore {
                 self.dormant.push(due);
                 // A heavier path can't do better than one whose live part is blocked or full.
                 let has_room = |route: &Route| {
-                    !route.obstacle(world).stands()
+                    !route.excuse(world).stands()
                         && route.shortfall_before(world, STILL).is_some_and(|short| !short.capacity)
                 };
                 match (counted, usable.gave_up && usable.routes.iter().any(has_room)) {
@@ -175,7 +175,7 @@ fn why_no_path(world: &World, section: usize) -> Excuse {
             Some(short) if short.capacity => {}
             Some(short) if short.voltage => excuse = Excuse::LowVoltage,
             Some(_) => {
-                let obstacle = || route.obstacle(world).or(route.reserved(world, world.now).1);
+                let obstacle = || route.excuse(world).or(route.reserved(world, world.now).1);
                 return route.too_slow(world).unwrap_or_else(|| obstacle().excuse);
             }
             None => {}

@@ -90,8 +90,15 @@ pub fn fed_otherwise_until(world: &World, section: usize, switch: usize) -> f64 
     if supply.feed == switch { supply.other_feed_until } else { supply.since }
 }
 
-/// What last stood in the way of feeding `section` through `switch`, apart from the load.
-pub fn step_obstacle(world: &World, section: usize, switch: usize) -> Obstacle {
+/// What last excused the controllers from feeding `section` through `switch`. Their own doubt of a kept store does not.
+pub fn step_excuse(world: &World, section: usize, switch: usize) -> Obstacle {
+    let is_doubt =
+        |bar: &State| matches!(*bar, State::Tagged(it) if world.history.holds(State::UnprovedTag(it)));
+    step_obstacle(world, section, switch, |bar| !is_doubt(bar))
+}
+
+/// What last stood in the way of feeding `section` through `switch`, apart from the load. Only bars that `count` do.
+fn step_obstacle(world: &World, section: usize, switch: usize, count: impl Fn(&State) -> bool) -> Obstacle {
     let supply = world.circuit.supply[section];
     let open_until = if world.circuit.closed[switch] { world.circuit.moved_at[switch] } else { STILL };
     let always = world
@@ -107,7 +114,7 @@ pub fn step_obstacle(world: &World, section: usize, switch: usize) -> Obstacle {
             .obstacle(world.automation_against_opening(section, other).filter(|_| other != switch)));
         if world.circuit.closed[other] { jam } else { jam.at_most(world.circuit.moved_at[other]) }
     });
-    let close_barred = world.close_barred(switch).at_most(
+    let close_barred = world.history.obstacle(world.bars_to_closing(switch).filter(&count)).at_most(
         if world.circuit.closed[switch] && !world.history.holds(State::Held(switch)) {
             world.circuit.moved_at[switch]
         } else {
@@ -118,7 +125,8 @@ pub fn step_obstacle(world: &World, section: usize, switch: usize) -> Obstacle {
     let outage = (world.waiting(section).or(world.hindered(End::Section(section))))
         .or(world.evidence_kept_away(section))
         .or(world.misflagged(section));
-    let while_dark = Obstacle::latest(stuck).or(close_barred).or(world.feed_barred(section)).or(outage);
+    let feed_barred = world.history.obstacle(world.bars_to_feeding(section).into_iter().filter(&count));
+    let while_dark = Obstacle::latest(stuck).or(close_barred).or(feed_barred).or(outage);
     (always.or(while_dark.at_most(if supply.live { supply.since } else { STILL })))
         .or(Obstacle { until: fed_otherwise_until(world, section, switch), excuse: Excuse::PathCameLate })
 }
@@ -139,12 +147,20 @@ impl Route {
 
     /// What last stood in its way, apart from the load.
     pub fn obstacle(&self, world: &World) -> Obstacle {
+        self.latest_obstacle(world, |section, switch| step_obstacle(world, section, switch, |_| true))
+    }
+
+    /// The same, of the obstacles that excuse Restore.
+    pub fn excuse(&self, world: &World) -> Obstacle {
+        self.latest_obstacle(world, |section, switch| step_excuse(world, section, switch))
+    }
+
+    fn latest_obstacle(&self, world: &World, of_step: impl Fn(usize, usize) -> Obstacle) -> Obstacle {
         let source = world
             .history
             .obstacle([State::SourceOff(self.source)])
             .or(world.cut_off(End::Source(self.source)));
-        Obstacle::latest(self.steps.iter().map(|&(section, switch)| step_obstacle(world, section, switch)))
-            .or(source)
+        Obstacle::latest(self.steps.iter().map(|&(section, switch)| of_step(section, switch))).or(source)
     }
 
     /// Why the deadline could never bind on it.

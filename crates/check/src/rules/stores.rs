@@ -69,6 +69,8 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
                 judge(world, State::Tagged(section), format!("a tag on {:?}", world.section_id(section)));
             }
             operator.bans.may_stand(world, State::Tagged(section), switch);
+            let is_lost = lost.is_some_and(|[_, lost_until]| lost_until >= lost_at);
+            world.history.set(State::UnprovedTag(section), !is_lost, world.now);
         }
         // A breaker whose setting nobody remembers takes the one that a new feeder starts with.
         Ev::Latch { latch: mode @ (Latch::AutomationOff | Latch::AdviseOnly), .. } => {
@@ -85,7 +87,8 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
     }
 }
 
-/// The last start, if a person was at the relay during it. That store can't be proved, so its tags count as lost.
+/// The last start, if a person was at the relay during it. That store can't be proved, so it may hang tags. Answers
+/// may name those, but nothing was lost, so the line that they keep dark counts against Restore.
 fn attended_start(world: &World, switch: usize) -> Option<[f64; 2]> {
     let start = *world.history.spans(State::Starting(switch)).last()?;
     let was_opened =
