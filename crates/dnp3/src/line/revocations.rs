@@ -46,12 +46,12 @@ struct Revocations<Build> {
     in_force: ByAuthority,
 }
 
-/// What `build` makes of the lists in force, now and whenever they change. A thread reads and writes the files, so that
-/// a slow disk holds up no line.
+/// What `build` makes of the lists in force and the authorities that those leave, now and whenever they change.
+/// A thread reads and writes the files, so that a slow disk holds up no line.
 pub(super) fn follow<T: Send + Sync + 'static>(
     files: RevocationFiles,
     authorities: Vec<CertificateDer<'static>>,
-    build: impl Fn(Lists) -> Result<T, Error> + Send + 'static,
+    build: impl Fn(&[CertificateDer], Lists) -> Result<T, Error> + Send + 'static,
 ) -> Result<watch::Receiver<T>, Error> {
     let mut revocations = Revocations { files, authorities, build, in_force: ByAuthority::new() };
     let recalled = revocations.recall();
@@ -90,7 +90,7 @@ fn say_not_taken(error: &Error) {
     notice!("The last list of revoked certificates stays in force: {error}.");
 }
 
-impl<T, Build: Fn(Lists) -> Result<T, Error>> Revocations<Build> {
+impl<T, Build: Fn(&[CertificateDer], Lists) -> Result<T, Error>> Revocations<Build> {
     fn read(&self) -> Result<Vec<u8>, String> {
         std::fs::read(&self.files.published).map_err(|cause| cause.to_string())
     }
@@ -113,7 +113,7 @@ impl<T, Build: Fn(Lists) -> Result<T, Error>> Revocations<Build> {
     /// An authority that has no list among these keeps the one that it has.
     fn take(&mut self, read: &Result<Vec<u8>, String>) -> Result<T, Error> {
         let refuse = |cause| Error::Credentials { path: self.files.published.clone(), cause };
-        let mut lists = self.in_force.clone();
+        let (mut lists, mut outdated) = (self.in_force.clone(), None);
         for der in read.clone().and_then(|bytes| split(&bytes)).map_err(refuse)? {
             let (authority, list) = self.verify(der).map_err(refuse)?;
             match lists.get(&authority) {
@@ -124,17 +124,27 @@ impl<T, Build: Fn(Lists) -> Result<T, Error>> Revocations<Build> {
                     }
                 }
                 Some(last) if list.edition <= last.edition => {
-                    return Err(refuse("a list is no newer than the one in force, and revokes less".into()));
+                    outdated =
+                        Some(refuse("a list is no newer than the one in force, and revokes less".into()));
                 }
                 _ => _ = lists.insert(authority, list),
             }
+        }
+        match outdated {
+            Some(error) if lists == self.in_force => return Err(error),
+            // One authority's old list must not hold up another's new one.
+            Some(error) => notice!("One list of revoked certificates is set aside: {error}."),
+            None => {}
         }
         self.enforce(lists)
     }
 
     fn enforce(&mut self, lists: ByAuthority) -> Result<T, Error> {
         assert!(!lists.is_empty(), "a verifier with no list checks nothing");
-        let built = (self.build)(lists.values().map(|list| list.der.clone().into()).collect())?;
+        let built = (self.build)(
+            &unrevoked(&self.authorities, &lists),
+            lists.values().map(|list| list.der.clone().into()).collect(),
+        )?;
         self.in_force = lists;
         Ok(built)
     }
@@ -170,6 +180,28 @@ impl<T, Build: Fn(Lists) -> Result<T, Error>> Revocations<Build> {
         let edition = (list.crl_number().cloned(), list.last_update().timestamp());
         let serials = list.iter_revoked_certificates().map(|it| it.serial().clone()).collect();
         Ok((list.issuer().as_raw().to_vec(), List { der, edition, serials }))
+    }
+}
+
+/// A handshake checks no trusted certificate against a list. So an authority that another has revoked is left out,
+/// with all those below it.
+fn unrevoked<'a>(authorities: &[CertificateDer<'a>], lists: &ByAuthority) -> Vec<CertificateDer<'a>> {
+    let (mut left, mut ended_names) = (authorities.to_vec(), BTreeSet::new());
+    loop {
+        let count = left.len();
+        left.retain(|der| {
+            let Ok((_, it)) = parse_x509_certificate(der) else { return true };
+            let (name, issuer) = (it.subject().as_raw(), it.issuer().as_raw());
+            let is_listed = lists.get(issuer).is_some_and(|list| list.serials.contains(&it.serial));
+            let has_ended = name != issuer && (is_listed || ended_names.contains(issuer));
+            if has_ended {
+                ended_names.insert(name.to_vec());
+            }
+            !has_ended
+        });
+        if left.len() == count {
+            return left;
+        }
     }
 }
 

@@ -44,7 +44,6 @@ pub struct TlsServer {
 /// All that the files hold. It is read once, so that a new list of revocations changes nothing else.
 struct Credentials {
     files: TlsFiles,
-    roots: Arc<RootCertStore>,
     chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
     /// The file to name if no verifier can be made.
@@ -59,9 +58,9 @@ impl TlsClient {
         revocations: Option<RevocationFiles>,
     ) -> Result<TlsClient, Error> {
         let name = ServerName::try_from(name.to_owned()).map_err(|_| Error::BadName(name.into()))?;
-        let in_force = files.in_force(revocations, |own, lists| {
+        let in_force = files.in_force(revocations, |own, roots, lists| {
             let provider = Arc::new(aws_lc_rs::default_provider());
-            let verifier = WebPkiServerVerifier::builder_with_provider(own.roots.clone(), provider.clone());
+            let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone());
             let verifier = verifier.with_crls(lists).build().map_err(in_file(&own.basis))?;
             let config = ClientConfig::builder_with_provider(provider)
                 .with_safe_default_protocol_versions()
@@ -90,9 +89,9 @@ impl TlsClient {
 
 impl TlsServer {
     pub fn new(files: &TlsFiles, revocations: Option<RevocationFiles>) -> Result<TlsServer, Error> {
-        let in_force = files.in_force(revocations, |own, lists| {
+        let in_force = files.in_force(revocations, |own, roots, lists| {
             let provider = Arc::new(aws_lc_rs::default_provider());
-            let verifier = WebPkiClientVerifier::builder_with_provider(own.roots.clone(), provider.clone());
+            let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
             let verifier = verifier.with_crls(lists).build().map_err(in_file(&own.basis))?;
             let config = ServerConfig::builder_with_provider(provider)
                 .with_safe_default_protocol_versions()
@@ -127,29 +126,30 @@ impl TlsFiles {
     fn in_force<T: Send + Sync + 'static>(
         &self,
         revocations: Option<RevocationFiles>,
-        build: fn(&Credentials, Lists) -> Result<T, Error>,
+        build: fn(&Credentials, Arc<RootCertStore>, Lists) -> Result<T, Error>,
     ) -> Result<watch::Receiver<T>, Error> {
+        let trusted = certificates(&self.trusted)?;
+        let all_roots = self.roots(&trusted)?;
         let own = Credentials {
             files: self.clone(),
-            roots: self.roots()?.into(),
             chain: certificates(&self.certificate)?,
             key: self.private_key()?,
             basis: revocations.as_ref().map_or(&self.trusted, |files| &files.published).clone(),
         };
         match revocations {
-            Some(files) => {
-                revocations::follow(files, certificates(&self.trusted)?, move |lists| build(&own, lists))
-            }
-            None => Ok(watch::channel(build(&own, Lists::new())?).1),
+            Some(files) => revocations::follow(files, trusted, move |left, lists| {
+                build(&own, own.files.roots(left)?, lists)
+            }),
+            None => Ok(watch::channel(build(&own, all_roots, Lists::new())?).1),
         }
     }
 
-    fn roots(&self) -> Result<RootCertStore, Error> {
+    fn roots(&self, trusted: &[CertificateDer]) -> Result<Arc<RootCertStore>, Error> {
         let mut roots = RootCertStore::empty();
-        for certificate in certificates(&self.trusted)? {
-            roots.add(certificate).map_err(in_file(&self.trusted))?;
+        for certificate in trusted {
+            roots.add(certificate.clone()).map_err(in_file(&self.trusted))?;
         }
-        Ok(roots)
+        Ok(roots.into())
     }
 
     fn private_key(&self) -> Result<PrivateKeyDer<'static>, Error> {

@@ -6,8 +6,8 @@ use larkspur_dnp3::line::{
 };
 use larkspur_dnp3::{Master, Time, master};
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, IsCa, KeyIdMethod,
-    KeyPair, RevokedCertParams, date_time_ymd,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, DnType, IsCa,
+    KeyIdMethod, KeyPair, RevokedCertParams, date_time_ymd,
 };
 use std::time::Duration;
 use tempfile::TempDir;
@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 const MASTER: u64 = 1;
 const STATION: u64 = 2;
+const INTERMEDIATE: u64 = 3;
 /// Time enough for the file to be read twice.
 const TAKEN_UP_IN: Duration = Duration::from_millis(2500);
 
@@ -25,10 +26,23 @@ struct Authority {
 
 impl Authority {
     fn new() -> Self {
+        Self::below(None)
+    }
+
+    fn below(root: Option<&Authority>) -> Self {
         let (folder, mut params) = (tempfile::tempdir().unwrap(), CertificateParams::default());
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
-        std::fs::write(folder.path().join("authority.pem"), issuer.pem()).unwrap();
+        let key = KeyPair::generate().unwrap();
+        let issuer = match root {
+            None => CertifiedIssuer::self_signed(params, key).unwrap(),
+            Some(root) => {
+                params.serial_number = Some(INTERMEDIATE.into());
+                params.distinguished_name.push(DnType::CommonName, "intermediate");
+                CertifiedIssuer::signed_by(params, key, &root.issuer).unwrap()
+            }
+        };
+        let trusted = issuer.pem() + &root.map(|root| root.issuer.pem()).unwrap_or_default();
+        std::fs::write(folder.path().join("authority.pem"), trusted).unwrap();
         for serial in [MASTER, STATION] {
             let (mut params, key) =
                 (CertificateParams::new(["peer".to_owned()]).unwrap(), KeyPair::generate().unwrap());
@@ -139,6 +153,20 @@ async fn a_list_that_the_authority_did_not_sign_locks_nobody_out() {
         assert!(authority.ends(peer).await.unwrap().connect().await.is_ok());
     };
     tokio::join!(play(MASTER, true), play(MASTER, false), play(STATION, true), play(STATION, false));
+}
+
+#[tokio::test]
+async fn a_revoked_authority_admits_nobody_though_it_is_trusted_and_its_own_list_is_old() {
+    let play = async |peer, own_number| {
+        let root = Authority::new();
+        let authority = Authority::below(Some(&root));
+        authority.publish(&[root.list(1, &[]), authority.list(2, &[99])].concat());
+        let ends = authority.ends(peer).await.unwrap();
+        assert!(ends.connect().await.is_ok());
+        authority.publish(&[root.list(2, &[INTERMEDIATE]), authority.list(own_number, &[])].concat());
+        ends.come_to(false).await;
+    };
+    tokio::join!(play(MASTER, 3), play(MASTER, 1), play(STATION, 3), play(STATION, 1));
 }
 
 #[tokio::test]
