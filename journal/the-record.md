@@ -34,7 +34,10 @@ Each event is a line of JSON with a checksum, and names its point, so an edited 
 A tester then zeroed the file's last kilobyte, and no master was told of a loss: anything after the last newline passed for a write that was cut short. Counting every bad line as damage mends that, but a file that is cut at
 a line's end, emptied or removed can't show it. So a second file has the count of events. It is not synced, since that would double each event's wait, and a count that lags raises no false alarm. If both files go, it looks like a first start.
 
-The same tester found that a restarted gateway showed the last outcome in its file, "refused", after a later command had acted. Writing "under way" before giving the order would let a bad disk hold up an `open`.
+A second tester put an old copy back under a running gateway. It went on adding lines, so the count was right, and after a restart four of eight events were gone with no word of a loss. The gateway now writes the file afresh if its length is not what it left,
+and a gap in the events' numbers is a loss.
+
+The first tester also found that a restarted gateway showed the last outcome in its file, "refused", after a later command had acted. Writing "under way" before giving the order would let a bad disk hold up an `open`.
 Showing every old outcome as unknown would raise an alarm for each control at each restart. An outcome of 0 now means no command since the gateway started, which is always true.
 
 ### Tags
@@ -61,6 +64,8 @@ The controllers already refuse an order that may be older than what it would end
 
 It costs two small frames a second for each master that may command. A command is refused if something that makes no event was set up to a second before its select. A close no longer waits for a round of polls, and a new hold elsewhere in the substation no longer refuses it.
 The first rule promised that a master had been told of every hold. For a hold that the gateway has not heard of, the promise is now that of `ask`: the select left after it.
+That second refused an ordinary sequence: SCADA could not lift its own tag just after another crew had hung one, since a section's tags had one date. Each holder's tag now has its own, and a tag of unknown holders counts as anybody's.
+The keeper could have judged that itself, but the restart's doubt and the refusal's words are the protocol's, so it only tells the protocol whose tag an order is about.
 A select that waits inside the master, while that master acknowledges the hold, looks like a later one. That is on the limits page.
 
 ### TLS
@@ -70,6 +75,9 @@ IEC 104 now uses the listener that DNP3 had. The list of revocations is read eve
 At first the file was simply the truth. An old copy readmitted a master, and one wrong bit in a signature locked all of them out, since rustls checks a list's signature only against a peer's chain and blames the peer.
 A list is now verified when it is read, with the handshake's own algorithms, so its authority's certificate must be among the trusted ones. The lists in force are kept on the disk, and the DNP3 driver uses the same code for its relay.
 Refusing every list with a lower number would ignore new revocations from an authority that has been restored from a backup. So an older list is refused only if it revokes less.
+
+That rule opened a hole. An intermediate authority has to be among the trusted certificates, and a handshake checks none of those against a list, so revoking it shut nobody out. Each new list now takes the authorities that it revokes out of the trusted ones.
+One authority's old list also held up another's new one in the same file, and is now only set aside.
 
 c104 2.2.1 can't complete a handshake as a client, since it gives mbedTLS no host name (error -0x5d80, with or without validation). So the test carries its connection through OpenSSL.
 

@@ -50,6 +50,13 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// Some event is missing between two others, and no later one tells of a loss.
+    fn has_untold_gap(&self) -> bool {
+        let pairs = self.events.iter().zip(self.events.iter().skip(1));
+        let mut since_loss = pairs.rev().take_while(|(_, (_, later))| !matches!(later, Event::Loss { .. }));
+        since_loss.any(|((earlier, _), (later, _))| earlier + 1 != *later)
+    }
+
     pub fn add(&mut self, entry: Entry) {
         match entry {
             Entry::Event(number, event) => {
@@ -73,6 +80,8 @@ pub struct EventFile {
     contents: Contents,
     /// Since the file was written afresh. None while it may differ from `contents`, or end in half a line.
     lines_added: Option<usize>,
+    /// Of the file, as it was last written.
+    length: usize,
     /// While this is open, no other gateway uses the file.
     _in_use: File,
 }
@@ -111,7 +120,7 @@ impl EventFile {
             }
         }
         let written = count.unwrap_or(0);
-        if is_damaged || contents.next < written {
+        if is_damaged || contents.has_untold_gap() || contents.next < written {
             notice!(
                 "{}: it is damaged or cut short. The masters are told that events are lost.",
                 path.display()
@@ -119,7 +128,7 @@ impl EventFile {
             contents.next = contents.next.max(written);
             contents.add(Entry::Event(contents.next, Event::Loss { at: Timestamp::now() }));
         }
-        Ok(Self { path: path.into(), heading, contents, lines_added: None, _in_use: lock })
+        Ok(Self { path: path.into(), heading, contents, lines_added: None, length: 0, _in_use: lock })
     }
 
     pub fn contents(&self) -> &Contents {
@@ -173,7 +182,7 @@ impl EventFile {
         if let Some(added) = self.lines_added.take().filter(|&added| added < MOST_LINES_ADDED)
             && self.append(&bytes).is_ok()
         {
-            self.lines_added = Some(added + count);
+            (self.lines_added, self.length) = (Some(added + count), self.length + bytes.len());
             return Ok(());
         }
         let Contents { events, places, .. } = &self.contents;
@@ -182,14 +191,14 @@ impl EventFile {
         let mut whole = encode(&self.heading);
         whole.extend(events.chain(places).flat_map(|entry| encode(&entry)));
         replace(&self.path, &whole, Readers::Anyone)?;
-        self.lines_added = Some(0);
+        (self.lines_added, self.length) = (Some(0), whole.len());
         Ok(())
     }
 
-    /// By its path each time, so that a file which somebody has removed is missed.
+    /// By its path each time, so that a file which somebody has removed, cut or replaced is written afresh.
     fn append(&self, bytes: &[u8]) -> std::io::Result<()> {
         let mut file = File::options().append(true).open(&self.path)?;
-        if file.metadata()?.len() == 0 {
+        if file.metadata()?.len() != self.length as u64 {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         file.write_all(bytes)?;

@@ -69,6 +69,32 @@ fn a_damaged_line_is_told_as_a_loss_and_the_others_are_kept() {
 }
 
 #[test]
+fn a_whole_line_that_is_missing_is_told_as_a_loss_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("events");
+    let text = String::from_utf8(written(&path)).unwrap();
+    let others = text.split_inclusive('\n').filter(|line| !line.contains(r#"{"event":[1,"#));
+    std::fs::write(&path, String::from_iter(others)).unwrap();
+    open(&path).write(vec![event(4)]).unwrap();
+    let contents = open(&path).contents().clone();
+    assert_eq!(numbers(&contents), [0, 2, 3, 4]);
+    assert!(matches!(contents.events[2].1, Event::Loss { .. }));
+}
+
+#[test]
+fn an_old_copy_that_is_put_back_under_a_running_gateway_loses_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("events");
+    let old = written(&path);
+    let mut file = open(&path);
+    file.write(vec![event(3)]).unwrap();
+    std::fs::write(&path, old).unwrap();
+    file.write(vec![event(4)]).unwrap();
+    drop(file);
+    assert_eq!(numbers(open(&path).contents()), [0, 1, 2, 3, 4]);
+}
+
+#[test]
 fn what_could_not_be_written_is_saved_once_the_disk_is_back() {
     let folder = tempfile::tempdir().unwrap();
     let (disk, path) = (folder.path().join("disk"), folder.path().join("disk/events"));
