@@ -42,7 +42,11 @@ And a copy of `fleet` from 0.7.0 signs with a new key, so its entries were neith
 Each message also sums up the whole list, with the entries that can't be proved. Only an equal list vouches. A neighbour's list that differs and is no shorter must have an entry that this one lacks, so keys are refused until
 the administrator bears this one out. That replaced the special case for folders with no public key. A stolen controller can stop keys at its neighbours in this way, until it is revoked.
 
-It costs keys after a loss of power to a whole group of feeders, if each of them then has a dead controller on it, at a tie or next to a tie. On two feeders with one tie, one dead controller of the three round the tie is enough. Even an `open` is then refused, until `keys push`. That is a known issue.
+It costs keys after a loss of power to a whole group of feeders, if each of them then has a dead controller on it, at a tie or next to a tie. On two feeders with one tie, one dead controller of the three round the tie is enough. `keys push` ends that.
+
+At first even an `open` was refused then, on a whole feeder, with no key ever revoked. Such a controller can't tell a dispatcher's key from one that was revoked while it was down, and the safer action for crews is to obey.
+So once its neighbours have had 3 s to answer, it takes the orders that can only protect, and still refuses all that can energize or lift. A revoked key can cause an outage there until the list arrives.
+A neighbour that shows a revocation which can't be checked is evidence and no mere doubt, so that still stops all but `tag`.
 
 ## A fresh key for each push
 

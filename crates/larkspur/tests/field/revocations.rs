@@ -44,16 +44,19 @@ fn an_old_folder_on_a_new_disk_lets_no_revoked_key_in() {
 
 #[test]
 #[ignore = "slow: .ci/checks/field.sh"]
-fn a_controller_that_has_heard_no_neighbour_takes_orders_only_from_the_administrator() {
+fn a_controller_that_has_heard_no_neighbour_takes_from_a_key_only_what_protects() {
     let mut rack = up(two_feeders());
     hand_out(&rack, "Ada", "operator");
     ["BN", "N1", "T"].into_iter().for_each(|id| rack.kill(id));
     start(&mut rack, "N1");
-    says(&rack, "ask Ada open N1 --wait-ms 30000", 1, "can't tell whether this key is revoked");
+    says(&rack, "ask Ada close N1 --wait-ms 30000", 1, "can't tell whether this key is revoked");
     says(&rack, "ask Ada switch N1 --wait-ms 30000", 0, "N1");
     assert_eq!(rack.commands(), []);
-    assert_eq!(keys(&rack, "push"), ["BN silent", "T silent"]);
     says(&rack, "ask Ada open N1 --wait-ms 30000", 0, "done");
+    says(&rack, "ask Ada release N1 --wait-ms 30000", 1, "can't tell whether this key is revoked");
+    assert_eq!(keys(&rack, "push"), ["BN silent", "T silent"]);
+    let answer = rack.larkspur("ask Ada release N1 --wait-ms 30000");
+    assert!(!format!("{answer:?}").contains("this key is revoked"), "{answer:?}");
 }
 
 #[test]
@@ -119,7 +122,7 @@ fn a_controller_that_missed_the_revocation_of_a_fleet_with_no_signing_key_takes_
 
 #[test]
 #[ignore = "slow: .ci/checks/field.sh"]
-fn two_neighbours_that_missed_a_revocation_take_no_key_while_they_hear_only_each_other() {
+fn two_neighbours_that_missed_a_revocation_take_only_what_protects_while_they_hear_only_each_other() {
     let mut rack = up(two_feeders());
     ["Ada", "Bo"].into_iter().for_each(|name| hand_out(&rack, name, "operator"));
     ["BN", "N1"].into_iter().for_each(|id| rack.kill(id));
@@ -129,13 +132,18 @@ fn two_neighbours_that_missed_a_revocation_take_no_key_while_they_hear_only_each
     for id in ["BN", "N1"] {
         says(
             &rack,
-            &format!("ask Ada open {id} --wait-ms 30000"),
+            &format!("ask Ada close {id} --wait-ms 30000"),
             1,
             "can't tell whether this key is revoked",
         );
     }
+    // They can't tell Ada's key from Bo's.
+    for key in ["Ada", "Bo"] {
+        says(&rack, &format!("ask {key} open BN --wait-ms 30000"), 0, "done");
+    }
     start(&mut rack, "T");
     eventually(|| rack.larkspur("ask Ada switch N1 --wait-ms 1000").0 == 2);
-    opens_nothing(&rack, "Ada", "N1");
+    says(&rack, "ask Ada open N1 --wait-ms 5000", 2, "no answer");
+    assert!(rack.commands().iter().all(|&(switch, _)| switch == "BN"));
     eventually(|| rack.larkspur("ask Bo open N1 --wait-ms 30000").0 == 0);
 }

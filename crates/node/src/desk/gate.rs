@@ -31,11 +31,13 @@ impl Gate {
     }
 
     /// The key may have been revoked while the controller was down. A tag is hung all the same, since a crew may be waiting.
+    /// So is any other order that can only protect, once the neighbours have had time to tell of a revocation and none has.
     pub fn admit(&self, order: Order, since_start: Duration) -> Admission {
         let hangs_a_tag = matches!(order.tag(), Some((_, true, _)));
         match &self.doubt {
             Some(_) if hangs_a_tag => Admission::Taken,
             Some(_) if since_start < NEIGHBOURS_ANSWER_IN => Admission::NotYet,
+            Some(doubt) if order.is_guard() && doubt.reason == Reason::Unreachable => Admission::Taken,
             Some(refusal) => Admission::Refused(refusal.clone()),
             None => Admission::Taken,
         }
