@@ -74,7 +74,7 @@ Many relays refuse every control in local mode. A tag that was hung then left th
 | **Distrust a store if a person has been at the relay since it was last served in remote** | Chosen. The store, the log and `panel_opens` each show that. The store is kept, and a running neighbour still vouches for it. |
 
 The driver also tries the pulse in local mode, one at a time, which is exact on a relay that takes it. On 250 runs of `switchgear` behind drivers, 19 failed with the rule and 19 without.
-The checker had not known of the tags that such a start hangs, and called the true answer about them false. It now knows them, so answers may name them. At first they also excused deadlines, as a lost store's do. But nothing was lost, and the promises count line that is left to an operator in doubt against Restore, so it counts. That is a known issue.
+The checker had not known of the tags that such a start hangs, and called the true answer about them false. It now knows them, so answers may name them. At first they also excused deadlines, as a lost store's do. But nothing was lost, and the promises count line that is left to an operator in doubt against Restore, so it counts. That is a known issue. It broke no further run among 500 each of `switchgear` with and without drivers.
 
 ## A move that is lost with its store
 
