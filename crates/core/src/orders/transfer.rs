@@ -6,12 +6,12 @@ use super::pending::Turn;
 use super::{Orders, answer_first};
 use crate::messages::signal::Purpose;
 use crate::messages::why::Why;
-use crate::orders::waits::VIEW_LAGS_BY;
+use crate::orders::waits::{DEATH_SHOWS_IN, VIEW_LAGS_BY};
 use crate::situation::{Situation, Wishes};
 use crate::switching::execute::Executor;
 use larkspur_grid::{EdgeIx, Key, Position, Reason, Side};
 use larkspur_interlock::{Request, Stance};
-use larkspur_mesh::{Motive, Order, Time};
+use larkspur_mesh::{Cause, Interruption, Motive, Order, Time};
 
 #[derive(Clone, Copy, Debug, Hash)]
 pub struct Transfer {
@@ -22,6 +22,9 @@ pub struct Transfer {
     has_seen_it_open: bool,
     /// The last thing that was seen to keep the other switch from taking the load, once this one had opened.
     setback: Option<Why>,
+    interruption_before: Option<Interruption>,
+    /// Something else than its own opening has darkened the load since it was asked.
+    has_lost_load: bool,
 }
 
 impl Orders {
@@ -29,7 +32,7 @@ impl Orders {
     pub fn serve_transfer(&mut self, at: &Situation, executor: &mut Executor, wishes: &mut Wishes) {
         let Some(pending) = self.normalizing.front() else { return };
         let Order::Transfer(to) = pending.order else { return };
-        let transfer = self.transfer.get_or_insert(Transfer::new(at.clock.now));
+        let transfer = self.transfer.get_or_insert(Transfer::new(at));
         let turn = transfer.step(at, to, executor);
         executor.owes_answer = transfer.has_moved();
         let Some(outcome) = pending.outcome(at, turn, false) else { return };
@@ -54,18 +57,22 @@ impl Orders {
 }
 
 impl Transfer {
-    fn new(now: Time) -> Transfer {
+    fn new(at: &Situation) -> Transfer {
         Transfer {
-            opening: Opening::new(now),
+            opening: Opening::new(at.clock.now),
             failing_since: None,
             as_asked_since: None,
             has_seen_it_open: false,
             setback: None,
+            interruption_before: at.reading.interruption,
+            has_lost_load: false,
         }
     }
 
     fn step(&mut self, at: &Situation, to: Key, executor: &mut Executor) -> Turn {
         let Some(through) = place(at, to) else { return Turn::Over(Err(Why::NoWayIn(to))) };
+        let since = at.reading.interruption.filter(|&last| Some(last) != self.interruption_before);
+        self.has_lost_load |= since.is_some_and(|last| last.cause != Cause::Command);
         let obstacle = self.advance(at, through, executor);
         let shown = at.view.get(through as EdgeIx).map(|known| known.position);
         self.has_seen_it_open |= shown == Some(Position::Open);
@@ -79,7 +86,7 @@ impl Transfer {
         // What is in the way may be old news, and a switch that is travelling has yet to show how the order ends.
         let is_travelling = at.stance() == Stance::Opening && at.reading.overdue.is_none();
         let is_failing = obstacle.is_some() && !is_travelling;
-        let has_failed = at.clock.lasted(is_failing, &mut self.failing_since, VIEW_LAGS_BY);
+        let has_failed = at.clock.lasted(is_failing, &mut self.failing_since, DEATH_SHOWS_IN);
         match obstacle {
             _ if is_travelling => Turn::Committed,
             Some(why) if has_failed && (is_sure || !is_as_asked) => Turn::Over(Err(why)),
@@ -131,7 +138,8 @@ impl Transfer {
         if let Some(fed) = self.opening.has_let_go_of() {
             let layout = at.layout();
             let is_fed_otherwise = carries_load || (at.is_live(fed) && layout.has_supply(fed));
-            let obstacle = self.setback.or(is_fed_otherwise.then_some(Why::Unanswered))?;
+            let otherwise = if self.has_lost_load { Why::LoadLost(at.name()) } else { Why::Unanswered };
+            let obstacle = self.setback.or(is_fed_otherwise.then_some(otherwise))?;
             // Its last word is that it was about to close, so it may have.
             let is_unheard = !layout.closed[through] && layout.details[through].carries.is_some();
             return Some(if is_unheard {

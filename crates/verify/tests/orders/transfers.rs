@@ -100,7 +100,7 @@ fn a_switch_that_jams_does_not_open_after_its_refusal() {
 #[test]
 fn a_transfer_that_is_refused_just_as_its_way_clears_opens_nothing() {
     let (mut done, mut refused) = (0, 0);
-    for released_ms in (1800..3100).step_by(50) {
+    for released_ms in (3800..5100).step_by(50) {
         let story = run(&line(6), &format!("100 open T; {A2_TO_T}; {released_ms} release T"));
         if story.answers.contains(&"A2 transfer: done".into()) {
             done += 1;
